@@ -40,9 +40,26 @@ pub struct SignedRevocation {
 impl SignedRevocation {
     /// The text that an operator signs to ask the keepers for this change.
     pub fn statement(&self) -> String {
-        let quoted = |text: &str| serde_json::Value::from(text).to_string();
         format!(r#"[{},{{"do":"revoke","controller":{}}}]"#, quoted(&self.request), quoted(&self.name))
     }
+}
+
+/// The same for an operator. Slices carry it only so that keepers who have lost it can have it back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperatorRevocation {
+    pub operator: String,
+    pub request: String,
+    pub signature: Vec<u8>,
+}
+
+impl OperatorRevocation {
+    pub fn statement(&self) -> String {
+        format!(r#"[{},{{"do":"revoke_operator","operator":{}}}]"#, quoted(&self.request), quoted(&self.operator))
+    }
+}
+
+fn quoted(text: &str) -> String {
+    serde_json::Value::from(text).to_string()
 }
 
 /// Stands for a set of revoked names, in whatever order. That of none is short.

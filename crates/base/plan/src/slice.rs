@@ -6,7 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::assignment::Hash;
-use crate::{Assignments, Contact, Memory, NodeId, Part, Revision, SignedRevocation, SiteId, Unread};
+use crate::{
+    Assignments, Contact, Memory, NodeId, OperatorRevocation, Part, Revision, SignedRevocation, SiteId, Unread,
+};
 
 const COMPRESSION_LEVEL: u8 = 3;
 const LARGEST_SLICE: usize = 256 << 20;
@@ -47,7 +49,7 @@ pub struct SealedSlice {
     pub label: Label,
     /// The site's gateways, so that a depot can find one's slice without opening them all.
     pub gateways: Arc<[NodeId]>,
-    /// The slice, deflated: a part says much the same of each of its devices.
+    /// The slice and then any revocations of operators, deflated: a part says much the same of each of its devices.
     pub body: Arc<[u8]>,
     /// The root of the hash tree over the gateways' assignments.
     pub assignments: Hash,
@@ -64,7 +66,14 @@ impl Slice {
     }
 
     pub fn seal(&self, sign: impl FnOnce(&[u8]) -> Vec<u8>) -> SealedSlice {
-        let (plain, assignments) = (postcard::to_stdvec(self).expect("a slice always encodes"), Assignments::of(self));
+        self.seal_with(&[], sign)
+    }
+
+    /// Only keepers read the `operators`, with [`SealedSlice::revoked_operators`].
+    pub fn seal_with(&self, operators: &[&OperatorRevocation], sign: impl FnOnce(&[u8]) -> Vec<u8>) -> SealedSlice {
+        let plain =
+            if operators.is_empty() { postcard::to_stdvec(self) } else { postcard::to_stdvec(&(self, operators)) };
+        let (plain, assignments) = (plain.expect("a slice always encodes"), Assignments::of(self));
         let unsealed = SealedSlice {
             label: self.label.clone(),
             gateways: assignments.gateways().collect(),
@@ -97,6 +106,12 @@ impl SealedSlice {
     pub(crate) fn hash_of_content(&self) -> Hash {
         let heading = postcard::to_stdvec(&(&self.label, &self.gateways)).expect("a label always encodes");
         blake3::Hasher::new().update(&heading).update(&self.body).finalize().into()
+    }
+
+    /// Those as of its revision, if there is memory to read them. The caller must check their signatures.
+    pub fn revoked_operators(&self, memory: Memory) -> Vec<OperatorRevocation> {
+        let read = memory.inflate(&self.body, LARGEST_SLICE).and_then(|plain| memory.decode::<(Slice, _)>(&plain));
+        read.map_or(Vec::new(), |(_, operators)| operators)
     }
 
     /// Decodes a slice that this process has sealed, or has no reason to doubt.

@@ -44,6 +44,12 @@ impl Credentials {
 }
 
 impl Trust {
+    /// The name of the operator with the role `administer` who signed this statement of a change, if one did.
+    pub fn administrator_who_signed(&self, statement: &str, signature: &[u8]) -> Option<String> {
+        let signer = self.signer(Purpose::Change, statement.as_bytes(), signature).ok()?;
+        (signer.role == Role::Operator(Access::Administer)).then_some(signer.name)
+    }
+
     /// Who signed. Whether they had the right to is the caller's question.
     pub fn signer(&self, purpose: Purpose, message: &[u8], signature: &[u8]) -> Result<Identity, Error> {
         let (signature, certificate) = signature.split_at_checked(ED25519_BYTES).ok_or(Error::BadSignature)?;
@@ -73,7 +79,6 @@ impl Signatures for Trust {
     }
 
     fn is_an_administrators(&self, statement: &str, signature: &[u8]) -> bool {
-        let signer = self.signer(Purpose::Change, statement.as_bytes(), signature);
-        signer.is_ok_and(|signer| signer.role == Role::Operator(Access::Administer))
+        self.administrator_who_signed(statement, signature).is_some()
     }
 }

@@ -76,11 +76,15 @@ impl Clock {
     }
 
     /// Sets the clock of a new era from those of its founders. In doubt, a fact lasts longer.
-    pub fn settle(&mut self, clocks: &[(Source, Duration)]) {
+    ///
+    /// Gives the time that has passed unseen by this keeper and its disk.
+    pub fn settle(&mut self, clocks: &[(Source, Duration)]) -> Duration {
+        let floor = self.floor;
         let from = |source| clocks.iter().filter(move |clock| clock.0 == source).map(|clock| clock.1);
         let mut guesses: Vec<Duration> = from(Source::Calendar).collect();
         guesses.sort();
         let median = guesses.get(guesses.len().saturating_sub(1) / 2).copied();
-        self.set(from(Source::Leader).max().or(median).unwrap_or_default().max(self.floor));
+        self.set(from(Source::Leader).max().or(median).unwrap_or_default().max(floor));
+        self.time - floor
     }
 }

@@ -15,6 +15,9 @@ pub type Seal = Arc<dyn Fn(&[u8]) -> Vec<u8> + Send + Sync>;
 /// Given a gateway's word that it has let go and the signature on that, tells which gateway signed it, if any did.
 pub type Signer = Box<dyn Fn(&[u8], &[u8]) -> Option<NodeId> + Send>;
 
+/// Given the statement of a change and a signature, names the administrator who signed it, if any did.
+pub type Administrator = Box<dyn Fn(&str, &[u8]) -> Option<String> + Send>;
+
 pub struct Config {
     /// Of the controller on this board.
     pub name: String,

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use poletop_controller::Instant;
-use poletop_plan::NodeId;
+use poletop_plan::{NodeId, Revision};
 
 use crate::clock::Source;
 use crate::disk::AfterWrite;
@@ -25,6 +25,11 @@ const COURTESY: Duration = Duration::from_secs(1);
 const PLEDGE_LASTS: Duration = Duration::from_secs(3);
 /// Of the ledger that an era begins with.
 const FOUNDING_TERM: u64 = 1;
+/// Keepers cannot tell a backup from a disk that has been switched off. So an era skips this many places in the log for each
+/// second since the disk was written, in case permits with those numbers were granted meanwhile.
+const LEAP_PER_S: u64 = 4;
+/// A calendar that is far out must not use the numbers up. This is about a hundredth of them.
+const LONGEST_LEAP: Duration = Duration::from_secs(30 * 86_400);
 
 pub struct Founding {
     began: Instant,
@@ -209,7 +214,9 @@ impl Keeper {
 
         // A clock that was kept in another era may be far from this one's.
         let is_useful = |report: &&Report| report.clock.0 != Source::Leader || report.tip.era == ledger.tip.era;
-        self.clock.settle(&pledges.values().filter(is_useful).map(|report| report.clock).collect::<Vec<_>>());
+        let unseen =
+            self.clock.settle(&pledges.values().filter(is_useful).map(|report| report.clock).collect::<Vec<_>>());
+        let leap = if ledger.revision == Revision(0) { 0 } else { unseen.min(LONGEST_LEAP).as_secs() * LEAP_PER_S };
 
         // An absent keeper's seat goes to an incarnation that never was, which it replaces like any dead one.
         let mut holders: BTreeMap<_, _> = pledges.iter().map(|(&id, report)| (id, report.incarnation)).collect();
@@ -218,7 +225,7 @@ impl Keeper {
         }
         let own_incarnation = self.incarnation();
         ledger.founder = own_incarnation;
-        ledger.tip = Tip { era: self.promised, term: FOUNDING_TERM, index: ledger.tip.index + 1 };
+        ledger.tip = Tip { era: self.promised, term: FOUNDING_TERM, index: ledger.tip.index + 1 + leap };
         self.raft = consensus::member(ledger.founder, Log::new(ledger));
         // The pledges stand for the votes: nobody else has this era's log, so nobody else can stand.
         self.raft.raft.become_candidate();

@@ -22,6 +22,7 @@ mod founding;
 mod job;
 mod ledger;
 mod log;
+mod recalling;
 mod rollout;
 mod room;
 mod routing;
@@ -38,13 +39,13 @@ use std::io;
 use std::time::Duration;
 
 pub use change::{Change, ProgramText, Request, spell};
-pub use driver::{Action, Answer, Config, Seal, Signer, Ticket, Unavailable};
+pub use driver::{Action, Administrator, Answer, Config, Seal, Signer, Ticket, Unavailable};
 pub use drivers::cannot_write;
 pub use job::{Compiled, Job, Transfer, Work, check_central_run};
 pub use ledger::{DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
 pub use poletop_compiler::Planner;
 use poletop_controller::Instant;
-use poletop_plan::{Contact, Memory, NodeId, Revision, Unread};
+use poletop_plan::{Contact, Memory, NodeId, Revision, SealedSlice, Unread};
 use raft::RawNode;
 pub use status::{Compiling, Deployed, Held, Role, SeatStatus, Status};
 pub use text::{printable, shortened};
@@ -55,6 +56,7 @@ use crate::disk::Disk;
 use crate::founding::Founding;
 use crate::ledger::{Incarnation, Ledger};
 use crate::log::Log;
+use crate::recalling::Recalled;
 use crate::rollout::Rollout;
 use crate::seating::Outside;
 use crate::wire::{Application, Body, Envelope, Parcels, Report};
@@ -102,6 +104,9 @@ pub struct Keeper {
     next_ask: Instant,
     /// The highest revision that any controller is known to have seen.
     seen: Revision,
+    /// The same, of the controller on this board alone.
+    seen_here: Revision,
+    recalled: Recalled,
     /// The keepers, by the slice of the controller on this board.
     rumoured: Vec<NodeId>,
     /// The driver's archive lacks no record before this that it could still get.
@@ -171,6 +176,8 @@ impl Keeper {
             outnumbered_at: now,
             next_ask: now,
             seen: Revision(0),
+            seen_here: Revision(0),
+            recalled: Recalled::default(),
             rumoured: Vec::new(),
             archived: MAX_REVISION,
             rollout: Rollout::default(),
@@ -205,9 +212,12 @@ impl Keeper {
         self.desk.take_result(compiled);
     }
 
-    /// What the controller on this board knows: its `highest_revision_seen` and its `keepers`.
-    pub fn handle_controller(&mut self, highest_revision_seen: Revision, keepers: &[NodeId]) {
-        self.note_seen(highest_revision_seen);
+    /// What the controller on this board knows: its `highest_revision_seen`, `newest_slice_seen` and `keepers`.
+    pub fn handle_controller(&mut self, seen: Revision, newest: Option<&SealedSlice>, keepers: &[NodeId]) {
+        if std::mem::replace(&mut self.seen_here, seen) < seen && seen > self.ledger().kept() {
+            self.recall(newest.map_or(Vec::new(), |slice| slice.revoked_operators(self.memory)));
+        }
+        self.note_seen(seen);
         keepers.clone_into(&mut self.rumoured);
     }
 
@@ -261,11 +271,14 @@ impl Keeper {
     fn receive(&mut self, neighbour: NodeId, bytes: &[u8]) {
         let envelope = Envelope::decode(bytes, self.memory).filter(|_| !self.is_revoked(neighbour));
         let sorted = envelope.and_then(|envelope| self.sort(neighbour, envelope));
-        let Some((from, Envelope { seen, body, .. })) = sorted.filter(|(from, _)| !self.is_revoked(*from)) else {
+        let Some((from, Envelope { seen, body, lost_revocations, .. })) =
+            sorted.filter(|(from, _)| !self.is_revoked(*from))
+        else {
             return;
         };
         // This is only the sender's word. It must not push the log beyond what the next revocation can overtake.
         self.note_seen(seen.min(Revision(self.ledger().content.next_generation().0 - 1)));
+        self.recall(lost_revocations);
         match body {
             Body::Raft(message) => self.receive_raft(from, message),
             Body::Ask { question, report } => self.receive_ask(from, question, report),

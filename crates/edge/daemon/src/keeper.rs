@@ -28,8 +28,9 @@ pub trait Keeper: Send {
     /// The controller's `Action::PermitRequests`. If the keeper is far behind, they are dropped.
     fn deliver_permit_requests(&self, relay: NodeId, requests: PermitRequests);
 
-    /// The controller's `highest_revision_seen` and `keepers`. It costs next to nothing while they stay the same.
-    fn observe(&self, seen: Revision, keepers: &[NodeId]);
+    /// The controller's `highest_revision_seen`, `newest_slice_seen` and `keepers`. It costs next to nothing while they stay
+    /// the same.
+    fn observe(&self, seen: Revision, newest: Option<&SealedSlice>, keepers: &[NodeId]);
 }
 
 /// What a keeper asks of the daemon.

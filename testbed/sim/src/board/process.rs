@@ -107,7 +107,12 @@ impl Board {
         let Some(mut process) = self.process.take() else { return };
         let (time, now) = (around.agenda.now, self.clock.monotonic(around.agenda.now));
         let keeper_due = process.keeper.as_mut().and_then(|keeper| {
-            keeper.handle_controller(process.controller.highest_revision_seen(), process.controller.keepers());
+            let controller = &process.controller;
+            keeper.handle_controller(
+                controller.highest_revision_seen(),
+                controller.newest_slice_seen(),
+                controller.keepers(),
+            );
             keeper.advance(now, self.clock.wall(time))
         });
         while let Some(action) = process.keeper.as_mut().and_then(|keeper| keeper.poll_action()) {

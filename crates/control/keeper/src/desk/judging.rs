@@ -24,6 +24,13 @@ impl Keeper {
             let step = Step::Lose { seen: self.seen, unix_s: self.clock.wall.as_secs() };
             return self.desk.proposals.is_empty() && self.propose_for(Vec::new(), step, None);
         }
+        if self.ahead().loss.is_some()
+            && let Some(revocation) =
+                self.lost_revocations().into_iter().find(|it| self.ahead().content.bars(&it.operator).is_none())
+        {
+            let step = Step::Recall { revocation, unix_s: self.clock.wall.as_secs() };
+            return self.propose_for(Vec::new(), step, None);
+        }
         if self.is_hearing_controllers() {
             return false;
         }

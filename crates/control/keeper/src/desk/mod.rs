@@ -197,6 +197,7 @@ impl Keeper {
             seal: self.desk.seal.clone(),
             sealed: self.desk.proposals.newest_slices().unwrap_or(&self.desk.publishing.sealed).clone(),
             warned: ahead.warned.clone(),
+            operator_revocations: ahead.operator_revocations.clone(),
         }
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use poletop_compiler::{Options, Plan, Planner};
 use poletop_language::{Diagnostic, Diagnostics, Grid, Model, Program};
-use poletop_plan::{Contact, Revision, SealedSlice, Slice};
+use poletop_plan::{Contact, OperatorRevocation, Revision, SealedSlice, Slice};
 use poletop_reference::Reference;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,8 @@ pub struct Job {
     pub(crate) sealed: Arc<[SealedSlice]>,
     /// The titles of the warnings about what is in force.
     pub(crate) warned: Vec<String>,
+    /// Each with its revision.
+    pub(crate) operator_revocations: Vec<(Revision, OperatorRevocation)>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -137,6 +139,11 @@ impl Job {
         let product = match std::mem::replace(&mut self.task, Task::Plan) {
             Task::Plan => self.produce(&[], planner),
             Task::Changes(changes) => {
+                if let [Request { id, change: Change::RevokeOperator { operator }, signature, .. }] = &changes[..] {
+                    let (operator, request, signature) = (operator.clone(), id.clone(), signature.clone());
+                    self.operator_revocations
+                        .push((self.revision, OperatorRevocation { operator, request, signature }));
+                }
                 let must_fit = changes.iter().any(|request| request.change.must_fit());
                 let product = self.decide(changes).and_then(|edits| self.produce_most(&edits, planner));
                 product.and_then(|it| if must_fit && !it.unfit.is_empty() { Err(it.unfit) } else { Ok(it) })
@@ -271,7 +278,12 @@ impl Job {
         let before: BTreeMap<_, _> = self.sealed.iter().map(|sealed| (sealed.label.site, sealed)).collect();
         let seal = |slice: &Slice| match before.get(&slice.label.site) {
             Some(&sealed) if sealed.label == slice.label => sealed.clone(),
-            _ => Slice { revocations: content.revoked.clone(), ..slice.clone() }.seal(&*self.seal),
+            _ => {
+                // A slice is the same whenever it is sealed, so it has none that is later than itself.
+                let earlier = self.operator_revocations.iter().filter(|(since, _)| *since <= slice.label.revision);
+                let operators = Vec::from_iter(earlier.map(|(_, revocation)| revocation));
+                Slice { revocations: content.revoked.clone(), ..slice.clone() }.seal_with(&operators, &*self.seal)
+            }
         };
         slices.par_iter().map(seal).collect::<Vec<_>>().into()
     }

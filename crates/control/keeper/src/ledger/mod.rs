@@ -18,7 +18,7 @@ pub use dropped::{DroppedOutput, LeftDevice};
 pub use facts::Fact;
 pub use model::{GridModel, ModelHash, ModelPatch};
 use poletop_plan::permit::{LetGo, SentCommand, number_at};
-use poletop_plan::{Contact, DeviceName, NodeId, Revision};
+use poletop_plan::{Contact, DeviceName, NodeId, OperatorRevocation, Revision};
 pub use seats::{Incarnation, Seat, Seats};
 use serde::{Deserialize, Serialize};
 pub use snapshot::{FactRow, Record, Snapshot};
@@ -57,6 +57,9 @@ pub struct Ledger {
     /// It is encoded after all the rest, and is absent from a ledger that was written before there were permits.
     #[serde(skip)]
     pub custody: Arc<Custody>,
+    /// Each with its revision, for the slices to carry. They are encoded last, if there are any. Earlier builds kept only names.
+    #[serde(skip)]
+    pub operator_revocations: Vec<(Revision, OperatorRevocation)>,
 }
 
 /// The end of a log. The greatest is the best.
@@ -103,6 +106,11 @@ pub enum Step {
     },
     /// Each with the gateway whose word it is. Its signature has been checked.
     Sent(Vec<(NodeId, SentCommand)>),
+    /// It was lost, and a slice has brought it back. Its signature has been checked.
+    Recall {
+        revocation: OperatorRevocation,
+        unix_s: u64,
+    },
 }
 
 /// Changes that were compiled together. Being one step, they are only ever planned together.
@@ -158,6 +166,7 @@ impl Ledger {
             content,
             warned,
             custody: self.custody.clone(),
+            operator_revocations: self.operator_revocations.clone(),
             ..Ledger::default()
         }
     }
@@ -173,7 +182,10 @@ impl Ledger {
 
     pub fn encode(&self) -> Vec<u8> {
         let Custody { unclaimed, commands, .. } = &*self.custody;
-        postcard::to_stdvec(&(self, &self.custody, unclaimed, commands)).expect("a ledger always encodes")
+        let all = (self, &self.custody, unclaimed, commands, &self.operator_revocations);
+        let mut bytes = postcard::to_stdvec(&all).expect("a ledger always encodes");
+        bytes.pop_if(|_| self.operator_revocations.is_empty());
+        bytes
     }
 
     /// The grid models are nearly all of a ledger, and a keeper that has only restarted still has them.
@@ -197,9 +209,10 @@ impl Ledger {
             (custody.unclaimed, rest) = postcard::take_from_bytes(rest).ok()?;
         }
         if !rest.is_empty() {
-            custody.commands = postcard::from_bytes(rest).ok()?;
+            (custody.commands, rest) = postcard::take_from_bytes(rest).ok()?;
         }
-        Some(Ledger { custody: custody.into(), ..ledger })
+        let operator_revocations = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).ok()? };
+        Some(Ledger { custody: custody.into(), operator_revocations, ..ledger })
     }
 
     /// Those who have a seat, and those who are to have one. Some come more than once.
@@ -249,6 +262,7 @@ impl Ledger {
             }
             Step::LetGo(words) => Arc::make_mut(&mut self.custody).let_go(&words),
             Step::Sent(sent) => Arc::make_mut(&mut self.custody).note_sent(sent),
+            Step::Recall { revocation, unix_s } => self.recall(revocation, unix_s),
         }
     }
 
@@ -259,6 +273,10 @@ impl Ledger {
         for Saved { id, record, edit } in changes {
             let record = Record { previous: self.revision.0, ..record };
             self.revision = Revision(record.revision);
+            if let (Edit::RevokeOperator(operator), Some(id)) = (&edit, &id) {
+                let (operator, request, signature) = (operator.clone(), id.clone(), record.signature.clone());
+                self.operator_revocations.push((self.revision, OperatorRevocation { operator, request, signature }));
+            }
             if Custody::is_changed_by(&edit) {
                 Arc::make_mut(&mut self.custody).edit(&edit, number_at(self.tip.index), &self.content);
             }
@@ -284,6 +302,15 @@ impl Ledger {
             false => format!("LOST: the revisions after {kept}, up to {seen} or more"),
         };
         self.record(Record { previous, ..Record::by_keepers(self.revision, unix_s, what) });
+    }
+
+    fn recall(&mut self, revocation: OperatorRevocation, unix_s: u64) {
+        let what = format!("revoke the operator {} again, as the controllers' slices show", revocation.operator);
+        let record = Record { previous: self.revision.0, ..Record::by_keepers(self.next_revision(), unix_s, what) };
+        self.revision = self.next_revision();
+        Arc::make_mut(&mut self.content).edit(Edit::RevokeOperator(revocation.operator.clone()), self.revision);
+        self.operator_revocations.push((self.revision, revocation));
+        self.record(record);
     }
 
     fn record(&mut self, mut record: Record) {

@@ -6,7 +6,7 @@ mod raft_message;
 use std::time::Duration;
 
 pub use parcels::{Parcels, Piece, Receipt};
-use poletop_plan::{Memory, NodeId, Revision};
+use poletop_plan::{Memory, NodeId, OperatorRevocation, Revision};
 pub use raft_message::{Entry, RaftMessage};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,8 @@ pub struct Envelope {
     /// The highest revision that the sender knows a controller to have seen.
     pub seen: Revision,
     pub body: Body,
+    /// See `recalling`. There are nearly always none, and then not even their number is sent.
+    pub lost_revocations: Vec<OperatorRevocation>,
 }
 
 /// Which leg of its way an envelope is on.
@@ -128,10 +130,12 @@ impl Standing {
 
 impl Envelope {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![VERSION]).expect("a message always encodes")
+        let mut bytes = postcard::to_extend(self, vec![VERSION]).expect("a message always encodes");
+        bytes.pop_if(|_| self.lost_revocations.is_empty());
+        bytes
     }
 
     pub fn decode(bytes: &[u8], memory: Memory) -> Option<Envelope> {
-        memory.decode(bytes.strip_prefix(&[VERSION])?).ok()
+        memory.decode(&[bytes.strip_prefix(&[VERSION])?, &[0]].concat()).ok()
     }
 }

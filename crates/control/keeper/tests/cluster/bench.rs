@@ -18,6 +18,11 @@ fn signer(_text: &[u8], signature: &[u8]) -> Option<NodeId> {
     str::from_utf8(signature).ok().map(NodeId::of)
 }
 
+/// So is an administrator's. Most requests here have none, which stands for one that is not revoked.
+fn administrator(_statement: &str, signature: &[u8]) -> Option<String> {
+    str::from_utf8(signature).ok().map(str::to_owned)
+}
+
 pub const fn seconds(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
@@ -50,6 +55,8 @@ pub struct Board {
     pub syncs_fail: bool,
     /// It has yet to copy the records that have been trimmed from the history.
     pub lacks_archive: bool,
+    /// It learns what the controllers have seen only from the other keepers.
+    pub hears_no_controller: bool,
     pub calendar_ahead_s: i64,
     pub paused_until: Duration,
     pub published: Revision,
@@ -130,7 +137,8 @@ impl Cluster {
             };
             if self.boards[at].keeper.is_none() {
                 let (now, wall) = self.clocks(at);
-                self.boards[at].keeper = Some(Keeper::new(now, wall, config, self.boards[at].disk.clone()));
+                let keeper = Keeper::new(now, wall, config, self.boards[at].disk.clone());
+                self.boards[at].keeper.insert(keeper).trust_administrators(Box::new(administrator));
                 self.drive(at);
             }
         }
@@ -214,11 +222,12 @@ impl Cluster {
         // Some controller sees each slice as soon as it is published, and never forgets it.
         // A test may add a plan with no slices, which stands for a forged one.
         let seen = self.plans.last_key_value().filter(|_| self.now >= self.unheard_until);
-        let seen = seen.map(|(&plan, slices)| slices.iter().map(|it| it.label.revision).max().unwrap_or(plan));
-        let seen = seen.unwrap_or_default();
+        let seen = seen.filter(|_| !self.boards[at].hears_no_controller);
+        let newest = seen.and_then(|(_, slices)| slices.iter().max_by_key(|it| it.label.revision));
+        let seen = newest.map(|it| it.label.revision).or(seen.map(|(&plan, _)| plan)).unwrap_or_default();
         let board = &mut self.boards[at];
         let Some(keeper) = board.keeper.as_mut().filter(|_| self.now >= board.paused_until) else { return };
-        keeper.handle_controller(seen, &board.slice_keepers);
+        keeper.handle_controller(seen, newest, &board.slice_keepers);
         keeper.handle_archived(if board.lacks_archive { Revision(0) } else { keeper.history_begins() });
         let wake_at = keeper.advance(now, wall).map(|next| self.now + (next - now));
         let actions: Vec<Action> = std::iter::from_fn(|| keeper.poll_action()).collect();

@@ -295,8 +295,7 @@ fn known_issue_a_command_is_not_given_again_when_its_gateway_is_revoked_and_repl
 }
 
 #[test]
-#[should_panic(expected = "its versions would fall")]
-fn known_issue_numbers_rise_though_every_keeper_is_restored_from_a_backup() {
+fn numbers_rise_though_every_keeper_is_restored_from_a_backup() {
     let mut cluster = Cluster::of(3);
     let backup: Vec<_> = cluster.boards.iter().map(|board| board.disk.clone()).collect();
     let before = (0..20).map(|_| cluster.permit(OLD).number).max().unwrap();

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use poletop_keeper::{Answer, Change, Role};
+use poletop_keeper::{Answer, Change, Request, Role, Ticket};
 use poletop_plan::Revision;
 
-use crate::bench::{Cluster, STANDARD, seconds};
+use crate::bench::{Cluster, NAMES, STANDARD, seconds};
 use crate::operator::{CURTAIL, deploy, grid, grid_with, program, put};
 
 const LOW: &str = "ceiling feeder=f1 pu=1.03";
@@ -336,8 +336,7 @@ fn the_revocations_of_two_operators_have_different_slices() {
 }
 
 #[test]
-#[should_panic(expected = "the revoked administrator has deployed")]
-fn known_issue_a_revoked_administrator_stays_revoked_though_every_keeper_is_restored() {
+fn a_revoked_administrator_stays_revoked_though_every_keeper_is_restored() {
     let mut cluster = Cluster::of(3);
     let backup: Vec<_> = cluster.boards.iter().map(|board| board.disk.clone()).collect();
     cluster.save(Change::RevokeOperator { operator: "bob".into() });
@@ -349,4 +348,71 @@ fn known_issue_a_revoked_administrator_stays_revoked_though_every_keeper_is_rest
     let ticket = cluster.send_as("bob", leader, deploy("curtail.rules", CURTAIL));
     cluster.run_for(seconds(5));
     assert!(!matches!(cluster.answers[&ticket], Answer::Saved { .. }), "the revoked administrator has deployed");
+}
+
+/// The backup of three keepers, which have since revoked the second of each pair over the signature of the first.
+fn backup_before(revocations: &[(&[u8], &str)]) -> (Cluster, Vec<Vec<Vec<u8>>>) {
+    let mut cluster = Cluster::of(3);
+    let backup = cluster.boards.iter().map(|board| board.disk.clone()).collect();
+    for &(signature, operator) in revocations {
+        let (leader, ticket) = (cluster.settle(3), Ticket(cluster.requests.len() as u64));
+        let request = Request::unsigned(format!("<{operator}>"), Change::RevokeOperator { operator: operator.into() });
+        cluster.requests.push(request.id.clone());
+        cluster.boards[leader]
+            .keeper
+            .as_mut()
+            .unwrap()
+            .submit(ticket, Request { signature: signature.into(), ..request });
+        cluster.run_for(seconds(3));
+    }
+    (cluster, backup)
+}
+
+fn restore(cluster: &mut Cluster, backup: &[Vec<Vec<u8>>]) {
+    cluster.crash(0..3);
+    cluster.boards.iter_mut().zip(backup).for_each(|(board, disk)| board.disk = disk.clone());
+    cluster.start(0..3);
+}
+
+fn is_shut_out(cluster: &mut Cluster, operator: &str) -> bool {
+    let leader = cluster.with_role(Role::Leader)[0];
+    let ticket = cluster.send_as(operator, leader, deploy("curtail.rules", CURTAIL));
+    cluster.run_for(seconds(5));
+    matches!(&cluster.answers[&ticket], Answer::Refused { reason } if reason.contains("is revoked"))
+}
+
+#[test]
+fn a_lost_revocation_comes_back_through_any_one_keeper_and_goes_out_again_in_later_slices() {
+    for hearer in 0..3 {
+        let (mut cluster, backup) = backup_before(&[(b"ann", "bob")]);
+        cluster.save(put(LOW));
+        (0..NAMES.len()).for_each(|at| cluster.boards[at].hears_no_controller = at != hearer);
+        for _ in 0..2 {
+            restore(&mut cluster, &backup);
+            assert!(cluster.run_until(seconds(10), |cluster| !cluster.with_role(Role::Leader).is_empty()));
+            assert!(is_shut_out(&mut cluster, "bob"));
+            cluster.save(deploy("curtail.rules", CURTAIL));
+            // Each then seals the same slices from its own disk, or the bench objects.
+            cluster.crash(0..3);
+            cluster.start(0..3);
+            cluster.settle(3);
+            assert!(is_shut_out(&mut cluster, "bob"));
+        }
+    }
+}
+
+#[test]
+fn no_revocation_comes_back_from_a_slice_unless_an_administrator_who_is_not_revoked_has_signed_it() {
+    let (mut cluster, backup) = backup_before(&[(b"ann", "bob"), (b"bob", "cy"), (b"\xff", "di")]);
+    restore(&mut cluster, &backup);
+    cluster.assert_refuses(put(LOW), "HAVE BEEN LOST");
+    assert_eq!(["bob", "cy", "di"].map(|operator| is_shut_out(&mut cluster, operator)), [true, false, false]);
+}
+
+#[test]
+fn a_slice_carries_the_very_statement_that_the_administrator_signed() {
+    let (cluster, _) = backup_before(&[(b"ann", "b\"ob")]);
+    let slices = cluster.plans.values().flatten();
+    let carried = slices.flat_map(|slice| slice.revoked_operators(poletop_plan::Memory::UNLIMITED)).next().unwrap();
+    assert_eq!(carried.statement(), Change::RevokeOperator { operator: "b\"ob".into() }.statement("<b\"ob>"));
 }

@@ -39,7 +39,7 @@ use poletop_controller::inspect::Letter;
 use poletop_edge::keeper::Keeper;
 pub use poletop_edge::keeper::Output;
 use poletop_plan::permit::PermitRequests;
-use poletop_plan::{Contact, Memory, NodeId, Revision};
+use poletop_plan::{Contact, Memory, NodeId, Revision, SealedSlice};
 use poletop_trust::Credentials;
 pub use routes::openapi;
 
@@ -112,10 +112,13 @@ impl Keeper for Service {
         self.inputs.try_send(Input::PermitRequests { relay, requests }).ok();
     }
 
-    fn observe(&self, seen: Revision, keepers: &[NodeId]) {
+    fn observe(&self, seen: Revision, newest: Option<&SealedSlice>, keepers: &[NodeId]) {
         if let Ok(mut observed) = self.observed.lock()
             && (observed.0, &observed.1[..]) != (seen, keepers)
-            && self.inputs.try_send(Input::Controller { seen, keepers: keepers.to_vec() }).is_ok()
+            && self
+                .inputs
+                .try_send(Input::Controller { seen, newest: newest.cloned(), keepers: keepers.to_vec() })
+                .is_ok()
         {
             *observed = (seen, keepers.to_vec());
         }

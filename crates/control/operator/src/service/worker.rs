@@ -14,7 +14,7 @@ use poletop_keeper::{
     Action, Answer, Compiled, Config, Job, Keeper, Record, Request, Snapshot, Status, Ticket, Unavailable,
 };
 use poletop_plan::permit::PermitRequests;
-use poletop_plan::{NodeId, Revision};
+use poletop_plan::{NodeId, Revision, SealedSlice};
 use poletop_trust::Purpose;
 use tokio::sync::oneshot;
 
@@ -36,6 +36,7 @@ pub enum Input {
     },
     Controller {
         seen: Revision,
+        newest: Option<SealedSlice>,
         keepers: Vec<NodeId>,
     },
     Compiled(Compiled),
@@ -114,6 +115,10 @@ pub fn run(
     };
     let mut keeper = Keeper::new(Instant(0), wall(), keeper_config, disk);
     keeper.limit_memory(config.memory);
+    let trust = config.credentials.trust().clone();
+    keeper.trust_administrators(Box::new(move |statement, signature| {
+        trust.administrator_who_signed(statement, signature)
+    }));
     let errands = inputs.clone();
     let launcher = Launcher {
         program: config.compiler.clone(),
@@ -184,7 +189,9 @@ impl Worker {
                 Message::decode(&bytes).into_iter().for_each(|message| self.take_archive_message(from, message));
             }
             Input::Message { from, bytes } => self.keeper.handle_message(from, bytes),
-            Input::Controller { seen, keepers } => self.keeper.handle_controller(seen, &keepers),
+            Input::Controller { seen, newest, keepers } => {
+                self.keeper.handle_controller(seen, newest.as_ref(), &keepers)
+            }
             Input::Compiled(compiled) => self.keeper.handle_compiled(compiled),
             Input::Change(asked) => self.take_change(*asked),
             Input::Record(id, reply) => drop(reply.send(self.record_of(&id))),

@@ -53,9 +53,14 @@ impl Stock {
     }
 
     /// Its seal has been checked.
-    pub fn note_any_fork(&mut self, slice: &SealedSlice) {
+    pub fn note_seen(&mut self, slice: &SealedSlice) {
+        let before = self.revision_seen();
+        self.highest_revision = self.highest_revision.max(slice.label.revision);
         if self.is_of_a_fork(slice) {
             self.forks.seen = self.forks.seen.max(self.forks.plan.last_before_a_leap());
+        }
+        if self.revision_seen() > before {
+            self.newest = Some(slice.clone());
         }
     }
 
@@ -63,7 +68,7 @@ impl Stock {
     pub(super) fn look_for_forks_here(&mut self) {
         self.forks.plan = self.published.values().map(|slice| slice.label.revision).max().unwrap_or_default();
         if let Some(forked) = self.kept.values().find(|slice| self.is_of_a_fork(slice)).cloned() {
-            self.note_any_fork(&forked);
+            self.note_seen(&forked);
         }
     }
 

@@ -44,6 +44,8 @@ pub struct Stock {
     published_for: BTreeMap<NodeId, Vec<SiteId>>,
     is_pushing: bool,
     pub highest_revision: Revision,
+    /// The last slice to raise that, or to show a fork. It tells the keeper here what operators are revoked.
+    pub newest: Option<SealedSlice>,
     pub revocations: Revocations,
     /// The newest revision that each peer has said it has, when it last polled.
     polled_with: BTreeMap<NodeId, Revision>,
@@ -97,6 +99,7 @@ impl Stock {
             published_for: BTreeMap::new(),
             is_pushing: false,
             highest_revision: Revision(0),
+            newest: None,
             revocations: Revocations::default(),
             polled_with: BTreeMap::new(),
             sought: BTreeSet::new(),
