@@ -238,11 +238,11 @@ fn add_batch(
 }
 
 fn upkeep(shared: &Shared, unfolded: &mut BTreeSet<Date>) -> Result<()> {
-    let ago = |time: Duration| Time((now_ms() - time.as_millis() as i64).max(0));
-    shared.store.forget_pages(ago(LONGEST_DELAY))?;
-    shared.store.expire(ago(shared.options.keep), ago(shared.options.keep_totals))?;
+    let (Shared { store, options, .. }, now) = (shared, Time(now_ms()));
+    store.forget_pages(Time(now.0 - LONGEST_DELAY.as_millis() as i64))?;
+    store.expire(store.end_of_keeping(now, options.keep)?, store.end_of_keeping(now, options.keep_totals)?)?;
     while let Some(&date) = unfolded.first() {
-        shared.store.fold(date)?;
+        store.fold(date)?;
         unfolded.remove(&date);
     }
     Ok(())

@@ -1,12 +1,12 @@
 //! The historian's own copy of the program, the grid model and the facts, and the time for which each was in force.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, anyhow};
 use poletop_inspect::Prepared;
-use poletop_inspect::api::{Cell, Periods, Table};
+use poletop_inspect::api::{Cell, Periods, Site, SiteState, Table};
 use poletop_language::{CONTROLLER, Gateways, Grid, Kind, Program, Sheet};
 use poletop_operator::api::Record;
 use poletop_operator::{Client, Status};
@@ -98,6 +98,19 @@ impl Deployed {
     /// Whether a gateway whose assignment had this revision was running this one. A saved change may be long on its way.
     pub fn had_reached(&self, gateway: &str, assignment: u64) -> bool {
         assignment == self.revision || lock(&self.assignments).get(gateway) == Some(&assignment)
+    }
+
+    /// Those that are silent, and those that nobody could ask.
+    pub fn gateways_not_heard<'a>(&'a self, sites: &'a [Site]) -> BTreeSet<&'a str> {
+        let silent = sites.iter().flat_map(|site| &site.silent_gateways).map(String::as_str);
+        self.gateways_at_lost(sites).chain(silent).collect()
+    }
+
+    /// Those of the sites that no host is known to serve.
+    pub fn gateways_at_lost<'a>(&'a self, sites: &'a [Site]) -> impl Iterator<Item = &'a str> {
+        let lost = sites.iter().filter(|site| matches!(site.state, SiteState::Unreachable | SiteState::Unheld));
+        let lost = BTreeSet::from_iter(lost.map(|site| &site.name));
+        self.sites.iter().filter(move |(_, site)| lost.contains(site)).map(|(gateway, _)| gateway.as_str())
     }
 
     /// Takes note of the devices that were behind other gateways in the last revision that the store has seen.

@@ -111,10 +111,15 @@ impl Historian {
         let (folder, credentials) = (options.folder.clone(), profile.credentials.clone());
         let cannot_open = || format!("cannot keep history in {}", folder.display());
         let store = Store::open(&folder).with_context(cannot_open)?;
+        let log = folder.join("events.jsonl");
+        let book = Book::open(&log).with_context(cannot_open)?;
+        if book.is_damaged {
+            store.note_damage(&log);
+        }
         let shared = Arc::new(Shared {
             revoked: Revoked::recall(&store),
             store,
-            book: Mutex::new(Book::open(&folder.join("events.jsonl")).with_context(cannot_open)?),
+            book: Mutex::new(book),
             client: Client::new(profile).with_patience(PATIENCE),
             deployments: Deployments::default(),
             seen: Mutex::default(),

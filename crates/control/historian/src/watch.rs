@@ -1,6 +1,6 @@
 //! Looks at the live cluster every few seconds, and brings the alarms and the metrics up to date.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -90,7 +90,7 @@ fn look(
     }
     note_unread(shared, unread, &deployed, &devices);
     findings.of_sites(&deployed, &sites, &status.revoked);
-    let silent: BTreeSet<&str> = sites.sites.iter().flat_map(|it| &it.silent_gateways).map(String::as_str).collect();
+    let silent = deployed.gateways_not_heard(&sites.sites);
     let uncollected = lock(&shared.seen).uncollected.among(&deployed, |gateway| silent.contains(gateway));
     if let Some(first) = uncollected.first() {
         let message = format!("The history of {} gateways, such as {first}, is not being fetched.", uncollected.len());
@@ -112,7 +112,8 @@ fn look(
 
 /// A full disk must not stop the alarms. An older file makes a loss seem newer after a restart, which clears none.
 fn note_unread(shared: &Shared, unread: &mut Unread, deployed: &Deployed, devices: &Devices) {
-    let next = unread.then(now_ms(), feeders::readings(deployed, devices));
+    let now_ms = lock(&shared.book).after_every_active_alarm(now_ms());
+    let next = unread.then(now_ms, feeders::readings(deployed, devices));
     if next != *unread {
         shared.store.remember(Unread::FILE, &next).ok();
         *unread = next;

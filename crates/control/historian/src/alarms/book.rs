@@ -13,6 +13,7 @@ use itertools::Itertools;
 
 use super::Findings;
 use crate::api::{Acknowledge, Alarm, Condition, Event, Happening};
+use crate::store::checked;
 
 /// The log itself keeps them all.
 const EVENTS_IN_MEMORY: usize = 10_000;
@@ -33,6 +34,8 @@ pub struct Book {
     held: BTreeSet<Key>,
     last_id: u64,
     recent: VecDeque<Event>,
+    /// Whether a line of the log could not be read.
+    pub is_damaged: bool,
 }
 
 impl Book {
@@ -40,13 +43,13 @@ impl Book {
         let log = OpenOptions::new().create(true).read(true).append(true).open(path)?;
         path.parent().filter(|it| it.is_dir()).map(|folder| File::open(folder)?.sync_all()).transpose()?;
         let (mut lines, mut line) = (BufReader::new(log.try_clone()?), Vec::new());
-        let (length, unwritten, listed, pending, held, last_id, recent) = Default::default();
-        let mut book = Book { log, length, unwritten, listed, pending, held, last_id, recent };
+        let (length, unwritten, listed, pending, held, last_id, recent, is_damaged) = Default::default();
+        let mut book = Book { log, length, unwritten, listed, pending, held, last_id, recent, is_damaged };
         // A last line with no end was being written at a crash, and nobody was told that it was saved.
         while lines.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
-            match serde_json::from_slice(&line) {
-                Ok(event) => book.apply(event),
-                Err(error) => tracing::warn!("a damaged line of {} is passed over: {error}", path.display()),
+            match checked::decode(&line) {
+                Some(event) => book.apply(event),
+                None => book.is_damaged = true,
             }
             book.length += std::mem::take(&mut line).len() as u64;
         }
@@ -77,7 +80,8 @@ impl Book {
                 (!is_present && !alarm.is_unseen).then(|| event(Happening::Cleared, alarm.id, &alarm.condition)),
             );
         }
-        self.pending.retain(|key, _| present.contains_key(key));
+        // If the calendar has been put back, the wait begins again.
+        self.pending.retain(|key, (since, _)| present.contains_key(key) && *since <= now_ms);
         for (&key, (condition, lasting_ms)) in &present {
             let listed = self.listed.get_mut(key);
             let id = listed.as_ref().map(|alarm| alarm.id);
@@ -100,6 +104,12 @@ impl Book {
             self.apply(event);
         }
         self.write(&[])
+    }
+
+    /// Now, or later if the calendar has been put back since an active alarm was raised.
+    pub fn after_every_active_alarm(&self, now_ms: i64) -> i64 {
+        let active = self.listed.values().filter(|alarm| alarm.cleared_ms.is_none());
+        active.map(|alarm| alarm.active_since_ms.saturating_add(1)).fold(now_ms, i64::max)
     }
 
     /// When a condition that was first seen at the last look will have lasted long enough.
@@ -144,7 +154,8 @@ impl Book {
         let Event { time_ms, id, condition, .. } = &event;
         self.last_id = self.last_id.max(*id);
         match (event.event, self.listed.get_mut(&condition.key)) {
-            (Happening::Raised, known) => {
+            // With no alarm to clear, the line that raised it was damaged.
+            (Happening::Raised, known) | (Happening::Cleared, known @ None) => {
                 let active = known.as_ref().filter(|known| known.cleared_ms.is_none());
                 let active_since_ms = active.map_or(*time_ms, |known| known.active_since_ms);
                 let times = known.map_or(1, |known| known.times + u32::from(known.cleared_ms.is_some()));
@@ -155,7 +166,7 @@ impl Book {
                     raised_ms,
                     active_since_ms,
                     times,
-                    cleared_ms: None,
+                    cleared_ms: (event.event == Happening::Cleared).then_some(*time_ms),
                     is_unseen: false,
                     acknowledged_by: None,
                 };
@@ -163,7 +174,7 @@ impl Book {
             }
             (Happening::Cleared, Some(alarm)) => alarm.cleared_ms = Some(*time_ms),
             (Happening::Acknowledged, Some(alarm)) => alarm.acknowledged_by.clone_from(&event.operator),
-            (_, None) => {}
+            (Happening::Acknowledged, None) => {}
         }
         if self.listed.get(&condition.key).is_some_and(|it| it.cleared_ms.is_some() && it.acknowledged_by.is_some()) {
             self.listed.remove(&condition.key);
@@ -187,7 +198,7 @@ impl Book {
 }
 
 fn line(event: &Event) -> Vec<u8> {
-    let mut line = serde_json::to_vec(event).expect("an event always encodes");
+    let mut line = checked::encode(event).expect("an event always encodes");
     line.push(b'\n');
     line
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use poletop_inspect::api::{Cell, Doubts, Rows, SiteState, Sites};
+use poletop_inspect::api::{Cell, Doubts, Rows, Sites};
 use poletop_language::{RelationId, Type};
 use poletop_operator::{Role, Status};
 
@@ -83,7 +83,7 @@ impl Findings {
     pub fn of_damage(&mut self, files: &[PathBuf]) {
         if let Some(first) = files.first() {
             let message = format!(
-                "Files of the history are damaged, and count as gaps: {}, such as {}.",
+                "Files of the history are damaged, and may leave gaps: {}, such as {}.",
                 files.len(),
                 first.display()
             );
@@ -127,8 +127,9 @@ impl Findings {
 
     pub fn of_sites(&mut self, deployed: &Deployed, sites: &Sites, revoked: &[String]) {
         let optional: BTreeSet<_> = deployed.gateways.iter().filter(|it| it.1).map(|it| &it.0).collect();
+        deployed.gateways_at_lost(&sites.sites).for_each(|gateway| self.cannot_see(&["gateway", gateway]));
         for site in &sites.sites {
-            let (name, is_lost) = (&site.name, matches!(site.state, SiteState::Unreachable | SiteState::Unheld));
+            let name = &site.name;
             if !site.home_answers && !revoked.contains(name) {
                 let (priority, outcome) = match &site.holder {
                     Some(holder) => (Priority::Low, format!("{holder} has taken over its site")),
@@ -143,14 +144,11 @@ impl Findings {
                     format!("Controller {name} does not answer, and {outcome}."),
                 );
             }
-            if is_lost {
-                self.cannot_see(&["gateway", name]);
-            }
             for gateway in site.silent_gateways.iter().filter(|gateway| !optional.contains(gateway)) {
                 let feeder =
                     gateway.split_once('/').and_then(|(table, id)| deployed.place(table, id).feeder.as_deref());
                 let message = format!("Gateway {gateway}, at site {name}, does not answer.");
-                self.add(&["gateway", name, gateway], Priority::High, feeder, BRIEFLY_MS, message);
+                self.add(&["gateway", gateway], Priority::High, feeder, BRIEFLY_MS, message);
             }
         }
     }

@@ -7,6 +7,7 @@
 //! pages/1799161200-0                          what a batch was made from, for as long as other gateways may come late
 //! ```
 
+pub(crate) mod checked;
 mod columns;
 mod rows;
 
@@ -15,6 +16,7 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use columns::Row;
@@ -33,6 +35,10 @@ use crate::lock;
 /// The table of the grid model whose rows are the customers.
 pub const CUSTOMERS: &str = "inverter";
 const PAGES: &str = "pages";
+/// What the file `timezone` last held. That one may be written by hand, so it has no checksum.
+const LAST_ZONE: &str = "timezone.json";
+/// `ENFILE` and `EMFILE`.
+const TOO_MANY_OPEN_FILES: [i32; 2] = [23, 24];
 
 pub struct Store {
     folder: PathBuf,
@@ -40,6 +46,8 @@ pub struct Store {
     pub zone: TimeZone,
     pub zone_name: String,
     damaged: Mutex<BTreeSet<PathBuf>>,
+    /// Damaged files that may be replaced before anyone has been told.
+    untold: Mutex<BTreeSet<PathBuf>>,
     _lock: File,
 }
 
@@ -96,9 +104,21 @@ impl Store {
             let system = TimeZone::system();
             columns::replace(&path, |mut file| Ok(writeln!(file, "{}", system.iana_name().unwrap_or("UTC"))?))?;
         }
-        let zone_name = fs::read_to_string(&path)?.trim().to_owned();
-        let zone = if zone_name == "UTC" { TimeZone::UTC } else { TimeZone::get(&zone_name)? };
-        Ok(Store { folder: folder.to_owned(), zone, zone_name, damaged: Mutex::default(), _lock: lock })
+        let (damaged, untold, zone_name) = Default::default();
+        let store = Store { folder: folder.to_owned(), zone: TimeZone::UTC, zone_name, damaged, untold, _lock: lock };
+        let named = |name: String| -> Result<_> {
+            Ok((if name == "UTC" { TimeZone::UTC } else { TimeZone::get(&name)? }, name))
+        };
+        let last: Option<String> = store.recall(LAST_ZONE);
+        let read = fs::read_to_string(&path).map_err(Into::into).and_then(|text| named(text.trim().to_owned()));
+        let (zone, zone_name) = read.or_else(|error| {
+            store.note_damage(&path);
+            last.clone().map_or(Err(error), named)
+        })?;
+        if last.as_ref() != Some(&zone_name) {
+            store.remember(LAST_ZONE, &zone_name).ok();
+        }
+        Ok(Store { zone, zone_name, ..store })
     }
 
     pub fn date_of(&self, time: Time) -> Result<Date> {
@@ -108,7 +128,9 @@ impl Store {
     /// The file of devices comes last and makes the batch count. After a crash, the others are written over.
     pub fn append(&self, time: Time, batch: Batch, pages: &impl Serialize) -> Result<()> {
         let name = Name { time, part: self.names_at(time)?.last().map_or(0, |last| last.part + 1) };
-        columns::replace(&self.pages_path(name), |mut file| Ok(file.write_all(&postcard::to_stdvec(pages)?)?))?;
+        let mut pages = postcard::to_stdvec(pages)?;
+        pages.extend(*blake3::hash(&pages).as_bytes());
+        columns::replace(&self.pages_path(name), |mut file| Ok(file.write_all(&pages)?))?;
         self.write_setpoints(name, &batch.setpoints)?;
         columns::write(&self.path::<FeederRow>(name)?, &batch.feeders.into_values().collect_vec(), String::new())?;
         columns::write(&self.path::<DeviceRow>(name)?, &batch.devices, String::new())
@@ -125,11 +147,14 @@ impl Store {
 
     /// With its note. A damaged file counts as absent, so it is a gap and stops nothing.
     fn read_file<R: Row>(&self, path: &Path) -> Result<Option<(Vec<R>, String)>> {
-        let bytes = match fs::read(path) {
+        let read = match fs::read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            bytes => bytes.with_context(|| format!("cannot read {}", path.display()))?,
+            Err(error) if is_the_machines(&error) => {
+                return Err(error).context(format!("cannot read {}", path.display()));
+            }
+            bytes => bytes.map_err(Into::into).and_then(columns::read),
         };
-        let (read, mut damaged) = (columns::read(bytes), lock(&self.damaged));
+        let mut damaged = lock(&self.damaged);
         match &read {
             Ok(_) => _ = damaged.remove(path),
             Err(error) if damaged.insert(path.to_owned()) => tracing::warn!("{} is damaged: {error:#}", path.display()),
@@ -138,16 +163,19 @@ impl Store {
         Ok(read.ok())
     }
 
-    /// The files that were damaged when they were last read, and that are still there.
+    /// The files that were damaged when they were last read, and that are still there. And once, any that was only noted.
     pub fn damaged(&self) -> Vec<PathBuf> {
         let mut damaged = lock(&self.damaged);
         damaged.retain(|path| path.exists());
-        damaged.iter().cloned().collect()
+        damaged.union(&std::mem::take(&mut lock(&self.untold))).cloned().collect()
     }
 
     /// What a batch was made from, unless that has been forgotten or is damaged.
     pub fn pages<T: DeserializeOwned>(&self, name: Name) -> Option<T> {
-        postcard::from_bytes(&fs::read(self.pages_path(name)).ok()?).ok()
+        let bytes = fs::read(self.pages_path(name)).ok()?;
+        let (pages, checksum) = postcard::take_from_bytes(&bytes).ok()?;
+        // Earlier builds wrote none.
+        (checksum.is_empty() || blake3::hash(&bytes[..bytes.len() - checksum.len()]) == *checksum).then_some(pages)
     }
 
     pub fn forget_pages(&self, before: Time) -> Result<()> {
@@ -254,18 +282,53 @@ impl Store {
         Ok(())
     }
 
-    /// A small file. One that is missing or damaged gives the default, which must be safe to go on with.
+    /// A small file, or its copy if it is damaged. With neither it gives the default, which must be safe to go on with.
     pub fn recall<T: DeserializeOwned + Default>(&self, name: &str) -> T {
-        fs::read(self.folder.join(name)).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default()
+        for path in self.both_copies(name) {
+            match fs::read(&path).map(|bytes| checked::decode(&bytes)) {
+                Ok(Some(value)) => return value,
+                Err(error) if error.kind() == ErrorKind::NotFound => break,
+                _ => self.note_damage(&path),
+            }
+        }
+        T::default()
     }
 
     pub fn forget(&self, name: &str) {
-        fs::remove_file(self.folder.join(name)).ok();
+        self.both_copies(name).iter().for_each(|path| _ = fs::remove_file(path));
     }
 
     pub fn remember(&self, name: &str, value: &impl Serialize) -> Result<()> {
-        columns::replace(&self.folder.join(name), |mut file| Ok(file.write_all(&serde_json::to_vec(value)?)?))
+        let bytes = checked::encode(value)?;
+        self.both_copies(name)
+            .iter()
+            .try_for_each(|path| columns::replace(path, |mut file| Ok(file.write_all(&bytes)?)))
     }
+
+    fn both_copies(&self, name: &str) -> [PathBuf; 2] {
+        [name.to_owned(), format!("{name}.copy")].map(|name| self.folder.join(name))
+    }
+
+    /// It is among the next [`Store::damaged`], whatever becomes of it.
+    pub fn note_damage(&self, path: &Path) {
+        tracing::warn!("{} is damaged", path.display());
+        lock(&self.untold).insert(path.to_owned());
+    }
+
+    /// The time before which nothing need be kept. The calendar may be far ahead, so as many of the newest dates stay as
+    /// that span would have.
+    pub fn end_of_keeping(&self, now: Time, span: Duration) -> Result<Time> {
+        let oldest = self.dates()?.into_iter().nth_back((span.as_secs() / 86_400) as usize);
+        let began = oldest.map(|date| self.zone.to_timestamp(date.into())).transpose()?;
+        let began_ms = began.map_or(0, |it| it.as_millisecond());
+        Ok(Time((now.0 - span.as_millis() as i64).min(began_ms).max(0)))
+    }
+}
+
+/// Whether it is no fault of the file's, so that the file must not be taken for a gap.
+fn is_the_machines(error: &std::io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::OutOfMemory | ErrorKind::PermissionDenied)
+        || error.raw_os_error().is_some_and(|code| TOO_MANY_OPEN_FILES.contains(&code))
 }
 
 /// The names in a folder, which need not exist.

@@ -1,0 +1,123 @@
+//! Damage to the historian's own files, and steps of its calendar.
+
+use std::fs;
+use std::time::Duration;
+
+use super::*;
+
+/// Calls `check` with each of the file's bits wrong in turn, and then with it a byte short.
+fn with_each_damage(path: &Path, check: impl Fn()) {
+    let sound = fs::read(path).unwrap();
+    for bit in 0..8 * sound.len() {
+        let mut bytes = sound.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        fs::write(path, bytes).unwrap();
+        check();
+    }
+    fs::write(path, &sound[..sound.len() - 1]).unwrap();
+    check();
+}
+
+#[test]
+fn a_small_file_that_is_damaged_is_read_from_its_copy_and_told_of() {
+    let folder = TempDir::new().unwrap();
+    let (store, path) = (store(&folder), folder.path().join("cursors.json"));
+    let cursors = Cursors::from([("bus/f1b1".to_owned(), [9, 12])]);
+    store.remember("cursors.json", &cursors).unwrap();
+    with_each_damage(&path, || {
+        assert_eq!((store.recall::<Cursors>("cursors.json"), store.damaged()), (cursors.clone(), vec![path.clone()]));
+    });
+    fs::write(&path, r#"{"bus/f1b1":[9,13]}"#).unwrap();
+    assert_eq!(store.recall::<Cursors>("cursors.json")["bus/f1b1"], [9, 13], "an earlier build wrote it");
+}
+
+#[test]
+fn a_damaged_time_zone_does_not_keep_the_historian_from_starting() {
+    let folder = TempDir::new().unwrap();
+    drop(store(&folder));
+    fs::write(folder.path().join("timezone"), "U\0C").unwrap();
+    // A process that another test has just forked may still have the first lock.
+    fs::remove_file(folder.path().join("lock")).unwrap();
+    let store = Store::open(folder.path()).unwrap();
+    assert_eq!((store.zone_name.as_str(), store.damaged().len()), ("UTC", 1));
+}
+
+#[test]
+fn a_minute_that_cannot_be_read_at_all_is_a_gap_and_stops_nothing() {
+    let folder = TempDir::new().unwrap();
+    let store = store(&folder);
+    collect(&store, &mut Cursors::new(), 3);
+    let path = folder.path().join(format!("devices/2027-01-05/{}-0.parquet", NOON / 1_000));
+    fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    store.fold("2027-01-05".parse().unwrap()).unwrap();
+    assert_eq!((energy_wh(&store).0, store.damaged()), (100, vec![path]));
+}
+
+#[test]
+fn a_damaged_line_of_the_log_is_noticed_and_hides_no_alarm_that_another_line_has() {
+    let folder = TempDir::new().unwrap();
+    let path = folder.path().join("log");
+    let mut book = Book::open(&path).unwrap();
+    [0, 2_000].into_iter().for_each(|now_ms| book.review(now_ms, &found(&["p1"], Priority::High)).unwrap());
+    book.review(3_000, &Findings::default()).unwrap();
+    fs::write(&path, fs::read_to_string(&path).unwrap().replacen("p1", "p3", 1)).unwrap();
+    let book = Book::open(&path).unwrap();
+    assert_eq!((listed(&book), book.is_damaged), (vec![(1, false, false)], true));
+}
+
+#[test]
+fn a_calendar_that_is_put_back_holds_back_no_alarm_and_clears_none() {
+    let (folder, deployed) = (TempDir::new().unwrap(), village());
+    let (mut book, mut low) = (Book::open(&folder.path().join("log")).unwrap(), Findings::default());
+    low.add(&["voltage", "f1", "low"], Priority::High, None, 2_000, String::new());
+    for now_ms in [NOON + 10 * MINUTE, NOON, NOON + 2_000] {
+        book.review(now_ms, &low).unwrap();
+    }
+    assert_eq!(listed(&book), [(1, true, false)]);
+
+    let (read, mut findings) = (Unread::default().then(NOON, [("voltage", "f1b1", true)]), Findings::default());
+    let lost = read.then(book.after_every_active_alarm(NOON - MINUTE), [("voltage", "f1b1", false)]);
+    findings.of_unread_voltages(&deployed, &lost);
+    book.review(NOON - MINUTE, &findings).unwrap();
+    assert_eq!(listed(&book), [(1, true, false)]);
+}
+
+#[test]
+fn a_calendar_that_is_far_ahead_removes_only_what_later_dates_have_replaced() {
+    let folder = TempDir::new().unwrap();
+    let store = store(&folder);
+    collect(&store, &mut Cursors::new(), 3);
+    let energy_after = |now| {
+        let end = store.end_of_keeping(Time(now), Duration::from_secs(2 * 86_400)).unwrap();
+        store.expire(end, end).unwrap();
+        energy_wh(&store).0
+    };
+    let record_on = |date: &str| store.fold(date.parse().unwrap()).unwrap();
+    ["2027-01-06", "2028-01-05"].into_iter().for_each(record_on);
+    assert_eq!(energy_after(NOON + 365 * DAY), 150);
+    record_on("2027-01-07");
+    assert_eq!([NOON + 2 * DAY, NOON + 3 * DAY].map(energy_after), [150, 0]);
+}
+
+/// A look at one site, at which bus/f1b1 is silent if anyone has asked it.
+fn one_site(name: &str, state: &str) -> poletop_inspect::api::Sites {
+    let silent = if state == "unreachable" { vec![] } else { vec!["bus/f1b1"] };
+    let site = serde_json::json!({
+        "name": name, "state": state, "home_answers": true, "hosts": [], "latest_revision": 1, "silent_neighbours": [],
+        "silent_gateways": silent, "missing_readings": 0, "failsafes": 0, "presumed": 0,
+    });
+    serde_json::from_value(serde_json::json!({ "revision": 1, "sites": [site], "refresh_ms": 0 })).unwrap()
+}
+
+#[test]
+fn a_gateways_alarm_outlasts_its_move_and_the_loss_of_its_site_and_it_is_not_then_taken_to_answer() {
+    let (folder, deployed) = (TempDir::new().unwrap(), village());
+    let mut book = Book::open(&folder.path().join("log")).unwrap();
+    for (second, site, state) in [(0, "p2", "home"), (2, "p2", "home"), (3, "p1", "home"), (9, "p1", "unreachable")] {
+        let (mut findings, sites) = (Findings::default(), one_site(site, state));
+        findings.of_sites(&deployed, &sites, &[]);
+        book.review(second * 1_000, &findings).unwrap();
+        assert!(deployed.gateways_not_heard(&sites.sites).contains("bus/f1b1"));
+    }
+    assert_eq!(listed(&book), [(1, true, false)]);
+}
