@@ -20,7 +20,8 @@ a relation whose rule is too large is left out, with each that could depend on i
 A rollback to a program that has a rank warns that it was not tried. The first look still takes the seconds that the reference needs to reach its limit. At first that was so for each revision, and a tester
 stopped all alarms with an unrelated put every 10 s. So each process remembers such a rule until the program, or a row that the rule could read, has changed (`a_rule_that_was_too_large_is_tried_again_only_when_what_it_reads_has_changed`).
 
-**Open.** A rank that only just fits is still run again for each revision, so by the code the same stream of puts would stop the looks. `known_issue_b14_an_unrelated_put_does_not_run_a_large_rank_again` shows the work, though not the looks. The reference would have to keep its static views from one revision to the next, or sort.
+A rank that only just fitted was still run again for each revision. Now each process keeps the rows of such static views in the same way, up to 100,000 in all
+(`b14_an_unrelated_put_does_not_run_a_large_rank_again`). A put to what the rank reads must still run it, and a rank over readings is run at every look.
 
 **Cost.** A rank over more than about 10,000 rows is refused, though the boards could run it. A deploy, and a `put` that feeds a sort, each take as long as the slower of the
 plan and that preparation. In a debug build on a busy machine, `check` on Lakeshore took 1.0 s for `curtail.rules` and 4.5 s for

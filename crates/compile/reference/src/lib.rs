@@ -28,6 +28,7 @@ use clause::Clause;
 pub use command::Command;
 pub use depends::Outline;
 pub use explain::{Candidate, Explanation};
+pub use prepare::Recalled;
 pub use run::{Run, Setpoint, Source};
 use skeleton::Skeleton;
 use table::{Cell, Tables};

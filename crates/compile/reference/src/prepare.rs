@@ -7,13 +7,17 @@ use std::sync::{Arc, OnceLock};
 use poletop_language::{
     Diagnostic, Diagnostics, Kind, MAX_STATIC_ROWS, Model, Program, RelationId, Role, RuleId, Stratum, Value,
 };
+use rustc_hash::FxHashSet;
 
 use crate::aggregate::{Levels, levels};
 use crate::clause::Clause;
 use crate::derive::{Derivation, MAX_ROWS, MAX_VISITS, computes};
 use crate::skeleton::Skeleton;
-use crate::table::{Cell, Table, Tables};
+use crate::table::{Cell, Row, Table, Tables};
 use crate::{Failsafes, LeftOut, Reference, Undecided, choose, devices};
+
+/// The rows of some static views, as [`Reference::static_rows`] gave them for the same program and the same rows beneath.
+pub type Recalled = BTreeMap<RelationId, Arc<[Vec<Value>]>>;
 
 /// Why a program cannot be prepared.
 struct Refusal {
@@ -30,18 +34,24 @@ impl From<Diagnostic> for Refusal {
 
 impl<'p> Reference<'p> {
     pub fn prepare(program: &'p Program, model: &'p Model) -> Result<Self, Diagnostics> {
-        Reference::without(program, model, LeftOut::new()).map_err(|refusal| refusal.diagnostic.into())
+        Reference::without(program, model, LeftOut::new(), &Recalled::new())
+            .map_err(|refusal| refusal.diagnostic.into())
     }
 
     /// For looking at a program that is in force, whatever its size. A relation with a rule that pairs too many rows is
     /// [left out](Reference::left_out), and so is each that could depend on it. It takes seconds to find such a rule, so
-    /// those that are `known` to be too large are not tried.
-    pub fn prepare_what_fits(program: &'p Program, model: &'p Model, known: &[RuleId]) -> Result<Self, Diagnostics> {
+    /// those that are `known` to be too large are not tried. Nor are the `recalled` views run again.
+    pub fn prepare_what_fits(
+        program: &'p Program,
+        model: &'p Model,
+        known: &[RuleId],
+        recalled: &Recalled,
+    ) -> Result<Self, Diagnostics> {
         let (mut left_out, mut known) = (LeftOut::new(), known.iter().copied());
         loop {
             let outgrown = match known.next() {
                 Some(rule) => rule,
-                None => match Reference::without(program, model, left_out.clone()) {
+                None => match Reference::without(program, model, left_out.clone(), recalled) {
                     Ok(reference) => return Ok(reference),
                     Err(Refusal { diagnostic, outgrown }) => outgrown.ok_or(diagnostic)?,
                 },
@@ -57,14 +67,23 @@ impl<'p> Reference<'p> {
         }
     }
 
-    fn without(program: &'p Program, model: &'p Model, left_out: LeftOut) -> Result<Self, Refusal> {
+    pub fn static_rows(&self, view: RelationId) -> impl ExactSizeIterator<Item = Vec<Value>> {
+        self.statics[view].rows.iter().map(|row| row.iter().map(|cell| cell.value()).collect())
+    }
+
+    fn without(
+        program: &'p Program,
+        model: &'p Model,
+        left_out: LeftOut,
+        recalled: &Recalled,
+    ) -> Result<Self, Refusal> {
         let is_run = |rule: &RuleId| !left_out.contains_key(&program.rules[*rule].head);
         let varies = |stratum: &&Stratum| {
             stratum.relations.iter().any(|&id| program.relations[id].live || is_output(program, id))
         };
         let (varying, fixed): (Vec<_>, Vec<_>) =
             program.strata.iter().filter(|stratum| stratum.rules.iter().all(is_run)).partition(varies);
-        let mut statics = static_views(program, model, &fixed)?;
+        let mut statics = static_views(program, model, &fixed, recalled)?;
 
         let mut clauses = |form: fn(&'p Program, RuleId) -> Clause<'p>, rules: &[RuleId]| {
             let clauses: Vec<_> = rules.iter().map(|&rule| form(program, rule)).collect();
@@ -92,7 +111,12 @@ fn is_output(program: &Program, relation: RelationId) -> bool {
     matches!(program.relations[relation].kind, Kind::Output { .. })
 }
 
-fn static_views<'p>(program: &'p Program, model: &'p Model, strata: &[&'p Stratum]) -> Result<Tables<'p>, Refusal> {
+fn static_views<'p>(
+    program: &'p Program,
+    model: &'p Model,
+    strata: &[&'p Stratum],
+    recalled: &Recalled,
+) -> Result<Tables<'p>, Refusal> {
     let load = |relation: RelationId| {
         let mut table = Table::default();
         model.rows[relation].iter().for_each(|row| table.insert(row.iter().map(Cell::of).collect()));
@@ -105,6 +129,13 @@ fn static_views<'p>(program: &'p Program, model: &'p Model, strata: &[&'p Stratu
     for stratum in strata {
         let clauses: Vec<_> = stratum.rules.iter().map(|&rule| Clause::whole(program, rule)).collect();
         clauses.iter().for_each(|clause| clause.index(&mut derivation.tables));
+        if let [view] = stratum.relations[..]
+            && let Some(rows) = recalled.get(&view).and_then(|rows| borrow_texts(rows, &derivation.tables))
+        {
+            let table = Arc::make_mut(&mut derivation.tables[view]);
+            rows.into_iter().for_each(|row| table.insert(row));
+            continue;
+        }
         if stratum.sweep {
             let levels = static_levels(program, stratum, &mut derivation.tables)?;
             derivation.sweep(&clauses, &levels);
@@ -122,6 +153,18 @@ fn static_views<'p>(program: &'p Program, model: &'p Model, strata: &[&'p Stratu
         refuse_failure(program, &derivation)?;
     }
     Ok(derivation.tables)
+}
+
+/// `None` if some text is in none of the tables, as one that a rule spells out may not be.
+fn borrow_texts<'p>(rows: &[Vec<Value>], tables: &Tables<'p>) -> Option<Vec<Row<'p>>> {
+    let cells = tables.iter().flat_map(|table| &table.rows).flatten();
+    let texts =
+        FxHashSet::from_iter(cells.filter_map(|&cell| if let Cell::Text(text) = cell { Some(text) } else { None }));
+    let borrow = |value: &Value| match value {
+        Value::Number(number) => Some(Cell::Number(*number)),
+        Value::Text(text) => texts.get(&**text).map(|&text| Cell::Text(text)),
+    };
+    rows.iter().map(|row| row.iter().map(borrow).collect()).collect()
 }
 
 /// Evaluates a static sweep's skeleton on the side, to learn the order of its groups.
