@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_controller::inspect::Question;
-use poletop_language::{Readings, RelationId};
+use poletop_language::{Readings, Relation, RelationId};
 use poletop_plan::NodeId;
 use poletop_protocol::report::{Reading, Report};
 
@@ -30,6 +30,29 @@ impl Prepared {
         let reading =
             report.reading(&input.name, (table, device), input.columns[1..].iter().map(|it| it.name.as_str()));
         reading.filter(|reading| input.admits(&reading.values))
+    }
+
+    /// The state that the gateway would have under this program. It stays if its name and columns do, clamped to its new
+    /// ranges, and otherwise begins at its starts.
+    fn state(&self, in_force: &Prepared, report: &Report, state: RelationId, device: &Arc<str>) -> Option<Reading> {
+        let (relations, before) = (&self.program().relations, in_force.program());
+        let (state, table) = (&relations[state], &relations[relations[state].device_table()?].name);
+        let (columns, old) = (&state.columns[1..], before.relation_named(&state.name).map(|id| &before.relations[id]));
+        let names = |it: &Relation| BTreeSet::from_iter(it.columns.iter().skip(1).map(|it| it.name.clone()));
+        let starts = || Reading {
+            device: device.clone(),
+            age_ms: 0,
+            values: columns.iter().filter_map(|it| it.start).collect(),
+        };
+        if old.is_some_and(|old| !old.is_state() || names(old) != names(state)) {
+            return Some(starts());
+        }
+        let reading = report.reading(&state.name, (table, device), columns.iter().map(|it| it.name.as_str()));
+        let mut reading = reading.or_else(|| old.is_none().then(starts))?;
+        for (value, column) in reading.values.iter_mut().zip(columns) {
+            *value = column.range.map_or(*value, |it| (*value).clamp(it.low, it.high));
+        }
+        Some(reading)
     }
 
     pub fn all_devices(&self) -> impl Iterator<Item = Device<'_>> {
@@ -92,12 +115,10 @@ impl Inspector {
                 continue;
             };
             let input = &relations[relation];
-            let reading = prepared.reading(report, relation, id);
-            // A state that only this program declares would begin at its starts.
-            let is_new = || input.is_state() && world.in_force.program().relation_named(&input.name).is_none();
-            let starts = || input.columns[1..].iter().filter_map(|column| column.start).collect();
-            let reading =
-                reading.or_else(|| is_new().then(|| Reading { device: id.clone(), age_ms: 0, values: starts() }));
+            let reading = match input.is_state() {
+                true => prepared.state(&world.in_force, report, relation, id),
+                false => prepared.reading(report, relation, id),
+            };
             // Counted from the question, so that an age errs old.
             let aged =
                 |it: Reading| Reading { age_ms: it.age_ms.saturating_add(asked.elapsed().as_millis() as u32), ..it };

@@ -2,14 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use poletop_controller::inspect::Question;
 use poletop_keeper::{ProgramText, Snapshot};
-use poletop_language::{CONTROLLER, Column, Gateways, Number, Readings, Role};
+use poletop_language::{CONTROLLER, Column, Gateways, Number, Readings, RelationId, Role};
 use poletop_plan::NodeId;
 use poletop_reference::{Command, Reference, Run, Setpoint, Source};
 
 use crate::api::{self, Comparison, Computed, Difference, Freshness, OutputChange, OutputTotals};
 use crate::doubts::lacking;
 use crate::readings::{Device, Live};
+use crate::survey::Picture;
 use crate::world::{Prepared, World};
 use crate::{Error, Inspector};
 
@@ -23,7 +25,8 @@ pub struct Compared {
     /// The readings of each of the two programs.
     pub live: [Live; 2],
     pub freshness: Freshness,
-    /// By output and device, those of either program that could rest on a reading which is required or not known.
+    /// By output and device, those of either program that could rest on a reading which is required or not known,
+    /// and those that would be behind a gateway that is not heard.
     pub unseen: BTreeSet<(String, String)>,
 }
 
@@ -55,21 +58,69 @@ impl Inspector {
         let outlook =
             |side: usize| programs[side].with_reference(|it| Outlook::of(it, live[side].for_reference(programs[side])));
         let pairs = pair_up([0, 1].map(outlook));
-        let unseen = programs.into_iter().zip(&live).flat_map(|(prepared, live)| {
-            let lacking = lacking(prepared, &devices_as_placed_now(world, prepared), &picture, live);
-            let outputs = prepared.program().relations.iter().enumerate().filter(|(_, it)| it.has_setpoints());
-            prepared.with_reference(|reference| {
-                outputs
-                    .flat_map(|(id, it)| {
-                        reference.first_affecting(id, &lacking).into_iter().map(move |row| (it, row.0))
-                    })
-                    .filter_map(|(output, row)| Some((output.name.clone(), row[0].as_ref()?.as_text()?.to_string())))
-                    .collect::<Vec<_>>()
-            })
-        });
-        let unseen = unseen.collect();
+        let stranded = self.stranded(&picture, other);
+        let mut unseen = BTreeSet::new();
+        for ((prepared, live), stranded) in programs.into_iter().zip(&live).zip([&[][..], &stranded]) {
+            let relations = &prepared.program().relations;
+            let mut lacking = lacking(prepared, &devices_as_placed_now(world, prepared), &picture, live);
+            for &Device { relation, id, .. } in stranded {
+                lacking.extend(relations[relation].kind.is_input().then_some((relation, &**id)));
+                unseen.extend(
+                    relations[relation].has_setpoints().then(|| (relations[relation].name.clone(), id.to_string())),
+                );
+            }
+            unseen.extend(prepared.with_reference(|reference| setpoints_resting_on(reference, &lacking)));
+        }
         Compared { pairs, freshness: live[1].freshness(&picture), live, unseen }
     }
+
+    /// The devices that another grid model moves to a gateway that is not heard, as one that has yet to be installed.
+    fn stranded<'p>(&self, picture: &Picture, other: &'p Prepared) -> Vec<Device<'p>> {
+        let world = picture.world;
+        let now = BTreeMap::from_iter(
+            devices_as_placed_now(world, other).into_iter().map(|it| ((it.relation, it.id), it.gateway)),
+        );
+        let mut moved = Vec::from_iter(
+            other.all_devices().filter(|it| now.get(&(it.relation, it.id)).is_some_and(|&now| now != it.gateway)),
+        );
+        if !moved.is_empty() {
+            let with_work =
+                world.sites.iter().enumerate().flat_map(|(at, site)| site.gateways.iter().map(move |it| (at, it.id)));
+            let heard = BTreeSet::from_iter(
+                with_work.filter(|&(site, it)| picture.report(site, it).is_some()).map(|(_, it)| it),
+            );
+            moved.retain(|device| !heard.contains(&device.gateway));
+        }
+        // One with no work is in no survey. It calls the home of the site that it is to be at.
+        let mut idle: BTreeMap<NodeId, BTreeSet<NodeId>> = BTreeMap::new();
+        for device in moved.iter().filter_map(|&device| at_its_future_site(world, other, device)) {
+            if let Some(&home) = world.sites[device.site].label.hosts.first() {
+                idle.entry(home).or_default().insert(device.gateway);
+            }
+        }
+        let asked = self
+            .post
+            .ask_all(world, idle.into_iter().map(|(home, all)| (home, Question::Gateways(Vec::from_iter(all)))));
+        moved.retain(|device| asked.iter().all(|inquiry| inquiry.report(device.gateway).is_none()));
+        moved
+    }
+}
+
+/// By output and device, those that these readings could affect, at once or by way of a state's first step.
+fn setpoints_resting_on(reference: &Reference, readings: &[(RelationId, &str)]) -> Vec<(String, String)> {
+    let program = reference.program();
+    let affected = |id, readings: &[(RelationId, &str)]| {
+        let rows = reference.first_affecting(id, readings).into_iter();
+        Vec::from_iter(rows.filter_map(|(row, _)| Some(row[0].as_ref()?.as_text()?.to_string())))
+    };
+    let commanded = (0..program.relations.len()).filter_map(|state| Some((state, program.commands_of(state)?)));
+    let states = Vec::from_iter(commanded.map(|(state, commands)| (state, affected(commands, readings))));
+    let states = states.iter().flat_map(|(state, devices)| devices.iter().map(|device| (*state, device.as_str())));
+    let all = Vec::from_iter(readings.iter().copied().chain(states));
+    let outputs = program.relations.iter().enumerate().filter(|(_, it)| it.has_setpoints());
+    outputs
+        .flat_map(|(id, output)| affected(id, &all).into_iter().map(|device| (output.name.clone(), device)))
+        .collect()
 }
 
 /// By output and device. An output that is declared `hold` has a value only while a rule gives it one.
@@ -146,12 +197,14 @@ fn devices_as_placed_now<'p>(world: &World, prepared: &'p Prepared) -> Vec<Devic
         let site = now.model().controller_row(now.program(), now.program().relation_named(table)?, device.id)?;
         Some(Device { site, gateway: NodeId::of(&gateways.name(table, device.id)), ..device })
     };
-    // The two models may order their controllers differently.
-    let future_place = |device: Device<'p>| {
-        let controller = prepared.model().rows[CONTROLLER][device.site][0].as_text()?;
-        Some(Device { site: now.model().row_of(CONTROLLER, controller)?, ..device })
-    };
-    prepared.all_devices().filter_map(|device| present_place(device).or_else(|| future_place(device))).collect()
+    let placed = |device| present_place(device).or_else(|| at_its_future_site(world, prepared, device));
+    prepared.all_devices().filter_map(placed).collect()
+}
+
+/// The two models may order their controllers differently.
+fn at_its_future_site<'p>(world: &World, prepared: &Prepared, device: Device<'p>) -> Option<Device<'p>> {
+    let controller = prepared.model().rows[CONTROLLER][device.site][0].as_text()?;
+    Some(Device { site: world.in_force.model().row_of(CONTROLLER, controller)?, ..device })
 }
 
 fn totals(pairs: &Pairs) -> Vec<OutputChange> {
@@ -225,6 +278,19 @@ mod tests {
         for (rule, expected) in [("next level(C, 0)", 0.0), ("rate level(C, -2)", 3.0), ("rate level(C, 9)", 6.0)] {
             assert_eq!(compared([outlook("rate level(C, 0)", 1), outlook(rule, 1)]), [5.0, expected], "{rule}");
         }
+    }
+
+    #[test]
+    fn a_setpoint_rests_on_a_reading_by_way_of_a_state() {
+        let program = "table unit(id; controller) at controller. input heat(unit; c: number) at unit.
+            state on(unit; x: 0..1 starts 1) at unit. next on(U, 0) if heat(U, C), C > 90.
+            output out(unit; n: number) at unit. failsafe out(U, 0) if unit(U, _). out(U, X) if on(U, X).";
+        let files = [("controller", "id\np"), ("unit", "id,controller\nu,p\nv,p")];
+        let grid = Grid::parse(files.map(|(name, text)| (name.to_owned(), text.to_owned()))).unwrap();
+        let program = check("on.rules", program).unwrap();
+        let (model, heat) = (Model::bind(&program, &grid).unwrap(), program.relation_named("heat").unwrap());
+        let resting = setpoints_resting_on(&Reference::prepare(&program, &model).unwrap(), &[(heat, "u")]);
+        assert_eq!(resting, [("out".to_owned(), "u".to_owned())]);
     }
 
     #[test]

@@ -368,3 +368,39 @@ fn what_rests_on_a_rank_that_is_too_large_to_run_is_unknown_and_all_else_is_seen
     until(|| village.row("total", "f1"), |row| row.len() == 1);
     village.site("p2", |it| it.state == SiteState::Home && it.failsafes == 0);
 }
+
+#[test]
+fn the_effect_on_a_device_that_moves_is_known_only_if_its_new_gateway_is_heard() {
+    let rules = format!("{LIMIT} {OPTIONAL} limit(I, 4) if inverter(I, B, _), voltage(B, _).");
+    let village = Village::start(&rules);
+    let world = village.inspector.world(&village.snapshot).unwrap();
+    let unseen_if_f1b1_is_behind = |gateway: &str| {
+        let (program, mut grid, _) = rig::compile(&rules, poletop_plan::Revision(2));
+        let cell = |line: &str| [("id,", "gateway"), ("f1b1,", gateway)].into_iter().find(|it| line.starts_with(it.0));
+        let buses = grid.sheets["bus"].text().lines().map(|it| format!("{it},{}\n", cell(it).map_or("", |it| it.1)));
+        let buses = poletop_language::Sheet::parse("bus.csv".to_owned(), buses.collect::<String>()).unwrap();
+        grid.sheets.insert("bus".to_owned(), buses.into());
+        let other = crate::world::Prepared::on(program, &grid).unwrap();
+        Vec::from_iter(village.inspector.compare(&world, &other).unseen.into_iter().map(|(_, device)| device))
+    };
+    until(|| unseen_if_f1b1_is_behind(""), Vec::is_empty);
+    until(|| unseen_if_f1b1_is_behind("absent"), |unseen| *unseen == ["f1i0"]);
+}
+
+#[test]
+fn a_state_is_compared_as_its_gateway_would_have_it_under_the_other_program() {
+    let rules = |columns: &str, rest: &str| {
+        format!(
+            "{LIMIT} {OPTIONAL} state cut(inverter; {columns}) at inverter optional.
+            next cut(I, 4{rest}) if inverter(I, B, _), voltage(B, V), V > 2. limit(I, 5 - X) if cut(I, X{rest})."
+        )
+    };
+    let village = Village::start(&rules("x: 0..5 starts 0", ""));
+    let world = village.inspector.world(&village.snapshot).unwrap();
+    for (columns, rest, limit) in [("x: 3..5 starts 4", "", 2.0), ("x: 0..5 starts 1, y: 0..1 starts 0", ", 0", 4.0)] {
+        let (program, grid, _) = rig::compile(&rules(columns, rest), poletop_plan::Revision(2));
+        let other = crate::world::Prepared::on(program, &grid).unwrap();
+        let pair = || village.inspector.compare(&world, &other).pairs[&("limit".to_owned(), "f1i0".to_owned())];
+        until(pair, |pair| pair.map(|it| it.map(|it| it.value)) == [Some(5.0), Some(limit)]);
+    }
+}

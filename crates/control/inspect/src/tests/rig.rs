@@ -151,7 +151,7 @@ impl Village {
     }
 }
 
-fn compile(rules: &str, revision: Revision) -> (Program, Grid, Vec<Slice>) {
+pub fn compile(rules: &str, revision: Revision) -> (Program, Grid, Vec<Slice>) {
     let grid = Grid::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../examples/grids/village")).unwrap();
     let program = poletop_language::check("test.rules", &format!("{TABLES}{rules}")).unwrap();
     let options = poletop_compiler::Options { revision, keepers: vec![KEEPER.to_owned()], ..Default::default() };
