@@ -223,6 +223,23 @@ fn a_second_run_keeps_the_equipment_that_was_set_by_hand_and_drops_what_the_grid
 }
 
 #[test]
+fn what_was_set_by_hand_follows_a_device_to_another_gateway() {
+    let (_folder, out) = scratch();
+    let on = |bus: &str, steady_ms: &str| {
+        let inverters = format!("id,bus,sunspec,steady_ms i1,{bus},one:502,{steady_ms}");
+        init_with(&out, &[("bus", "id,controller b1,p b2,p"), ("inverter", &inverters)]).unwrap();
+    };
+    on("b1", "900");
+    let mut config = gateway_of(&out, "bus/b1");
+    (config.sunspec[0].nominal_v, config.sunspec[0].revert_s) = (Some(120.0), Some(9));
+    config.save(&out.gateway_config("bus/b1")).unwrap();
+
+    on("b2", "");
+    config.sunspec[0].steady_ms = None;
+    assert_eq!(["bus/b1", "bus/b2"].map(|name| gateway_of(&out, name).sunspec), [Vec::new(), config.sunspec]);
+}
+
+#[test]
 fn a_second_run_tells_every_profile_of_new_keepers_and_keeps_its_historian() {
     let (_folder, out) = scratch();
     let first = grid("id,substation,kind s,a,substation");

@@ -111,13 +111,36 @@ fn number<T: FromStr>(row: Row, column: &str) -> Result<Option<T>> {
     row.cell(column).map(parse).transpose()
 }
 
+/// By device, the entries that have left a gateway: as they were configured there, and as the grid gave them.
+#[derive(Default)]
+pub struct Departed(HashMap<String, [EquipmentConfig; 2]>);
+
+impl Departed {
+    /// The lists are one gateway's, as for [`update`].
+    pub fn add(&mut self, configured: &[EquipmentConfig], before: &[EquipmentConfig], from_grid: &[EquipmentConfig]) {
+        for given in before.iter().filter(|given| find(from_grid, &given.device).is_none()) {
+            self.0.extend(find(configured, &given.device).map(|old| (given.device.clone(), [old, given.clone()])));
+        }
+    }
+}
+
+fn find(list: &[EquipmentConfig], device: &str) -> Option<EquipmentConfig> {
+    list.iter().find(|it| it.device == device).cloned()
+}
+
 /// Brings a configuration's list up to date with the grid's. `before` is what the grid gave last time, so whatever
-/// differs from that was set by hand. That stays, unless the grid now gives it.
-pub fn update(configured: &mut Vec<EquipmentConfig>, before: &[EquipmentConfig], from_grid: &[EquipmentConfig]) {
+/// differs from that was set by hand. That stays, unless the grid now gives it, and it follows a device that moves.
+pub fn update(
+    configured: &mut Vec<EquipmentConfig>,
+    before: &[EquipmentConfig],
+    from_grid: &[EquipmentConfig],
+    departed: &Departed,
+) {
     let earlier = std::mem::take(configured);
-    let find = |list: &[EquipmentConfig], device: &str| list.iter().find(|it| it.device == device).cloned();
     for new in from_grid.iter().cloned() {
-        let [old, given] = [&earlier, before].map(|list| find(list, &new.device).unwrap_or_default());
+        let moved = departed.0.get(&new.device).filter(|_| find(&earlier, &new.device).is_none()).cloned();
+        let [old, given] =
+            moved.unwrap_or_else(|| [&earlier, before].map(|list| find(list, &new.device).unwrap_or_default()));
         configured.push(EquipmentConfig {
             unit: merge(new.unit, old.unit, given.unit),
             timeout_ms: old.timeout_ms,

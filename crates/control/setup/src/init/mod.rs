@@ -81,8 +81,9 @@ pub fn init(
         issued += usize::from(writer.controller_credentials(member)?);
         writer.controller_config(member, &membership)?;
     }
+    let departed = writer.departed(before.values(), &gateways)?;
     gateways.par_iter().try_for_each(|gateway| {
-        writer.gateway(gateway, before.get(&gateway.name).unwrap_or(&GatewayPlan::default()))
+        writer.gateway(gateway, before.get(&gateway.name).unwrap_or(&GatewayPlan::default()), &departed)
     })?;
     writer.operators(&membership)?;
     let grid = with_addresses(grid, placed.iter().map(|at| at.peers.known_as.as_str()))?;

@@ -1,6 +1,7 @@
 //! The keys, configurations and profiles, each left as it is where it will still do.
 
 use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::path::Path;
 
 use crate::{Member, Membership};
@@ -10,6 +11,7 @@ use poletop_trust::{Access, Authority, Credentials, Identity, KeeperApi, Profile
 
 use poletop_edge::config::{Config, Peer};
 
+use super::equipment::Departed;
 use super::{Addresses, Endpoint, GatewayPlan, Layout, Options, equipment, layout};
 
 pub struct Writer<'a> {
@@ -78,15 +80,35 @@ impl Writer<'_> {
         Config { listen, api, keepers, contacts, link, gateway, ..Config::read(&path)? }.save(&path)
     }
 
+    /// Of the SunSpec devices and of the others, those that each of these gateways no longer has.
+    pub fn departed<'p>(
+        &self,
+        before: impl Iterator<Item = &'p GatewayPlan>,
+        now: &[GatewayPlan],
+    ) -> Result<[Departed; 2]> {
+        let (now, mut departed) =
+            (HashMap::<_, _>::from_iter(now.iter().map(|it| (&it.name, it))), <[Departed; 2]>::default());
+        for before in before {
+            let (path, nothing) = (self.out.gateway_config(&before.name), GatewayPlan::default());
+            let now = now.get(&before.name).copied().unwrap_or(&nothing);
+            if (&before.sunspec, &before.modbus) != (&now.sunspec, &now.modbus) && path.exists() {
+                let config = gateway::Config::read(&path)?;
+                departed[0].add(&config.sunspec, &before.sunspec, &now.sunspec);
+                departed[1].add(&config.modbus, &before.modbus, &now.modbus);
+            }
+        }
+        Ok(departed)
+    }
+
     /// `before` is its plan for the grid that `init` was last given.
-    pub fn gateway(&self, plan: &GatewayPlan, before: &GatewayPlan) -> Result<()> {
+    pub fn gateway(&self, plan: &GatewayPlan, before: &GatewayPlan, departed: &[Departed; 2]) -> Result<()> {
         let (name, path) = (&plan.name, self.out.gateway_config(&plan.name));
         self.credentials(&self.out.gateway_credentials(name), &Identity::gateway(name), None)?;
         let earlier = path.exists().then(|| gateway::Config::read(&path)).transpose()?;
         let mut config = earlier.clone().map_or_else(|| self.new_gateway_config(plan), Ok)?;
         config.contacts = plan.contacts.iter().filter_map(|contact| self.peer(contact)).collect();
-        equipment::update(&mut config.sunspec, &before.sunspec, &plan.sunspec);
-        equipment::update(&mut config.modbus, &before.modbus, &plan.modbus);
+        equipment::update(&mut config.sunspec, &before.sunspec, &plan.sunspec, &departed[0]);
+        equipment::update(&mut config.modbus, &before.modbus, &plan.modbus, &departed[1]);
         if earlier.as_ref() == Some(&config) { Ok(()) } else { config.save(&path) }
     }
 

@@ -1,0 +1,13 @@
+# `init` dropped what was set by hand when a device moved to another gateway
+
+**How it showed.** An inverter's `nominal_v` and `revert_s` were in no file afterwards. The same tester saw that the gateway's systemd unit closed its folder to the group that may use its socket.
+
+**Found by** a tester.
+
+**Cause.** `init` looked for a device's settings only in the same gateway's old file.
+
+**Fix.** It first reads the entries of devices that leave a gateway, and carries their settings over. The unit's folder has the mode 0750.
+
+**Cost.** The gateway's group can read its state file, though not its key.
+
+**Test.** `what_was_set_by_hand_follows_a_device_to_another_gateway`. The unit has no test.
