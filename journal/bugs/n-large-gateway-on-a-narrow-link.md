@@ -11,9 +11,13 @@ And with 300 on any link, `why` often said that a healthy device was presumed to
 **Fix.** A reply still goes all at once, but is kept for 5 s, and what it lacks is asked for a window at a time. The host asks nothing and counts no try while its pieces are coming.
 Long pages of history are [deflated](n-historian-slow-to-catch-up.md). Every question to a large gateway gets the same time, and `why` falls back on the survey for what is in force.
 
-**Cost.** A lost piece of a reply is asked for after 150 ms at the soonest.
+A page that took longer than a keeper waits was still never fetched. The host replied a second after the keeper had given up, so it was taken for silent too. Now it replies within 3.5 s,
+says that the page is under way, and keeps the page for 90 s when it comes. The historian asks again in the same round. A report of the present of over 15 kB is deflated too.
 
-**Open.** A keeper waits only 4 s, and a host 5 s, so a gateway whose report takes longer than about 2 s on its link is still seen badly (`known_issue_a_report_that_takes_many_seconds_on_its_link_is_heard`).
-Left to try: deflating reports of the present too, and asking such a gateway for some of its devices at a time.
+**Cost.** A lost piece of a reply is asked for after 150 ms at the soonest. A host keeps one slow page for each gateway, and a slow gateway lengthens the historian's round for all.
+
+**Open.** A report of the present that takes over 3.5 s even when it is deflated is not waited for, so that gateway is shown as not heard (`known_issue_a_report_that_takes_many_seconds_on_its_link_is_heard`).
+It is not kept for the next look as a page is, since its readings would by then be several times as old as control allows. A longer wait would hold up every look at that site. Left to try: asking for some of its devices at a time.
 
 **Test.** `a_long_report_gets_through_a_narrow_link_that_drops_the_end_of_every_burst` and `a_gateway_is_not_given_up_while_its_report_is_coming`.
+Then `a_page_that_takes_many_seconds_on_its_link_is_fetched_and_each_reply_is_in_time` and `a_page_that_is_under_way_is_asked_for_again_in_the_same_round`.

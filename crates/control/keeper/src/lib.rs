@@ -113,6 +113,8 @@ pub struct Keeper {
     archived: Revision,
     rollout: Rollout,
     alarms: VecDeque<String>,
+    /// Which leader was last told of them, and when.
+    told_alarms: Option<(NodeId, Instant)>,
 }
 
 /// What is known of another keeper.
@@ -141,6 +143,8 @@ struct Peer {
     lacked_room_at: Option<Instant>,
     /// When it last said how much memory it has to spare, and how much that was.
     spare: Option<(Instant, usize)>,
+    /// When it last told of its alarms, and what they were.
+    alarms: Option<(Instant, Vec<String>)>,
 }
 
 impl Keeper {
@@ -182,6 +186,7 @@ impl Keeper {
             archived: MAX_REVISION,
             rollout: Rollout::default(),
             alarms: VecDeque::new(),
+            told_alarms: None,
         };
         if found.unreadable > 0 {
             keeper.alarm(format!("{} of the {} records on its disk could not be read", found.unreadable, disk.len()));
@@ -261,6 +266,7 @@ impl Keeper {
         self.tick_raft();
         self.tick_parcels();
         self.tick_room();
+        self.tell_alarms();
         self.tick_disk();
         if !self.disk.is_busy() {
             self.tick_asking();
@@ -297,6 +303,7 @@ impl Keeper {
                 }
             }
             Body::Spare(bytes) => self.peers.entry(from).or_default().spare = Some((self.now, bytes)),
+            Body::Alarms(alarms) => self.hear_alarms(from, &alarms),
             Body::NoRoom => self.hear_no_room(from),
         }
         self.send_pieces();

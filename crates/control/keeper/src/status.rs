@@ -1,16 +1,20 @@
 //! How a keeper stands, in words for an operator. It can say this with no leader, which is when it matters most.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use poletop_plan::{Contact, DeviceName, Revision};
+use poletop_plan::{Contact, DeviceName, NodeId, Revision};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::ledger::{Hold, Incarnation};
-use crate::wire::Standing;
+use crate::text::shortened;
+use crate::wire::{Body, Standing};
 use crate::{Action, Keeper, ProgramText, Record, Snapshot, Unavailable};
 
 const ALARMS_KEPT: usize = 8;
+const TELL_ALARMS_EVERY: Duration = Duration::from_secs(10);
+const TOLD_ALARM_BYTES: usize = 500;
 
 /// One keeper's own view. Only a leader's is up to date.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -138,7 +142,7 @@ impl Keeper {
             held: ledger.custody.holds().map(held).collect(),
             revoked: content.revoked_names().map(str::to_owned).collect(),
             revoked_operators: content.revoked_operators.clone(),
-            alarms: self.alarms.iter().cloned().chain(ledger.alarms()).collect(),
+            alarms: self.all_alarms(),
         }
     }
 
@@ -203,11 +207,40 @@ impl Keeper {
 
     /// For the log, and for `status`.
     pub fn alarm(&mut self, what: String) {
-        let alarm = format!("keeper {}: {what}", self.name);
+        let alarm = self.as_an_alarm(&what);
         self.alarms.retain(|earlier| *earlier != alarm);
         self.alarms.truncate(ALARMS_KEPT - 1);
         self.alarms.push_front(alarm.clone());
         self.actions.push_back(Action::Alarm(alarm));
+    }
+
+    fn as_an_alarm(&self, what: &str) -> String {
+        format!("keeper {}: {what}", self.name)
+    }
+
+    fn all_alarms(&self) -> Vec<String> {
+        let told = self.peers.values().filter_map(|peer| peer.alarms.as_ref());
+        let told = told.filter(|(at, _)| self.now - *at < 4 * TELL_ALARMS_EVERY).flat_map(|(_, alarms)| alarms);
+        let overdue = self.alarms_of_overdue_facts().map(|what| self.as_an_alarm(what));
+        let (all, mut listed) = (self.alarms.iter().chain(told).cloned().chain(overdue), BTreeSet::new());
+        all.chain(self.ledger().alarms()).filter(|alarm| listed.insert(alarm.clone())).collect()
+    }
+
+    /// Operators and the historian see only the leader's status.
+    pub(crate) fn tell_alarms(&mut self) {
+        let Some(leader) = self.leader().map(Contact::id).filter(|&leader| leader != self.me) else { return };
+        let is_due = self.told_alarms.is_none_or(|(to, at)| to != leader || self.now - at >= TELL_ALARMS_EVERY);
+        if is_due && !self.alarms.is_empty() {
+            self.told_alarms = Some((leader, self.now));
+            self.send(leader, Body::Alarms(self.alarms.iter().map(|it| shortened(it, TOLD_ALARM_BYTES)).collect()));
+        }
+    }
+
+    /// A keeper speaks only of itself.
+    pub(crate) fn hear_alarms(&mut self, from: NodeId, alarms: &[String]) {
+        let Some(own) = self.contact_of(from).map(|keeper| format!("keeper {}: ", keeper.name)) else { return };
+        let alarms = alarms.iter().filter(|it| it.starts_with(&own) && it.len() <= 2 * TOLD_ALARM_BYTES);
+        self.peers.entry(from).or_default().alarms = Some((self.now, alarms.take(ALARMS_KEPT).cloned().collect()));
     }
 
     /// For what may be found again many times a second.

@@ -9,6 +9,7 @@ use crate::ledger::{GridModel, ModelHash};
 
 pub struct Directory {
     pub model: ModelHash,
+    pub device_count: usize,
     /// By gateway.
     devices: BTreeMap<NodeId, Vec<DeviceName>>,
     controllers: BTreeMap<NodeId, Contact>,
@@ -21,11 +22,16 @@ impl Directory {
         for ((table, id), gateway) in Gateways::of_all_devices(&grid) {
             devices.entry(NodeId::of(&gateway)).or_default().push(DeviceName { table: table.into(), id: id.into() });
         }
-        Directory { model: model.hash, devices, controllers: controllers(&grid).unwrap_or_default() }
+        let device_count = devices.values().map(Vec::len).sum();
+        Directory { model: model.hash, device_count, devices, controllers: controllers(&grid).unwrap_or_default() }
     }
 
     pub fn devices_of(&self, gateway: NodeId) -> impl Iterator<Item = &DeviceName> {
         self.devices.get(&gateway).into_iter().flatten()
+    }
+
+    pub fn all_devices(&self) -> impl Iterator<Item = &DeviceName> {
+        self.devices.values().flatten()
     }
 
     pub fn contacts(&self, controllers: &[NodeId]) -> Vec<Contact> {

@@ -3,7 +3,8 @@
 //! They are tried all together first. If the program would be refused without them, each half is tried, and so on. So
 //! one fact that cannot end yet, which is called *overdue*, does not keep the others in force.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use poletop_plan::Revision;
@@ -23,7 +24,8 @@ pub struct Lifetimes {
     case: (Revision, Vec<Revision>),
     /// The groups of those facts that are still to be tried, the next one last.
     untried: Vec<Vec<Revision>>,
-    overdue: BTreeSet<Revision>,
+    /// Each with its alarm.
+    overdue: BTreeMap<Revision, String>,
 }
 
 impl Lifetimes {
@@ -34,6 +36,11 @@ impl Lifetimes {
 }
 
 impl Keeper {
+    /// These last for as long as their facts do, however many alarms come after them.
+    pub(crate) fn alarms_of_overdue_facts(&self) -> impl Iterator<Item = &String> {
+        self.desk.lifetimes.overdue.values().filter(|_| self.is_leader())
+    }
+
     /// Goes before operators' changes.
     pub(super) fn end_facts(&mut self) -> bool {
         let ledger = self.ahead();
@@ -48,11 +55,11 @@ impl Keeper {
         let case = (ledger.content.planned, over);
         let lifetimes = &mut self.desk.lifetimes;
         if lifetimes.case != case {
-            lifetimes.overdue.retain(|fact| case.1.contains(fact));
+            lifetimes.overdue.retain(|fact, _| case.1.contains(fact));
             lifetimes.untried = Vec::from_iter((!case.1.is_empty()).then(|| case.1.clone()));
             lifetimes.case = case;
         }
-        let has_news = |group: &Vec<Revision>| group.iter().any(|fact| !lifetimes.overdue.contains(fact));
+        let has_news = |group: &Vec<Revision>| group.iter().any(|fact| !lifetimes.overdue.contains_key(fact));
         if let Some(next) = lifetimes.untried.iter().rposition(has_news) {
             let facts = lifetimes.untried.remove(next);
             self.start_job(Task::End(facts.clone()), Purpose::End(facts));
@@ -81,10 +88,11 @@ impl Keeper {
         match (result, &facts[..]) {
             (Ok(product), _) => self.save(vec![(None, self.record(what))], product),
             (Err(reason), &[fact]) => {
-                if self.desk.lifetimes.overdue.insert(fact) {
-                    self.alarm(format!(
-                        "the {what} is put off, because the program was not compiled without it:\n{reason}"
-                    ));
+                if let Entry::Vacant(overdue) = self.desk.lifetimes.overdue.entry(fact) {
+                    let alarm =
+                        format!("the {what} is put off, because the program was not compiled without it:\n{reason}");
+                    overdue.insert(alarm.clone());
+                    self.alarm(alarm);
                 }
             }
             (Err(_), _) => {

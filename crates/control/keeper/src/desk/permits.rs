@@ -152,6 +152,9 @@ impl Keeper {
         if self.desk.permits.waiting().next().is_none() {
             return false;
         }
+        if self.forget_removed_devices() {
+            return true;
+        }
         self.note_who_has_work();
         // What a holder has sent must be logged before its device is freed.
         let sent = self.news_of_commands();
@@ -160,6 +163,14 @@ impl Keeper {
             return false;
         }
         self.log_letting_go() || self.log_permits() || has_logged
+    }
+
+    /// Only requests add to what is known of devices, so this comes before they are gone through.
+    fn forget_removed_devices(&mut self) -> bool {
+        self.update_directory();
+        let Some(directory) = &self.desk.permits.office.directory else { return false };
+        let devices = self.ahead().custody.to_forget(directory.device_count, directory.all_devices());
+        !devices.is_empty() && self.propose_for(Vec::new(), Step::Forget(devices), None)
     }
 
     /// A gateway searches until its first assignment comes. Such a search must not be answered by some later revision.

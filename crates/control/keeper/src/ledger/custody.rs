@@ -16,6 +16,8 @@ use super::{Content, Edit};
 /// A stolen gateway could name any number of outputs, so only a device's latest commands are kept, and none with a longer name.
 const MOST_COMMANDS: usize = 256;
 pub const LONGEST_OUTPUT: usize = 1_024;
+/// Commands and states are kept for this many more devices than the grid model has, in case those are put back.
+const MOST_REMOVED: usize = 1_000;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Custody {
@@ -78,6 +80,30 @@ impl Custody {
             *speaker = gateway;
             command.merge_into(known);
             known.drain(..known.len().saturating_sub(MOST_COMMANDS));
+        }
+    }
+
+    /// Of the devices that are neither `in_the_model` nor held, those last heard of longest ago, once there are too many.
+    pub fn to_forget<'a>(&self, count: usize, in_the_model: impl Iterator<Item = &'a DeviceName>) -> Vec<DeviceName> {
+        if self.commands.len().max(self.states.len()) <= count + self.holds.len() + MOST_REMOVED {
+            return Vec::new();
+        }
+        let present = BTreeSet::from_iter(in_the_model);
+        let known = BTreeSet::from_iter(self.commands.keys().chain(self.states.keys()));
+        let mut removed = Vec::from_iter(known.into_iter().filter(|it| !present.contains(it) && !self.is_held(it)));
+        removed.sort_by_cached_key(|device| {
+            let stamp = self.commands_of(device).iter().map(|command| command.stamp).max();
+            (stamp, self.states_of(device).iter().map(|&(number, _)| number).max())
+        });
+        removed.truncate(removed.len().saturating_sub(MOST_REMOVED / 2));
+        removed.into_iter().cloned().collect()
+    }
+
+    pub fn forget(&mut self, devices: &[DeviceName]) {
+        for device in devices {
+            self.commands.remove(device);
+            self.states.remove(device);
+            self.unclaimed.remove(device);
         }
     }
 

@@ -111,6 +111,8 @@ pub enum Step {
         revocation: OperatorRevocation,
         unix_s: u64,
     },
+    /// Drops the commands and states of these devices, which are long gone.
+    Forget(Vec<DeviceName>),
 }
 
 /// Changes that were compiled together. Being one step, they are only ever planned together.
@@ -262,6 +264,7 @@ impl Ledger {
             }
             Step::LetGo(words) => Arc::make_mut(&mut self.custody).let_go(&words),
             Step::Sent(sent) => Arc::make_mut(&mut self.custody).note_sent(sent),
+            Step::Forget(devices) => Arc::make_mut(&mut self.custody).forget(&devices),
             Step::Recall { revocation, unix_s } => self.recall(revocation, unix_s),
         }
     }

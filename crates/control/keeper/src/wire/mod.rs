@@ -66,6 +66,8 @@ pub enum Body {
     NoRoom,
     /// To a leader: the bytes of memory that its author has to spare.
     Spare(usize),
+    /// To a leader: its author's own.
+    Alarms(Vec<String>),
 }
 
 /// Comes back with the answer.

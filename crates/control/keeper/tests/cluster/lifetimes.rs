@@ -116,3 +116,18 @@ fn a_fact_ends_though_the_compiler_stalls_when_it_is_due() {
     cluster.run_for(seconds(10));
     assert!(cluster.boards[leader].stalls == 0 && !cluster.has(BRIEF));
 }
+
+#[test]
+fn the_status_has_a_fact_that_cannot_end_however_many_alarms_follow_and_has_each_followers_alarms() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(put("ceiling feeder=f2 pu=0"));
+    cluster.save(put_for(BRIEF, Some(10)));
+    cluster.save(deploy("inverse.rules", &format!("{CURTAIL} inverse(F, 1 / Pu) if ceiling(F, Pu).")));
+    cluster.run_for(seconds(20));
+    let leader = cluster.settle(3);
+    (0..9).for_each(|nth| cluster.boards[leader].keeper.as_mut().unwrap().alarm(nth.to_string()));
+    cluster.boards[(leader + 1) % 3].keeper.as_mut().unwrap().alarm("it is a follower".to_owned());
+    cluster.run_for(seconds(60));
+    let alarms = cluster.boards[leader].keeper.as_ref().unwrap().status().alarms;
+    assert_eq!(["is put off", "it is a follower"].map(|words| alarms.iter().any(|it| it.contains(words))), [true; 2]);
+}

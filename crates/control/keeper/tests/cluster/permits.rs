@@ -305,3 +305,25 @@ fn numbers_rise_though_every_keeper_is_restored_from_a_backup() {
     cluster.settle(3);
     assert!(cluster.permit(OLD).number > before, "if the gateway has lost its disk too, its versions would fall");
 }
+
+#[test]
+fn the_commands_of_only_the_last_few_hundred_removed_devices_are_kept() {
+    let device = |nth: u64| DeviceName { table: "inverter".into(), id: format!("x{nth}").into() };
+    let rows = String::from_iter((0..2_000).map(|nth| format!("x{nth},f1b5,1\n")));
+    let with_them = || grid_with("inverter", |text| format!("{text}{rows}"));
+    let mut cluster = Cluster::of(3);
+    cluster.save(with_them());
+    cluster.permit(OLD);
+    let command = |nth| SentCommand { device: device(nth), output: "close".into(), stamp: 1 + nth, in_force: None };
+    let sent = Some(SentCommands { commands: (0..2_000).map(command).collect(), signature: OLD.into() });
+    assert_eq!(cluster.ask(OLD, PermitRequest { sent, ..at_a_start() }).unwrap().commands.len(), 2_000);
+
+    cluster.save(grid_with("inverter", str::to_owned));
+    let held = cluster.permit(OLD);
+    assert_eq!(held.commands.len(), 2_000, "they are still held");
+    cluster.say_let_go(OLD, OLD, held.number);
+    cluster.permit(OLD);
+    cluster.save(with_them());
+    let kept = cluster.permit(OLD).commands;
+    assert_eq!((kept.len(), kept.iter().map(|it| it.stamp).min()), (500, Some(1_501)));
+}

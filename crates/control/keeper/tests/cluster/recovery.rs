@@ -416,3 +416,18 @@ fn a_slice_carries_the_very_statement_that_the_administrator_signed() {
     let carried = slices.flat_map(|slice| slice.revoked_operators(poletop_plan::Memory::UNLIMITED)).next().unwrap();
     assert_eq!(carried.statement(), Change::RevokeOperator { operator: "b\"ob".into() }.statement("<b\"ob>"));
 }
+
+#[test]
+#[should_panic(expected = "it was called saved")]
+fn known_issue_keepers_whose_disks_are_all_empty_hear_of_the_loss_before_they_save_a_deploy() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(put(LOW));
+    cluster.crash(0..3);
+    cluster.boards.iter_mut().for_each(|board| board.disk.clear());
+    cluster.plans.retain(|&revision, _| revision > Revision(1));
+    cluster.run_for(seconds(1));
+    cluster.unheard_until = cluster.now + seconds(1);
+    cluster.start(0..3);
+    let revision = cluster.save(Change::deploy(Some(program("again.rules", CURTAIL)), Some(&grid())));
+    assert!(revision > 2, "it was called saved, as revision {revision}");
+}

@@ -1,0 +1,13 @@
+# A follower's alarms reached nobody, and a ninth alarm cleared the first
+
+**How it showed.** A follower could not compile the saved revision, and neither `status` nor the historian said so. With nine facts that could not end, the alarm of the first was logged as cleared.
+
+**Found by** a tester.
+
+**Cause.** With a leader, only its own status is shown, and that had its own last eight alarms.
+
+**Fix.** A follower that has alarms tells its leader every 10 s, and the leader's status has them. It also has each fact that is overdue, for as long as it is.
+
+**Cost.** A new kind of message between keepers. A follower's alarm may be missing for a moment after an election.
+
+**Test.** `the_status_has_a_fact_that_cannot_end_however_many_alarms_follow_and_has_each_followers_alarms`.
