@@ -239,6 +239,19 @@ fn a_gateway_asks_once_more_before_its_leases_end_however_slow_its_pace() {
     assert!(matches!(ages[..], [_, LAST_CALL]), "{ages:?}");
 }
 
+/// The host replies to the first ask with nothing fresher, and its next answer is lost.
+#[test]
+fn a_gateway_makes_its_last_call_though_its_host_has_replied() {
+    let mut rig = gateways_rig();
+    (rig.alive, rig.out.is_strained, rig.out.queueing) = ([false; HOSTS], true, LEASE);
+    let oldest = rig.edge.believed().unwrap().frame.oldest;
+    rig.run_until(LEASE, |rig| rig.edge.hedge.stage().is_some());
+    rig.echoes[0] = rig.out.sent.last().unwrap().note.number;
+    rig.say(0, None);
+    let ages = Vec::from_iter(rig.run(oldest + LEASE - rig.out.now).into_iter().map(|sent| sent.at - oldest));
+    assert_eq!(ages, [LAST_CALL]);
+}
+
 #[test]
 fn a_gateway_asks_a_reserve_whose_answers_are_fuller_than_those_of_its_first_host() {
     let mut rig = gateways_rig();
