@@ -70,3 +70,16 @@ After the fixes another tester played 20 schedules once, with the stricter judge
 | chaos | P4: [a setpoint came back](bugs/n-setpoint-goes-back-after-failover.md), once, at five outputs. Two more runs did not show it. |
 | slow | P45 (2): timers were late behind one slow pole, as they were on `d39087b` |
 | amnesia, basic, crashes, dips, grid, harsh, keepers, network, outages, power, queues, returns, seats, shapes, three, timers, wild | none |
+
+## A fourth time
+
+On `8a4775ea` a tester who had written none of the code played all 22 schedules once, on the seeds 1101 to 1122, with `run-all`'s sizes. None was void.
+
+| schedule | broken |
+| --- | --- |
+| known | P10 (189) and P15 (22), by [E10](bugs/e10-restart-with-no-host.md); P45 (11), by [long links](bugs/n-long-links-defeat-failover.md) |
+| slow | P45 (2): timers were late behind one slow pole |
+| the other twenty | none |
+
+`control-room` found nothing false in 3,753 values. The tester wrote `rest` for the promises that the judge does not see. It broke P58: a site's only gateway
+that died together with its pole raised no alarm of its own, though the pole and the fail-safe did.

@@ -4,118 +4,122 @@ Taken from the brief and the documents of commit 88f3375, by someone who has not
 the brief, the brief stands: see the [last section](#where-the-documents-promise-less-than-the-brief). [The outside check](outside-check.md) judges many of these,
 by these numbers. A *probe* is a program whose setpoints spell out the readings, the program and the facts that they came from.
 
+The last column says what checks each promise. `run` with a schedule and `rest` with a case are in [`testbed/checks/outside`](../testbed/checks/outside/README.md),
+and `control-room` is beside that. All three use real processes. Any other name is a test that `scripts/test` runs. A check does not mean that the promise
+always holds: [the known issues](../README.md#known-issues) say where it does not.
+
 ## The brief, in its own words
 
-| | promise | how an outsider checks it |
-| --- | --- | --- |
-| P1 | "Once inputs stop changing for 2 s with all controllers reachable, every issued setpoint equals a central reference run of the program on those inputs, within 3 s." | Heal everything and hold readings still. From 5 s on, compare what each device holds with a reference of your own. |
-| P2 | "No setpoint is ever computed from inputs older than 2 s or from a mix of program versions; a controller missing fresh inputs applies the program's declared fail-safe value instead." | A probe gives the time of its oldest reading, and the edition at each stage. Silence a sensor, and look for the fail-safe. |
-| P3 | "A program version or operator fact counts as saved only when acknowledged, meaning it is on disk at two controllers; it then survives any single crash." | Save while keepers are killed, and one loses its disk. Every acknowledged change must be in `history` and `facts` afterwards. |
-| P4 | "Each inverter receives setpoints in increasing version order and never a duplicate actuation after failover." | Keep every write that each device gets, through every restart, lost disk and change of grid. |
-| P5 | "Measurements arrive every 200 ms per device and corrective setpoints must land within one second." | Step one bus over 1.05. Time the cut at the feeder's last inverter. |
-| P6 | "after a storm, 3% of controllers restart at once and their facts and rules must be rehomed without double actuation." | Kill 3%. While they are down their devices must get computed setpoints, with the right facts, within P5 and P4. |
+| | promise | how an outsider checks it | checked by |
+| --- | --- | --- | --- |
+| P1 | "Once inputs stop changing for 2 s with all controllers reachable, every issued setpoint equals a central reference run of the program on those inputs, within 3 s." | Heal everything and hold readings still. From 5 s on, compare what each device holds with a reference of your own. | `run`, every schedule |
+| P2 | "No setpoint is ever computed from inputs older than 2 s or from a mix of program versions; a controller missing fresh inputs applies the program's declared fail-safe value instead." | A probe gives the time of its oldest reading, and the edition at each stage. Silence a sensor, and look for the fail-safe. | `run`, every schedule |
+| P3 | "A program version or operator fact counts as saved only when acknowledged, meaning it is on disk at two controllers; it then survives any single crash." | Save while keepers are killed, and one loses its disk. Every acknowledged change must be in `history` and `facts` afterwards. | `run`, every schedule |
+| P4 | "Each inverter receives setpoints in increasing version order and never a duplicate actuation after failover." | Keep every write that each device gets, through every restart, lost disk and change of grid. | `run`, every schedule |
+| P5 | "Measurements arrive every 200 ms per device and corrective setpoints must land within one second." | Step one bus over 1.05. Time the cut at the feeder's last inverter. | `run` basic, slow |
+| P6 | "after a storm, 3% of controllers restart at once and their facts and rules must be rehomed without double actuation." | Kill 3%. While they are down their devices must get computed setpoints, with the right facts, within P5 and P4. | `run` basic, crashes |
 
 ## Setpoints
 
-| | promise | where | how an outsider checks it |
-| --- | --- | --- | --- |
-| P7 | Even while readings move, each setpoint is the reference's on one cut of real readings. No reading counts twice, and there are no phantoms. | README, promises.md; the brief's "churn storms" | A probe compares a reading on the way up with itself on the way down, and counts readings. Oscillate a voltage. |
-| P8 | A setpoint is computed under one revision: the program, grid and facts of the revision that it names, which was saved. | promises.md, glossary.md | A probe gives its edition, facts and members. Compare with `history`. |
-| P9 | A lease ends at most 2 s after its oldest reading. No `rule` value is sent after its lease. | ARCHITECTURE, driver-socket.md | Compare `expires` of each write and renewal with the probe's time. |
-| P10 | When a lease ends, a running gateway writes the declared fail-safe, with no controller alive. | gateway.md, promises.md | Cut gateways off. Time the `lapse`, and check its value. |
-| P11 | A missing required reading, or one out of range, sends what could depend on it to fail-safe within 2 s. | language.md | Silence or break one voltage sensor. |
-| P12 | A failure or a silent sensor reaches only the setpoints that could depend on it. | promises.md, language.md | Fail one feeder. Watch the others. |
-| P13 | At each device and output the revision never goes down. | promises.md, failover.md | As P4. |
-| P14 | A value in force is renewed, not written again. | failover.md | Look for two equal writes in a row. |
-| P15 | Equipment has one writer, its gateway. | ARCHITECTURE, promises.md | Move a device that two gateways can reach. The old one must not write after the new one. |
-| P16 | After any start a gateway writes nothing for 2 s. | gateway.md | Time the first write. |
-| P17 | A gateway that is stopped by SIGTERM writes the fail-safe at once, and leaves a `hold` output alone. | gateway.md | Send it. |
-| P18 | Failover needs no keeper. With every keeper down control goes on, and a controller can reboot. | promises.md, keepers.md | Kill all keepers, and restart a pole. |
-| P19 | Any one living host of a site serves it. A controller's restart, or its replacement with an empty disk, costs no setpoint. | failover.md, operations.md | Restart controllers one at a time. |
-| P20 | Oscillating inputs cannot multiply traffic. Fan-in is spread over a tree. | ARCHITECTURE; the brief's "what breaks" | Count packets with and without oscillation. |
-| P21 | No promise depends on wall clocks. | promises.md | Step the calendars of nodes. |
-| P22 | The traffic of an overload or of slow links dies away within a second or two of healing. | failover.md | Starve the nodes of CPU, relieve them, and judge P1. |
-| P23 | Arithmetic is exact to six places. Controllers agree with `poletop eval` to the last digit, for every valid program. | language.md, promises.md | Compare with an interpreter of your own, on many programs. |
+| | promise | where | how an outsider checks it | checked by |
+| --- | --- | --- | --- | --- |
+| P7 | Even while readings move, each setpoint is the reference's on one cut of real readings. No reading counts twice, and there are no phantoms. | README, promises.md; the brief's "churn storms" | A probe compares a reading on the way up with itself on the way down, and counts readings. Oscillate a voltage. | `run`, every schedule |
+| P8 | A setpoint is computed under one revision: the program, grid and facts of the revision that it names, which was saved. | promises.md, glossary.md | A probe gives its edition, facts and members. Compare with `history`. | `run`, every schedule |
+| P9 | A lease ends at most 2 s after its oldest reading. No `rule` value is sent after its lease. | ARCHITECTURE, driver-socket.md | Compare `expires` of each write and renewal with the probe's time. | `run`, every schedule |
+| P10 | When a lease ends, a running gateway writes the declared fail-safe, with no controller alive. | gateway.md, promises.md | Cut gateways off. Time the `lapse`, and check its value. | `run`, every schedule |
+| P11 | A missing required reading, or one out of range, sends what could depend on it to fail-safe within 2 s. | language.md | Silence or break one voltage sensor. | `run` basic |
+| P12 | A failure or a silent sensor reaches only the setpoints that could depend on it. | promises.md, language.md | Fail one feeder. Watch the others. | `run` basic |
+| P13 | At each device and output the revision never goes down. | promises.md, failover.md | As P4. | `run`, every schedule |
+| P14 | A value in force is renewed, not written again. | failover.md | Look for two equal writes in a row. | `run`, every schedule |
+| P15 | Equipment has one writer, its gateway. | ARCHITECTURE, promises.md | Move a device that two gateways can reach. The old one must not write after the new one. | `run`, every schedule |
+| P16 | After any start a gateway writes nothing for 2 s. | gateway.md | Time the first write. | `run`, every schedule |
+| P17 | A gateway that is stopped by SIGTERM writes the fail-safe at once, and leaves a `hold` output alone. | gateway.md | Send it. | `run` tour |
+| P18 | Failover needs no keeper. With every keeper down control goes on, and a controller can reboot. | promises.md, keepers.md | Kill all keepers, and restart a pole. | `run` keepers, known |
+| P19 | Any one living host of a site serves it. A controller's restart, or its replacement with an empty disk, costs no setpoint. | failover.md, operations.md | Restart controllers one at a time. | `run` power, known |
+| P20 | Oscillating inputs cannot multiply traffic. Fan-in is spread over a tree. | ARCHITECTURE; the brief's "what breaks" | Count packets with and without oscillation. | `rest` traffic; `backstop_is_one_tree_within_the_bound_on_fan_in` |
+| P21 | No promise depends on wall clocks. | promises.md | Step the calendars of nodes. | `rest` calendars |
+| P22 | The traffic of an overload or of slow links dies away within a second or two of healing. | failover.md | Starve the nodes of CPU, relieve them, and judge P1. | `rest` traffic; P1 in `run` overload, queues |
+| P23 | Arithmetic is exact to six places. Controllers agree with `poletop eval` to the last digit, for every valid program. | language.md, promises.md | Compare with an interpreter of your own, on many programs. | `rest` arithmetic; `every_setpoint_of_a_random_program_matches_its_cut` |
 
 ## Saving
 
-| | promise | where | how an outsider checks it |
-| --- | --- | --- | --- |
-| P24 | Refused (exit 1) means that it will never take effect. | keepers.md | No refused id is ever in `history`. |
-| P25 | One request id is applied once, however often it is repeated. | keepers.md | Repeat ids after unknown outcomes, and after saved ones. |
-| P26 | `facts` and `history` show every change saved before they were asked, and nothing else. | keepers.md | Read while saving and failing keepers. Compare each answer with the final history. |
-| P27 | Changes are judged in turn: one saved before another was sent has the lower revision. | keepers.md | Compare revisions with the operators' clocks. |
-| P28 | With five keepers, saves go on with two down. After a power cut to all, four are enough. | keepers.md | Kill them, and save. |
-| P29 | A keeper with an old, empty, corrupt or full disk rejoins by itself, and nothing saved is lost. | keepers.md, operations.md | Damage one at a time. Wait for `following`. |
-| P30 | With too few keepers, nothing is called saved. | keepers.md | Kill three of five, and save. |
-| P31 | `put --from` saves every row as one revision, or none. | keepers.md | Send files with a bad row. Watch a probe for half a file. |
-| P32 | Facts outlast deploys and rollbacks. | keepers.md | Compare `facts` and probes across them. |
-| P33 | A fact put `--for` a time lasts that long, then ends by itself, and the lasting row is back. | keepers.md | Read `facts` before and after, through changes of leader. |
-| P34 | `history` shows every change ever saved, with who made it, even from the archive. | keepers.md | Save over 1,000 changes, and replace disks in turn. |
-| P35 | If more than one disk was lost and a controller can show it, the keepers say so and publish nothing. | keepers.md | Empty three disks. |
-| P36 | `keeper replace` moves a seat and loses nothing. | keepers.md | Do it while saving. |
+| | promise | where | how an outsider checks it | checked by |
+| --- | --- | --- | --- | --- |
+| P24 | Refused (exit 1) means that it will never take effect. | keepers.md | No refused id is ever in `history`. | `run`, every schedule |
+| P25 | One request id is applied once, however often it is repeated. | keepers.md | Repeat ids after unknown outcomes, and after saved ones. | `run` keepers |
+| P26 | `facts` and `history` show every change saved before they were asked, and nothing else. | keepers.md | Read while saving and failing keepers. Compare each answer with the final history. | `run`, every schedule |
+| P27 | Changes are judged in turn: one saved before another was sent has the lower revision. | keepers.md | Compare revisions with the operators' clocks. | `run`, every schedule |
+| P28 | With five keepers, saves go on with two down. After a power cut to all, four are enough. | keepers.md | Kill them, and save. | `run` keepers, seats |
+| P29 | A keeper with an old, empty, corrupt or full disk rejoins by itself, and nothing saved is lost. | keepers.md, operations.md | Damage one at a time. Wait for `following`. | `run` keepers |
+| P30 | With too few keepers, nothing is called saved. | keepers.md | Kill three of five, and save. | `run` keepers, three |
+| P31 | `put --from` saves every row as one revision, or none. | keepers.md | Send files with a bad row. Watch a probe for half a file. | `run` basic |
+| P32 | Facts outlast deploys and rollbacks. | keepers.md | Compare `facts` and probes across them. | `rest` deploys; P3 and P8 in `run` basic |
+| P33 | A fact put `--for` a time lasts that long, then ends by itself, and the lasting row is back. | keepers.md | Read `facts` before and after, through changes of leader. | `run` basic, keepers |
+| P34 | `history` shows every change ever saved, with who made it, even from the archive. | keepers.md | Save over 1,000 changes, and replace disks in turn. | `run`, every schedule |
+| P35 | If more than one disk was lost and a controller can show it, the keepers say so and publish nothing. | keepers.md | Empty three disks. | `rest` old_disks, empty_disks, old_disks_with_poles_off |
+| P36 | `keeper replace` moves a seat and loses nothing. | keepers.md | Do it while saving. | `run` keepers |
 
 ## Deploys
 
-| | promise | where | how an outsider checks it |
-| --- | --- | --- | --- |
-| P37 | A deploy or a fact causes no fail-safe and needs no restart, if nothing fails meanwhile. | promises.md, README | Count fail-safes around each. |
-| P38 | `rollback` brings back the earlier program and grid, as a new revision. | keepers.md | A probe's edition and members. |
-| P39 | A grid deploy adds, moves and removes devices and controllers, with no restart. | gateway.md, operations.md | Do so, and judge P1 and P4. |
-| P40 | A shadow reaches no controller. `promote` deploys only the shadow that was named. | keepers.md | Look for the shadow's edition in setpoints. |
-| P41 | A change that drops an output, has a large effect, or that the boards cannot run, is stopped until its own flag is given. | keepers.md, costs.md | Try each without its flag. |
-| P42 | A site that lacks a revision after ten seconds is `OVERDUE` in `status`. | keepers.md | Cut one off from the keepers, and save. |
+| | promise | where | how an outsider checks it | checked by |
+| --- | --- | --- | --- | --- |
+| P37 | A deploy or a fact causes no fail-safe and needs no restart, if nothing fails meanwhile. | promises.md, README | Count fail-safes around each. | `run` basic |
+| P38 | `rollback` brings back the earlier program and grid, as a new revision. | keepers.md | A probe's edition and members. | `run` basic |
+| P39 | A grid deploy adds, moves and removes devices and controllers, with no restart. | gateway.md, operations.md | Do so, and judge P1 and P4. | `run` grid |
+| P40 | A shadow reaches no controller. `promote` deploys only the shadow that was named. | keepers.md | Look for the shadow's edition in setpoints. | `run` basic |
+| P41 | A change that drops an output, has a large effect, or that the boards cannot run, is stopped until its own flag is given. | keepers.md, costs.md | Try each without its flag. | `rest` deploys |
+| P42 | A site that lacks a revision after ten seconds is `OVERDUE` in `status`. | keepers.md | Cut one off from the keepers, and save. | `rest` overdue |
 
 ## States and timers
 
-| | promise | where | how an outsider checks it |
-| --- | --- | --- | --- |
-| P43 | One reading causes at most one jump of a state, however many hosts run. | language.md | Count pulses in a state, and show the count in an output. |
-| P44 | A `kept` state is saved before a jump is reported, and outlasts a restart and a deploy. | language.md | The count never falls while its disk is sound. |
-| P45 | `for N s` is true only once its atom has held that long, and then is. | language.md | Give short and long spells, and time the output. |
-| P46 | A `hold` output has no lease and no fail-safe: it stays as last set. | language.md, promises.md | It gets only `rule` writes, with no `expires`. |
-| P47 | A rate ends when its oldest reading is 2 s old. A state stays within its range. | language.md | Cut off a gateway with a ramp. |
-| P48 | The calendar is missing while the gateway distrusts its time. | language.md, gateway.md | `trust_clock = false`. |
+| | promise | where | how an outsider checks it | checked by |
+| --- | --- | --- | --- | --- |
+| P43 | One reading causes at most one jump of a state, however many hosts run. | language.md | Count pulses in a state, and show the count in an output. | `run`, every schedule |
+| P44 | A `kept` state is saved before a jump is reported, and outlasts a restart and a deploy. | language.md | The count never falls while its disk is sound. | `run`, every schedule |
+| P45 | `for N s` is true only once its atom has held that long, and then is. | language.md | Give short and long spells, and time the output. | `run`, every schedule |
+| P46 | A `hold` output has no lease and no fail-safe: it stays as last set. | language.md, promises.md | It gets only `rule` writes, with no `expires`. | `run`, every schedule |
+| P47 | A rate ends when its oldest reading is 2 s old. A state stays within its range. | language.md | Cut off a gateway with a ramp. | `rest` rates |
+| P48 | The calendar is missing while the gateway distrusts its time. | language.md, gateway.md | `trust_clock = false`. | `rest` clocks |
 
 ## Revocation and roles
 
-| | promise | where | how an outsider checks it |
-| --- | --- | --- | --- |
-| P49 | `view` can change nothing. `operate` cannot deploy, roll back or revoke. Nobody acts under another's name. | keepers.md, threat-model.md | Try. Check the names in `history`. |
-| P50 | A revoked operator's later changes are refused, and so are their reads. | threat-model.md | Keep using the profile. |
-| P51 | A revoked controller is shut out for good, and its standbys host its site. | threat-model.md | Leave it running. No later write names it as `host`. |
-| P52 | A revoked gateway is shut out for good: its readings count as missing. | threat-model.md, gateway.md | Leave it running. Its feeder must fail safe. |
-| P53 | Every link is authenticated and encrypted. A stranger can only drop, delay and repeat. | threat-model.md | Replay and alter packets. Call with no certificate, or another authority's. |
-| P54 | A stolen pole sways only the sites that it may host. Nothing that a thief sealed outlives its revocation. | threat-model.md | Needs a hostile peer. |
+| | promise | where | how an outsider checks it | checked by |
+| --- | --- | --- | --- | --- |
+| P49 | `view` can change nothing. `operate` cannot deploy, roll back or revoke. Nobody acts under another's name. | keepers.md, threat-model.md | Try. Check the names in `history`. | `run` basic |
+| P50 | A revoked operator's later changes are refused, and so are their reads. | threat-model.md | Keep using the profile. | `run` basic |
+| P51 | A revoked controller is shut out for good, and its standbys host its site. | threat-model.md | Leave it running. No later write names it as `host`. | `run` basic |
+| P52 | A revoked gateway is shut out for good: its readings count as missing. | threat-model.md, gateway.md | Leave it running. Its feeder must fail safe. | `run` basic |
+| P53 | Every link is authenticated and encrypted. A stranger can only drop, delay and repeat. | threat-model.md | Replay and alter packets. Call with no certificate, or another authority's. | `run` slow; `rest` strangers |
+| P54 | A stolen pole sways only the sites that it may host. Nothing that a thief sealed outlives its revocation. | threat-model.md | Needs a hostile peer. | `poletop/tests/sunspec/thief.rs`, and [the threat model's tests](../docs/threat-model.md#tests) |
 
 ## Inspecting, history and alarms
 
-| | promise | where | how an outsider checks it |
-| --- | --- | --- | --- |
-| P55 | `watch OUTPUT` shows what is in force at each device, and `why` the readings behind it. | inspecting.md | Compare with the equipment in a lull. |
-| P56 | No measurement is lost if the historian, keepers, controllers or links fail for up to an hour. Gaps are left out, not guessed. | history.md | Meter energy yourself, and compare `report`. |
-| P57 | A history file appears whole or not at all. | history.md | Kill the historian, and read every file. |
-| P58 | Each listed trouble that lasts raises an alarm, which stays until cleared and acknowledged, and is not cleared while its readings are missing. | history.md | Cause each. |
-| P59 | An acknowledgement is on disk before it is confirmed, and needs `operate`. | history.md | Acknowledge, and kill the historian. |
+| | promise | where | how an outsider checks it | checked by |
+| --- | --- | --- | --- | --- |
+| P55 | `watch OUTPUT` shows what is in force at each device, and `why` the readings behind it. | inspecting.md | Compare with the equipment in a lull. | `run` basic; `rest` reasons |
+| P56 | No measurement is lost if the historian, keepers, controllers or links fail for up to an hour. Gaps are left out, not guessed. | history.md | Meter energy yourself, and compare `report`. | `rest` energy; `control-room`; `history_and_alarms_come_through_failures` |
+| P57 | A history file appears whole or not at all. | history.md | Kill the historian, and read every file. | `rest` energy |
+| P58 | Each listed trouble that lasts raises an alarm, which stays until cleared and acknowledged, and is not cleared while its readings are missing. | history.md | Cause each. | `rest` alarms, gateway_and_pole_die, damaged_file; `control-room` |
+| P59 | An acknowledgement is on disk before it is confirmed, and needs `operate`. | history.md | Acknowledge, and kill the historian. | `rest` alarms |
 
 ## SCADA
 
-| | promise | where | how an outsider checks it |
-| --- | --- | --- | --- |
-| P60 | A command is confirmed only when saved. A negative answer means that nothing changed. Ranges, `select` and `masters` are enforced. | scada.md | Compare a master's answers with `history`. |
-| P61 | A value is invalid if absent, stale, or dependent on what is not heard. Otherwise it is right. | scada.md | Silence a sensor, and poll. |
-| P62 | A malformed frame closes its own connection and no other. | scada.md | Send some. |
+| | promise | where | how an outsider checks it | checked by |
+| --- | --- | --- | --- | --- |
+| P60 | A command is confirmed only when saved. A negative answer means that nothing changed. Ranges, `select` and `masters` are enforced. | scada.md | Compare a master's answers with `history`. | `control-room`; `rest` frames; `bad_commands_and_malformed_traffic_change_nothing_and_good_ones_are_saved_once` |
+| P61 | A value is invalid if absent, stale, or dependent on what is not heard. Otherwise it is right. | scada.md | Silence a sensor, and poll. | `control-room` |
+| P62 | A malformed frame closes its own connection and no other. | scada.md | Send some. | `rest` frames |
 
 ## Drivers and bad input
 
-| | promise | where | how an outsider checks it |
-| --- | --- | --- | --- |
-| P63 | A SunSpec setpoint goes with a reversion timer. Frozen registers are no new reading. A slow device never goes back. | drivers.md | Watch a simulated inverter's registers. |
-| P64 | A wrong line on a gateway's socket gets an `error`, has no effect, and leaves the connection open. A time in the future is wrong. | driver-socket.md | Send some. |
-| P65 | A slow client of the socket holds up nobody. | driver-socket.md | Stop reading on one connection. |
-| P66 | A fact out of range, or naming an unknown id, and a bad program or grid, are refused. | language.md, formats.md | Send some. |
-| P67 | A damaged slice, state or store counts as absent. No disk, packet or input makes a node crash or hang. | operations.md, gateway.md, keepers.md, threat-model.md | No process ends unasked. |
-| P68 | The console listens only on loopback, and a login link works once. | console.md | Use it twice. |
+| | promise | where | how an outsider checks it | checked by |
+| --- | --- | --- | --- | --- |
+| P63 | A SunSpec setpoint goes with a reversion timer. Frozen registers are no new reading. A slow device never goes back. | drivers.md | Watch a simulated inverter's registers. | `on_model_123_no_request_leaves_a_computed_limit_without_a_timer`, `frozen_registers_are_no_readings_and_a_link_lost_in_mid_write_leaves_no_stale_limit`, `an_inverter_that_takes_one_write_a_second_skips_to_the_newest_value` |
+| P64 | A wrong line on a gateway's socket gets an `error`, has no effect, and leaves the connection open. A time in the future is wrong. | driver-socket.md | Send some. | `run` basic |
+| P65 | A slow client of the socket holds up nobody. | driver-socket.md | Stop reading on one connection. | `rest` slow_client |
+| P66 | A fact out of range, or naming an unknown id, and a bad program or grid, are refused. | language.md, formats.md | Send some. | `run` basic |
+| P67 | A damaged slice, state or store counts as absent. No disk, packet or input makes a node crash or hang. | operations.md, gateway.md, keepers.md, threat-model.md | No process ends unasked. | `run`, every schedule |
+| P68 | The console listens only on loopback, and a login link works once. | console.md | Use it twice. | `rest` console |
 
 ## Where the documents promise less than the brief
 
@@ -141,17 +145,19 @@ In each of these **the brief stands**.
 From README, ARCHITECTURE, and docs/ language, gateway, failover, calm, costs, driver-socket, operations, keepers, promises, threat-model and history.
 The documents for drivers, SCADA, the console and inspecting were not read again.
 
-- A reading that leaves a threshold is sent at once, and a sum's slack is dealt out again when a share is used up (calm.md).
-- A setpoint waits only for what it depends on (ARCHITECTURE).
-- A fact costs only the sites that use it (promises.md). Only changed slices are sent (keepers.md).
-- A part that can reach no parent still serves what needs nothing from above (failover.md). P12 has it in part.
-- A state with the same name, key and columns is kept under a new program, clamped. Any other starts afresh, as does one that is not `kept` at a restart (language.md).
-- Rates are integrated with no remainder dropped, and never add. A state stands still when a required reading is missing (language.md).
-- A gateway needs no fixed address, and may be behind a router (gateway.md). Held.
-- A gateway applies a changed equipment list within a second, and keeps the old one if the file is wrong (gateway.md).
-- How long a start may take: 2 s, or 10 s if a host or contact is down (gateway.md).
-- `--leave`: a dropped output is held at the value given, or stays at its fail-safe (keepers.md). P41 has only the refusal.
-- A fact or a revocation never waits for a shadow. A compile that dies or overruns does not end the controller (keepers.md).
-- A rolling restart or upgrade costs no setpoint. `init` run again keeps keys, ports and first keepers. One process at a time has a data folder. A stuck control thread aborts in 15 s (operations.md).
-- A lease that only a revoked host granted ends as soon as the gateway learns of the revocation (threat-model.md).
-- Control and saves go on if the historian is slow, full or dead (history.md).
+| | promise | checked by |
+| --- | --- | --- |
+| P69 | A reading that leaves a threshold is sent at once, and a sum's slack is dealt out again when a share is used up (calm.md). | `a_readings_firm_band_ends_at_a_threshold_a_rule_further_on`; P5. The slack only through P1. |
+| P70 | A setpoint waits only for what it depends on (ARCHITECTURE). | `rest` orphans |
+| P71 | A fact costs only the sites that use it (promises.md). Only changed slices are sent (keepers.md). | `a_fact_changes_only_the_slices_that_use_it` |
+| P72 | A part that can reach no parent still serves what needs nothing from above (failover.md). P12 has it in part. | `rest` orphans |
+| P73 | A state with the same name, key and columns is kept under a new program, clamped. Any other starts afresh, as does one that is not `kept` at a restart (language.md). | `a_new_program_keeps_a_state_of_the_same_name_and_columns_and_clamps_it` |
+| P74 | Rates are integrated with no remainder dropped, and never add. A state stands still when a required reading is missing (language.md). | `a_rate_drops_no_remainders`, `each_command_replaces_the_last_and_all_but_a_rate_stand_still` |
+| P75 | A gateway needs no fixed address, and may be behind a router (gateway.md). | `replies_follow_a_peer_to_its_new_address_but_not_a_replay` |
+| P76 | A gateway applies a changed equipment list within a second, and keeps the old one if the file is wrong (gateway.md). | `a_changed_list_of_equipment_is_applied_and_one_with_a_mistake_is_not`, which does not time it |
+| P77 | How long a start may take: 2 s, or 10 s if a host or contact is down (gateway.md). | `rest` starts, which allows P5's second beyond the 2 s |
+| P78 | `--leave`: a dropped output is held at the value given, or stays at its fail-safe (keepers.md). P41 has only the refusal. | `an_output_is_dropped_only_as_the_operator_says_and_is_still_shown` |
+| P79 | A fact or a revocation never waits for a shadow. A compile that dies or overruns does not end the controller (keepers.md). | `facts_and_revocations_are_saved_while_a_slow_shadow_compiles_and_status_shows_it`, `a_program_that_needs_too_much_memory_is_refused_and_no_controller_dies` |
+| P80 | A rolling restart or upgrade costs no setpoint. `init` run again keeps keys, ports and first keepers. One process at a time has a data folder. A stuck control thread aborts in 15 s (operations.md). | P19 in `run` power; `a_second_run_adds_controllers_and_disturbs_nothing`, `two_nodes_cannot_share_a_data_folder`, `it_gives_up_only_once_the_turns_stop`. None of these changes the binary. |
+| P81 | A lease that only a revoked host granted ends as soon as the gateway learns of the revocation (threat-model.md). | `what_a_revoked_host_asked_for_lapses_at_once_and_its_standby_takes_over` |
+| P82 | Control and saves go on if the historian is slow, full or dead (history.md). | `control-room`, for one that is dead or paused |

@@ -1,0 +1,1 @@
+"""Cases on a handful of real processes, for the promises that the judge does not see."""
