@@ -32,8 +32,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         if let Some((assignment, _)) = sealed.open(&OnlyThePlan) {
             assert!(PLAN.slices.iter().any(|slice| slice.assignments().contains(&assignment)));
         }
-        // A disk with this assignment and nothing else.
-        let saved: Saved = postcard::from_bytes(&encode(&(Some(sealed), [0_u8; 5]))).unwrap();
+        // A disk with this assignment and nothing else. There are zeros to spare for any later fields.
+        let saved: Saved = postcard::from_bytes(&encode(&(Some(sealed), [0_u8; 32]))).unwrap();
         let (name, me) = ("bus/b0".into(), NodeId::of("bus/b0"));
         let (signatures, security) = (Box::new(AnySeal), Box::new(Unsecured { me, is_gateway: true }));
         let config = Config { name, boot: 1, sign: Box::new(|_| Vec::new()), contacts: Vec::new(), trace: true, signatures, security };
