@@ -9,7 +9,7 @@ use poletop_plan::{Contact, NodeId};
 use crate::founding::PATIENCE;
 use crate::ledger::{Incarnation, Ledger, Seat, Step};
 use crate::log::Log;
-use crate::wire::{Application, Body};
+use crate::wire::{Application, Body, Standing};
 use crate::{Keeper, consensus};
 
 /// An incarnation that is not a member yet.
@@ -160,7 +160,11 @@ impl Keeper {
     fn keeps_the_archive(&self, voters: &[Seat]) -> bool {
         let has_archive = |seat: &Seat| match seat.keeper.id() {
             keeper if keeper == self.me => Some(self.has_archive()),
-            keeper => self.peers.get(&keeper).filter(|_| self.is_active(keeper)).map(|peer| peer.has_archive),
+            keeper if self.is_active(keeper) => self.peers.get(&keeper).map(|peer| peer.has_archive),
+            // One that has only just been given its seat has yet to begin copying.
+            keeper => {
+                self.reports().any(|(it, report)| it == keeper && report.standing == Standing::Outside).then_some(false)
+            }
         };
         let stays = |old: &&Seat| voters.iter().any(|seat| seat.keeper.name == old.keeper.name);
         let (staying, leaving): (Vec<_>, Vec<_>) = self.ledger().seats.voters.iter().partition(stays);

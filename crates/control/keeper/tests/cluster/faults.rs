@@ -47,6 +47,11 @@ fn the_archive_is_kept_too_though_it_is_damaged_and_is_slow_to_copy() {
     search(|seed| run_with(seed, true, Search::tend_archives).judge(Duration::ZERO));
 }
 
+#[test]
+fn the_last_predecessor_waits_for_a_successor_that_has_only_just_been_seated() {
+    run_with(7_005_201, true, Search::tend_archives).judge(Duration::ZERO);
+}
+
 /// A trial gives how long the first save took once the faults were over. `--nocapture` shows those times.
 fn search(trial: fn(u64) -> Duration) {
     let seeds = std::env::var("KEEPER_SEEDS").unwrap_or("0..120".to_owned());
