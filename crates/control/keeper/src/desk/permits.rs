@@ -26,6 +26,8 @@ const MOST_REQUESTS: usize = 8_192;
 const ENTRY_GAP: Duration = Duration::from_millis(40);
 /// Of entries that are not yet committed. The rest of the room is for operators' changes.
 const MOST_UNCOMMITTED: usize = 8;
+/// Of one entry. A deploy can answer every gateway of the grid at once, and the leader sends no heartbeat while it seals.
+const MOST_PERMITS: usize = 1_024;
 /// With a seal and its certificate, this many bytes of permits fit a datagram.
 const PERMIT_BYTES: usize = 600;
 const SUMMONS_BYTES: usize = 1_000;
@@ -50,6 +52,8 @@ struct Office {
     /// The index of each entry that is not yet committed, and its permits by relay.
     logged: VecDeque<(u64, BTreeMap<NodeId, Vec<Permit>>)>,
     logged_at: Option<Instant>,
+    /// The relay at which the last entry was full. The next begins after it, so that none can keep the others waiting.
+    served_up_to: Option<NodeId>,
     directory: Option<Directory>,
     /// The holders that were last summoned, since when it has been those, and when to summon them again.
     summoned: Option<(Vec<NodeId>, Instant, Instant)>,
@@ -98,12 +102,24 @@ impl Permits {
         });
     }
 
-    /// Each with its relay and its gateway.
+    /// Each with its relay and its gateway, in the order of their turns.
     fn waiting(&self) -> impl Iterator<Item = (NodeId, NodeId, &PermitRequest)> {
-        self.requests.iter().flat_map(|(&relay, requests)| {
+        let has_had_its_turn = |(relay, _): &(&NodeId, _)| Some(**relay) <= self.office.served_up_to;
+        let first = self.requests.iter().skip_while(has_had_its_turn);
+        first.chain(self.requests.iter().take_while(has_had_its_turn)).flat_map(|(&relay, requests)| {
             let waiting = requests.iter().filter(|(_, asked)| asked.progress == Progress::Waiting);
             waiting.map(move |(&gateway, asked)| (relay, gateway, &asked.request))
         })
+    }
+
+    /// A gateway asks by way of several depots. While there is a backlog one answer must do, unless it asks again.
+    fn drop_copies_of<'a>(&mut self, granted: impl Iterator<Item = &'a Permit>) {
+        let answered = BTreeSet::from_iter(granted.map(|permit| (permit.gateway, permit.nonce)));
+        for requests in self.requests.values_mut() {
+            requests.retain(|&gateway, asked| {
+                asked.progress != Progress::Waiting || !answered.contains(&(gateway, asked.request.nonce))
+            });
+        }
     }
 
     fn note_progress(&mut self, relay: NodeId, permit: &Permit, progress: Progress) {
@@ -219,7 +235,7 @@ impl Keeper {
     fn log_permits(&mut self) -> bool {
         self.update_directory();
         let index = self.raft.raft.raft_log.last_index() + 1;
-        let granted = self.permits_as_of(index);
+        let (granted, full_at) = self.permits_as_of(index);
         let (custody, all) = (&self.ahead().custody, granted.values().flatten());
         let writers = all.clone().filter(|permit| !permit.terms.devices.is_empty()).map(|permit| permit.gateway);
         let new_writers = BTreeSet::from_iter(writers.filter(|&gateway| !custody.is_a_writer(gateway)));
@@ -231,6 +247,10 @@ impl Keeper {
         let permits = &mut self.desk.permits;
         for (&relay, granted) in &granted {
             granted.iter().for_each(|permit| permits.note_progress(relay, permit, Progress::Logged));
+        }
+        if full_at.is_some() {
+            permits.drop_copies_of(granted.values().flatten());
+            (permits.office.served_up_to, permits.must_review) = (full_at, true);
         }
         permits.office.logged.push_back((index, granted));
         permits.office.logged_at = Some(self.now);
@@ -245,11 +265,13 @@ impl Keeper {
     }
 
     /// By relay, a permit for each request whose gateway it would tell something new, if the next entry has this index.
-    fn permits_as_of(&self, index: u64) -> BTreeMap<NodeId, Vec<Permit>> {
+    /// If they fill that entry, it also gives the relay of the last.
+    fn permits_as_of(&self, index: u64) -> (BTreeMap<NodeId, Vec<Permit>>, Option<NodeId>) {
         let (ledger, mut granted) = (self.ahead(), BTreeMap::<_, Vec<_>>::new());
         let Some((slices, directory)) = self.newest_plan().zip(self.desk.permits.office.directory.as_ref()) else {
-            return granted;
+            return (granted, None);
         };
+        let mut room = MOST_PERMITS;
         let labels: BTreeMap<NodeId, &Label> =
             slices.iter().flat_map(|slice| slice.gateways.iter().map(|&gateway| (gateway, &slice.label))).collect();
         let revoked: BTreeSet<NodeId> = ledger.content.revoked_names().map(NodeId::of).collect();
@@ -275,9 +297,13 @@ impl Keeper {
                     is_assigned: label.is_some(),
                     hosts: sought.map(|label| directory.contacts(&label.hosts)).unwrap_or_default(),
                 });
+                room -= 1;
+                if room == 0 {
+                    return (granted, Some(relay));
+                }
             }
         }
-        granted
+        (granted, None)
     }
 
     fn seal_committed_permits(&mut self) -> bool {

@@ -1,5 +1,7 @@
 //! Gateways' permits, and devices that change gateway.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use poletop_keeper::{Change, Role};
 use poletop_language::Number;
 use poletop_plan::permit::{ForGateways, LetGo, Permit, PermitRequest, SavedState, Search, SentCommand, SentCommands};
@@ -84,6 +86,45 @@ fn numbers_rise_through_power_cuts_in_each_of_which_one_keeper_loses_its_disk() 
         numbers.push(cluster.permit(OLD).number);
     }
     assert!(numbers.is_sorted_by(|one, next| one < next), "{numbers:?}");
+}
+
+/// Each of 20 areas has 300 gateways, whose requests come by way of three depots. Their permits are not sealed in one go,
+/// during which the leader would send no heartbeat, and few are sealed more than once.
+#[test]
+fn the_permits_of_a_whole_grid_are_granted_in_turns_and_mostly_once() {
+    let mut cluster = Cluster::of(5);
+    let leader = cluster.settle(5);
+    for (area, depot) in (0..20).flat_map(|area| (0..3).map(move |depot| (area, depot))) {
+        let requests = (0..300).map(|at| (NodeId::of(&format!("bus/{area}-{at}")), at_a_start())).collect();
+        let keeper = cluster.boards[leader].keeper.as_mut().unwrap();
+        keeper.handle_permit_requests(NodeId::of(&format!("depot {area}-{depot}")), requests);
+    }
+    cluster.run_for(seconds(1));
+    let (mut by_entry, mut gateways) = (BTreeMap::<_, usize>::new(), BTreeSet::new());
+    for message in &cluster.for_gateways {
+        let ForGateways::Permits { sealed, .. } = message else { continue };
+        sealed.permits.iter().for_each(|permit| *by_entry.entry(permit.number).or_default() += 1);
+        gateways.extend(sealed.permits.iter().map(|permit| permit.gateway));
+    }
+    assert_eq!(gateways.len(), 6_000);
+    assert!(by_entry.values().all(|&permits| permits <= 1_024), "{by_entry:?}");
+    assert!(by_entry.values().sum::<usize>() < 8_000, "{by_entry:?}");
+}
+
+#[test]
+fn a_controller_that_floods_the_leader_with_requests_holds_up_no_others() {
+    let mut cluster = Cluster::of(5);
+    let leader = cluster.settle(5);
+    let keeper = cluster.boards[leader].keeper.as_mut().unwrap();
+    keeper.handle_permit_requests(NodeId(u64::MAX), vec![(NodeId::of(OLD), at_a_start())]);
+    for nonce in 0..10 {
+        let flood = (0..2_000).map(|at| (NodeId(at), PermitRequest { nonce, ..at_a_start() })).collect();
+        cluster.boards[leader].keeper.as_mut().unwrap().handle_permit_requests(NodeId(0), flood);
+        cluster.drive(leader);
+        cluster.run_for(seconds(1) / 25);
+    }
+    let is_for_it = |it: &ForGateways| matches!(it, ForGateways::Permits { relay: NodeId(u64::MAX), .. });
+    assert!(cluster.for_gateways.iter().any(is_for_it));
 }
 
 #[test]
