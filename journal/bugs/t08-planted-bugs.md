@@ -7,13 +7,37 @@
 **Cause.** The code had moved under the patches. A gateway that a fault named twice kept that fault's damage for its next restart, which
 [has been mended](../boot-records.md).
 
-**Fix.** All 21 patches apply, and they are hunted from seed 20,000,000. Five are new: a relapse on harsh links, a state whose command lapses in the middle
+**Fix.** All the patches apply, and they are hunted from seed 20,000,000. Five are new: a relapse on harsh links, a state whose command lapses in the middle
 of a lull, a `hold` output that is written again, an old address, and a clock that has lost time.
 
 **Cost.** None.
 
-**Test.** Both seeds pass. Twenty of the bugs were each caught within 66 seeds. That was with one build which had all of them behind switches, and not
-with `planted/run` itself.
+**Test.** Both seeds pass. `planted/run` was run once on `9fba6df3`, in four copies with a share of the bugs each. All 22 were caught: none escaped, and none was left out.
+The search found 21, each with a seed that passes without the bug. `revision-forgotten-at-a-restart` failed its own test, and was not hunted.
+
+| bug | caught by | first seed, after 20,000,000 |
+| --- | --- | --- |
+| `acknowledging-before-the-sync` | the simulator's look at the disks | 0 |
+| `age-restarts-at-each-hop` | `stale` | 0 |
+| `answer-joined-with-the-newest-choice` | `phantom` | 1 |
+| `assignment-mentioned-once` | `convergence` | 65 |
+| `every-lane-from-one-view` | `phantom` | 24 |
+| `frames-of-any-plan` | `convergence` | 0 |
+| `lease-short-on-slow-links` | `convergence` | 3 |
+| `lease-too-long` | `stale` | 5 |
+| `lost-time-is-not-noticed` | `stale` | 124 |
+| `missing-data-ends-a-hold-command` | `duplicate` | 14 |
+| `no-revision-check` | `order` | 0 |
+| `number-from-the-disk-alone` | `order` | 0 |
+| `old-address-for-ever` | `convergence` | 3 |
+| `old-plan-served-after-a-restart` | `order` | 8 |
+| `one-reading-jumps-twice` | the rule that a reading causes one jump | 6 |
+| `partial-sum-counted-twice` | `phantom` | 0 |
+| `renewal-written-again` | `duplicate` | 0 |
+| `slow-failover` | `convergence` | 39 |
+| `state-renewed-too-late` | `convergence` | 0 |
+| `voting-with-an-empty-disk` | `lost_save` | 8 |
+| `writing-while-the-last-start-holds` | `duplicate` | 23 |
 
 **Open.** `revision-forgotten-at-a-restart` escaped about 750 seeds. It lets a gateway write under an assignment that is older than its permit, which is still a bug. The search can hardly reach it:
 a permit must arrive, and for 2 s no newer assignment, though both come through the same controllers. So `planted/run` has a test of the gateway catch it. What is left to try is a trial
