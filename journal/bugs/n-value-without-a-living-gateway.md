@@ -40,3 +40,6 @@ A node learns that quick links are lossy from its first three runs of loss, whic
 
 **Open.** On links that have shown no loss or length, a gateway that falls silent is done without at once. If its link has only become slow, a value lacks it until that lease ends
 (`known_issue_no_value_lacks_a_gateway_whose_good_link_suddenly_becomes_slow`). Nothing tells the two apart until a late frame comes. The only cure is to doubt on all links, and then every death of a gateway would cost a fail-safe, which `optional` is there to avoid.
+
+A gateway that has been heard but late for 10 s is also done without, though it is alive. The test that forbade this is kept as it was, as
+`known_issue_no_value_is_computed_without_a_gateway_that_is_heard_but_late`. The first form of the fix passed it, and kept a whole scope in fail-safe for as long as one modem was congested.

@@ -390,20 +390,23 @@ fn after_a_loss_no_answer_passes_for_current_and_no_preview_for_harmless() {
 fn a_deploy_needs_confirming_when_no_site_is_heard() {
     let cluster = Cluster::running();
     let client = cluster.client(Access::Administer);
-    let mut program = client.programs().unwrap().in_force.unwrap();
+    // Any keeper may answer, and a follower may not have the first deploy yet.
+    let in_force = || first_answer(|| client.programs().ok()?.in_force);
+    let preview_of = |program| {
+        let change = Change::deploy(Some(program), None);
+        first_answer(|| client.preview(&change).ok().filter(|it| it.replaces.is_some()))
+    };
+    let mut program = in_force();
     program.text += "limit(I, 0) if inverter(I, _, _).\n";
-    let change = Change::deploy(Some(program), None);
-    let preview = std::cell::OnceCell::new();
-    eventually(|| client.preview(&change).is_ok_and(|it| it.replaces.is_some() && preview.set(it).is_ok()));
-    let preview = preview.get().unwrap();
+    let preview = preview_of(program);
     assert_eq!(preview.refusal, None);
     assert!(preview.is_large, "shutting every inverter passes for harmless: {:?}", preview.summary);
 
     // What cannot be seen is not known either if the fail-safes, which can, move a little.
-    let mut program = client.programs().unwrap().in_force.unwrap();
+    let mut program = in_force();
     assert!(program.text.contains("min(Rated, 1.5)"));
     program.text = program.text.replace("min(Rated, 1.5)", "min(Rated, 1.5) * 0.99");
-    let preview = client.preview(&Change::deploy(Some(program), None)).unwrap();
+    let preview = preview_of(program);
     assert!(preview.is_large && preview.summary.concat().contains("is not known"), "{preview:?}");
 }
 

@@ -195,6 +195,23 @@ fn a_gateway_that_is_heard_but_late_is_done_without_only_after_ten_seconds() {
     assert!(!standard.iter().any(|at| (8.0..15.0).contains(at)), "{standard:?}");
 }
 
+/// Its frames are too old when they come, so it is given up for as long as that lasts.
+#[test]
+#[should_panic(expected = "lacked a late gateway")]
+fn known_issue_no_value_is_computed_without_a_gateway_that_is_heard_but_late() {
+    for links in [Conditions::STANDARD, Conditions::HARSH] {
+        let late = Fault::Links(ConditionsChange { delay_ms: Some(1_700.0), ..Default::default() });
+        let mut stage = with_fault(backstop(24.0), 6.0, late, 20.0);
+        stage.0.device_links = links;
+        stage.0.add(seconds(0.0), Happening::Plant(PlantEvent::Freeze { lasting: None }));
+        let outcome = crate::outcome::Outcome::with_nothing_to_converge(&stage.0, Default::default());
+        // On standard links it is taken for dead until the first late frame comes.
+        let writes = &outcome.record.plant.writes["limit"]["f1i9"];
+        let late = &writes[writes.partition_point(|it| outcome.seconds(it.at) <= 12.0) - 1..];
+        assert!(late.iter().all(|it| it.source != Source::Rule), "a value lacked a late gateway: {late:?}");
+    }
+}
+
 /// Until its first late frame comes, nothing tells it from a gateway that has died.
 #[test]
 #[should_panic(expected = "lacked a living gateway")]

@@ -136,7 +136,9 @@ fn a_site_with_no_host_is_unreachable_and_others_say_that_they_miss_it() {
     village.cut_off(&village.site("p2", |_| true).hosts);
     let site = village.site("p2", |it| it.state == SiteState::Unreachable);
     assert_eq!((site.failsafes, site.presumed, site.missing_readings), (5, 5, 2));
-    assert!(site.overdue.is_some_and(|why| why.contains("none of its hosts answers")));
+    // One look can have a standby's last answer, and not the home's.
+    let site = village.site("p2", |it| it.overdue.is_some());
+    assert!(site.state == SiteState::Unreachable && site.overdue.unwrap().contains("none of its hosts answers"));
     let account = village.why("limit", "f1i11", |it| matches!(it.reason, Reason::Unreachable { .. }));
     assert_eq!(account.setpoint.map(|it| (it.value, it.source)), Some((1.0, Source::Presumed)));
     village.why("limit", "f1i75", |it| it.missing.iter().any(|it| it.site == "p2" && it.site_silent));
@@ -360,9 +362,14 @@ fn what_rests_on_a_rank_that_is_too_large_to_run_is_unknown_and_all_else_is_seen
         assert!(rows.unknown.is_some_and(|why| why.contains("test.rules:7")), "{relation}");
         assert_eq!((rows.table.rows, rows.doubtful), (vec![], vec![vec![None; columns]]));
     }
-    let place = village.why("place", "f1i11", |it| it.setpoint.is_some_and(|it| it.source == Source::Rule));
+    let is_late = |it: &Account| matches!(&it.reason, Reason::Untraced { why } if why.contains("not answer in time"));
+    let place =
+        village.why("place", "f1i11", |it| it.setpoint.is_some_and(|it| it.source == Source::Rule) && !is_late(it));
     assert!(matches!(&place.reason, Reason::Untraced { why } if why.contains("too many rows")), "{place:?}");
-    assert_eq!(village.row("place", "f1i11"), ["6", "rule"]);
+    assert_eq!(
+        until(|| village.row("place", "f1i11"), |row| row.last().is_none_or(|it| it != "presumed")),
+        ["6", "rule"]
+    );
 
     village.why("limit", "f1i11", by_rule);
     until(|| village.row("total", "f1"), |row| row.len() == 1);

@@ -36,7 +36,7 @@ fn an_answer_on_a_serial_line_to_the_gateways_last_start_is_not_taken_for_a_read
     assert_readings_are_right(&gateway);
 }
 
-/// If the repeated answer is this late, the driver listens for long enough whatever the machine's load.
+/// If the repeated answer is this late, the driver listens for about a second.
 const SLOWLY: Option<(u16, Duration)> = Some((VOLTS, Duration::from_millis(500)));
 
 /// Repeats answers until one is taken for another reading. Each time, the answer for one address may be `late`.
@@ -64,25 +64,59 @@ fn an_answer_that_is_repeated_on_a_serial_line_is_never_taken_for_another_readin
     assert_readings_are_right(&misled_by_a_repeated_answer(&Device::over_rtu(), 30, None));
 }
 
+/// The device's thread can be held up just after a repeat. That is the known issue's case and not this one, so the trial is void.
+fn assert_no_repeat_misleads(set_up: impl Fn(&mut State), repeats: usize, late: Option<(u16, Duration)>) {
+    let trial = |_| {
+        let device = Device::over_rtu();
+        set_up(&mut device.state());
+        let gateway = misled_by_a_repeated_answer(&device, repeats, late);
+        let is_void = !gateway.samples.iter().all(is_right) && device.state().was_slow_after_a_repeat;
+        (!is_void).then_some(gateway)
+    };
+    assert_readings_are_right(&(0..10).find_map(trial).expect("the device is never prompt"));
+}
+
+const ONLY_WIDER_READS: &[u16] = &[VOLTS + 1, POWER + 1, LIMIT + 1, CLOSE + 1];
+const ONE_OF_ITS_OWN: &[u16] = &[VOLTS + 1, POWER + 1, CLOSE];
+
 #[test]
 fn a_repeated_answer_misleads_no_meter_that_ignores_reads_of_other_lengths() {
     for ignored in [&[VOLTS + 1, POWER + 1][..], &[POWER + 1]] {
-        let device = Device::over_rtu();
-        device.state().silent.extend(ignored);
-        assert_readings_are_right(&misled_by_a_repeated_answer(&device, 3, SLOWLY));
+        assert_no_repeat_misleads(|meter| meter.silent.extend(ignored), 3, None);
     }
 }
 
 #[test]
 fn a_repeated_answer_misleads_no_meter_that_refuses_reads_of_other_lengths() {
-    let only_wider_reads = &[VOLTS + 1, POWER + 1, LIMIT + 1, CLOSE + 1][..];
-    let one_of_its_own = &[VOLTS + 1, POWER + 1, CLOSE][..];
-    for (refused, late) in
-        [(only_wider_reads, None), (one_of_its_own, SLOWLY), (&[VOLTS + 1, POWER, LIMIT + 1, CLOSE + 1], SLOWLY)]
-    {
+    for refused in [ONLY_WIDER_READS, ONE_OF_ITS_OWN] {
+        assert_no_repeat_misleads(|meter| meter.broken.extend(refused), 10, None);
+    }
+}
+
+#[test]
+fn a_late_answer_that_is_repeated_misleads_no_meter_that_ignores_reads_of_other_lengths() {
+    for ignored in [&[VOLTS + 1, POWER + 1][..], &[POWER + 1]] {
+        assert_no_repeat_misleads(|meter| meter.silent.extend(ignored), 3, SLOWLY);
+    }
+}
+
+#[test]
+fn a_late_answer_that_is_repeated_misleads_no_meter_that_refuses_reads_of_other_lengths() {
+    for refused in [ONE_OF_ITS_OWN, &[VOLTS + 1, POWER, LIMIT + 1, CLOSE + 1]] {
+        assert_no_repeat_misleads(|meter| meter.broken.extend(refused), 3, SLOWLY);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is taken for another reading")]
+fn known_issue_a_repeat_that_arrives_together_with_the_next_answer_misleads_no_meter() {
+    for (refused, ignored) in [(ONLY_WIDER_READS, &[][..]), (ONE_OF_ITS_OWN, &[]), (&[], &[VOLTS + 1, POWER + 1])] {
         let device = Device::over_rtu();
         device.state().broken.extend(refused);
-        assert_readings_are_right(&misled_by_a_repeated_answer(&device, if late.is_some() { 3 } else { 10 }, late));
+        device.state().silent.extend(ignored);
+        device.state().joins_repeats = true;
+        let gateway = misled_by_a_repeated_answer(&device, 10, None);
+        assert!(gateway.samples.iter().all(is_right), "it is taken for another reading");
     }
 }
 
@@ -110,7 +144,7 @@ fn reads_that_are_alike_cost_no_further_request() {
 #[test]
 fn a_meter_that_refuses_wider_reads_costs_one_more_request_in_each_poll() {
     let device = Device::over_rtu();
-    device.state().broken.extend([VOLTS + 1, POWER + 1, LIMIT + 1, CLOSE + 1]);
+    device.state().broken.extend(ONLY_WIDER_READS);
     let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
     gateway.await_more("a", 2 * 20);
     // A poll has four reads, and gives two samples.

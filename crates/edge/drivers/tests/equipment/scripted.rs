@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::{Duration, Instant};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::pty::{OpenptFlags, grantpt, openpt, ptsname, unlockpt};
 use tempfile::NamedTempFile;
 
@@ -37,6 +38,10 @@ pub const PERCENT: u16 = 40_134 + 3;
 pub const SWITCH: u16 = 40_134 + 7;
 pub const TIMER: u16 = 40_134 + 5;
 pub const NOT_IMPLEMENTED: u16 = 0xffff;
+
+/// The least that the driver waits for a forwarder to hang up, and listens for an answer too many.
+const WAIT_FOR_A_HANG_UP: Duration = Duration::from_millis(200);
+const LISTENING: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct State {
@@ -84,6 +89,10 @@ pub struct State {
     pub connections: usize,
     /// On a serial line, the next answer with the voltage alone comes twice.
     pub repeats_next: bool,
+    /// The repeat waits for the next answer, and the two arrive at once, as through an adapter that gathers bytes.
+    pub joins_repeats: bool,
+    /// The answer after a repeat has taken so long that the driver may have stopped listening.
+    pub was_slow_after_a_repeat: bool,
     /// The next read of this register is answered so late.
     pub late: Option<(u16, Duration)>,
 }
@@ -144,11 +153,11 @@ pub struct Device {
     place: String,
     map: NamedTempFile,
     /// Keeps a pseudo-terminal open while the driver has closed it.
-    _port: Option<File>,
+    _port: Option<Arc<File>>,
 }
 
 impl Device {
-    fn new(place: String, port: Option<File>) -> Device {
+    fn new(place: String, port: Option<Arc<File>>) -> Device {
         let mut registers = BTreeMap::from([(VOLTS, 230), (POWER, 3), (WATTS, 3_000), (MOST_WATTS, 5_000)]);
         registers.extend((40_000..).zip(sunspec::SUNS_IDENTIFIER));
         MODELS.into_iter().fold(40_002, |at, (model, length)| {
@@ -165,10 +174,13 @@ impl Device {
         let device = Device::new(format!("address = '{}'", listener.local_addr().unwrap()), None);
         let state = device.state.clone();
         std::thread::spawn(move || {
+            let mut last_hang_up = Instant::now();
             for stream in listener.incoming().flatten() {
                 let dead_ends = state.lock().unwrap().dead_ends;
                 if dead_ends > 0 {
-                    state.lock().unwrap().dead_ends -= 1;
+                    // No driver can tell a forwarder that was held up from a device that has come on, so then it has.
+                    let has_come_on = hangs_up_too_late(stream, &mut last_hang_up);
+                    state.lock().unwrap().dead_ends = if has_come_on { 0 } else { dead_ends - 1 };
                     continue;
                 }
                 state.lock().unwrap().connections += 1;
@@ -183,9 +195,11 @@ impl Device {
         let ours = openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY).unwrap();
         grantpt(&ours).and_then(|()| unlockpt(&ours)).unwrap();
         let path = ptsname(&ours, []).unwrap().into_string().unwrap();
-        let device = Device::new(format!("serial = '{path}'\nbaud = 115200"), Some(File::open(&path).unwrap()));
+        let port = Arc::new(File::open(&path).unwrap());
+        let theirs = Arc::downgrade(&port);
+        let device = Device::new(format!("serial = '{path}'\nbaud = 115200"), Some(port));
         let state = device.state.clone();
-        std::thread::spawn(move || serve_rtu(ours.into(), &state));
+        std::thread::spawn(move || serve_rtu(ours.into(), &theirs, &state));
         device
     }
 
@@ -238,6 +252,14 @@ impl Device {
     }
 }
 
+/// Hangs up, and says whether a connection on which nothing was asked may have outlasted the driver's wait.
+/// The driver opens each connection only once the last has ended.
+fn hangs_up_too_late(stream: TcpStream, last_hang_up: &mut Instant) -> bool {
+    let not_yet_open = std::mem::replace(last_hang_up, Instant::now());
+    let _ = stream.shutdown(Shutdown::Write);
+    not_yet_open.elapsed() >= WAIT_FOR_A_HANG_UP && stream.peek(&mut [0]).is_ok_and(|bytes| bytes == 0)
+}
+
 fn serve_tcp(mut stream: TcpStream, shared: &Mutex<State>) -> io::Result<()> {
     loop {
         let mut header = [0; 6];
@@ -265,10 +287,12 @@ fn serve_tcp(mut stream: TcpStream, shared: &Mutex<State>) -> io::Result<()> {
 }
 
 /// It takes only requests of eight bytes. What is asked while it is late waits, and is answered in turn.
-fn serve_rtu(mut port: File, state: &Mutex<State>) -> io::Result<()> {
+fn serve_rtu(mut port: File, theirs: &Weak<File>, state: &Mutex<State>) -> io::Result<()> {
+    let (mut unsent, mut repeated) = (Vec::new(), None);
     loop {
         let mut request = [0; 8];
         port.read_exact(&mut request)?;
+        let last_repeat: Option<Instant> = repeated.take();
         // If an answer is to be repeated, nothing before it is late.
         let is_early = state.lock().unwrap().repeats_next && request[2..4] != VOLTS.to_be_bytes();
         let late = state.lock().unwrap().late.take_if(|(at, _)| !is_early && request[2..4] == at.to_be_bytes());
@@ -276,13 +300,29 @@ fn serve_rtu(mut port: File, state: &Mutex<State>) -> io::Result<()> {
         let Some(answer) = state.lock().unwrap().answer(&request[..6]) else { continue };
         let shift = |crc: u16, _| crc >> 1 ^ (0xa001 * (crc & 1));
         let crc = answer.iter().fold(0xffff, |crc, &byte| (0..8).fold(crc ^ u16::from(byte), shift));
+        let frame = [&answer[..], &crc.to_le_bytes()].concat();
+        if last_repeat.is_some() {
+            // A driver that is held up would not see the silence between the two.
+            until(|| !theirs.upgrade().is_some_and(|port| has_unread_bytes(&port)));
+        }
         let is_for_volts = request[2..4] == VOLTS.to_be_bytes();
         if is_for_volts && std::mem::take(&mut state.lock().unwrap().repeats_next) {
-            port.write_all(&[&answer[..], &crc.to_le_bytes()].concat())?;
+            port.write_all(&frame)?;
             std::thread::sleep(Duration::from_millis(50));
+            if state.lock().unwrap().joins_repeats {
+                unsent = frame;
+                continue;
+            }
+            repeated = Some(Instant::now());
         }
-        port.write_all(&[&answer[..], &crc.to_le_bytes()].concat())?;
+        port.write_all(&[std::mem::take(&mut unsent), frame].concat())?;
+        state.lock().unwrap().was_slow_after_a_repeat |= last_repeat.is_some_and(|at| at.elapsed() >= LISTENING);
         // Frames are told apart by the silence between them.
         std::thread::sleep(Duration::from_millis(10));
     }
+}
+
+fn has_unread_bytes(port: &File) -> bool {
+    let mut wanted = [PollFd::new(port, PollFlags::IN)];
+    poll(&mut wanted, Some(&Timespec::default())).is_err() || wanted[0].revents().contains(PollFlags::IN)
 }

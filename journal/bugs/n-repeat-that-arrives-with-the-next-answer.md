@@ -1,0 +1,13 @@
+# A repeated serial answer that arrived together with the next was taken for it
+
+**How it showed.** A meter that refuses wider reads had its 230 V read as 230 kW. Its link had repeated the voltage, and the repeat and the power reached the driver in one read.
+An adapter that gathers bytes can cause that, and so can a driver that is held up for a few milliseconds.
+
+**Found by** a review, which was looking for races in the tests of [E12](e12-late-serial-answer.md).
+
+**Cause.** Such a meter's poll is believed once it is shown that no answer is left over. But the Modbus library reads all that has come, takes the first frame, and throws the rest away
+at its next request. So the answer that was left over is never seen.
+
+**Test.** `known_issue_a_repeat_that_arrives_together_with_the_next_answer_misleads_no_meter`.
+
+**Open.** What is left to try is to give the library one byte at a time, so that whatever follows a frame stays in the port.
