@@ -40,8 +40,12 @@ The test is `an_idle_peer_is_put_right_as_soon_as_another_shows_that_our_clock_h
 **Two clocks.** Seed 20000002 then broke promise 2 by 255 ms. A substation's clock had lost 0.39 s, and a pole that had not heard it since lost 1.1 s. So the pole saw it gain only 0.7 s, and added only that to what it held.
 A node now adds the most that any two of its peers have gained, since one alone may be a thief: `time_that_two_peers_show_to_be_lost_counts_for_every_host_and_what_one_shows_does_not`. Two stolen keys can thus make a controller's frames look old.
 
+**A slow link just after.** The seeds 25001987 and 25003469 broke promise 2 by up to 378 ms. One gateway's link became 900 ms slower as its host's clock stood still, so that none of its datagrams showed the loss, though
+every other peer's did. What two peers have shown is now taken off the dates of every other peer's datagrams, until that peer shows the loss itself or its lag clears it. That takes a contradiction as well:
+without it, two queues that emptied at once caused fail-safes. The cost is that a peer whose link is slow after such a pause looks older for a second or two. The test is `a_datagram_that_is_held_up_looks_no_younger_once_two_other_peers_have_shown_a_loss_of_time`.
+
 **Open.** Two cases have no fix, since all that the node can see is the same as in a run with no pause. A gateway that hears no host after its pause lets its leases run on, for 2 s at most:
 `known_issue_a_gateway_whose_clock_has_stood_still_and_that_hears_no_host_ends_its_leases`. The equipment's own timer has ended them meanwhile, but the driver puts the value back.
 And a datagram that is sent before those pings are answered, and is held up for as long as the clock stood still, shows no leap, if no later one of its sender overtakes it:
-`known_issue_a_datagram_that_is_held_up_for_as_long_as_a_clock_stood_still_looks_no_younger`. No margin can cover that, since the pause may be of any length. Other peers may have shown the loss by then,
-but only frames from before they did are aged for it.
+`known_issue_a_datagram_that_is_held_up_for_as_long_as_a_clock_stood_still_looks_no_younger`. No margin can cover that, since the pause may be of any length. Two other peers cover it, if they show a loss of over 200 ms and over a round trip, within 2 s of each other.
+Seed 25002288, in which every keeper's clock stood still while all links to gateways were slow, still breaks promise 2 by 0.7 s.

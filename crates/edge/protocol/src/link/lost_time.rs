@@ -27,6 +27,18 @@ impl Links {
         }
     }
 
+    /// A peer whose datagrams are held up meanwhile does not show the loss, and goes on dating them too late.
+    /// This is called only after a contradiction, since links that have merely become quicker make peers leap too.
+    pub(super) fn allow_for_loss(&mut self) {
+        let (now, lost) = (self.now, self.lost_since(self.now - LEASE));
+        if lost.is_zero() {
+            return;
+        }
+        for connection in self.peers.values_mut().filter_map(|peer| peer.connection.as_mut()) {
+            connection.clock.allow_for_loss(lost, now - LEASE, now);
+        }
+    }
+
     /// The most that two peers have each gained on our clock.
     pub(super) fn lost_since(&self, then: Instant) -> Duration {
         let rises = self.leapers.iter().map(|&peer| self.rise_of(peer, then));
