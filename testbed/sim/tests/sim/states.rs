@@ -49,6 +49,18 @@ fn an_output_that_a_deploy_declares_hold_is_left_as_it_is() {
     assert_eq!(outcome.writes("limit", "f1i1").find(|write| write.value.to_f64() != 5.0), None);
 }
 
+/// The second plan must write the value, to start the device's timer. The third cancels that lease.
+#[test]
+fn a_value_that_is_leased_between_two_holds_is_no_duplicate() {
+    let (mut stage, rule) = (village("", 12.0), "limit(I, 5) if inverter(I, _).");
+    let held =
+        HEAD.replace("take min.", "take min hold.").replace("failsafe limit(I, 1) if inverter(I, _).", "") + rule;
+    let [held, leased] = [held, [HEAD, rule].concat()].map(|text| ProgramText { name: "either.rules".into(), text });
+    stage.0.program = held.clone();
+    let outcome = stage.deploy(3.0, leased).deploy(5.0, held).play();
+    assert_eq!(outcome.record.plant.writes["limit"]["f1i1"].len(), 2);
+}
+
 #[test]
 fn a_command_is_not_given_again_when_an_optional_reading_comes_back() {
     let held = HEAD.replace("take min.", "hold.").replace("failsafe limit(I, 1) if inverter(I, _).", "");
