@@ -8,6 +8,8 @@ An adapter that gathers bytes can cause that, and so can a driver that is held u
 **Cause.** Such a meter's poll is believed once it is shown that no answer is left over. But the Modbus library reads all that has come, takes the first frame, and throws the rest away
 at its next request. So the answer that was left over is never seen.
 
-**Test.** `known_issue_a_repeat_that_arrives_together_with_the_next_answer_misleads_no_meter`.
+**Fix.** The library is given one byte at a time, so whatever follows a frame stays in the port.
 
-**Open.** What is left to try is to give the library one byte at a time, so that whatever follows a frame stays in the port.
+**Cost.** A system call for each byte on a serial line.
+
+**Test.** `a_repeat_that_arrives_together_with_the_next_answer_misleads_no_meter`.

@@ -1,10 +1,13 @@
 //! A TCP connection or a serial port.
 
 use std::path::PathBuf;
+use std::pin::Pin;
+use std::task::{self, Poll, ready};
 use std::time::Duration;
 use std::{fmt, io};
 
 use serial2_tokio::{CharSize, FlowControl, SerialPort, Settings, StopBits};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_modbus::client::{Context, rtu, tcp};
@@ -42,6 +45,34 @@ impl Connection {
     }
 }
 
+/// Leaves in the port whatever follows an answer. The client would read it too, and throw it away unseen.
+#[derive(Debug)]
+struct ByteByByte(SerialPort);
+
+impl AsyncRead for ByteByByte {
+    fn poll_read(mut self: Pin<&mut Self>, task: &mut task::Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let mut byte = [0];
+        let mut one = ReadBuf::new(&mut byte[..buffer.remaining().min(1)]);
+        ready!(Pin::new(&mut self.0).poll_read(task, &mut one))?;
+        buffer.put_slice(one.filled());
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for ByteByByte {
+    fn poll_write(mut self: Pin<&mut Self>, task: &mut task::Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(task, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, task: &mut task::Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(task)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, task: &mut task::Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(task)
+    }
+}
+
 impl Medium {
     pub async fn open(&self) -> io::Result<Connection> {
         match self {
@@ -68,7 +99,11 @@ impl Medium {
                 })?;
                 // What is waiting there answers questions that were given up.
                 port.discard_buffers()?;
-                Ok(Connection { port: Some(port.try_clone()?), context: rtu::attach(port), may_be_ending: false })
+                Ok(Connection {
+                    port: Some(port.try_clone()?),
+                    context: rtu::attach(ByteByByte(port)),
+                    may_be_ending: false,
+                })
             }
         }
     }

@@ -108,8 +108,7 @@ fn a_late_answer_that_is_repeated_misleads_no_meter_that_refuses_reads_of_other_
 }
 
 #[test]
-#[should_panic(expected = "it is taken for another reading")]
-fn known_issue_a_repeat_that_arrives_together_with_the_next_answer_misleads_no_meter() {
+fn a_repeat_that_arrives_together_with_the_next_answer_misleads_no_meter() {
     for (refused, ignored) in [(ONLY_WIDER_READS, &[][..]), (ONE_OF_ITS_OWN, &[]), (&[], &[VOLTS + 1, POWER + 1])] {
         let device = Device::over_rtu();
         device.state().broken.extend(refused);
