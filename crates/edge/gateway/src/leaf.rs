@@ -306,7 +306,7 @@ impl Leaf {
                 if frame.has_a_straggler {
                     devices.outputs.note_straggler(port, out.now + NEXT_JOINER);
                 }
-                value.into_iter().for_each(|value| self.trails[place].follow(value, frame, place, out.now));
+                value.into_iter().for_each(|value| self.trails[place].follow(value, frame, out.now));
                 let version = match output.kind {
                     OutputKind::State(_) => devices.states.obey(output, &command, evidence, out).then_some(0),
                     _ => devices.outputs.obey(port, &output.kind, &command, &grant, out),

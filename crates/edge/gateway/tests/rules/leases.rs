@@ -90,22 +90,23 @@ fn another_host_takes_an_output_back_to_its_last_value_only_on_readings_from_aft
 
 /// The answers lack one gateway, then as given, and then none.
 #[test]
-fn a_gateway_that_returns_brings_a_value_back_only_if_that_was_replaced_for_want_of_it() {
-    for (missing, is_partial, goes_back) in [(1, false, false), (2, false, false), (1, true, false), (2, true, true)] {
+fn a_gateway_that_returns_brings_a_value_back_only_on_readings_from_after_the_change() {
+    for (missing, is_partial) in [(1, false), (2, false), (1, true), (2, true)] {
         let mut rig = limited();
         rig.answer(0, Answer { missing: 1, is_partial, age: ms(1_700), ..[set(9.0)].into() });
         rig.wait(ms(260));
         rig.answer(1, Answer { missing, is_partial, ..[set(8.0)].into() });
         rig.wait(TICK);
         rig.answer(0, Answer { age: ms(300), ..[set(9.0)].into() });
-        assert_eq!(rig.written().len(), 2 + usize::from(goes_back), "{missing} missing, {is_partial}");
+        assert_eq!(rig.written().len(), 2, "{missing} missing, {is_partial}");
+        rig.answer(0, [set(9.0)]);
+        assert_eq!(rig.written(), [(9.0, Rule)], "{missing} missing, {is_partial}");
     }
 }
 
 /// The second answer lacks a gateway, though that is not why its value differs. The third is older than the second.
 #[test]
-#[should_panic(expected = "it came back")]
-fn known_issue_a_value_does_not_come_back_after_one_from_an_answer_that_lacked_a_gateway() {
+fn a_value_does_not_come_back_after_one_from_an_answer_that_lacked_a_gateway() {
     let mut rig = limited();
     rig.answer(0, Answer { age: ms(1_700), ..[set(9.0)].into() });
     rig.wait(ms(260));
@@ -113,6 +114,18 @@ fn known_issue_a_value_does_not_come_back_after_one_from_an_answer_that_lacked_a
     rig.wait(TICK);
     rig.answer(0, Answer { age: ms(300), ..[set(9.0)].into() });
     assert_eq!(rig.written().len(), 2, "it came back");
+}
+
+/// The third host is behind the other two, and passes through a value that the device has never had.
+#[test]
+fn a_host_that_is_catching_up_does_not_take_an_output_through_its_old_values() {
+    let mut rig = limited();
+    rig.answer(0, [set(9.0)]);
+    rig.answer(1, [set(8.0)]);
+    rig.wait(TICK);
+    rig.answer(2, Answer { age: ms(400), ..[set(10.0)].into() });
+    rig.answer(2, Answer { age: ms(300), ..[set(9.0)].into() });
+    assert_eq!(rig.written(), [(9.0, Rule), (8.0, Rule), (10.0, Rule)]);
 }
 
 #[test]
