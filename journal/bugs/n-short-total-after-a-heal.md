@@ -5,10 +5,15 @@ their own gateways, for up to 40 ms.
 
 **Found by** a tester, on real processes.
 
-**Cause.** By reading: the hub's host in the cut area had given everyone else up, and hears them again one by one. Its answer wins as soon as it lacks fewer gateways, since answers count them and do not name them.
+**Cause.** The hub's host in the cut area had given everyone else up, and heard them again one by one. Its answer won as soon as it lacked fewer gateways, since frames count them and do not name them.
+In simulation, 21 heals of 24 on a village showed it.
 
-**Open.** No fix has been tried. What is left is that a part which hears a neighbour again, after giving it up, doubts the others for a second, as one that has just woken does.
+**Fix.** A frame says whether it is *recovering*: it still lacks gateways, and some part behind it has regained others in the last 1.2 s. Such a frame does not take the place of another host's, while that one is fresh and its host is
+replying. Nor does it move an edge's reach. The believed host's own frames are taken as before, so the total grows from what the device already had.
 
-**Test.** `known_issue_no_total_lacks_a_gateway_that_was_never_out_of_touch_when_others_return` is expected to fail. It shows only the gateway's side.
+The first idea was to doubt the others for a second. That would have been a fail-safe whenever one of two dead gateways came back.
 
-**Cost.** None so far, since it has no fix.
+**Cost.** A frame has one more byte. While some gateways return and others stay away, a host that covers more is changed to up to 1.2 s later, or a renewal more in a calm scope. A silent host is left at most 200 ms after its last note.
+If links heal over a second apart, the two hosts are truly partial, and the one that lacks fewer gateways wins as before.
+
+**Test.** `no_total_lacks_a_gateway_of_its_own_side_when_an_area_comes_back` in the simulator, and `no_total_lacks_a_gateway_that_was_never_out_of_touch_when_others_return` at a gateway.

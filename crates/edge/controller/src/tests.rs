@@ -609,6 +609,7 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
             has_a_straggler: false,
             unreached: 0,
             is_frail: false,
+            is_recovering: false,
             silence: Default::default(),
             partial: Default::default(),
             ramping: Default::default(),

@@ -420,6 +420,7 @@ impl Leaf {
             is_half_delivered: false,
             has_a_straggler: out.is_straggling,
             is_frail: false,
+            is_recovering: false,
             silence: Default::default(),
             partial: Default::default(),
             ramping,

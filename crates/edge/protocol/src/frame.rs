@@ -35,6 +35,8 @@ pub struct Frame {
     pub unread: Unread,
     /// Whether any readings come over links so poor that a living gateway may be given up.
     pub is_frail: bool,
+    /// Some gateways have [just](crate::timing::RECOVERY) come back, so those that it still lacks may be about to.
+    pub is_recovering: bool,
     /// The most that speaks against any gateway that it lacks being dead.
     pub silence: Silence,
     /// Its fields, or for a gateway its outputs, that could depend on an optional reading of a gateway that it lacks.

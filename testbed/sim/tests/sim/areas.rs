@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use poletop_lakeshore::{Size, generate};
 use poletop_language::Grid;
 use poletop_plan::NodeId;
+use poletop_record::{Source, Write};
 use poletop_scenario::{ProgramText, Who, cells};
 
 use crate::stage::{CUT, KILL, Stage, named, program_at, repository};
@@ -69,4 +70,43 @@ fn known_issue_a_scope_that_spans_areas_goes_on_when_every_keeper_dies() {
     let (hosts, keepers) = (Vec::from_iter(hubs.flat_map(|slice| slice.label.hosts)), stage.keepers());
     assert!(!hosts.is_empty() && hosts.iter().all(|&host| keepers.iter().any(|it| NodeId::of(it) == host)));
     stage.fault(2.0, KILL, Who::Keepers, 5.0).play().assert_no_failsafe();
+}
+
+/// The total counts 1 for each bus that is heard, and 1,000 if it is in the area that is cut off.
+#[test]
+fn no_total_lacks_a_gateway_of_its_own_side_when_an_area_comes_back() {
+    for area in ["s1", "s2", "s3"] {
+        let text = format!(
+            "table controller(id; substation: text) at id.
+            table bus(id; controller) at controller.
+            table inverter(id; bus) at bus.
+            input voltage(bus; pu: number) at bus optional.
+            output edition(inverter; n: number) at inverter.
+            failsafe edition(I, -1) if inverter(I, _).
+            inside(B) if bus(B, C), controller(C, \"{area}\").
+            near(count) if voltage(B, _), inside(B).
+            far(count) if voltage(B, _), not inside(B).
+            edition(I, 1000 * Near + Far) if near(Near), far(Far), inverter(I, _)."
+        );
+        let grid = Stage::village("probe", 0.0).0.grid;
+        let controllers = cells(&grid, "controller", ["id", "substation"]);
+        let inside = Vec::from_iter(controllers.iter().filter(|[_, it]| *it == area).map(|[name, _]| *name));
+        let buses = cells(&grid, "bus", ["id", "controller"]);
+        let buses = Vec::from_iter(buses.iter().filter(|[_, it]| inside.contains(it)).map(|[bus, _]| *bus));
+        let stage = Stage::on(grid.clone(), ProgramText { name: "total.rules".into(), text }, 10.0);
+        let stage = stage.fault(1.0, CUT, named(&inside), 7.0);
+        for outcome in stage.draws(8).map(Stage::play) {
+            for [device, bus] in cells(&grid, "inverter", ["id", "bus"]) {
+                let own_side = |write: &Write| match buses.contains(&bus) {
+                    true => write.value.to_f64() as u32 / 1_000,
+                    false => write.value.to_f64() as u32 % 1_000,
+                };
+                let writes = &outcome.record.plant.writes["edition"][device];
+                let all = own_side(writes.last().unwrap());
+                let mut since_the_heal = writes.iter().filter(|it| outcome.seconds(it.at) > 8.0);
+                let short = since_the_heal.find(|it| it.source == Source::Rule && own_side(it) < all);
+                assert_eq!(short, None, "{area} cut off, seed {}: {device}", outcome.record.run.seed);
+            }
+        }
+    }
 }

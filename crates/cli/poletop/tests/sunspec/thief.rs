@@ -98,6 +98,7 @@ impl Lies {
             has_a_straggler: false,
             unreached: 0,
             is_frail: false,
+            is_recovering: false,
             silence: Default::default(),
             partial: Default::default(),
             ramping: Default::default(),

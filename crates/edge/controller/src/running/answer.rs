@@ -42,6 +42,7 @@ struct Basis {
     unread: Unread,
     watched: Option<Instant>,
     is_frail: bool,
+    is_recovering: bool,
     silence: Silence,
     news: u32,
     route: u16,
@@ -113,7 +114,9 @@ impl Running {
         let own = &mut views[usize::from(self.part.depth)];
         let mut frames = own.frames.clone();
         frames[place] = Some(rival.clone());
-        *own = Arc::new(View::new(frames, Some(own), &self.part, &self.below, out));
+        let mut view = View::new(frames, Some(own), &self.part, &self.below, out);
+        view.is_recovering |= own.is_recovering;
+        *own = Arc::new(view);
         let basis = self.load(views, out);
         if let Some(frame) = self.frame_for(place, Some(rival), &basis, out) {
             self.below[place].edge.offer_to_rival(rival.rank, frame);
@@ -148,6 +151,7 @@ impl Running {
         let mut is_half_delivered = parent.map_or_else(lacks_plan, |parent| parent.frame.is_half_delivered);
         let mut has_a_straggler = parent.is_some_and(|parent| parent.frame.has_a_straggler);
         let (depth, mut is_frail) = (self.part.depth, parent.is_some_and(|parent| parent.frame.is_frail));
+        let mut is_recovering = parent.is_some_and(|parent| parent.frame.is_recovering);
         let mut silence = parent.map_or(Silence::Long, |parent| parent.frame.silence);
         let above = parent.iter().flat_map(|parent| parent.frame.unread.within(|lane| lane < depth));
         let is_own = |lane| lane == depth || parent.is_none();
@@ -159,6 +163,7 @@ impl Running {
             unreached = unreached.saturating_add(own.unreached);
             is_half_delivered |= own.is_half_delivered;
             has_a_straggler |= own.has_a_straggler;
+            is_recovering |= own.is_recovering;
         }
         // The parent's age covers these too, but our own knowledge does not rest on its word.
         let lanes_up = self.part.circuit.to_parent.iter().map(|field| usize::from(field.lane));
@@ -180,6 +185,7 @@ impl Running {
             has_a_straggler,
             unread,
             is_frail,
+            is_recovering,
             silence,
             news,
             route,
@@ -208,6 +214,7 @@ impl Running {
             is_half_delivered,
             has_a_straggler,
             is_frail,
+            is_recovering,
             silence,
             news,
             route,
@@ -232,6 +239,7 @@ impl Running {
             has_a_straggler,
             unread: basis.unread.clone(),
             is_frail,
+            is_recovering,
             silence,
             partial: self.partial.1.of_answer(&self.part, place),
             watched: basis.watched.map(|until| Since::new(until, oldest)),

@@ -58,6 +58,7 @@ impl Running {
             has_a_straggler: view.has_a_straggler,
             unread,
             is_frail: view.is_frail,
+            is_recovering: view.is_recovering,
             silence: view.silence,
             partial: self.partial.0.of_fields(&self.part.circuit.to_parent),
             ramping: self.ramping.0.of_fields(&self.part.circuit.to_parent),

@@ -8,7 +8,7 @@ use poletop_engine::is_unread;
 use poletop_plan::{NodeId, Part, Rows};
 use poletop_protocol::edge::{Heard, Post};
 use poletop_protocol::past::{Cut, line_up};
-use poletop_protocol::timing::{FRESHER, LONG_WAY, REMEMBERED};
+use poletop_protocol::timing::{FRESHER, LONG_WAY, RECOVERY, REMEMBERED};
 use poletop_protocol::{Absence, Frame, Instant, Remote, Silence, Unread};
 
 use super::circuit::readings;
@@ -28,6 +28,8 @@ pub struct View {
     pub unread: Unread,
     /// See [`Frame::is_frail`](poletop_protocol::Frame::is_frail).
     pub is_frail: bool,
+    /// See [`Frame::is_recovering`].
+    pub is_recovering: bool,
     pub silence: Silence,
     /// The sum of their counts of news.
     pub news: u32,
@@ -78,6 +80,7 @@ impl View {
             has_a_straggler,
             unread,
             is_frail,
+            is_recovering: false,
             silence,
             news,
             route,
@@ -101,6 +104,7 @@ impl View {
             view.is_half_delivered |= frame.is_half_delivered && place < part.children.len();
             view.has_a_straggler |= frame.has_a_straggler;
             view.is_frail |= frame.is_frail;
+            view.is_recovering |= frame.is_recovering && place < part.children.len();
             view.silence = if place < part.children.len() { view.silence.max(frame.silence) } else { view.silence };
             view.news = view.news.wrapping_add(frame.news);
             view.route = view.route.wrapping_mul(3).wrapping_add(frame.route);
@@ -233,12 +237,16 @@ impl Running {
         };
         if !self.view.as_ref().is_some_and(is_current) {
             let frames = frames().map(|heard| heard.cloned()).collect();
-            let view = Arc::new(View::new(frames, self.view.as_deref(), &self.part, &self.below, out));
+            let mut view = View::new(frames, self.view.as_deref(), &self.part, &self.below, out);
+            if self.view.as_ref().is_some_and(|old| view.missing < old.missing) {
+                self.regained = now;
+            }
+            view.is_recovering |= view.missing > 0 && now - self.regained < RECOVERY;
             self.stale.is_news |=
                 self.view.as_ref().is_none_or(|old| (old.news, old.missing) != (view.news, view.missing));
             self.stale.report = self.parent.is_some();
             self.stale.answer |= self.has_own_lane() || self.is_orphaned(now);
-            self.view = Some(view);
+            self.view = Some(Arc::new(view));
         }
         let (answer, last) = (self.parents_answer(now), self.answered.parent.as_ref());
         if !is_same(answer, last) || self.is_orphaned(now) != self.answered.was_orphaned {

@@ -135,17 +135,16 @@ fn a_gateway_does_not_begin_with_a_lease_that_is_all_but_over() {
     assert!(!rig.written().contains(&(9.0, Rule)));
 }
 
-/// Two gateways have long been cut off, with a host of the root. That host has given up all the others, and wins as soon
-/// as it has heard all but one of them again.
+/// Two gateways have long been cut off, with a host of the root. That host has given up all the others, and lacks fewer
+/// as soon as it has heard all but one of them again.
 #[test]
-#[should_panic(expected = "lacked a gateway that was never out of touch")]
-fn known_issue_no_total_lacks_a_gateway_that_was_never_out_of_touch_when_others_return() {
+fn no_total_lacks_a_gateway_that_was_never_out_of_touch_when_others_return() {
     let mut rig = limited();
     for _ in 0..40 {
         rig.wait(TICK);
         rig.answer(0, Answer { missing: 2, is_partial: true, ..[set(5.0)].into() });
     }
-    rig.answer(1, Answer { missing: 1, is_partial: true, ..[set(7.0)].into() });
+    rig.answer(1, Answer { missing: 1, is_partial: true, is_recovering: true, ..[set(7.0)].into() });
     rig.answer(1, [set(9.0)]);
     assert!(!rig.written().contains(&(7.0, Rule)), "a total lacked a gateway that was never out of touch");
 }

@@ -44,6 +44,7 @@ pub struct Answer {
     pub unread: u32,
     pub absences: Vec<Absence>,
     pub is_frail: bool,
+    pub is_recovering: bool,
     pub silence: Silence,
     /// Whether each command could depend on an optional reading of a missing gateway.
     pub is_partial: bool,
@@ -260,6 +261,7 @@ impl Rig {
                 unread: count,
                 absences,
                 is_frail,
+                is_recovering,
                 silence,
                 is_partial,
                 news,
@@ -279,6 +281,7 @@ impl Rig {
             missing,
             unread,
             is_frail,
+            is_recovering,
             silence,
             partial,
             ramping: Default::default(),

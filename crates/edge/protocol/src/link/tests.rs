@@ -373,6 +373,7 @@ fn note(words: impl IntoIterator<Item = i64>) -> Message {
         has_a_straggler: false,
         unreached: 0,
         is_frail: false,
+        is_recovering: false,
         silence: Default::default(),
         partial: Default::default(),
         ramping: Default::default(),

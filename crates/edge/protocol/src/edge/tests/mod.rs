@@ -40,6 +40,7 @@ fn frame(id: u64, oldest: Instant, news: u32, missing: u32) -> Frame {
         has_a_straggler: false,
         unreached: 0,
         is_frail: false,
+        is_recovering: false,
         silence: Default::default(),
         partial: Default::default(),
         ramping: Default::default(),
