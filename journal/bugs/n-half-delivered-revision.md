@@ -36,20 +36,25 @@ The test is `a_plan_is_taken_up_as_soon_as_the_site_that_is_behind_has_it_though
 
 **Restarts.** A node that restarted had only its newest plan. Now controllers and gateways keep on disk each old plan that is still in use 2 s after the next has come, up to four. Keeping just the one before would not do, since in a burst of saves the whole plan may be several back.
 
+A gateway that restarted within those 2 s still had only the new plan. It now saves the old assignment in the same write as the new one, and drops it when the handover is over: `a_half_delivered_revision_stops_no_control_when_a_gateway_restarts_at_once`.
+
+**A long loss of every link.** A tester found that poles which heard no gateway for 10 s dropped the old plan. The last host to have computed a plan that has outlasted its handover now keeps it, until the site is computed without it:
+`control_returns_after_a_long_loss_of_every_link_with_a_revision_half_delivered`. If the site's gateways never return, it holds that memory until it restarts or the next revocation.
+
 **Open.** The scope still fails safe until a keeper is back if no plan is left that all its living nodes have.
 
 - The lagging site was down or cut off for so long that the others moved, or its only host with the plan was a keeper. There is no cure, since an output's revision never falls, and the slice is on dead boards.
   `known_issue_control_goes_on_when_poles_that_were_down_at_the_save_return_with_no_keeper` shows it.
-- A gateway, or every living host of a site, has lost its disk or restarted within 3 s of the new plan. Neighbours could pass old plans on, which has not been tried.
-  `known_issue_a_half_delivered_revision_stops_no_control_when_a_gateway_loses_its_disk`, `known_issue_a_half_delivered_revision_stops_no_control_when_a_gateway_restarts_at_once`,
-  `known_issue_a_half_delivered_revision_stops_no_control_when_a_sites_hosts_lose_their_disks` and `known_issue_a_half_delivered_revision_stops_no_control_when_a_sites_hosts_restart_at_once` show it.
-- The poles have run for over 10 s with no gateway in reach, and so have dropped the old plan, as a tester found. `known_issue_control_returns_after_a_long_loss_of_every_link_with_a_revision_half_delivered` shows it.
-  Keeping it longer would take the memory that a board needs for the next deploy. Left to try is to keep only the sealed slice, and to open it again when a gateway calls for it.
+- Every living host of a site has restarted within 3 s of the new plan. We tried storing each old slice as soon as the next came. The test still failed, since nothing waits for that write and a crash within a second loses it.
+  It would also have rewritten every slice that a board hosts at each change. Left to try is to put off storing the new slice until the old one's copy is synced.
+  `known_issue_a_half_delivered_revision_stops_no_control_when_a_sites_hosts_restart_at_once` shows it.
+- A gateway, or every living host of a site, has lost its disk. A host could send a gateway its old assignment, and a depot could keep old slices for hosts, though none is left if the depots are dead too. Neither has been tried.
+  `known_issue_a_half_delivered_revision_stops_no_control_when_a_gateway_loses_its_disk` and `known_issue_a_half_delivered_revision_stops_no_control_when_a_sites_hosts_lose_their_disks` show it.
 - A gateway has restarted whose states or timers the old plan reads. It takes no command from that plan, so a timer would stand at zero, and that would be a wrong answer.
 
 **Cost.** A frame has three more bytes, there are three more messages, and the protocol's number is raised. A saved change waits, in a whole scope, for the last living site
 of that scope; `status` shows that site as `OVERDUE`. A stolen pole or gateway can use that to keep its scopes on an old plan until it is revoked. If the old plan fails meanwhile, outputs
-fail safe, even those that half of the new plan could have served. A site keeps parts of at most four old slices beyond 30 s. A handover that takes over 2 s costs each node two more writes to its disk, and a gateway's file has a new form.
+fail safe, even those that half of the new plan could have served. A site keeps parts of at most four old slices beyond 30 s. A handover that takes over 2 s costs each controller two more writes to its disk. Any change of plan costs a gateway one more, and a gateway's file has a new form.
 [gateway.md](../../docs/gateway.md#changing-plans) has the limits.
 
 **Test.** `control_goes_on_when_every_keeper_dies_with_a_revision_half_delivered`, and `sim/half_delivered.rs` for a long outage, dead depots, an area that is cut off, a moved bus, restarts, a skipped plan,

@@ -29,6 +29,8 @@ const MOST_LONG_OVERLAPS: usize = 4;
 /// How often a host says that an old plan is still in use, in rounds of chores, and how long that is believed.
 const ROUNDS_PER_WORD: u64 = 2;
 const WORD_LIFE: Duration = Duration::from_secs(4);
+/// Parts that lose their callers at one moment fall asleep within this time of each other.
+const FALLING_ASLEEP: Duration = Duration::from_secs(3);
 
 /// A harsh link has no room for the usual repeats of more gateways than this.
 const CROWD: usize = 12;
@@ -64,7 +66,9 @@ struct Slot {
     superseded: Option<Instant>,
     /// When it was last known to be awake, here or at another host, though the handover should have been over.
     in_use: Instant,
-    /// Whether that has ever been so. It may then be part of the only whole plan, and must outlast a restart.
+    /// When it was last awake here, unless another host has gone on with it.
+    computed: Option<Instant>,
+    /// Whether it has ever been in use so late. It may then be part of the only whole plan, and must outlast a restart.
     is_lasting: bool,
     /// For each of its gateways, the end of the handover if that has left the site. It is empty until the part is old.
     dismissed: Vec<Instant>,
@@ -144,7 +148,7 @@ impl Parts {
             let key = Channel { plan: part.plan, child: part.position };
             self.below.extend(channels_below(part).zip(0..).map(|(channel, place)| (channel, (key, place))));
             let part = self.slots.get(&key).map_or(part, |slot| &slot.part).clone();
-            let (in_use, (superseded, is_lasting, dismissed, briefs, lone_caller)) =
+            let (in_use, (superseded, computed, is_lasting, dismissed, briefs, lone_caller)) =
                 (Instant::LONG_AGO, Default::default());
             let (slice_of_slot, sealed) = (slice.clone(), sealed.clone());
             let slot = Slot {
@@ -153,6 +157,7 @@ impl Parts {
                 sealed,
                 superseded,
                 in_use,
+                computed,
                 is_lasting,
                 dismissed,
                 briefs,
@@ -199,9 +204,29 @@ impl Parts {
         }
     }
 
+    /// A host that nobody calls cannot tell whether the gateways have left an old plan, or are only cut off. So the last
+    /// to compute one counts it as in use, until the site is computed without it.
+    pub fn keep_old_plans_while_cut_off(&mut self, now: Instant) {
+        let mut latest = BTreeMap::new();
+        for (key, slot) in &mut self.slots {
+            slot.computed = if self.awake.contains_key(key) { Some(now) } else { slot.computed };
+            if slot.superseded.is_none() {
+                let of_site = latest.entry(slot.slice.label.site).or_insert(Instant::LONG_AGO);
+                *of_site = slot.computed.unwrap_or(Instant::LONG_AGO).max(*of_site);
+            }
+        }
+        for slot in self.slots.values_mut().filter(|slot| slot.is_lasting) {
+            let times = latest.get(&slot.slice.label.site).zip(slot.computed);
+            if times.is_some_and(|(&newest, old)| newest - old < FALLING_ASLEEP) {
+                slot.in_use = now;
+            }
+        }
+    }
+
     pub fn hear_in_use(&mut self, from: NodeId, key: Channel, now: Instant) {
         if let Some(slot) = self.slots.get_mut(&key).filter(|slot| slot.slice.label.hosts.contains(&from)) {
             slot.in_use = now;
+            slot.computed.take_if(|computed| now - *computed >= FALLING_ASLEEP);
         }
     }
 

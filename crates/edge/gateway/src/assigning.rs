@@ -63,8 +63,9 @@ impl Gateway {
     /// Has the disk keep the assignments of old plans that are still in use, and forgets those that no leaf is from.
     pub(crate) fn save_old_plans(&mut self) {
         let Gateway { sealed, leaves, out, .. } = self;
+        let now = out.now;
         sealed.retain(|&revision, _| leaves.iter().any(|leaf| leaf.as_of() == revision));
-        let is_lasting = |revision| leaves.iter().any(|leaf| leaf.as_of() == revision && leaf.is_lasting());
+        let is_lasting = |revision| leaves.iter().any(|leaf| leaf.as_of() == revision && leaf.is_lasting(now));
         let lasting = sealed.iter().filter(|&(&revision, _)| is_lasting(revision)).map(|(_, it)| it).take(MOST_EARLIER);
         if !lasting.clone().eq(&out.disk.saved().earlier) {
             out.disk.change(|saved| saved.earlier = lasting.cloned().collect());

@@ -155,9 +155,10 @@ impl Leaf {
         self.duty == *duty
     }
 
-    /// Whether it is of an old plan that has outlasted the usual handover, and so may be the only whole one.
-    pub fn is_lasting(&self) -> bool {
-        self.superseded.is_some_and(|since| self.used - since >= HANDOVER)
+    /// Whether it is of an old plan that may be the only whole one: it has outlasted the usual handover, or still could.
+    pub fn is_lasting(&self, now: Instant) -> bool {
+        self.superseded
+            .is_some_and(|since| self.used - since >= HANDOVER || now - since < HANDOVER || self.edge.is_some())
     }
 
     /// For one that was lasting when the gateway last ran.

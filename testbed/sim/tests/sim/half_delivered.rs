@@ -164,10 +164,9 @@ fn known_issue_control_goes_on_when_poles_that_were_down_at_the_save_return_with
     assert!(!values_at(&outcome, 21.0).contains(&-1), "it is in fail-safe");
 }
 
-/// A host drops an old plan that nobody has wanted for 10 s, and cannot tell that it is only cut off from those who do.
+/// Nobody wants the old plan for over 10 s, but only because its hosts are cut off from those who do.
 #[test]
-#[should_panic(expected = "it is in fail-safe")]
-fn known_issue_control_returns_after_a_long_loss_of_every_link_with_a_revision_half_delivered() {
+fn control_returns_after_a_long_loss_of_every_link_with_a_revision_half_delivered() {
     let stage = missed_by("p3", counting_village(32.0).deploy(2.0, counting(1_000)));
     let outcome = stage.fault(2.4, KILL, Who::Keepers, 29.0).fault(8.0, SILENCE, Who::All, 16.0).play();
     assert!(!values_at(&outcome, 30.0).contains(&-1), "it is in fail-safe");
@@ -205,8 +204,7 @@ fn known_issue_a_half_delivered_revision_stops_no_control_when_a_gateway_loses_i
 }
 
 #[test]
-#[should_panic(expected = "it is in fail-safe")]
-fn known_issue_a_half_delivered_revision_stops_no_control_when_a_gateway_restarts_at_once() {
+fn a_half_delivered_revision_stops_no_control_when_a_gateway_restarts_at_once() {
     assert_control_outlasts(restart_a_gateway, 3.0, Disk::Keep);
 }
 
