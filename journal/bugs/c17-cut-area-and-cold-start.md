@@ -25,5 +25,9 @@ Four rules for a gateway that has no assignment were tried together, and brought
 - It asks depots that are strained in turn, one each 2.5 s.
 - If any controller is strained when its first assignment comes, it waits 2 s longer for the first host before it calls standbys.
 
-They are not in, and [their patch](../unlanded/c17-cold-start.patch) needs bringing up to date. They move the timing of every simulation, and in `a_crash_loop` a correction then took 1.04 s. They would also leave the slowest starts at 10 s or more, since the handshakes alone take each substation 2 s.
+They are not in. They move the timing of every simulation, and in `a_crash_loop` a correction then took 1.04 s. They would also leave the slowest starts at 10 s or more, since the handshakes alone take each substation 2 s.
 Leaving out the search before the first save made it worse, since the search brings the permit together with the assignment. Calling the depots only after the pole had answered, and sending the keepers fewer batches, did not help.
+
+A second attempt used no new flag. A gateway with no assignment doubled its gap, up to 2.5 s, with each check-in that was missed. It waited up to 2 s for its first host, and called that seldom and in single copies. And its first assignment
+came in one copy from each host, where a log had shown seven copies in all. Six starts then took 8.6 to 16.6 s, where they had taken 15 s or more. But those rules would also slow a gateway that has lost its disk, on harsh links or behind a dead pole.
+Confined to a gateway that has a quick answer from some controller, and whose first host has said that it has nothing, they gave 11.5 to 17.9 s in ten starts. No form met the limit, so none is in.
