@@ -104,4 +104,7 @@ must send the command in the second, or the thief's work would outlast the revoc
 
 **Open.** A command that ends and begins again while its gateway is down or cut off is taken for one, as a tester showed. Before commands were saved, a restart sent it, but only because it sent every command again. The gateway hears just what it would
 if the command had gone on. A host could tell it only if hosts remembered, and they do not, which is what makes a failover safe. Nor would that be enough, since the outage may be of the hosts, or of the readings, and then nobody ran the rules.
+No fix is possible for an output that could depend on a reading of its own gateway, as the test's does. If that reading is required, the hosts could say nothing while it was away. If it is optional, take two runs in which the other voltages fall and rise again. In one the gateway's own stayed high meanwhile, so that only the fault
+made the rules withdraw the command, and in the other it did not. The hosts heard the same in both, and so does the gateway if the outage goes on for 3.3 s more. Sending the command is a second actuation in the first run. That leaves an output which reads only other gateways, whose host lives through the whole outage under one plan.
+That host could keep the gateway's rule for ends and beginnings, and say in its answers when it last saw one. This has not been tried. It needs a new field in frames, and would make a second actuation rest on a host's memory, to send a device the value that it was last sent.
 `known_issue_a_command_that_ends_and_begins_again_while_its_gateway_is_away_is_given_anew` is expected to fail.
