@@ -389,6 +389,20 @@ fn a_timer_allows_for_its_spell_having_been_dated_too_early() {
     assert_eq!(x(&rig), 3.0);
 }
 
+/// A link that has just become quick makes readings seem far older than its round trip would say.
+#[test]
+fn a_timer_allows_for_as_much_dating_error_as_its_answers_are_old() {
+    let mut rig = with_timer();
+    rig.wait(ms(1_000));
+    let seems_since = rig.now - ms(550);
+    for tenths in 1..=12 {
+        let held = Some(rig.now + ms(100) - seems_since);
+        command(&mut rig, 0, Answer { held, age: ms(600), ..rate(1.0).into() });
+        assert!(tenths >= 10 || x(&rig) == 2.0, "it counted a second in {tenths} tenths");
+    }
+    assert_eq!(x(&rig), 3.0);
+}
+
 #[test]
 fn a_timer_counts_a_silence_only_once_an_answer_has_covered_it() {
     let mut rig = with_timer();
