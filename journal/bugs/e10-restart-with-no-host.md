@@ -17,17 +17,22 @@ reads back puts it right, and a client of the socket ignores it by its revision.
 **Since.** A SunSpec inverter that has shown no setpoint for a second is now written its fail-safe, with any disk, for as long as there is no permit. No other gateway
 would leave it so. That covers an inverter that reboots, and model 123 after its timer has ended. Model 704 reverts to the fail-safe by itself.
 
+**An empty disk among sound hosts.** The outside check killed every keeper, and restarted a tenth of the gateways with empty disks. Their devices had no fail-safe until the keepers were back.
+A gateway that has a permit now gives each host a *claim*: a digest of its devices, and the revision of its newest plan. A later start takes that for its disk, if the hosts that remember agree, and the
+assignment has just those devices under a plan that is no older. The claim rides on the very check-in that says that a device has been let go of, so the host that passed that word on knows.
+
+That costs one more check-in with each host after a start, and one after a change of plan, where it mostly takes the place of a reminder. Check-ins and receipts are about a dozen bytes longer. An empty disk now shares the risk of an old one, if every host that
+answers has missed both a move and the gateway's word of it. A stolen host can withhold or spoil a claim, which leaves things as they were. If no other host remembers, it can also make one up, and so cause one declared
+fail-safe at a device of a sealed assignment. No version is affected, since such a write has none. The tests are `a_start_with_an_empty_disk_and_no_leader_writes…` in the gateway.
+
 **Open.** What is left is equipment that shows some setpoint, or cannot say, and there promises 2 and 4 conflict. Take two runs. In one, the device is still this gateway's, and has the
 setpoint of its last start. In the other, it has since been moved, and its new gateway has written the same value. Give the gateway the same disk in both, and let it reach no leader, and
 only hosts with the same slice. Then all that it can read, from disk, network and registers, is the same, so it does the same. Promise 2 demands the fail-safe in the first run, and
 promise 4 forbids it in the second. Only equipment that remembers revisions can keep both, as a client of the socket does.
 
-So a gateway chooses by which run is likelier. If its disk names the device it writes, and if not it does not, since a new gateway also has an empty disk while its device is held.
-`known_issue_e10_a_start_with_a_disk_from_before_a_move_and_no_leader_writes_nothing` and `known_issue_e10_a_start_with_an_empty_disk_and_no_leader_writes_the_failsafe` are expected to fail.
-
-The second can be narrowed, since what a gateway can read can be added to. Once it has a permit it could give its hosts a digest of its plans' revisions and its devices, and a start with an empty disk could take
-that for its disk. Only a gateway whose hosts had all restarted too would then be left. That was written, and the second test passed with it. It is not in yet: its extra check-ins moved the timing of every
-simulation, and four tests of failover then failed. Leaving the first digest to the next routine check-in passed those four, but not that test. [The patch](../unlanded/e10-hosts-remember-devices.patch) is kept.
+So a gateway chooses by which run is likelier. If its disk or its hosts name the device it writes, and if not it does not, since a new gateway also has an empty disk while its device is held.
+`known_issue_e10_a_start_with_a_disk_from_before_a_move_and_no_leader_writes_nothing` and `known_issue_e10_a_start_with_an_empty_disk_no_leader_and_hosts_that_have_restarted_writes_the_failsafe` are expected to fail.
+The hosts could keep the claim on their disks, which would leave only a gateway whose hosts had lost those too. That has not been written.
 
 **Test.** `a_start_with_no_permit_writes_the_failsafe_once_with_no_version` in the gateway, and two tests of `an_unnumbered_failsafe` in the drivers.
 The first case now passes. The later fix has `with_no_permit_an_inverter_gets_its_failsafe_whenever…` in the drivers, and

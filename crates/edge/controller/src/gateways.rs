@@ -8,7 +8,7 @@ use poletop_plan::{
 };
 use poletop_protocol::budget::Budget;
 use poletop_protocol::edge::Post;
-use poletop_protocol::message::{CheckIn, Message, Receipt};
+use poletop_protocol::message::{CheckIn, Claim, Message, Receipt};
 
 use crate::Instant;
 use crate::outside::Outside;
@@ -69,6 +69,8 @@ pub struct Gateways {
     reminders: BTreeMap<NodeId, (Revision, Instant)>,
     /// The revision that each gateway last checked in with. It needs no reminder of that.
     reported: BTreeMap<NodeId, Revision>,
+    /// See [`Receipt::claim`].
+    claims: BTreeMap<NodeId, Claim>,
 }
 
 impl Gateways {
@@ -121,7 +123,9 @@ impl Gateways {
         };
         let revision = current.map_or_else(elsewhere, |sealed| sealed.label.revision);
         let (is_depot, is_strained) = (stock.sources.is_depot(), out.links.is_strained());
-        let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot, is_answered, is_strained };
+        self.claims.extend(check_in.claim.map(|claim| (gateway, claim)));
+        let claim = self.claims.get(&gateway).copied();
+        let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot, is_answered, is_strained, claim };
         out.links.send(gateway, Message::Receipt(receipt));
     }
 

@@ -371,7 +371,7 @@ fn a_host_that_asks_again_and_again_for_a_slice_is_sent_it_only_now_and_then() {
 }
 
 fn check_in(revocations: u32) -> CheckIn {
-    CheckIn { site: None, revision: Revision(0), revocations, request: None, lacks_a_depot: false }
+    CheckIn { site: None, revision: Revision(0), revocations, request: None, lacks_a_depot: false, claim: None }
 }
 
 #[test]
@@ -675,8 +675,14 @@ fn a_holder_hands_over_thousands_of_kept_states() {
     let mut victim = Victim::new(false, 1);
     let (gateway, request) =
         (victim.gateway(), PermitRequest { nonce: 1, terms: None, let_go, sent: None, search: None });
-    let check_in =
-        CheckIn { site: None, revision: Revision(0), revocations: 0, request: Some(request), lacks_a_depot: false };
+    let check_in = CheckIn {
+        site: None,
+        revision: Revision(0),
+        revocations: 0,
+        request: Some(request),
+        lacks_a_depot: false,
+        claim: None,
+    };
     victim.controller.relay.hear_check_in(gateway, check_in, true);
     victim.exchange();
     assert_eq!(victim.controller.counters().malformed, 0, "the holder's word is dropped");

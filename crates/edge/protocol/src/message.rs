@@ -160,6 +160,17 @@ pub struct CheckIn {
     pub request: Option<PermitRequest>,
     /// No depot answers the gateway, or none has brought it a permit, so any controller is to pass the request on.
     pub lacks_a_depot: bool,
+    /// Once it has a permit.
+    pub claim: Option<Claim>,
+}
+
+/// What a gateway may write to. Its hosts remember this for it, in case it loses its disk while there is no leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// A digest of the devices that both its assignment and its permit have.
+    pub devices: u64,
+    /// Of its newest plan.
+    pub revision: Revision,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -175,6 +186,8 @@ pub struct Receipt {
     pub is_answered: bool,
     /// As [`Flags::STRAINED`]. The gateway then asks it seldom.
     pub is_strained: bool,
+    /// The last [`CheckIn::claim`] that it has had from any start of the gateway.
+    pub claim: Option<Claim>,
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -163,6 +163,7 @@ fn false_news_a_time_in_the_future_and_a_false_receipt_lock_nothing() {
         is_assigned: true,
         is_depot: true,
         is_strained: false,
+        claim: None,
     });
     let _thief = Thief::start(&rig, Lies { kw: vec!["0.5"], also: vec![receipt], ..Lies::default() });
     rig.wait_for(&["i2"], 10.0, 0.0);

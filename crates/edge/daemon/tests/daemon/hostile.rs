@@ -137,6 +137,7 @@ fn a_gateway_cannot_speak_as_a_controller_nor_a_controller_as_a_gateway() {
         revocations: 0,
         request: None,
         lacks_a_depot: false,
+        claim: None,
     }));
     pole.send(Message::Receipt(Receipt {
         is_answered: false,
@@ -144,6 +145,7 @@ fn a_gateway_cannot_speak_as_a_controller_nor_a_controller_as_a_gateway() {
         is_assigned: true,
         is_depot: true,
         is_strained: false,
+        claim: None,
     }));
     eventually("all are counted", || rig.totals().controller.forged == 3);
     assert_eq!((rig.totals().controller.malformed, rig.totals().revision), (0, 0));

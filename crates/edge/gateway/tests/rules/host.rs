@@ -9,7 +9,7 @@ use poletop_plan::{
     SealedAssignment, Signatures, SignedRevocation, Slice,
 };
 use poletop_protocol::link::{Event, Links, Unsecured};
-use poletop_protocol::message::{Flags, Message, Note, Receipt};
+use poletop_protocol::message::{Claim, Flags, Message, Note, Receipt};
 use poletop_protocol::{Frame, Instant};
 
 pub const GATEWAY: &str = "bus/b";
@@ -196,6 +196,7 @@ pub struct Host {
     /// The plan of each note that has wanted this host.
     pub wanted: Vec<PlanName>,
     pub check_ins: u32,
+    pub claim: Option<Claim>,
     pub is_strained: bool,
     /// All that it answers a check-in with, if that is not to be as a controller would.
     pub only_receipt: Option<Option<Receipt>>,
@@ -218,6 +219,7 @@ impl Host {
             old_plans_readings: None,
             wanted: Vec::new(),
             check_ins: 0,
+            claim: None,
             is_strained: false,
             only_receipt: None,
             replies: 0,
@@ -229,6 +231,7 @@ impl Host {
             match event {
                 Event::Message(_, Message::CheckIn(check_in)) => {
                     self.check_ins += 1;
+                    self.claim = check_in.claim.or(self.claim);
                     if let Some(receipt) = self.only_receipt {
                         receipt.into_iter().for_each(|it| self.links.send(id(GATEWAY), Message::Receipt(it)));
                         continue;
@@ -247,6 +250,7 @@ impl Host {
                         is_depot: true,
                         is_answered: false,
                         is_strained: self.is_strained,
+                        claim: self.claim,
                     };
                     self.links.send(id(GATEWAY), Message::Receipt(receipt));
                 }

@@ -311,8 +311,14 @@ fn is_straggling(rig: &mut Rig, revision: u64) -> bool {
 /// It gets no receipt at all, or gets receipts and nothing longer.
 #[test]
 fn a_gateway_whose_own_link_keeps_an_assignment_or_a_permit_from_it_is_no_straggler() {
-    let receipt =
-        Receipt { revision: Revision(2), is_assigned: false, is_depot: true, is_answered: false, is_strained: false };
+    let receipt = Receipt {
+        revision: Revision(2),
+        is_assigned: false,
+        is_depot: true,
+        is_answered: false,
+        is_strained: false,
+        claim: None,
+    };
     let cases = [
         (Some(receipt), true),
         (None, false),
