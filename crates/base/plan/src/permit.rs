@@ -196,6 +196,10 @@ impl LetGo {
 }
 
 impl SentCommand {
+    /// Takes the place of the gateway once the device has left the grid. A move can give one switch another address, but an
+    /// id that comes back may well be other equipment. So any gateway then goes by the command's place.
+    pub const BEFORE_A_REMOVAL: NodeId = NodeId(0);
+
     pub fn is_to(&self, device: &DeviceName, output: &str) -> bool {
         self.device == *device && *self.output == *output
     }

@@ -27,7 +27,8 @@ fn in_force(device: &DeviceName, output: &str, out: &Outside) -> Option<(Number,
 /// The value that the output was last sent, unless that command has ended.
 pub fn recall(device: &DeviceName, output: &str, out: &Outside) -> Option<(Number, Sending)> {
     let (value, sending, gateway) = in_force(device, output, out)?;
-    Some((value, Sending { place: sending.place.filter(|_| gateway == NodeId::of(&out.name)), ..sending }))
+    let has_a_place = [NodeId::of(&out.name), SentCommand::BEFORE_A_REMOVAL].contains(&gateway);
+    Some((value, Sending { place: sending.place.filter(|_| has_a_place), ..sending }))
 }
 
 /// Takes the place of what [`recall`] gives.

@@ -16,9 +16,15 @@ pub(super) fn note_moves(before: &Content, deploy: Edit, revision: Revision) -> 
     };
     let (old, new) = (old.grid()?, new.grid()?);
     let staying = Gateways::of_all_devices(&new);
-    let gone = Gateways::of_all_devices(&old).into_iter().filter(|(row, gateway)| staying.get(row) != Some(gateway));
-    let taken: Vec<(DeviceName, Arc<str>)> = gone
-        .map(|((table, id), gateway)| (DeviceName { table: table.into(), id: id.into() }, gateway.into()))
-        .collect();
-    Ok(if taken.is_empty() { deploy } else { Edit::Moving { deploy: Box::new(deploy), taken } })
+    let (mut moved, mut removed) = (Vec::<(DeviceName, Arc<str>)>::new(), Vec::new());
+    for (row @ (table, id), gateway) in Gateways::of_all_devices(&old) {
+        let list = match staying.get(&row) {
+            Some(now) if *now == gateway => continue,
+            Some(_) => &mut moved,
+            None => &mut removed,
+        };
+        list.push((DeviceName { table: table.into(), id: id.into() }, gateway.into()));
+    }
+    let deploy = if moved.is_empty() { deploy } else { Edit::Moving { deploy: Box::new(deploy), taken: moved } };
+    Ok(if removed.is_empty() { deploy } else { Edit::Removing { deploy: Box::new(deploy), taken: removed } })
 }

@@ -87,6 +87,11 @@ pub enum Edit {
     },
     /// Of held devices, each as `table/id`.
     Release(Vec<String>),
+    /// As `Moving`, for devices that leave the grid. Earlier builds put those there too.
+    Removing {
+        deploy: Box<Edit>,
+        taken: Vec<(DeviceName, Arc<str>)>,
+    },
 }
 
 /// The few scopes and slices that one revision touches, out of thousands.
@@ -147,7 +152,7 @@ impl Content {
                 }
                 self.dropped.extend(dropped.into_iter().map(|output| (output.name.clone(), output)));
             }
-            Edit::Moving { deploy, .. } => self.edit(*deploy, revision),
+            Edit::Moving { deploy, .. } | Edit::Removing { deploy, .. } => self.edit(*deploy, revision),
             Edit::Release(_) => {}
             Edit::Shadow(program) => self.shadow = program.map(|program| (revision, program)),
             Edit::Fact(new) => self.put(vec![new]),
@@ -263,7 +268,9 @@ impl Edit {
 
     pub fn is_rollback(&self) -> bool {
         match self {
-            Edit::Leaving { deploy, .. } | Edit::Moving { deploy, .. } => deploy.is_rollback(),
+            Edit::Leaving { deploy, .. } | Edit::Moving { deploy, .. } | Edit::Removing { deploy, .. } => {
+                deploy.is_rollback()
+            }
             _ => matches!(self, Edit::Restore(_)),
         }
     }
@@ -277,6 +284,7 @@ impl Edit {
                 | Edit::Promote
                 | Edit::Leaving { .. }
                 | Edit::Moving { .. }
+                | Edit::Removing { .. }
         )
     }
 }

@@ -137,23 +137,17 @@ impl Custody {
 
     /// Whether [`Custody::edit`] has anything to do for it.
     pub fn is_changed_by(edit: &Edit) -> bool {
-        matches!(edit, Edit::Moving { .. } | Edit::Release(_) | Edit::Revoke(_))
+        matches!(edit, Edit::Moving { .. } | Edit::Removing { .. } | Edit::Release(_) | Edit::Revoke(_))
     }
 
     /// `number` is that of a permit at the edit's entry.
     pub fn edit(&mut self, edit: &Edit, number: u64, content: &Content) {
         match edit {
-            Edit::Moving { taken, .. } => {
-                let revoked = BTreeSet::from_iter(content.revoked_names());
-                for (device, gateway) in taken.iter().filter(|(device, _)| !self.unclaimed.contains(device)) {
-                    if self.writers.contains(&NodeId::of(gateway)) {
-                        // If it is held already, the gateway that loses it now was never permitted it.
-                        self.holds.entry(device.clone()).or_insert(Hold { gateway: gateway.clone(), since: number });
-                    } else if revoked.contains(&**gateway) && !self.holds.contains_key(device) {
-                        // As when a holder is revoked.
-                        self.states.remove(device);
-                    }
-                }
+            Edit::Moving { taken, .. } => self.hold(taken, number, content),
+            Edit::Removing { deploy, taken } => {
+                self.edit(deploy, number, content);
+                self.hold(taken, number, content);
+                taken.iter().for_each(|(device, _)| self.note_removal(device));
             }
             Edit::Release(devices) => self.free_by_force(|device, _| devices.contains(&device.to_string())),
             Edit::Revoke(revocation) => {
@@ -162,6 +156,27 @@ impl Custody {
                 self.free_by_force(|_, hold| *hold.gateway == revocation.name);
             }
             _ => {}
+        }
+    }
+
+    fn hold(&mut self, taken: &[(DeviceName, Arc<str>)], number: u64, content: &Content) {
+        let revoked = BTreeSet::from_iter(content.revoked_names());
+        for (device, gateway) in taken.iter().filter(|(device, _)| !self.unclaimed.contains(device)) {
+            if self.writers.contains(&NodeId::of(gateway)) {
+                // If it is held already, the gateway that loses it now was never permitted it.
+                self.holds.entry(device.clone()).or_insert(Hold { gateway: gateway.clone(), since: number });
+            } else if revoked.contains(&**gateway) && !self.holds.contains_key(device) {
+                // As when a holder is revoked.
+                self.states.remove(device);
+            }
+        }
+    }
+
+    fn note_removal(&mut self, device: &DeviceName) {
+        for command in self.commands.get_mut(device).into_iter().flat_map(|(_, commands)| commands) {
+            if let Some((.., sender)) = &mut command.in_force {
+                (*sender, command.stamp) = (SentCommand::BEFORE_A_REMOVAL, command.stamp.saturating_add(1));
+            }
         }
     }
 

@@ -308,6 +308,27 @@ fn what_a_device_was_sent_is_taken_from_its_writer_alone_and_goes_with_it() {
     assert_eq!(cluster.permit(NEW).commands, []);
 }
 
+/// A gateway sends a command again if its place has changed, but only if the record is its own, or from before a removal.
+#[test]
+fn the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_at_their_place() {
+    let sending = Sending { delivery: Delivery::Acknowledged, place: Some(7) };
+    let command = |stamp, gateway| SentCommand {
+        device: state("f1i1").device,
+        output: "close".into(),
+        stamp,
+        in_force: Some((Number::ONE, sending, gateway)),
+    };
+    let sent = Some(SentCommands { commands: vec![command(1, NodeId::of(OLD))], signature: OLD.into() });
+    let mut cluster = Cluster::of(5);
+    cluster.permit(OLD);
+    cluster.ask(OLD, PermitRequest { sent: sent.clone(), ..at_a_start() });
+    cluster.save(grid_with("inverter", |text| text.replace("f1i1,f1b5,5\n", "")));
+    let number = cluster.ask(OLD, PermitRequest { sent, ..at_a_start() }).unwrap().number;
+    cluster.say_let_go(OLD, OLD, number);
+    cluster.save(move_to(NEW));
+    assert_eq!(cluster.permit(NEW).commands, [command(2, SentCommand::BEFORE_A_REMOVAL)]);
+}
+
 /// The old gateway tells the keepers what f1i1 was sent and is lost. Whether the one that replaces it is told.
 fn replacement_knows_the_command(is_revoked: bool) -> bool {
     let in_force = Some((Number::ONE, Sending { delivery: Delivery::Acknowledged, place: None }, NodeId::of(OLD)));

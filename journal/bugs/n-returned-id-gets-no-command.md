@@ -1,0 +1,16 @@
+# A switch that was put back behind another gateway never got its command
+
+**How it showed.** A switch that cannot be read back had had its command, and a deploy removed it. A later deploy used its id for a new switch, at another address behind another gateway. That was sent nothing.
+
+**Found by** a tester.
+
+**Cause.** A gateway compares a command's address, unit and register with the present ones only if it sent that command itself, since a move can give one switch another address. The keepers treated a removal and a return as a move.
+
+**Fix.** The entry of a deploy now tells the devices that it removes from those that it moves. The keepers mark the commands that they remember for those, and any gateway then sends them unless the place is the same.
+A command that the keepers hear of only after the removal, which takes one sent in the second before it or while there was no leader, is not marked.
+
+A deploy that moves a device straight to another gateway still says that it is the same equipment, and nothing is sent. Only the operator knows otherwise, and `docs/gateway.md` now says how to tell the system.
+
+**Cost.** The keepers' log has a new kind of entry. A switch that is removed, and put back at another address, gets its command again though it is the same switch.
+
+**Test.** `the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_at_their_place`.
