@@ -85,10 +85,17 @@ impl<'a> Custody<'a> {
         // A host's place is its rank of preference, so those after a revoked one move up. Nobody is added in its stead,
         // which would move standbys all over the area just when the operator wants the least change.
         hosts.iter_mut().for_each(|hosts| hosts.retain(trusted));
+        let keepers: Vec<Site> = sites(&options.keepers);
+        for hub in site_list.controllers.len()..hosts.len() {
+            if hosts[hub].iter().all(|host| keepers.contains(host)) {
+                let reserve = standbys::hub_reserve(site_list, &hosts, |site| trusted(site) && !keepers.contains(site));
+                hosts[hub].extend(reserve);
+            }
+        }
         let depots = |area| site_list.substations(area).filter(trusted).take(DEPOTS).collect();
         let depots: Vec<Vec<Site>> = (0..site_list.areas.len()).map(depots).collect();
         let keeps = vec![Vec::new(); site_list.controllers.len()];
-        let mut custody = Custody { site_list, options, hubs, hosts, depots, keeps, keepers: sites(&options.keepers) };
+        let mut custody = Custody { site_list, options, hubs, hosts, depots, keeps, keepers };
         for site in 0..custody.hosts.len() as Site {
             for controller in [&custody.hosts[site as usize], custody.depots_of(site)].concat() {
                 let kept = &mut custody.keeps[controller as usize];
@@ -98,7 +105,7 @@ impl<'a> Custody<'a> {
         custody
     }
 
-    /// A hub has none: its hosts are depots themselves.
+    /// A hub has none: its hosts get its slice straight from the keepers.
     fn depots_of(&self, site: Site) -> &[Site] {
         self.site_list.controllers.get(site as usize).map_or(&[], |controller| &self.depots[controller.area])
     }

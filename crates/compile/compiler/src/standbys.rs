@@ -1,4 +1,5 @@
 //! Chooses who stands by for each site. It reads the grid alone, so no program or fact moves a standby.
+//! Only the reserve of a hub depends on who the keepers are.
 //!
 //! A storm takes a run of poles, or all of them, and a fire takes a substation. So the first standby is of the site's
 //! own kind, and can carry its traffic, and the second is of the other kind.
@@ -66,6 +67,20 @@ pub fn hub_hosts(site_list: &SiteList, first: Site) -> Vec<Site> {
         hosts.extend(free.filter(|_| hosts.len() <= STANDBYS));
     }
     hosts
+}
+
+/// Control must outlast the loss of every keeper. So a hub whose hosts are all keepers has a reserve that is none, if
+/// any is trusted. That is a depot if it can be, since whoever hosts a hub can sway the whole scope. Otherwise it is the
+/// controller with the fewest other sites, and its own depots, which are all keepers, make good any slice that it misses.
+pub fn hub_reserve(site_list: &SiteList, hosts: &[Vec<Site>], may_serve: impl Fn(&Site) -> bool) -> Option<Site> {
+    let mut duties = vec![0; site_list.controllers.len()];
+    hosts.iter().flatten().for_each(|&host| duties[host as usize] += 1);
+    let rank = |&site: &Site| {
+        let controller = site_list.at(site);
+        let is_depot = site_list.hub_hosts(controller.area).any(|depot| depot == site);
+        (!is_depot, !controller.is_substation, duties[site as usize])
+    };
+    (0..site_list.controllers.len() as Site).filter(may_serve).min_by_key(rank)
 }
 
 /// Pairs stand by for each other. Neighbours in the file are likely to be

@@ -6,9 +6,9 @@ use poletop_lakeshore::{Size, generate};
 use poletop_language::Grid;
 use poletop_plan::NodeId;
 use poletop_record::{Source, Write};
-use poletop_scenario::{ProgramText, Who, cells};
+use poletop_scenario::{Disk, Fault, ProgramText, Roster, Who, cells};
 
-use crate::stage::{CUT, KILL, Stage, named, program_at, repository};
+use crate::stage::{CUT, KILL, Stage, name_of, named, program_at, repository};
 
 /// Four areas, with a cap that never binds.
 pub fn grid() -> Grid {
@@ -51,10 +51,8 @@ fn whichever_area_is_cut_off_no_inverter_of_another_fails_safe() {
     }
 }
 
-/// Three areas have five substation controllers, so each of those is a keeper, and so is each host of the hub.
-#[test]
-#[should_panic(expected = "fail-safes, such as")]
-fn known_issue_a_scope_that_spans_areas_goes_on_when_every_keeper_dies() {
+/// Three areas have five substation controllers, so each of those is a keeper, and so is each host of the hub but its reserve.
+fn with_a_hub_on_keepers(length: f64) -> (Stage, String) {
     let text = "table bus(id; controller) at controller.
         table inverter(id; bus) at bus.
         input voltage(bus; pu: number) at bus.
@@ -65,11 +63,28 @@ fn known_issue_a_scope_that_spans_areas_goes_on_when_every_keeper_dies() {
     let mut grid = Stage::village("probe", 0.0).0.grid;
     let controllers = grid.sheets["controller"].text().replace("s3b,s3,substation", "s3b,s3,pole");
     grid.sheets.extend(Grid::parse([("controller".to_owned(), controllers)]).unwrap().sheets);
-    let stage = Stage::on(grid, ProgramText { name: "heard.rules".into(), text: text.into() }, 8.0);
+    let stage = Stage::on(grid, ProgramText { name: "heard.rules".into(), text: text.into() }, length);
     let hubs = stage.slices().into_iter().filter(|slice| slice.label.site != slice.label.hosts[0].home_site());
     let (hosts, keepers) = (Vec::from_iter(hubs.flat_map(|slice| slice.label.hosts)), stage.keepers());
-    assert!(!hosts.is_empty() && hosts.iter().all(|&host| keepers.iter().any(|it| NodeId::of(it) == host)));
-    stage.fault(2.0, KILL, Who::Keepers, 5.0).play().assert_no_failsafe();
+    assert!(hosts[..3].iter().all(|&host| keepers.iter().any(|it| NodeId::of(it) == host)));
+    let last = name_of(&Roster::of(&stage.0.grid), hosts[hosts.len() - 1]).to_owned();
+    (stage, last)
+}
+
+#[test]
+fn a_scope_that_spans_areas_goes_on_when_every_keeper_dies() {
+    with_a_hub_on_keepers(8.0).0.fault(2.0, KILL, Who::Keepers, 5.0).play().assert_no_failsafe();
+}
+
+#[test]
+fn the_reserve_of_a_hub_makes_good_a_deploy_that_it_missed_and_a_lost_disk() {
+    for fault in [CUT, Fault::Kill { disk: Disk::Empty }] {
+        let (stage, reserve) = with_a_hub_on_keepers(18.0);
+        let next =
+            ProgramText { text: stage.0.program.text.replace("(I, N)", "(I, N + 1)"), ..stage.0.program.clone() };
+        let stage = stage.fault(1.0, fault, named(&[reserve]), 4.0).deploy(2.0, next);
+        stage.fault(12.0, KILL, Who::Keepers, 5.0).play().assert_no_failsafe();
+    }
 }
 
 /// The total counts 1 for each bus that is heard, and 1,000 if it is in the area that is cut off.
