@@ -242,6 +242,16 @@ fn a_gateway_that_dies_again_and_again_costs_the_others_no_failsafe_on_standard_
     assert_eq!(outcome.writes("limit", "f1i9").find(|it| it.source != Source::Rule), None);
 }
 
+/// The pole that finds the gateway silent has its standby woken, which must not put the death in doubt.
+#[test]
+fn a_dead_gateway_costs_the_others_no_failsafe_whichever_host_is_believed() {
+    let stage = (0..5).fold(backstop(22.0), |stage, turn| with_fault(stage, 2.0 + 4.0 * f64::from(turn), KILL, 3.0));
+    for Stage(scenario) in stage.draws(16) {
+        let outcome = crate::outcome::Outcome::with_nothing_to_converge(&scenario, Default::default());
+        assert_eq!(outcome.writes("limit", "f1i9").find(|it| it.source != Source::Rule), None, "{}", scenario.seed);
+    }
+}
+
 #[test]
 fn a_dead_gateway_is_done_without_at_once_on_standard_links_and_in_seconds_on_harsh_ones() {
     for (links, within) in [(Conditions::STANDARD, 0.0), (Conditions::HARSH, 6.0)] {

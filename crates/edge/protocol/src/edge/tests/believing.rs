@@ -1,6 +1,7 @@
 //! Which frame an edge believes. Each frame here is an age, a count of news and a count of missing gateways.
 
 use super::*;
+use crate::Silence;
 use crate::timing::{FRESHER, Patience, READING_LIFE, TICK, answer_life};
 
 const NEW: Duration = Duration::ZERO;
@@ -166,5 +167,18 @@ fn a_gateway_that_has_just_failed_back_returns_to_the_standby_if_the_first_host_
         rig.alive[0] = !is_silent;
         rig.run(FRESHER + ms(20));
         assert_eq!(rig.say(1, Some((NEW, 0, 0))), usize::from(is_silent));
+    }
+}
+
+#[test]
+fn a_standby_that_has_just_woken_casts_no_doubt_on_gateways_that_the_first_host_has_given_up() {
+    for (lacked, known) in [(1, Silence::Broken), (2, Silence::Early)] {
+        let mut rig = listening();
+        for (rank, age, missing, silence) in [(0, FRESHER * 2, lacked, Silence::Broken), (1, NEW, 1, Silence::Early)] {
+            let mut note = rig.note(rank, Some((age, 0, missing)));
+            Arc::make_mut(&mut note.frame.as_mut().unwrap().1).silence = silence;
+            rig.deliver(rank, 1, note);
+        }
+        assert_eq!((rig.believed(), rig.edge.believed().unwrap().frame.silence), (1, known));
     }
 }
