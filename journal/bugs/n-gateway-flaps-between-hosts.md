@@ -17,7 +17,12 @@ to a strained host from one that is not, or to return to a standby within a seco
 Returning to the standby once the first host had been unheard for 250 ms flapped too, in one draw of twenty. So in that second a busy gateway asks a first host that misses a tick, and returns to the standby as usual
 if that brings no reply. It costs a packet each way. The test is `a_gateway_that_has_just_failed_back_returns_to_the_standby_if_the_first_host_misses_a_tick_and_a_call`.
 
+**Two replies to one call.** One draw in 150 still flapped, and failed four tests whenever it fell to their seed. A lost answer made the gateway call both hosts, and the standby's reply came a few milliseconds before the first host's.
+In that second a gateway now gives the first host 70 ms from its call, which is all that this costs. It also weighs again a frame that it had put off, and does not wait for the standby's next.
+The test is `a_gateway_that_has_just_failed_back_waits_for_the_first_hosts_reply…`.
+
 **Open.** Some draws, of twelve failovers each, still have a reading that waits a little over 1 s: `known_issue_a_pole_that_falls_silent_again_just_after_its_return_delays_no_reading_by_a_second`.
 Two in 24 do so with the whole rule taken out, so it is no longer the only cause. A failover of a root takes a reading up to 0.85 s, and one lost packet then adds a tick. Sending the first answer by a new route twice did not help.
+The slowest draw that was traced was a first failover, with no return before it. Even with no fault a reading can wait over half a second, since each of three hops passes on moves only once a tick.
 
 **Test.** `a_pole_that_wakes_from_a_pause_takes_its_site_back_once` and `a_pole_that_is_reached_again_takes_its_site_back_once`.

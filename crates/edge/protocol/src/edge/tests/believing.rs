@@ -182,3 +182,20 @@ fn a_standby_that_has_just_woken_casts_no_doubt_on_gateways_that_the_first_host_
         assert_eq!((rig.believed(), rig.edge.believed().unwrap().frame.silence), (1, known));
     }
 }
+
+#[test]
+fn a_gateway_that_has_just_failed_back_waits_for_the_first_hosts_reply_to_a_call_that_the_standby_has_answered() {
+    for is_silent in [false, true] {
+        let mut rig = Rig { alive: [false; HOSTS], ..Rig::settled() };
+        rig.run(FRESHER * 2);
+        (rig.edge.facing, rig.edge.failed_back, rig.edge.asked) = (Facing::Site, rig.out.now, rig.out.now);
+        rig.edge.hedge.reach_for(1, u64::MAX);
+        rig.run(ROUND_TRIP);
+        assert_eq!(rig.say(1, Some((NEW, 0, 0))), 0);
+        if !is_silent {
+            rig.say(0, Some((TICK, 0, 0)));
+        }
+        rig.run(ROUND_TRIP);
+        assert_eq!(rig.believed(), usize::from(is_silent));
+    }
+}
