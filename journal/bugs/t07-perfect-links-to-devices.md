@@ -23,7 +23,12 @@ over half of the draws, and the site could go back to its standby. One pause in 
 **A strained standby.** A pole that could hear but not be heard stopped saying that it was stuck when a standby of its parent said that it was strained, and its gateways waited 1.39 s.
 Once every host has been tried in vain, only its own strain or the first host's now excuses the silence. The test is `a_pole_that_is_cut_off_while_packets_are_held_back`.
 
-**Open.** When a site's first three hosts are cut off from its reserve, or a pole is cut off while packets are held back, a reading can wait up to 1.13 s to be
+**The second failover.** A third or fourth host that has just woken now asks every host of a child after one silence, and not two, unless its links are lossy or it is strained. That saves a round trip, and took the late draws of the
+slowest failover from 47 in 80 to 12. It can wake two more standbys of a dead child for a moment. The test is `most_of_the_slowest_failovers_take_under_a_second`.
+
+**Open.** When a site's first three hosts are cut off from its reserve, or a pole is cut off while packets are held back, a reading can wait up to 1.15 s to be
 in the setpoints: `known_issue_t07_the_slowest_failovers_take_under_a_second`. Two tests keep their perfect links for that. Two failovers come one after the other: the part that is cut off tries
 three hosts of its parent, and the one that wakes then tries those of each child. Asking a silent child after 320 ms, and not 500, changed nothing. A third or fourth host that asked all the hosts of each child
 at once, on waking, took the late draws from half to one in forty. But in a grid that was split in many parts it woke standbys more often than `hosts_that_can_do_no_better_do_not_take_turns` allows, so it was not kept.
+Asking two hosts on waking, and four after a silence, left 10 late draws in 80. In those that were traced the failover took 0.4 to 0.5 s from its first unanswered ask, and the rest was spent before that: a part asks only once a tick, and the
+answer in force was already over half a second old. What is left to try is to pass moves on more often than once a tick, which would raise every grid's traffic.

@@ -119,6 +119,18 @@ fn a_site_whose_hosts_are_all_cut_off_from_its_reserve_is_undisturbed() {
     Stage::village("probe", 10.0).with_perfect_device_links().draws(12).for_each(hosts_are_cut_off_from_the_reserve);
 }
 
+/// The host that wakes must then find the standbys of each child. Over half were late when it tried those in two steps.
+#[test]
+fn most_of_the_slowest_failovers_take_under_a_second() {
+    let stage = Stage::village("probe", 3.0);
+    let hosts = stage.hosts("p4");
+    let late = stage.fault(1.0, CUT, named(&hosts[..3]), 2.0).draws(60).map(Stage::play).filter(|outcome| {
+        outcome.record.plant.writes["oldest"].keys().any(|device| outcome.slowest_reaction(device, 0.0..2.0) >= 1.0)
+    });
+    let late = late.count();
+    assert!(late <= 22, "{late} of 60 were late");
+}
+
 /// A reading waits a little over a second to be in the setpoints.
 #[test]
 #[should_panic(expected = "waited 1.")]
