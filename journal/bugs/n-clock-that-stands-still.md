@@ -44,6 +44,10 @@ A node now adds the most that any two of its peers have gained, since one alone 
 every other peer's did. What two peers have shown is now taken off the dates of every other peer's datagrams, until that peer shows the loss itself or its lag clears it. That takes a contradiction as well:
 without it, two queues that emptied at once caused fail-safes. The cost is that a peer whose link is slow after such a pause looks older for a second or two. The test is `a_datagram_that_is_held_up_looks_no_younger_once_two_other_peers_have_shown_a_loss_of_time`.
 
+**One board.** A tester paused a gateway together with its first host. Neither contradicted the other, so leases ran on for up to 0.9 s, and a timer ran across the gap. The host's pings, once a peer has shown it the loss, reach its gateways too.
+A gateway that is pinged by the host that serves it now pings its other hosts, within the same budget, and their replies show whether it has lost time. That costs a few packets for each gateway, and takes nobody's word. The test is
+`a_gateway_whose_clock_has_stood_still_with_its_hosts_finds_out_from_a_standby`. Until some datagram from another board has come, the two see just what they would with no pause, so they can still write from a reading that was taken before it.
+
 **Open.** Two cases have no fix, since all that the node can see is the same as in a run with no pause. A gateway that hears no host after its pause lets its leases run on, for 2 s at most:
 `known_issue_a_gateway_whose_clock_has_stood_still_and_that_hears_no_host_ends_its_leases`. The equipment's own timer has ended them meanwhile, but the driver puts the value back.
 And a datagram that is sent before those pings are answered, and is held up for as long as the clock stood still, shows no leap, if no later one of its sender overtakes it:

@@ -25,6 +25,19 @@ fn a_gateway_that_finds_that_its_clock_has_stood_still_ends_its_leases_and_takes
     }
 }
 
+/// The host pings its peers when one of them shows it the loss. A ping with no pause must cost no lease.
+#[test]
+fn a_gateway_whose_clock_has_stood_still_with_its_hosts_finds_out_from_a_standby() {
+    for (lost, written) in [(0, vec![]), (4_000, vec![(1.5, Lapse)])] {
+        let mut rig = limited();
+        rig.shares_a_board = true;
+        control(&mut rig);
+        rig.pause_with_its_clock(ms(lost));
+        rig.say(0, Message::Ping);
+        assert_eq!(rig.written(), written);
+    }
+}
+
 #[test]
 fn only_a_host_is_believed_that_the_clock_has_stood_still() {
     let mut rig = limited();

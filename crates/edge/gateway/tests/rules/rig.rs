@@ -81,6 +81,8 @@ pub struct Rig {
     pub is_letting_go: bool,
     /// How far the hosts' clocks are ahead, because the gateway's has stood still.
     lost: Duration,
+    /// Whether the first host has lost that time too.
+    pub shares_a_board: bool,
     /// How many of them `written` has given.
     shown: usize,
     due: Instant,
@@ -122,6 +124,7 @@ impl Rig {
             writes,
             is_letting_go,
             lost: Duration::ZERO,
+            shares_a_board: false,
             if_vacant: None,
             is_driven: false,
             shown: 0,
@@ -173,7 +176,10 @@ impl Rig {
     }
 
     fn set_the_hosts_clocks(&mut self) {
-        self.hosts.iter_mut().for_each(|host| host.links.set_time(self.now + self.lost, self.now + self.lost));
+        for (place, host) in self.hosts.iter_mut().enumerate() {
+            let now = if self.shares_a_board && place == 0 { self.now } else { self.now + self.lost };
+            host.links.set_time(now, now);
+        }
     }
 
     fn settle(&mut self) {
