@@ -199,3 +199,13 @@ fn a_gateway_that_has_just_failed_back_waits_for_the_first_hosts_reply_to_a_call
         assert_eq!(rig.believed(), usize::from(is_silent));
     }
 }
+
+#[test]
+fn one_lost_answer_does_not_give_a_gateway_to_a_standby_that_a_false_alarm_has_woken() {
+    let mut rig = Rig::settled();
+    rig.edge.facing = Facing::Site;
+    rig.say(1, Some((NEW, 0, 0)));
+    rig.say(0, Some((NEW, 0, 0)));
+    rig.run(TICK * 2);
+    assert_eq!(rig.say(1, Some((NEW, 0, 0))), 0);
+}
