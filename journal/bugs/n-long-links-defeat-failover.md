@@ -35,6 +35,10 @@ The tests are `failover_works_five_seconds_after_links_to_gateways_have_become_l
 At first no round trip of 800 ms or more counted as a link's own. A tester showed that one gateway so far away then stayed strained for good, and made its scope fail safe every few seconds.
 The test is `a_link_is_taken_for_long_once_its_round_trips_are_level_however_long_they_are`.
 
+A pole that died about a second after the change could still give a short total. The strained root gave its site up before any frame had shown the links to be long, so nothing put the absence in doubt. A strained part
+that has given a neighbour up now counts its scope as frail, until that neighbour's silence is long. The cost is that a gateway which really dies then is done without only after a few seconds of fail-safe.
+One draw of `no_total_is_short_when_a_pole_dies_as_links_to_gateways_become_long` showed it, once other changes had moved its timing.
+
 The outside check's episode was played again, on real processes, with no fail-safe and no short total.
 
 **Open.** For about three seconds after the change the nodes are still strained, and a pole that dies then costs a few tenths of a second in fail-safe:

@@ -94,7 +94,9 @@ impl View {
                 view.unreached += if place < part.children.len() { below.gateways } else { 0 };
                 view.route = view.route.wrapping_mul(3).wrapping_add(route | 1);
                 view.is_half_delivered |= below.edge.lacks_plan(out.now);
-                view.is_frail |= below.edge.is_lagging(out.now);
+                // Strain slows a failover, and may be the first sign that links have become long.
+                let is_hindered = out.links.is_strained() && below.edge.silence(out.now) != Silence::Long;
+                view.is_frail |= below.edge.is_lagging(out.now) || is_hindered;
                 view.silence = view.silence.max(below.edge.silence(out.now));
                 continue;
             };
