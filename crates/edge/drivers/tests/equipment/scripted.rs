@@ -4,10 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::pty::{OpenptFlags, grantpt, openpt, ptsname, unlockpt};
 use tempfile::NamedTempFile;
 
@@ -153,11 +152,11 @@ pub struct Device {
     place: String,
     map: NamedTempFile,
     /// Keeps a pseudo-terminal open while the driver has closed it.
-    _port: Option<Arc<File>>,
+    _port: Option<File>,
 }
 
 impl Device {
-    fn new(place: String, port: Option<Arc<File>>) -> Device {
+    fn new(place: String, port: Option<File>) -> Device {
         let mut registers = BTreeMap::from([(VOLTS, 230), (POWER, 3), (WATTS, 3_000), (MOST_WATTS, 5_000)]);
         registers.extend((40_000..).zip(sunspec::SUNS_IDENTIFIER));
         MODELS.into_iter().fold(40_002, |at, (model, length)| {
@@ -195,11 +194,9 @@ impl Device {
         let ours = openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY).unwrap();
         grantpt(&ours).and_then(|()| unlockpt(&ours)).unwrap();
         let path = ptsname(&ours, []).unwrap().into_string().unwrap();
-        let port = Arc::new(File::open(&path).unwrap());
-        let theirs = Arc::downgrade(&port);
-        let device = Device::new(format!("serial = '{path}'\nbaud = 115200"), Some(port));
+        let device = Device::new(format!("serial = '{path}'\nbaud = 115200"), Some(File::open(&path).unwrap()));
         let state = device.state.clone();
-        std::thread::spawn(move || serve_rtu(ours.into(), &theirs, &state));
+        std::thread::spawn(move || serve_rtu(ours.into(), &state));
         device
     }
 
@@ -287,7 +284,7 @@ fn serve_tcp(mut stream: TcpStream, shared: &Mutex<State>) -> io::Result<()> {
 }
 
 /// It takes only requests of eight bytes. What is asked while it is late waits, and is answered in turn.
-fn serve_rtu(mut port: File, theirs: &Weak<File>, state: &Mutex<State>) -> io::Result<()> {
+fn serve_rtu(mut port: File, state: &Mutex<State>) -> io::Result<()> {
     let (mut unsent, mut repeated) = (Vec::new(), None);
     loop {
         let mut request = [0; 8];
@@ -301,10 +298,6 @@ fn serve_rtu(mut port: File, theirs: &Weak<File>, state: &Mutex<State>) -> io::R
         let shift = |crc: u16, _| crc >> 1 ^ (0xa001 * (crc & 1));
         let crc = answer.iter().fold(0xffff, |crc, &byte| (0..8).fold(crc ^ u16::from(byte), shift));
         let frame = [&answer[..], &crc.to_le_bytes()].concat();
-        if last_repeat.is_some() {
-            // A driver that is held up would not see the silence between the two.
-            until(|| !theirs.upgrade().is_some_and(|port| has_unread_bytes(&port)));
-        }
         let is_for_volts = request[2..4] == VOLTS.to_be_bytes();
         if is_for_volts && std::mem::take(&mut state.lock().unwrap().repeats_next) {
             port.write_all(&frame)?;
@@ -320,9 +313,4 @@ fn serve_rtu(mut port: File, theirs: &Weak<File>, state: &Mutex<State>) -> io::R
         // Frames are told apart by the silence between them.
         std::thread::sleep(Duration::from_millis(10));
     }
-}
-
-fn has_unread_bytes(port: &File) -> bool {
-    let mut wanted = [PollFd::new(port, PollFlags::IN)];
-    poll(&mut wanted, Some(&Timespec::default())).is_err() || wanted[0].revents().contains(PollFlags::IN)
 }
