@@ -38,7 +38,8 @@ A timer could also end some 30 ms early, since a time crosses links as a lower b
 a quarter of a second on standard links, and mostly passes while it waits for its last readings anyway: `a_timer_allows_for_its_spell_having_been_dated_too_early`.
 
 That allowance rested on measured round trips. The outside check then saw `for 2 s` come true after 1.75 s, in a spell that began 0.1 s after long links had become quick. A link in that state makes readings seem older for a second or so, while its round trip has already fallen. No reading is dated too early by more
-than the age that its answer seems to have, so the timer now allows for that if it is more, and takes the least that any whole answer of the spell allows. The test is `a_timer_allows_for_as_much_dating_error_as_its_answers_are_old`.
+than the age that its answer seems to have, so the timer now allows for that if it is more, and takes the least that any whole answer of the spell allows. That cause was found by reading. The early end was seen once, and came
+back neither in simulation nor in 16 such changes of links on real processes, with or without the fix. The test, `a_timer_allows_for_as_much_dating_error_as_its_answers_are_old`, gives a gateway such answers directly.
 
 The tester also timed a sum of 200 noisy inverters behind one gateway, whose past collapsed a link of 256 kbit/s with 3% loss. The cost model did not count what gateways send for timers. It now does, so
 such a deploy is refused if the controller's link is declared: `the_past_that_gateways_send_for_a_timer_counts_against_their_controllers_link`.
