@@ -32,4 +32,24 @@ and `control_room` are new. The three that run whole nodes tried few inputs, so 
 | `control_room` | 429,647 | `datagrams` | 3,080 |
 | `grid` | 381,021 | | |
 
-Not fuzzed: a record's folder, and the decoders of other projects (TLS, QUIC, Noise, HTTP, redb, Parquet, tokio-modbus).
+## Again, with the later formats
+
+`disks` is new: a gateway's state file in each of its forms, from which a gateway is then started, and the historian's log of alarms. The others now also reach the keepers' disks behind their
+checksums, gateways' words of their commands, deflated reports and replies, the historian's pages, register maps, and both messages of a Noise handshake.
+`assignment` had stopped working when the state file grew, and was mended. CI does not run the targets, so that can happen again.
+
+Each ran for 600 s on a share of a core, with libFuzzer's 2 GB of memory, and 60 s for an input since the machine was busy. None found a fault in the product.
+`keeper`, `requests`, `datagrams`, `slice`, `control_room` and `assignment` ran on about 66e102d0, and the rest on code from half an hour before it.
+
+| target | inputs | target | inputs |
+| --- | --- | --- | --- |
+| `assignment` | 4,309,681 | `grid` | 434,078 |
+| `messages` | 1,774,918 | `files` | 223,716 |
+| `rows` | 1,562,747 | `program` | 182,538 |
+| `control_room` | 1,407,221 | `signature` | 148,724 |
+| `edge` | 1,180,370 | `requests` | 17,721 |
+| `slice` | 887,079 | `keeper` | 17,406 |
+| `disks` | 718,888 | `datagrams` | 8,138 |
+
+Not fuzzed: a record's folder; the revocations of operators at the end of a slice; the keepers' replies as a client reads them; and the decoders of other projects (TLS, QUIC, HTTP, redb, Parquet, tokio-modbus).
+What equipment answers is covered only by the drivers' own test with random bytes.

@@ -47,7 +47,8 @@ archives that are damaged or slow to copy. The aim was 20,000, and the machine w
 
 Just before 9f6b7e99, that trial was run on seeds 1,000,000 to 1,019,999, of which the first 1,000 had been run on older code. Nothing saved was lost in any, and the first save after the faults took 10.0 s at worst.
 But **two failed**, 1004445 and 1008601: saves went on, and one seat stayed empty. [Both causes are fixed](bugs/n-keeper-never-rejoins.md). With the fix on that same code, both pass.
-At 1bd81a66 seeds 3,000,000 to 3,003,999 pass. A full 20,000 have not been run since the fix, and take about 45 minutes of four cores in a release build.
+At 1bd81a66 seeds 3,000,000 to 3,003,999 pass. Later, one of about 8,500 seeds from 7,000,000 failed: in 7005201 [two seats moved at once](bugs/n-two-seats-move-at-once.md), and no keeper was left with the archive.
+With that fixed, as in 318038ed, **all 20,000 seeds from 8,000,000 to 8,019,999 pass**, and the first save after the faults took 10.6 s at worst. They take about 45 minutes of four cores in a release build.
 
 It found a livelock (seed 108). A keeper that is not the best may found an era once it has lost patience, and patience
 ran from when the leader was lost. After a long outage three had lost it at once, split the pledges, timed out together

@@ -16,4 +16,6 @@ A page that is longer than a datagram goes to the host deflated, and the gateway
 **Test.** `a_backlog_is_stored_as_it_comes_and_is_not_lost_when_the_keepers_go` and `a_long_page_goes_deflated_and_one_that_inflates_to_far_too_much_is_not_decoded`. The test that showed it is unchanged.
 
 **Open.** A large gateway's pages still take turns with its viewers' questions, so that neither stops the other (`known_issue_a_large_gateways_backlog_of_history_is_not_slowed_by_those_who_watch`).
-With periods of a minute that still fetches an hour in a few minutes.
+With periods of a minute that still fetches an hour in a few minutes, oldest first.
+Two pages between looks were tried, by making viewers rest after the first. The test then passed, but its looks came 4.8 s apart, and a host waits only 3.5 s and a keeper 4 s. So the gateway would be shown as not heard
+for as long as it was catching up, which is worse. While a gateway rests 1.5 s after each reply, no order of questions can give both. Left to try: pages that name their inputs only once, which would shorten the rests.

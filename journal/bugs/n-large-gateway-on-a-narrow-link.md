@@ -13,6 +13,7 @@ Long pages of history are [deflated](n-historian-slow-to-catch-up.md). Every que
 
 A page that took longer than a keeper waits was still never fetched. The host replied a second after the keeper had given up, so it was taken for silent too. Now it replies within 3.5 s,
 says that the page is under way, and keeps the page for 90 s when it comes. The historian asks again in the same round. A report of the present of over 15 kB is deflated too.
+In three runs of 160 s with 1,200 inverters on 128 kbit/s, debug builds recorded 117 s of its history, where they had recorded 57 to 77.
 
 **Cost.** A lost piece of a reply is asked for after 150 ms at the soonest. A host keeps one slow page for each gateway, and a slow gateway lengthens the historian's round for all.
 
