@@ -10,6 +10,8 @@ Without the gap, one that rounded was written ten times a second. And a model 70
 **Fix.** A point that has acknowledged a number is taken to have it for as long as it reads as it first did afterwards. It is sent the number once more, and then only now and then.
 A timer that counts down is running. The reversion value is written wherever there is one.
 
-**Cost.** A device that drops a write twice running is not sent it again for 2 s or more.
+A tester then showed that this took a write that was acknowledged and ignored for one that was rounded, and so left the old setpoint in for seconds. A point must now have moved, or have been within 1% already.
+
+**Cost.** None.
 
 **Test.** Those of `crates/edge/drivers/src/sunspec/control/tests.rs`.

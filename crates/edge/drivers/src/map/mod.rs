@@ -94,11 +94,12 @@ impl RegisterMap {
     /// `None` if one of them could not be read.
     fn signs(&self, reads: &[(Table, u16, u16)], registers: &Registers) -> Option<Signs> {
         let early = &reads[..reads.iter().position(|read| self.has_input(read)).map_or(reads.len(), |first| first + 1)];
-        let is_early = |point: &&Point| early.iter().any(|read| covers(read, point));
-        let words = |points: Vec<&Point>| points.iter().map(|point| point.words(registers)).collect::<Option<Vec<_>>>();
-        let (leading, late) = self.signs_of_life.iter().partition(is_early);
-        let (leading, late) = (words(leading)?.concat(), words(late)?.concat());
-        Some(Signs { leading: leading.len(), words: [leading, late].concat() })
+        let mut signs = Signs { words: Vec::new(), are_late: Vec::new() };
+        for point in &self.signs_of_life {
+            signs.words.extend(point.words(registers)?);
+            signs.are_late.resize(signs.words.len(), !early.iter().any(|read| covers(read, point)));
+        }
+        Some(signs)
     }
 }
 
@@ -181,13 +182,17 @@ impl Equipment for MappedDevice {
     /// A read that is refused costs only what needs those registers.
     async fn poll(&mut self, turn: &mut Turn<'_>, _: &Ledger, asked: Duration) -> Result<Poll> {
         let refusing_since = self.refusing_since.take();
-        self.registers.clear();
+        let last = std::mem::take(&mut self.registers);
         let fault = self.read(turn, &self.reads.clone()).await?;
         self.refusing_since = fault.as_ref().map(|_| refusing_since.unwrap_or(asked));
         let (registers, order) = (&self.registers, self.map.word_order);
         let Some(signs) = self.map.signs(&self.reads, registers) else {
             return Ok(Poll { fault, ..Poll::default() });
         };
+        // Signs that move go first from now on, so that they vouch for the whole of their own poll.
+        let has_moved = |point: &&Point| point.words(&last).is_some_and(|last| Some(last) != point.words(registers));
+        self.reads
+            .sort_by_key(|read| !self.map.signs_of_life.iter().filter(has_moved).any(|point| covers(read, point)));
         let samples = self.map.input.iter().filter_map(|(input, columns)| {
             let values = columns.values().map(|point| point.decode(registers, order)).collect::<Option<_>>()?;
             let columns = columns.keys().cloned().collect();

@@ -9,13 +9,13 @@ use std::time::Duration;
 /// Registers that keep changing while a device is measuring.
 pub struct Signs {
     pub words: Vec<u16>,
-    /// So many of the first were read before any value, or with the first.
-    pub leading: usize,
+    /// For each, whether it was read after some value.
+    pub are_late: Vec<bool>,
 }
 
 impl Signs {
-    pub fn leading(words: Vec<u16>) -> Signs {
-        Signs { leading: words.len(), words }
+    pub fn of_one_read(words: Vec<u16>, is_late: bool) -> Signs {
+        Signs { are_late: vec![is_late; words.len()], words }
     }
 }
 
@@ -37,8 +37,11 @@ impl Freshness {
 
     /// The time that the samples of a poll begun at `asked` may claim, or `None` if they must be dropped.
     /// A change vouches only for what is read after it, which may be the next poll.
-    pub fn date_poll(&mut self, asked: Duration, Signs { words, leading }: Signs) -> Option<Duration> {
-        let is_late = |(_, last): &(_, Vec<u16>)| *last != words && last.get(..leading) == words.get(..leading);
+    pub fn date_poll(&mut self, asked: Duration, Signs { words, are_late }: Signs) -> Option<Duration> {
+        let is_late = |(_, last): &(_, Vec<u16>)| {
+            *last != words
+                && last.iter().zip(&words).zip(&are_late).all(|((last, word), &is_late)| is_late || last == word)
+        };
         let is_late = self.last_poll.as_ref().is_some_and(is_late) && !self.is_trusted(asked);
         let (date, owed) = (self.date(asked, words), self.owed.take());
         if is_late {
@@ -89,7 +92,7 @@ mod tests {
         let polls = [[1, 1], [1, 1], [1, 2], [1, 2], [1, 2], [1, 3], [1, 4], [2, 5]];
         let date = |(at, words): (u64, [u16; 2])| {
             freshness
-                .date_poll(Duration::from_secs(at), Signs { words: words.into(), leading: 1 })
+                .date_poll(Duration::from_secs(at), Signs { words: words.into(), are_late: vec![false, true] })
                 .map(|at| at.as_secs())
         };
         let dates: Vec<_> = (0..).zip(polls).map(date).collect();

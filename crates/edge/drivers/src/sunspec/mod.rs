@@ -121,7 +121,8 @@ impl Inverter {
         self.available_refused_since =
             self.available_refused_since.or(Some(asked)).filter(|_| measured.available_kw.is_none());
         let refused_since = [self.control(LIMIT).and_then(Control::unread_since), self.available_refused_since];
-        if measured.kw.is_some() && refused_since.into_iter().flatten().all(|since| asked >= since + STUMBLE) {
+        let is_stumbling = refused_since.into_iter().flatten().any(|since| asked < since + STUMBLE);
+        if measured.kw.is_some() && !is_stumbling {
             let write = ledger.newest(&(self.device.clone(), LIMIT.into()));
             let limit_kw = self.read_back(LIMIT).and_then(|limit| limit.in_force(write).or(self.models.max_kw));
             let columns =
@@ -137,7 +138,8 @@ impl Inverter {
         {
             tracing::warn!(device = %self.device, "a voltage of {pu:.2} pu is not believed: is `nominal_v` right?");
         }
-        Ok(Poll { samples, signs_of_life: Some(Signs::leading(measured.registers)), fault: None })
+        // A change that gives no `power` now is kept for the next poll.
+        Ok(Poll { samples, signs_of_life: Some(Signs::of_one_read(measured.registers, is_stumbling)), fault: None })
     }
 }
 

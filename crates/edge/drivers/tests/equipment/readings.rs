@@ -297,3 +297,29 @@ fn nothing_that_a_frozen_meter_gave_passes_for_fresh_when_it_comes_back_in_the_m
     gateway.await_more("a", 1);
     assert_eq!(column(&mut gateway, "v"), [Some(255.0)]);
 }
+
+#[test]
+fn a_measurement_that_comes_with_a_busy_answer_is_not_lost() {
+    let device = Device::over_tcp();
+    device.state().is_frozen = true;
+    let mut gateway = Gateway::start(&device.sunspec("a", "timeout_ms = 600000"));
+    until(|| device.state().asked.len() > 20);
+    // Both must fall in one poll, so the device is busy only after it has given the change.
+    let mut state = device.state();
+    state.changes_before = Some((MEASUREMENTS, vec![(WATTS, 2_000)]));
+    state.busy_after_changes = Some(AVAILABLE_WATTS);
+    drop(state);
+    gateway.await_sample("a power kw=2");
+}
+
+#[test]
+fn the_sign_of_life_that_moves_comes_to_be_read_first() {
+    let device = Device::over_tcp();
+    device
+        .set_map("signs_of_life = [{ address = 0 }, { address = 2 }]\ninput.flow = { v.address = 0, kw.address = 2 }");
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    until(|| device.state().reads.len() > 4);
+    device.set(POWER, 4);
+    gateway.await_more("a", 1);
+    assert_eq!(device.state().reads.as_chunks().0.last(), Some(&[POWER, VOLTS]));
+}

@@ -80,6 +80,10 @@ pub struct State {
     pub changes_before: Option<(u16, Vec<(u16, u16)>)>,
     /// Its frequency no longer flickers.
     pub is_frozen: bool,
+    /// Those changes do not end that, and the next read that begins here is then answered "busy".
+    pub busy_after_changes: Option<u16>,
+    /// Where each read of registers began.
+    pub reads: Vec<u16>,
     /// Over TCP: how long the answers to a read and to a write take, and how many connections are open.
     pub read_time: Duration,
     /// Over TCP: how long a request that gets no answer keeps it from taking another, as a bridge's bus does.
@@ -123,8 +127,10 @@ impl State {
             }
             if let Some((_, changes)) = self.changes_before.take_if(|(at, _)| *at == first) {
                 self.registers.extend(changes);
-                self.is_frozen = false;
+                self.is_frozen &= self.busy_after_changes.is_some();
+                self.busy_once.extend(self.busy_after_changes);
             }
+            self.reads.push(first);
             if !self.is_frozen {
                 self.registers.insert(HERTZ, self.asked.len() as u16);
             }

@@ -14,8 +14,7 @@ use super::layout::{Field, Layout};
 use super::models::Block;
 use super::timer::{Pace, Timer};
 use crate::Write;
-use crate::modbus::as_one_number;
-use crate::modbus::refusal;
+use crate::modbus::{ROUNDING, as_one_number, refusal};
 
 const ON: i64 = 1;
 /// For how long a device that has answered "busy" is expected to do so again.
@@ -101,6 +100,8 @@ struct Taken {
     is_repeat: bool,
     /// What the point held when it was next read.
     read_as: Option<i64>,
+    /// What it would hold if it had ignored the number. `None` if that is as good, or it is known not to have.
+    if_ignored: Option<i64>,
 }
 
 impl Control {
@@ -192,15 +193,19 @@ impl Control {
 
     /// `sent` is a time from before the request left.
     pub fn acknowledged(&mut self, request: Request, sent: Duration) {
-        let start = usize::from(request.address - self.block.address);
-        self.block.words[start..start + request.words.len()].copy_from_slice(&request.words);
         let includes = |step| request.step.is_none_or(|at| STEPS[at] == step);
         for step in [Step::ReversionValue, Step::StartTimer, Step::Value, Step::StopTimer] {
             if let Some((field, value)) = self.setting(step, request.target).filter(|_| includes(step)) {
                 let is_repeat = self.memory.taken.get(&field.offset).is_some_and(|last| last.value == value);
-                self.memory.taken.insert(field.offset, Taken { field, value, at: sent, is_repeat, read_as: None });
+                // A timer is started by being written, whatever it then shows.
+                let is_as_good = step == Step::StartTimer || self.has_taken(field, value) || self.is_near(field, value);
+                let if_ignored = (!is_as_good).then(|| read(&self.block, field));
+                let taken = Taken { field, value, at: sent, is_repeat, read_as: None, if_ignored };
+                self.memory.taken.insert(field.offset, taken);
             }
         }
+        let start = usize::from(request.address - self.block.address);
+        self.block.words[start..start + request.words.len()].copy_from_slice(&request.words);
         let memory = &mut self.memory;
         if includes(Step::StartTimer) || includes(Step::StopTimer) {
             memory.timer_started = request.target.lease.map(|_| (sent, request.target.timer_s));
@@ -248,13 +253,24 @@ impl Control {
 
     /// Whether the point holds the value, or still holds what it made of it.
     fn has_taken(&self, field: Field, value: i64) -> bool {
-        let stands = |taken: &Taken| taken.value == value && taken.read_as == Some(read(&self.block, field));
+        let stands = |taken: &Taken| {
+            taken.value == value && taken.read_as == Some(read(&self.block, field)) && taken.read_as != taken.if_ignored
+        };
         self.holds(field, value) || self.memory.taken.get(&field.offset).is_some_and(stands)
+    }
+
+    /// Whether a setpoint's registers are so near to the value that they may only have rounded it.
+    fn is_near(&self, field: Field, value: i64) -> bool {
+        let distance = (read(&self.block, field) - as_one_number(&encode(field, value))).abs();
+        let most = (*self.layout.scale.range.end()).min(i16::MAX.into());
+        Some(field) != self.layout.timer && (distance as f64) < ROUNDING * most as f64
     }
 
     /// A point that has made something else of a value is sent it once more, and after that only now and then.
     fn needs(&self, field: Field, value: i64, target: Target, now: Duration) -> bool {
-        let rest = RESEND.max(Duration::from_secs(target.timer_s.into()));
+        // A timer that follows the lease is as long as a round of requests may take.
+        let round_s = if matches!(self.timer, Timer::Fixed(_)) { 0 } else { target.timer_s };
+        let rest = RESEND.max(Duration::from_secs(round_s.into()));
         let is_resting = self.memory.taken.get(&field.offset).is_some_and(|it| it.is_repeat && now < it.at + rest);
         !(self.holds(field, value) || is_resting && self.has_taken(field, value))
     }

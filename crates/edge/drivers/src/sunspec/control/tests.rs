@@ -115,3 +115,15 @@ fn the_reversion_value_is_written_though_its_switch_is_not_implemented() {
     device.bring_to(4.1, 6);
     assert_eq!((device.state(), device.block.words[REVERSION]), ((true, 41, true), 13));
 }
+
+#[test]
+fn a_value_that_is_ignored_for_a_while_is_sent_until_it_is_taken_and_the_timer_runs_meanwhile() {
+    let mut device = Device::with(|_| ());
+    device.bring_to(4.1, 8);
+    device.quirk = |words| words[VALUE] = 41;
+    device.bring_to(1.3, 3);
+    assert_eq!(device.state(), (true, 41, true));
+    device.quirk = |_| ();
+    device.bring_to(1.3, 2);
+    assert_eq!(device.state(), (true, 13, false));
+}
