@@ -44,6 +44,7 @@ The outside check's episode was played again, on real processes, with no fail-sa
 **Open.** For about three seconds after the change the nodes are still strained, and a pole that dies then costs a few tenths of a second in fail-safe:
 `known_issue_failover_works_two_seconds_after_links_to_gateways_have_become_long`. A link whose round trips are not level counts as full for some minutes. Briefing the standby while strained only halved the loss, and would add half
 again to a link that is really full. Until round trips have been seen to stay level nothing tells the two apart, and a storm is the worse mistake.
+Three more changes were tried, alone and together: briefing the standby whenever the gateway is strained, letting a late call wake a standby, and taking a link for long after a quarter of a second of level round trips. With each the test still failed, at the same draw.
 
 **Timers behind one slow pole.** The outside check found timers up to 2 s late behind one pole whose own link was 150 ms slower. A timer waits out the most that the route can have dated its spell too early, and that estimate counts a slow link several times over: 1.15 s where the news
 had taken 0.54 s by its own dates. But a spell has surely begun by the time that its news arrives, so the timer now allows no more than that. In 24 simulated draws the last timer had always been 1.27 to 1.52 s late. It is now 0.70 to 1.37 s late. That costs nothing. The test is

@@ -132,6 +132,18 @@ fn a_clock_that_stands_still_for_about_a_round_trip_of_a_long_link_stretches_no_
     }
 }
 
+#[test]
+#[should_panic(expected = "fail-safes, such as")]
+fn known_issue_a_pole_whose_clock_stands_still_for_a_moment_costs_no_failsafe() {
+    for (seed, pole) in (1..=40).zip(["p2", "p3", "p4"].into_iter().cycle()) {
+        let mut stage =
+            Stage::village("curtail", 9.0).fault(4.0 + 0.037 * seed as f64, Fault::Pause, named(&[pole]), 0.6);
+        (stage.0.seed, stage.0.clocks_stop_in_pauses) = (seed, true);
+        stage.0.add(seconds(0.0), Happening::Plant(PlantEvent::Freeze { lasting: None }));
+        crate::outcome::Outcome::with_nothing_to_converge(&stage.0, Default::default()).assert_no_failsafe();
+    }
+}
+
 /// The words of each miss of promise 1, in some still minutes with no fault and harsh links on both hops.
 fn misses_on_harsh_links(stage: Stage) -> impl Iterator<Item = String> {
     misses(stage, Conditions::HARSH, 40)
