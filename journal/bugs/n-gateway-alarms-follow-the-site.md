@@ -8,6 +8,6 @@
 
 **Fix.** The key is the gateway's name alone. The gateways of a site that no host serves count as not heard. They raise no alarm of their own, since nobody has asked them, but their site has a high one.
 
-**Cost.** A gateway's alarm that is active during the upgrade is cleared and raised anew.
+**Cost.** The key of such an alarm has changed in the API. Those in an earlier build's log are read as the new ones (`a_gateways_alarm_that_an_earlier_build_raised_is_the_same_alarm`).
 
 **Test.** `a_gateways_alarm_outlasts_its_move_and_the_loss_of_its_site_and_it_is_not_then_taken_to_answer`.

@@ -10,4 +10,4 @@
 
 **Cost.** The gateway's group can read its state file, though not its key.
 
-**Test.** `what_was_set_by_hand_follows_a_device_to_another_gateway`. The unit has no test.
+**Test.** `what_was_set_by_hand_follows_a_device_to_another_gateway`, and for a tester's second case `what_was_set_by_hand_follows_a_device_back_to_a_gateway_that_the_grid_had_dropped`. The unit has no test.

@@ -16,6 +16,7 @@ That left a revoked administrator able to deploy. So each slice now carries the 
 a loss brings them back, keepers pass them on with the revision that they have seen, and the leader logs them before it judges any change (`recalling.rs`). One that no administrator signed, or a revoked one did, is not believed.
 
 Permits are numbered by the keepers' log, so a gateway that lost its disk as well could repeat versions. A new era now skips four places in the log for each second since its founder's disk was written, up to 30 days' worth.
+A tester used the numbers up with 89 such starts, so no leap now goes past place 400 million (`calendars_that_leap_at_every_start_do_not_use_the_numbers_up`).
 
 **What cannot be mended.** Restored keepers cannot tell a backup from a power cut until a controller shows them a later slice. If none that has a slice from after the revocation can be reached, nothing that they hear knows of it.
 Likewise only a calendar can say how long they were away. Numbers can repeat if the boards have none, if every disk is empty, or if the lost log had used more places than are skipped. All this is beyond promises 3 and 4.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use poletop_inspect::api::Devices;
@@ -16,16 +16,26 @@ use crate::{Shared, lock, now_ms};
 
 /// A look that hangs would hold up the news that the keepers have gone.
 const PATIENCE: Duration = Duration::from_secs(6);
+/// For the followers to tell a new leader of their alarms, even if the first message is lost.
+const NEW_LEADER: Duration = Duration::from_secs(12);
 
 pub fn run(shared: &Shared) {
     let client = shared.client.another().with_patience(PATIENCE);
     let (mut log_error, mut was_early) = (None, false);
+    let (mut leader, mut led_since) = (None, Instant::now());
     let mut unread: Unread = shared.store.recall(Unread::FILE);
     loop {
         let mut findings = Findings::default();
         let (asked_ms, status) = (now_ms(), client.status());
         status.iter().for_each(|status| shared.revoked.learn(&shared.store, status));
         findings.of_keepers(status.as_ref().map_err(ToString::to_string));
+        let leads = status.as_ref().ok().and_then(|status| status.leader.clone());
+        if leads != leader {
+            (leader, led_since) = (leads, Instant::now());
+        }
+        if led_since.elapsed() < NEW_LEADER {
+            findings.cannot_see(&["keeper"]);
+        }
         let deployed = status.as_ref().ok().filter(|status| status.program.is_some());
         let feeders = deployed
             .map(|status| look(shared, &client, (status, asked_ms), &mut unread, &mut findings))

@@ -30,6 +30,8 @@ const FOUNDING_TERM: u64 = 1;
 const LEAP_PER_S: u64 = 4;
 /// A calendar that is far out must not use the numbers up. This is about a hundredth of them.
 const LONGEST_LEAP: Duration = Duration::from_secs(30 * 86_400);
+/// Nor must one that is so at every start. No leap goes past this place, which leaves over half of them.
+const END_OF_LEAPS: u64 = 400_000_000;
 
 pub struct Founding {
     began: Instant,
@@ -217,6 +219,7 @@ impl Keeper {
         let unseen =
             self.clock.settle(&pledges.values().filter(is_useful).map(|report| report.clock).collect::<Vec<_>>());
         let leap = if ledger.revision == Revision(0) { 0 } else { unseen.min(LONGEST_LEAP).as_secs() * LEAP_PER_S };
+        let leap = leap.min(END_OF_LEAPS.saturating_sub(ledger.tip.index));
 
         // An absent keeper's seat goes to an incarnation that never was, which it replaces like any dead one.
         let mut holders: BTreeMap<_, _> = pledges.iter().map(|(&id, report)| (id, report.incarnation)).collect();

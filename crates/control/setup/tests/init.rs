@@ -240,6 +240,21 @@ fn what_was_set_by_hand_follows_a_device_to_another_gateway() {
 }
 
 #[test]
+fn what_was_set_by_hand_follows_a_device_back_to_a_gateway_that_the_grid_had_dropped() {
+    let (_folder, out) = scratch();
+    let behind = |gateway: &str| {
+        let inverters = format!("id,bus,sunspec,gateway i1,b1,one:502,{gateway}");
+        init_with(&out, &[("bus", "id,controller b1,p"), ("inverter", &inverters)]).unwrap();
+    };
+    ["g1", "g2"].into_iter().for_each(behind);
+    let mut config = gateway_of(&out, "g2");
+    config.sunspec[0].revert_s = Some(9);
+    config.save(&out.gateway_config("g2")).unwrap();
+    behind("g1");
+    assert_eq!(gateway_of(&out, "g1").sunspec, config.sunspec);
+}
+
+#[test]
 fn a_second_run_tells_every_profile_of_new_keepers_and_keeps_its_historian() {
     let (_folder, out) = scratch();
     let first = grid("id,substation,kind s,a,substation");

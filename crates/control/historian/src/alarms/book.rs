@@ -48,7 +48,7 @@ impl Book {
         // A last line with no end was being written at a crash, and nobody was told that it was saved.
         while lines.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
             match checked::decode(&line) {
-                Some(event) => book.apply(event),
+                Some(event) => book.apply(with_todays_key(event)),
                 None => book.is_damaged = true,
             }
             book.length += std::mem::take(&mut line).len() as u64;
@@ -195,6 +195,14 @@ impl Book {
         }
         Ok(())
     }
+}
+
+/// Earlier builds had a gateway's site in its key.
+fn with_todays_key(mut event: Event) -> Event {
+    if matches!(&event.condition.key[..], [kind, _, _] if kind == "gateway") {
+        event.condition.key.remove(1);
+    }
+    event
 }
 
 fn line(event: &Event) -> Vec<u8> {

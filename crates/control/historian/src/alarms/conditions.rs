@@ -24,6 +24,8 @@ pub struct Findings {
     /// Each with how long it must last before it is an alarm.
     pub present: Vec<(Condition, i64)>,
     unknown: Vec<Unknown>,
+    /// How the alarms begin of each keeper that the leader does not hear.
+    unheard_keepers: Vec<String>,
 }
 
 /// Alarms about which nothing is known, and which are therefore not cleared.
@@ -60,7 +62,9 @@ impl Findings {
     }
 
     pub fn is_unknown(&self, alarm: &Alarm) -> bool {
+        let is_unheard = |text: &String| self.unheard_keepers.iter().any(|start| text.starts_with(start));
         self.unknown_of(alarm).next().is_some()
+            || matches!(&alarm.condition.key[..], [kind, text] if kind == "keeper" && is_unheard(text))
     }
 
     /// Whether that is for a reading that has been lost, and not only because the look failed.
@@ -118,7 +122,10 @@ impl Findings {
                 format!("Keeper {} cannot write to its disk.", keeper.name),
             );
         }
-        status.keepers.iter().filter(|it| it.role.is_none()).for_each(|it| self.cannot_see(&["keeper", &it.name]));
+        for keeper in status.keepers.iter().filter(|it| it.role.is_none()) {
+            self.cannot_see(&["keeper", &keeper.name]);
+            self.unheard_keepers.push(format!("keeper {}: ", keeper.name));
+        }
         // Each keeper has its own list, which begins afresh when it starts.
         for alarm in &status.alarms {
             self.add(&["keeper", alarm], Priority::Low, None, 0, alarm.clone());

@@ -121,3 +121,33 @@ fn a_gateways_alarm_outlasts_its_move_and_the_loss_of_its_site_and_it_is_not_the
     }
     assert_eq!(listed(&book), [(1, true, false)]);
 }
+
+#[test]
+fn a_gateways_alarm_that_an_earlier_build_raised_is_the_same_alarm() {
+    let folder = TempDir::new().unwrap();
+    let (path, mut earlier) = (folder.path().join("log"), Findings::default());
+    earlier.add(&["gateway", "p1", "bus/f1b1"], Priority::High, None, 0, String::new());
+    Book::open(&path).unwrap().review(0, &earlier).unwrap();
+    let (mut book, mut findings) = (Book::open(&path).unwrap(), Findings::default());
+    findings.of_sites(&village(), &one_site("p1", "home"), &[]);
+    book.review(1_000, &findings).unwrap();
+    assert_eq!(listed(&book), [(1, true, false)]);
+}
+
+#[test]
+fn a_followers_alarm_is_not_cleared_while_the_leader_does_not_hear_it() {
+    let folder = TempDir::new().unwrap();
+    let mut book = Book::open(&folder.path().join("log")).unwrap();
+    let mut is_active_after = |role: Option<&str>, alarms: &[&str]| {
+        let status = serde_json::json!({
+            "name": "a", "role": "leader", "leader": "a", "revision": 1, "revoked": [], "revoked_operators": [],
+            "compiling": [], "held": [], "keepers": [{ "name": "b", "role": role, "leaving": false }], "alarms": alarms,
+        });
+        let mut findings = Findings::default();
+        findings.of_keepers(Ok(&serde_json::from_value(status).unwrap()));
+        book.review(0, &findings).unwrap();
+        listed(&book)[0].1
+    };
+    assert!(is_active_after(Some("follower"), &["keeper b: it cannot compile"]) && is_active_after(None, &[]));
+    assert!(!is_active_after(Some("follower"), &[]));
+}

@@ -389,3 +389,16 @@ fn the_commands_of_only_the_last_few_hundred_removed_devices_are_kept() {
     let kept = cluster.permit(OLD).commands;
     assert_eq!((kept.len(), kept.iter().map(|it| it.stamp).min()), (500, Some(1_501)));
 }
+
+#[test]
+fn calendars_that_leap_at_every_start_do_not_use_the_numbers_up() {
+    let mut cluster = Cluster::of(3);
+    for _ in 0..100 {
+        cluster.crash(0..3);
+        cluster.boards.iter_mut().for_each(|board| board.calendar_ahead_s += 31 * 86_400);
+        cluster.start(0..3);
+        cluster.settle(3);
+    }
+    // A gateway takes none over about 922 million.
+    assert!(cluster.permit(OLD).number < 500_000_000);
+}

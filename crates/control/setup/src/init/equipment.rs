@@ -138,7 +138,7 @@ pub fn update(
 ) {
     let earlier = std::mem::take(configured);
     for new in from_grid.iter().cloned() {
-        let moved = departed.0.get(&new.device).filter(|_| find(&earlier, &new.device).is_none()).cloned();
+        let moved = departed.0.get(&new.device).filter(|_| find(before, &new.device).is_none()).cloned();
         let [old, given] =
             moved.unwrap_or_else(|| [&earlier, before].map(|list| find(list, &new.device).unwrap_or_default()));
         configured.push(EquipmentConfig {
