@@ -34,11 +34,16 @@ up to a round trip older for a second or two after a link has become quicker, or
 and `a_clock_that_stands_still_for_about_a_round_trip_of_a_long_link_stretches_no_lease`. The three seeds pass, and so do their shrunken forms.
 
 **Idle peers.** A peer that has been idle since a pause is still wrong about the clock that stood still. If its next datagram is held up for as long, however much later, nothing shows that.
-So a node that is sent a datagram from its future now pings all its peers, three times at once and then once in 10 s at most. That costs a few packets for each, and takes nobody's word.
+So a node that is sent a datagram from its future now pings all its peers, three times at once and then once in 2 s at most. That costs a few packets for each, and takes nobody's word.
 The test is `an_idle_peer_is_put_right_as_soon_as_another_shows_that_our_clock_has_lost_time`.
 
 **Two clocks.** Seed 20000002 then broke promise 2 by 255 ms. A substation's clock had lost 0.39 s, and a pole that had not heard it since lost 1.1 s. So the pole saw it gain only 0.7 s, and added only that to what it held.
 A node now adds the most that any two of its peers have gained, since one alone may be a thief: `time_that_two_peers_show_to_be_lost_counts_for_every_host_and_what_one_shows_does_not`. Two stolen keys can thus make a controller's frames look old.
+
+**What that broke.** The same seed then missed promise 1 in a third of its draws, and later in 20 of 24. The pole's clock had stood still four times, and the budget, then one call in 10 s, had dropped the last two calls to its idle peers.
+When it next heard them, seven seconds later, they all showed 0.9 s of lost time. It added that to frames that were fresh, and leases ended. A call that the budget refuses is now made as soon as it allows, which is within 2 s.
+None of the 24 draws misses now, and the test is `time_that_was_lost_long_ago_ends_no_lease_when_idle_peers_are_next_heard`. A peer that lies about the time can cause five times as many of those pings.
+Idle peers that are out of reach during the call still show the loss late, which by the code can cause the same moment's fail-safe.
 
 **A slow link just after.** The seeds 25001987 and 25003469 broke promise 2 by up to 378 ms. One gateway's link became 900 ms slower as its host's clock stood still, so that none of its datagrams showed the loss, though
 every other peer's did. What two peers have shown is now taken off the dates of every other peer's datagrams, until that peer shows the loss itself or its lag clears it. That takes a contradiction as well:
