@@ -23,3 +23,6 @@ When the gateways of large poles sent every sample as well, `a_link_that_has_bee
 **Cost.** On harsh links between controllers, up to a fifth more packets. On brisk links to gateways, about twice as many. Standard links pay nothing. A note has one more flag.
 
 **Test.** `a_feeder_of_small_poles_hardly_ever_ends_a_lease_on_harsh_links`, and `a_failsafe_for_want_of_a_gateway_waits_until_the_lease_ends`.
+
+The first of those tests is near its limits. Of eight sets of six draws, one was over the limit for standard links between controllers, and two were at nine tenths of that for harsh ones. In most of the worst draws the fail-safes came
+within five seconds of the start, so it is mainly the start that the test measures. Why they come then has not been traced on these links.
