@@ -16,24 +16,24 @@ use crate::{Shared, lock, now_ms};
 
 /// A look that hangs would hold up the news that the keepers have gone.
 const PATIENCE: Duration = Duration::from_secs(6);
-/// For the followers to tell a new leader of their alarms, even if the first message is lost.
-const NEW_LEADER: Duration = Duration::from_secs(12);
+/// After any keeper's role has changed: time for followers to tell the leader their alarms, even if a message is lost.
+const RETELLING: Duration = Duration::from_secs(12);
 
 pub fn run(shared: &Shared) {
     let client = shared.client.another().with_patience(PATIENCE);
     let (mut log_error, mut was_early) = (None, false);
-    let (mut leader, mut led_since) = (None, Instant::now());
+    let (mut roles, mut changed) = (None, Instant::now());
     let mut unread: Unread = shared.store.recall(Unread::FILE);
     loop {
         let mut findings = Findings::default();
         let (asked_ms, status) = (now_ms(), client.status());
         status.iter().for_each(|status| shared.revoked.learn(&shared.store, status));
         findings.of_keepers(status.as_ref().map_err(ToString::to_string));
-        let leads = status.as_ref().ok().and_then(|status| status.leader.clone());
-        if leads != leader {
-            (leader, led_since) = (leads, Instant::now());
+        let shown = status.as_ref().ok().map(|status| Vec::from_iter(status.keepers.iter().map(|it| it.role)));
+        if shown != roles {
+            (roles, changed) = (shown, Instant::now());
         }
-        if led_since.elapsed() < NEW_LEADER {
+        if changed.elapsed() < RETELLING {
             findings.cannot_see(&["keeper"]);
         }
         let deployed = status.as_ref().ok().filter(|status| status.program.is_some());

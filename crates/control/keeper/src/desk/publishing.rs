@@ -119,7 +119,8 @@ impl Keeper {
     pub(super) fn finish_plan(&mut self, revision: Revision, result: Result<Product, String>) {
         self.desk.publishing.hears_until.get_or_insert(self.now + HEARING);
         if let Err(reason) = &result {
-            self.alarm(format!("it cannot compile the saved revision {revision}:\n{reason}"));
+            // With its number, each put would raise another alarm.
+            self.alarm(format!("it cannot compile the saved revision:\n{reason}"));
         }
         let is_of_another_build = result.as_ref().is_ok_and(|product| !product.lineage.is_empty());
         let slices = result.ok().filter(|_| !is_of_another_build).and_then(|product| product.slices);
