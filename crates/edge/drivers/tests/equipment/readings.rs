@@ -294,7 +294,8 @@ fn nothing_that_a_frozen_meter_gave_passes_for_fresh_when_it_comes_back_in_the_m
     let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
     until(|| device.state().asked.len() > 4);
     device.state().changes_before = Some((POWER, vec![(VOLTS, 255), (POWER, 4)]));
-    gateway.await_more("a", 1);
+    // It gives only one sample, which may have come already.
+    until(|| gateway.count("a") > 0);
     assert_eq!(column(&mut gateway, "v"), [Some(255.0)]);
 }
 
@@ -320,6 +321,6 @@ fn the_sign_of_life_that_moves_comes_to_be_read_first() {
     let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
     until(|| device.state().reads.len() > 4);
     device.set(POWER, 4);
-    gateway.await_more("a", 1);
+    until(|| gateway.count("a") > 0);
     assert_eq!(device.state().reads.as_chunks().0.last(), Some(&[POWER, VOLTS]));
 }
