@@ -10,8 +10,10 @@
 | 1,000 from 9,000,000 | `8a4775ea` | 0 | 1 | 0 |
 | 1,000 from 24,000,000 | `8a4775ea` | 5 | 2 | 1 |
 
-Seed 24000529 breaks promise 2 by 30 ms. It shrinks to a clock that stands still for 0.34 s while datagrams are held up for as long, which is [a known issue](bugs/n-clock-that-stands-still.md).
-Seed 23000244 broke it by 1 s. It passes on `8a4775ea`, but came and went with the timing before that, and was not traced.
+Seed 24000529 breaks promise 2 by 30 ms. It shrinks to a clock that stands still for 0.34 s while datagrams are held up for as long. A gateway had yet to be put right, and its readings looked younger by that much, though the poles had shown the loss.
+The seed and its shrunken form pass now that [such a loss is taken off every peer's dates](bugs/n-clock-that-stands-still.md).
+Seed 23000244 broke it by 1 s. It passes on `8a4775ea`, but came and went with the timing before that. Two controllers' clocks stand still in it at overlapping times, for 1.3 and 2.3 s, and the stale write follows the end of the longer pause.
+That suggests a frame that was sent when only the other stopped clock had shown the loss, but this is not proved. The present code broke nothing in 120 other draws of the seed, nor in 160 runs of two such pauses on a village.
 
 ## Before it
 

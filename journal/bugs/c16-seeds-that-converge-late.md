@@ -20,4 +20,10 @@ Those counts are from before [brisk edges](n-harsh-links-end-leases-early.md), a
 `known_issue_c16_with_harsh_links_only_a_long_run_of_loss_ends_a_lease` shows it.
 
 Five other seeds converge late in the first place, by 0.3 to 15 s of fail-safe: 9000679, 23000027, 23000304, 24000721 and 24000959. Each has 85 to 204 controllers on harsh links, and each failed on d39087b too.
-None has been traced: `known_issue_c16_a_large_grid_on_harsh_links_converges_in_time`.
+`known_issue_c16_a_large_grid_on_harsh_links_converges_in_time` shows one.
+
+Their cause is the depth of the tree, and not the faults. Each has a scope of over 64 sites, which is the bound on fan-in, so it has four hops between controllers. For all five, `poletop explain --links harsh` says that the deadline is not met.
+With no fault at all, the grid of 23000027 is in fail-safe 92% of the time when both kinds of link are harsh, and 1% when only those between controllers are.
+
+A bound of 256 was tried, which makes those trees flat. All five seeds then pass, and the 92% becomes 0.1%. But that grid's root would get 680 frames a second, where its budget is 400, and the bound is what
+keeps fan-in from overloading a small board in every other grid. So it was not kept. What is left is a bound for each controller, which follows the board and the link that it declares.

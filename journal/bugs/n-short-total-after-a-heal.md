@@ -17,3 +17,4 @@ The first idea was to doubt the others for a second. That would have been a fail
 If links heal over a second apart, the two hosts are truly partial, and the one that lacks fewer gateways wins as before.
 
 **Test.** `no_total_lacks_a_gateway_of_its_own_side_when_an_area_comes_back` in the simulator, and `no_total_lacks_a_gateway_that_was_never_out_of_touch_when_others_return` at a gateway.
+The tester's case, on real processes, then had no short total in seven heals.

@@ -39,7 +39,14 @@ A node learns that quick links are lossy from its first three runs of loss, whic
 **Test.** `no_value_is_computed_without_a_living_gateway_on_harsh_links` and the three after it, and `gateway/tests/rules/doubts.rs`.
 
 **Open.** On links that have shown no loss or length, a gateway that falls silent is done without at once. If its link has only become slow, a value lacks it until that lease ends
-(`known_issue_no_value_lacks_a_gateway_whose_good_link_suddenly_becomes_slow`). Nothing tells the two apart until a late frame comes. The only cure is to doubt on all links, and then every death of a gateway would cost a fail-safe, which `optional` is there to avoid.
+(`known_issue_no_value_lacks_a_gateway_whose_good_link_suddenly_becomes_slow`). Nothing tells the two apart until a late frame comes.
+
+Doubting on all links was tried. That test then passes, but every death of a gateway costs a fail-safe, which `optional` is there to avoid. So
+`a_dead_gateway_is_done_without_at_once_on_standard_links_and_in_seconds_on_harsh_ones` and `a_gateway_that_dies_again_and_again_costs_the_others_no_failsafe_on_standard_links` fail, and it was not kept.
+
+No design can pass both. Take two runs, in one of which a gateway dies just as, in the other, its link begins to take 1.7 s. Every other node sees the same until the first late frame comes, and leases can end before that.
+Each device must then be given either the value without that gateway or its fail-safe, and it is the same in both runs. Nor would any longer wait be a cure, since a link can be slower than that.
+A program that must never do without a reading should not declare it `optional`.
 
 A gateway that has been heard but late for 10 s is also done without, though it is alive. The test that forbade this is kept as it was, as
 `known_issue_no_value_is_computed_without_a_gateway_that_is_heard_but_late`. The first form of the fix passed it, and kept a whole scope in fail-safe for as long as one modem was congested.
