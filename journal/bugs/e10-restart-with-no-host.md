@@ -18,12 +18,12 @@ reads back puts it right, and a client of the socket ignores it by its revision.
 would leave it so. That covers an inverter that reboots, and model 123 after its timer has ended. Model 704 reverts to the fail-safe by itself.
 
 **An empty disk among sound hosts.** The outside check killed every keeper, and restarted a tenth of the gateways with empty disks. Their devices had no fail-safe until the keepers were back.
-A gateway that has a permit now gives each host a *claim*: a digest of its devices, and the revision of its newest plan. A later start takes that for its disk, if the hosts that remember agree, and the
+A gateway that has a permit now gives each host a *claim*: a digest of its devices, and the revision of its newest plan. A later start takes that for its disk, if at least two hosts remember and all those agree, and the
 assignment has just those devices under a plan that is no older. The claim rides on the very check-in that says that a device has been let go of, so the host that passed that word on knows.
 
 That costs one more check-in with each host after a start, and one after a change of plan, where it mostly takes the place of a reminder. Check-ins and receipts are about a dozen bytes longer. An empty disk now shares the risk of an old one, if every host that
-answers has missed both a move and the gateway's word of it. A stolen host can withhold or spoil a claim, which leaves things as they were. If no other host remembers, it can also make one up, and so cause one declared
-fail-safe at a device of a sealed assignment. No version is affected, since such a write has none. The tests are `a_start_with_an_empty_disk_and_no_leader_writes…` in the gateway.
+answers has missed both a move and the gateway's word of it: `known_issue_e10_a_start_with_an_empty_disk_among_hosts_that_have_all_missed_a_move_writes_nothing`. At first one host's word was enough, and a tester showed that one pole which had been cut off then caused such a write. A stolen host can withhold or spoil a claim, which leaves things as they were. It cannot make one up alone.
+No version is affected, since such a write has none. The tests are `a_start_with_an_empty_disk_and_no_leader_writes…` in the gateway.
 
 **Open.** What is left is equipment that shows some setpoint, or cannot say, and there promises 2 and 4 conflict. Take two runs. In one, the device is still this gateway's, and has the
 setpoint of its last start. In the other, it has since been moved, and its new gateway has written the same value. Give the gateway the same disk in both, and let it reach no leader, and
