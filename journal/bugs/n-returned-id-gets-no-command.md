@@ -11,6 +11,8 @@ A command that the keepers hear of only after the removal, which takes one sent 
 
 A deploy that moves a device straight to another gateway still says that it is the same equipment, and nothing is sent. Only the operator knows otherwise, and `docs/gateway.md` now says how to tell the system.
 
+At first the mark stayed for good, and a tester showed that a later move to another address then repeated the command. A move now clears it.
+
 **Cost.** The keepers' log has a new kind of entry. A switch that is removed, and put back at another address, gets its command again though it is the same switch.
 
 **Test.** `the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_at_their_place`.

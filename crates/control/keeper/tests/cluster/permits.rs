@@ -327,6 +327,10 @@ fn the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_a
     cluster.say_let_go(OLD, OLD, number);
     cluster.save(move_to(NEW));
     assert_eq!(cluster.permit(NEW).commands, [command(2, SentCommand::BEFORE_A_REMOVAL)]);
+
+    // A later move is of the same equipment, whatever its place.
+    cluster.save(move_to(GATEWAYS[2]));
+    assert_eq!(cluster.permit(NEW).commands, [command(3, NodeId::of(NEW))]);
 }
 
 /// The old gateway tells the keepers what f1i1 was sent and is lost. Whether the one that replaces it is told.
