@@ -7,7 +7,7 @@
 **Cause.** A gateway compares a command's address, unit and register with the present ones only if it sent that command itself, since a move can give one switch another address. The keepers treated a removal and a return as a move.
 
 **Fix.** The entry of a deploy now tells the devices that it removes from those that it moves. The keepers mark the commands that they remember for those, and any gateway then sends them unless the place is the same.
-A command that the keepers hear of only after the removal, which takes one sent in the second before it or while there was no leader, is not marked.
+A command that they hear of only after the removal is marked as it is logged, which a tester showed to be needed too.
 
 A deploy that moves a device straight to another gateway still says that it is the same equipment, and nothing is sent. Only the operator knows otherwise, and `docs/gateway.md` now says how to tell the system.
 
@@ -15,4 +15,4 @@ At first the mark stayed for good, and a tester showed that a later move to anot
 
 **Cost.** The keepers' log has a new kind of entry. A switch that is removed, and put back at another address, gets its command again though it is the same switch.
 
-**Test.** `the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_at_their_place`.
+**Test.** `the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_at_their_place`, and `a_command_that_the_keepers_hear_of_after_its_device_was_removed_counts_only_at_its_place`.

@@ -216,6 +216,15 @@ impl Keeper {
                 news.extend(said.into_iter().map(|command| (gateway, command.clone())));
             }
         }
+        // A holder may speak of a command only after its device has left the grid.
+        let mut gone =
+            BTreeSet::from_iter(news.iter().map(|(_, it)| it.device.clone()).filter(|it| custody.is_held(it)));
+        if !gone.is_empty() {
+            directory.all_devices().for_each(|device| _ = gone.remove(device));
+        }
+        for (_, command) in news.iter_mut().filter(|(_, it)| gone.contains(&it.device)) {
+            command.in_force.iter_mut().for_each(|(.., sender)| *sender = SentCommand::BEFORE_A_REMOVAL);
+        }
         news
     }
 

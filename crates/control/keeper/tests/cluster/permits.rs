@@ -333,6 +333,20 @@ fn the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_a
     assert_eq!(cluster.permit(NEW).commands, [command(3, NodeId::of(NEW))]);
 }
 
+#[test]
+fn a_command_that_the_keepers_hear_of_after_its_device_was_removed_counts_only_at_its_place() {
+    let in_force = Some((Number::ONE, Sending { delivery: Delivery::Acknowledged, place: Some(7) }, NodeId::of(OLD)));
+    let commands = vec![SentCommand { device: state("f1i1").device, output: "close".into(), stamp: 1, in_force }];
+    let mut cluster = Cluster::of(5);
+    cluster.permit(OLD);
+    cluster.save(grid_with("inverter", |text| text.replace("f1i1,f1b5,5\n", "")));
+    let sent = Some(SentCommands { commands, signature: OLD.into() });
+    let number = cluster.ask(OLD, PermitRequest { sent, ..at_a_start() }).unwrap().number;
+    cluster.say_let_go(OLD, OLD, number);
+    cluster.save(move_to(NEW));
+    assert_eq!(cluster.permit(NEW).commands[0].in_force.unwrap().2, SentCommand::BEFORE_A_REMOVAL);
+}
+
 /// The old gateway tells the keepers what f1i1 was sent and is lost. Whether the one that replaces it is told.
 fn replacement_knows_the_command(is_revoked: bool) -> bool {
     let in_force = Some((Number::ONE, Sending { delivery: Delivery::Acknowledged, place: None }, NodeId::of(OLD)));
