@@ -9,7 +9,8 @@ An adapter that gathers bytes can cause that, and so can a driver that is held u
 at its next request. So the answer that was left over is never seen.
 
 **Fix.** The library is given one byte at a time, so whatever follows a frame stays in the port.
+A tester showed that a stray byte after each answer then passed for a second answer. That now takes five bytes, and a 0 or 255 before an answer is skipped.
 
 **Cost.** A system call for each byte on a serial line.
 
-**Test.** `a_repeat_that_arrives_together_with_the_next_answer_misleads_no_meter`.
+**Test.** `a_repeat_that_arrives_together_with_the_next_answer_misleads_no_meter` and `a_stray_byte_after_each_serial_answer_is_no_second_answer`.

@@ -48,6 +48,8 @@ impl Freshness {
             self.owed = Some(self.changed);
             return owed;
         }
+        // A poll that vouches for nothing leaves the debt.
+        self.owed = owed.filter(|_| !are_late.contains(&false));
         date.or(owed)
     }
 
@@ -97,6 +99,16 @@ mod tests {
         };
         let dates: Vec<_> = (0..).zip(polls).map(date).collect();
         assert_eq!(dates, [None, None, None, Some(1), None, None, Some(4), Some(6)]);
+    }
+
+    #[test]
+    fn a_change_is_kept_through_any_number_of_polls_that_give_too_little() {
+        let mut freshness = Freshness::new(Duration::ZERO);
+        let date = |(at, (word, is_late))| {
+            freshness.date_poll(Duration::from_secs(at), Signs::of_one_read(vec![word], is_late)).map(|at| at.as_secs())
+        };
+        let dates: Vec<_> = (0..).zip([(1, false), (2, true), (2, true), (2, false), (2, false)]).map(date).collect();
+        assert_eq!(dates[3..], [Some(0), None]);
     }
 
     #[test]

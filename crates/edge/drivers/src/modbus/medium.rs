@@ -38,22 +38,39 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// Whether nothing arrives for this long. If something does, the connection is of no more use.
+    /// Whether no answer arrives for this long. If one does, the connection is of no more use.
     pub async fn stays_silent(&self, span: Duration) -> bool {
         let Some(port) = &self.port else { return true };
-        timeout(span, port.read(&mut [0])).await.is_err()
+        // Fewer bytes are noise.
+        let shortest_answer = async {
+            for _ in 0..5 {
+                port.read(&mut [0]).await?;
+            }
+            io::Result::Ok(())
+        };
+        timeout(span, shortest_answer).await.is_err()
     }
 }
 
 /// Leaves in the port whatever follows an answer. The client would read it too, and throw it away unseen.
 #[derive(Debug)]
-struct ByteByByte(SerialPort);
+struct ByteByByte {
+    port: SerialPort,
+    /// The unit that has been asked, until its answer begins.
+    awaited: Option<u8>,
+}
 
 impl AsyncRead for ByteByByte {
     fn poll_read(mut self: Pin<&mut Self>, task: &mut task::Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let mut byte = [0];
         let mut one = ReadBuf::new(&mut byte[..buffer.remaining().min(1)]);
-        ready!(Pin::new(&mut self.0).poll_read(task, &mut one))?;
+        ready!(Pin::new(&mut self.port).poll_read(task, &mut one))?;
+        // A line that floats between answers gives these.
+        if matches!(one.filled(), [0 | 0xff]) && self.awaited.is_some_and(|unit| one.filled() != [unit]) {
+            task.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        self.awaited = None;
         buffer.put_slice(one.filled());
         Poll::Ready(Ok(()))
     }
@@ -61,15 +78,16 @@ impl AsyncRead for ByteByByte {
 
 impl AsyncWrite for ByteByByte {
     fn poll_write(mut self: Pin<&mut Self>, task: &mut task::Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(task, bytes)
+        self.awaited = self.awaited.or(bytes.first().copied());
+        Pin::new(&mut self.port).poll_write(task, bytes)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, task: &mut task::Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(task)
+        Pin::new(&mut self.port).poll_flush(task)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, task: &mut task::Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(task)
+        Pin::new(&mut self.port).poll_shutdown(task)
     }
 }
 
@@ -101,7 +119,7 @@ impl Medium {
                 port.discard_buffers()?;
                 Ok(Connection {
                     port: Some(port.try_clone()?),
-                    context: rtu::attach(ByteByByte(port)),
+                    context: rtu::attach(ByteByByte { port, awaited: None }),
                     may_be_ending: false,
                 })
             }

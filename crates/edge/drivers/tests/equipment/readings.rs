@@ -324,3 +324,15 @@ fn the_sign_of_life_that_moves_comes_to_be_read_first() {
     until(|| gateway.count("a") > 0);
     assert_eq!(device.state().reads.as_chunks().0.last(), Some(&[POWER, VOLTS]));
 }
+
+#[test]
+fn a_stray_byte_after_each_serial_answer_is_no_second_answer() {
+    for stray_byte in [0, 0xff, 0x55] {
+        let device = Device::over_rtu();
+        device.state().stray_byte = Some(stray_byte);
+        device.state().silent.extend([VOLTS + 1, POWER + 1]);
+        let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 2000"));
+        gateway.await_more("a", 6);
+        assert_readings_are_right(&gateway);
+    }
+}

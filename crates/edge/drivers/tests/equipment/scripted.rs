@@ -94,6 +94,8 @@ pub struct State {
     pub repeats_next: bool,
     /// The repeat waits for the next answer, and the two arrive at once, as through an adapter that gathers bytes.
     pub joins_repeats: bool,
+    /// On a serial line, this follows each answer.
+    pub stray_byte: Option<u8>,
     /// The answer after a repeat has taken so long that the driver may have stopped listening.
     pub was_slow_after_a_repeat: bool,
     /// The next read of this register is answered so late.
@@ -303,7 +305,7 @@ fn serve_rtu(mut port: File, state: &Mutex<State>) -> io::Result<()> {
         let Some(answer) = state.lock().unwrap().answer(&request[..6]) else { continue };
         let shift = |crc: u16, _| crc >> 1 ^ (0xa001 * (crc & 1));
         let crc = answer.iter().fold(0xffff, |crc, &byte| (0..8).fold(crc ^ u16::from(byte), shift));
-        let frame = [&answer[..], &crc.to_le_bytes()].concat();
+        let frame = [&answer[..], &crc.to_le_bytes(), state.lock().unwrap().stray_byte.as_slice()].concat();
         let is_for_volts = request[2..4] == VOLTS.to_be_bytes();
         if is_for_volts && std::mem::take(&mut state.lock().unwrap().repeats_next) {
             port.write_all(&frame)?;
