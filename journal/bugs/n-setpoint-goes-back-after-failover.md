@@ -17,6 +17,8 @@ In a scope that spans the grid, a gateway that rejoined anywhere turned the rule
 The check then saw one more value come back, for 1 ms, while three hosts served a site whose gateway had just restarted. That run could not be traced, but reading showed two more holes.
 A value was forgotten if the answer that replaced it lacked more gateways, even when that was not why they differed. None is forgotten now.
 And only the route of the present value was compared, so a host that was behind could give one new value and then go through the old ones.
+A tester then saw a value come back as a put handed over, since each plan began with no memory. The values now belong to the output, and another plan counts as another route
+(`a_new_plan_takes_an_output_back_to_its_last_value_only_on_readings_from_after_the_change`). So a fact that undoes a change of the last 2 s can take a trip round the tree longer.
 
 Holding back every change from a new route would slow each failover by a trip round the tree. Holding back every return, by any route, would delay a cut that is needed again by over a second.
 

@@ -27,7 +27,6 @@ use crate::outputs::{Grant, Port};
 use crate::outside::Outside;
 use crate::sensors::SensorId;
 use crate::states::Evidence;
-use crate::trail::Trail;
 use crate::whole::Whole;
 use crate::{Instant, Trace};
 
@@ -80,9 +79,8 @@ pub struct Leaf {
     /// The soonest that any output needs readings from, as of that answer: the gateway's own, and the whole scope's.
     awaits_own: Option<Instant>,
     awaits_all: Option<Instant>,
-    /// These two are by output.
+    /// By output.
     wholes: Vec<Whole>,
-    trails: Vec<Trail>,
     offer: Offer,
 }
 
@@ -108,7 +106,6 @@ impl Leaf {
             sensors: vec![None; inputs.len()],
             wholes: ports.iter().map(|&port| Whole::after(devices.outputs.port(port).whole, out.now)).collect(),
             ports,
-            trails: vec![Trail::default(); outputs.len()],
             duty,
             number,
             hosts: assignment.hosts.clone(),
@@ -297,7 +294,9 @@ impl Leaf {
             if floor < grant.revision && basis.missing < frame.missing && out.now < wait_until {
                 self.served = None;
                 out.wake_by(wait_until);
-            } else if let Some(replaced) = value.and_then(|it| self.trails[place].goes_back(it, frame)) {
+            } else if let Some(replaced) =
+                value.and_then(|it| devices.outputs.port(port).trail.goes_back(it, grant.revision, frame))
+            {
                 self.awaits_all = self.awaits_all.into_iter().chain([replaced]).min();
             } else if command == Command::Failsafe && is_for_want_of_a_gateway && out.now < basis.expires - BLINK {
                 // The missing gateway may yet be heard before the lease ends.
@@ -307,7 +306,9 @@ impl Leaf {
                 if frame.has_a_straggler {
                     devices.outputs.note_straggler(port, out.now + NEXT_JOINER);
                 }
-                value.into_iter().for_each(|value| self.trails[place].follow(value, frame, out.now));
+                value
+                    .into_iter()
+                    .for_each(|value| devices.outputs.trail(port).follow(value, grant.revision, frame, out.now));
                 let version = match output.kind {
                     OutputKind::State(_) => devices.states.obey(output, &command, evidence, out).then_some(0),
                     _ => devices.outputs.obey(port, &output.kind, &command, &grant, out),

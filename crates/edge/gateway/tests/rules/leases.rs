@@ -129,6 +129,20 @@ fn a_host_that_is_catching_up_does_not_take_an_output_through_its_old_values() {
 }
 
 #[test]
+fn a_new_plan_takes_an_output_back_to_its_last_value_only_on_readings_from_after_the_change() {
+    let mut rig = limited();
+    rig.answer(0, [set(9.0)]);
+    rig.answer(0, [set(8.0)]);
+    let changed = rig.now;
+    rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+    rig.answer(0, Answer { age: rig.now - changed + TICK, ..[set(9.0)].into() });
+    assert_eq!(rig.written(), [(9.0, Rule), (8.0, Rule)]);
+    rig.wait(TICK);
+    rig.answer(0, [set(9.0)]);
+    assert_eq!(rig.written(), [(9.0, Rule)]);
+}
+
+#[test]
 fn a_value_that_was_replaced_does_not_come_back_as_the_lease_ends() {
     let mut rig = limited();
     rig.answer(0, Answer { age: ms(600), ..[set(9.0)].into() });
