@@ -19,6 +19,8 @@ use crate::store::{DeviceRow, Store, Time};
 use crate::{Shared, lock, now_ms};
 
 const CURSORS: &str = "cursors.json";
+/// The minute of the batch that is being stored, until the cursors have it.
+const STORING: &str = "storing.json";
 /// It bounds what a keeper holds in memory for one question.
 const GATEWAYS_IN_A_QUESTION: usize = 2_000;
 /// After a period's end, for the gateways whose idea of the time is a little late.
@@ -57,9 +59,22 @@ impl Uncollected {
     }
 }
 
+/// A crash can come between a batch and the cursors that follow it. Its periods must not be fetched again, since their
+/// gateway may have been told another time meanwhile, and they would then be stored under another minute too.
+pub fn recall_cursors(store: &Store) -> Cursors {
+    let mut cursors: Cursors = store.recall(CURSORS);
+    let names = store.recall::<Option<i64>>(STORING).and_then(|time| store.names_at(Time(time)).ok());
+    let last = names.and_then(|mut names| store.read::<DeviceRow>(names.pop()?).ok());
+    for row in last.into_iter().flatten() {
+        let (stored, cursor) = ([row.boot as u32, row.period as u32], cursors.entry(row.gateway).or_default());
+        *cursor = if cursor[0] == stored[0] { stored.max(*cursor) } else { stored };
+    }
+    cursors
+}
+
 pub fn run(shared: &Shared) {
     let period_ms = i64::from(shared.options.period_s) * 1_000;
-    let (mut cursors, mut unfolded): (Cursors, BTreeSet<Date>) = (shared.store.recall(CURSORS), BTreeSet::new());
+    let (mut cursors, mut unfolded): (Cursors, BTreeSet<Date>) = (recall_cursors(&shared.store), BTreeSet::new());
     // A crash may have left the last dates unfolded.
     unfolded.extend(shared.store.dates().unwrap_or_default().into_iter().rev().take(2));
     let (mut enrolled, mut owes_upkeep) = (None, false);
@@ -113,8 +128,7 @@ fn collect(
         unfolded.insert(store.date_of(time)?);
         Ok(())
     };
-    fetch(&newest, &from, (began_ms, options.period_s), ask, |time| shared.rest(time), keep)?;
-    store.remember(CURSORS, cursors)
+    fetch(&newest, &from, (began_ms, options.period_s), ask, |time| shared.rest(time), keep)
 }
 
 /// Asks again, after a rest, for as long as any gateway has more. Only periods that were over by `began_ms` are taken,
@@ -197,7 +211,7 @@ pub fn save(
     cursors: &mut Cursors,
 ) -> Result<()> {
     let reached: Vec<_> = collected.iter().map(|it| (it.gateway.to_string(), [it.page.boot, it.number])).collect();
-    // The cursors on the disk are behind the files after a crash.
+    // The cursors on the disk may have been lost.
     let mut metered = Metered::default();
     for name in store.names_at(time)? {
         let rows = store.read::<DeviceRow>(name)?.into_iter().inspect(|row| metered.add(row));
@@ -205,9 +219,12 @@ pub fn save(
         collected.retain(|it| !stored.contains(&(it.gateway.to_string(), it.page.boot.into(), it.number.into())));
     }
     if !collected.is_empty() {
+        store.remember(STORING, &Some(time.0))?;
         add_batch(store, time, collected, (newest, in_force), &unbuilt(newest, cursors), metered)?;
     }
     cursors.extend(reached);
+    store.remember(CURSORS, cursors)?;
+    store.forget(STORING);
     Ok(())
 }
 

@@ -22,8 +22,10 @@ use crate::inspect::Inspection;
 use crate::sensors::Columns;
 
 const PAGE_BYTES: usize = 1_000;
-/// The time in a question is late by however long the question took. Later than this, a clock has been set back.
+/// The time in a question is late by however long the question took. Later than this, a clock may have been set back.
 const LONGEST_DELAY_MS: i64 = 3_000;
+/// That is believed once every question has been so late for this long. Some are held up while a host restarts.
+const SET_BACK_AFTER: Duration = Duration::from_secs(10);
 /// More than a crystal gains in a minute.
 const DRIFT_MS: i64 = 20;
 /// A sample stands for no longer than this. Slow equipment still has its energy counted.
@@ -36,6 +38,7 @@ pub struct History {
     period_ms: i64,
     /// Added to the gateway's clock, it gives milliseconds since 1970. `None` until the historian has called.
     to_unix_ms: Option<i64>,
+    late_since: Option<Instant>,
     /// Of the open period.
     began: Instant,
     /// The outputs have been tallied up to this time.
@@ -136,6 +139,7 @@ impl History {
             boot: boot as u32,
             period_ms: USUAL_PERIOD.as_millis() as i64,
             to_unix_ms: None,
+            late_since: None,
             began: now,
             tallied: now,
             was_cut_off: false,
@@ -220,7 +224,10 @@ impl History {
     /// Of all the times that it is told, the gateway believes the one that was least delayed.
     pub fn follow(&mut self, now: Instant, pace: Pace) {
         let told = pace.unix_ms.clamp(0, i64::MAX / 4) - ms(now);
-        let known = self.to_unix_ms.filter(|known| (told..told + LONGEST_DELAY_MS).contains(known));
+        let is_late = self.to_unix_ms.is_some_and(|known| known >= told + LONGEST_DELAY_MS);
+        self.late_since = self.late_since.or(Some(now)).filter(|_| is_late);
+        let is_set_back = self.late_since.take_if(|since| now - *since >= SET_BACK_AFTER).is_some();
+        let known = self.to_unix_ms.filter(|_| !is_set_back);
         // It gives way a little each time, in case its own clock runs fast.
         self.to_unix_ms = Some(known.map_or(told, |known| told.max(known - DRIFT_MS)));
         self.period_ms = i64::from(pace.period_s.max(1)) * 1_000;
@@ -337,6 +344,17 @@ mod tests {
         assert_eq!(numbers(Cursor { boot: BOOT, number: 98 }), [99, 100]);
         assert_eq!(numbers(Cursor { boot: BOOT, number: 100 }), [0; 0]);
         assert_eq!(numbers(Cursor { boot: BOOT + 1, number: 100 }), Vec::from_iter(31..=100), "it has restarted");
+    }
+
+    #[test]
+    fn questions_that_were_held_up_move_no_period_but_a_clock_that_stays_set_back_is_followed() {
+        let (mut rig, at_zero_ms) = (Rig::new(), 1_799_161_223_000);
+        let errors = [(0, 2), (5_000, 0), (3_100, 60), (0, 60), (9_000, 60), (9_000, 0)].map(|(delay_ms, then_s)| {
+            rig.history.follow(rig.now, Pace { unix_ms: at_zero_ms + ms(rig.now) - delay_ms, period_s: 60 });
+            rig.run(then_s, Some(1));
+            (at_zero_ms - rig.history.to_unix_ms.unwrap()) / 1_000
+        });
+        assert_eq!(errors, [0, 0, 0, 0, 0, 9]);
     }
 
     #[test]
