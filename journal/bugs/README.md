@@ -96,7 +96,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [B11: forged answers to a call took a whole core](b11-forged-replies.md)
 - [B12: a viewer who asked `why` caused fail-safes](b12-asking-why-causes-failsafes.md)
 - [B13: a recursion with values was said to fit, and swamped its board](b13-recursion-with-values.md)
-- [B14: a grid-wide rank deployed, and then nothing answered `sites`, `watch` or `why`](b14-rank-blinds-every-view.md) **Partly open.**
+- [B14: a grid-wide rank deployed, and then nothing answered `sites`, `watch` or `why`](b14-rank-blinds-every-view.md)
 - [B15: many input names aborted a gateway](b15-many-input-names.md)
 - [B16: `eval` took all memory, and `check` overflowed its stack](b16-eval-and-check-without-limits.md)
 - [B16: `sim` spun for ever on a time with seven decimal places](b16-sim-hangs-on-seven-places.md)
@@ -120,6 +120,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 ## Found while those were being fixed
 
 - [One absent successor kept every other seat from moving](n-absent-successor-blocks-every-seat.md)
+- [A `hold` command to a SunSpec inverter that answers "acknowledge" was left half written](n-acknowledged-step-stalls-a-command.md)
 - [Every alarm was cleared when the only keeper in reach had an empty disk](n-alarms-clear-beside-an-empty-keeper.md)
 - [No alarm for a voltage or a power that the program did not declare](n-alarms-need-declared-inputs.md)
 - [An area whose depots were down got no change](n-area-without-its-depot.md)
@@ -130,6 +131,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [The console did not mark a feeder whose inverter's power was missing](n-console-misses-a-missing-power.md)
 - [Poles with dozens of gateways fill their harsh links](n-crowded-poles-on-harsh-links.md) **Partly open.**
 - [A site that was cut off from the keepers was never overdue](n-cut-off-site-is-not-overdue.md)
+- [One damaged file stopped the historian, or silently lost history or alarms](n-damage-to-the-historians-other-files.md)
 - [A damaged file of the history stopped reports, or falsified them](n-damaged-history-files.md)
 - [A dead gateway delays its feeder's corrections](n-dead-gateway-delays-corrections.md) **Open.**
 - [One dead gateway held a deploy up for 10 s](n-dead-gateway-holds-up-a-deploy.md)
@@ -137,6 +139,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Deleting one waiting row deleted others](n-delete-of-a-waiting-row-takes-others.md)
 - [A deploy that moved a state's range sent its scope to fail-safe for a moment](n-deploy-clamps-a-state.md)
 - [Editing a device's entry just after a command sent a write-only switch that command again](n-edit-repeats-a-command.md)
+- [Keepers whose disks are all empty call a deploy saved before they hear of the loss](n-empty-keepers-save-a-deploy-at-once.md) **Open.**
 - [A timer that had ended came true again just after a dip](n-ended-timer-outlives-a-dip.md)
 - [Fail-safes that were left out at a stop or a removal, and one that was out of order at a move](n-failsafes-at-a-stop-or-a-move.md)
 - [A voltage beyond the program's declared range raised no alarm](n-far-out-voltage-raises-no-alarm.md)
@@ -144,18 +147,23 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Three more faults that the fixes of R2, B9 and R9 brought](n-followers-and-unseen-moves.md)
 - [With `steady_ms`, a device that had long been frozen gave fresh readings at each start of its gateway](n-frozen-device-fresh-after-a-start.md)
 - [A register map dated a frozen value as fresh](n-frozen-value-dated-as-fresh.md)
+- [A gateway's alarm cleared when it moved, and one that died with its pole was said to answer](n-gateway-alarms-follow-the-site.md)
 - [A gateway went back and forth between a host that had returned and its standby](n-gateway-flaps-between-hosts.md) **Partly open.**
 - [A gateway that a deploy left with no duty was never told](n-gateway-left-with-no-duty.md)
 - [A revision that is half delivered when every keeper dies sent part of a feeder to fail-safe](n-half-delivered-revision.md) **Partly open.**
 - [On harsh links a few lost packets ended a lease](n-harsh-links-end-leases-early.md)
 - [The historian was slow to catch up, and stored nothing until it had](n-historian-slow-to-catch-up.md) **Partly open.**
+- [A step of the historian's calendar cleared an alarm, held one back, or deleted the history](n-historians-calendar-steps.md)
 - [A change of gateway while the historian was down lost energy, or counted it twice](n-history-across-a-change-of-gateway.md)
-- [A scope that spans areas fails safe when every keeper's board is down](n-hub-hosts-are-all-keepers.md) **Open.**
+- [A scope that spans areas failed safe when every keeper's board was down](n-hub-hosts-are-all-keepers.md)
 - [An idle gateway that is given a bus of another area waited up to 15 s for its hosts](n-idle-gateway-waits-for-its-hosts.md)
+- [`init` dropped what was set by hand when a device moved to another gateway](n-init-drops-settings-in-a-move.md)
 - [`init` seemed to take a role away](n-init-seems-to-demote.md)
 - [`init`, run again on a grid with no addresses, pointed everything at loopback](n-init-without-addresses.md)
 - [An input of the equipment hid a state of the same name](n-input-hides-a-state.md)
+- [The judge took a cancelled lease for a repeated command](n-judge-took-a-cancelled-lease-for-a-hold.md)
 - [A keeper that restarted while seats were changing hands never rejoined](n-keeper-never-rejoins.md)
+- [A follower's alarms reached nobody, and a ninth alarm cleared the first](n-keepers-alarms-are-hidden.md)
 - [A keeper whose calendar was up to 10 s ahead shifted all of the history by as much](n-keepers-calendar-shifts-the-history.md)
 - [A `kept` state started afresh when its device moved](n-kept-state-of-a-moved-device.md)
 - [A large assignment came too late over a poor link](n-large-assignment-comes-late.md)
@@ -180,23 +188,29 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [`why --at` blamed a curtailment on the rule that had lifted it](n-past-why-names-the-wrong-rule.md)
 - [A test failed when a pole served its site in the very microsecond in which it woke](n-pause-test-refused-an-instant-return.md)
 - [An outstation that had been paused saved a command long after its master gave up](n-paused-outstation.md)
+- [The historian stored some periods twice, and so counted their energy twice](n-period-stored-twice.md)
 - [`status` and `sites` stated a fail-safe that they only presumed](n-presumed-counted-as-failsafe.md)
 - [A deploy that shut a whole feeder asked nothing, if that feeder was not heard](n-preview-of-an-unheard-site.md)
+- [Three kinds of deploy cut every inverter, and the preview said that nothing would move](n-preview-passes-large-effects.md)
 - [A preview missed an effect that came through a state](n-preview-through-a-state.md)
 - [A controller could ask for one slice for ever](n-proof-is-asked-for-for-ever.md)
 - [Two builds that could not understand each other had the same protocol number](n-protocol-not-raised.md)
-- [With 1,000 controllers on one machine, `quarter-core` has many fail-safes again](n-quarter-core-fails-safe-again.md) **Open.**
+- [With 1,000 controllers on one machine, `quarter-core` has many fail-safes again](n-quarter-core-fails-safe-again.md) **Partly open.**
 - [A deploy that changed a state's declaration froze it while the old plan served](n-redeclared-state-freezes.md)
+- [One "busy" answer gave a SunSpec inverter wrong setpoints for 10 s](n-refused-setting-rescales-setpoints.md)
 - [Three faults that the fixes of R2, R3 and R6 brought](n-regressions-in-the-control-room.md)
+- [The keepers never dropped the commands and states of removed devices](n-removed-devices-are-never-forgotten.md)
+- [A repeated serial answer that arrived together with the next was taken for it](n-repeat-that-arrives-with-the-next-answer.md)
 - [A promotion that was in force was called refused when it was repeated](n-repeated-promotion-is-refused.md)
 - [Replacing every keeper lost the older history, and an old id was applied again](n-replace-loses-the-archive.md)
 - [Reports lost energy and fail-safe time, and counted meters as customers](n-report-of-meters-and-columns.md)
 - [`report` counted an unknown loss as none](n-report-takes-an-unknown-loss-for-none.md)
 - [A restart left a computed value in force at an output that a deploy had declared `hold`](n-restart-leaves-a-lease-on-a-hold-output.md)
 - [A gateway that was down during a deploy never wrote the fail-safe to what that took from it](n-restarted-holder-writes-no-failsafe.md)
-- [Restoring every keeper can silently undo an operator's revocation](n-restore-undoes-a-revocation.md) **Partly open.**
+- [Restoring every keeper can silently undo an operator's revocation](n-restore-undoes-a-revocation.md)
 - [Restored keepers used a lost revision again, and missed the loss](n-restored-keepers-miss-the-loss.md)
 - [Restored keepers used a revision again, and never noticed](n-restored-keepers-reuse-a-revision.md)
+- [A switch that was put back behind another gateway never got its command](n-returned-id-gets-no-command.md)
 - [A site seemed lost for a moment when its controller came back](n-returning-host-seems-lost.md)
 - [Revoking a name that no gateway has passed in silence](n-revoking-a-row-behind-another-gateway.md)
 - [Revoking an area's last controller passed in silence](n-revoking-the-last-host.md)
@@ -205,18 +219,21 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [An inverter that rounds its limit flapped to its fail-safe for ever](n-rounding-inverter-flaps.md)
 - [`watch` took an inverter's reading for that of a bus with the same id](n-same-id-in-two-tables.md)
 - [A saved change exited as refused](n-saved-exits-as-refused.md)
-- [After a failover a device got its last setpoint again](n-setpoint-goes-back-after-failover.md) **Partly open.**
+- [After a failover a device got its last setpoint again](n-setpoint-goes-back-after-failover.md)
 - [A waiting row with a number in its key could not be deleted](n-shelved-row-cannot-be-deleted.md)
-- [When a cut area came back, a total lacked a gateway that was never out of touch](n-short-total-after-a-heal.md) **Open.**
+- [When a cut area came back, a total lacked a gateway that was never out of touch](n-short-total-after-a-heal.md)
 - [One silent inverter behind a bridge sent its healthy neighbour to fail-safe every 3 s](n-silent-unit-starves-its-neighbours.md) **Partly open.**
-- [A slow inverter with two moving outputs was never switched on](n-slow-inverter-never-switched-on.md)
+- [Some inverters stayed at full power, with no limit and no fail-safe](n-slow-inverter-never-switched-on.md)
 - [Links that were too slow for any lease carried three times their usual packets](n-slow-links-triple-traffic.md)
 - [A Modbus master that scanned less than once a minute got only invalid values](n-slow-modbus-master.md)
 - [On links that are too slow, a standby stayed awake for good](n-standby-kept-awake-on-slow-links.md)
 - [A state that has just jumped waits for calm neighbours](n-state-waits-for-calm-neighbours.md)
 - [A slice did not get through a full link for four seconds](n-tail-of-a-slice-is-dropped.md)
+- [Tests lost the ports that they had found free](n-tests-lose-their-ports.md)
+- [A frozen device's old value passed for fresh if it came back in the middle of a poll](n-thaw-in-the-middle-of-a-poll.md)
 - [A timer missed short dips, and counted time that nobody had seen](n-timer-misses-dips.md) **Partly open.**
 - [A total could cross its limit with no gateway saying so](n-total-crosses-unseen.md)
+- [Two seats moved at once, and left one copy of the archive](n-two-seats-move-at-once.md)
 - [SCADA served 1 kW as valid for a feeder that made 502 kW](n-unanswering-gateway-gives-a-false-total.md)
 - [A limit that could no longer be read was reported as fresh](n-unread-limit-reported-as-fresh.md)
 - [A change that was never saved was shown as current, and hid an over-voltage](n-unsaved-change-is-shown.md)
@@ -225,3 +242,4 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [An upgrade left the grid in fail-safe](n-upgrade-keeps-old-plans.md)
 - [On harsh links a value was computed without a living gateway's readings](n-value-without-a-living-gateway.md) **Partly open.**
 - [A large gateway's history was never recorded while anyone watched it](n-watched-gateway-has-no-history.md)
+- [A dead gateway sometimes sent its whole scope to its fail-safe, on good links](n-woken-standby-doubts-a-death.md)
