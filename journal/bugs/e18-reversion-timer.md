@@ -22,7 +22,7 @@ timer, and any register map. Only a fallback that is set in the equipment itself
 `known_issue_e18_model_123_goes_to_its_failsafe_when_the_gateway_dies` is expected to fail.
 
 **Since.** A tester found that an inverter which takes 400 ms over each request went to full power between two starts of so short a timer. The
-timer is now at least nine times a device's slowest recent answer. The test is `it_leaves_a_device_that_answers_slowly_time_to_start_it_again`.
+timer is now at least nine times a device's slowest recent answer, if there was [more than one](n-busy-answer-lengthens-the-timer.md). The test is `it_leaves_a_device_that_answers_slowly_time_to_start_it_again`.
 
 A review then found one case in which model 123 can keep promise 2, and did not. If the fail-safe is full power, or no vars, switching the control off gives it. The timer was rounded
 up there too, so the setpoint outlasted its lease by up to a second. It is now rounded down: `model_123s_timer_ends_within_the_lease_if_the_failsafe_is_full_power`.

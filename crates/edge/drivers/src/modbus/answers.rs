@@ -46,7 +46,9 @@ impl Shape {
 #[derive(Default)]
 pub struct Answers {
     /// The longest that a recent read took, and a recent write.
-    pub slowest: [Duration; 2],
+    slowest: [Duration; 2],
+    /// The same, but for the slowest of all, which may have been a mere stumble.
+    pub second_slowest: [Duration; 2],
     /// When the last one came, if any has.
     pub last: Option<Duration>,
     /// The last question, and when it was asked.
@@ -95,8 +97,10 @@ impl Answers {
     /// An answer has come that fits the last question. `is_numbered` if it says which one it is for, as on TCP.
     pub fn note_answer(&mut self, now: Duration, is_refusal: bool, is_numbered: bool) {
         let (shape, asked) = self.question;
-        let slowest = &mut self.slowest[usize::from(shape.is_write)];
-        (self.last, *slowest) = (Some(now), (now - asked).max(*slowest * 15 / 16));
+        let (kind, took) = (usize::from(shape.is_write), now - asked);
+        let (slowest, second) = (self.slowest[kind] * 15 / 16, self.second_slowest[kind] * 15 / 16);
+        (self.slowest[kind], self.second_slowest[kind]) = (slowest.max(took), second.max(slowest.min(took)));
+        self.last = Some(now);
         // A refusal shows only the function.
         let is_alike = |other: &Shape| *other == shape || is_refusal && other.function == shape.function;
         let may_be_late = std::mem::take(&mut self.given_up).iter().any(is_alike) && !is_numbered;
@@ -200,6 +204,17 @@ mod tests {
         answers.note_answer(Duration::from_millis(20), false, true);
         answers.note_question(read(2), Duration::from_millis(200));
         assert_eq!(answers.hurried_patience(), HURRIED_PATIENCE);
+    }
+
+    #[test]
+    fn one_slow_answer_does_not_make_a_unit_slow() {
+        let mut answers = Answers::default();
+        let is_slow = [5, 800, 5, 5, 800].map(|took_ms| {
+            answers.note_question(read(2), Duration::ZERO);
+            answers.note_answer(Duration::from_millis(took_ms), false, true);
+            answers.second_slowest[0] > LEAST_PATIENCE
+        });
+        assert_eq!(is_slow, [false, false, false, false, true]);
     }
 
     #[test]

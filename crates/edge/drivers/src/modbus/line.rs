@@ -370,9 +370,9 @@ impl Turn<'_> {
         self.with_answers(|it| it.last.unwrap_or_default())
     }
 
-    /// The longest that the unit has lately taken over a request.
+    /// The longest that the unit has lately taken over a request, more than once.
     pub fn slowest_answer(&self) -> Duration {
-        self.with_answers(|it| it.slowest[0].max(it.slowest[1]))
+        self.with_answers(|it| it.second_slowest[0].max(it.second_slowest[1]))
     }
 
     fn check_doubt(&self) -> Result<(), NoAnswer> {

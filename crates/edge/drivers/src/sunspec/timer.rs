@@ -4,6 +4,10 @@ use std::time::Duration;
 
 /// The timer of a device that has lately been too busy for a write. No lease asks for more.
 const WHILE_BUSY_S: u64 = 3;
+/// For how long a device that has answered "busy" is expected to do so again.
+const BUSY_MEMORY: Duration = Duration::from_secs(60);
+/// A timer that has only this long left may end before a request can start it again.
+const TOO_LATE: Duration = Duration::from_millis(150);
 /// Two thirds of a timer must outlast a round of requests, which is three for each of two outputs at worst.
 const REQUESTS_IN_A_TIMER: u32 = 9;
 
@@ -18,6 +22,48 @@ pub enum Timer {
 pub struct Pace {
     pub slowest_answer: Duration,
     pub is_busy: bool,
+}
+
+/// What a device's "busy" answers have shown. A longer timer keeps a setpoint past its lease if the gateway dies, so one that
+/// leads to the fail-safe is lengthened only for a device whose answers have twice kept it from being started again in time.
+#[derive(Default)]
+pub struct Busy {
+    last_answer: Option<Duration>,
+    /// When the last timer that was lost in that way had been started.
+    lost: Option<Duration>,
+    /// Until when to lose another is no mere accident.
+    wary_until: Duration,
+    too_busy_until: Duration,
+}
+
+impl Busy {
+    pub fn note_answer(&mut self, now: Duration) {
+        self.last_answer = Some(now);
+        if now < self.too_busy_until {
+            self.note_too_busy(now);
+        }
+    }
+
+    /// A computed value still needs the timer that runs between these times.
+    pub fn note_timer(&mut self, started: Duration, ends: Duration, now: Duration) {
+        let is_lost = self.last_answer > Some(started) && now + TOO_LATE >= ends;
+        if is_lost && self.lost.replace(started) != Some(started) {
+            if now < self.wary_until {
+                self.note_too_busy(now);
+            } else {
+                self.wary_until = now + BUSY_MEMORY;
+            }
+        }
+    }
+
+    fn note_too_busy(&mut self, now: Duration) {
+        (self.too_busy_until, self.wary_until) = (now + BUSY_MEMORY, now + BUSY_MEMORY * 2);
+    }
+
+    /// No risk is taken with a timer that leads to full power.
+    pub fn needs_a_longer_timer(&self, leads_to_failsafe: bool, now: Duration) -> bool {
+        now < self.too_busy_until || !leads_to_failsafe && self.last_answer.is_some_and(|at| now < at + BUSY_MEMORY)
+    }
 }
 
 impl Timer {

@@ -12,13 +12,11 @@ use tokio_modbus::ExceptionCode;
 
 use super::layout::{Field, Layout};
 use super::models::Block;
-use super::timer::{Pace, Timer};
+use super::timer::{Busy, Pace, Timer};
 use crate::Write;
 use crate::modbus::{ROUNDING, as_one_number, refusal};
 
 const ON: i64 = 1;
-/// For how long a device that has answered "busy" is expected to do so again.
-const BUSY_MEMORY: Duration = Duration::from_secs(60);
 /// A control that cannot be read, or reads back otherwise, is sent its value this often, in case it has lost it.
 const RESEND: Duration = Duration::from_secs(2);
 
@@ -79,7 +77,7 @@ struct Memory {
     next_step: usize,
     /// When the timer was last started, and for how many seconds.
     timer_started: Option<(Duration, u16)>,
-    busy_until: Duration,
+    busy: Busy,
     /// Whether the switch has been written since anything else was.
     is_committed: bool,
     last_written: Option<Target>,
@@ -182,7 +180,11 @@ impl Control {
     }
 
     pub fn next_request(&mut self, write: &Write, slowest_answer: Duration, now: Duration) -> Option<Request> {
-        let target = self.target(write, Pace { slowest_answer, is_busy: now < self.memory.busy_until }, now);
+        let is_leased = write.deadline().is_some_and(|end| now < end);
+        if let Some(((started, _), ends)) = self.memory.timer_started.zip(self.timer_ends()).filter(|_| is_leased) {
+            self.memory.busy.note_timer(started, ends, now);
+        }
+        let target = self.target(write, slowest_answer, now);
         let request = self.whole(target, now).or_else(|| self.single_point(target, now));
         match &request {
             Some(request) => self.memory.last_step = request.step.and_then(|at| self.setting(STEPS[at], target)),
@@ -220,7 +222,7 @@ impl Control {
     /// Returns true if the device may yet take the same write, one point at a time.
     pub fn failed(&mut self, request: &Request, error: &anyhow::Error, now: Duration) -> bool {
         match refusal(error) {
-            Some(ExceptionCode::ServerDeviceBusy) => self.memory.busy_until = now + BUSY_MEMORY,
+            Some(ExceptionCode::ServerDeviceBusy) => self.memory.busy.note_answer(now),
             Some(_) if request.step.is_none() => {
                 self.memory.wants_single_points = true;
                 return true;
@@ -234,7 +236,7 @@ impl Control {
         false
     }
 
-    fn target(&self, write: &Write, pace: Pace, now: Duration) -> Target {
+    fn target(&self, write: &Write, slowest_answer: Duration, now: Duration) -> Target {
         let (asked, scale) = (write.value_at(now), &self.layout.scale);
         let value = scale.to_steps(asked);
         let failsafe = write.failsafe().map_or(value, |failsafe| scale.to_steps(failsafe));
@@ -243,7 +245,9 @@ impl Control {
         // A control that is switched off gives no vars, or full power. That may be the fail-safe too.
         let when_off = if *scale.range.start() < 0 { 0 } else { *scale.range.end() };
         let stays_on = self.layout.reversion.is_some_and(|(_, switch)| switch.is_some());
-        let timer_s = self.timer.seconds(left, stays_on || failsafe == when_off, pace);
+        let leads_to_failsafe = stays_on || failsafe == when_off;
+        let pace = Pace { slowest_answer, is_busy: self.memory.busy.needs_a_longer_timer(leads_to_failsafe, now) };
+        let timer_s = self.timer.seconds(left, leads_to_failsafe, pace);
         Target { asked, value, failsafe, lease, timer_s }
     }
 

@@ -127,3 +127,70 @@ fn a_value_that_is_ignored_for_a_while_is_sent_until_it_is_taken_and_the_timer_r
     device.bring_to(1.3, 2);
     assert_eq!(device.state(), (true, 13, false));
 }
+
+/// When each request was taken, and for how long it started the timer, if it did.
+type Taken = Vec<(Duration, Option<u16>)>;
+
+/// Keeps a limit in force for five minutes, under leases that have 1.9 s left. The device `is_busy` by the time, and by
+/// how long ago it took a request. It is tried as often as it is polled.
+fn keep_limited(is_busy: impl Fn(Duration, Duration) -> bool, wants_single_points: bool) -> Taken {
+    let (mut device, mut taken) = (Device::with(|_| ()), Taken::new());
+    while device.now < Duration::from_secs(300) {
+        let (layout, _) = layout::limit(Some(&device.block), Some(Number::from_f64(10.0))).unwrap();
+        let timer = Timer::FollowsLease { write_gap: Duration::ZERO };
+        let mut control = Control::new(layout, device.block.clone(), timer, device.control.take());
+        control.memory.wants_single_points = wants_single_points;
+        let (write, now) = (device.write(4.1), device.now + Duration::from_millis(100));
+        while let Some(request) = control.next_request(&write, Duration::ZERO, now) {
+            if is_busy(now, taken.last().map_or(Duration::MAX, |(at, _)| now - *at)) {
+                control.failed(&request, &anyhow::Error::new(ExceptionCode::ServerDeviceBusy), now);
+                break;
+            }
+            let written = usize::from(request.address)..usize::from(request.address) + request.words.len();
+            device.block.words[written.clone()].copy_from_slice(&request.words);
+            taken.push((now, written.contains(&TIMER).then_some(device.block.words[TIMER])));
+            control.acknowledged(request, now);
+        }
+        (device.control, device.now) = (Some(control), device.now + Duration::from_millis(200));
+    }
+    assert_eq!(device.state(), (true, 41, true));
+    taken
+}
+
+fn longest_timer(taken: &Taken) -> Option<u16> {
+    taken.iter().filter_map(|&(_, seconds)| seconds).max()
+}
+
+fn busy_between(from_ms: u128, to_ms: u128) -> impl Fn(Duration, Duration) -> bool {
+    move |now, _| (from_ms..to_ms).contains(&now.as_millis())
+}
+
+#[test]
+fn a_device_that_is_busy_now_and_then_keeps_a_timer_that_ends_within_the_lease() {
+    for is_single in [false, true] {
+        let often_for_a_moment = |now: Duration, _| now.as_millis() % 3_000 < 200;
+        assert_eq!(longest_timer(&keep_limited(often_for_a_moment, is_single)), Some(1));
+        assert_eq!(longest_timer(&keep_limited(busy_between(5_000, 9_000), is_single)), Some(1));
+    }
+}
+
+fn takes_one_write_a_second(_: Duration, since_the_last: Duration) -> bool {
+    since_the_last < Duration::from_millis(1_100)
+}
+
+#[test]
+fn a_device_that_is_too_busy_for_such_a_timer_does_not_keep_reverting() {
+    for is_single in [false, true] {
+        let taken = keep_limited(takes_one_write_a_second, is_single);
+        let timers = Vec::from_iter(taken.iter().filter_map(|&(at, seconds)| Some((at, seconds?))));
+        let ran_out = timers.windows(2).filter(|it| it[1].0 - it[0].0 >= Duration::from_secs(it[0].1.into()));
+        assert!(ran_out.clone().all(|it| it[0].0 < Duration::from_secs(10)), "{:?}", Vec::from_iter(ran_out));
+    }
+}
+
+/// With a shorter timer it would revert between any two writes.
+#[test]
+#[should_panic(expected = "it outlasts the lease")]
+fn known_issue_an_inverter_that_takes_few_writes_reverts_within_its_lease() {
+    assert_eq!(longest_timer(&keep_limited(takes_one_write_a_second, false)), Some(1), "it outlasts the lease");
+}
