@@ -137,6 +137,9 @@ pub enum ForGateways {
     Summons(Vec<NodeId>),
 }
 
+/// A version is a permit's number times this, plus a count of writes. That is sixty years at five a second.
+pub const VERSIONS_IN_A_PERMIT: u64 = 10_000_000_000;
+
 /// The number of a permit that is granted by this entry of the keepers' log. Gateways once counted their own starts
 /// instead, and the offset puts their new versions above those.
 pub fn number_at(index: u64) -> u64 {
@@ -202,6 +205,12 @@ impl SentCommand {
 
     pub fn is_to(&self, device: &DeviceName, output: &str) -> bool {
         self.device == *device && *self.output == *output
+    }
+
+    /// Whether its stamp is beyond all that a permit with this number allows. Only a thief or lost keepers can have made it
+    /// so, and if it were kept, later records would lose to it.
+    pub fn is_from_after(&self, number: u64) -> bool {
+        self.stamp / VERSIONS_IN_A_PERMIT > number
     }
 
     pub fn is_news_to(&self, known: &[SentCommand]) -> bool {

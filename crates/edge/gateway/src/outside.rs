@@ -21,8 +21,8 @@ pub struct Outside {
     /// Whether a controller has spoken of a newer assignment than the gateway has, and the keepers have yet to say where
     /// that is, or that there is none.
     pub is_straggling: bool,
-    /// In this start.
-    pub has_a_permit: bool,
+    /// That of the latest permit of this start.
+    pub permit_number: Option<u64>,
     pub links: Links,
     pub disk: Disk,
     pub actions: VecDeque<Action>,
@@ -74,7 +74,7 @@ impl Outside {
             wake: now,
             lost_time_before: Instant::LONG_AGO,
             is_straggling: false,
-            has_a_permit: false,
+            permit_number: None,
             links,
             disk,
             actions: VecDeque::new(),

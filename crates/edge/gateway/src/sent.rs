@@ -7,11 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_number::Number;
-use poletop_plan::permit::{Permit, SentCommand, SentCommands};
+use poletop_plan::permit::{Permit, SentCommand, SentCommands, VERSIONS_IN_A_PERMIT};
 use poletop_plan::write::Sending;
 use poletop_plan::{DeviceName, NodeId};
 
-use crate::outputs::VERSIONS_IN_A_PERMIT;
 use crate::outside::Outside;
 use crate::{Gateway, Instant};
 
@@ -36,9 +35,11 @@ pub fn note(device: &DeviceName, output: &Arc<str>, sent: Option<(Number, Sendin
     let before = in_force(device, output, out);
     let in_force = sent.map(|(value, sending)| (value, sending, NodeId::of(&out.name)));
     if before != in_force {
+        // The number of the versions may be a thief's, and the keepers take no stamp that is ahead of their log.
+        let first = out.permit_number.unwrap_or_default() * VERSIONS_IN_A_PERMIT;
         out.disk.change(|saved| {
             let last = saved.commands.extract_if(.., |it| it.is_to(device, output)).next().map_or(0, |it| it.stamp);
-            let stamp = last.max(saved.number * VERSIONS_IN_A_PERMIT).saturating_add(1);
+            let stamp = last.max(first).saturating_add(1);
             saved.commands.push(SentCommand { device: device.clone(), output: output.clone(), stamp, in_force });
         });
     }
@@ -46,7 +47,7 @@ pub fn note(device: &DeviceName, output: &Arc<str>, sent: Option<(Number, Sendin
 
 /// The output has been written a fail-safe with no version. That ends any command, even one that only the keepers know of.
 pub fn overwrite(device: &DeviceName, output: &Arc<str>, out: &mut Outside) {
-    if out.has_a_permit {
+    if out.permit_number.is_some() {
         return note(device, output, None, out);
     }
     let ended = SentCommand { device: device.clone(), output: output.clone(), stamp: UNDATED, in_force: None };
@@ -66,13 +67,17 @@ pub struct Witness {
 
 impl Witness {
     /// Takes what the permit has that is newer than the disk, and forgets the devices that are no longer the gateway's.
-    pub fn follow(&mut self, Permit { terms, commands, .. }: &Permit, out: &mut Outside) {
+    /// A record whose stamp is ahead of the keepers' log is dated by this permit, unless they have the same.
+    pub fn follow(&mut self, Permit { number, terms, commands, .. }: &Permit, out: &mut Outside) {
         let mut merged = out.disk.saved().commands.clone();
         merged.retain(|it| terms.devices.contains(&it.device) || terms.held.contains(&it.device));
         merged.retain_mut(|own| {
-            if own.stamp == UNDATED {
-                let Some(theirs) = commands.iter().find(|it| it.is_to(&own.device, &own.output)) else { return false };
-                own.stamp = theirs.stamp.saturating_add(theirs.in_force.is_some().into());
+            if own.is_from_after(*number) {
+                let theirs = commands.iter().find(|it| it.is_to(&own.device, &own.output));
+                if theirs.and_then(|it| it.in_force) == own.in_force {
+                    return false;
+                }
+                own.stamp = number * VERSIONS_IN_A_PERMIT;
             }
             true
         });

@@ -203,6 +203,7 @@ impl Keeper {
         self.update_directory();
         let (custody, mut news) = (&self.ahead().custody, Vec::new());
         let Some(directory) = &self.desk.permits.office.directory else { return news };
+        let highest_number = number_at(self.raft.raft.raft_log.last_index());
         for (_, gateway, request) in self.desk.permits.waiting().filter(|(_, gateway, _)| custody.is_a_writer(*gateway))
         {
             let Some(word) = request.sent.as_ref().filter(|_| request.terms.is_none()) else { continue };
@@ -211,6 +212,7 @@ impl Keeper {
                 None => directory.devices_of(gateway).any(|it| it == device),
             };
             let said = word.commands.iter().filter(|it| it.output.len() <= LONGEST_OUTPUT && is_its_own(&it.device));
+            let said = said.filter(|it| !it.is_from_after(highest_number));
             let said = Vec::from_iter(said.filter(|it| it.is_news_to(custody.commands_of(&it.device))));
             if !said.is_empty() && (self.desk.signer)(&word.text(), &word.signature) == Some(gateway) {
                 news.extend(said.into_iter().map(|command| (gateway, command.clone())));

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_keeper::{Change, Role};
 use poletop_language::Number;
-use poletop_plan::permit::{ForGateways, LetGo, Permit, PermitRequest, SavedState, Search, SentCommand, SentCommands};
+use poletop_plan::permit::{
+    ForGateways, LetGo, Permit, PermitRequest, SavedState, Search, SentCommand, SentCommands, VERSIONS_IN_A_PERMIT,
+};
 use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{DeviceName, NodeId, Revision};
 
@@ -306,6 +308,30 @@ fn what_a_device_was_sent_is_taken_from_its_writer_alone_and_goes_with_it() {
     assert_eq!(permit.commands, [command(3)]);
     cluster.save(Change::Revoke { controller: OLD.into() });
     assert_eq!(cluster.permit(NEW).commands, []);
+}
+
+/// The thief is found out only after its device has moved. The new gateway then has its record, and would tell of it again.
+#[test]
+fn no_stamp_of_a_stolen_gateway_makes_its_successors_commands_lose() {
+    let word = |signer: &str, stamp, value| {
+        let sending = Sending { delivery: Delivery::Acknowledged, place: None };
+        let in_force = Some((Number::from_f64(value), sending, NodeId::of(signer)));
+        let commands = vec![SentCommand { device: state("f1i1").device, output: "close".into(), stamp, in_force }];
+        PermitRequest { sent: Some(SentCommands { commands, signature: signer.into() }), ..at_a_start() }
+    };
+    let mut cluster = Cluster::of(5);
+    let number = cluster.permit(OLD).number;
+    let last_of_its_own = (number + 1) * VERSIONS_IN_A_PERMIT - 1;
+    assert_eq!(cluster.ask(OLD, word(OLD, last_of_its_own, 1.0)).unwrap().commands.len(), 1);
+    for stamp in [last_of_its_own * 2, u64::MAX] {
+        cluster.ask(OLD, word(OLD, stamp, 1.0));
+    }
+    cluster.save(move_to(NEW));
+    cluster.save(Change::Release { devices: vec![state("f1i1").device.to_string()] });
+    let open = word(NEW, cluster.permit(NEW).number * VERSIONS_IN_A_PERMIT + 1, 0.0);
+    cluster.ask(NEW, open.clone());
+    cluster.save(Change::Revoke { controller: OLD.into() });
+    assert_eq!(cluster.permit(NEW).commands, open.sent.unwrap().commands);
 }
 
 /// A gateway sends a command again if its place has changed, but only if the record is its own, or from before a removal.

@@ -2,13 +2,13 @@
 
 use poletop_gateway::Saved;
 use poletop_gateway::Source::{Lapse, Rule};
-use poletop_plan::permit::Terms;
+use poletop_plan::permit::{SentCommand, Terms, VERSIONS_IN_A_PERMIT, number_at};
 use poletop_plan::write::Delivery;
-use poletop_plan::{Command, OutputKind};
+use poletop_plan::{Command, OutputKind, Revision};
 use poletop_protocol::Absence::{self, Optional};
 use poletop_protocol::timing::{LEASE, TICK};
 
-use crate::host::{Plan, device, leased, output, revocation};
+use crate::host::{Keepers, Plan, device, leased, output, revocation};
 use crate::rig::{Answer, Rig, START, ms, set};
 
 type Happening = fn(&mut Rig);
@@ -317,6 +317,40 @@ fn the_keepers_make_up_for_a_disk_that_is_old_or_empty() {
         let index = rig.keepers.index;
         rig.wait(LEASE * 5);
         assert_eq!(rig.keepers.index, index);
+    }
+}
+
+/// The thief has sealed one permit, with a record or a number from far in the future.
+#[test]
+fn no_stamp_of_a_stolen_keeper_makes_a_command_lose_after_its_revocation() {
+    for (stamp, index) in (u64::MAX - 3..=u64::MAX).map(|stamp| (stamp, 2)).chain([(0, 900_000_000)]) {
+        // Only its disk keeps a gateway's versions above such a number.
+        let has_a_sound_number = index == 2;
+        for (is_empty, value) in [(false, 4.0), (false, 5.0), (has_a_sound_number, 4.0), (has_a_sound_number, 5.0)] {
+            let mut rig = asked_blindly(Delivery::Acknowledged, true);
+            rig.wait(LEASE);
+            let mut thief = Keepers { leader: "keeper-stolen", index, ..Keepers::new(1) };
+            thief.commands = vec![SentCommand { stamp, ..rig.keepers.commands[0].clone() }];
+            let honest = std::mem::replace(&mut rig.keepers, thief);
+            let disk = rig.disk.clone();
+            restart(&mut rig, disk);
+            answer(&mut rig, [set(2.0)]);
+            rig.keepers = honest;
+            rig.deploy(Plan { revocations: vec![revocation("keeper-stolen")], ..with_tap(Revision::first_of(1).0) });
+            rig.wait(LEASE);
+
+            answer(&mut rig, [set(4.0)]);
+            rig.wait(LEASE);
+            let old_disk = rig.disk.clone();
+            answer(&mut rig, [set(5.0)]);
+            rig.wait(LEASE);
+            restart(&mut rig, if is_empty { Saved::default() } else { old_disk });
+            rig.written();
+            answer(&mut rig, [set(value)]);
+            assert_eq!(rig.written().len(), usize::from(value == 4.0), "{stamp}, {index}, {is_empty}, {value}");
+            let ceiling = (number_at(rig.keepers.index) + 1) * VERSIONS_IN_A_PERMIT;
+            assert!(rig.keepers.commands[0].stamp < ceiling, "real keepers would not have taken it");
+        }
     }
 }
 
