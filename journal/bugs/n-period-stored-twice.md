@@ -13,3 +13,4 @@ A gateway believes an earlier time only once every question for 10 s has told it
 **Cost.** The historian writes `storing.json` for each batch. After its clock is set back, one more minute can be dated by the old time.
 
 **Test.** `a_period_is_not_stored_again_after_a_crash_though_its_gateway_has_been_told_another_time` and `questions_that_were_held_up_move_no_period_but_a_clock_that_stays_set_back_is_followed`.
+With the fix, `history_and_alarms_come_through_failures` passed 20 runs of 20, four at a time on a busy machine.
