@@ -240,6 +240,26 @@ fn what_was_set_by_hand_follows_a_device_to_another_gateway() {
 }
 
 #[test]
+fn what_was_set_by_hand_at_a_new_gateway_stays_when_the_device_comes() {
+    let (_folder, out) = scratch();
+    let on = |bus: &str| {
+        let inverters = format!("id,bus,sunspec i1,{bus},one:502");
+        init_with(&out, &[("bus", "id,controller b1,p b2,p"), ("inverter", &inverters)]).unwrap();
+    };
+    on("b1");
+    let [mut old, mut new] = ["bus/b1", "bus/b2"].map(|name| gateway_of(&out, name));
+    new.sunspec = old.sunspec.clone();
+    (old.sunspec[0].nominal_v, old.sunspec[0].revert_s) = (Some(120.0), Some(9));
+    (new.sunspec[0].write_gap_ms, new.sunspec[0].revert_s) = (Some(1000), Some(5));
+    old.save(&out.gateway_config("bus/b1")).unwrap();
+    new.save(&out.gateway_config("bus/b2")).unwrap();
+
+    on("b2");
+    new.sunspec[0].nominal_v = Some(120.0);
+    assert_eq!(gateway_of(&out, "bus/b2").sunspec, new.sunspec);
+}
+
+#[test]
 fn what_was_set_by_hand_follows_a_device_back_to_a_gateway_that_the_grid_had_dropped() {
     let (_folder, out) = scratch();
     let behind = |gateway: &str| {

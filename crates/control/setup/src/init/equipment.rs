@@ -130,31 +130,38 @@ fn find(list: &[EquipmentConfig], device: &str) -> Option<EquipmentConfig> {
 
 /// Brings a configuration's list up to date with the grid's. `before` is what the grid gave last time, so whatever
 /// differs from that was set by hand. That stays, unless the grid now gives it, and it follows a device that moves.
+///
+/// `before` is `None` if that grid did not have this gateway. Its list is then out of date, and gives way to what a device brings.
 pub fn update(
     configured: &mut Vec<EquipmentConfig>,
-    before: &[EquipmentConfig],
+    before: Option<&[EquipmentConfig]>,
     from_grid: &[EquipmentConfig],
     departed: &Departed,
 ) {
-    let earlier = std::mem::take(configured);
+    let (earlier, is_out_of_date, before) = (std::mem::take(configured), before.is_none(), before.unwrap_or_default());
     for new in from_grid.iter().cloned() {
-        let moved = departed.0.get(&new.device).filter(|_| find(before, &new.device).is_none()).cloned();
-        let [old, given] =
-            moved.unwrap_or_else(|| [&earlier, before].map(|list| find(list, &new.device).unwrap_or_default()));
-        configured.push(EquipmentConfig {
-            unit: merge(new.unit, old.unit, given.unit),
-            timeout_ms: old.timeout_ms,
-            write_gap_ms: merge(new.write_gap_ms, old.write_gap_ms, given.write_gap_ms),
-            steady_ms: merge(new.steady_ms, old.steady_ms, given.steady_ms),
-            revert_s: merge(new.revert_s, old.revert_s, given.revert_s),
-            nominal_v: merge(new.nominal_v, old.nominal_v, given.nominal_v),
-            voltage_for: merge(new.voltage_for, old.voltage_for, given.voltage_for),
-            ..new
-        });
+        let brought = departed.0.get(&new.device).filter(|_| find(before, &new.device).is_none()).cloned();
+        let here = [&earlier, before].map(|list| find(list, &new.device).unwrap_or_default());
+        let here = Some(here).filter(|_| !(is_out_of_date && brought.is_some()));
+        configured.push(here.into_iter().chain(brought).fold(new, with_settings_by_hand));
     }
     // A grid cannot name a serial port.
     let is_by_hand = |old: &EquipmentConfig| old.serial.is_some() || find(before, &old.device).is_none();
     configured.extend(earlier.into_iter().filter(|old| is_by_hand(old) && find(from_grid, &old.device).is_none()));
+}
+
+/// Fills in what `new` leaves open, from what was configured otherwise than the grid had given it.
+fn with_settings_by_hand(new: EquipmentConfig, [old, given]: [EquipmentConfig; 2]) -> EquipmentConfig {
+    EquipmentConfig {
+        unit: merge(new.unit, old.unit, given.unit),
+        timeout_ms: merge(new.timeout_ms, old.timeout_ms, given.timeout_ms),
+        write_gap_ms: merge(new.write_gap_ms, old.write_gap_ms, given.write_gap_ms),
+        steady_ms: merge(new.steady_ms, old.steady_ms, given.steady_ms),
+        revert_s: merge(new.revert_s, old.revert_s, given.revert_s),
+        nominal_v: merge(new.nominal_v, old.nominal_v, given.nominal_v),
+        voltage_for: merge(new.voltage_for, old.voltage_for, given.voltage_for),
+        ..new
+    }
 }
 
 fn merge<T: PartialEq>(from_grid: Option<T>, configured: Option<T>, given_before: Option<T>) -> Option<T> {

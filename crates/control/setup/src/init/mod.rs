@@ -82,9 +82,7 @@ pub fn init(
         writer.controller_config(member, &membership)?;
     }
     let departed = writer.departed(before.values(), &gateways)?;
-    gateways.par_iter().try_for_each(|gateway| {
-        writer.gateway(gateway, before.get(&gateway.name).unwrap_or(&GatewayPlan::default()), &departed)
-    })?;
+    gateways.par_iter().try_for_each(|gateway| writer.gateway(gateway, before.get(&gateway.name), &departed))?;
     writer.operators(&membership)?;
     let grid = with_addresses(grid, placed.iter().map(|at| at.peers.known_as.as_str()))?;
     replace_grid(&grid, &out.grid()).with_context(|| format!("cannot write {}", out.grid().display()))?;

@@ -100,15 +100,15 @@ impl Writer<'_> {
         Ok(departed)
     }
 
-    /// `before` is its plan for the grid that `init` was last given.
-    pub fn gateway(&self, plan: &GatewayPlan, before: &GatewayPlan, departed: &[Departed; 2]) -> Result<()> {
+    /// `before` is its plan for the grid that `init` was last given, if that had it.
+    pub fn gateway(&self, plan: &GatewayPlan, before: Option<&GatewayPlan>, departed: &[Departed; 2]) -> Result<()> {
         let (name, path) = (&plan.name, self.out.gateway_config(&plan.name));
         self.credentials(&self.out.gateway_credentials(name), &Identity::gateway(name), None)?;
         let earlier = path.exists().then(|| gateway::Config::read(&path)).transpose()?;
         let mut config = earlier.clone().map_or_else(|| self.new_gateway_config(plan), Ok)?;
         config.contacts = plan.contacts.iter().filter_map(|contact| self.peer(contact)).collect();
-        equipment::update(&mut config.sunspec, &before.sunspec, &plan.sunspec, &departed[0]);
-        equipment::update(&mut config.modbus, &before.modbus, &plan.modbus, &departed[1]);
+        equipment::update(&mut config.sunspec, before.map(|it| &it.sunspec[..]), &plan.sunspec, &departed[0]);
+        equipment::update(&mut config.modbus, before.map(|it| &it.modbus[..]), &plan.modbus, &departed[1]);
         if earlier.as_ref() == Some(&config) { Ok(()) } else { config.save(&path) }
     }
 
