@@ -12,6 +12,9 @@ A timer that counts down is running. The reversion value is written wherever the
 
 A tester then showed that this took a write that was acknowledged and ignored for one that was rounded, and so left the old setpoint in for seconds. A point must now have moved, or have been within 1% already.
 
-**Cost.** None.
+That in turn left an inverter that was already at its least limit to go to full power, as a tester showed, since each lower value looked ignored. The two cannot be told apart, but the choice is the same for both:
+a control that does not move is switched on if it is then nearer to the value than when it is off. Once it has been sent the fail-safe twice, a timer that would switch it off is stopped.
+
+**Cost.** Such a device is sent the value again at each poll. A model 123 inverter that really ignores its fail-safe keeps its last limit with no timer, where it went to full power.
 
 **Test.** Those of `crates/edge/drivers/src/sunspec/control/tests.rs`.

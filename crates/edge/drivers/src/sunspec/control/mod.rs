@@ -126,9 +126,31 @@ impl Control {
 
     /// What the registers of its value mean, whether or not it is switched on.
     pub fn value(&self) -> Number {
-        let (scale, unused_bits) = (&self.layout.scale, 64 - 16 * self.layout.value.length);
-        let is_signed = *scale.range.start() < 0;
-        scale.to_value(if is_signed { self.shown() << unused_bits >> unused_bits } else { self.shown() })
+        self.layout.scale.to_value(self.steps())
+    }
+
+    fn steps(&self) -> i64 {
+        let (is_signed, unused_bits) = (*self.layout.scale.range.start() < 0, 64 - 16 * self.layout.value.length);
+        if is_signed { self.shown() << unused_bits >> unused_bits } else { self.shown() }
+    }
+
+    /// A control that is switched off gives no vars, or full power.
+    fn when_off(&self) -> i64 {
+        let range = &self.layout.scale.range;
+        if *range.start() < 0 { 0 } else { *range.end() }
+    }
+
+    /// Whether it stays switched on when its timer ends.
+    fn stays_on(&self) -> bool {
+        self.layout.reversion.is_some_and(|(_, switch)| switch.is_some())
+    }
+
+    /// The write of this value, if the device acknowledged it and did not move, and yet is nearer to it than if it were
+    /// switched off. It may be at a limit of its own. Even if it has ignored the value, it is better on than off.
+    fn short_of(&self, value: i64) -> Option<&Taken> {
+        let is_better = (self.steps() - value).abs() < (self.when_off() - value).abs();
+        let is_unmoved = |it: &&Taken| it.value == value && [it.read_as, it.if_ignored] == [Some(self.shown()); 2];
+        self.memory.taken.get(&self.layout.value.offset).filter(is_unmoved).filter(|_| is_better)
     }
 
     /// The value that the device holds, or `None` if the control is switched off.
@@ -174,9 +196,8 @@ impl Control {
 
     /// Whether the register has the computed value that was last written, and that is still in its lease.
     fn has_leased_value(&self, now: Duration) -> bool {
-        let is_leased =
-            |last: Target| self.has_taken(self.layout.value, last.value) && last.lease.is_some_and(|end| now < end);
-        self.memory.last_written.is_some_and(is_leased)
+        let is_had = |value| self.has_taken(self.layout.value, value) || self.short_of(value).is_some();
+        self.memory.last_written.is_some_and(|last| is_had(last.value) && last.lease.is_some_and(|end| now < end))
     }
 
     pub fn next_request(&mut self, write: &Write, slowest_answer: Duration, now: Duration) -> Option<Request> {
@@ -242,10 +263,7 @@ impl Control {
         let failsafe = write.failsafe().map_or(value, |failsafe| scale.to_steps(failsafe));
         let lease = write.deadline().filter(|_| value != failsafe);
         let left = lease.unwrap_or_default().saturating_sub(now);
-        // A control that is switched off gives no vars, or full power. That may be the fail-safe too.
-        let when_off = if *scale.range.start() < 0 { 0 } else { *scale.range.end() };
-        let stays_on = self.layout.reversion.is_some_and(|(_, switch)| switch.is_some());
-        let leads_to_failsafe = stays_on || failsafe == when_off;
+        let leads_to_failsafe = self.stays_on() || failsafe == self.when_off();
         let pace = Pace { slowest_answer, is_busy: self.memory.busy.needs_a_longer_timer(leads_to_failsafe, now) };
         let timer_s = self.timer.seconds(left, leads_to_failsafe, pace);
         Target { asked, value, failsafe, lease, timer_s }
@@ -347,18 +365,25 @@ impl Control {
         };
         let is_guarded = self.setting(Step::StartTimer, target).is_none() || is_timer_within(1);
         let is_uncommitted = self.layout.needs_commit && !self.memory.is_committed;
+        let short = self.short_of(target.value);
+        // A timer that leads to the fail-safe is left to run, in case the device has ignored that.
+        let is_at_its_limit = short.is_some_and(|it| it.is_repeat) && !self.stays_on();
+        let must_stop_timer = needs(Step::StopTimer) && self.is_surely_on() && !is_uncommitted;
         match step {
             // A value that may stay needs neither, so a device that refuses them still gets its fail-safe.
             Step::ReversionValue | Step::ReversionSwitch => needs(step) && target.lease.is_some(),
             // The device must know where to revert to before its timer can end.
             Step::StartTimer => is_set(Step::ReversionValue) && is_set(Step::ReversionSwitch) && !is_timer_within(3),
             Step::Mode => !is_set(step) && is_guarded,
+            // It is sent without end to a device that does not move, so it must let that have its turn.
+            Step::Value if is_at_its_limit && must_stop_timer => false,
             Step::Value => (needs(step) || self.is_unsure) && is_guarded && is_set(Step::Mode),
             // The timer stops last, once the value that may stay is in force.
-            Step::StopTimer => needs(step) && self.is_surely_on() && is_set(Step::Value) && !is_uncommitted,
+            Step::StopTimer => must_stop_timer && (is_set(Step::Value) || is_at_its_limit),
             Step::SwitchOn => {
                 // The value in the register may have been replaced since it was written, but must still be in its lease.
-                let is_sound = is_set(Step::Value) || self.has_leased_value(now) && target.lease.is_some();
+                let is_sound =
+                    is_set(Step::Value) || short.is_some() || self.has_leased_value(now) && target.lease.is_some();
                 let is_needed = !is_set(step) || is_uncommitted;
                 is_needed && is_sound && is_guarded && is_set(Step::Mode)
             }

@@ -1,6 +1,7 @@
 //! Devices that take one point at a time, and are read between any two writes.
 
 use poletop_plan::{DeviceName, Revision};
+use sunspec::models::model123::Model123;
 use sunspec::models::model704::Model704;
 
 use super::super::layout;
@@ -193,4 +194,38 @@ fn a_device_that_is_too_busy_for_such_a_timer_does_not_keep_reverting() {
 #[should_panic(expected = "it outlasts the lease")]
 fn known_issue_an_inverter_that_takes_few_writes_reverts_within_its_lease() {
     assert_eq!(longest_timer(&keep_limited(takes_one_write_a_second, false)), Some(1), "it outlasts the lease");
+}
+
+/// It is at its least limit already, so each lower one looks as if it had been ignored.
+#[test]
+fn an_inverter_that_goes_no_lower_is_not_left_to_go_to_full_power() {
+    let [switch, value, timer] =
+        [Model123::W_MAX_LIM_ENA.offset, Model123::W_MAX_LIM_PCT.offset, Model123::W_MAX_LIM_PCT_RVRT_TMS.offset]
+            .map(usize::from);
+    let least_of_20: fn(&mut [u16]) = |words| {
+        let value = &mut words[usize::from(Model123::W_MAX_LIM_PCT.offset)];
+        *value = (*value).max(20);
+    };
+    let mut device = Device {
+        block: Block { model: 123, address: 0, words: vec![0; 24] },
+        quirk: least_of_20,
+        ..Device::with(|_| ())
+    };
+    device.block.words[value] = 20;
+    let state = |device: &Device| [switch, value, timer].map(|at| device.block.words[at]);
+    [0.4, 0.5, 0.6, 0.7].into_iter().for_each(|kw| device.bring_to(kw, 1));
+    assert_eq!(state(&device), [1, 20, 5]);
+    device.bring_to(1.3, 8);
+    assert_eq!(state(&device), [1, 20, 0]);
+
+    let mut device = Device::with(|words| words[VALUE] = 20);
+    device.bring_to(1.3, 4);
+    assert_eq!(device.state(), (true, 20, false));
+}
+
+#[test]
+fn an_inverter_that_ignores_a_limit_is_not_switched_on_with_one_that_is_further_from_it_than_none() {
+    let mut device = Device::with(|words| words[VALUE] = 20);
+    device.bring_to(9.0, 12);
+    assert!(!device.state().0);
 }
