@@ -10,7 +10,8 @@ at its next request. So the answer that was left over is never seen.
 
 **Fix.** The library is given one byte at a time, so whatever follows a frame stays in the port.
 A tester showed that a stray byte after each answer then passed for a second answer. That now takes five bytes, and a 0 or 255 before an answer is skipped.
+Another showed that any other stray byte then hid the answer to each write. So up to four bytes of any value are skipped before the unit's own number.
 
 **Cost.** A system call for each byte on a serial line.
 
-**Test.** `a_repeat_that_arrives_together_with_the_next_answer_misleads_no_meter` and `a_stray_byte_after_each_serial_answer_is_no_second_answer`.
+**Test.** `a_repeat_that_arrives_together_with_the_next_answer_misleads_no_meter`, `a_stray_byte_after_each_serial_answer_is_no_second_answer` and `a_stray_byte_of_any_value_hides_no_answer_to_a_command`.

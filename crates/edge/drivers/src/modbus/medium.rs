@@ -1,5 +1,6 @@
 //! A TCP connection or a serial port.
 
+use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::pin::Pin;
 use std::task::{self, Poll, ready};
@@ -13,6 +14,9 @@ use tokio::time::timeout;
 use tokio_modbus::client::{Context, rtu, tcp};
 
 use crate::Parity;
+
+/// Fewer bytes are noise.
+const SHORTEST_ANSWER: usize = 5;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Medium {
@@ -41,9 +45,8 @@ impl Connection {
     /// Whether no answer arrives for this long. If one does, the connection is of no more use.
     pub async fn stays_silent(&self, span: Duration) -> bool {
         let Some(port) = &self.port else { return true };
-        // Fewer bytes are noise.
         let shortest_answer = async {
-            for _ in 0..5 {
+            for _ in 0..SHORTEST_ANSWER {
                 port.read(&mut [0]).await?;
             }
             io::Result::Ok(())
@@ -58,20 +61,30 @@ struct ByteByByte {
     port: SerialPort,
     /// The unit that has been asked, until its answer begins.
     awaited: Option<u8>,
+    /// What has come meanwhile. It is noise, unless it grows as long as another unit's answer.
+    early: VecDeque<u8>,
 }
 
 impl AsyncRead for ByteByByte {
     fn poll_read(mut self: Pin<&mut Self>, task: &mut task::Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let mut byte = [0];
-        let mut one = ReadBuf::new(&mut byte[..buffer.remaining().min(1)]);
-        ready!(Pin::new(&mut self.port).poll_read(task, &mut one))?;
-        // A line that floats between answers gives these.
-        if matches!(one.filled(), [0 | 0xff]) && self.awaited.is_some_and(|unit| one.filled() != [unit]) {
-            task.waker().wake_by_ref();
-            return Poll::Pending;
+        while self.awaited.is_some() || self.early.is_empty() {
+            let mut byte = [0];
+            let mut one = ReadBuf::new(&mut byte[..buffer.remaining().min(1)]);
+            ready!(Pin::new(&mut self.port).poll_read(task, &mut one))?;
+            let &[byte] = one.filled() else { return Poll::Ready(Ok(())) };
+            if self.awaited.take_if(|unit| *unit == byte).is_some() {
+                self.early.clear();
+            } else if self.awaited.is_some() && self.early.is_empty() && matches!(byte, 0 | 0xff) {
+                // A line that floats between answers may give any number of these.
+                task.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            self.early.push_back(byte);
+            if self.early.len() >= SHORTEST_ANSWER {
+                self.awaited = None;
+            }
         }
-        self.awaited = None;
-        buffer.put_slice(one.filled());
+        buffer.put_slice(self.early.pop_front().as_slice());
         Poll::Ready(Ok(()))
     }
 }
@@ -119,7 +132,7 @@ impl Medium {
                 port.discard_buffers()?;
                 Ok(Connection {
                     port: Some(port.try_clone()?),
-                    context: rtu::attach(ByteByByte { port, awaited: None }),
+                    context: rtu::attach(ByteByByte { port, awaited: None, early: VecDeque::new() }),
                     may_be_ending: false,
                 })
             }

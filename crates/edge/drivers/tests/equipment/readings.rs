@@ -326,6 +326,19 @@ fn the_sign_of_life_that_moves_comes_to_be_read_first() {
 }
 
 #[test]
+fn a_stray_byte_of_any_value_hides_no_answer_to_a_command() {
+    for stray_byte in [0xfe, 0xf8] {
+        let device = Device::over_rtu();
+        device.state().stray_byte = Some(stray_byte);
+        let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 10000"));
+        gateway.await_more("a", 1);
+        gateway.drivers.write(crate::rig::command("a", "pulse", 1.0, crate::rig::LONG, false));
+        until(|| gateway.drain().deliveries.len() == 2);
+        assert_eq!(gateway.deliveries, ["pulse Unknown", "pulse Acknowledged"]);
+    }
+}
+
+#[test]
 fn a_stray_byte_after_each_serial_answer_is_no_second_answer() {
     for stray_byte in [0, 0xff, 0x55] {
         let device = Device::over_rtu();
