@@ -11,8 +11,9 @@ A command that they hear of only after the removal is marked as it is logged, wh
 
 A deploy that moves a device straight to another gateway still says that it is the same equipment, and nothing is sent. Only the operator knows otherwise, and `docs/gateway.md` now says how to tell the system.
 
-At first the mark stayed for good, and a tester showed that a later move to another address then repeated the command. A move now clears it.
+At first the mark stayed for good, and a tester showed that a later move to another address then repeated the command. Then a move cleared it, and a tester showed that a switch which was first put behind the wrong gateway never got its command.
+Now only a gateway clears it, when its driver finds that the place is the same. It then says the command anew under its own name.
 
-**Cost.** The keepers' log has a new kind of entry. A switch that is removed, and put back at another address, gets its command again though it is the same switch.
+**Cost.** The keepers' log has a new kind of entry. A switch that is removed, and put back at another address, gets its command again though it is the same switch. So does one that is put back, and moved to another address before any gateway has served it.
 
-**Test.** `the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_at_their_place`, and `a_command_that_the_keepers_hear_of_after_its_device_was_removed_counts_only_at_its_place`.
+**Test.** `the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_at_their_place`, and `a_command_that_the_keepers_hear_of_after_its_device_was_removed_counts_only_at_its_place`. The driver has `a_command_from_an_earlier_start_goes_only_to_equipment_that_has_not_had_it`.

@@ -34,8 +34,10 @@ struct Entry {
     failures: u8,
     /// If it is a command that the device may have carried out without saying so: until when it must not be sent again.
     in_doubt: Option<Duration>,
-    /// What the gateway has been told of it, if it is a command that cannot be read back.
+    /// What has become of it, if it is a command that cannot be read back.
     sending: Option<Sending>,
+    /// Whether a driver has said so, and not only an earlier record.
+    is_told: bool,
     /// Once it has arrived, the output is written no more.
     is_last: bool,
     /// An unnumbered fail-safe is not kept in force. It is sent only if the device shows no setpoint at all, which no other
@@ -71,6 +73,7 @@ impl Ledger {
             name,
             Entry {
                 sending: write.hold.and_then(|hold| hold.earlier),
+                is_told: false,
                 write,
                 status,
                 arrived: None,
@@ -183,12 +186,13 @@ impl Ledger {
         });
     }
 
-    /// Tells the gateway, if that is news of the newest write.
+    /// Tells the gateway, if that is news of the newest write. So it is that an earlier command went to this very place.
     pub fn note_delivery(&self, name: &OutputName, version: u64, sending: Sending) {
         self.update(name, |entry| {
             let known = [sending, Sending { delivery: Delivery::Acknowledged, ..sending }];
-            if entry.sending.is_none_or(|it| !known.contains(&it)) && entry.write.version == version {
-                entry.sending = Some(sending);
+            let is_news = !entry.is_told || entry.sending.is_none_or(|it| !known.contains(&it));
+            if is_news && entry.write.version == version {
+                (entry.sending, entry.is_told) = (Some(sending), true);
                 let (device, output) = name.clone();
                 self.report(Event::Delivery { device, output, version, sending });
             }

@@ -143,10 +143,7 @@ impl Custody {
     /// `number` is that of a permit at the edit's entry.
     pub fn edit(&mut self, edit: &Edit, number: u64, content: &Content) {
         match edit {
-            Edit::Moving { taken, .. } => {
-                self.hold(taken, number, content);
-                taken.iter().for_each(|(device, gateway)| self.note_move(device, NodeId::of(gateway)));
-            }
+            Edit::Moving { taken, .. } => self.hold(taken, number, content),
             Edit::Removing { deploy, taken } => {
                 self.edit(deploy, number, content);
                 self.hold(taken, number, content);
@@ -171,15 +168,6 @@ impl Custody {
             } else if revoked.contains(&**gateway) && !self.holds.contains_key(device) {
                 // As when a holder is revoked.
                 self.states.remove(device);
-            }
-        }
-    }
-
-    /// A command that is still from before a removal has since been found to be at the same place, by the gateway that now loses it.
-    fn note_move(&mut self, device: &DeviceName, from: NodeId) {
-        for command in self.commands.get_mut(device).into_iter().flat_map(|(_, commands)| commands) {
-            if let Some((.., sender @ SentCommand::BEFORE_A_REMOVAL)) = &mut command.in_force {
-                (*sender, command.stamp) = (from, command.stamp.saturating_add(1));
             }
         }
     }

@@ -354,9 +354,15 @@ fn the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_a
     cluster.save(move_to(NEW));
     assert_eq!(cluster.permit(NEW).commands, [command(2, SentCommand::BEFORE_A_REMOVAL)]);
 
-    // A later move is of the same equipment, whatever its place.
+    // Nobody has looked at the place yet, so a move changes nothing.
     cluster.save(move_to(GATEWAYS[2]));
-    assert_eq!(cluster.permit(NEW).commands, [command(3, NodeId::of(NEW))]);
+    assert_eq!(cluster.permit(NEW).commands, [command(2, SentCommand::BEFORE_A_REMOVAL)]);
+
+    // Once a gateway has found the same place, the next takes it for the same equipment, whatever its place.
+    let sent = Some(SentCommands { commands: vec![command(3, NodeId::of(NEW))], signature: NEW.into() });
+    let number = cluster.ask(NEW, PermitRequest { sent, ..at_a_start() }).unwrap().number;
+    cluster.say_let_go(NEW, NEW, number);
+    assert_eq!(cluster.permit(GATEWAYS[2]).commands, [command(3, NodeId::of(NEW))]);
 }
 
 #[test]

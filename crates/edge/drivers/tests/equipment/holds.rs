@@ -245,6 +245,8 @@ fn a_command_from_an_earlier_start_goes_only_to_equipment_that_has_not_had_it() 
     assert_eq!(start(&first, "pulse", moved).last_sending, sent);
     let mut gateway = start(&first, "pulse", sent);
     assert_eq!(first.written(PULSE), [1]);
+    // That ends any mark of a removal.
+    assert_eq!(gateway.drain().deliveries, ["pulse Acknowledged"], "it has not said that the place is the same");
 
     gateway.reconfigure(&second.mapped("a", "timeout_ms = 600000"));
     second.await_value(PULSE, 1);
