@@ -60,8 +60,8 @@ in fail-safe and not 19, and of one on a sum 548 and not 179. It was not kept, s
 
 **A gateway that dies just after another reading has taken over.** A gateway that had been given up was silent in all of an answer's past, though the language has its optional readings missing only from then. Say that the atom is "any voltage is high", a second voltage rises, and the first one's gateway dies half a second
 later. The answer showed a dip before the rise, and an ended timer started again. A tester found it. Having the timer ignore a dip in such an answer was turned down, since it would then miss real ones and end early. A part now keeps the last frame of a gateway or child for 3.3 s after
-giving it up (`controller/src/running/view.rs`). In the past that frame stands until then, just as it did in the answers of the time. If the gateway returns and tells of a dip, that still counts. A host that never had the frame, after a failover or under a new plan in those seconds, has seen nothing
-of that reading, and the timer counts from what it has seen. The cost is the memory of that frame. The test is `a_timer_runs_on_when_a_gateway_dies_just_after_another_reading_has_taken_over`.
+giving it up (`controller/src/running/view.rs`). In the past that frame stands until then, just as it did in the answers of the time. If the gateway returns and tells of a dip, that still counts. A host that never had the frame has seen nothing
+of that reading, which has [an entry of its own](n-timer-starts-again-for-another-gateway.md). The cost is the memory of that frame. The test is `a_timer_runs_on_when_a_gateway_dies_just_after_another_reading_has_taken_over`.
 
 **A dip that never was.** A review found that an ended timer on a feeder's peak started again when one noisy voltage fell 0.4 s *after* another had risen, in 10 draws of 16. The rise had not moved the peak, so its calm gateway had yet to send it. The fall was news, and was joined
 with the old reading. That is a fair cut, and a setpoint is put right a moment later, but a timer lost its whole time. A timer now remembers the spell that a dip has broken, and asks for readings that are all younger than the dip. If their past shows that the atom held throughout, with no gateway

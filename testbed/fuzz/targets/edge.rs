@@ -24,7 +24,7 @@ fn play(facing: Facing, mut bytes: &[u8]) {
         links.set_time(now, now);
         let (id, mut rows, (stirs, answers)) = (links.next_number(), Rows::default(), Default::default());
         rows.push(words);
-        edge.offer(now, Arc::new(Frame { id, oldest: now, younger_ms: Default::default(), missing: 0, unread: Default::default(), is_half_delivered: false, has_a_straggler: false, unreached: 0, is_frail: false, is_recovering: false, silence: Default::default(), partial: Default::default(), ramping: Default::default(), premature: Default::default(), watched: None, news: 0, route: 0, timing_ms: 0, stirs, answers, rows, past: Default::default() }));
+        edge.offer(now, Arc::new(Frame { id, oldest: now, younger_ms: Default::default(), missing: 0, unread: Default::default(), is_half_delivered: false, has_a_straggler: false, unreached: 0, is_frail: false, is_recovering: false, silence: Default::default(), partial: Default::default(), ramping: Default::default(), premature: Default::default(), watched: None, restarted: None, news: 0, route: 0, timing_ms: 0, stirs, answers, rows, past: Default::default() }));
         edge.send(Stance { wants: true, is_stuck: false }, &mut links);
 
         let sender =

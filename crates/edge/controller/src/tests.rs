@@ -615,6 +615,7 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
             ramping: Default::default(),
             premature: Default::default(),
             watched: None,
+            restarted: None,
             news: 0,
             route: 0,
             timing_ms: 0,

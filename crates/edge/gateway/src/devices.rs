@@ -55,7 +55,7 @@ impl Devices {
         }
     }
 
-    /// The same over the last few seconds, newest first, and as far back as the gateway has been watching.
+    /// The same over the last few seconds, newest first. It is missing from before the gateway was watching.
     pub fn read_recent(&self, input: &Input, sensor: Option<SensorId>, as_of: Revision, now: Instant) -> Vec<Stay> {
         let mut stays = match sensor.filter(|&sensor| self.counts(sensor, input, as_of)) {
             Some(sensor) => self.sensors.read_recent(sensor, input, now),
@@ -64,7 +64,8 @@ impl Devices {
         };
         let watched = stays.iter().take_while(|(since, _)| *since > self.watching_since).count();
         let first = stays.drain(watched..).next().and_then(|(_, values)| values);
-        stays.push((self.watching_since, first));
+        stays.extend(first.map(|values| (self.watching_since, Some(values))));
+        stays.push((Instant::LONG_AGO, None));
         stays
     }
 

@@ -18,7 +18,7 @@ use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Note};
 use poletop_protocol::past::{Cut, Moment, Moments, Past, Since, line_up};
 use poletop_protocol::report::Obeyed;
-use poletop_protocol::timing::{HANDOVER, LEASE, READING_LIFE, REPEAT, TICK, answer_life};
+use poletop_protocol::timing::{HANDOVER, LEASE, READING_LIFE, REMEMBERED, REPEAT, TICK, answer_life};
 use poletop_protocol::{Absence, Frame, Reading, Remote, Stir};
 use smallvec::{SmallVec, smallvec};
 
@@ -272,6 +272,7 @@ impl Leaf {
                 follows_a_dip: spell.is_some_and(|spell| spell.follows_a_dip),
                 dating_error: frame.patience().dating_error() + out.links.round_trip(*host),
                 planned: self.started,
+                restarted: frame.restarted_at().filter(|_| !frame.is_self_contained(place)),
                 missing: if frame.is_self_contained(place) { 0 } else { frame.missing % Frame::ORPHANED },
                 unread: &frame.unread,
                 rests_on_a_ramp: grant.rests_on_a_ramp,
@@ -411,6 +412,8 @@ impl Leaf {
         let ended = |input| devices.states.ended_as_of(input, self.as_of, self.started);
         let watched = self.duty.inputs.iter().filter_map(ended).min();
         let ramping = self.duty.inputs.iter().map(|input| matches!(absence(input), Some(Absence::Ramp(_)))).collect();
+        let past = self.past(devices, oldest, now);
+        let restarted = Some(devices.watching_since).filter(|&at| now - at < REMEMBERED && past != Past::Untimed);
         let (id, answers) = (out.links.next_number(), SmallVec::new());
         let frame = Arc::new(Frame {
             id,
@@ -428,13 +431,14 @@ impl Leaf {
             ramping,
             premature: Default::default(),
             watched: watched.map(|until| Since::new(until, oldest)),
+            restarted: restarted.map(|at| Since::new(at, oldest)),
             news,
             route: 0,
             timing_ms: 0,
             stirs,
             answers,
             rows,
-            past: self.past(devices, oldest, now),
+            past,
         });
         self.wake().offer(now, frame.clone());
         // Samples come each tick, so this timer runs only when there are none: for states, clocks and silent equipment.

@@ -47,6 +47,9 @@ pub struct Frame {
     pub premature: Places,
     /// If any timers behind it show their end: each has been told of every dip until this.
     pub watched: Option<Since>,
+    /// If its past reaches back beyond the start of any gateway behind it: the latest such start. That gateway shows its
+    /// readings as missing until then, though they may have counted.
+    pub restarted: Option<Since>,
     /// The sum of the gateways' counts of news. Of two hosts' frames, the one with more has seen more.
     pub news: u32,
     /// A digest of which start of which host computed each part behind it, and whom each had given up. It changes with a
@@ -80,6 +83,10 @@ impl Frame {
 
     pub fn watched_until(&self) -> Option<Instant> {
         self.watched.map(|since| since.time(self.oldest))
+    }
+
+    pub fn restarted_at(&self) -> Option<Instant> {
+        self.restarted.map(|since| since.time(self.oldest))
     }
 
     /// Whether the command to this output could depend on no readings but those of the gateway that it is for.

@@ -611,6 +611,71 @@ fn a_timer_runs_on_when_a_gateway_dies_just_after_another_reading_has_taken_over
     }
 }
 
+/// Voltages are optional, and a timer of 3 s on their peak has ended. f1b9 is high from `rise`, and f1b5 throughout.
+fn with_two_high_voltages(rise: f64) -> Stage {
+    let unrelated = "limit(I, 4) if inverter(I, B), bus(B, F, _), ceiling(F, Pu), peak(F, V), V > Pu + 1.";
+    let mut stage = timing(&format!("fact ceiling(feeder; pu: number) at feeder. {unrelated} {}", ATOMS[1]), 11.0);
+    stage.0.program.text = stage.0.program.text.replace("number) at bus.", "number) at bus optional.");
+    swell(&mut stage, 0.5, 30.0);
+    let (buses, period) = (vec!["f1b9".into()], seconds(1.0));
+    let second = PlantEvent::Oscillate { buses, centre_pu: 1.3, amplitude_pu: 0.0, period, lasting: None };
+    stage.0.add(seconds(rise), Happening::Plant(second));
+    stage
+}
+
+fn kill_f1b5(mut stage: Stage, at: f64, lasting: f64) -> Stage {
+    let (buses, lasting) = (vec!["f1b5".into()], Some(seconds(lasting)));
+    stage.0.add(seconds(at), Happening::Plant(PlantEvent::Field { buses, controllers: vec![], fault: KILL, lasting }));
+    stage
+}
+
+#[track_caller]
+fn assert_the_cut_stays(stage: Stage) {
+    let outcome = stage.play();
+    let lifted = outcome.writes("limit", "f1i0").find(|it| outcome.seconds(it.at) > 5.0 && it.value.to_f64() == 5.0);
+    assert!(lifted.is_none(), "the timer started again: {lifted:?}");
+}
+
+#[test]
+fn a_timer_runs_on_when_a_fact_is_saved_just_after_a_gateway_has_died() {
+    for gap in [0.0, 0.5, 1.0, 1.5] {
+        assert_the_cut_stays(kill_f1b5(with_two_high_voltages(5.6), 6.0, 5.0).put_ceiling(6.0 + gap, 1.04));
+    }
+}
+
+#[test]
+fn a_timer_runs_on_when_a_gateway_restarts_whose_optional_reading_it_does_not_need() {
+    for outage in [0.3, 1.0, 4.0] {
+        assert_the_cut_stays(kill_f1b5(with_two_high_voltages(0.5), 6.0, outage));
+    }
+    // The hosts of the new plan have heard nothing from its earlier start.
+    assert_the_cut_stays(kill_f1b5(with_two_high_voltages(0.5), 6.0, 0.3).put_ceiling(6.6, 1.04));
+}
+
+#[test]
+fn a_timer_runs_on_when_a_gateway_restarts_just_after_another_reading_has_taken_over() {
+    for outage in [0.3, 1.0, 2.0] {
+        assert_the_cut_stays(kill_f1b5(with_two_high_voltages(5.6), 6.0, outage));
+    }
+}
+
+/// The only host that had its last readings has died too. See the journal.
+#[test]
+#[should_panic(expected = "the timer started again")]
+fn known_issue_a_timer_runs_on_when_a_gateway_and_its_pole_die_just_after_another_reading_has_taken_over() {
+    assert_the_cut_stays(kill_f1b5(with_two_high_voltages(5.6), 6.0, 0.3).fault(6.0, KILL, named(&["p2"]), 3.0));
+}
+
+#[test]
+fn a_timer_on_an_absence_counts_nothing_from_before_a_gateway_restarted() {
+    for at in [8.0, 8.3, 8.6, 8.9] {
+        let mut stage = timing_an_absence(16.0);
+        swell(&mut stage, 0.0, at + 0.3);
+        let cuts = cuts(&kill_f1b5(stage, at, 0.3).fault(at, KILL, named(&["p2"]), 3.0).play(), "f1i0");
+        assert!(matches!(cuts[..], [.., last] if last > at + 5.0), "it restarted at {at}, and {cuts:?}");
+    }
+}
+
 /// A timer of 3 s has ended on f1b5. That falls at about second 5, and f1b9 rises `gap` later. When f1i0 is next written, and what.
 fn writes_as_one_reading_takes_over(gap: f64, draw: u32) -> Vec<(f64, f64)> {
     let (mut stage, at) = (timing(ATOMS[1], 10.0), 5.0 + 0.0125 * f64::from(draw));

@@ -104,6 +104,7 @@ impl Lies {
             ramping: Default::default(),
             premature: Default::default(),
             watched: None,
+            restarted: None,
             news: u32::MAX,
             route: 0,
             timing_ms: 1_600,

@@ -13,7 +13,7 @@ use poletop_protocol::{Frame, Instant, Remote, Silence, Stir, Trace, Unread};
 use smallvec::{SmallVec, smallvec};
 
 use super::Running;
-use super::replay::{Replay, watched_until};
+use super::replay::{Replay, restarted_at, watched_until};
 use super::view::View;
 use crate::outside::Outside;
 
@@ -41,6 +41,7 @@ struct Basis {
     has_a_straggler: bool,
     unread: Unread,
     watched: Option<Instant>,
+    restarted: Option<Instant>,
     is_frail: bool,
     is_recovering: bool,
     silence: Silence,
@@ -176,6 +177,7 @@ impl Running {
         Basis {
             id,
             watched: watched_until(&views, parent.map(|it| &*it.frame)),
+            restarted: restarted_at(&views, parent.map(|it| &*it.frame)),
             views,
             parent: parent.map(Heard::remote),
             oldest,
@@ -243,6 +245,7 @@ impl Running {
             silence,
             partial: self.partial.1.of_answer(&self.part, place),
             watched: basis.watched.map(|until| Since::new(until, oldest)),
+            restarted: basis.restarted.map(|at| Since::new(at, oldest)),
             premature: self.premature.1.of_answer(&self.part, place),
             ramping: self.ramping.1.of_answer(&self.part, place),
             news,

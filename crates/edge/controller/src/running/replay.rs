@@ -45,6 +45,11 @@ pub fn watched_until(views: &[Arc<View>], parent: Option<&Frame>) -> Option<Inst
     views.iter().filter_map(|view| view.watched_until()).chain(parent.and_then(Frame::watched_until)).min()
 }
 
+/// The latest [`Frame::restarted`] behind an answer.
+pub fn restarted_at(views: &[Arc<View>], parent: Option<&Frame>) -> Option<Instant> {
+    views.iter().filter_map(|view| view.restarted_at()).chain(parent.and_then(Frame::restarted_at)).max()
+}
+
 impl Replay {
     /// `None` if no timer depends on the part.
     pub fn new(part: &Part, memory: Memory) -> Option<Replay> {

@@ -64,6 +64,7 @@ impl Running {
             ramping: self.ramping.0.of_fields(&self.part.circuit.to_parent),
             premature: self.premature.0.of_fields(&self.part.circuit.to_parent),
             watched: view.watched_until().map(|until| Since::new(until, view.oldest)),
+            restarted: view.restarted_at().map(|at| Since::new(at, view.oldest)),
             news: view.news,
             route: view.route,
             timing_ms: Frame::timing(view.depth),

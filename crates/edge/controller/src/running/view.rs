@@ -7,7 +7,7 @@ use std::time::Duration;
 use poletop_engine::is_unread;
 use poletop_plan::{NodeId, Part, Rows};
 use poletop_protocol::edge::{Heard, Post};
-use poletop_protocol::past::{Cut, line_up};
+use poletop_protocol::past::{Cut, Moment, line_up};
 use poletop_protocol::timing::{FRESHER, LONG_WAY, RECOVERY, REMEMBERED};
 use poletop_protocol::{Absence, Frame, Instant, Remote, Silence, Unread};
 
@@ -37,13 +37,13 @@ pub struct View {
     pub route: u16,
     /// The sum of the round trips from here to the farthest gateway.
     pub depth: Duration,
-    /// For each of them that was given up within the time that pasts cover. It is empty if no timer depends on them.
+    /// For each of them that was given up, or restarted, within the time that pasts cover. It is empty if no timer depends on them.
     departed: Vec<Option<Departed>>,
     /// By lane, the moments of their pasts, lined up.
     cuts: Vec<Vec<Cut>>,
 }
 
-/// A child or gateway that has been given up was not silent before then. Until then its last frame stood.
+/// A child or gateway that has been given up, or a gateway that has restarted, was not silent before then. Until then its last frame stood.
 #[derive(Clone)]
 struct Departed {
     last: Heard,
@@ -64,7 +64,11 @@ impl View {
         let unread = find_unread(&frames, part, below);
         let (mut departed, mut cuts) = Default::default();
         if is_timed(part) {
-            let departure = |place: usize| last.filter(|_| frames[place].is_none())?.departure(place, out.now);
+            let departure = |place: usize| {
+                let has_forgotten = |new: &Heard| place >= part.children.len() && new.frame.restarted.is_some();
+                let new = frames[place].as_ref();
+                last.filter(|_| new.is_none_or(has_forgotten))?.departure(place, new, out.now)
+            };
             departed = Vec::from_iter((0..frames.len()).map(departure));
             cuts = line_up_lanes(&frames, &departed, part, out.now);
         }
@@ -123,25 +127,33 @@ impl View {
 
     /// What the child or gateway at this place said of a lane in that cut.
     pub fn said(&self, place: usize, lane: usize, cut: Option<&Cut>) -> Said<'_> {
-        let pick = cut.map(|cut| usize::from(cut.picks[place]));
-        let (heard, pick) = match (&self.frames[place], &self.departed[place], pick) {
-            (Some(heard), _, Some(pick)) => (heard, pick),
-            (None, Some(departed), Some(pick @ 1..)) => (&departed.last, pick - 1),
-            (Some(_), _, None) => return Said::Unknown,
-            (None, ..) => return Said::Nothing,
+        let (heard, departed) = (self.frames[place].as_ref(), self.departed[place].as_ref());
+        let Some(cut) = cut else { return if heard.is_some() { Said::Unknown } else { Said::Nothing } };
+        let (pick, own) = (usize::from(cut.picks[place]), own_moments(heard, departed, lane));
+        let moment = match (departed, pick.checked_sub(own.len())) {
+            (_, None) => own.get(pick),
+            (Some(departed), Some(beyond @ 1..)) => departed.last.frame.past.of_lane(lane).get(beyond - 1),
+            (None, _) if heard.is_some() => None,
+            _ => return Said::Nothing,
         };
-        heard.frame.past.of_lane(lane).get(pick).map_or(Said::Unknown, |moment| Said::Rows(&moment.rows))
+        moment.map_or(Said::Unknown, |moment| Said::Rows(&moment.rows))
     }
 
-    /// For a later view, which has no frame at this place.
-    fn departure(&self, place: usize, now: Instant) -> Option<Departed> {
+    /// For a later view, which has no frame at this place, or a `new` one from a gateway that has just started.
+    fn departure(&self, place: usize, new: Option<&Heard>, now: Instant) -> Option<Departed> {
         let just_now = self.frames[place].clone().map(|last| Departed { last, at: now });
-        just_now.or_else(|| self.departed[place].clone()).filter(|it| now - it.at < REMEMBERED)
+        let is_over = |it: &Departed| new.is_none_or(|new| !new.is_from_same_start(&it.last));
+        just_now.into_iter().chain(self.departed[place].clone()).find(is_over).filter(|it| now - it.at < REMEMBERED)
     }
 
     /// The earliest [`Frame::watched`] of its frames.
     pub fn watched_until(&self) -> Option<Instant> {
         self.frames.iter().flatten().filter_map(|heard| heard.frame.watched_until()).min()
+    }
+
+    /// The latest [`Frame::restarted`] of its frames.
+    pub fn restarted_at(&self) -> Option<Instant> {
+        self.frames.iter().flatten().filter_map(|heard| heard.frame.restarted_at()).max()
     }
 
     /// Names each of its frames, for a trace.
@@ -156,15 +168,28 @@ fn is_timed(part: &Part) -> bool {
     from_children.any(|field| field.is_timed) || part.inputs.iter().any(|input| input.is_timed)
 }
 
+/// The moments that are taken from a frame. The last of a gateway that has just started shows nothing, and a departure takes its place.
+fn own_moments<'a>(heard: Option<&'a Heard>, departed: Option<&Departed>, lane: usize) -> &'a [Moment] {
+    let moments = heard.map_or(&[][..], |heard| heard.frame.past.of_lane(lane));
+    &moments[..moments.len().saturating_sub(departed.is_some().into())]
+}
+
+fn beginnings(moments: &[Moment], frame: &Frame) -> impl Iterator<Item = Instant> {
+    moments.iter().map(|moment| moment.since.time(frame.oldest))
+}
+
 fn line_up_lanes(frames: &[Option<Heard>], departed: &[Option<Departed>], part: &Part, now: Instant) -> Vec<Vec<Cut>> {
     let of_lane = |lane: usize| {
-        // A departure is the newest moment. After each frame's last comes all the time of which it says nothing.
+        // A departure is a moment of its own. After each frame's last comes all the time of which it says nothing.
         let times = |(heard, departed): (&Option<Heard>, &Option<Departed>)| {
-            let of_frame = |frame: &Frame| {
-                Vec::from_iter(frame.past.of_lane(lane).iter().map(|moment| moment.since.time(frame.oldest)))
-            };
-            let last = heard.iter().chain(departed.iter().map(|it| &it.last)).flat_map(|it| of_frame(&it.frame));
-            departed.iter().map(|it| it.at).chain(last).chain([Instant::LONG_AGO]).collect()
+            let own = own_moments(heard.as_ref(), departed.as_ref(), lane);
+            let mut times = Vec::from_iter(heard.iter().flat_map(|heard| beginnings(own, &heard.frame)));
+            if let Some(Departed { last, at }) = departed {
+                times.push(times.last().map_or(*at, |&first| first.min(*at)));
+                times.extend(beginnings(last.frame.past.of_lane(lane), &last.frame));
+            }
+            times.push(Instant::LONG_AGO);
+            times
         };
         line_up(&Vec::from_iter(frames.iter().zip(departed).map(times)), now)
     };

@@ -293,6 +293,7 @@ impl Rig {
             ramping: Default::default(),
             premature: Default::default(),
             watched: None,
+            restarted: None,
             news,
             route: host as u16,
             is_half_delivered,

@@ -379,6 +379,7 @@ fn note(words: impl IntoIterator<Item = i64>) -> Message {
         ramping: Default::default(),
         premature: Default::default(),
         watched: None,
+        restarted: None,
         news: 0,
         route: 0,
         timing_ms: 0,

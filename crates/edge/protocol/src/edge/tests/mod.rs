@@ -46,6 +46,7 @@ fn frame(id: u64, oldest: Instant, news: u32, missing: u32) -> Frame {
         ramping: Default::default(),
         premature: Default::default(),
         watched: None,
+        restarted: None,
         news,
         route: 0,
         timing_ms: 0,
