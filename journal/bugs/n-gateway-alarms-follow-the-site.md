@@ -6,7 +6,7 @@
 
 **Cause.** The alarm's key had the site in it. A gateway that nobody could ask was not among the silent, and so was taken to answer.
 
-**Fix.** The key is the gateway's name alone. The gateways of a site that no host serves count as not heard. They raise no alarm of their own, since nobody has asked them, but their site has a high one.
+**Fix.** The key is the gateway's name alone. The gateways of a site that no host serves count as not heard. [A later fix](n-gateway-lost-with-its-pole.md) gave them alarms.
 
 **Cost.** The key of such an alarm has changed in the API. Those in an earlier build's log are read as the new ones (`a_gateways_alarm_that_an_earlier_build_raised_is_the_same_alarm`).
 

@@ -60,6 +60,8 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
         gateway.inputs.iter().filter(move |(input, _)| read(input).is_none())
     });
     let silent_gateways = || site.gateways.iter().filter(|gateway| picture.is_silent(index, gateway.id));
+    let unasked =
+        gateways.iter().filter(|(it, report)| holder.is_none() && report.is_none() && !picture.is_silent(index, it.id));
     let silent = holder.iter().flat_map(|holder| silent_neighbours(picture, holder));
     Site {
         name: world.name(index),
@@ -74,6 +76,7 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
         gateways: site.gateways.len(),
         silent_gateways: itertools::sorted(silent_gateways().map(|gateway| gateway.name.to_string())).collect(),
         silent_optional_gateways: silent_gateways().filter(|gateway| gateway.is_optional()).count(),
+        unasked_gateways: itertools::sorted(unasked.map(|(gateway, _)| gateway.name.to_string())).collect(),
         missing_readings: unread.clone().count(),
         missing_optional_readings: unread.filter(|&&(_, is_optional)| is_optional).count(),
         failsafes: picture.count_setpoints(index, Source::is_failsafe),

@@ -18,6 +18,8 @@ use crate::feeders::Figures;
 const BRIEFLY_MS: i64 = 2_000;
 /// Time for an inverter to ramp, and for the program to bring a voltage down.
 const SETTLING_MS: i64 = 20_000;
+/// So many gateways that nobody can ask have an alarm each. More share one, since a blackout hides thousands.
+const MOST_UNASKED: usize = 20;
 
 #[derive(Default)]
 pub struct Findings {
@@ -50,7 +52,7 @@ impl Findings {
     }
 
     pub fn cannot_see_the_grid(&mut self) {
-        for kind in ["controller", "gateway", "failsafe", "ignoring", "voltage", "program"] {
+        for kind in ["controller", "gateway", "gateways", "failsafe", "ignoring", "voltage", "program"] {
             self.cannot_see(&[kind]);
         }
         self.cannot_see(&["historian", "fetch"]);
@@ -152,12 +154,27 @@ impl Findings {
                 );
             }
             for gateway in site.silent_gateways.iter().filter(|gateway| !optional.contains(gateway)) {
-                let feeder =
-                    gateway.split_once('/').and_then(|(table, id)| deployed.place(table, id).feeder.as_deref());
-                let message = format!("Gateway {gateway}, at site {name}, does not answer.");
-                self.add(&["gateway", gateway], Priority::High, feeder, BRIEFLY_MS, message);
+                self.of_gateway(deployed, gateway, name, "does not answer");
             }
         }
+        let unasked = sites.sites.iter().flat_map(|site| site.unasked_gateways.iter().map(|it| (it, &site.name)));
+        let unasked = Vec::from_iter(unasked.filter(|(gateway, _)| !optional.contains(gateway)));
+        if unasked.len() > MOST_UNASKED {
+            let (count, (first, _)) = (unasked.len(), unasked[0]);
+            let message =
+                format!("{count} gateways, such as {first}, are not heard, and no host is known to serve their sites.");
+            self.add(&["gateways"], Priority::High, None, BRIEFLY_MS, message);
+        } else {
+            for (gateway, site) in unasked {
+                self.of_gateway(deployed, gateway, site, "is not heard, and no host is known to serve that site");
+            }
+        }
+    }
+
+    fn of_gateway(&mut self, deployed: &Deployed, gateway: &str, site: &str, trouble: &str) {
+        let feeder = gateway.split_once('/').and_then(|(table, id)| deployed.place(table, id).feeder.as_deref());
+        let message = format!("Gateway {gateway}, at site {site}, {trouble}.");
+        self.add(&["gateway", gateway], Priority::High, feeder, BRIEFLY_MS, message);
     }
 
     /// Devices in fail-safe make one alarm for each feeder, since one silent sensor may put a thousand there.

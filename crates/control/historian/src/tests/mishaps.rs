@@ -123,6 +123,26 @@ fn a_gateways_alarm_outlasts_its_move_and_the_loss_of_its_site_and_it_is_not_the
 }
 
 #[test]
+fn a_gateway_that_is_lost_with_its_pole_raises_its_alarm_and_those_of_a_blackout_share_one() {
+    let (folder, deployed) = (TempDir::new().unwrap(), village());
+    let required = Vec::from_iter(deployed.gateways.iter().filter(|it| !it.1).map(|it| it.0.clone()));
+    let (mut book, mut now_ms) = (Book::open(&folder.path().join("log")).unwrap(), 0);
+    let mut active_with = |unasked: usize| {
+        let (mut findings, mut sites) = (Findings::default(), one_site("p1", "unreachable"));
+        sites.sites[0].unasked_gateways = required[..unasked].to_vec();
+        findings.of_sites(&deployed, &sites, &[]);
+        for _ in 0..2 {
+            now_ms += 2_000;
+            book.review(now_ms, &findings).unwrap();
+        }
+        let active = book.alarms().into_iter().filter(|it| it.cleared_ms.is_none());
+        Vec::from_iter(active.map(|it| it.condition.key.join(" ")))
+    };
+    assert_eq!(active_with(21), ["gateways"]);
+    assert_eq!(active_with(1), [format!("gateway {}", required[0])]);
+}
+
+#[test]
 fn a_gateways_alarm_that_an_earlier_build_raised_is_the_same_alarm() {
     let folder = TempDir::new().unwrap();
     let (path, mut earlier) = (folder.path().join("log"), Findings::default());

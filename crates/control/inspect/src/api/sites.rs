@@ -42,6 +42,9 @@ pub struct Site {
     /// Of the silent gateways, those that have nothing but `optional` inputs. They are no sign of trouble.
     #[serde(default)]
     pub silent_optional_gateways: usize,
+    /// If the site has no holder, its gateways that no host which answers has asked. They may be well.
+    #[serde(default)]
+    pub unasked_gateways: Vec<String>,
     /// All of them, if the site is not heard.
     pub missing_readings: usize,
     /// Of the missing readings, those that the program declares `optional`. They are no sign of trouble.

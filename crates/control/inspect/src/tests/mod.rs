@@ -145,6 +145,16 @@ fn a_site_with_no_host_is_unreachable_and_others_say_that_they_miss_it() {
 }
 
 #[test]
+fn the_gateways_of_a_site_that_nobody_serves_are_listed_as_unasked() {
+    let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
+    let before = village.site("p2", |it| it.state == SiteState::Home);
+    assert!(before.unasked_gateways.is_empty());
+    village.cut_off(&before.hosts);
+    let site = village.site("p2", |it| it.state == SiteState::Unreachable && it.unasked_gateways.len() == 2);
+    assert!(site.silent_gateways.is_empty() && site.unasked_gateways.contains(&"bus/f1b5".to_owned()));
+}
+
+#[test]
 fn a_lapse_is_shown_with_the_sites_that_are_not_heard() {
     let village = Village::start(&format!("{LIMIT} {OPTIONAL} {FEEDER_SUM}"));
     village.network().starved = Some("bus/f1b19");
