@@ -49,6 +49,8 @@ pub enum Action {
     Compile(Job),
     /// For `Controller::publish`: every slice of a saved revision.
     Publish { revision: Revision, slices: Vec<SealedSlice>, push: bool },
+    /// For `Controller::begin_canvass`: some slices of a first plan, which is not saved. They must not be handed out.
+    Canvass(Vec<SealedSlice>),
     /// For `Controller::send_to_gateways`. It may be lost.
     SendToGateways(ForGateways),
     /// To `submit`.

@@ -372,7 +372,12 @@ fn clients_leave_a_keeper_that_is_cut_off_and_with_no_other_its_answers_say_so()
 fn after_a_loss_no_answer_passes_for_current_and_no_preview_for_harmless() {
     let cluster = Cluster::running();
     let client = cluster.client(Access::Administer);
-    cluster.services.lock().unwrap().values().for_each(|service| service.observe(poletop_plan::Revision(9), None, &[]));
+    cluster
+        .services
+        .lock()
+        .unwrap()
+        .values()
+        .for_each(|service| service.observe(poletop_plan::Revision(9), None, &[], Default::default()));
     eventually(|| client.status().is_ok_and(|status| status.alarms.iter().any(|alarm| alarm.contains("LOST"))));
     eventually(|| {
         client.rows("exempt", &[]).is_ok_and(|rows| rows.not_current.is_some_and(|why| why.contains("lost")))

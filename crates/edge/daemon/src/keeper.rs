@@ -7,6 +7,7 @@ use std::sync::mpsc::{Receiver, sync_channel};
 
 use anyhow::{Context, Result};
 use mio::Waker;
+use poletop_controller::Canvass;
 use poletop_controller::inspect::{Errand, Letter};
 use poletop_plan::permit::{ForGateways, PermitRequests};
 use poletop_plan::{Contact, NodeId, Revision, SealedSlice};
@@ -28,9 +29,9 @@ pub trait Keeper: Send {
     /// The controller's `Action::PermitRequests`. If the keeper is far behind, they are dropped.
     fn deliver_permit_requests(&self, relay: NodeId, requests: PermitRequests);
 
-    /// The controller's `highest_revision_seen`, `newest_slice_seen` and `keepers`. It costs next to nothing while they stay
-    /// the same.
-    fn observe(&self, seen: Revision, newest: Option<&SealedSlice>, keepers: &[NodeId]);
+    /// The controller's `highest_revision_seen`, `newest_slice_seen`, `keepers` and `canvass`. It costs next to nothing while
+    /// they stay the same.
+    fn observe(&self, seen: Revision, newest: Option<&SealedSlice>, keepers: &[NodeId], canvass: Canvass);
 }
 
 /// What a keeper asks of the daemon.
@@ -42,6 +43,8 @@ pub enum Output {
     Contact(Contact),
     /// For `Controller::publish`.
     Publish { slices: Vec<SealedSlice>, push: bool },
+    /// For `Controller::begin_canvass`.
+    Canvass(Vec<SealedSlice>),
     /// For `Controller::send_to_gateways`.
     SendToGateways(ForGateways),
     /// For `Controller::inquire`, while an operator is looking.

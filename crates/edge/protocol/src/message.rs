@@ -137,6 +137,8 @@ pub enum SliceTalk {
     Want(Vec<SiteId>),
     /// Encoded slices that are too small to be worth a stream.
     Sent(Vec<u8>),
+    /// From a keeper's board that has no slice at all. Answered by `Have`.
+    WhatHaveYou,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

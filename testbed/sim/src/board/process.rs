@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use poletop_controller::{Action, Controller};
+use poletop_controller::{Action, Canvass, Controller};
 use poletop_keeper::{Action as KeeperAction, Keeper};
 use poletop_plan::NodeId;
 use poletop_protocol::link::MAX_DATAGRAM;
@@ -113,6 +113,8 @@ impl Board {
                 controller.newest_slice_seen(),
                 controller.keepers(),
             );
+            // A story begins with a cluster that is known to be new, so only a keeper that has restarted has to ask.
+            keeper.handle_canvass(if self.me.start == 0 { Canvass::Over } else { controller.canvass() });
             keeper.advance(now, self.clock.wall(time))
         });
         while let Some(action) = process.keeper.as_mut().and_then(|keeper| keeper.poll_action()) {
@@ -179,6 +181,7 @@ impl Board {
             KeeperAction::Publish { slices, push, .. } => {
                 controller.publish(self.clock.monotonic(around.agenda.now), slices, push);
             }
+            KeeperAction::Canvass(slices) => controller.begin_canvass(self.clock.monotonic(around.agenda.now), &slices),
             KeeperAction::SendToGateways(message) => {
                 controller.send_to_gateways(self.clock.monotonic(around.agenda.now), message);
             }

@@ -1,8 +1,9 @@
 //! What was saved stays saved, and control does not need the keepers.
 
 use poletop_record::Answer;
-use poletop_scenario::{Disk, Fault, Who};
+use poletop_scenario::{Conditions, Disk, Fault, Request, Who};
 
+use crate::outcome::Outcome;
 use crate::stage::{CUT, KILL, Stage, named, second_probe};
 
 fn stream_of_saves(length: f64) -> Stage {
@@ -25,6 +26,24 @@ fn all_keepers_lose_power_amid_saves_and_one_its_disk_and_they_return_unattended
     for disk in [Disk::Keep, Disk::Empty, Disk::Old, Disk::Corrupt] {
         let stage = stream_of_saves(25.0).fault(2.05, Fault::Kill { disk }, Who::Leader, 3.0);
         stage.fault(2.05, KILL, Who::Keepers, 3.0).play().assert_all_saved();
+    }
+}
+
+/// The first deploy is lost, which is beyond promise 3, so only the second is judged.
+#[test]
+fn a_deploy_takes_effect_though_it_comes_just_as_every_keeper_starts_with_an_empty_disk() {
+    for links in [Conditions::STANDARD, Conditions::HARSH] {
+        let mut stage = Stage::example_village("probe", 40.0);
+        stage.0.links = links;
+        let (program, grid) = (second_probe(), Some(stage.0.grid.clone()));
+        let stage = stage.fault(1.0, Fault::Kill { disk: Disk::Empty }, Who::Keepers, 1.0);
+        for Stage(scenario) in stage.ask(2.0, Request::Deploy { program, grid, leave: Default::default() }).draws(5) {
+            let record = poletop_sim::simulate(&scenario, Default::default()).unwrap();
+            let deploy = &record.operator[1];
+            assert!(matches!(deploy.answer, Answer::Saved(it) if it.0 > 1), "seed {}: {deploy:?}", scenario.seed);
+            let outcome = Outcome { verdict: poletop_verify::verify(&record), record };
+            assert_eq!(outcome.writes("edition", "f1i0").last().unwrap().value.to_string(), "222.000000");
+        }
     }
 }
 

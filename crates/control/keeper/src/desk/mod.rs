@@ -2,9 +2,10 @@
 //!
 //! A change waits in `requests`, is compiled in `judging` against the last that the leader logged, and is answered once
 //! `proposals` has seen it committed and confirmed. `publishing` hands out the slices. One job runs at a time,
-//! apart from that of a shadow program (`shadows`). `deadlines` holds back changes that must not be late, and `permits`
-//! answers gateways.
+//! apart from that of a shadow program (`shadows`). `deadlines` holds back changes that must not be late, `canvassing`
+//! holds back the first deploy, and `permits` answers gateways.
 
+mod canvassing;
 mod deadlines;
 mod directory;
 mod judging;
@@ -19,9 +20,10 @@ mod shadows;
 
 use std::time::Duration;
 
-use poletop_controller::Instant;
+use poletop_controller::{Canvass, Instant};
 use poletop_plan::Revision;
 
+use self::canvassing::FirstDeploy;
 use self::deadlines::Held;
 use self::lifetimes::Lifetimes;
 use self::permits::Permits;
@@ -48,6 +50,8 @@ pub struct Desk {
     reads: Reads,
     job: Option<(Purpose, Instant)>,
     compiled: Option<Compiled>,
+    first: Option<FirstDeploy>,
+    canvass: Canvass,
     held: Option<Held>,
     shadow: Option<ShadowJob>,
     proposals: Proposals,
@@ -81,6 +85,8 @@ impl Desk {
             reads,
             job,
             compiled,
+            first: None,
+            canvass: Canvass::default(),
             held: None,
             shadow,
             proposals,
@@ -137,11 +143,12 @@ impl Keeper {
             self.finish_job(compiled);
             return true;
         }
-        if self.release_held() || self.drop_late_request() {
+        if self.release_first_deploy() || self.release_held() || self.drop_late_request() {
             return true;
         }
         self.retry_when_due();
-        let is_idle = self.desk.job.is_none() && self.desk.held.is_none() && self.desk.proposals.has_room();
+        let is_holding = self.desk.first.is_some() || self.desk.held.is_some();
+        let is_idle = self.desk.job.is_none() && !is_holding && self.desk.proposals.has_room();
         self.begin_read()
             || self.confirm()
             || self.begin_shadow()
@@ -165,6 +172,8 @@ impl Keeper {
         {
             self.desk.requests.put_back(batch);
         }
+        let first = self.desk.first.take();
+        self.desk.requests.put_back(first.map(|first| first.batch).unwrap_or_default());
         let held = self.desk.held.take();
         self.desk.requests.put_back(held.map(|held| held.batch).unwrap_or_default());
         let shadow = self.desk.shadow.as_mut().and_then(|shadow| shadow.asked.take());
@@ -209,7 +218,7 @@ impl Keeper {
         }
         match purpose {
             Purpose::Plan(revision) => self.finish_plan(revision, result),
-            Purpose::Judge(batch) => self.log_or_hold(batch, result),
+            Purpose::Judge(batch) => self.canvass_or_log(batch, result),
             Purpose::End(facts) => self.finish_ending(facts, result),
             Purpose::Replan => self.finish_replanning(result),
             Purpose::Moot => {}

@@ -23,7 +23,7 @@ const HEAD_START: Duration = Duration::from_millis(1_200);
 /// Long enough to hear from the other keepers, if any can be heard.
 const LISTEN: Duration = Duration::from_secs(1);
 /// The controllers answer a keeper's first offer of slices with any newer that they have, in about three round trips.
-const HEARING: Duration = Duration::from_secs(1);
+pub const HEARING: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Publishing {
@@ -36,7 +36,7 @@ pub struct Publishing {
     rests_until: Option<Instant>,
     /// Since when there has been a newer revision than that of the plan.
     outdated_at: Option<Instant>,
-    /// Set with this process's first plan. It is a little later only if that plan was saved before.
+    /// Set with this process's first plan. It is a little later only if that plan was saved before, or a canvass found a loss.
     hears_until: Option<Instant>,
 }
 
@@ -50,6 +50,10 @@ impl Publishing {
         if self.sealed.is_empty() {
             self.forget();
         }
+    }
+
+    pub fn hear_controllers_from(&mut self, now: Instant) {
+        self.hears_until = Some(now + HEARING);
     }
 
     pub fn rest_after(&mut self, job_began: Instant, now: Instant) {

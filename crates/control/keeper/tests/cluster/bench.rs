@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_controller::Instant;
+use poletop_controller::{Canvass, Instant};
 use poletop_keeper::{Action, Answer, Config, Job, Keeper, Role, Snapshot, Ticket, Unavailable};
 use poletop_plan::permit::ForGateways;
 use poletop_plan::{Contact, NodeId, Revision, SealedSlice};
@@ -91,6 +91,8 @@ pub struct Cluster {
     pub compile_time: Duration,
     /// Until then no keeper hears what the controllers have seen.
     pub unheard_until: Duration,
+    /// How the witnesses of a first deploy are doing until then.
+    pub canvass: Canvass,
     /// Each revision's slices, and when the leader first pushed them.
     pub plans: BTreeMap<Revision, Vec<SealedSlice>>,
     pub pushes: Vec<(Duration, usize, Revision)>,
@@ -118,7 +120,7 @@ impl Cluster {
         let mut cluster = Cluster {
             now, random, boards, links, cuts, first_keepers: keepers, plans, pushes, answers, reads, requests, alarms,
             messages, bytes, events, scheduled, link_free_at, compile_time, planner: Default::default(), for_gateways: Vec::new(),
-            unheard_until: Duration::ZERO,
+            unheard_until: Duration::ZERO, canvass: Canvass::Silent,
         };
         cluster.start(0..NAMES.len());
         cluster
@@ -228,6 +230,7 @@ impl Cluster {
         let board = &mut self.boards[at];
         let Some(keeper) = board.keeper.as_mut().filter(|_| self.now >= board.paused_until) else { return };
         keeper.handle_controller(seen, newest, &board.slice_keepers);
+        keeper.handle_canvass(if self.now < self.unheard_until { self.canvass } else { Canvass::Over });
         keeper.handle_archived(if board.lacks_archive { Revision(0) } else { keeper.history_begins() });
         let wake_at = keeper.advance(now, wall).map(|next| self.now + (next - now));
         let actions: Vec<Action> = std::iter::from_fn(|| keeper.poll_action()).collect();
@@ -242,7 +245,7 @@ impl Cluster {
         let (soon, boot) = (self.now + Duration::from_millis(self.random.u64(1..20)), Some(self.boards[at].boots));
         match action {
             Action::Send { to, bytes } => self.send(at, to, bytes),
-            Action::Contact(_) | Action::Archive(_) => {}
+            Action::Contact(_) | Action::Archive(_) | Action::Canvass(_) => {}
             Action::Write { record, replace } => {
                 assert!(self.boards[at].writing.replace((record, replace)).is_none(), "two writes at once");
                 self.schedule(soon, at, boot, Event::Written);

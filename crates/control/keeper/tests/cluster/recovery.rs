@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use poletop_controller::Canvass;
 use poletop_keeper::{Answer, Change, Request, Role, Ticket};
 use poletop_plan::Revision;
 
@@ -418,16 +419,29 @@ fn a_slice_carries_the_very_statement_that_the_administrator_signed() {
 }
 
 #[test]
-#[should_panic(expected = "it was called saved")]
-fn known_issue_keepers_whose_disks_are_all_empty_hear_of_the_loss_before_they_save_a_deploy() {
-    let mut cluster = Cluster::of(3);
-    cluster.save(put(LOW));
-    cluster.crash(0..3);
-    cluster.boards.iter_mut().for_each(|board| board.disk.clear());
-    cluster.plans.retain(|&revision, _| revision > Revision(1));
-    cluster.run_for(seconds(1));
-    cluster.unheard_until = cluster.now + seconds(1);
-    cluster.start(0..3);
-    let revision = cluster.save(Change::deploy(Some(program("again.rules", CURTAIL)), Some(&grid())));
-    assert!(revision > 2, "it was called saved, as revision {revision}");
+fn keepers_whose_disks_are_all_empty_hear_of_the_loss_before_they_save_a_deploy() {
+    for (canvass, unheard_s) in [(Canvass::Silent, 1), (Canvass::Answering, 4)] {
+        let mut cluster = Cluster::of(3);
+        cluster.save(put(LOW));
+        cluster.crash(0..3);
+        cluster.boards.iter_mut().for_each(|board| board.disk.clear());
+        cluster.plans.retain(|&revision, _| revision > Revision(1));
+        cluster.run_for(seconds(1));
+        (cluster.canvass, cluster.unheard_until) = (canvass, cluster.now + seconds(unheard_s));
+        cluster.start(0..3);
+        let revision = cluster.save(Change::deploy(Some(program("again.rules", CURTAIL)), Some(&grid())));
+        assert!(revision > 2, "it was called saved, as revision {revision}");
+    }
+}
+
+#[test]
+fn a_first_deploy_waits_only_so_long_for_controllers_that_do_not_answer() {
+    for (canvass, most_s) in [(Canvass::Over, 1), (Canvass::Silent, 2), (Canvass::Answering, 5)] {
+        let mut cluster = Cluster::boot(3, STANDARD, 1);
+        (cluster.canvass, cluster.unheard_until) = (canvass, Duration::MAX);
+        cluster.settle(3);
+        let began = cluster.now;
+        assert_eq!(cluster.save(Change::deploy(Some(program("first.rules", CURTAIL)), Some(&grid()))), 1);
+        assert!(cluster.now - began < seconds(most_s), "{canvass:?}");
+    }
 }

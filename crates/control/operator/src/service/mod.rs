@@ -35,6 +35,7 @@ pub use self::server::Server;
 use anyhow::Context;
 pub use compiler::{Limits, serve_as_compiler};
 pub use console::ConsoleFile;
+use poletop_controller::Canvass;
 use poletop_controller::inspect::Letter;
 use poletop_edge::keeper::Keeper;
 pub use poletop_edge::keeper::Output;
@@ -67,7 +68,7 @@ pub struct ServiceConfig {
 /// No method waits. Dropping it stops the service.
 pub struct Service {
     inputs: SyncSender<Input>,
-    observed: Mutex<(Revision, Vec<NodeId>)>,
+    observed: Mutex<(Revision, Vec<NodeId>, Canvass)>,
     worker: Option<JoinHandle<()>>,
 }
 
@@ -112,15 +113,15 @@ impl Keeper for Service {
         self.inputs.try_send(Input::PermitRequests { relay, requests }).ok();
     }
 
-    fn observe(&self, seen: Revision, newest: Option<&SealedSlice>, keepers: &[NodeId]) {
+    fn observe(&self, seen: Revision, newest: Option<&SealedSlice>, keepers: &[NodeId], canvass: Canvass) {
         if let Ok(mut observed) = self.observed.lock()
-            && (observed.0, &observed.1[..]) != (seen, keepers)
+            && (observed.0, &observed.1[..], observed.2) != (seen, keepers, canvass)
             && self
                 .inputs
-                .try_send(Input::Controller { seen, newest: newest.cloned(), keepers: keepers.to_vec() })
+                .try_send(Input::Controller { seen, newest: newest.cloned(), keepers: keepers.to_vec(), canvass })
                 .is_ok()
         {
-            *observed = (seen, keepers.to_vec());
+            *observed = (seen, keepers.to_vec(), canvass);
         }
     }
 }

@@ -8,8 +8,8 @@ use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::{self, Duration, SystemTime};
 use std::{io, thread};
 
-use poletop_controller::Instant;
 use poletop_controller::inspect::{Errand, Letter};
+use poletop_controller::{Canvass, Instant};
 use poletop_keeper::{
     Action, Answer, Compiled, Config, Job, Keeper, Record, Request, Snapshot, Status, Ticket, Unavailable,
 };
@@ -38,6 +38,7 @@ pub enum Input {
         seen: Revision,
         newest: Option<SealedSlice>,
         keepers: Vec<NodeId>,
+        canvass: Canvass,
     },
     Compiled(Compiled),
     Change(Box<Asked>),
@@ -189,8 +190,9 @@ impl Worker {
                 Message::decode(&bytes).into_iter().for_each(|message| self.take_archive_message(from, message));
             }
             Input::Message { from, bytes } => self.keeper.handle_message(from, bytes),
-            Input::Controller { seen, newest, keepers } => {
-                self.keeper.handle_controller(seen, newest.as_ref(), &keepers)
+            Input::Controller { seen, newest, keepers, canvass } => {
+                self.keeper.handle_controller(seen, newest.as_ref(), &keepers);
+                self.keeper.handle_canvass(canvass);
             }
             Input::Compiled(compiled) => self.keeper.handle_compiled(compiled),
             Input::Change(asked) => self.take_change(*asked),
@@ -261,6 +263,7 @@ impl Worker {
             Action::Send { to, bytes } => (self.output)(Output::Send { to, bytes }),
             Action::Contact(contact) => (self.output)(Output::Contact(contact)),
             Action::Publish { slices, push, .. } => (self.output)(Output::Publish { slices, push }),
+            Action::Canvass(slices) => (self.output)(Output::Canvass(slices)),
             Action::SendToGateways(message) => (self.output)(Output::SendToGateways(message)),
             Action::Alarm(alarm) => (self.output)(Output::Alarm(alarm)),
             // An error comes up again at the next write, which must not take unarchived records off the disk.

@@ -4,6 +4,7 @@
 //! sealed and only ever replaced by newer ones, so it is safe to take one from anybody, in any order.
 
 mod awaited;
+mod canvass;
 mod forks;
 mod sources;
 #[cfg(test)]
@@ -13,6 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use awaited::Awaited;
+pub use canvass::Canvass;
+use canvass::Witnesses;
 use forks::Forks;
 use poletop_plan::{Label, NodeId, Revision, Revocations, SealedSlice, SiteId, Slice};
 use poletop_protocol::edge::Post;
@@ -54,6 +57,7 @@ pub struct Stock {
     pub sources: Sources,
     awaited: Awaited,
     forks: Forks,
+    witnesses: Option<Witnesses>,
     /// What was said of each slice that was lately sent, to whom, and until when it is not sent again.
     granted: BTreeMap<(NodeId, (SiteId, Revision)), (Offer, Instant)>,
     offers: BTreeMap<NodeId, Vec<Offer>>,
@@ -106,6 +110,7 @@ impl Stock {
             sources,
             awaited: Awaited::default(),
             forks: Forks::default(),
+            witnesses: None,
             granted: BTreeMap::new(),
             offers: BTreeMap::new(),
             outbox: BTreeMap::new(),
@@ -211,6 +216,8 @@ impl Stock {
         self.hear_offers(from, &offers, true, out);
         if let Some(&newest) = theirs.iter().max_by_key(|had| had.1) {
             self.hear_newest(from, newest, out);
+        } else if let Some(witnesses) = &mut self.witnesses {
+            witnesses.awaited.remove(&from);
         }
         let theirs: BTreeMap<_, _> = theirs.into_iter().collect();
         let ours = self.meant_for(from);
@@ -276,10 +283,14 @@ impl Stock {
         if self.sources.is_worth_asking_at_once(peer) {
             self.poll(peer, out);
         }
+        self.ask_witnesses(|witness| witness == peer, out);
     }
 
     pub fn advance(&mut self, out: &mut Outside) {
         self.awaited.ask(out);
+        if out.round.is_some() {
+            self.ask_witnesses(|_| true, out);
+        }
         if is_time_to_remind(out) {
             self.remind(out.me);
         }

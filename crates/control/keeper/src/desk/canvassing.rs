@@ -1,0 +1,65 @@
+//! A deploy that would be the cluster's first is held back until some of its controllers have been asked for their slices.
+//!
+//! If one has any, it is not the first: every keeper's disk has been lost. Saved as revision 1, it would never take effect.
+
+use std::time::Duration;
+
+use poletop_controller::{Canvass, Instant};
+use poletop_plan::Revision;
+
+use super::publishing::HEARING;
+use super::requests::Asked;
+use crate::job::Product;
+use crate::{Action, Keeper};
+
+/// Enough for some to be up if any great part of the grid is, and too few for their handshakes to matter.
+const WITNESSES: usize = 16;
+/// For a witness that is there to show its slice, over a harsh link too. One that lies can delay the deploy no longer.
+const LONGEST_HEARING: Duration = Duration::from_secs(4);
+
+pub struct FirstDeploy {
+    pub batch: Vec<Asked>,
+    product: Product,
+    since: Instant,
+}
+
+impl Keeper {
+    /// What `Controller::canvass` says. It must not come before the [`Keeper::handle_controller`] of the same moment.
+    pub fn handle_canvass(&mut self, canvass: Canvass) {
+        self.desk.canvass = canvass;
+    }
+
+    pub(super) fn canvass_or_log(&mut self, batch: Vec<Asked>, result: Result<Product, String>) {
+        let is_first = self.ahead().content.planned == Revision(0) && self.ahead().loss.is_none();
+        match result {
+            Ok(product) if is_first && product.slices.is_some() => {
+                if self.desk.canvass != Canvass::Over {
+                    // An id is a hash, so these are from all over the grid.
+                    let mut slices = Vec::from_iter(product.slices.iter().flat_map(|slices| slices.iter()));
+                    slices.sort_by_key(|slice| slice.label.site);
+                    self.actions.push_back(Action::Canvass(slices.into_iter().take(WITNESSES).cloned().collect()));
+                }
+                self.desk.first = Some(FirstDeploy { batch, product, since: self.now });
+            }
+            result => self.log_or_hold(batch, result),
+        }
+    }
+
+    pub(super) fn release_first_deploy(&mut self) -> bool {
+        let is_lost = self.lacks_what_was_seen();
+        let wait = match self.desk.canvass {
+            Canvass::Silent => HEARING,
+            Canvass::Answering => LONGEST_HEARING,
+            Canvass::Over => Duration::ZERO,
+        };
+        let Some(first) = self.desk.first.take_if(|it| is_lost || self.now - it.since >= wait) else { return false };
+        if is_lost {
+            // It is judged again after the loss is logged, and after other slices have had time to show what was revoked.
+            self.desk.requests.put_back(first.batch);
+            self.desk.publishing.hear_controllers_from(self.now);
+        } else {
+            self.log_or_hold(first.batch, Ok(first.product));
+        }
+        true
+    }
+}
