@@ -19,7 +19,7 @@ use crate::store::{DeviceRow, Store, Time};
 use crate::{Shared, lock, now_ms};
 
 const CURSORS: &str = "cursors.json";
-/// The minute of the batch that is being stored, until the cursors have it.
+/// The minute of the batch that is being stored and how many it had before, until the cursors have that batch.
 const STORING: &str = "storing.json";
 /// It bounds what a keeper holds in memory for one question.
 const GATEWAYS_IN_A_QUESTION: usize = 2_000;
@@ -63,12 +63,14 @@ impl Uncollected {
 /// gateway may have been told another time meanwhile, and they would then be stored under another minute too.
 pub fn recall_cursors(store: &Store) -> Cursors {
     let mut cursors: Cursors = store.recall(CURSORS);
-    let names = store.recall::<Option<i64>>(STORING).and_then(|time| store.names_at(Time(time)).ok());
-    let last = names.and_then(|mut names| store.read::<DeviceRow>(names.pop()?).ok());
-    for row in last.into_iter().flatten() {
+    let Some((time, before)) = store.recall::<Option<(i64, usize)>>(STORING) else { return cursors };
+    let stored = store.names_at(Time(time)).ok().and_then(|names| store.read::<DeviceRow>(*names.get(before)?).ok());
+    for row in stored.into_iter().flatten() {
         let (stored, cursor) = ([row.boot as u32, row.period as u32], cursors.entry(row.gateway).or_default());
         *cursor = if cursor[0] == stored[0] { stored.max(*cursor) } else { stored };
     }
+    // The next batch takes the place of this one in the note.
+    store.remember(CURSORS, &cursors).ok();
     cursors
 }
 
@@ -212,14 +214,14 @@ pub fn save(
 ) -> Result<()> {
     let reached: Vec<_> = collected.iter().map(|it| (it.gateway.to_string(), [it.page.boot, it.number])).collect();
     // The cursors on the disk may have been lost.
-    let mut metered = Metered::default();
-    for name in store.names_at(time)? {
+    let (mut metered, earlier) = (Metered::default(), store.names_at(time)?);
+    for &name in &earlier {
         let rows = store.read::<DeviceRow>(name)?.into_iter().inspect(|row| metered.add(row));
         let stored: BTreeSet<_> = rows.map(|it| (it.gateway, it.boot, it.period)).collect();
         collected.retain(|it| !stored.contains(&(it.gateway.to_string(), it.page.boot.into(), it.number.into())));
     }
     if !collected.is_empty() {
-        store.remember(STORING, &Some(time.0))?;
+        store.remember(STORING, &Some((time.0, earlier.len())))?;
         add_batch(store, time, collected, (newest, in_force), &unbuilt(newest, cursors), metered)?;
     }
     cursors.extend(reached);

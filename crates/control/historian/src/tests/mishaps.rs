@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use super::*;
+use crate::minute::Collected;
 
 /// Calls `check` with each of the file's bits wrong in turn, and then with it a byte short.
 fn with_each_damage(path: &Path, check: impl Fn()) {
@@ -97,6 +98,36 @@ fn a_calendar_that_is_far_ahead_removes_only_what_later_dates_have_replaced() {
     assert_eq!(energy_after(NOON + 365 * DAY), 150);
     record_on("2027-01-07");
     assert_eq!([NOON + 2 * DAY, NOON + 3 * DAY].map(energy_after), [150, 0]);
+}
+
+/// Saves a gateway's period of this boot and number under a minute. A folder in the place of a draft stops that as a crash would.
+fn save_until(draft: &Path, store: &Store, (gateway, boot, number): (&str, u32, u32), minute: i64) {
+    let mut page = Page { boot, ..page(number, false) };
+    let (bytes, deployed, mut cursors) = (page.periods.remove(0), village(), crate::collect::recall_cursors(store));
+    let period = Collected { gateway: gateway.into(), page: Arc::new(page), number, bytes, is_aligned: true };
+    fs::create_dir_all(draft).unwrap();
+    let saved = save(store, Time(NOON + minute * MINUTE), vec![period], (&deployed, None), &mut cursors);
+    assert_eq!(saved.is_ok(), draft.ends_with("nothing"));
+    fs::remove_dir(draft).unwrap();
+}
+
+#[test]
+fn a_crash_before_a_late_batch_is_stored_takes_no_cursor_back_to_an_earlier_boot() {
+    let folder = TempDir::new().unwrap();
+    let (store, at) = (store(&folder), |draft: &str| folder.path().join(draft));
+    save_until(&at("nothing"), &store, ("bus/f1b1", 9, 1), 0);
+    save_until(&at("nothing"), &store, ("bus/f1b1", 10, 1), 1);
+    save_until(&at(&format!("pages/{}-1.draft", NOON / 1_000)), &store, ("bus/f1b2", 5, 1), 0);
+    assert_eq!(crate::collect::recall_cursors(&store), Cursors::from([("bus/f1b1".to_owned(), [10, 1])]));
+}
+
+#[test]
+fn a_second_crash_does_not_forget_the_batch_that_the_first_left_without_its_cursors() {
+    let folder = TempDir::new().unwrap();
+    let (store, at) = (store(&folder), |draft: &str| folder.path().join(draft));
+    save_until(&at("cursors.draft"), &store, ("bus/f1b1", 9, 1), 0);
+    save_until(&at(&format!("pages/{}-0.draft", (NOON + MINUTE) / 1_000)), &store, ("bus/f1b1", 9, 2), 1);
+    assert_eq!(crate::collect::recall_cursors(&store), Cursors::from([("bus/f1b1".to_owned(), [9, 1])]));
 }
 
 /// A look at one site, at which bus/f1b1 is silent if anyone has asked it.
