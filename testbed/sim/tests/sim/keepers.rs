@@ -32,12 +32,12 @@ fn all_keepers_lose_power_amid_saves_and_one_its_disk_and_they_return_unattended
 /// The first deploy is lost, which is beyond promise 3, so only the second is judged.
 #[test]
 fn a_deploy_takes_effect_though_it_comes_just_as_every_keeper_starts_with_an_empty_disk() {
-    for links in [Conditions::STANDARD, Conditions::HARSH] {
-        let mut stage = Stage::example_village("probe", 40.0);
+    for links in [Conditions::default(), Conditions::STANDARD, Conditions::HARSH] {
+        let mut stage = Stage::example_village("probe", 25.0);
         stage.0.links = links;
         let (program, grid) = (second_probe(), Some(stage.0.grid.clone()));
-        let stage = stage.fault(1.0, Fault::Kill { disk: Disk::Empty }, Who::Keepers, 1.0);
-        for Stage(scenario) in stage.ask(2.0, Request::Deploy { program, grid, leave: Default::default() }).draws(5) {
+        let stage = stage.fault(1.0, Fault::Kill { disk: Disk::Empty }, Who::Keepers, 0.2);
+        for Stage(scenario) in stage.ask(1.2, Request::Deploy { program, grid, leave: Default::default() }).draws(3) {
             let record = poletop_sim::simulate(&scenario, Default::default()).unwrap();
             let deploy = &record.operator[1];
             assert!(matches!(deploy.answer, Answer::Saved(it) if it.0 > 1), "seed {}: {deploy:?}", scenario.seed);
