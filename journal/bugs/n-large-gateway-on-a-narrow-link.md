@@ -19,6 +19,7 @@ In three runs of 160 s with 1,200 inverters on 128 kbit/s, debug builds recorded
 
 **Open.** A report of the present that takes over 3.5 s even when it is deflated is not waited for, so that gateway is shown as not heard (`known_issue_a_report_that_takes_many_seconds_on_its_link_is_heard`).
 It is not kept for the next look as a page is, since its readings would by then be several times as old as control allows. A longer wait would hold up every look at that site. Left to try: asking for some of its devices at a time.
+That has not been tried. The link would carry no more, so each look would have only some of the devices, and every view and alarm would need to show the others as not yet asked.
 
 **Test.** `a_long_report_gets_through_a_narrow_link_that_drops_the_end_of_every_burst` and `a_gateway_is_not_given_up_while_its_report_is_coming`.
 Then `a_page_that_takes_many_seconds_on_its_link_is_fetched_and_each_reply_is_in_time` and `a_page_that_is_under_way_is_asked_for_again_in_the_same_round`.
