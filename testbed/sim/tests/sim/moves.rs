@@ -62,6 +62,19 @@ fn known_issue_e10_no_failsafe_comes_out_of_order_from_an_old_disk() {
     assert_eq!(late_failsafes_after_a_move(Disk::Old), 0, "it writes after the new gateway");
 }
 
+/// The poles that host its site are restored from before the move, and it reaches only those. See E10 in the journal.
+#[test]
+fn an_old_gateway_with_an_empty_disk_writes_nothing_among_hosts_that_are_restored_from_before_a_move() {
+    let stage = moving_an_inverter(10.0);
+    let (poles, others): (Vec<_>, Vec<_>) = stage.hosts("p2").into_iter().partition(|host| host.starts_with('p'));
+    assert!(poles.len() >= 2, "{poles:?}, {others:?}");
+    let stage =
+        stage.fault(5.0, Fault::Kill { disk: Disk::Old }, named(&poles), 0.5).fault(5.0, CUT, named(&poles), 4.0);
+    let stage = stage.fault(5.0, KILL, Who::Keepers, 4.0);
+    let outcome = with_fault(stage, 5.0, Fault::Kill { disk: Disk::Empty }, 0.5).play();
+    assert_eq!(outcome.verdict.late_failsafes, 0);
+}
+
 #[test]
 fn a_device_is_moved_on_removed_and_put_back_while_its_first_gateway_is_paused() {
     let stage = moving_an_inverter(9.0);
