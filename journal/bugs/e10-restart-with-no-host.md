@@ -32,7 +32,11 @@ promise 4 forbids it in the second. Only equipment that remembers revisions can 
 
 So a gateway chooses by which run is likelier. If its disk or its hosts name the device it writes, and if not it does not, since a new gateway also has an empty disk while its device is held.
 `known_issue_e10_a_start_with_a_disk_from_before_a_move_and_no_leader_writes_nothing` and `known_issue_e10_a_start_with_an_empty_disk_no_leader_and_hosts_that_have_restarted_writes_the_failsafe` are expected to fail.
-The hosts could keep the claim on their disks, which would leave only a gateway whose hosts had lost those too. That has not been written.
+
+**Tried: claims on the hosts' disks.** Each host stored its claims whenever one changed, and read them at its start. In the simulator a gateway with an empty disk and no leader then wrote its fail-safes after its hosts had restarted too.
+But when two of those hosts were restored from before a move, it wrote them after the new gateway, which it does not today. So the change was not kept, since it made two writers where there had been one.
+`an_old_gateway_with_an_empty_disk_writes_nothing_among_hosts_that_are_restored_from_before_a_move` fails with it, and passes without. Deriving the claim from the stored slices would be worse, since a slice also names a device that is still held.
+No record on a disk can do better. A disk from before the move is, byte for byte, the sound disk of a run with no move, and any disks but one keeper's may be old at once. A claim in memory at least cannot be restored.
 
 **Test.** `a_start_with_no_permit_writes_the_failsafe_once_with_no_version` in the gateway, and two tests of `an_unnumbered_failsafe` in the drivers.
 The first case now passes. The later fix has `with_no_permit_an_inverter_gets_its_failsafe_whenever…` in the drivers, and
