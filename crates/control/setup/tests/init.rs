@@ -260,6 +260,19 @@ fn what_was_set_by_hand_at_a_new_gateway_stays_when_the_device_comes() {
 }
 
 #[test]
+fn a_gateway_that_loses_its_last_row_lists_that_device_no_more() {
+    let (_folder, out) = scratch();
+    let first_has = |inverters: &str| {
+        init_with(&out, &[("bus", "id,controller b1,p"), ("inverter", &format!("id,bus,sunspec,gateway {inverters}"))])
+            .unwrap();
+        Vec::from_iter(gateway_of(&out, "g1").sunspec.into_iter().map(|it| it.device))
+    };
+    assert_eq!(first_has("i1,b1,one:502,g1"), ["inverter/i1"]);
+    assert_eq!(first_has("i1,b1,one:502,g2"), [""; 0]);
+    assert_eq!(first_has("i1,b1,one:502,g2 i2,b1,two:502,g1"), ["inverter/i2"]);
+}
+
+#[test]
 fn what_was_set_by_hand_follows_a_device_back_to_a_gateway_that_the_grid_had_dropped() {
     let (_folder, out) = scratch();
     let behind = |gateway: &str| {

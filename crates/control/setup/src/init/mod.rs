@@ -9,7 +9,7 @@ mod gateways;
 mod layout;
 mod writer;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -83,6 +83,8 @@ pub fn init(
     }
     let departed = writer.departed(before.values(), &gateways)?;
     gateways.par_iter().try_for_each(|gateway| writer.gateway(gateway, before.get(&gateway.name), &departed))?;
+    let planned = HashSet::<_>::from_iter(gateways.iter().map(|gateway| &gateway.name));
+    before.values().filter(|it| !planned.contains(&it.name)).try_for_each(|it| writer.dropped_gateway(it))?;
     writer.operators(&membership)?;
     let grid = with_addresses(grid, placed.iter().map(|at| at.peers.known_as.as_str()))?;
     replace_grid(&grid, &out.grid()).with_context(|| format!("cannot write {}", out.grid().display()))?;

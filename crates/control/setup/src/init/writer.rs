@@ -112,6 +112,18 @@ impl Writer<'_> {
         if earlier.as_ref() == Some(&config) { Ok(()) } else { config.save(&path) }
     }
 
+    /// What the last grid gave it must go now, since a later run would take that for added by hand.
+    pub fn dropped_gateway(&self, before: &GatewayPlan) -> Result<()> {
+        let path = self.out.gateway_config(&before.name);
+        if before.needs_socket() || !path.exists() {
+            return Ok(());
+        }
+        let mut config = gateway::Config::read(&path)?;
+        equipment::update(&mut config.sunspec, Some(&before.sunspec), &[], &Departed::default());
+        equipment::update(&mut config.modbus, Some(&before.modbus), &[], &Departed::default());
+        config.save(&path)
+    }
+
     fn new_gateway_config(&self, plan: &GatewayPlan) -> Result<gateway::Config> {
         Ok(gateway::Config {
             credentials: layout::CREDENTIALS.into(),
