@@ -16,4 +16,8 @@ Now only a gateway clears it, when its driver finds that the place is the same. 
 
 **Cost.** The keepers' log has a new kind of entry. A switch that is removed, and put back at another address, gets its command again though it is the same switch. So does one that is put back, and moved to another address before any gateway has served it.
 
+**Open.** A tester dropped the output, moved the switch, gave it a new address at its new gateway, and restored the output. Nothing was sent, since a gateway learns a moved switch's place only when it takes up the command.
+No fix has been tried. The driver could report each write-only place as soon as it is configured, but a mistyped address that is then corrected would give the same switch its command twice.
+`known_issue_a_switch_that_is_moved_and_then_replaced_while_it_has_no_command_gets_the_next` is expected to fail.
+
 **Test.** `the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_at_their_place`, and `a_command_that_the_keepers_hear_of_after_its_device_was_removed_counts_only_at_its_place`. The driver has `a_command_from_an_earlier_start_goes_only_to_equipment_that_has_not_had_it`.

@@ -255,6 +255,22 @@ fn a_command_from_an_earlier_start_goes_only_to_equipment_that_has_not_had_it() 
     assert_eq!([third.written(PULSE), third.written(CLOSE)], [[1]; 2]);
 }
 
+/// The record is another gateway's, and so has no place.
+#[test]
+#[should_panic(expected = "it is taken for the switch that was moved")]
+fn known_issue_a_switch_that_is_moved_and_then_replaced_while_it_has_no_command_gets_the_next() {
+    let [moved, replacement] = [(); 2].map(|()| Device::over_tcp());
+    let mut gateway = Gateway::start(&moved.mapped("a", "timeout_ms = 600000"));
+    gateway.await_more("a", 1);
+    gateway.reconfigure(&replacement.mapped("a", "timeout_ms = 600000"));
+    let earlier = poletop_plan::write::Sending { delivery: poletop_plan::write::Delivery::Acknowledged, place: None };
+    let mut write = command("a", "pulse", 1.0, LONG, true);
+    write.hold.iter_mut().for_each(|hold| hold.earlier = Some(earlier));
+    gateway.drivers.write(write);
+    assert!(gateway.drivers.flush(LONG));
+    assert_eq!(replacement.written(PULSE), [1], "it is taken for the switch that was moved");
+}
+
 #[test]
 fn a_command_reaches_a_device_that_hangs_up_after_refusing_a_read() {
     let device = Device::over_tcp();
