@@ -57,7 +57,8 @@ A gateway that is pinged by the host that serves it now pings its other hosts, w
 `known_issue_a_gateway_whose_clock_has_stood_still_and_that_hears_no_host_ends_its_leases`. The equipment's own timer has ended them meanwhile, but the driver puts the value back.
 And a datagram that is sent before those pings are answered, and is held up for as long as the clock stood still, shows no leap, if no later one of its sender overtakes it:
 `known_issue_a_datagram_that_is_held_up_for_as_long_as_a_clock_stood_still_looks_no_younger`. No margin can cover that, since the pause may be of any length. Two other peers cover it, if they show a loss of over 200 ms and over a round trip, within 2 s of each other.
-Seed 25002288, in which every keeper's clock stood still while all links to gateways were slow, still breaks promise 2 by 0.7 s.
+In seed 25002288 every keeper's clock stood still while all links to gateways were slow. On 8a4775ea it broke promise 2 in all of 40 draws, by up to 0.7 s. On ac7a695e the seed passes. Of 400 draws, one broke promise 2 by 11 ms,
+and in one the rules could give a `hold` output no value for 0.2 s, ten seconds after the faults. Neither was traced, nor was the change that cured the rest.
 
 The rules for lost time also have a price, which a tester found. When one pole's clock stood still for 0.6 s, its gateways lapsed a second or two later in 10 rounds of 27:
 `known_issue_a_pole_whose_clock_stands_still_for_a_moment_costs_no_failsafe`. Nothing stale is served. By reading, the pole adds the lost time to a frame only as it sends it, and so goes by younger dates in calling for renewals.

@@ -40,6 +40,8 @@ a quarter of a second on standard links, and mostly passes while it waits for it
 That allowance rested on measured round trips. The outside check then saw `for 2 s` come true after 1.75 s, in a spell that began 0.1 s after long links had become quick. A link in that state makes readings seem older for a second or so, while its round trip has already fallen. No reading is dated too early by more
 than the age that its answer seems to have, so the timer now allows for that if it is more, and takes the least that any whole answer of the spell allows. That cause was found by reading. The early end was seen once, and came
 back neither in simulation nor in 16 such changes of links on real processes, with or without the fix. The test, `a_timer_allows_for_as_much_dating_error_as_its_answers_are_old`, gives a gateway such answers directly.
+A later sweep did not confirm that cause either. In 300 simulated runs, long links became quick from 1 s before a spell to 0.5 s into it, and no timer ended early with the fix or without it. Nor did any end early, or run across a dip of 0.3 s, in over 1,000 runs
+with random slow and reordering links, cuts, failovers, restarts, facts and deploys. So the early end on real processes may have had another cause.
 
 The tester also timed a sum of 200 noisy inverters behind one gateway, whose past collapsed a link of 256 kbit/s with 3% loss. The cost model did not count what gateways send for timers. It now does, so
 such a deploy is refused if the controller's link is declared: `the_past_that_gateways_send_for_a_timer_counts_against_their_controllers_link`.

@@ -56,3 +56,22 @@ fn a_gateway_that_is_waiting_checks_in_seldom_if_either_end_is_behind() {
     let [usual, behind, host_behind] = [check_ins(false, false), check_ins(true, false), check_ins(false, true)];
     assert!(usual >= 4 && behind <= 2 && host_behind <= 2, "{usual}, {behind} and {host_behind}");
 }
+
+/// The hosts are behind for a moment as the gateway starts, and its first request for a permit comes to nothing.
+#[test]
+#[should_panic(expected = "it had no permit a second after its hosts had caught up")]
+fn known_issue_a_gateway_soon_has_its_permit_once_a_host_that_was_behind_has_caught_up() {
+    let has_a_permit = |were_behind| {
+        let mut rig = Rig::new(Plan::new(1, [leased("limit", 1.5)]));
+        (rig.keepers.has_leader, rig.keepers.last_granted) = (false, None);
+        rig.hosts.iter_mut().for_each(|host| host.is_strained = were_behind);
+        rig.restart(rig.disk.clone());
+        rig.wait(TICK);
+        rig.keepers.has_leader = true;
+        rig.hosts.iter_mut().for_each(|host| host.is_strained = false);
+        rig.wait(TICK * 5);
+        rig.keepers.last_granted.is_some()
+    };
+    assert!(has_a_permit(false));
+    assert!(has_a_permit(true), "it had no permit a second after its hosts had caught up");
+}
