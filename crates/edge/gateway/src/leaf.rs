@@ -257,7 +257,9 @@ impl Leaf {
         for (place, ((output, &port), command)) in self.duty.outputs.iter().zip(&self.ports).zip(commands).enumerate() {
             let spell = output.kind.is_timer().then(|| *spells.next()?).flatten();
             // It rests on a timer that is about to start again, so it may confirm the last command and change nothing.
-            let last = devices.outputs.port(port).obeyed.as_ref();
+            let Port { obeyed: last, basis, .. } = devices.outputs.port(port);
+            let has_lapsed = matches!(output.kind, OutputKind::Leased { .. }) && basis.expires <= out.now;
+            let last = last.as_ref().filter(|_| !has_lapsed);
             if frame.premature.has(place) && last.is_none_or(|last| last.command != command) {
                 self.awaits_all = self.awaits_all.or(Some(out.now));
                 continue;

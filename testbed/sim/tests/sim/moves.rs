@@ -128,3 +128,28 @@ fn it_does_so_when_the_keepers_have_restarted_since_its_last_search() {
         assert!(served < 18.0, "{served}, with {restarted:?} restarted");
     }
 }
+
+/// The poles compute something of their own, and so add what they lack to what their parent does.
+#[test]
+fn a_bus_that_is_given_to_a_pole_with_a_dead_gateway_does_not_fail_safe() {
+    let mut stage = Stage::village("probe", 14.0);
+    stage.0.program.text = "
+        table feeder(id; controller) at controller.
+        table bus(id; feeder, controller) at controller.
+        table inverter(id; bus) at bus.
+        input stamp(inverter; at_s: number) at inverter optional.
+        input voltage(bus; pu: number) at bus.
+        output seen(inverter; n: number) at inverter.
+        failsafe seen(I, -1) if inverter(I, _).
+        total(count) if stamp(_, _).
+        seen(I, N + floor(V / 9)) if total(N), voltage(B, V), inverter(I, B)."
+        .into();
+    let moved = edited(&stage.0.grid, "bus", "f1b9,f1,p3,", "f1b9,f1,p2,");
+    let Stage(scenario) = with_fault(remodel(stage, 6.0, moved), 1.0, KILL, 20.0);
+    let outcome = Outcome::with_nothing_to_converge(&scenario, Default::default());
+    for inverter in outcome.inverters("id", "f1b9") {
+        let mut writes = outcome.writes("seen", inverter).filter(|write| outcome.seconds(write.at) > 6.0);
+        assert_eq!(writes.find(|write| write.source != Source::Rule), None);
+        assert_eq!(outcome.writes("seen", inverter).last().unwrap().revision.0, 2);
+    }
+}

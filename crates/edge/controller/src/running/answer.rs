@@ -157,18 +157,23 @@ impl Running {
         let above = parent.iter().flat_map(|parent| parent.frame.unread.within(|lane| lane < depth));
         let is_own = |lane| lane == depth || parent.is_none();
         let unread = above.chain(views[usize::from(depth)].unread.within(is_own)).collect();
+        let views_up = || self.part.circuit.to_parent.iter().map(|field| &*views[usize::from(field.lane)]);
         if self.has_own_lane() || parent.is_none() {
             let own = &views[usize::from(self.part.depth)];
-            (missing, news) = (missing.saturating_add(own.missing), news.wrapping_add(own.news));
+            // The parent has counted what we told it that we lack. A gateway compares these counts from site to site.
+            let with_own = |above: u32, count: fn(&View) -> u32| {
+                let told = views_up().map(count).min().filter(|_| parent.is_some()).unwrap_or(0);
+                above.saturating_add(count(own).saturating_sub(told)).max(count(own))
+            };
+            (missing, unreached) = (with_own(missing, |it| it.missing), with_own(unreached, |it| it.unreached));
+            news = news.wrapping_add(own.news);
             (oldest, is_frail, silence) = (oldest.min(own.oldest), is_frail || own.is_frail, silence.max(own.silence));
-            unreached = unreached.saturating_add(own.unreached);
             is_half_delivered |= own.is_half_delivered;
             has_a_straggler |= own.has_a_straggler;
             is_recovering |= own.is_recovering;
         }
         // The parent's age covers these too, but our own knowledge does not rest on its word.
-        let lanes_up = self.part.circuit.to_parent.iter().map(|field| usize::from(field.lane));
-        oldest = lanes_up.map(|lane| views[lane].oldest).fold(oldest, Instant::min);
+        oldest = views_up().map(|view| view.oldest).fold(oldest, Instant::min);
         let route = views
             .iter()
             .fold(parent.map_or(0, |it| it.frame.route), |sum, view| sum.wrapping_mul(3).wrapping_add(view.route));

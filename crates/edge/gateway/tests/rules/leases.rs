@@ -357,3 +357,18 @@ fn an_output_whose_old_plan_fails_early_in_a_rollout_takes_no_value_that_lacks_m
     assert_eq!(answer_for(&mut rig, 18), [(4.0, Rule), (1.5, Lapse)]);
     assert_eq!(answer_for(&mut rig, 5), [(5.0, Rule)]);
 }
+
+#[test]
+fn a_command_that_rests_on_a_timer_in_doubt_renews_a_lease_but_begins_none() {
+    let mut rig = limited();
+    let in_doubt = || Answer { is_premature: true, ..[set(9.0)].into() };
+    rig.answer(0, [set(9.0)]);
+    for _ in 0..3 {
+        rig.wait(ms(1_000));
+        rig.answer(0, in_doubt());
+    }
+    assert_eq!(rig.written(), [(9.0, Rule)]);
+    rig.wait(LEASE + TICK);
+    rig.answer(0, in_doubt());
+    assert_eq!(rig.written(), [(1.5, Lapse)]);
+}

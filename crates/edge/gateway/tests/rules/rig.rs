@@ -48,6 +48,8 @@ pub struct Answer {
     pub silence: Silence,
     /// Whether each command could depend on an optional reading of a missing gateway.
     pub is_partial: bool,
+    /// Whether each could depend on a timer that shows its end though its atom has dipped since.
+    pub is_premature: bool,
     /// By default there is more than in any answer before, so that it is believed.
     pub news: Option<u32>,
     /// For how long the atom of a timer has held. By default, for as long as an answer can show.
@@ -270,6 +272,7 @@ impl Rig {
                 is_recovering,
                 silence,
                 is_partial,
+                is_premature,
                 news,
                 held,
             },
@@ -278,6 +281,7 @@ impl Rig {
         self.counter += 1;
         let (number, news) = (stub.links.next_number(), news.unwrap_or(self.counter));
         let partial = commands.iter().map(|_| is_partial).collect();
+        let premature = commands.iter().map(|_| is_premature).collect();
         let (rows, (stirs, answers)) = (encode_commands(commands.into_iter()), Default::default());
         let unread = (0..count).map(Absence::Optional).chain(absences).map(|absence| (0, absence)).collect();
         let frame = Frame {
@@ -291,7 +295,7 @@ impl Rig {
             silence,
             partial,
             ramping: Default::default(),
-            premature: Default::default(),
+            premature,
             watched: None,
             restarted: None,
             news,
