@@ -19,6 +19,9 @@ A dip in an optional reading that its gateway crashed before sending is not seen
 `a_timer_runs_on_when_a_gateway_restarts_just_after_another_reading_has_taken_over` and `a_timer_on_an_absence_counts_nothing_from_before_a_gateway_restarted`. Of 600 draws of the sweep, 167 lifted a cut, and 10 of those still do, as do 5 of 300 new draws.
 On real processes the fact lifted the cut in 4 rounds of 4, and now in none. Nor does a restart, which a tester had found as well.
 
+**What the fix broke.** A timer [goes on after a dip that younger readings do not show](n-timer-misses-dips.md). If the gateway whose reading made the dip restarted just afterwards, its past no longer showed it, and a timer on that reading's absence
+was true again at once, in 17 draws of 600. No dip is now forgiven by a past that reaches back beyond a restart: `a_timer_does_not_forgive_a_dip_that_a_restarted_gateway_has_forgotten`.
+
 **Open.** In each that is left, one reading took over from another less than 2 s before that one's gateway failed, and the answer then came from a host that never had its last frame: after a failover, or as the gateway returned to a standby or a new plan. The timer counts from the rise.
 The dip that such a host shows is either in a time that no earlier answer has covered, or comes just as a gateway returns, which is how a real dip is told late. Ignoring it would end timers early, so that was not tried.
 Having the answer say which gateways its host has never heard would settle the second case, and has not been tried either. In the first, no living node may have the readings.

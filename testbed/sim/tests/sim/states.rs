@@ -676,6 +676,17 @@ fn a_timer_on_an_absence_counts_nothing_from_before_a_gateway_restarted() {
     }
 }
 
+/// The second restart leaves no host with the readings of the dip.
+#[test]
+fn a_timer_does_not_forgive_a_dip_that_a_restarted_gateway_has_forgotten() {
+    for at in [8.0, 8.3, 8.6, 8.9] {
+        let mut stage = timing_an_absence(16.0);
+        swell(&mut stage, at - 0.8, 0.82);
+        let cuts = cuts(&kill_f1b5(kill_f1b5(stage, at, 0.05), at + 0.4, 0.2).play(), "f1i0");
+        assert!(matches!(cuts[..], [_, again] if again > at + 5.0), "it restarted at {at}, and {cuts:?}");
+    }
+}
+
 /// A timer of 3 s has ended on f1b5. That falls at about second 5, and f1b9 rises `gap` later. When f1i0 is next written, and what.
 fn writes_as_one_reading_takes_over(gap: f64, draw: u32) -> Vec<(f64, f64)> {
     let (mut stage, at) = (timing(ATOMS[1], 10.0), 5.0 + 0.0125 * f64::from(draw));
