@@ -7,7 +7,7 @@ that day, and [docs/](../docs) says what is true now.
 
 - [Each bug: how it showed, its cause, its fix and what that cost](bugs/README.md)
 - [The promises, as an outsider listed them](promises-listed.md), and [their check before and after the fixes](outside-check.md)
-- [Changes to tests, reviewed](test-changes-last-round.md), [the later ones](test-changes-last-round-2.md), and [the last](test-changes-last-round-3.md)
+- [Changes to tests, reviewed](test-changes-last-round.md), [the later ones](test-changes-last-round-2.md), [more](test-changes-last-round-3.md), and [the last](test-changes-last-round-4.md)
 - [What the fixes cost](costs-of-the-last-round.md)
 
 # The second round
@@ -58,7 +58,7 @@ that day, and [docs/](../docs) says what is true now.
 - [Testing and model-checking the gateway and the edge](model-checks.md)
 - [Six independent checks, and the one that replaced them](independent-checks.md)
 - [Changes to tests, reviewed](test-changes.md)
-- [Changes to tests in the last round, reviewed](test-changes-last-round.md), [the later ones](test-changes-last-round-2.md), and [the last](test-changes-last-round-3.md)
+- [Changes to tests in the last round, reviewed](test-changes-last-round.md), [the later ones](test-changes-last-round-2.md), [more](test-changes-last-round-3.md), and [the last](test-changes-last-round-4.md)
 - [The plant's process, with a real gateway for each bus](plant-with-gateways.md)
 - [A plant for programs with state](plant-physics.md)
 - [The peers, and how fair they are](peers.md)

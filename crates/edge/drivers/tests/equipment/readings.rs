@@ -66,11 +66,13 @@ fn an_answer_that_is_repeated_on_a_serial_line_is_never_taken_for_another_readin
 
 /// The device's thread can be held up just after a repeat. That is the known issue's case and not this one, so the trial is void.
 fn assert_no_repeat_misleads(set_up: impl Fn(&mut State), repeats: usize, late: Option<(u16, Duration)>) {
+    // The driver listens for at least this long for an answer too many.
+    let listening = late.map_or(Duration::from_millis(100), |(_, lateness)| lateness);
     let trial = |_| {
         let device = Device::over_rtu();
         set_up(&mut device.state());
         let gateway = misled_by_a_repeated_answer(&device, repeats, late);
-        let is_void = !gateway.samples.iter().all(is_right) && device.state().was_slow_after_a_repeat;
+        let is_void = !gateway.samples.iter().all(is_right) && device.state().slowest_after_a_repeat >= listening;
         (!is_void).then_some(gateway)
     };
     assert_readings_are_right(&(0..10).find_map(trial).expect("the device is never prompt"));
@@ -88,9 +90,11 @@ fn a_repeated_answer_misleads_no_meter_that_ignores_reads_of_other_lengths() {
 
 #[test]
 fn a_repeated_answer_misleads_no_meter_that_refuses_reads_of_other_lengths() {
-    for refused in [ONLY_WIDER_READS, ONE_OF_ITS_OWN] {
-        assert_no_repeat_misleads(|meter| meter.broken.extend(refused), 10, None);
-    }
+    // No delay may mislead this one, so no trial of it is void.
+    let device = Device::over_rtu();
+    device.state().broken.extend(ONLY_WIDER_READS);
+    assert_readings_are_right(&misled_by_a_repeated_answer(&device, 10, None));
+    assert_no_repeat_misleads(|meter| meter.broken.extend(ONE_OF_ITS_OWN), 10, None);
 }
 
 #[test]

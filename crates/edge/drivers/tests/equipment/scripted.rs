@@ -38,9 +38,8 @@ pub const SWITCH: u16 = 40_134 + 7;
 pub const TIMER: u16 = 40_134 + 5;
 pub const NOT_IMPLEMENTED: u16 = 0xffff;
 
-/// The least that the driver waits for a forwarder to hang up, and listens for an answer too many.
+/// The least that the driver waits for a forwarder to hang up.
 const WAIT_FOR_A_HANG_UP: Duration = Duration::from_millis(200);
-const LISTENING: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct State {
@@ -96,8 +95,8 @@ pub struct State {
     pub joins_repeats: bool,
     /// On a serial line, this follows each answer.
     pub stray_byte: Option<u8>,
-    /// The answer after a repeat has taken so long that the driver may have stopped listening.
-    pub was_slow_after_a_repeat: bool,
+    /// The longest that the answer after a repeat has taken.
+    pub slowest_after_a_repeat: Duration,
     /// The next read of this register is answered so late.
     pub late: Option<(u16, Duration)>,
 }
@@ -317,7 +316,10 @@ fn serve_rtu(mut port: File, state: &Mutex<State>) -> io::Result<()> {
             repeated = Some(Instant::now());
         }
         port.write_all(&[std::mem::take(&mut unsent), frame].concat())?;
-        state.lock().unwrap().was_slow_after_a_repeat |= last_repeat.is_some_and(|at| at.elapsed() >= LISTENING);
+        if let Some(at) = last_repeat {
+            let slowest = &mut state.lock().unwrap().slowest_after_a_repeat;
+            *slowest = at.elapsed().max(*slowest);
+        }
         // Frames are told apart by the silence between them.
         std::thread::sleep(Duration::from_millis(10));
     }
