@@ -221,8 +221,11 @@ impl Leaf {
         edge.review(&mut out.links);
         let Some(answer) = edge.believed().filter(|it| Some(it.remote()) != self.served) else { return };
         let Heard { frame, rank, host, .. } = answer;
+        if out.time.doubts(frame.oldest) && out.links.shares_our_clock(*host) == Some(true) {
+            return;
+        }
         self.served = Some(answer.remote());
-        if frame.oldest < out.lost_time_before {
+        if frame.oldest < out.time.lost_before {
             return out.counters.late_answers += 1;
         }
         let widths = self.duty.outputs.iter().map(|output| match &output.kind {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use poletop_protocol::link::Links;
 
+use crate::timekeeping::Timekeeping;
 use crate::{Action, Counters, Instant, Saved, Trace};
 
 /// A save that has not been confirmed is asked for again after this long.
@@ -16,8 +17,7 @@ pub struct Outside {
     pub now: Instant,
     /// When the gateway must next be advanced.
     pub wake: Instant,
-    /// When the clock was last found to have lost time. An answer with a reading from before then may be of any age.
-    pub lost_time_before: Instant,
+    pub time: Timekeeping,
     /// Whether a controller has spoken of a newer assignment than the gateway has, and the keepers have yet to say where
     /// that is, or that there is none.
     pub is_straggling: bool,
@@ -72,7 +72,7 @@ impl Outside {
             name,
             now,
             wake: now,
-            lost_time_before: Instant::LONG_AGO,
+            time: Timekeeping::NEW,
             is_straggling: false,
             permit_number: None,
             links,

@@ -2,11 +2,11 @@
 
 use poletop_gateway::Source::{Lapse, Rule};
 use poletop_protocol::message::Message;
-use poletop_protocol::timing::{LEASE, TICK};
+use poletop_protocol::timing::{LEASE, RETRY, TICK};
 
 use crate::leases::limited;
 use crate::restarts::control;
-use crate::rig::{Answer, THIEF, ms, set};
+use crate::rig::{Answer, Rig, THIEF, ms, set};
 
 #[test]
 fn a_gateway_that_finds_that_its_clock_has_stood_still_ends_its_leases_and_takes_no_older_answer() {
@@ -36,6 +36,70 @@ fn a_gateway_whose_clock_has_stood_still_with_its_hosts_finds_out_from_a_standby
         rig.say(0, Message::Ping);
         assert_eq!(rig.written(), written);
     }
+}
+
+/// The first host is on the gateway's board. The others' clocks read otherwise, as real boards' do.
+fn sharing_a_board() -> Rig {
+    let mut rig = limited();
+    rig.shares_a_board = true;
+    rig.pause_with_its_clock(ms(60_000));
+    for host in [1, 0, 0] {
+        rig.say(host, Message::Ping);
+        rig.wait(LEASE);
+    }
+    control(&mut rig);
+    rig.wait(ms(10));
+    rig
+}
+
+/// The host has no other peer, so nothing shows it the loss.
+#[test]
+fn a_gateway_on_its_hosts_board_soon_finds_out_by_itself_that_its_clock_has_stood_still() {
+    for standby in [1, 2] {
+        for (lost, written) in [(0, vec![]), (4_000, vec![(1.5, Lapse)])] {
+            let mut rig = sharing_a_board();
+            rig.reach_only(&[0, standby]);
+            rig.pause_with_its_clock(ms(lost));
+            rig.wait(RETRY * 2);
+            assert_eq!(rig.written(), written);
+        }
+    }
+}
+
+/// The standbys' replies are held up. If there was no pause after all, the answer is taken once one is heard.
+#[test]
+fn a_gateway_whose_host_on_its_board_has_lost_time_takes_no_older_reading_until_a_standby_is_heard() {
+    for (lost, written) in [(0, (7.0, Rule)), (4_000, (1.5, Lapse))] {
+        let mut rig = sharing_a_board();
+        rig.reach_only(&[0]);
+        rig.pause_with_its_clock(ms(lost));
+        rig.say(0, Message::Ping);
+        rig.answer(0, Answer { age: ms(50), ..[set(7.0)].into() });
+        assert_eq!(rig.written(), []);
+        rig.reach_only(&[0, 1]);
+        rig.say(1, Message::Pong);
+        assert_eq!(rig.written(), [written]);
+    }
+}
+
+#[test]
+fn a_gateway_on_its_hosts_board_goes_on_with_newer_readings_if_no_standby_is_heard() {
+    let mut rig = sharing_a_board();
+    rig.reach_only(&[0]);
+    rig.say(0, Message::Ping);
+    rig.wait(TICK);
+    rig.answer(0, [set(7.0)]);
+    assert_eq!(rig.written(), [(7.0, Rule)]);
+}
+
+/// No datagram from another board has come yet, so both see just what they would with no pause.
+#[test]
+#[should_panic(expected = "it has written from a reading that is 4 s old")]
+fn known_issue_a_gateway_that_is_paused_with_its_host_writes_from_no_older_reading() {
+    let mut rig = sharing_a_board();
+    rig.pause_with_its_clock(ms(4_000));
+    rig.answer(0, Answer { age: ms(50), ..[set(7.0)].into() });
+    assert!(!rig.written().contains(&(7.0, Rule)), "it has written from a reading that is 4 s old");
 }
 
 #[test]

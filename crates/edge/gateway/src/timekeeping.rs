@@ -1,0 +1,82 @@
+//! Finding out whether the gateway's clock has stood still, as a paused virtual machine's may.
+//!
+//! Any datagram of a host shows that, unless the host is on the same board. Only the other hosts can tell a gateway that
+//! such a one serves, so it keeps asking them.
+
+use poletop_plan::NodeId;
+use poletop_protocol::message::Message;
+use poletop_protocol::timing::{RETRY, TICK};
+
+use crate::{Gateway, Instant};
+
+#[derive(Clone, Copy)]
+pub struct Timekeeping {
+    /// When the clock was last found to have lost time. An answer with a reading from before then may be of any age.
+    pub lost_before: Instant,
+    /// When a host on this board last said that it had lost time.
+    warned: Instant,
+    /// When a host on another board was last heard.
+    compared: Instant,
+    /// When those were last asked for the time.
+    asked: Instant,
+}
+
+impl Timekeeping {
+    pub const NEW: Timekeeping = {
+        let never = Instant::LONG_AGO;
+        Timekeeping { lost_before: never, warned: never, compared: never, asked: never }
+    };
+
+    /// Whether a reading from then that a host on this board has used may be older than it seems. Another board will tell.
+    pub fn doubts(&self, taken: Instant) -> bool {
+        taken < self.warned && self.compared < self.warned
+    }
+}
+
+impl Gateway {
+    /// Learns from the datagram that has just come.
+    pub(crate) fn check_the_time(&mut self) {
+        let now = self.out.now;
+        if self.out.links.take_witness_of_lost_time().is_some_and(|peer| self.hosts.may_ask(peer)) {
+            self.allow_for_lost_time();
+        }
+        // A controller pings a gateway only when it has lost time, or a peer has told it so, which may be lying.
+        if let Some(host) = self.out.links.take_pinger().filter(|&peer| self.served_by() == Some(peer)) {
+            self.out.links.call_idle_peers();
+            if self.is_on_this_board(host) && now - self.out.time.warned >= TICK {
+                self.out.time.warned = now;
+            }
+        }
+    }
+
+    /// While the host that serves is on this board, pings one on another each [`RETRY`], or all if that does not reply.
+    pub(crate) fn compare_clocks(&mut self) {
+        if !self.served_by().is_some_and(|host| self.is_on_this_board(host)) {
+            return;
+        }
+        let out = &mut self.out;
+        let others = self.hosts.ids().filter(|&host| out.links.shares_our_clock(host) == Some(false));
+        let others = Vec::from_iter(others.filter_map(|host| Some((out.links.heard(host)?, host))));
+        let Some(&(heard, latest)) = others.iter().max() else { return };
+        out.time.compared = heard;
+        if out.has_come(heard.max(out.time.asked) + RETRY) {
+            let has_replied = std::mem::replace(&mut out.time.asked, out.now) <= heard;
+            for (_, host) in others.into_iter().filter(|&(_, host)| host == latest || !has_replied) {
+                out.links.send(host, Message::Ping);
+            }
+            out.wake_by(out.now + RETRY);
+        }
+    }
+
+    fn is_on_this_board(&self, host: NodeId) -> bool {
+        self.out.links.shares_our_clock(host) == Some(true)
+    }
+
+    /// The clock has stood still, so every answer so far is older than it seems.
+    fn allow_for_lost_time(&mut self) {
+        self.out.time.lost_before = self.out.now;
+        self.devices.outputs.void_grants(|_| true, self.out.now);
+        self.devices.states.void_rates(self.out.now);
+        self.devices.watching_since = self.out.now;
+    }
+}
