@@ -41,7 +41,7 @@ It now asks once more when its answer is 1.75 s old, which is at most one more p
 **The last call, again.** The first case then missed promise 1 in one of its eight draws, by a fail-safe of 30 ms some seconds after the start. No fix had caused that: over 30 draws d39087b missed it in four, and 8a4775ea in two.
 The last call was made only while an ask was unanswered. A strained pole often replies with nothing fresher, and if its next answer was then lost, the gateway did not ask again until its leases had ended.
 It now makes the last call in either case (`a_gateway_makes_its_last_call_though_its_host_has_replied`), at the cost of that one packet. One draw in 100 still missed the promise, when a pole lost touch with one gateway
-and a standby's answer was lost too. That is what is left of [a start that fills a crowded pole's link](n-crowded-poles-on-harsh-links.md).
+and a standby's answer was lost too. That is what is left of [a start that fills a crowded pole's link](n-crowded-poles-on-harsh-links.md), and `known_issue_c08_a_start_on_narrow_links_converges_in_time` shows it.
 
 **At full size.** On commit d55af29, with 1,000 controllers on real processes, `benches/run quarter-core` recovered by itself: 3 s after a failure healed it sent 0.93 times its usual packets.
 It had 2.04 inverter-seconds in fail-safe, in an area whose poles were nearly all down or cut off. `benches/run deploy` caused no fail-safe. Neither was void, or broke a promise. Each is one run, with seed 562764.

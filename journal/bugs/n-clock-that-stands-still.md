@@ -51,9 +51,18 @@ without it, two queues that emptied at once caused fail-safes. The cost is that 
 
 **One board.** A tester paused a gateway together with its first host. Neither contradicted the other, so leases ran on for up to 0.9 s, and a timer ran across the gap. The host's pings, once a peer has shown it the loss, reach its gateways too.
 A gateway that is pinged by the host that serves it now pings its other hosts, within the same budget, and their replies show whether it has lost time. That costs a few packets for each gateway, and takes nobody's word. The test is
-`a_gateway_whose_clock_has_stood_still_with_its_hosts_finds_out_from_a_standby`. Until some datagram from another board has come, the two see just what they would with no pause, so they can still write from a reading that was taken before it.
+`a_gateway_whose_clock_has_stood_still_with_its_hosts_finds_out_from_a_standby`.
 
-**Open.** Two cases have no fix, since all that the node can see is the same as in a run with no pause. A gateway that hears no host after its pause lets its leases run on, for 2 s at most:
+That still waited for some peer to tell the host. So a gateway whose host reads the same clock as it does now pings a host on another board whenever it has heard none for 500 ms. And once its host says that it has lost time,
+it takes no older reading from that host until another board has been heard. That costs such a gateway about four packets a second. The tests are `a_gateway_on_its_hosts_board_soon_finds_out_by_itself…` and `a_gateway_whose_host_on_its_board_has_lost_time…`.
+It was not run on real processes, since those of one machine all read one clock.
+
+**One pause after another.** A tester paused the keepers with their clocks for 3 s, and 1.2 s later another area. A healthy gateway was then written values from readings up to 2.9 s old, in five tries of six.
+A node measures its own lost time against what it earlier knew of a peer's clock. That peer had lost time since, which hid as much of the node's loss once the pair that showed it was forgotten.
+Every earlier pair now falls when the floor does. It costs nothing, and the test is `time_that_a_peer_has_lost_hides_none_that_we_lose_afterwards`.
+
+**Open.** Three cases have no fix, since all that the node can see is the same as in a run with no pause. A gateway that was paused with its host can write from an old reading until some datagram from another board has come:
+`known_issue_a_gateway_that_is_paused_with_its_host_writes_from_no_older_reading`. A gateway that hears no host after its pause lets its leases run on, for 2 s at most:
 `known_issue_a_gateway_whose_clock_has_stood_still_and_that_hears_no_host_ends_its_leases`. The equipment's own timer has ended them meanwhile, but the driver puts the value back.
 And a datagram that is sent before those pings are answered, and is held up for as long as the clock stood still, shows no leap, if no later one of its sender overtakes it:
 `known_issue_a_datagram_that_is_held_up_for_as_long_as_a_clock_stood_still_looks_no_younger`. No margin can cover that, since the pause may be of any length. Two other peers cover it, if they show a loss of over 200 ms and over a round trip, within 2 s of each other.

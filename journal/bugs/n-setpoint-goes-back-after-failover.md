@@ -29,3 +29,7 @@ Another host can still give a value from older readings that the device has neve
 **Test.** `no_change_of_hosts_takes_a_device_back_to_its_last_setpoint`, and `another_host_takes_an_output_back_to_its_last_value_only_on_readings_from_after_the_change`.
 The first two holes have `a_gateway_that_returns_brings_a_value_back_only_on_readings_from_after_the_change` and `a_value_that_was_replaced_does_not_come_back_as_the_lease_ends`. The check's shortest schedule, which had 174 such writes, then had none.
 The last two have `a_value_does_not_come_back_after_one_from_an_answer_that_lacked_a_gateway` and `a_host_that_is_catching_up_does_not_take_an_output_through_its_old_values`.
+
+**Open.** A tester found the price of counting a plan as a route. On harsh links, with a cut that came and went each second, 4 of 30 unrelated facts caused a moment's fail-safe. On standard and cellular links none of 400 did.
+Answers are 1.1 s old there, so the wait outlasts the lease. Giving way as the lease ends is what the first fix did, and it took devices back to old values, which is worse. Nothing else was tried.
+`known_issue_a_value_that_returns_just_as_a_new_plan_comes_costs_no_failsafe_on_slow_links` shows it.

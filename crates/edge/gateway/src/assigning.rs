@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use poletop_plan::{
-    Assignment, Input, NodeId, OutputKind, Revision, RevokedDigest, SealedAssignment, SignedRevocation,
+    Assignment, Contact, Input, NodeId, OutputKind, Revision, RevokedDigest, SealedAssignment, SignedRevocation,
 };
 
 use crate::Gateway;
@@ -45,6 +45,10 @@ impl Gateway {
             if !self.assignment.as_ref().is_some_and(is_before) || !self.revocations.admits(sealer, old.revision) {
                 continue;
             }
+            // The addresses that it has for today's hosts may be out of date.
+            let is_former =
+                |host: &&Contact| self.assignment.iter().flat_map(|own| &own.hosts).all(|it| it.name != host.name);
+            let former_hosts = Vec::from_iter(old.hosts.iter().filter(is_former).cloned());
             let outputs = old.duties.iter().flat_map(|duty| &duty.outputs);
             let states = outputs.filter(|output| matches!(output.kind, OutputKind::State(_)));
             let is_a_state =
@@ -52,7 +56,7 @@ impl Gateway {
             for duty in old.duties.iter().filter(|duty| !duty.inputs.iter().any(is_a_state)) {
                 if !self.leaves.iter().any(|leaf| leaf.is_for(duty)) {
                     self.leaves.push(Leaf::new(duty.clone(), &old, &mut self.devices, &mut self.out).into_lasting());
-                    self.hosts.add_likely_hosts(&old.hosts, &mut self.out);
+                    self.hosts.add_likely_hosts(&former_hosts, &mut self.out);
                 }
             }
             self.sealed.insert(old.revision, sealed);

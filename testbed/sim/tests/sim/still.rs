@@ -77,6 +77,18 @@ fn a_link_that_has_been_filled_empties_again() {
     assert!(capped < 2.0 * free, "{capped} packets, against {free} with no cap");
 }
 
+/// The start fills such a link for some seconds, and a few lost packets then end a lease. With the standard 1% of loss,
+/// one draw in a hundred misses promise 1. With 3%, one in five does.
+#[test]
+#[should_panic(expected = "(failsafe) until")]
+fn known_issue_c08_a_start_on_narrow_links_converges_in_time() {
+    for seed in 1..=100 {
+        let mut stage = lakeshore(8.0, seed);
+        (stage.0.sun, stage.0.device_links.pole_kbit_s, stage.0.device_links.loss) = (0.3, Some(256.0), 0.03);
+        Outcome::of(&stage.0);
+    }
+}
+
 #[test]
 fn packets_that_are_held_back_on_both_hops_wake_standbys_but_end_no_lease() {
     for seed in 1..=2 {

@@ -53,6 +53,14 @@ fn an_assignment_is_taken_from_anyone_but_only_if_it_is_sealed_newer_and_its_own
 }
 
 #[test]
+fn an_old_plan_on_the_disk_does_not_bring_a_hosts_old_address_back() {
+    let mut rig = limited();
+    rig.deploy(Plan { address: "new", ..Plan::new(2, [leased("limit", 1.5)]) });
+    rig.restart(rig.disk.clone());
+    assert_eq!(&*rig.contacts.iter().rfind(|contact| *contact.name == *HOSTS[0]).unwrap().address, "new");
+}
+
+#[test]
 fn an_answer_from_a_controller_that_is_no_host_is_refused_and_counted() {
     let mut rig = limited();
     rig.answer(THIEF, [set(9.0)]);

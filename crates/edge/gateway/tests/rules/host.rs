@@ -77,6 +77,8 @@ pub struct Plan {
     pub gateway: &'static str,
     pub sealer: &'static str,
     pub hosts: Vec<&'static str>,
+    /// Of each host.
+    pub address: &'static str,
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
     pub revocations: Vec<SignedRevocation>,
@@ -85,7 +87,7 @@ pub struct Plan {
 impl Plan {
     pub fn new(revision: u64, outputs: impl Into<Vec<Output>>) -> Plan {
         let (hosts, inputs, outputs, revocations) = (HOSTS.into(), Vec::new(), outputs.into(), Vec::new());
-        Plan { revision, gateway: GATEWAY, sealer: "keeper", hosts, inputs, outputs, revocations }
+        Plan { revision, gateway: GATEWAY, sealer: "keeper", hosts, address: "", inputs, outputs, revocations }
     }
 
     pub fn sealed(&self) -> SealedAssignment {
@@ -103,7 +105,8 @@ impl Plan {
             outputs: self.outputs.clone(),
             circuit: Default::default(),
         };
-        let (hosts, contacts) = self.hosts.iter().map(|name| (id(name), contact(name))).unzip();
+        let (hosts, contacts) =
+            self.hosts.iter().map(|name| (id(name), Contact { address: self.address.into(), ..contact(name) })).unzip();
         let label = Label { site: id(HOSTS[0]).home_site(), revision, hosts, depots: Vec::new() };
         let ((neighbours, keeps, keepers), revocations) = (Default::default(), self.revocations.clone());
         let slice = Slice { label, parts: vec![Arc::new(part)], neighbours, keeps, keepers, revocations, contacts };

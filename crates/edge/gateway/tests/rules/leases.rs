@@ -142,6 +142,23 @@ fn a_new_plan_takes_an_output_back_to_its_last_value_only_on_readings_from_after
     assert_eq!(rig.written(), [(9.0, Rule)]);
 }
 
+/// The readings are 1.1 s old when they come, as on harsh links, and the value truly returns.
+#[test]
+#[should_panic(expected = "it failed safe")]
+fn known_issue_a_value_that_returns_just_as_a_new_plan_comes_costs_no_failsafe_on_slow_links() {
+    let mut rig = limited();
+    let slow = |value| Answer { age: ms(1_100), ..[set(value)].into() };
+    rig.answer(0, slow(9.0));
+    rig.answer(0, slow(8.0));
+    rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+    for _ in 0..8 {
+        rig.answer(0, slow(9.0));
+        rig.wait(TICK);
+    }
+    assert_eq!(rig.last().value.to_f64(), 9.0);
+    assert!(!rig.written().contains(&(1.5, Lapse)), "it failed safe");
+}
+
 #[test]
 fn a_value_that_was_replaced_does_not_come_back_as_the_lease_ends() {
     let mut rig = limited();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use poletop_gateway::{Action, Config, Gateway, Instant, Saved, Source, Write};
 use poletop_number::Number;
 use poletop_plan::write::{Delivery, Sending};
-use poletop_plan::{Command, PlanName};
+use poletop_plan::{Command, Contact, PlanName};
 use poletop_protocol::edge::Post;
 use poletop_protocol::leaf::encode_commands;
 use poletop_protocol::link::{Route, Unsecured};
@@ -71,6 +71,8 @@ pub struct Rig {
     pub is_disk_full: bool,
     /// What the driver says of each command, if the device cannot be read back.
     pub delivery: Option<Delivery>,
+    /// Each address that the driver has been given.
+    pub contacts: Vec<Contact>,
     /// In all its datagrams, with their headers.
     pub bytes_sent: usize,
     /// Through all its starts.
@@ -122,6 +124,7 @@ impl Rig {
             disk,
             is_disk_full,
             delivery: None,
+            contacts: Vec::new(),
             bytes_sent: 0,
             writes,
             is_letting_go,
@@ -234,6 +237,7 @@ impl Rig {
                 self.writes.push((self.now, write));
                 (self.is_driven, self.if_vacant) = (true, None);
             }
+            Action::Contact(contact) => self.contacts.push(contact),
             Action::WriteIfVacant(write) => self.if_vacant = Some(write.value.to_f64()),
             Action::LeaveAlone { .. } => (self.is_driven, self.if_vacant) = (false, None),
             Action::LetGo(_) => (self.is_letting_go, self.if_vacant) = (true, None),
