@@ -55,7 +55,7 @@ A gateway that is pinged by the host that serves it now pings its other hosts, w
 
 That still waited for some peer to tell the host. So a gateway whose host reads the same clock as it does now pings a host on another board whenever it has heard none for 500 ms. And once its host says that it has lost time,
 it takes no older reading from that host until another board has been heard. That costs such a gateway about four packets a second. The tests are `a_gateway_on_its_hosts_board_soon_finds_out_by_itself…` and `a_gateway_whose_host_on_its_board_has_lost_time…`.
-It was not run on real processes, since those of one machine all read one clock.
+The first case was not run again after that.
 
 **One pause after another.** A tester paused the keepers with their clocks for 3 s, and 1.2 s later another area. A healthy gateway was then written values from readings up to 2.9 s old, in five tries of six.
 A node measures its own lost time against what it earlier knew of a peer's clock. That peer had lost time since, which hid as much of the node's loss once the pair that showed it was forgotten.
