@@ -124,6 +124,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Every alarm was cleared when the only keeper in reach had an empty disk](n-alarms-clear-beside-an-empty-keeper.md)
 - [No alarm for a voltage or a power that the program did not declare](n-alarms-need-declared-inputs.md)
 - [An area whose depots were down got no change](n-area-without-its-depot.md)
+- [One "busy" answer let a SunSpec inverter's setpoint outlast its lease](n-busy-answer-lengthens-the-timer.md) **Partly open.**
 - [`poletop-edge node --check` passed a file that it could not run](n-check-passes-a-keepers-file.md)
 - [A clean stop lost up to a minute of a `kept` state's rate](n-clean-stop-loses-a-kept-total.md)
 - [A controller whose clock stood still in a pause served stale setpoints](n-clock-that-stands-still.md) **Partly open.**
@@ -138,8 +139,9 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [One dead link denied an area its permits](n-dead-link-denies-permits.md)
 - [Deleting one waiting row deleted others](n-delete-of-a-waiting-row-takes-others.md)
 - [A deploy that moved a state's range sent its scope to fail-safe for a moment](n-deploy-clamps-a-state.md)
+- [After a lapse, a cut came back for a moment on the word of a timer that was about to start again](n-doubtful-timer-ends-a-lapse.md)
 - [Editing a device's entry just after a command sent a write-only switch that command again](n-edit-repeats-a-command.md)
-- [Keepers whose disks are all empty call a deploy saved before they hear of the loss](n-empty-keepers-save-a-deploy-at-once.md) **Open.**
+- [Keepers whose disks were all empty called a deploy saved before they heard of the loss](n-empty-keepers-save-a-deploy-at-once.md)
 - [A timer that had ended came true again just after a dip](n-ended-timer-outlives-a-dip.md)
 - [Fail-safes that were left out at a stop or a removal, and one that was out of order at a move](n-failsafes-at-a-stop-or-a-move.md)
 - [A voltage beyond the program's declared range raised no alarm](n-far-out-voltage-raises-no-alarm.md)
@@ -150,6 +152,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A gateway's alarm cleared when it moved, and one that died with its pole was said to answer](n-gateway-alarms-follow-the-site.md)
 - [A gateway went back and forth between a host that had returned and its standby](n-gateway-flaps-between-hosts.md) **Partly open.**
 - [A gateway that a deploy left with no duty was never told](n-gateway-left-with-no-duty.md)
+- [A gateway that died together with its pole raised no alarm](n-gateway-lost-with-its-pole.md)
 - [A revision that is half delivered when every keeper dies sent part of a feeder to fail-safe](n-half-delivered-revision.md) **Partly open.**
 - [On harsh links a few lost packets ended a lease](n-harsh-links-end-leases-early.md)
 - [The historian was slow to catch up, and stored nothing until it had](n-historian-slow-to-catch-up.md) **Partly open.**
@@ -158,6 +161,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A scope that spans areas failed safe when every keeper's board was down](n-hub-hosts-are-all-keepers.md)
 - [An idle gateway that is given a bus of another area waited up to 15 s for its hosts](n-idle-gateway-waits-for-its-hosts.md)
 - [`init` dropped what was set by hand when a device moved to another gateway](n-init-drops-settings-in-a-move.md)
+- [`init` left a moved device in the file of a gateway that had lost its last row](n-init-leaves-a-device-at-a-dropped-gateway.md)
 - [`init` seemed to take a role away](n-init-seems-to-demote.md)
 - [`init`, run again on a grid with no addresses, pointed everything at loopback](n-init-without-addresses.md)
 - [An input of the equipment hid a state of the same name](n-input-hides-a-state.md)
@@ -178,6 +182,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A new area was never served once the first keepers had been replaced](n-new-area-after-the-first-keepers.md)
 - [Every new plan told the socket's clients that each unchanged setpoint was new](n-new-revision-counts-as-an-actuation.md)
 - [A keeper that returned filled its link with answers to old asks, and its slices could not get out](n-old-asks-fill-a-keepers-link.md)
+- [A gateway that restarted just after a deploy went back to a host's old address](n-old-plan-brings-back-an-old-address.md)
 - [One bad folder stopped every gateway of a process](n-one-bad-gateway-folder.md)
 - [One slow controller sent its whole scope to fail-safe](n-one-slow-controller.md)
 - [A reading that was out of its range was shown as sound](n-out-of-range-reading-shown-as-sound.md)
@@ -189,6 +194,8 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A test failed when a pole served its site in the very microsecond in which it woke](n-pause-test-refused-an-instant-return.md)
 - [An outstation that had been paused saved a command long after its master gave up](n-paused-outstation.md)
 - [The historian stored some periods twice, and so counted their energy twice](n-period-stored-twice.md)
+- [A gateway waited 4 s for its permit, behind a depot that had been paused](n-permit-waits-for-a-depot-that-was-behind.md) **Open.**
+- [A bus that was given to a pole with a dead gateway failed safe for a second](n-pole-counts-its-dead-gateway-twice.md)
 - [`status` and `sites` stated a fail-safe that they only presumed](n-presumed-counted-as-failsafe.md)
 - [A deploy that shut a whole feeder asked nothing, if that feeder was not heard](n-preview-of-an-unheard-site.md)
 - [Three kinds of deploy cut every inverter, and the preview said that nothing would move](n-preview-passes-large-effects.md)
@@ -210,7 +217,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Restoring every keeper can silently undo an operator's revocation](n-restore-undoes-a-revocation.md)
 - [Restored keepers used a lost revision again, and missed the loss](n-restored-keepers-miss-the-loss.md)
 - [Restored keepers used a revision again, and never noticed](n-restored-keepers-reuse-a-revision.md)
-- [A switch that was put back behind another gateway never got its command](n-returned-id-gets-no-command.md)
+- [A switch that was put back behind another gateway never got its command](n-returned-id-gets-no-command.md) **Partly open.**
 - [A site seemed lost for a moment when its controller came back](n-returning-host-seems-lost.md)
 - [Revoking a name that no gateway has passed in silence](n-revoking-a-row-behind-another-gateway.md)
 - [Revoking an area's last controller passed in silence](n-revoking-the-last-host.md)
@@ -219,7 +226,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [An inverter that rounds its limit flapped to its fail-safe for ever](n-rounding-inverter-flaps.md)
 - [`watch` took an inverter's reading for that of a bus with the same id](n-same-id-in-two-tables.md)
 - [A saved change exited as refused](n-saved-exits-as-refused.md)
-- [After a failover a device got its last setpoint again](n-setpoint-goes-back-after-failover.md)
+- [After a failover a device got its last setpoint again](n-setpoint-goes-back-after-failover.md) **Partly open.**
 - [A waiting row with a number in its key could not be deleted](n-shelved-row-cannot-be-deleted.md)
 - [When a cut area came back, a total lacked a gateway that was never out of touch](n-short-total-after-a-heal.md)
 - [One silent inverter behind a bridge sent its healthy neighbour to fail-safe every 3 s](n-silent-unit-starves-its-neighbours.md) **Partly open.**
@@ -231,7 +238,9 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A slice did not get through a full link for four seconds](n-tail-of-a-slice-is-dropped.md)
 - [Tests lost the ports that they had found free](n-tests-lose-their-ports.md)
 - [A frozen device's old value passed for fresh if it came back in the middle of a poll](n-thaw-in-the-middle-of-a-poll.md)
+- [A thief's stamp on a `hold` command made every later record lose](n-thiefs-stamp-outlives-it.md)
 - [A timer missed short dips, and counted time that nobody had seen](n-timer-misses-dips.md) **Partly open.**
+- [A timer that had ended started again for a gateway that it did not need](n-timer-starts-again-for-another-gateway.md) **Partly open.**
 - [A total could cross its limit with no gateway saying so](n-total-crosses-unseen.md)
 - [Two seats moved at once, and left one copy of the archive](n-two-seats-move-at-once.md)
 - [SCADA served 1 kW as valid for a feeder that made 502 kW](n-unanswering-gateway-gives-a-false-total.md)

@@ -27,3 +27,5 @@ With no fault at all, the grid of 23000027 is in fail-safe 92% of the time when 
 
 A bound of 256 was tried, which makes those trees flat. All five seeds then pass, and the 92% becomes 0.1%. But that grid's root would get 680 frames a second, where its budget is 400, and the bound is what
 keeps fan-in from overloading a small board in every other grid. So it was not kept. What is left is a bound for each controller, which follows the board and the link that it declares.
+
+On bd18b34a the seeds 26000829 and 26003355 had such deep scopes, of about 80 and 200 sites, with both hops harsh. No answer of a new revision was fresh in time, so an output kept the value of the one before for 4 s and 1 s beyond the deadline. The first is declared `hold`.
