@@ -83,3 +83,15 @@ On `8a4775ea` a tester who had written none of the code played all 22 schedules 
 
 `control-room` found nothing false in 3,753 values. The tester wrote `rest` for the promises that the judge does not see. It broke P58: a site's only gateway
 that died together with its pole raised no alarm of its own, though the pole and the fail-safe did.
+
+## A fifth time
+
+On `bd18b34a` a tester who had written none of the code played all 22 schedules once, on the seeds 1201 to 1222. None was void.
+
+| schedule | broken |
+| --- | --- |
+| known | P1 (2) and P15 (20), by an old disk after a move, which is [E10](bugs/e10-restart-with-no-host.md); P45 (14), by [long links](bugs/n-long-links-defeat-failover.md) |
+| timers | P45 (1 of 417): with no fault and on standard links, a timer was 1.04 s late. That is new, and is [open](bugs/n-long-links-defeat-failover.md). |
+| the other twenty | none |
+
+`rest` broke P58 as before, which [has since been fixed](bugs/n-gateway-lost-with-its-pole.md).

@@ -2,7 +2,7 @@
 
 The rule is that of [the first review](test-changes.md): a test that is wrong is replaced by one as strict, and someone who did not write
 the change checks it. This follows [the last review](test-changes-last-round-3.md), and covers each test, rig, judge, model and planted bug that was changed
-between `7f1200a7` and `e9b7d502`. Each planted bug applies, and the fuzz targets compile. No plain test became a known issue.
+between `7f1200a7` and `ff4e0d1d`. Each planted bug applies, and the fuzz targets compile. No plain test became a known issue.
 
 ## Eased
 
@@ -10,7 +10,7 @@ between `7f1200a7` and `e9b7d502`. Each planted bug applies, and the fuzz target
 | --- | --- |
 | A wrong reading after a repeated serial answer voided its trial if the scripted meter had stalled for 100 ms. That also let off a meter which no delay may mislead, and late answers, after which the driver listens for longer. | **Put back.** No trial of that meter is void, and one with late answers only after a stall of 500 ms. What can still be void is the known issue's own case. |
 | The test of a gateway that is heard but late stopped judging after 10 s, as the last review found. | It was already back, as `known_issue_no_value_is_computed_without_a_gateway_that_is_heard_but_late`. |
-| At a board's first start the simulator skips [asking the controllers for their slices](bugs/n-empty-keepers-save-a-deploy-at-once.md), which real keepers do. So its cold starts are a little too quick. | **Not put back**, since that would redraw every simulated test while fixes were still landing. Without the skip, all the tests of the simulator and the search were run, and one failed. It is no promise: wide bands sent 1,851 packets and the right ones 1,833, in seed 1 of `wrong_bands_cost_traffic_or_time_and_no_promise`. Seeds 2 to 16 pass. |
+| At a board's first start the simulator skips [asking the controllers for their slices](bugs/n-empty-keepers-save-a-deploy-at-once.md), which real keepers do. So its cold starts are a little too quick. | **Not put back**, since that would redraw every simulated test, and named seeds would lose their meaning. Without the skip, all the tests of the simulator and the search were run on `d9b06215`, and one failed. It is no promise: wide bands sent 1,851 packets and the right ones 1,833, in seed 1 of `wrong_bands_cost_traffic_or_time_and_no_promise`. Seeds 2 to 16 pass. |
 
 ## As strict, or stricter
 

@@ -53,6 +53,9 @@ had taken 0.54 s by its own dates. But a spell has surely begun by the time that
 **Open.** In 12 of those draws it is still over a second: `known_issue_a_timer_behind_one_slow_pole_is_at_most_a_second_late`. Later answers often date the spell a little later, and the timer then counts from their arrival. It cannot tell that from a real dip in a reading
 that comes by a slower route, so keeping the first allowance could end it early.
 
+**Open.** On standard links too, with no fault, the outside check saw one timer of 417 end 1.04 s late (`timers`, seed 1218). The median was 0.42 s, and the next 0.90 s. It shared a busy scope that spanned the grid, whose answers were about 0.8 s old,
+and a timer counts only to an answer's oldest reading. In 1,290 simulated draws of such a scope the latest of 51,600 timers was 0.99 s late, so no test shows it. The allowance for an answer's age adds about 0.03 s to the median there. No fix was tried.
+
 **Open.** Where gateways are themselves far, timers are still late, by up to 1.4 s in the outside check's run, and need no fault to be so: `known_issue_a_timer_behind_long_links_is_at_most_a_second_late`. A timer is kept at the gateway, so its last reading and then its end
 each go to the host and back. With 250 ms each way that is a second, and the wait for a sample comes on top. Three fixes were tried on that test, where the eight timers were 1.14 to 1.30 s late.
 
