@@ -32,6 +32,8 @@ promise 4 forbids it in the second. Only equipment that remembers revisions can 
 
 So a gateway chooses by which run is likelier. If its disk or its hosts name the device it writes, and if not it does not, since a new gateway also has an empty disk while its device is held.
 `known_issue_e10_a_start_with_a_disk_from_before_a_move_and_no_leader_writes_nothing` and `known_issue_e10_a_start_with_an_empty_disk_no_leader_and_hosts_that_have_restarted_writes_the_failsafe` are expected to fail.
+Seed 26011952 has another form of the first. A gateway's disk was from before its device was moved away, and it reached a host with a plan that moves it back. So it seemed to have had the device all along, and wrote
+one fail-safe before the holder had let go. That too is just what a sound disk would show.
 
 **Tried: claims on the hosts' disks.** Each host stored its claims whenever one changed, and read them at its start. In the simulator a gateway with an empty disk and no leader then wrote its fail-safes after its hosts had restarted too.
 But when two of those hosts were restored from before a move, it wrote them after the new gateway, which it does not today. So the change was not kept, since it made two writers where there had been one.

@@ -76,6 +76,8 @@ pub struct Sensor {
     pub input: usize,
     /// What a freeze repeats.
     pub last: Option<Values>,
+    /// When that was taken. A second gateway that samples at that instant gets the same, since the record knows a reading by its time.
+    pub taken: Option<Time>,
     pub series: Series,
 }
 

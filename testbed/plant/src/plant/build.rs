@@ -145,7 +145,9 @@ impl Plant {
                 random: random_for(seed, &name.table, &name.id),
                 muted_until: Time(0),
                 wave: None,
-                sensors: inputs.map(|input| Sensor { input, last: None, series: Series::default() }).collect(),
+                sensors: inputs
+                    .map(|input| Sensor { input, last: None, taken: None, series: Series::default() })
+                    .collect(),
                 writes: Writes::new(driven),
             });
         }

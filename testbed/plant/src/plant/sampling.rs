@@ -43,7 +43,7 @@ impl Plant {
     fn measure(&mut self, now: Time, gateway: usize, index: usize, sensor: usize) -> Option<Values> {
         let device = Some(&mut self.devices[index]).filter(|device| now >= device.muted_until)?;
         let input = &self.inputs[device.sensors[sensor].input];
-        let values = match now < self.frozen_until {
+        let values = match now < self.frozen_until || device.sensors[sensor].taken == Some(now) {
             true => device.sensors[sensor].last.clone(),
             false => device.read(now, input, &self.feeders, &self.settings),
         };
@@ -51,6 +51,7 @@ impl Plant {
             values.is_some() && self.settings.loss > 0.0 && device.random.random::<f64>() < self.settings.loss;
         if !is_lost {
             device.sensors[sensor].last.clone_from(&values);
+            device.sensors[sensor].taken = Some(now);
         }
         let values = values?;
         match (input.meter.as_ref().filter(|_| self.times_reactions), device.body) {

@@ -1,0 +1,13 @@
+# A gateway that had been left with no work wrote the fail-safe of a plan that was long gone
+
+**How it showed.** In seed 26007762 a deploy left a gateway with no duties. It restarted with a sound disk while there was no leader, and wrote a fail-safe of revision 1 to a device that had last had one of revision 4. That breaks promise 4.
+
+**Found by** the fault search.
+
+**Cause.** Such a gateway keeps no assignment on its disk, so it takes any, and a controller still had the first. Its permit still named the device, which allows a start [one fail-safe with no version](e10-restart-with-no-host.md).
+
+**Fix.** A start that finds no assignment on its disk forgets the devices of its last permit, unless it owes them a fail-safe or has a `kept` row of theirs to hand over. It can have left no setpoint at the others.
+
+**Cost.** If a later plan gives it work again, and it restarts before it has that, it writes no fail-safe until it has a permit, as a new gateway does. One that crashed in the second after it lost its work still has the old risk.
+
+**Test.** `a_gateway_that_had_no_work_writes_nothing_under_an_old_plan_that_a_host_still_has`.
