@@ -15,6 +15,17 @@ The seed and its shrunken form pass now that [such a loss is taken off every pee
 Seed 23000244 broke it by 1 s. It passes on `8a4775ea`, but came and went with the timing before that. Two controllers' clocks stand still in it at overlapping times, for 1.3 and 2.3 s, and the stale write follows the end of the longer pause.
 That suggests a frame that was sent when only the other stopped clock had shown the loss, but this is not proved. The present code broke nothing in 120 other draws of the seed, nor in 160 runs of two such pauses on a village.
 
+The largest run was of 19,750 seeds from 26,000,000, on `bd18b34a`. Of those 137 failed.
+
+| seeds | what broke | why |
+| --- | --- | --- |
+| 90 | promise 1, by a relapse | [harsh links](bugs/c16-seeds-that-converge-late.md) |
+| 27 | promise 1 | the same, half of them in scopes of over 64 sites |
+| 8 | promise 1 | [on good links](bugs/n-late-on-good-links.md), and open |
+| 7 | promise 2, by 19 to 245 ms | Clocks stand still in all. The three that were shrunk have [links that are slow at the same time](bugs/n-clock-that-stands-still.md), and are open. |
+| 3 | promise 4, by one fail-safe with no version | 26007762 [is fixed](bugs/n-idle-gateway-writes-under-an-old-plan.md), and 26011952 is [an old disk](bugs/e10-restart-with-no-host.md). 26011569 passes on later code, and was not traced. |
+| 2 | nothing | [the plant's own fault](bugs/n-plant-gave-two-readings-one-time.md) |
+
 ## Before it
 
 **The search is not clean.** The aim is no broken promise in 100,000 new seeds. The last three runs of that size broke promise 1 in 1, 6 and 3 seeds, and no other promise.

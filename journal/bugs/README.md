@@ -160,6 +160,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A change of gateway while the historian was down lost energy, or counted it twice](n-history-across-a-change-of-gateway.md)
 - [A scope that spans areas failed safe when every keeper's board was down](n-hub-hosts-are-all-keepers.md)
 - [An idle gateway that is given a bus of another area waited up to 15 s for its hosts](n-idle-gateway-waits-for-its-hosts.md)
+- [A gateway that had been left with no work wrote the fail-safe of a plan that was long gone](n-idle-gateway-writes-under-an-old-plan.md)
 - [`init` dropped what was set by hand when a device moved to another gateway](n-init-drops-settings-in-a-move.md)
 - [`init` left a moved device in the file of a gateway that had lost its last row](n-init-leaves-a-device-at-a-dropped-gateway.md)
 - [`init` seemed to take a role away](n-init-seems-to-demote.md)
@@ -174,6 +175,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A large gateway on a narrow link was never recorded, and was reported dead](n-large-gateway-on-a-narrow-link.md) **Partly open.**
 - [A large gateway on a slow link was shown as silent](n-large-gateway-shown-in-failsafe.md)
 - [A device's last fail-safe was given up within a second](n-last-failsafe-given-up-too-soon.md)
+- [Eight seeds in 20,000 converge late on links that are not harsh](n-late-on-good-links.md) **Open.**
 - [A device left its fail-safe for 15 ms](n-lease-that-is-all-but-over.md)
 - [With gateways over 400 ms there and back, a dead pole caused fail-safes](n-long-links-defeat-failover.md) **Partly open.**
 - [After a restore, the backup's facts were shown as in force](n-lost-facts-shown-as-in-force.md)
@@ -195,6 +197,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [An outstation that had been paused saved a command long after its master gave up](n-paused-outstation.md)
 - [The historian stored some periods twice, and so counted their energy twice](n-period-stored-twice.md)
 - [A gateway waited 4 s for its permit, behind a depot that had been paused](n-permit-waits-for-a-depot-that-was-behind.md) **Open.**
+- [The judge found phantom setpoints where the plant had given two readings the same time](n-plant-gave-two-readings-one-time.md)
 - [A bus that was given to a pole with a dead gateway failed safe for a second](n-pole-counts-its-dead-gateway-twice.md)
 - [`status` and `sites` stated a fail-safe that they only presumed](n-presumed-counted-as-failsafe.md)
 - [A deploy that shut a whole feeder asked nothing, if that feeder was not heard](n-preview-of-an-unheard-site.md)

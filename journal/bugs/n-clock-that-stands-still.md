@@ -54,12 +54,13 @@ A gateway that is pinged by the host that serves it now pings its other hosts, w
 `a_gateway_whose_clock_has_stood_still_with_its_hosts_finds_out_from_a_standby`.
 
 That still waited for some peer to tell the host. So a gateway whose host reads the same clock as it does now pings a host on another board whenever it has heard none for 500 ms. And once its host says that it has lost time,
-it takes no older reading from that host until another board has been heard. That costs such a gateway about four packets a second. The tests are `a_gateway_on_its_hosts_board_soon_finds_out_by_itself…` and `a_gateway_whose_host_on_its_board_has_lost_time…`.
-The first case was not run again after that.
+it takes no older reading from that host until another board has been heard. That costs such a gateway about four packets a second, or six while its other hosts are dead. The tests are `a_gateway_on_its_hosts_board_soon_finds_out_by_itself…` and `a_gateway_whose_host_on_its_board_has_lost_time…`.
+Another tester then paused a pole with its gateway 24 times. The leases ended within 0.24 s, where they had taken up to 1.44 s, and twice a stale write still came first.
+With all of a gateway's hosts paused with it for 1 s, no reply shows the loss, and a lease ended 2.9 s after its reading.
 
 **One pause after another.** A tester paused the keepers with their clocks for 3 s, and 1.2 s later another area. A healthy gateway was then written values from readings up to 2.9 s old, in five tries of six.
 A node measures its own lost time against what it earlier knew of a peer's clock. That peer had lost time since, which hid as much of the node's loss once the pair that showed it was forgotten.
-Every earlier pair now falls when the floor does. It costs nothing, and the test is `time_that_a_peer_has_lost_hides_none_that_we_lose_afterwards`.
+Every earlier pair now falls when the floor does. It costs nothing, and the test is `time_that_a_peer_has_lost_hides_none_that_we_lose_afterwards`. The first case then passed 26 tries of 26.
 
 **Open.** Three cases have no fix, since all that the node can see is the same as in a run with no pause. A gateway that was paused with its host can write from an old reading until some datagram from another board has come:
 `known_issue_a_gateway_that_is_paused_with_its_host_writes_from_no_older_reading`. A gateway that hears no host after its pause lets its leases run on, for 2 s at most:

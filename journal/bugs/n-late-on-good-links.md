@@ -1,0 +1,13 @@
+# Eight seeds in 20,000 converge late on links that are not harsh
+
+**How it showed.** Each missed promise 1, by between 0.03 and 6.6 s. In seven a device had its fail-safe, or had yet to be written. In 26015568 it had a value that lacked the optional readings of a gateway which had yet to get its work.
+
+**Found by** the fault search.
+
+**Cause.** The seeds 26018661, 26015568 and 26007409 shrink to one story. A controller restarts at another address, of which the keepers are not told, and a deploy then gives an idle gateway of its site some work. That gateway gets
+its assignment about 8 s after the others. An idle gateway checks in only every 15 to 20 s, and by reading, a session tries the peer's contact only with every fourth datagram that goes unanswered. That was not confirmed.
+
+Seed 26011742 shrinks to a move during which two of three keepers restart, one with an old disk, and the holder's disk is corrupt. The holder had its permit 7 s after its start. The seeds 26009600, 26016763, 26009587 and 26006793 were not traced.
+
+**Open.** No fix has been tried. For the first three, left to try is sending to the contact as soon as any datagram has gone unanswered for a second.
+`known_issue_an_idle_gateway_soon_has_new_work_though_its_controller_has_moved` and `known_issue_every_seed_on_good_links_converges_in_time` are expected to fail.
