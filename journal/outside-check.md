@@ -88,10 +88,34 @@ that died together with its pole raised no alarm of its own, though the pole and
 
 On `bd18b34a` a tester who had written none of the code played all 22 schedules once, on the seeds 1201 to 1222. None was void.
 
-| schedule | broken |
-| --- | --- |
-| known | P1 (2) and P15 (20), by an old disk after a move, which is [E10](bugs/e10-restart-with-no-host.md); P45 (14), by [long links](bugs/n-long-links-defeat-failover.md) |
-| timers | P45 (1 of 417): with no fault and on standard links, a timer was 1.04 s late. That is new, and is [open](bugs/n-long-links-defeat-failover.md). |
-| the other twenty | none |
+| schedule | seed | writes checked | broken |
+| --- | --- | --- | --- |
+| keepers | 1201 | 1,896,197 | none |
+| amnesia | 1202 | 1,650,102 | none |
+| harsh | 1203 | 755,848 | none |
+| grid | 1204 | 978,736 | none |
+| chaos | 1205 | 395,982 | none |
+| mixed | 1206 | 1,212,671 | none |
+| tour | 1207 | 262,400 | none |
+| outages | 1208 | 1,058,393 | none |
+| network | 1209 | 339,547 | none |
+| crashes | 1210 | 783,283 | none |
+| basic | 1211 | 408,032 | none |
+| overload | 1212 | 474,138 | none |
+| slow | 1213 | 886,265 | none |
+| shapes | 1214 | 529,395 | none |
+| three | 1215 | 757,252 | none |
+| seats | 1216 | 327,351 | none |
+| known | 1217 | 647,289 | P1 (2) and P15 (20), by an old disk after a move, which is [E10](bugs/e10-restart-with-no-host.md); P45 (14), by [long links](bugs/n-long-links-defeat-failover.md) |
+| timers | 1218 | 1,064,191 | P45 (1 of 417): with no fault and on standard links, a timer was 1.04 s late. That is new, and is [open](bugs/n-long-links-defeat-failover.md). |
+| queues | 1219 | 557,445 | none |
+| power | 1220 | 885,886 | none |
+| wild | 1221 | 321,431 | none |
+| returns | 1222 | 471,401 | none |
+
+The judge leaves a fail-safe with no version out of P13. Nine of these records were read again with that counted, and in three a gateway with an old disk wrote one of a lower revision:
+352 times in `amnesia`, 125 in `mixed` and 17 in `outages`. That is E10 too.
+
+The first run of `control-room` was void, since the check itself failed on the new key of a gateway's alarm. With that mended it found nothing false in 3,823 values.
 
 `rest` broke P58 as before, which [has since been fixed](bugs/n-gateway-lost-with-its-pole.md).
