@@ -14,4 +14,8 @@ Another showed that any other stray byte then hid the answer to each write. So u
 
 **Cost.** A system call for each byte on a serial line.
 
+**Open.** A stray byte that equals the unit's number is taken for the start of its answer, which can then be lost. On real processes, with such a byte after every answer, the device was logged as lost 27 times in 28 s, and with another byte never.
+Its limit stayed in control. `known_issue_a_stray_byte_that_equals_the_units_number_hides_no_answer_to_a_command` is expected to fail. No fix was tried. What is left to try is to look for the unit's number and the function together,
+and to go by the checksum where the two are equal.
+
 **Test.** `a_repeat_that_arrives_together_with_the_next_answer_misleads_no_meter`, `a_stray_byte_after_each_serial_answer_is_no_second_answer` and `a_stray_byte_of_any_value_hides_no_answer_to_a_command`.

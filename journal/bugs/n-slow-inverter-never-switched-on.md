@@ -17,4 +17,10 @@ a control that does not move is switched on if it is then nearer to the value th
 
 **Cost.** Such a device is sent the value again at each poll. A model 123 inverter that really ignores its fail-safe keeps its last limit with no timer, where it went to full power.
 
+**Open.** A tester saw an inverter with `write_gap_ms = 1000` and two moving outputs stay switched off for about 20 s. On real processes a model 704 that rounds to 5% and shows a write after 0.1 s was switched on
+20 s after its start, and one that does neither after 11 s, which is the time for its ten writes. Two causes each keep it off in a unit test, for as long as the value moves. Their shares in the real runs were not measured.
+The switch may follow only a value that is still in its lease, and a lease can have less than a write gap left: `known_issue_a_slow_inverter_is_switched_on_though_each_lease_ends_before_its_next_write`.
+And what a point made of a number is taken from the first poll after the write, which may still show the old one: `known_issue_a_slow_inverter_that_rounds_and_shows_a_write_late_is_switched_on`.
+No fix was tried. What is left to try is to switch the control on with its fail-safe first, which needs no lease, and to take a point's first movement after a write for what it made of it.
+
 **Test.** Those of `crates/edge/drivers/src/sunspec/control/tests.rs`.

@@ -1,6 +1,6 @@
 //! A fail-safe that is due goes first, and nothing else that has failed may stand in its way. It is 1.5 kW of 5.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::rig::{Gateway, LONG, lapse, rule, until};
 use crate::scripted::*;
@@ -36,6 +36,25 @@ fn a_device_whose_measurement_fails_is_still_written() {
         gateway.drivers.write(lapse("a"));
         device.await_value(register, failsafe);
     }
+}
+
+/// It is asked only every 2 s, and its first answer may be doubted for 2 s more. It is not written until it has said what it is.
+#[test]
+#[should_panic(expected = "its fail-safe has waited")]
+fn known_issue_an_inverter_on_a_serial_line_gets_its_failsafe_as_soon_as_it_answers_after_a_silence() {
+    let device = Device::over_rtu();
+    let mut gateway = Gateway::start(&device.sunspec("a", ""));
+    gateway.await_more("a", 2);
+    device.state().is_off = true;
+    let silent_since = Instant::now();
+    gateway.drivers.write(lapse("a"));
+    until(|| silent_since.elapsed() > Duration::from_secs(6));
+    let asked = device.state().asked.len();
+    until(|| device.state().asked.len() > asked);
+    let back = Instant::now();
+    device.state().is_off = false;
+    device.await_value(PERCENT, 30);
+    assert!(back.elapsed() < Duration::from_secs(1), "its fail-safe has waited {:?}", back.elapsed());
 }
 
 #[test]

@@ -52,3 +52,15 @@ fn with_no_permit_an_inverter_gets_its_failsafe_whenever_it_shows_no_setpoint_an
         until(|| [PERCENT, SWITCH, TIMER].map(|register| device.get(register)) == [30, 1, 0]);
     }
 }
+
+/// Only the file says where a device is, so the next start cannot reach it.
+#[test]
+#[should_panic(expected = "it keeps its setpoint")]
+fn known_issue_e16_equipment_that_is_removed_while_its_gateway_is_down_gets_its_failsafe() {
+    let (device, crashed, (register, failsafe)) = limited(KINDS[0], "");
+    drop(crashed);
+    let gateway = Gateway::start("");
+    gateway.drivers.write(unnumbered("a"));
+    gateway.drivers.flush(std::time::Duration::from_secs(2));
+    assert_eq!(device.get(register), failsafe, "it keeps its setpoint");
+}

@@ -342,6 +342,23 @@ fn a_stray_byte_of_any_value_hides_no_answer_to_a_command() {
     }
 }
 
+/// It looks like the start of the answer.
+#[test]
+#[should_panic(expected = "its answer is lost")]
+fn known_issue_a_stray_byte_that_equals_the_units_number_hides_no_answer_to_a_command() {
+    let device = Device::over_rtu();
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 2000"));
+    gateway.await_more("a", 1);
+    device.state().stray_byte = Some(1);
+    let asked = device.state().asked.len();
+    until(|| device.state().asked.len() > asked);
+    gateway.drivers.write(crate::rig::command("a", "pulse", 1.0, crate::rig::LONG, false));
+    device.await_value(PULSE, 1);
+    let asked = device.state().asked.len();
+    until(|| device.state().asked.len() > asked);
+    assert_eq!(gateway.drain().deliveries, ["pulse Unknown", "pulse Acknowledged"], "its answer is lost");
+}
+
 #[test]
 fn a_stray_byte_after_each_serial_answer_is_no_second_answer() {
     for stray_byte in [0, 0xff, 0x55] {

@@ -290,18 +290,22 @@ fn serve_tcp(mut stream: TcpStream, shared: &Mutex<State>) -> io::Result<()> {
     }
 }
 
-/// It takes only requests of eight bytes. What is asked while it is late waits, and is answered in turn.
+/// What is asked while it is late waits, and is answered in turn.
 fn serve_rtu(mut port: File, state: &Mutex<State>) -> io::Result<()> {
     let (mut unsent, mut repeated) = (Vec::new(), None);
     loop {
-        let mut request = [0; 8];
+        let mut request = vec![0; 8];
         port.read_exact(&mut request)?;
+        if request[1] == 16 {
+            request.resize(9 + usize::from(request[6]), 0);
+            port.read_exact(&mut request[8..])?;
+        }
         let last_repeat: Option<Instant> = repeated.take();
         // If an answer is to be repeated, nothing before it is late.
         let is_early = state.lock().unwrap().repeats_next && request[2..4] != VOLTS.to_be_bytes();
         let late = state.lock().unwrap().late.take_if(|(at, _)| !is_early && request[2..4] == at.to_be_bytes());
         std::thread::sleep(late.map_or(Duration::ZERO, |(_, by)| by));
-        let Some(answer) = state.lock().unwrap().answer(&request[..6]) else { continue };
+        let Some(answer) = state.lock().unwrap().answer(&request[..request.len() - 2]) else { continue };
         let shift = |crc: u16, _| crc >> 1 ^ (0xa001 * (crc & 1));
         let crc = answer.iter().fold(0xffff, |crc, &byte| (0..8).fold(crc ^ u16::from(byte), shift));
         let frame = [&answer[..], &crc.to_le_bytes(), state.lock().unwrap().stray_byte.as_slice()].concat();

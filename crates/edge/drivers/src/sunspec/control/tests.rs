@@ -229,3 +229,48 @@ fn an_inverter_that_ignores_a_limit_is_not_switched_on_with_one_that_is_further_
     device.bring_to(9.0, 12);
     assert!(!device.state().0);
 }
+
+/// Whether an inverter that rounds to 5% and takes one write a second is switched on within 12 s, while its limit keeps
+/// moving. Each value has this much of its lease left. It is polled twice between writes, and may show one only at the second.
+fn is_soon_switched_on(lease_ms: u64, shows_writes_late: bool) -> bool {
+    let mut device = Device::with(|_| ());
+    let poll = |device: &mut Device| {
+        let (layout, _) = layout::limit(Some(&device.block), Some(Number::from_f64(10.0))).unwrap();
+        let timer = Timer::FollowsLease { write_gap: 2 * GAP };
+        Control::new(layout, device.block.clone(), timer, device.control.take())
+    };
+    for second in 0..12 {
+        let (mut control, mut write) = (poll(&mut device), device.write(2.1 + 0.5 * f64::from(second)));
+        control.memory.wants_single_points = true;
+        write.lease.iter_mut().for_each(|lease| lease.expires = device.now + Duration::from_millis(lease_ms));
+        let mut written = device.block.clone();
+        if let Some(request) = control.next_request(&write, Duration::ZERO, device.now) {
+            written.words[request.address.into()..][..request.words.len()].copy_from_slice(&request.words);
+            written.words[VALUE] -= written.words[VALUE] % 5;
+            control.acknowledged(request, device.now);
+        }
+        device.control = Some(control);
+        if shows_writes_late {
+            device.control = Some(poll(&mut device));
+        }
+        (device.block, device.now) = (written, device.now + 2 * GAP);
+    }
+    device.state().0
+}
+
+#[test]
+fn a_slow_inverter_is_switched_on_while_its_limit_moves() {
+    assert!(is_soon_switched_on(1_500, false));
+}
+
+#[test]
+#[should_panic(expected = "it is at full power")]
+fn known_issue_a_slow_inverter_is_switched_on_though_each_lease_ends_before_its_next_write() {
+    assert!(is_soon_switched_on(900, false), "it is at full power");
+}
+
+#[test]
+#[should_panic(expected = "it is at full power")]
+fn known_issue_a_slow_inverter_that_rounds_and_shows_a_write_late_is_switched_on() {
+    assert!(is_soon_switched_on(1_500, true), "it is at full power");
+}
