@@ -32,7 +32,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [E13: a full disk froze a `kept` state, which was still reported as good](e13-full-disk-freezes-a-kept-state.md)
 - [E14: a second, equal `hold` command was never sent](e14-hold-command-never-sent.md)
 - [E15: a device that refused a value kept the one before for ever](e15-refused-value.md)
-- [E16: equipment that was taken out of the file kept its setpoint](e16-removed-equipment.md)
+- [E16: equipment that was taken out of the file kept its setpoint](e16-removed-equipment.md) **Partly open.**
 - [E17: silent units on a line held up a healthy one's fail-safe](e17-silent-neighbours.md)
 - [E18: the reversion timer did not follow the lease](e18-reversion-timer.md) **Partly open.**
 - [E19: an inverter that answered before it was ready was never written again](e19-rating-read-once.md)
@@ -143,6 +143,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Editing a device's entry just after a command sent a write-only switch that command again](n-edit-repeats-a-command.md)
 - [Keepers whose disks were all empty called a deploy saved before they heard of the loss](n-empty-keepers-save-a-deploy-at-once.md)
 - [A timer that had ended came true again just after a dip](n-ended-timer-outlives-a-dip.md)
+- [After a silence, an inverter on a serial line waits 4 s for its fail-safe](n-failsafe-waits-after-a-silence.md) **Open.**
 - [Fail-safes that were left out at a stop or a removal, and one that was out of order at a move](n-failsafes-at-a-stop-or-a-move.md)
 - [A voltage beyond the program's declared range raised no alarm](n-far-out-voltage-raises-no-alarm.md)
 - [The SCADA tests failed now and then on a busy machine](n-flaky-iec-104-master.md)
@@ -206,11 +207,12 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A controller could ask for one slice for ever](n-proof-is-asked-for-for-ever.md)
 - [Two builds that could not understand each other had the same protocol number](n-protocol-not-raised.md)
 - [With 1,000 controllers on one machine, `quarter-core` has many fail-safes again](n-quarter-core-fails-safe-again.md) **Partly open.**
+- [The drivers' guide said that a reading lasts 2 s](n-reading-life-misstated.md)
 - [A deploy that changed a state's declaration froze it while the old plan served](n-redeclared-state-freezes.md)
 - [One "busy" answer gave a SunSpec inverter wrong setpoints for 10 s](n-refused-setting-rescales-setpoints.md)
 - [Three faults that the fixes of R2, R3 and R6 brought](n-regressions-in-the-control-room.md)
 - [The keepers never dropped the commands and states of removed devices](n-removed-devices-are-never-forgotten.md)
-- [A repeated serial answer that arrived together with the next was taken for it](n-repeat-that-arrives-with-the-next-answer.md)
+- [A repeated serial answer that arrived together with the next was taken for it](n-repeat-that-arrives-with-the-next-answer.md) **Partly open.**
 - [A promotion that was in force was called refused when it was repeated](n-repeated-promotion-is-refused.md)
 - [Replacing every keeper lost the older history, and an old id was applied again](n-replace-loses-the-archive.md)
 - [Reports lost energy and fail-safe time, and counted meters as customers](n-report-of-meters-and-columns.md)
@@ -233,7 +235,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A waiting row with a number in its key could not be deleted](n-shelved-row-cannot-be-deleted.md)
 - [When a cut area came back, a total lacked a gateway that was never out of touch](n-short-total-after-a-heal.md)
 - [One silent inverter behind a bridge sent its healthy neighbour to fail-safe every 3 s](n-silent-unit-starves-its-neighbours.md) **Partly open.**
-- [Some inverters stayed at full power, with no limit and no fail-safe](n-slow-inverter-never-switched-on.md)
+- [Some inverters stayed at full power, with no limit and no fail-safe](n-slow-inverter-never-switched-on.md) **Partly open.**
 - [Links that were too slow for any lease carried three times their usual packets](n-slow-links-triple-traffic.md)
 - [A Modbus master that scanned less than once a minute got only invalid values](n-slow-modbus-master.md)
 - [On links that are too slow, a standby stayed awake for good](n-standby-kept-awake-on-slow-links.md)

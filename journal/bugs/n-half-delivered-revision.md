@@ -46,10 +46,10 @@ A gateway that restarted within those 2 s still had only the new plan. It now sa
 - The lagging site was down or cut off for so long that the others moved, or its only host with the plan was a keeper. There is no cure, since an output's revision never falls, and the slice is on dead boards.
   `known_issue_control_goes_on_when_poles_that_were_down_at_the_save_return_with_no_keeper` shows it.
 - Every living host of a site has restarted within 3 s of the new plan. We tried storing each old slice as soon as the next came. The test still failed, since nothing waits for that write and a crash within a second loses it.
-  It would also have rewritten every slice that a board hosts at each change. We then tried syncing the copy of an old plan that is still awake before its slice is replaced. That cured the case below, but a second test, of a crash in the midst of those writes, failed.
+  It would also have rewritten every slice that a board hosts at each change. We then tried syncing the copy of an old plan that is still awake before its slice is replaced. With one more rule, that an output does not move to a new plan only to fail safe, that cured the case below. But a second test, of a crash in the midst of those writes, failed.
   It was not kept, since there was no time to tell whether the fault was the fix's or the simulated disk's.
   `known_issue_a_half_delivered_revision_stops_no_control_when_a_sites_hosts_restart_at_once` shows it.
-- A gateway, or every living host of a site, has lost its disk. A host could send a gateway its old assignment, and a depot could keep old slices for hosts, though none is left if the depots are dead too. The first was written, but not tested enough to keep a new message. The second has not been tried.
+- A gateway, or every living host of a site, has lost its disk. A host could send a gateway its old assignment, and a depot could keep old slices for hosts, though none is left if the depots are dead too. The first was written, and passed in the simulator, but was never run on real processes, and so was not kept. The second has not been tried.
   `known_issue_a_half_delivered_revision_stops_no_control_when_a_gateway_loses_its_disk` and `known_issue_a_half_delivered_revision_stops_no_control_when_a_sites_hosts_lose_their_disks` show it.
 - A gateway has restarted whose states or timers the old plan reads. It takes no command from that plan, so a timer would stand at zero, and that would be a wrong answer.
 

@@ -5,9 +5,10 @@
 **Found by** the fault search.
 
 **Cause.** The seeds 26018661, 26015568 and 26007409 shrink to one story. A controller restarts at another address, of which the keepers are not told, and a deploy then gives an idle gateway of its site some work. That gateway gets
-its assignment about 8 s after the others. An idle gateway checks in only every 15 to 20 s, and by reading, a session tries the peer's contact only with every fourth datagram that goes unanswered. That was not confirmed.
+its assignment about 8 s after the others. An idle gateway sends little, and a session tries the peer's contact only with every fourth datagram that goes unanswered.
 
 Seed 26011742 shrinks to a move during which two of three keepers restart, one with an old disk, and the holder's disk is corrupt. The holder had its permit 7 s after its start. The seeds 26009600, 26016763, 26009587 and 26006793 were not traced.
 
-**Open.** No fix has been tried. For the first three, left to try is sending to the contact as soon as any datagram has gone unanswered for a second.
+**Open.** Sending every datagram to the contact cured the first three. It was not kept, since it would lose each peer whose contact is out of date. Left to try is to send to both after a silence,
+which would double an idle gateway's traffic, or to repeat a check-in that is not answered. Nothing has been tried for the other five.
 `known_issue_an_idle_gateway_soon_has_new_work_though_its_controller_has_moved` and `known_issue_every_seed_on_good_links_converges_in_time` are expected to fail.
