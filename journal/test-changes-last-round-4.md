@@ -2,7 +2,7 @@
 
 The rule is that of [the first review](test-changes.md): a test that is wrong is replaced by one as strict, and someone who did not write
 the change checks it. This follows [the last review](test-changes-last-round-3.md), and covers each test, rig, judge, model and planted bug that was changed
-between `7f1200a7` and `ff4e0d1d`. Each planted bug applies, and the fuzz targets compile. No plain test became a known issue.
+between `7f1200a7` and `84a70b6b`. Each planted bug applies, and the fuzz targets compile. No plain test became a known issue.
 
 ## Eased
 
@@ -28,6 +28,8 @@ between `7f1200a7` and `ff4e0d1d`. Each planted bug applies, and the fuzz target
 | Two tests of the inspector and one of previews wait for an answer that is not marked as late, presumed or missing | They raced the machine. | Yes: the same assertions. |
 | Tests take their ports from `testbed/ports`, and the test of `--check` has a process to itself | [They lost their ports](bugs/n-tests-lose-their-ports.md). | Yes. |
 | The keepers' bench checks administrators' signatures, and reports what the controllers have answered | They are new inputs. | Yes. Its controllers are heard when they were before. |
+| The plant gives two samples of one instant the same values | [Yes](bugs/n-plant-gave-two-readings-one-time.md): no judge could tell them apart. | Yes. The judge is unchanged. |
+| `control-room` follows the new key of a gateway's alarm, and the scripted serial device takes longer writes | The first crashed. | Yes. |
 | The fuzz target `messages` no longer reads a gateway's disk | No. | Stricter: `disks` reads it and starts a gateway on it. |
 
 The other known issues that became plain tests have the limits, workload and seeds that they had. Where a harder case still fails, it is a new known issue.
@@ -36,4 +38,5 @@ The remaining changes follow a new name, field or form, or add cases.
 ## Races
 
 The new tests that use real time, sockets or processes were read, and no race was found. On a busy machine the drivers' tests of readings and commands passed six runs at once, and the inspector's new ones four in a row.
+The drivers' three newest known issues failed as expected in 60 runs at once, and the one with a stray byte with 55 patterns of delay.
 The simulator's tests are deterministic, but any change to a packet or its timing can turn one. Run them all on the last commit.
