@@ -119,3 +119,33 @@ The judge leaves a fail-safe with no version out of P13. Nine of these records w
 The first run of `control-room` was void, since the check itself failed on the new key of a gateway's alarm. With that mended it found nothing false in 3,823 values.
 
 `rest` broke P58 as before, which [has since been fixed](bugs/n-gateway-lost-with-its-pole.md).
+
+## A sixth time
+
+On `ff4e0d1d` all 22 schedules were played once more, on the seeds 1301 to 1322, and a reviewer who had written none of the product read the verdicts: 16.0 million writes, and no void run.
+One change to the product came later, and so was not played: [an idle gateway's old plan](bugs/n-idle-gateway-writes-under-an-old-plan.md).
+
+| schedule | seed | writes checked | broken |
+| --- | --- | --- | --- |
+| keepers | 1301 | 2,153,630 | none |
+| amnesia | 1302 | 1,376,294 | none |
+| harsh | 1303 | 831,781 | none |
+| grid | 1304 | 1,042,703 | none |
+| chaos | 1305 | 478,961 | none |
+| mixed | 1306 | 914,875 | none |
+| tour | 1307 | 231,175 | none |
+| outages | 1308 | 632,925 | none |
+| network | 1309 | 290,543 | none |
+| crashes | 1310 | 1,178,844 | none |
+| basic | 1311 | 476,138 | none |
+| overload | 1312 | 483,945 | none |
+| slow | 1313 | 869,512 | none |
+| shapes | 1314 | 384,356 | none |
+| three | 1315 | 670,085 | none |
+| seats | 1316 | 313,708 | none |
+| known | 1317 | 580,836 | P1 (8) and P15 (18), by an old disk after a move, which is [E10](bugs/e10-restart-with-no-host.md); P45 (4), by [long links](bugs/n-long-links-defeat-failover.md) |
+| timers | 1318 | 1,079,193 | none |
+| queues | 1319 | 504,068 | none |
+| power | 1320 | 844,389 | none |
+| wild | 1321 | 290,768 | none |
+| returns | 1322 | 389,010 | none |
