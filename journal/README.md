@@ -9,6 +9,7 @@ that day, and [docs/](../docs) says what is true now.
 - [The promises, as an outsider listed them](promises-listed.md), and [their check before and after the fixes](outside-check.md)
 - [Changes to tests, reviewed](test-changes-last-round.md), [the later ones](test-changes-last-round-2.md), [more](test-changes-last-round-3.md), and [the last](test-changes-last-round-4.md)
 - [What the fixes cost](costs-of-the-last-round.md)
+- [Leads that nobody has followed](leads.md)
 
 # The second round
 

@@ -26,6 +26,7 @@ that it has not asked, unless its links are so slow that it is always short of t
 
 **Open.** About one draw in 250, of twelve failovers each, still has a reading that waits a little over 1 s: `known_issue_a_pole_that_falls_silent_again_just_after_its_return_delays_no_reading_by_a_second`.
 Two in 24 once did so with the whole rule taken out, so it is no longer the only cause. A failover of a root takes a reading up to 0.85 s, and one lost packet then adds a tick. Sending the first answer by a new route twice did not help.
+With 5% of packets to gateways lost, 5 draws of 24 showed it, and so did 9 of 24 with no failover at all. So loss seems to be the main cause.
 The slowest draw that was traced was a first failover, with no return before it. Even with no fault a reading can wait over half a second, since each of three hops passes on moves only once a tick.
 
 **Test.** `a_pole_that_wakes_from_a_pause_takes_its_site_back_once` and `a_pole_that_is_reached_again_takes_its_site_back_once`.

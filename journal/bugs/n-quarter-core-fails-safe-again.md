@@ -26,5 +26,5 @@ by way of each of three depots. The leader made all those permits in one entry a
 **Test.** `the_permits_of_a_whole_grid_are_granted_in_turns_and_mostly_once` and `a_controller_that_floods_the_leader_with_requests_holds_up_no_others`.
 In one more start of 800 the leader stayed in office, and answered after 15.9 s, where it had taken 18.1. That run was void, since the machine was busy, and the deploy was in force only after 22 s.
 
-**Open.** The start may still take over 20 s at full size. Before the save, check-ins and searches take a third of the leader's board from its compiler, and afterwards the permits need about a second of a core.
+**Open.** The start still takes over 20 s at full size. In one run of 398f16fe the first deploy was in force after 21.3 s, with 232 inverter-seconds in fail-safe, and the run was void. Before the save, check-ins and searches take a third of the leader's board from its compiler, and afterwards the permits need about a second of a core.
 That is [C17's slow cold start](c17-cut-area-and-cold-start.md), which has the test.
