@@ -123,7 +123,7 @@ The first run of `control-room` was void, since the check itself failed on the n
 ## A sixth time
 
 On `ff4e0d1d` all 22 schedules were played once more, on the seeds 1301 to 1322, and a reviewer who had written none of the product read the verdicts: 16.0 million writes, and no void run.
-One change to the product came later, and so was not played: [an idle gateway's old plan](bugs/n-idle-gateway-writes-under-an-old-plan.md).
+One change to the product came later: [an idle gateway's old plan](bugs/n-idle-gateway-writes-under-an-old-plan.md).
 
 | schedule | seed | writes checked | broken |
 | --- | --- | --- | --- |
@@ -149,3 +149,35 @@ One change to the product came later, and so was not played: [an idle gateway's 
 | power | 1320 | 844,389 | none |
 | wild | 1321 | 290,768 | none |
 | returns | 1322 | 389,010 | none |
+
+## On the final code
+
+`398f16fe` has the round's last change to the product. All 22 schedules were played on it once, six at a time on 30 cores: 16.5 million writes, and no void run. The rig and the judge are the testers' own, but this run was started and read by an author of the code.
+
+| schedule | seed | writes checked | broken |
+| --- | --- | --- | --- |
+| keepers | 1401 | 1,984,327 | none |
+| amnesia | 1402 | 1,668,409 | none |
+| harsh | 1403 | 833,946 | none |
+| grid | 1404 | 1,032,940 | none |
+| chaos | 1405 | 624,964 | none |
+| mixed | 1406 | 849,561 | none |
+| tour | 1407 | 240,115 | none |
+| outages | 1408 | 858,138 | none |
+| network | 1409 | 385,646 | none |
+| crashes | 1410 | 881,867 | none |
+| basic | 1411 | 407,797 | none |
+| overload | 1412 | 522,568 | none |
+| slow | 1413 | 736,432 | none |
+| shapes | 1414 | 579,614 | none |
+| three | 1415 | 691,310 | none |
+| seats | 1416 | 283,216 | none |
+| known | 1417 | 700,496 | P1 (10) and P15 (24), by an old disk after a move, which is [E10](bugs/e10-restart-with-no-host.md); P45 (15), by [long links](bugs/n-long-links-defeat-failover.md) |
+| timers | 1418 | 1,171,504 | none |
+| queues | 1419 | 502,660 | none |
+| power | 1420 | 854,995 | none |
+| wild | 1421 | 326,227 | none |
+| returns | 1422 | 404,333 | none |
+
+`control-room` found nothing false in 3,648 values. `rest` kept 92 of its 95 cases, and P58 is now among them. It broke P22, by [traffic that lingers](bugs/n-traffic-lingers-after-a-queue.md), and both cases of P35 in which
+[restored keepers find their loss late](bugs/n-restored-keepers-reuse-a-revision.md). Each was then played again, to see how often it shows, and shows on `bd18b34a` too. P54, P61 and P63 are checked only by the project's own tests and by testers' scripts.

@@ -221,7 +221,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A gateway that was down during a deploy never wrote the fail-safe to what that took from it](n-restarted-holder-writes-no-failsafe.md)
 - [Restoring every keeper can silently undo an operator's revocation](n-restore-undoes-a-revocation.md)
 - [Restored keepers used a lost revision again, and missed the loss](n-restored-keepers-miss-the-loss.md)
-- [Restored keepers used a revision again, and never noticed](n-restored-keepers-reuse-a-revision.md)
+- [Restored keepers used a revision again, and never noticed](n-restored-keepers-reuse-a-revision.md) **Partly open.**
 - [A switch that was put back behind another gateway never got its command](n-returned-id-gets-no-command.md) **Partly open.**
 - [A site seemed lost for a moment when its controller came back](n-returning-host-seems-lost.md)
 - [Revoking a name that no gateway has passed in silence](n-revoking-a-row-behind-another-gateway.md)
@@ -247,6 +247,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A timer missed short dips, and counted time that nobody had seen](n-timer-misses-dips.md) **Partly open.**
 - [A timer that had ended started again for a gateway that it did not need](n-timer-starts-again-for-another-gateway.md) **Partly open.**
 - [A total could cross its limit with no gateway saying so](n-total-crosses-unseen.md)
+- [Traffic can still be twice its usual rate two seconds after a narrow link has healed](n-traffic-lingers-after-a-queue.md) **Open.**
 - [Two seats moved at once, and left one copy of the archive](n-two-seats-move-at-once.md)
 - [SCADA served 1 kW as valid for a feeder that made 502 kW](n-unanswering-gateway-gives-a-false-total.md)
 - [A limit that could no longer be read was reported as fresh](n-unread-limit-reported-as-fresh.md)

@@ -13,3 +13,6 @@ A sealed slice that the published plan rules out is reported to the keeper as a 
 **Cost.** A peer whose slices are long in coming may be asked for some of those that it has. If the keepers have given a site a higher revision than its lost one, that slice is replaced and nothing is reported.
 
 **Test.** `a_keepers_board_finds_a_slice_of_another_history_whose_revision_has_been_used_again`.
+
+**Open.** The loss is reported 18 to 21 s after the poles return, as eleven runs showed. The outside check allows 20 s, and so fails in about one run of three. Until then the keepers go on saving, and what they saved
+under the lost numbers is not in force. No shorter wait has been tried. `known_issue_a_keepers_board_looks_for_another_history_at_the_first_poll_that_differs` shows the wait.

@@ -299,6 +299,23 @@ fn a_slice_that_is_asked_for_as_proof_is_sent_but_not_offered() {
     }
 }
 
+/// A pole polls each keeper seldom, so the wait for a second poll is a long one.
+#[test]
+#[should_panic(expected = "it waits for another poll")]
+fn known_issue_a_keepers_board_looks_for_another_history_at_the_first_poll_that_differs() {
+    let of_plan = |plan| SealedSlice { assignments: [plan; 32], ..sealed("keeper", 3, &[]) };
+    let (mut board, theirs) = (Board::start("keeper", Vec::new()), of_plan(1));
+    board.controller.publish(board.now, vec![of_plan(0)], true);
+    let poll = SliceTalk::HaveStill { digest: super::digest([&theirs].into_iter()), newest: super::version(&theirs) };
+    let mut is_asked_after_a_poll = || {
+        board.hear("pole", &poll);
+        (0..100).any(|_| board.step_sends("pole", &SliceTalk::Want(vec![id("pole").home_site()])))
+    };
+    let [first, second] = [is_asked_after_a_poll(), is_asked_after_a_poll()];
+    assert!(second);
+    assert!(first, "it waits for another poll");
+}
+
 #[test]
 fn a_keepers_board_finds_a_slice_of_another_history_whose_revision_has_been_used_again() {
     let site = id("pole").home_site();
