@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 use std::sync::{Arc, OnceLock};
 
 use poletop_language::{
-    Diagnostic, Diagnostics, Kind, MAX_STATIC_ROWS, Model, Program, RelationId, Role, RuleId, Stratum, Value,
+    Diagnostic, Diagnostics, Kind, MAX_STATIC_ROWS, Model, Program, RelationId, Role, Rule, RuleId, Stratum, Value,
 };
 use rustc_hash::FxHashSet;
 
@@ -90,14 +90,16 @@ impl<'p> Reference<'p> {
             clauses.iter().for_each(|clause| clause.index(&mut statics));
             clauses
         };
-        let failsafe_rules: Vec<_> =
-            (0..program.rules.len()).filter(|&rule| program.rules[rule].failsafe).filter(is_run).collect();
-        let failsafe_clauses = clauses(Clause::whole, &failsafe_rules);
+        let rules_that = |test: &dyn Fn(&Rule) -> bool| -> Vec<RuleId> {
+            (0..program.rules.len()).filter(|&rule| test(&program.rules[rule])).filter(is_run).collect()
+        };
+        let failsafe_clauses = clauses(Clause::whole, &rules_that(&|rule| rule.failsafe));
+        let bounds = clauses(Clause::whole, &rules_that(&|rule| program.bounds_failsafe(rule)));
         let strata: Vec<_> = varying.iter().map(|stratum| clauses(Clause::whole, &stratum.rules)).collect();
         let bare_strata: Vec<_> = varying.iter().map(|stratum| clauses(Clause::skeleton, &stratum.rules)).collect();
 
         refuse_faults_without_readings(program, &statics, &strata)?;
-        let failsafes = failsafes(program, &statics, &failsafe_clauses, &left_out)?;
+        let failsafes = failsafes(program, &statics, &failsafe_clauses, &bounds, &left_out)?;
         let skeleton = skeleton(program, &statics, &bare_strata)?;
         let sweep = |(stratum, bare): (&&Stratum, &Vec<_>)| {
             stratum.sweep.then(|| levels(program, stratum, bare, skeleton.tables())).transpose()
@@ -197,19 +199,26 @@ fn refuse_faults_without_readings<'p>(
     refuse_failure(program, &derivation)
 }
 
+/// The `failsafe` rules must cover every device by themselves. The `bounds` then join them under the output's `take`.
 fn failsafes<'p>(
     program: &'p Program,
     statics: &Tables<'p>,
     clauses: &[Clause<'p>],
+    bounds: &[Clause<'p>],
     left_out: &LeftOut,
 ) -> Result<Failsafes<'p>, Refusal> {
     let mut derivation = Derivation::bounded(statics.clone());
     derivation.stratum(clauses);
+    let declared = derivation.tables.clone();
+    derivation.stratum(bounds);
     refuse_failure(program, &derivation)?;
     let of_output = |output: RelationId| {
-        let of_device = |device| match choose(program, &derivation.tables, output, device) {
-            Ok(value) => Ok((device, value)),
-            Err(why) => Err(no_failsafe(program, output, device, why)),
+        let of_device = |device| {
+            let value = |tables| choose(program, tables, output, device);
+            match value(&declared).and(value(&derivation.tables)) {
+                Ok(value) => Ok((device, value)),
+                Err(why) => Err(no_failsafe(program, output, device, why)),
+            }
         };
         let sorted: Result<BTreeMap<_, _>, _> = devices(program, statics, output).map(of_device).collect();
         Ok((program.relations[output].name.as_str(), sorted?.into_iter().collect()))

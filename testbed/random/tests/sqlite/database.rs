@@ -1,6 +1,6 @@
 //! Runs a program in SQLite: each rule is a query, repeated until nothing changes.
 
-use poletop_language::{Column, Kind, Model, Number, Program, Readings, RelationId, Row, Take, Type, Value};
+use poletop_language::{Column, Kind, Model, Number, Program, Readings, RelationId, Row, Rule, Take, Type, Value};
 use rusqlite::functions::FunctionFlags;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, Result};
@@ -34,8 +34,12 @@ impl<'a> Database<'a> {
                 database.repeat(bare.iter().map(Query::spread_marks))?;
             }
         }
-        let failsafes = (0..program.rules.len()).filter(|&rule| program.rules[rule].failsafe);
-        database.repeat(failsafes.map(|rule| query(rule, false).derive("failsafes", &[])))?;
+        let needs_no_reading = |rule: &Rule| {
+            matches!(program.relations[rule.head].kind, Kind::Output { take: Some(_) })
+                && !rule.reads().any(|atom| program.relations[atom.relation].live)
+        };
+        let failsafes = program.rules.iter().enumerate().filter(|(_, it)| it.failsafe || needs_no_reading(it));
+        database.repeat(failsafes.map(|(rule, _)| query(rule, false).derive("failsafes", &[])))?;
         Ok(database)
     }
 
@@ -123,9 +127,11 @@ impl<'a> Database<'a> {
             Kind::Output { take: Some(Take::Max) } => ("max", "1"),
             _ => ("min", "count(*) = 1"),
         };
+        let devices = self.program.relations[output].device_table().expect("an output has devices");
         self.select(&format!(
             "SELECT f.c0, coalesce(r.value, f.value), iif(r.value IS NULL, 'failsafe', 'rule')
-             FROM (SELECT c0, {take}(c1) AS value FROM failsafes{output} GROUP BY c0) f
+             FROM (SELECT c0, {take}(c1) AS value FROM failsafes{output}
+                   WHERE c0 IN (SELECT c0 FROM rows{devices}) GROUP BY c0) f
              LEFT JOIN (SELECT c0, {take}(c1) AS value FROM rows{output}
                         WHERE c0 NOT IN (SELECT c0 FROM marks{output}) GROUP BY c0 HAVING {agreed}) r USING (c0)"
         ))

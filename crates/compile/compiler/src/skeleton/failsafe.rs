@@ -20,12 +20,18 @@ fn of_output(skeleton: &mut Skeleton, output: RelationId) -> Result<Vec<Number>,
     let fold = Vec::from_iter(rules().next().map(|rule| contribution(program, rule, 1).1));
     let mut candidates: Vec<Merger> = skeleton.tables[output].rows().map(|_| Merger::new(&fold)).collect();
     let mut row = Vec::new();
-    for rule in rules() {
+    let mut is_covered = vec![false; candidates.len()];
+    let bounds = program.rules.iter().filter(|rule| rule.head == output && program.bounds_failsafe(rule));
+    for rule in rules().chain(bounds) {
         let head = [0, 1].map(|column| contribution(program, rule, column).0);
         Join::plan(skeleton, rule, None).run(skeleton, None, |binding| {
             binding.require(&head, &mut row)?;
-            if let Some(device) = skeleton.tables[output].find(&row[..1]) {
-                candidates[device as usize].add_row(&row[1..]);
+            if let Some(device) = skeleton.tables[output].find(&row[..1]).map(|device| device as usize) {
+                is_covered[device] |= rule.failsafe;
+                // A bound only narrows a value that a `failsafe` rule has given.
+                if is_covered[device] {
+                    candidates[device].add_row(&row[1..]);
+                }
             }
             Ok(())
         })?;
