@@ -77,7 +77,10 @@ impl Commands {
         let Origin { master, arrived, received } = origin;
         let (point, deadline) = (&points.all[id], arrived + points.save_within);
         let Some(change) = change_for(point, value) else {
-            tracing::warn!("{master} set `{}` to {value}, which is out of its range", point.name);
+            tracing::warn!(
+                "{master} set `{}` to {value:?}, which is out of its range or too small for six places",
+                point.name
+            );
             return Verdict::OutOfRange;
         };
         let mut last = lock(&self.last[id]);
@@ -137,12 +140,21 @@ fn are_equal(column: &Column, (one, other): (&String, &String)) -> bool {
     one == other || number(one).is_some_and(|one| Some(one) == number(other))
 }
 
-/// `None` if the value is out of the point's range, or is not a number.
-pub fn change_for(point: &Point, value: f32) -> Option<Change> {
-    // A float cannot hold 1.05. Its shortest decimal form is what the master's operator typed, and the language has
-    // six places. The range is checked on the very number that will be saved.
+/// The number of six places that a master meant, or `None` if none is near enough.
+///
+/// An integer, or a float with its words swapped, usually reads as something like 2.3e-41. To round that would save a zero.
+fn as_saved(value: f32) -> Option<f64> {
+    /// Of the value. A master that computes a third may send more places than can be kept.
+    const MOST_LOST: f64 = 1e-4;
+    // A float cannot hold 1.05. Its shortest decimal form is what the master's operator typed.
     let typed: f64 = value.to_string().parse().ok()?;
     let number = (typed * 1e6).round() / 1e6 + 0.0;
+    ((number - typed).abs() <= typed.abs() * MOST_LOST).then_some(number)
+}
+
+/// `None` if the value is out of the point's range, or cannot be saved as it was sent.
+pub fn change_for(point: &Point, value: f32) -> Option<Change> {
+    let number = as_saved(value)?;
     if point.range.is_some_and(|[low, high]| !(low..=high).contains(&number)) {
         return None;
     }

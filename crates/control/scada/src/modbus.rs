@@ -19,8 +19,8 @@ pub const NAME: &str = "Modbus TCP";
 
 /// Of one master's requests that have not been answered. With more, its connection is closed.
 const MOST_WAITING: usize = 1_024;
-/// The unit id that means "whoever is at this IP address".
-const ANY_UNIT: u8 = 255;
+/// The unit ids that mean "whoever is at this IP address".
+const ANY_UNIT: [u8; 2] = [0, 255];
 /// What an invalid indication reads as. An invalid number reads as NaN.
 const INVALID: u16 = 0xFFFF;
 
@@ -79,7 +79,7 @@ fn read_requests(stream: &TcpStream, opened: Instant, requests: mpsc::SyncSender
 
 fn reply_to(station: &Station, unit: u16, mut stream: &TcpStream, request: Request) -> io::Result<()> {
     let Request { mut header, body, origin } = request;
-    let is_for_us = u16::from(header[6]) == unit || header[6] == ANY_UNIT;
+    let is_for_us = u16::from(header[6]) == unit || ANY_UNIT.contains(&header[6]);
     let reply = if is_for_us { answer(station, origin, &body) } else { refusal(body[0], Exception::NoSuchUnit) };
     header[5] = reply.len() as u8 + 1;
     stream.write_all(&[&header[..], &reply].concat())

@@ -67,6 +67,41 @@ fn a_repeated_command_is_saved_again_unless_the_row_with_its_key_is_as_it_asks()
 }
 
 #[test]
+fn a_value_that_cannot_be_saved_as_it_was_sent_is_refused() {
+    let changes = Arc::default();
+    let points = "modbus = { listen = '127.0.0.1:0' }\n[[command]]\nname = 'cap'\nfact = 'cap'\nrow = {}\n\
+                  column = 'kw'\nrange = [-5, 5]\nmodbus = 0";
+    let station = station_with(points, Record(Arc::clone(&changes), saved()));
+    let reply = |value| modbus::answer(&station, just_now(), &write_ceiling(value));
+    let swapped = [2.5_f32, 3.3, 1.05, -1.0].map(|value| value.to_bits().rotate_left(16));
+    let integers = [3, 3 << 16, 1050 << 16, -3_i32 as u32];
+    for value in swapped.into_iter().chain(integers).map(f32::from_bits).chain([4e-7, 1.4e-6, f32::INFINITY]) {
+        assert_eq!(reply(value), [0x90, 3], "{value:?}");
+    }
+    for value in [0.0, 2.5, 1.0 / 3.0, 1e-6, -0.0] {
+        assert_eq!(reply(value)[0], 16, "{value:?}");
+    }
+    assert_eq!(
+        *changes.lock().unwrap(),
+        ["0", "2.5", "0.333333", "0.000001", "0"].map(|kw| format!("put cap kw={kw}"))
+    );
+}
+
+#[test]
+fn modbus_units_0_and_255_mean_this_station() {
+    let function_in_reply = |unit| {
+        let ((station, _), listener) = (station(saved()), TcpListener::bind("127.0.0.1:0").unwrap());
+        let (mut master, mut reply) = (TcpStream::connect(listener.local_addr().unwrap()).unwrap(), Vec::new());
+        master.write_all(&[0, 1, 0, 0, 0, 6, unit, 4, 0, 0, 0, 2]).unwrap();
+        master.shutdown(std::net::Shutdown::Write).unwrap();
+        modbus::serve(&station, 1, listener.accept().unwrap().0, Instant::now()).unwrap();
+        master.read_to_end(&mut reply).unwrap();
+        [reply[6], reply[7]]
+    };
+    assert_eq!([0, 1, 2, 255].map(function_in_reply), [[0, 4], [1, 4], [2, 0x84], [255, 4]]);
+}
+
+#[test]
 fn a_command_that_has_waited_too_long_or_been_overtaken_is_refused() {
     let (station, changes) = station(saved());
     let sent = |seconds_ago, value| {
