@@ -61,6 +61,50 @@ fn files_from_a_spreadsheet_load() {
 }
 
 #[test]
+fn a_file_gives_the_same_rows_however_it_was_saved() {
+    for text in [
+        "id,bus,rated_kw\ni1,north,5\n,,\n , ,\n  \n",
+        ",,\nID, Bus ,Rated kW\r\ni1,north,5",
+        "Id,BUS,RatedKW\ni1,north,5\n",
+        "id;bus;\"Rated-kW\";\"a, b\"\ni1;north;5;1,5\n;;;\n",
+        "id\tbus\trated_kw\ni1\tnorth\t5\n",
+        "\u{feff}sep=|\r\nid|bus|rated_kw\r\ni1|north|5\r\n",
+        "id,Bus,bus,rated_kw\ni1,south,north,5\n",
+    ] {
+        assert_eq!(rows(&grid_with("inverter", text).unwrap(), "inverter"), ["i1|north|5.000000"], "{text:?}");
+    }
+}
+
+#[test]
+fn a_fact_is_changed_in_a_file_whose_header_is_spelt_otherwise() {
+    let grid = grid_with("ceiling", "Who;PU;Bus\nAda;1.04;north\n").unwrap();
+    let grid = grid.put(&program(), "ceiling", &row(&[("bus", "north"), ("pu", "1.02"), ("Who", "Bo")])).unwrap();
+    assert_eq!(grid.sheets["ceiling"].text(), "Who,pu,bus\nBo,1.02,north\n");
+    let switch = grid_with("halt", "who,why\n").unwrap().put(&program(), "halt", &row(&[])).unwrap();
+    assert_eq!(rows(&grid_with("halt", switch.sheets["halt"].text()).unwrap(), "halt"), [""]);
+}
+
+#[test]
+fn a_files_name_may_have_capitals_and_spaces() {
+    let folder = tempfile::tempdir().unwrap();
+    for name in ["Cap.csv", "BUS.CSV", "Export limit .csv", "exportLimit.csv", "~$cap.csv", "._cap.csv", "cap.txt"] {
+        fs::write(folder.path().join(name), "kw\n1\n").unwrap();
+    }
+    let names = Vec::from_iter(Grid::load(folder.path()).unwrap().sheets.into_keys());
+    assert_eq!(names, ["bus", "cap", "exportLimit", "export_limit"]);
+    fs::write(folder.path().join("cap.csv"), "kw\n2\n").unwrap();
+    assert!(Grid::load(folder.path()).unwrap_err().0[0].title.ends_with("cap.csv are both for `cap`"));
+}
+
+#[test]
+fn a_near_miss_of_an_optional_column_is_named() {
+    let grid = grid_with("inverter", "id,bus,rated_kw,Sun Spec,Gatway,nominal_kv,owner\ni1,north,5,,,,\n").unwrap();
+    let titles = Vec::from_iter(Model::warnings_of(&program(), &grid).0.into_iter().map(|it| it.title));
+    assert_eq!(titles, ["the column `Gatway` is not read", "the column `nominal_kv` is not read"]);
+    assert_eq!(grid.sheets["inverter"].column("sunspec"), Some(3));
+}
+
+#[test]
 fn bad_files_are_refused_with_their_place() {
     let refusals = [
         ("inverter", ""),
@@ -68,8 +112,8 @@ fn bad_files_are_refused_with_their_place() {
         ("inverter", "id,bus,rated_kw\ni1,north,7,6\ni2,north\n"),
         ("inverter", "id,bus,rated_kw\ni1,\"north,5\ni2,south,5\n"),
         ("inverter", "id,bus,rated_kw\ni1,\"nor\"th,5\n"),
-        ("inverter", "id,Bus, rated_kw\n"),
-        ("bus", "id;controller\nnorth;c1\n"),
+        ("inverter", "id,Buss, rated_w\n"),
+        ("inverter", "id;bus;rated_kw\ni1;north;7,6\n"),
         (
             "inverter",
             "\u{feff}id,bus,rated_kw\r\n\"i\n1\",nroth,5 kW\r\ni2,west,1e12\r\ni3,,\r\n,north,1\r\ni2,north,1\r\n",

@@ -47,6 +47,7 @@ impl Eval {
 
 fn on_files(program: &Program, grid: &Grid, folder: &Path) -> anyhow::Result<()> {
     let model = Model::bind(program, grid)?;
+    crate::terminal::show(&Model::warnings_of(program, grid));
     let reference = Reference::prepare(program, &model)?;
     let files = Grid::load(folder)?;
     let readings = Readings::bind(program, &model, &files)?;

@@ -37,6 +37,9 @@ fn operator(text: &str) -> Result<(String, Access), &'static str> {
 impl Init {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let (grid, out) = (Grid::load(&self.grid)?, Layout(self.out));
+        let mut warnings = poletop_language::Diagnostics::default();
+        grid.warn_of_misnamed_columns(None, &mut warnings);
+        crate::terminal::show(&warnings);
         let mut book = AddressBook::new(&grid, &out, self.first_port)?;
         let options = Options { operators: self.operators, ..Options::default() };
         let deployment = init(&grid, &out, &options, |member| book.place(member))?;

@@ -14,14 +14,6 @@ pub type Ids = FxHashMap<Arc<str>, usize>;
 
 /// Where in the sheet each of the relation's columns is.
 pub fn columns(relation: &Relation, sheet: &Sheet, errors: &mut Diagnostics) -> Option<Vec<usize>> {
-    if sheet.header().all(|header| header.contains([';', '\t'])) && sheet.header().count() == 1 {
-        errors.add(|| {
-            Diagnostic::error("cells must be separated by commas")
-                .at(sheet.source(), sheet.header_span(), "this is read as one column")
-                .help("export the file again with commas, not semicolons or tabs")
-        });
-        return None;
-    }
     let found: Vec<_> = relation.columns.iter().map(|column| sheet.column(&column.name)).collect();
     for (column, _) in relation.columns.iter().zip(&found).filter(|(_, found)| found.is_none()) {
         errors.add(|| missing_column(relation, &column.name, sheet));
@@ -31,7 +23,8 @@ pub fn columns(relation: &Relation, sheet: &Sheet, errors: &mut Diagnostics) -> 
 
 fn missing_column(relation: &Relation, name: &str, sheet: &Sheet) -> Diagnostic {
     let error = Diagnostic::error(format!("`{}` needs a column called `{name}`", relation.name));
-    let spare = sheet.header().filter(|header| relation.columns.iter().all(|column| column.name != *header));
+    let header = sheet.header_for(relation).into_iter();
+    let spare = header.filter(|header| relation.columns.iter().all(|column| column.name != *header));
     if let Some(span) = closest(name, spare).and_then(|header| sheet.column(header)).map(|c| sheet.column_span(c)) {
         return error.at(sheet.source(), span, "").fix("is it this one?", span, name);
     }
@@ -138,7 +131,7 @@ pub fn bad_value<'a>(
             })
         }
         _ => Diagnostic::error(format!("`{name}` must be a number, not `{cell}`"))
-            .help("write it like `-12.5`, with no unit or thousands separator; numbers are below 10^12 in size"),
+            .help("write it like `-12.5`, with a decimal point and no unit or thousands separator; numbers are below 10^12 in size"),
     }
 }
 

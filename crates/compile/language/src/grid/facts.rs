@@ -95,7 +95,7 @@ impl Grid {
     ) -> Result<(), Diagnostics> {
         let mut errors = Diagnostics::default();
         let names = || fact.columns.iter().map(|column| column.name.as_str());
-        let in_sheet = |name| self.sheets.get(&fact.name).is_some_and(|sheet| sheet.column(name).is_some());
+        let in_sheet = |name| self.sheets.get(&fact.name).is_some_and(|sheet| sheet.header_for(fact).contains(&name));
         for name in row.keys().filter(|name| !names().any(|known| known == *name) && !in_sheet(name)) {
             let error = Diagnostic::error(format!("`{}` has no column called `{name}`", fact.name));
             errors.add(|| error.help(suggestion(name, names(), "its columns")));
@@ -164,7 +164,7 @@ impl<'a> Records<'a> {
         let mut records = Records { header: Vec::new(), rows: Vec::new() };
         let mut errors = Diagnostics::default();
         if let Some(sheet) = grid.sheets.get(&fact.name) {
-            records.header.extend(sheet.header());
+            records.header = sheet.header_for(fact);
             records.rows.extend((0..sheet.row_count()).map(|row| sheet.row(row).collect()));
             if !records.rows.is_empty() {
                 cells::columns(fact, sheet, &mut errors);

@@ -12,6 +12,7 @@ mod cells;
 mod facts;
 mod gateways;
 mod model;
+mod names;
 mod readings;
 mod sheet;
 
@@ -36,13 +37,16 @@ impl Grid {
         let paths = std::fs::read_dir(folder)
             .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect::<std::io::Result<BTreeSet<_>>>())
             .map_err(|error| Diagnostic::error(format!("cannot read the folder {}: {error}", folder.display())))?;
-        let files = paths.iter().filter_map(|path| {
-            // Hidden files are the leavings of editors and archivers, such as `._bus.csv`.
-            let name = path.file_name()?.to_str()?.strip_suffix(".csv").filter(|name| !name.starts_with('.'))?;
-            Some((name, path))
-        });
-        let read = |(name, path): (&str, &PathBuf)| {
-            (name.to_owned(), Source::read(path, Sheet::MAX_BYTES).and_then(|file| Sheet::parse(file.name, file.text)))
+        let mut files = BTreeMap::new();
+        for path in &paths {
+            let Some(name) = path.file_name().and_then(|file| names::of_file(file.to_str()?)) else { continue };
+            if let Some(first) = files.insert(name.clone(), path) {
+                let title = format!("{} and {} are both for `{name}`", first.display(), path.display());
+                return Err(Diagnostic::error(title).help("remove one of them").into());
+            }
+        }
+        let read = |(name, path): (String, &PathBuf)| {
+            (name, Source::read(path, Sheet::MAX_BYTES).and_then(|file| Sheet::parse(file.name, file.text)))
         };
         Grid::collect(Vec::from_iter(files).into_par_iter().map(read).collect::<Vec<_>>().into_iter())
     }

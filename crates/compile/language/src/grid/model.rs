@@ -40,6 +40,7 @@ impl Model {
         let mut warnings = Diagnostics::default();
         Model::warn_of_unknown_ids(program, grid, &mut warnings);
         Model::warn_of_misnamed_files(program, grid, &mut warnings);
+        grid.warn_of_misnamed_columns(Some(program), &mut warnings);
         warnings
     }
 

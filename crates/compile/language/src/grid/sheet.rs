@@ -1,17 +1,20 @@
-//! One CSV file, as RFC 4180 has it, with a way back from each cell to its place in the file.
+//! One CSV file, as RFC 4180 has it or a spreadsheet saves it, with a way back from each cell to its place in the file.
 
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
+use super::names;
 use crate::diagnostic::words::counted;
-use crate::{Diagnostic, Diagnostics, Source, Span};
+use crate::{Diagnostic, Diagnostics, Relation, Source, Span};
 
 /// One well-formed CSV file, not yet typed.
 #[derive(Debug)]
 pub struct Sheet {
     source: Arc<Source>,
     width: usize,
+    /// The header in [plain](names::plain) form. Names that only their spelling tells apart are as they were written.
+    names: Vec<String>,
     /// Every cell without its quoting, end to end, the header first.
     cells: String,
     /// Where each cell starts in `cells`, and then where the last one ends.
@@ -30,11 +33,11 @@ impl Sheet {
             return Err(Diagnostic::error(format!("{name} is larger than 1 GiB")).into());
         }
         let source = Arc::new(Source { name, text });
-        let mut sheet =
-            Sheet { source, width: 0, cells: String::new(), cell_starts: vec![0], record_starts: Vec::new() };
+        let (names, cells, record_starts) = Default::default();
+        let mut sheet = Sheet { source, width: 0, names, cells, cell_starts: vec![0], record_starts };
         let mut errors = Diagnostics::default();
         sheet.read_records(&mut errors).map_err(|error| Diagnostics(vec![*error]))?;
-        sheet.check_header(&mut errors);
+        sheet.name_columns(&mut errors);
         errors.or_accept(sheet)
     }
 
@@ -44,7 +47,11 @@ impl Sheet {
         records: impl IntoIterator<Item = impl IntoIterator<Item = &'a str>>,
     ) -> Result<Sheet, Diagnostics> {
         let unwritable = |error: &dyn std::error::Error| Diagnostic::error(format!("cannot write {name}: {error}"));
-        let mut writer = csv::Writer::from_writer(Vec::new());
+        let records = Vec::from_iter(records.into_iter().map(Vec::from_iter));
+        // Only quotes keep a row of blank cells from being skipped.
+        let has_blank_row = records.iter().any(|cells| cells.iter().all(|cell| cell.trim().is_empty()));
+        let quotes = if has_blank_row { csv::QuoteStyle::Always } else { csv::QuoteStyle::Necessary };
+        let mut writer = csv::WriterBuilder::new().quote_style(quotes).from_writer(Vec::new());
         for record in records {
             writer.write_record(record).map_err(|error| unwritable(&error))?;
         }
@@ -61,12 +68,28 @@ impl Sheet {
         &self.source
     }
 
+    /// In lower case, with an underscore between words.
     pub fn header(&self) -> impl Iterator<Item = &str> {
-        self.record(0)
+        self.names.iter().map(String::as_str)
     }
 
+    /// With each column of the relation spelt as the program has it, and the others as the file has them.
+    pub fn header_for<'a>(&'a self, relation: &'a Relation) -> Vec<&'a str> {
+        let mut header = Vec::from_iter(self.record(0));
+        for column in &relation.columns {
+            if let Some(at) = self.column(&column.name) {
+                header[at] = &column.name;
+            }
+        }
+        header
+    }
+
+    /// Letter case and spaces count only if they are all that tells two columns apart.
     pub fn column(&self, name: &str) -> Option<usize> {
-        self.header().position(|column| column == name)
+        self.header().position(|column| column == name).or_else(|| {
+            let mut alike = (0..self.width).filter(|&column| names::are_alike(&self.names[column], name));
+            alike.next().filter(|_| alike.next().is_none())
+        })
     }
 
     pub fn row_count(&self) -> usize {
@@ -115,9 +138,13 @@ impl Sheet {
     /// Stops at broken quoting, since nothing after it can be trusted to be in its column.
     fn read_records(&mut self, errors: &mut Diagnostics) -> Result<(), Box<Diagnostic>> {
         let source = self.source.clone();
-        let body = source.text.trim_start_matches('\u{feff}');
+        let (separator, body) = separator(source.text.trim_start_matches('\u{feff}'));
         let has_quotes = body.contains('"');
-        let mut reader = csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(body.as_bytes());
+        let mut reader = csv::ReaderBuilder::new()
+            .delimiter(separator)
+            .has_headers(false)
+            .flexible(true)
+            .from_reader(body.as_bytes());
         let mut record = csv::StringRecord::new();
         let unreadable = |error| Diagnostic::error(format!("cannot read {}: {error}", source.name));
         while reader.read_record(&mut record).map_err(unreadable)? {
@@ -125,6 +152,9 @@ impl Sheet {
             let start = source.text.len() - rest.trim_start_matches(['\r', '\n']).len();
             if has_quotes {
                 check_quoting(&source, start, &record)?;
+            }
+            if is_blank(&source.text, start, &record) {
+                continue;
             }
             if self.record_starts.is_empty() {
                 self.width = record.len();
@@ -162,7 +192,14 @@ impl Sheet {
             .help(help)
     }
 
-    fn check_header(&self, errors: &mut Diagnostics) {
+    fn name_columns(&mut self, errors: &mut Diagnostics) {
+        let mut spellings = FxHashMap::<String, usize>::default();
+        for name in self.record(0) {
+            *spellings.entry(names::plain(name)).or_default() += 1;
+        }
+        let name =
+            |written: &str| Some(names::plain(written)).filter(|it| spellings[it] == 1).unwrap_or(written.into());
+        self.names = self.record(0).map(name).collect();
         if self.record_starts.is_empty() {
             errors.push(
                 Diagnostic::error(format!("{} is empty", self.source.name))
@@ -183,6 +220,25 @@ impl Sheet {
             }
         }
     }
+}
+
+/// What separates the cells, and the text from the header on. A spreadsheet may say so in a line such as `sep=;`.
+/// Otherwise it is the first of these that the header has.
+fn separator(text: &str) -> (u8, &str) {
+    let (first, rest) = text.split_once(['\r', '\n']).unwrap_or((text, ""));
+    if let Some(&[separator, ..]) = first.trim_start_matches('"').strip_prefix("sep=").map(str::as_bytes)
+        && separator.is_ascii()
+    {
+        return (separator, rest);
+    }
+    let header = text.split(['\r', '\n']).find(|line| !line.trim().is_empty()).unwrap_or_default();
+    let is_outside_quotes = |separator: &char| header.split('"').step_by(2).any(|it| it.contains(*separator));
+    ([',', ';', '\t'].into_iter().find(is_outside_quotes).unwrap_or(',') as u8, text)
+}
+
+/// A spreadsheet saves a row that was once used as `,,`. With quotes, it is a row of empty texts.
+fn is_blank(text: &str, start: usize, record: &csv::StringRecord) -> bool {
+    spans(text, start, record).all(|span| text[span.range()].trim().is_empty())
 }
 
 /// Where the cells of a record that starts at `start` are, if they are quoted properly.

@@ -106,7 +106,9 @@ pub fn rows_of<'a>(relation: &Relation, model: &Grid, facts: &'a [Arc<Fact>]) ->
     let is_delete = |fact: &Fact| fact.row.is_none() && (relation.key_len == 0 || !fact.key.is_empty());
     facts.iter().filter(|fact| fact.relation == relation.name && is_delete(fact)).for_each(|it| deleted.add(&it.key));
     let own = model.sheets.get(&relation.name).into_iter().flat_map(|sheet| {
-        let named = |row| sheet.header().map(str::to_owned).zip(sheet.row(row).map(str::to_owned)).collect();
+        let header = sheet.header_for(relation);
+        let named =
+            move |row| header.iter().map(|&name| name.to_owned()).zip(sheet.row(row).map(str::to_owned)).collect();
         (0..sheet.row_count()).map(named)
     });
     let stays = |row: &NamedRow| !latest.contains_key(&key_of(relation, row)) && !deleted.cover(Some(relation), row);
