@@ -124,6 +124,11 @@ struct Written {
     version: u64,
     /// When it was sent, if it had to be.
     at: Option<Duration>,
+    /// When the device last acknowledged it, or was read back.
+    confirmed: Duration,
+    /// It is leased and cannot be read back, and the device may have restarted since.
+    may_be_lost: bool,
+    is_leased: bool,
 }
 
 impl MappedDevice {
@@ -155,15 +160,17 @@ impl MappedDevice {
         Some(&self.map.output[output]).filter(|point| point.reads_back())?.words(&self.registers)
     }
 
-    /// Whether `write` must be sent, given that it means `words`. If the device cannot say, it is sent once.
+    /// Whether `write` must be sent, given that it means `words`. If the device cannot say, a command is sent once, and a leased
+    /// value whenever the device may have lost it.
     fn needs(&self, write: &Write, words: &[u16]) -> bool {
         let last = self.written.get(&write.output);
         let has_words = last.is_some_and(|last| self.encode(&write.output, last.value) == words);
         // Just after a value was written, the registers may not show it yet, and so prove nothing.
         let is_recent = last.and_then(|last| last.at).is_some_and(|at| now() < at + REWRITE);
         let is_sent = has_words && (write.hold.is_none() || last.is_some_and(|last| last.version == write.version));
-        let may_have_lost_it =
-            self.reads_back(&write.output) && self.refusing_since.is_some_and(|since| now() >= since + REWRITE);
+        let refresh = self.map.output[&write.output].refresh();
+        let may_have_lost_it = last.is_some_and(|last| last.may_be_lost || now() >= last.confirmed + refresh)
+            || self.reads_back(&write.output) && self.refusing_since.is_some_and(|since| now() >= since + REWRITE);
         match self.read_back(&write.output) {
             _ if write.hold.is_some_and(|hold| !hold.may_be_in_force) && !is_sent => true,
             Some(shown) if is_sent => shown != words && !is_recent,
@@ -185,6 +192,10 @@ impl Equipment for MappedDevice {
         let last = std::mem::take(&mut self.registers);
         let fault = self.read(turn, &self.reads.clone()).await?;
         self.refusing_since = fault.as_ref().map(|_| refusing_since.unwrap_or(asked));
+        if refusing_since.is_some() && fault.is_none() {
+            // Many devices refuse every read while they start.
+            self.note_lost_contact();
+        }
         let (registers, order) = (&self.registers, self.map.word_order);
         let Some(signs) = self.map.signs(&self.reads, registers) else {
             return Ok(Poll { fault, ..Poll::default() });
@@ -201,14 +212,21 @@ impl Equipment for MappedDevice {
         Ok(Poll { samples: samples.collect(), signs_of_life: (!signs.words.is_empty()).then_some(signs), fault })
     }
 
+    fn note_lost_contact(&mut self) {
+        for (output, written) in &mut self.written {
+            written.may_be_lost = written.is_leased && !self.map.output[output].reads_back();
+        }
+    }
+
     fn lacks(&self, output: &str) -> Option<String> {
         (!self.map.output.contains_key(output)).then(|| format!("its register map has no [output.{output}]"))
     }
 
-    /// An output that cannot be read back is taken to have what it acknowledged.
+    /// An output that cannot be read back is taken to have what it acknowledged, unless it may have lost that.
     fn shows(&self, output: &str, value: Number) -> Option<bool> {
         let words = self.encode(output, value);
-        let is_acknowledged = self.last_sent(output).is_some_and(|sent| self.encode(output, sent) == words);
+        let is_acknowledged =
+            self.written.get(output).is_some_and(|last| !last.may_be_lost && self.encode(output, last.value) == words);
         self.read_back(output).map(|shown| shown == words).or(is_acknowledged.then_some(true))
     }
 
@@ -256,9 +274,14 @@ impl Equipment for MappedDevice {
         }
         let (value, version) = (write.value_at(now()), write.version);
         let words = self.encode(output, value);
+        let is_leased = write.hold.is_none();
+        let written = |at| Written { value, version, at, confirmed: now(), may_be_lost: false, is_leased };
         if !self.needs(write, &words) {
-            let at = self.written.get(output).and_then(|last| last.at);
-            self.written.insert(output.clone(), Written { value, version, at });
+            let kept = match self.written.remove(output) {
+                Some(last) if self.read_back(output).is_none() => Written { value, version, is_leased, ..last },
+                last => written(last.and_then(|last| last.at)),
+            };
+            self.written.insert(output.clone(), kept);
             return Ok(false);
         }
         // Unless it refuses, the device may hold either value until it has answered and has been read again.
@@ -268,7 +291,7 @@ impl Equipment for MappedDevice {
             point.addresses().for_each(|address| _ = self.registers.remove(&(point.table, address)));
         }
         if outcome.is_ok() {
-            self.written.insert(output.clone(), Written { value, version, at: Some(now()) });
+            self.written.insert(output.clone(), written(Some(now())));
         }
         outcome.map(|()| true)
     }

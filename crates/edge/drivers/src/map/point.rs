@@ -2,12 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use poletop_number::Number;
 use serde::Deserialize;
 
 use crate::modbus::{Table, Turn};
+
+/// A device can restart between two polls, or load its settings only after it has taken a write. Neither shows.
+const REFRESH_S: u32 = 10;
 
 pub type Registers = BTreeMap<(Table, u16), u16>;
 
@@ -52,6 +56,8 @@ pub struct Point {
     max: Option<f64>,
     /// False for an output whose register does not show what was written.
     read_back: Option<bool>,
+    /// How often a leased value is written again while it cannot be read back.
+    refresh_s: Option<u32>,
     /// The function code that writes a single register: 6 or 16.
     function: Option<u8>,
 }
@@ -73,12 +79,13 @@ impl Point {
         ensure!(self.bit.is_none_or(|bit| u16::from(bit) < bits), "`bit` must be below {bits}");
         if !is_output {
             ensure!(
-                self.read_back.is_none() && self.function.is_none(),
-                "only outputs have `read_back` and `function`"
+                self.read_back.is_none() && self.refresh_s.is_none() && self.function.is_none(),
+                "only outputs have `read_back`, `refresh_s` and `function`"
             );
             return Ok(());
         }
         ensure!(matches!(self.table, Table::Holding | Table::Coil), "only `holding` and `coil` can be written");
+        ensure!(self.refresh_s != Some(0), "`refresh_s` must be above 0");
         ensure!(self.bit.is_none(), "an output cannot be one `bit` of a register");
         let is_one_register = !is_bit && self.length() == 1;
         let is_possible = |function| is_one_register && matches!(function, 6 | 16);
@@ -100,6 +107,10 @@ impl Point {
 
     pub fn reads_back(&self) -> bool {
         self.read_back.unwrap_or(true)
+    }
+
+    pub fn refresh(&self) -> Duration {
+        Duration::from_secs(self.refresh_s.unwrap_or(REFRESH_S).into())
     }
 
     fn bounds(&self) -> RangeInclusive<f64> {

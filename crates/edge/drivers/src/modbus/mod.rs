@@ -37,6 +37,9 @@ pub trait Equipment {
     /// Reads the inputs, and reads the outputs back. The samples are dated `asked`.
     async fn poll(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, asked: Duration) -> Result<Poll>;
 
+    /// It has not answered, and so may have restarted.
+    fn note_lost_contact(&mut self) {}
+
     /// Why there is no such output, if there is none.
     fn lacks(&self, output: &str) -> Option<String>;
 

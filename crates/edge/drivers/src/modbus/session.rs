@@ -172,6 +172,7 @@ impl<E: Equipment> Session<E> {
     }
 
     async fn note_failure(&mut self, error: &anyhow::Error) {
+        self.equipment.note_lost_contact();
         let (Seat { ledger, unit, .. }, reason) = (&*self.seat, format!("{error:#}"));
         if self.retry.is_none() {
             tracing::warn!(device = %unit.device, link = %unit.link, reason, "lost a Modbus device");

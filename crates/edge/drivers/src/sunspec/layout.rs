@@ -62,6 +62,8 @@ pub struct Layout {
     /// The point that says what the value is a share of, and what it must hold.
     pub mode: Option<(Field, i64)>,
     pub timer: Option<Field>,
+    /// The window within which the device picks a moment to act, and the time that it then ramps for.
+    pub delays: [Option<Field>; 2],
     /// The value that the device goes to when the timer ends, and the point that says whether it stays switched on.
     pub reversion: Option<(Field, Option<Field>)>,
     /// Many devices with model 123 act on nothing until the switch is written again.
@@ -103,6 +105,7 @@ fn limit_704(block: &Block, max_kw: Option<Number>) -> Option<Layout> {
         scale: Scale::percent_of(max_kw, block.optional(Model704::W_MAX_LIM_PCT_SF), false)?,
         mode: None,
         timer: field(block, Model704::W_MAX_LIM_PCT_RVRT_TMS),
+        delays: [None; 2],
         reversion: field(block, Model704::W_MAX_LIM_PCT_RVRT).zip(Some(field(block, Model704::W_MAX_LIM_PCT_ENA_RVRT))),
         needs_commit: false,
     })
@@ -115,6 +118,7 @@ fn limit_123(block: &Block, max_kw: Option<Number>) -> Option<Layout> {
         scale: Scale::percent_of(max_kw, block.required(Model123::W_MAX_LIM_PCT_SF), false)?,
         mode: None,
         timer: field(block, Model123::W_MAX_LIM_PCT_RVRT_TMS),
+        delays: [Model123::W_MAX_LIM_PCT_WIN_TMS, Model123::W_MAX_LIM_PCT_RMP_TMS].map(|point| field(block, point)),
         reversion: None,
         needs_commit: true,
     })
@@ -138,6 +142,7 @@ fn reactive_704(block: &Block, max_kw: Option<Number>) -> Option<Layout> {
         scale,
         mode: Some((field(block, Model704::VAR_SET_MOD)?, mode)),
         timer: field(block, Model704::VAR_SET_RVRT_TMS),
+        delays: [None; 2],
         reversion: then.zip(Some(field(block, Model704::VAR_SET_ENA_RVRT))),
         needs_commit: false,
     })
@@ -158,6 +163,7 @@ fn reactive_123(block: &Block, max_kw: Option<Number>, max_kvar: Option<Number>)
         scale,
         mode: field(block, Model123::V_AR_PCT_MOD).map(|field| (field, mode)),
         timer: field(block, Model123::V_AR_PCT_RVRT_TMS),
+        delays: [Model123::V_AR_PCT_WIN_TMS, Model123::V_AR_PCT_RMP_TMS].map(|point| field(block, point)),
         reversion: None,
         needs_commit: true,
     })

@@ -111,6 +111,9 @@ impl Inverter {
         if let Some((kw, max_kw)) = measured.kw.zip(self.models.max_kw) {
             ensure!(kw.abs().to_f64() <= 2.0 * max_kw.to_f64(), "it claims over twice its maximum of {max_kw} kW");
         }
+        if let (Ok(limit), Some(kw)) = (&mut self.limit, measured.kw) {
+            limit.note_power(kw);
+        }
         let sample = |device: &DeviceName, input: &str, columns: &[(&str, Option<Number>)]| {
             let known = columns.iter().filter_map(|&(name, value)| Some((name.into(), value?)));
             let (columns, values): (Vec<_>, _) = known.unzip();
@@ -124,7 +127,7 @@ impl Inverter {
         let is_stumbling = refused_since.into_iter().flatten().any(|since| asked < since + STUMBLE);
         if measured.kw.is_some() && !is_stumbling {
             let write = ledger.newest(&(self.device.clone(), LIMIT.into()));
-            let limit_kw = self.read_back(LIMIT).and_then(|limit| limit.in_force(write).or(self.models.max_kw));
+            let limit_kw = self.read_back(LIMIT).and_then(|limit| limit.in_force(write));
             let columns =
                 [("kw", measured.kw), ("limit_kw", limit_kw), ("available_kw", measured.available_kw.flatten())];
             samples.push(sample(&self.device, "power", &columns));
@@ -196,7 +199,7 @@ impl Equipment for Inverter {
     }
 
     fn is_vacant(&self, output: &str) -> bool {
-        self.read_back(output).is_some_and(|control| control.in_force(None).is_none())
+        self.read_back(output).is_some_and(Control::is_vacant)
     }
 
     fn is_midway(&self, output: &str) -> bool {

@@ -3,6 +3,7 @@
 mod babble;
 mod config;
 mod failsafes;
+mod hidden;
 mod holds;
 mod leaving;
 mod map;

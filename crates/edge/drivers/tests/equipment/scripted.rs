@@ -54,6 +54,11 @@ pub struct State {
     pub silent: BTreeSet<u16>,
     /// Nothing gets an answer.
     pub is_off: bool,
+    /// These read as 0, whatever they hold.
+    pub read_as_zero: BTreeSet<u16>,
+    /// Writing these is refused, and with the second so is any write of several registers.
+    pub read_only: BTreeSet<u16>,
+    pub takes_single_registers: bool,
     /// A value that is refused, and one that is acknowledged and not taken.
     pub refused: Option<u16>,
     pub ignored: Option<u16>,
@@ -135,7 +140,8 @@ impl State {
             if !self.is_frozen {
                 self.registers.insert(HERTZ, self.asked.len() as u16);
             }
-            let bytes = (first..first + count).flat_map(|at| self.registers.get(&at).unwrap_or(&0).to_be_bytes());
+            let shown = |at| self.registers.get(&at).filter(|_| !self.read_as_zero.contains(&at));
+            let bytes = (first..first + count).flat_map(|at| shown(at).unwrap_or(&0).to_be_bytes());
             return Some([unit, 3, 2 * count as u8].into_iter().chain(bytes).collect());
         }
         if self.pathless_writes > 0 {
@@ -143,7 +149,8 @@ impl State {
             return exception(10);
         }
         let values = if function == 6 { vec![count] } else { words(&request[7..]) };
-        if Some(values[0]) == self.refused {
+        let is_read_only = self.read_only.range(first..first + values.len() as u16).count() > 0;
+        if Some(values[0]) == self.refused || is_read_only || self.takes_single_registers && values.len() > 1 {
             return exception(3);
         }
         if Some(values[0]) != self.ignored {

@@ -3,11 +3,17 @@
 //! Where the device implements every register between a control's points, one request sets them all. Otherwise it takes
 //! several, and the link may be lost, or the write replaced, after any of them. So each [`Step`] has a condition that
 //! keeps one invariant: **a computed value is never in the device without a running timer.**
+//!
+//! Those requests can take a slow device many seconds, and each computed value only lasts for two. So a control that is off is
+//! first switched on with its fail-safe, which needs neither a timer nor a lease.
+
+mod switch;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_number::Number;
+use switch::Switch;
 use tokio_modbus::ExceptionCode;
 
 use super::layout::{Field, Layout};
@@ -19,9 +25,17 @@ use crate::modbus::{ROUNDING, as_one_number, refusal};
 const ON: i64 = 1;
 /// A control that cannot be read, or reads back otherwise, is sent its value this often, in case it has lost it.
 const RESEND: Duration = Duration::from_secs(2);
+/// A delay that still stands after this many writes is one that the device insists on.
+const MOST_CLEARINGS: u8 = 2;
+/// A device that is still off after this many requests will not take its fail-safe, and is tried with a computed value.
+const MOST_STOPGAPS: u8 = 6;
+/// For so many polls after a write, a point that has not moved may only be slow to show it.
+const MOST_POLLS_TO_SHOW: u8 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
+    /// By its place among the layout's.
+    ClearDelay(usize),
     ReversionValue,
     ReversionSwitch,
     StartTimer,
@@ -33,9 +47,9 @@ enum Step {
 
 /// Steps are tried in a ring, starting after the last one sent. On a device that takes one write a second, a value that
 /// keeps changing then cannot starve the timer, nor the timer the value.
-const STEPS: [Step; 7] = {
+const STEPS: [Step; 9] = {
     use Step::*;
-    [ReversionValue, ReversionSwitch, StartTimer, Mode, Value, StopTimer, SwitchOn]
+    [ClearDelay(0), ClearDelay(1), ReversionValue, ReversionSwitch, StartTimer, Mode, Value, StopTimer, SwitchOn]
 };
 
 /// What the device should hold, in its own steps.
@@ -57,6 +71,8 @@ pub struct Request {
     target: Target,
     /// The place in [`STEPS`], or `None` for a request that sets everything.
     step: Option<usize>,
+    /// It is towards the fail-safe with which the control is first switched on.
+    is_stopgap: bool,
 }
 
 pub struct Control {
@@ -87,6 +103,11 @@ struct Memory {
     last_step: Option<(Field, i64)>,
     /// By the offset of their point.
     taken: BTreeMap<usize, Taken>,
+    switch: Switch,
+    /// For each delay: how often it has been written since it was last read as 0.
+    clearings: [u8; 2],
+    /// How many requests have gone towards that fail-safe since the control was last switched on.
+    stopgaps: u8,
 }
 
 /// The last number that a point acknowledged. A device may round it, or bring it within limits of its own.
@@ -96,8 +117,9 @@ struct Taken {
     at: Duration,
     /// Whether the write before it was the same.
     is_repeat: bool,
-    /// What the point held when it was next read.
+    /// What the point held when it was first read with something new, or else when it was next read.
     read_as: Option<i64>,
+    polls: u8,
     /// What it would hold if it had ignored the number. `None` if that is as good, or it is known not to have.
     if_ignored: Option<i64>,
 }
@@ -107,7 +129,14 @@ impl Control {
     pub fn new(layout: Layout, block: Block, timer: Timer, last: Option<Control>) -> Control {
         let mut memory = last.filter(|last| last.layout == layout).map(|last| last.memory).unwrap_or_default();
         for taken in memory.taken.values_mut() {
-            taken.read_as.get_or_insert(read(&block, taken.field));
+            if taken.read_as.is_none() || taken.read_as == taken.if_ignored && taken.polls < MOST_POLLS_TO_SHOW {
+                taken.read_as = Some(read(&block, taken.field));
+            }
+            taken.polls = taken.polls.saturating_add(1);
+        }
+        memory.switch.note_read(read(&block, layout.switch) == ON);
+        for (delay, clearings) in layout.delays.iter().zip(&mut memory.clearings) {
+            *clearings *= u8::from(delay.is_some_and(|field| read(&block, field) != 0));
         }
         Control { layout, block, is_unsure: false, unread: None, timer, memory }
     }
@@ -148,12 +177,27 @@ impl Control {
     /// The write of this value, if the device acknowledged it and did not move, and yet is nearer to it than if it were
     /// switched off. It may be at a limit of its own. Even if it has ignored the value, it is better on than off.
     fn short_of(&self, value: i64) -> Option<&Taken> {
-        let is_better = (self.steps() - value).abs() < (self.when_off() - value).abs();
         let is_unmoved = |it: &&Taken| it.value == value && [it.read_as, it.if_ignored] == [Some(self.shown()); 2];
-        self.memory.taken.get(&self.layout.value.offset).filter(is_unmoved).filter(|_| is_better)
+        self.memory.taken.get(&self.layout.value.offset).filter(is_unmoved).filter(|_| self.is_better_on(value))
     }
 
-    /// The value that the device holds, or `None` if the control is switched off.
+    fn is_better_on(&self, value: i64) -> bool {
+        (self.steps() - value).abs() < (self.when_off() - value).abs()
+    }
+
+    /// The inverter produces this much, which may show that its limit is off.
+    pub fn note_power(&mut self, kw: Number) {
+        if kw.to_f64() > self.value().to_f64() + ROUNDING * self.layout.scale.amount.to_f64() {
+            self.memory.switch.note_limit_exceeded();
+        }
+    }
+
+    /// Whether it reads as switched off, and is not known to read so whatever it is sent.
+    pub fn is_vacant(&self) -> bool {
+        !self.holds(self.layout.switch, ON) && !self.memory.switch.never_shows()
+    }
+
+    /// The value in force, which is full power or no vars while the control is switched off. `None` if its switch does not tell.
     ///
     /// While that is the step of what was asked, this is exactly what was asked. Otherwise a program that raises a limit
     /// by less than a step at a time would never raise it.
@@ -162,7 +206,11 @@ impl Control {
         let mut asked = write.into_iter().flat_map(|write| [Some(write.value), write.failsafe()]).flatten();
         let exact = asked.find(|&asked| self.holds(*value, scale.to_steps(asked)));
         let steps = self.block.words[value.offset].into();
-        self.holds(*switch, ON).then(|| exact.unwrap_or(scale.to_value(steps)))
+        if self.holds(*switch, ON) {
+            return Some(exact.unwrap_or(scale.to_value(steps)));
+        }
+        let is_off = self.memory.switch.is_credible() || steps >= self.when_off() && !self.memory.switch.is_awaited();
+        is_off.then(|| scale.to_value(self.when_off()))
     }
 
     pub fn shows_value(&self, value: Number) -> bool {
@@ -187,11 +235,12 @@ impl Control {
         Some(started + Duration::from_secs(seconds.into()))
     }
 
-    /// Whether the last request was a computed value that does not act until the switch is written, which must be done
-    /// within the value's lease.
+    /// Whether the last request was a value that does not act until the switch is written. For a computed one that must be
+    /// done within its lease.
     pub fn awaits_switch(&self, now: Duration) -> bool {
         let was_value = self.memory.next_step.checked_sub(1).is_some_and(|last| STEPS[last] == Step::Value);
-        was_value && self.has_leased_value(now) && (self.layout.needs_commit || !self.holds(self.layout.switch, ON))
+        let is_off = !self.is_on(now);
+        was_value && (is_off || self.layout.needs_commit && self.has_leased_value(now))
     }
 
     /// Whether the register has the computed value that was last written, and that is still in its lease.
@@ -206,9 +255,11 @@ impl Control {
             self.memory.busy.note_timer(started, ends, now);
         }
         let target = self.target(write, slowest_answer, now);
-        let request = self.whole(target, now).or_else(|| self.single_point(target, now));
+        let request = (self.whole(target, now))
+            .or_else(|| self.stopgap(write, target, now))
+            .or_else(|| self.single_point(target, now));
         match &request {
-            Some(request) => self.memory.last_step = request.step.and_then(|at| self.setting(STEPS[at], target)),
+            Some(it) => self.memory.last_step = it.step.and_then(|at| self.setting(STEPS[at], it.target)),
             None => self.memory.next_step = 0,
         }
         request
@@ -223,9 +274,13 @@ impl Control {
                 // A timer is started by being written, whatever it then shows.
                 let is_as_good = step == Step::StartTimer || self.has_taken(field, value) || self.is_near(field, value);
                 let if_ignored = (!is_as_good).then(|| read(&self.block, field));
-                let taken = Taken { field, value, at: sent, is_repeat, read_as: None, if_ignored };
+                let taken = Taken { field, value, at: sent, is_repeat, read_as: None, polls: 0, if_ignored };
                 self.memory.taken.insert(field.offset, taken);
             }
+        }
+        for delay in [0, 1] {
+            let is_cleared = includes(Step::ClearDelay(delay)) && self.delay_to_clear(delay).is_some();
+            self.memory.clearings[delay] += u8::from(is_cleared);
         }
         let start = usize::from(request.address - self.block.address);
         self.block.words[start..start + request.words.len()].copy_from_slice(&request.words);
@@ -236,11 +291,16 @@ impl Control {
         if includes(Step::Value) {
             (memory.last_written, self.is_unsure) = (Some(request.target), false);
         }
+        memory.stopgaps += u8::from(request.is_stopgap);
+        if includes(Step::SwitchOn) {
+            memory.switch.note_written(sent);
+            memory.stopgaps = 0;
+        }
         memory.is_committed = includes(Step::SwitchOn);
         memory.next_step = request.step.map_or(0, |at| at + 1);
     }
 
-    /// Returns true if the device may yet take the same write, one point at a time.
+    /// Returns true if the device may yet take the same write, by other requests.
     pub fn failed(&mut self, request: &Request, error: &anyhow::Error, now: Duration) -> bool {
         match refusal(error) {
             Some(ExceptionCode::ServerDeviceBusy) => self.memory.busy.note_answer(now),
@@ -248,7 +308,16 @@ impl Control {
                 self.memory.wants_single_points = true;
                 return true;
             }
-            Some(_) => {}
+            Some(_) => {
+                if let Some(Step::ClearDelay(delay)) = request.step.map(|at| STEPS[at]) {
+                    self.memory.clearings[delay] = MOST_CLEARINGS;
+                    return true;
+                }
+                if request.is_stopgap {
+                    self.memory.stopgaps = MOST_STOPGAPS;
+                    return true;
+                }
+            }
             None => {
                 (self.is_unsure, self.memory.is_committed, self.memory.timer_started) = (true, false, None);
                 self.memory.taken.clear();
@@ -297,19 +366,32 @@ impl Control {
         !(self.holds(field, value) || is_resting && self.has_taken(field, value))
     }
 
-    fn is_surely_on(&self) -> bool {
-        let Layout { switch, mode, .. } = self.layout;
-        self.holds(switch, ON) && mode.is_none_or(|(at, mode)| self.holds(at, mode)) && !self.is_unsure
+    fn is_on(&self, now: Duration) -> bool {
+        self.holds(self.layout.switch, ON) || self.memory.switch.is_presumed_on(now)
+    }
+
+    fn is_surely_in_its_mode(&self) -> bool {
+        self.layout.mode.is_none_or(|(at, mode)| self.holds(at, mode)) && !self.is_unsure
+    }
+
+    fn is_surely_on(&self, now: Duration) -> bool {
+        self.is_on(now) && self.is_surely_in_its_mode()
     }
 
     fn shows(&self, steps: i64) -> bool {
-        self.is_surely_on() && self.holds(self.layout.value, steps)
+        self.holds(self.layout.switch, ON) && self.is_surely_in_its_mode() && self.holds(self.layout.value, steps)
+    }
+
+    /// A window or a ramp that someone has left would hold back every value, perhaps for longer than its timer runs.
+    fn delay_to_clear(&self, delay: usize) -> Option<Field> {
+        self.layout.delays[delay].filter(|&it| !self.holds(it, 0) && self.memory.clearings[delay] < MOST_CLEARINGS)
     }
 
     /// The point that a step writes and what it writes there, if the device and the target call for that step.
     fn setting(&self, step: Step, target: Target) -> Option<(Field, i64)> {
         let layout = &self.layout;
         match step {
+            Step::ClearDelay(delay) => self.delay_to_clear(delay).zip(Some(0)),
             Step::ReversionValue => layout.reversion.map(|(value, _)| (value, target.failsafe)),
             Step::ReversionSwitch => layout.reversion.and_then(|(_, switch)| switch).zip(Some(ON)),
             Step::StartTimer => layout.timer.filter(|_| target.lease.is_some()).zip(Some(target.timer_s.into())),
@@ -322,9 +404,9 @@ impl Control {
 
     /// One request for the whole control, which gives the registers between its points what they already hold.
     fn whole(&self, target: Target, now: Duration) -> Option<Request> {
-        if self.is_surely_on() && !self.needs(self.layout.value, target.value, target, now)
-            || self.memory.wants_single_points
-        {
+        let is_in_force = self.is_surely_on(now) && !self.needs(self.layout.value, target.value, target, now);
+        let is_delayed = [0, 1].into_iter().any(|delay| self.delay_to_clear(delay).is_some());
+        if is_in_force && !is_delayed || self.memory.wants_single_points {
             return None;
         }
         let settings: Vec<_> = STEPS.into_iter().filter_map(|step| self.setting(step, target)).collect();
@@ -338,14 +420,28 @@ impl Control {
             words.splice(at..at + field.length, encode(field, value).into_iter().map(Some));
         }
         let words = words.into_iter().collect::<Option<_>>()?;
-        Some(Request { address: self.block.address + start as u16, words, target, step: None })
+        Some(Request { address: self.block.address + start as u16, words, target, step: None, is_stopgap: false })
+    }
+
+    /// A step towards the fail-safe, if the control is off and a computed value is wanted.
+    fn stopgap(&self, write: &Write, target: Target, now: Duration) -> Option<Request> {
+        let is_off = !self.holds(self.layout.switch, ON) && !self.memory.switch.is_awaited();
+        if !is_off || target.lease.is_none() || self.memory.stopgaps >= MOST_STOPGAPS {
+            return None;
+        }
+        let failsafe = Target { asked: write.failsafe()?, value: target.failsafe, lease: None, ..target };
+        let request = self.single_point(failsafe, now)?;
+        // One that has not taken the fail-safe must not be switched on with a value that serves the rules worse than none.
+        let may_be_on = self.has_taken(self.layout.value, target.failsafe) || self.is_better_on(target.value);
+        let switches_on = request.step.is_some_and(|at| STEPS[at] == Step::SwitchOn);
+        (may_be_on || !switches_on).then_some(Request { is_stopgap: true, ..request })
     }
 
     fn single_point(&self, target: Target, now: Duration) -> Option<Request> {
         (0..STEPS.len()).map(|ahead| (self.memory.next_step + ahead) % STEPS.len()).find_map(|at| {
             let (field, value) = self.setting(STEPS[at], target)?;
             let address = self.block.address + field.offset as u16;
-            let request = Request { address, words: encode(field, value), target, step: Some(at) };
+            let request = Request { address, words: encode(field, value), target, step: Some(at), is_stopgap: false };
             self.is_due(STEPS[at], target, now).then_some(request)
         })
     }
@@ -368,8 +464,9 @@ impl Control {
         let short = self.short_of(target.value);
         // A timer that leads to the fail-safe is left to run, in case the device has ignored that.
         let is_at_its_limit = short.is_some_and(|it| it.is_repeat) && !self.stays_on();
-        let must_stop_timer = needs(Step::StopTimer) && self.is_surely_on() && !is_uncommitted;
+        let must_stop_timer = needs(Step::StopTimer) && self.is_surely_on(now) && !is_uncommitted;
         match step {
+            Step::ClearDelay(_) => true,
             // A value that may stay needs neither, so a device that refuses them still gets its fail-safe.
             Step::ReversionValue | Step::ReversionSwitch => needs(step) && target.lease.is_some(),
             // The device must know where to revert to before its timer can end.
@@ -384,7 +481,7 @@ impl Control {
                 // The value in the register may have been replaced since it was written, but must still be in its lease.
                 let is_sound =
                     is_set(Step::Value) || short.is_some() || self.has_leased_value(now) && target.lease.is_some();
-                let is_needed = !is_set(step) || is_uncommitted;
+                let is_needed = !self.is_on(now) || is_uncommitted;
                 is_needed && is_sound && is_guarded && is_set(Step::Mode)
             }
         }

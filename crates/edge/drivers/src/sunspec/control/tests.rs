@@ -264,13 +264,42 @@ fn a_slow_inverter_is_switched_on_while_its_limit_moves() {
 }
 
 #[test]
-#[should_panic(expected = "it is at full power")]
-fn known_issue_a_slow_inverter_is_switched_on_though_each_lease_ends_before_its_next_write() {
+fn a_slow_inverter_is_switched_on_though_each_lease_ends_before_its_next_write() {
     assert!(is_soon_switched_on(900, false), "it is at full power");
 }
 
 #[test]
-#[should_panic(expected = "it is at full power")]
-fn known_issue_a_slow_inverter_that_rounds_and_shows_a_write_late_is_switched_on() {
+fn a_slow_inverter_that_rounds_and_shows_a_write_late_is_switched_on() {
     assert!(is_soon_switched_on(1_500, true), "it is at full power");
+}
+
+#[test]
+fn a_control_that_is_off_is_switched_on_with_its_failsafe_in_two_writes() {
+    let mut device = Device::with(|_| ());
+    for _start_and_reboot in 0..2 {
+        device.bring_to(4.1, 2);
+        assert_eq!(device.state(), (true, 13, false));
+        device.bring_to(4.1, 4);
+        assert_eq!(device.state(), (true, 41, true));
+        device.block = Device::with(|_| ()).block;
+    }
+}
+
+#[test]
+fn a_control_that_ignores_its_failsafe_is_switched_on_with_a_computed_value() {
+    let mut device = Device::with(|words| words[VALUE] = if words[VALUE] == 13 { 100 } else { words[VALUE] });
+    device.bring_to(4.1, 14);
+    assert_eq!(device.state(), (true, 41, true));
+}
+
+#[test]
+fn a_control_whose_switch_never_shows_keeps_its_value_and_has_its_timer_stopped_for_its_failsafe() {
+    let mut device = Device::with(|words| words[SWITCH] = 0);
+    device.bring_to(4.1, 8);
+    for _ in 0..20 {
+        device.bring_to(4.1, 1);
+        assert_eq!(device.state(), (false, 41, true));
+    }
+    device.bring_to(1.3, 6);
+    assert_eq!(device.state(), (false, 13, false));
 }
