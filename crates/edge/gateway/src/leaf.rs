@@ -2,9 +2,7 @@
 //!
 //! When the plan changes, the old leaf and the new run side by side. Each output moves to the new plan, for good, once
 //! that covers as many gateways as the old. The old leaf then only answers calls, for the gateways that have not moved.
-//!
-//! A new plan that lacks dead gateways is waited for only briefly. But no output moves to one that a living site or
-//! gateway lacks, however long that takes: half a scope would compute as if the other half were dead.
+//! [`Rollout`] says how long that may take.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,21 +21,16 @@ use poletop_protocol::{Absence, Frame, Reading, Remote, Stir};
 use smallvec::{SmallVec, smallvec};
 
 use crate::devices::Devices;
-use crate::outputs::{Grant, Port};
+use crate::outputs::{Grant, Outputs, Port};
 use crate::outside::Outside;
+use crate::rollout::Rollout;
 use crate::sensors::SensorId;
 use crate::states::Evidence;
 use crate::whole::Whole;
 use crate::{Instant, Trace};
 
-/// How long a new plan that covers fewer gateways than the old is waited for. Some of them may be dead, and a deploy is
-/// promised to be in force within 5 s.
-const ROLLOUT: Duration = Duration::from_millis(4_300);
-/// While gateways are still joining it, it is waited for this long after each, but no longer than the most in all.
-const NEXT_JOINER: Duration = Duration::from_secs(2);
-const LONGEST_ROLLOUT: Duration = Duration::from_secs(10);
-/// How long a site that lacked the plan, and has fallen silent, is taken to lack it still. It may have died.
-const UNHEARD: Duration = Duration::from_secs(30);
+/// How long a plan from before a revocation is kept, whatever is on it.
+const DOUBTED_OVERLAP: Duration = Duration::from_secs(10);
 /// How long a new plan's leaf says nothing, rather than report a state as missing whose permit is on its way.
 const PERMIT_WAIT: Duration = Duration::from_secs(1);
 /// How long before the readings that will end a timer the scope is asked for them, so that every gateway has heard.
@@ -62,14 +55,9 @@ pub struct Leaf {
     superseded: Option<Instant>,
     /// When an assignment came that follows a revocation, and does not have it. A thief may have sealed this one.
     doubted: Option<Instant>,
-    /// When its answer last said that some living site or gateway lacks the plan.
-    half_delivered: Instant,
-    /// The fewest gateways that have been behind unheard sites in any such answer.
-    undelivered: u32,
+    rollout: Rollout,
     /// The revision of the last assignment that had it, which says what its states are.
     as_of: Revision,
-    /// The fewest gateways that any of its answers has lacked, and since when.
-    fewest_missing: (u32, Instant),
     /// The sensor of each input, once the equipment has offered it.
     sensors: Vec<Option<SensorId>>,
     /// The port of each output.
@@ -114,10 +102,8 @@ impl Leaf {
             used: out.now,
             superseded: None,
             doubted: None,
-            half_delivered: Instant::LONG_AGO,
-            undelivered: u32::MAX,
+            rollout: Rollout::new(out.now),
             as_of: assignment.revision,
-            fewest_missing: (u32::MAX, out.now),
             served: None,
             awaits_own: None,
             awaits_all: None,
@@ -165,7 +151,7 @@ impl Leaf {
 
     pub fn is_over(&self, now: Instant) -> bool {
         self.superseded.is_some_and(|since| now - since.max(self.used) > OVERLAP)
-            || self.doubted.is_some_and(|since| now - since > LONGEST_ROLLOUT)
+            || self.doubted.is_some_and(|since| now - since > DOUBTED_OVERLAP)
     }
 
     /// An old plan keeps its old hosts, since the gateway may have moved to another site.
@@ -215,6 +201,18 @@ impl Leaf {
         self.served = None;
     }
 
+    /// At the deadline, takes each of its outputs off older plans.
+    pub fn roll_out(&mut self, outputs: &mut Outputs, out: &mut Outside) {
+        let revision = self.duty.revision;
+        let behind = self.ports.iter().map(|&port| outputs.port(port)).filter(|port| port.is_behind(revision));
+        let Some(straggler) = behind.map(|port| port.straggler).max() else { return };
+        let deadline = self.rollout.advance(straggler, out);
+        if out.has_come(deadline) {
+            self.ports.iter().for_each(|&port| outputs.move_on(port, revision, out.now));
+            self.serve_again();
+        }
+    }
+
     /// Hands the answer that is believed to each output.
     pub fn serve(&mut self, devices: &mut Devices, out: &mut Outside) {
         let Some(edge) = &mut self.edge else { return };
@@ -244,15 +242,7 @@ impl Leaf {
             expires,
         };
 
-        self.fewest_missing = self.fewest_missing.min((frame.missing, out.now));
-        if frame.is_half_delivered {
-            (self.half_delivered, self.undelivered) = (out.now, self.undelivered.min(frame.unreached));
-        }
-        // A site that is cut off can no longer say that it lacks the plan. Only its being heard shows that the plan has come.
-        let may_be_undelivered = out.now - self.half_delivered < UNHEARD && frame.unreached >= self.undelivered.max(1);
-        let delivered = self.started.max(self.half_delivered);
-        let rollout_ends = (self.fewest_missing.1.max(delivered) + NEXT_JOINER)
-            .clamp(self.started + ROLLOUT, delivered + LONGEST_ROLLOUT);
+        self.rollout.hear(frame, out.now);
 
         let mut spells = if let Past::Spells(spells) = &frame.past { spells.iter() } else { Default::default() };
         (self.awaits_own, self.awaits_all) = (None, None);
@@ -285,18 +275,16 @@ impl Leaf {
             if devices.states.obey_if_dropped((output, self.as_of), &command, evidence, out) {
                 continue;
             }
-            let Port { right, floor, basis, straggler_until, .. } = *devices.outputs.port(port);
-            let is_early = frame.is_half_delivered || may_be_undelivered && floor < grant.revision;
+            let Port { right, floor, basis, .. } = *devices.outputs.port(port);
+            let is_early = frame.is_half_delivered || !self.rollout.is_delivered() && floor < grant.revision;
             if !right.covers(&output.kind) || is_early && basis.revision < grant.revision {
                 continue;
             }
             let (value, last_moment) = (leased_value(output, &command), basis.expires - REPEAT);
             let is_for_want_of_a_gateway = basis.missing < frame.missing || whole.is_none();
-            // The gateways that it lacks are not all dead if one is still looking for its assignment.
-            let rollout_ends = rollout_ends.max(straggler_until);
             // An output stays with an older plan that covers more gateways, for as long as its lease allows. If the new
             // command lacks their readings it waits even beyond that, since they may only be on another plan.
-            let wait_until = if frame.partial.has(place) { rollout_ends } else { rollout_ends.min(last_moment) };
+            let wait_until = if frame.partial.has(place) { Instant::NEVER } else { last_moment };
             if floor < grant.revision && basis.missing < frame.missing && out.now < wait_until {
                 self.served = None;
                 out.wake_by(wait_until);
@@ -310,7 +298,7 @@ impl Leaf {
                 out.wake_by(basis.expires - BLINK);
             } else if devices.outputs.admit(port, &grant, out.now) {
                 if frame.has_a_straggler {
-                    devices.outputs.note_straggler(port, out.now + NEXT_JOINER);
+                    devices.outputs.note_straggler(port, out.now);
                 }
                 value
                     .into_iter()

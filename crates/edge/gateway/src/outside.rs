@@ -21,6 +21,8 @@ pub struct Outside {
     /// Whether a controller has spoken of a newer assignment than the gateway has, and the keepers have yet to say where
     /// that is, or that there is none.
     pub is_straggling: bool,
+    /// Whether a [rollout](crate::rollout) needs to know that the keepers have one.
+    pub awaits_the_leader: bool,
     /// That of the latest permit of this start.
     pub permit_number: Option<u64>,
     pub links: Links,
@@ -74,6 +76,7 @@ impl Outside {
             wake: now,
             time: Timekeeping::NEW,
             is_straggling: false,
+            awaits_the_leader: false,
             permit_number: None,
             links,
             disk,

@@ -1,4 +1,4 @@
-//! A revision that has reached only some of a scope's sites leaves the whole scope on the one before.
+//! While the keepers have no leader, a revision that has reached only some of a scope's sites leaves the whole scope on the one before.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -65,13 +65,14 @@ fn control_returns_when_every_pole_restarts_at_once_with_a_revision_half_deliver
     assert_eq!(values_at(&outcome, 16.0), [BUSES_OF_F1].into());
 }
 
-/// The poles turn to the other keepers sooner or later, as luck has it.
+/// The poles that are behind turn to the other keepers.
 #[test]
 fn control_goes_on_when_an_areas_depots_die_in_mid_delivery() {
     let stages = new_edition(16.0).fault(2.4, KILL, named(&["s1a", "s1b"]), 13.0).draws(8);
     let outcomes = Vec::from_iter(stages.map(Stage::play));
     outcomes.iter().for_each(Outcome::assert_no_failsafe);
-    assert!(outcomes.iter().any(|outcome| first_switch(outcome) > 6.5));
+    assert!(outcomes.iter().any(|outcome| first_switch(outcome) > 3.3));
+    assert!(outcomes.iter().all(|outcome| first_switch(outcome) < 7.0));
 }
 
 /// Its depots die too, or they would serve the whole of the new plan by themselves.

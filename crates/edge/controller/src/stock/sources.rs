@@ -21,6 +21,8 @@ const FORSAKEN: Duration = Duration::from_secs(4);
 const QUIET_DEPOTS: Duration = Duration::from_secs(3);
 /// ...and the keepers are asked instead once two such pings have gone unanswered.
 const LOST_DEPOTS: Duration = Duration::from_secs(7);
+/// A controller that knows of a newer slice cannot wait so long. It asks the keepers once its depots have ignored this many polls.
+const MOST_IGNORED: u32 = 2;
 
 pub struct Sources {
     usual: Vec<NodeId>,
@@ -32,6 +34,8 @@ pub struct Sources {
     turn: usize,
     polled: Instant,
     replied: Instant,
+    /// How many polls for such a slice it has made since a depot was last heard.
+    ignored: u32,
     /// A source has had nothing newer, or has sent what it had.
     caught_up: bool,
 }
@@ -55,6 +59,7 @@ impl Sources {
             turn: first_turn,
             polled: Instant::LONG_AGO,
             replied: now,
+            ignored: 0,
             caught_up: false,
         }
     }
@@ -102,14 +107,16 @@ impl Sources {
         if !(is_routine || is_eager && out.now - self.polled > EAGER_GAP) {
             return Poll::None;
         }
-        out.behind = false;
+        let (is_behind, since_last_poll) = (std::mem::take(&mut out.behind), out.now - self.polled);
         (self.polled, self.turn) = (out.now, self.turn.wrapping_add(1));
         // A routine poll draws no reply, so any packet will do as a sign of life.
         let silence = |peers: &[NodeId], since| {
             out.now - peers.iter().filter_map(|&it| out.links.heard(it)).fold(since, Instant::max)
         };
         let of_depots = if self.depots.is_empty() { Duration::ZERO } else { silence(&self.depots, self.started) };
-        let is_forsaken = silence(&self.usual, self.replied) > FORSAKEN || of_depots > LOST_DEPOTS;
+        self.ignored = if of_depots > since_last_poll { self.ignored + u32::from(is_behind) } else { 0 };
+        let has_lost_its_depots = of_depots > LOST_DEPOTS || self.ignored > MOST_IGNORED;
+        let is_forsaken = silence(&self.usual, self.replied) > FORSAKEN || has_lost_its_depots;
         let next_of = |peers: &[NodeId]| peers.get(self.turn % peers.len().max(1)).copied();
         if let Some(depot) = next_of(&self.depots).filter(|_| is_routine && of_depots > QUIET_DEPOTS) {
             out.links.send(depot, Message::Ping);

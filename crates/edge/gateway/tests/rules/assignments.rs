@@ -160,6 +160,7 @@ fn revoking_a_dead_host_leaves_alone_what_its_standby_has_renewed() {
     rig.answer(0, [set(9.0)]);
     rig.reach_only(&[1, 2]);
     rig.answer(1, [set(9.0)]);
+    rig.keepers.has_leader = false;
     rig.deploy(after_revoking(&["first"]));
     for _ in 0..5 {
         rig.answer(1, Answer { revision: Some(1), ..[set(9.0)].into() });

@@ -1,6 +1,6 @@
 //! Leases, fail-safes, outputs that are declared `hold`, and changes of plan.
 
-use poletop_gateway::Source::{Failsafe, Lapse, Rule};
+use poletop_gateway::Source::{self, Failsafe, Lapse, Rule};
 use poletop_plan::{Command, OutputKind, Revision};
 use poletop_protocol::timing::{LEASE, TICK};
 
@@ -199,7 +199,7 @@ fn a_new_plan_takes_over_for_good_and_with_no_failsafe_once_it_covers_as_much_as
     let mut rig = limited();
     rig.answer(0, [set(9.0)]);
     rig.deploy(Plan::new(2, [leased("limit", 2.5)]));
-    for _ in 0..4 {
+    for _ in 0..3 {
         rig.answer(0, under(2, 5.0, 1));
         rig.wait(ms(1_000));
         rig.answer(0, under(1, 9.0, 0));
@@ -229,23 +229,72 @@ fn a_new_plan_that_covers_less_takes_over_in_the_end_or_as_soon_as_the_old_one_s
     }
 }
 
-#[test]
-fn a_new_plan_that_lacks_a_dead_gateway_is_in_force_within_five_seconds_unless_others_are_still_joining() {
-    for (joiners, expected) in [(0, 5.0), (1, 9.0)] {
-        let mut rig = limited();
-        rig.answer(0, [set(9.0)]);
-        rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
-        for round in 0..9 {
-            rig.answer(0, under(1, 9.0, 0));
-            rig.answer(0, under(2, 5.0, 20 - round * joiners));
-            rig.wait(ms(500));
+/// Plan 1 goes on setting 9, and plan 2 has another fail-safe. Gives what was written in the 3.6 s after that came.
+fn written_in_a_rollout(has_leader: bool, answer: impl Fn(u32) -> Option<Answer>) -> Vec<(f64, Source)> {
+    let mut rig = limited();
+    rig.answer(0, [set(9.0)]);
+    rig.written();
+    rig.keepers.has_leader = has_leader;
+    rig.deploy(Plan::new(2, [leased("limit", 2.5)]));
+    for round in 0..34 {
+        rig.answer(0, under(1, 9.0, 0));
+        if let Some(answer) = answer(round) {
+            rig.answer(0, answer);
         }
-        assert_eq!(rig.last().value.to_f64(), expected);
+        rig.wait(ms(100));
+    }
+    rig.written()
+}
+
+#[test]
+fn a_new_plan_that_lacks_gateways_is_in_force_within_five_seconds_whatever_it_says() {
+    for has_leader in [true, false] {
+        for joiners in [0, 1] {
+            let written = written_in_a_rollout(has_leader, |round| Some(under(2, 5.0, 50 - round * joiners)));
+            assert_eq!(written, [(5.0, Rule)]);
+        }
+        let failsafe = |_| Some(Answer { missing: 1, ..[Command::Failsafe].into() });
+        assert_eq!(written_in_a_rollout(has_leader, failsafe), [(2.5, Failsafe)]);
     }
 }
 
-/// Its answers alternate with those of plan 1, which sets 9, for this many seconds.
+#[test]
+fn a_plan_that_is_half_delivered_or_gives_no_answer_is_waited_for_only_while_there_is_no_leader() {
+    let half = |is_partial| Some(Answer { is_half_delivered: true, is_partial, ..under(2, 5.0, 3) });
+    let late = Some(Answer { age: LEASE, ..under(2, 5.0, 0) });
+    let failsafe = (2.5, Failsafe);
+    for (answer, expected) in [(None, failsafe), (late, failsafe), (half(true), failsafe), (half(false), (5.0, Rule))] {
+        assert_eq!(written_in_a_rollout(true, |_| answer.clone()), [expected]);
+        assert_eq!(written_in_a_rollout(false, |_| answer.clone()), []);
+    }
+}
+
+#[test]
+fn later_changes_do_not_put_off_the_end_of_an_old_plan() {
+    let mut rig = limited();
+    for revision in 2..21 {
+        rig.answer(0, under(1, 9.0, 0));
+        rig.deploy(Plan::new(revision, [leased("limit", 1.5)]));
+    }
+    assert_eq!(rig.written(), [(9.0, Rule), (1.5, Failsafe)]);
+}
+
+#[test]
+fn a_rollout_that_lacks_only_dead_gateways_asks_nothing_of_the_keepers() {
+    let mut rig = limited();
+    let entries = rig.keepers.index;
+    rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+    for _ in 0..25 {
+        rig.answer(0, under(1, 9.0, 0));
+        rig.answer(0, under(2, 5.0, 1));
+        rig.wait(TICK);
+    }
+    assert_eq!((rig.last().value.to_f64(), rig.keepers.index), (5.0, entries));
+}
+
+/// Its answers alternate with those of plan 1, which sets 9, for this many seconds. There is no leader.
 fn serve_half_delivered(rig: &mut Rig, revision: u64, seconds: u32) {
+    rig.keepers.has_leader = false;
     for _ in 0..seconds * 2 {
         rig.answer(0, under(1, 9.0, 0));
         rig.answer(0, Answer { is_half_delivered: true, ..under(revision, 5.0, 3) });
@@ -371,8 +420,8 @@ fn an_output_whose_old_plan_fails_early_in_a_rollout_takes_no_value_that_lacks_m
         }
         rig.written()
     };
-    assert_eq!(answer_for(&mut rig, 18), [(4.0, Rule), (1.5, Lapse)]);
-    assert_eq!(answer_for(&mut rig, 5), [(5.0, Rule)]);
+    assert_eq!(answer_for(&mut rig, 16), [(4.0, Rule), (1.5, Lapse)]);
+    assert_eq!(answer_for(&mut rig, 2), [(5.0, Rule)]);
 }
 
 #[test]

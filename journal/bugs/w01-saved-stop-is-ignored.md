@@ -1,0 +1,52 @@
+# W1: a saved emergency stop was ignored for good
+
+**How it showed.** A bus was added to the grid model before its gateway was installed, and a stop was then saved. Forty seconds later the inverter was still at full power under revision 1, and
+`status` showed nothing amiss. Any change that made an output need a gateway which was not running did the same.
+
+**Cause.** When an answer says fail-safe for want of a gateway, the output waits until its lease is about to end, since the gateway may yet be heard. That rule was written for one plan. With two, the old plan
+went on renewing the lease that the new one was waiting for. The rollout's limit of 4.3 s guarded only the branch above it. Its test gave the new plan a value, and never a fail-safe.
+
+No judge saw it, because every fault of the search ended within 6 s, and promise 1 is judged only when all have.
+
+## The kind
+
+The fault was one of several ways in which an old plan could go on, each with its own wait or with none. These are all with a leader:
+
+| the new plan | the old one lasted |
+| --- | --- |
+| says fail-safe for want of a gateway | for good |
+| gives no answer, or only late ones | for good |
+| is half delivered, because a site is cut off from its depots and still computes | for as long as the cut |
+| lacks a site that said so and then died | 30 s |
+| lacks a gateway that is looking for its hosts | for as long as it looked |
+| is still being joined by gateways | 10 s |
+| is one of a stream, at a gateway that is strained and wants only the newest | for as long as the stream |
+
+## Options
+
+1. **Add the rollout's limit to that branch.** It is one line, and cures only the first row.
+2. **One deadline, whatever the answers say.** That cures every row. But a half-delivered plan then sends its scope to fail-safe when the keepers die, which
+   [was a bug of its own](n-half-delivered-revision.md), and has twenty tests.
+3. **A sealed activation,** sent by the leader once a plan is delivered or after 2 s. That is the right design, but it needs a new message, a frame field and work in the keepers.
+4. **One deadline, which those waits may pass only while there is no leader.** A gateway cannot see a leader, but it can already ask one for a sealed answer to a fresh number: a permit. This was chosen.
+
+The rule is in `rollout.rs`. At the deadline the output's floor is raised and what the old plan has granted is void, so no branch of `Leaf::serve` can hold on to it. It then has the new plan's answer, or the new plan's fail-safe.
+Each plan has its own deadline, so later saves put nothing off. The wait for joiners and two durations are gone.
+
+Asking for the leader is a new state, so a second engineer looked for a more general rule, and found none short of option 3. The permit is an ordinary one of a running gateway: it brings no silence, and touches no command.
+A gateway asks only if the plan is half delivered or silent after 2 s, so a dead gateway costs the keepers nothing.
+
+## Wrong guesses
+
+- **4.3 s was thought to be short enough.** It left 0.7 s for the assignment to come. With an area's first depot cut off that took 0.71 s, and the first new test failed by 11 ms. The deadline is now 3.5 s.
+- **A lapsed output was at first written its fail-safe again under the new revision.** The value was the same, and two older tests rightly refused the extra write. It is written only if the fail-safe has changed.
+- **The deadline alone turned a delay into a fail-safe** when both depots of an area died in mid-delivery, since poles waited 7 s before they turned to the keepers. A controller that knows of a newer slice now
+  does so once its depots have ignored two polls, and the plan is whole before the deadline.
+
+## Cost
+
+A living gateway or site that is over 3.5 s behind its neighbours now costs them a fail-safe, where it cost a delay. With no leader nothing has changed, but that a waiting gateway checks in twice a second.
+
+If the leader dies just after a save, the change is in force in 3.5 s wherever it was delivered whole. Where it was half delivered, or not at all, it waits for the next leader, and then for up to 3.5 s more. With no quorum that has no bound.
+
+**Tests.** `sim/in_force.rs` has the promise. In the gateway's `rules/leases.rs`, `a_new_plan_that_lacks_gateways_is_in_force_within_five_seconds_whatever_it_says` and the three after it have the rows above.

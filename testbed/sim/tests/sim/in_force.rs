@@ -1,0 +1,79 @@
+//! While there is a leader, a saved change is in force within 5 s at every device that it can reach, if only as its fail-safe.
+
+use poletop_record::Source;
+use poletop_scenario::{Fault, ProgramText, Request};
+
+use crate::field::with_fault;
+use crate::outcome::Outcome;
+use crate::stage::{CUT, KILL, Stage, named};
+
+/// Each value is 1 more than the highest `mark`, and each fail-safe is minus that. Only `limit` reads beyond its own bus, and
+/// it reads the buses that `read` allows.
+fn marked(read: &str) -> ProgramText {
+    let text = format!(
+        "table feeder(id; controller) at controller.
+        table bus(id; feeder, controller) at controller.
+        table inverter(id; bus) at bus.
+        fact mark(; n: number) everywhere.
+        input voltage(bus; pu: number) at bus.
+        output limit(inverter; n: number) at inverter.
+        output flag(inverter; n: number) at inverter hold.
+        code(I, N + 1) if inverter(I, _), mark(N).
+        code(I, 1) if inverter(I, _), not mark(_).
+        failsafe limit(I, -N) if code(I, N).
+        peak(F, max V) if voltage(B, V), bus(B, F, _){read}.
+        limit(I, N) if code(I, N), inverter(I, B), bus(B, F, _), peak(F, V), V < 2.
+        flag(I, N) if code(I, N), inverter(I, B), voltage(B, _)."
+    );
+    ProgramText { name: "marked.rules".into(), text }
+}
+
+fn village(read: &str) -> Stage {
+    Stage::on(Stage::village("probe", 0.0).0.grid, marked(read), 12.0)
+}
+
+fn put_mark(stage: Stage, at: f64, mark: u32) -> Stage {
+    stage.ask(at, Request::Put { relation: "mark".into(), row: [("n".into(), mark.to_string())].into() })
+}
+
+/// What an output had 5 s after this request was answered.
+fn in_force(outcome: &Outcome, request: usize, output: &str, inverter: &str) -> (f64, Source) {
+    let deadline = outcome.seconds(outcome.record.operator[request].answered) + 5.0;
+    let writes = &outcome.record.plant.writes[output][inverter];
+    let last = writes.iter().rfind(|write| outcome.seconds(write.at) <= deadline).unwrap();
+    (last.value.to_f64(), last.source)
+}
+
+/// Those of f1, but for the ones that have this value in this column of their bus.
+fn others<'a>(outcome: &'a Outcome, column: &str, value: &str) -> Vec<&'a str> {
+    let spared = outcome.inverters(column, value);
+    outcome.inverters("feeder", "f1").into_iter().filter(|it| !spared.contains(it)).collect()
+}
+
+#[test]
+fn a_change_that_needs_a_gateway_which_is_not_running_is_in_force_and_so_is_each_later_one() {
+    for fault in [KILL, Fault::Pause, CUT] {
+        let stage = with_fault(village(", B != \"f1b5\""), 0.5, fault, 11.5).deploy(1.0, marked(""));
+        let outcome = (1..=6).fold(stage, |stage, mark| put_mark(stage, 1.0 + 0.7 * f64::from(mark), mark)).play();
+        outcome.assert_all_saved();
+        for inverter in others(&outcome, "id", "f1b5") {
+            for mark in 0..=6 {
+                let (limit, _) = in_force(&outcome, mark + 1, "limit", inverter);
+                let (flag, _) = in_force(&outcome, mark + 1, "flag", inverter);
+                assert!(limit.min(-flag) < -(mark as f64) && limit < 0.0, "{fault:?}: {inverter} had {limit}, {flag}");
+            }
+        }
+    }
+}
+
+/// The site's poles miss the save. They then stay out of touch, so that nobody can tell whether they have the plan.
+#[test]
+fn a_site_that_lacks_a_change_and_then_dies_holds_up_no_other() {
+    let stage = put_mark(village(""), 2.0, 1);
+    let hosts = stage.hosts("p3");
+    let outcome = stage.fault(2.0, CUT, named(&hosts), 0.5).fault(2.9, KILL, named(&hosts), 9.0).play();
+    for inverter in others(&outcome, "controller", "p3") {
+        assert_eq!(in_force(&outcome, 1, "limit", inverter).0, -2.0, "{inverter}");
+        assert_eq!(in_force(&outcome, 1, "flag", inverter), (2.0, Source::Rule), "{inverter}");
+    }
+}
