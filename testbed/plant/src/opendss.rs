@@ -19,7 +19,7 @@ macro_rules! modules {
 }
 
 const MODULES: &[(&str, &str)] =
-    modules!["__init__", "equipment", "importer", "inverters", "model", "network", "physics"];
+    modules!["__init__", "crosscheck", "equipment", "importer", "inverters", "model", "network", "physics", "unloaded"];
 
 /// The folder that holds the package and its virtual environment.
 pub struct Cache(PathBuf);

@@ -27,6 +27,7 @@ def main(master, out, feeder, controllers, solar, solar_kw, solar_on_primary, se
     loads = [_element(dss.Loads.kW(), dss.Loads.kvar()) for _ in model.each(dss.Loads)]
     existing = [_element(min(dss.PVsystems.Pmpp(), dss.PVsystems.kVARated()), 0) for _ in model.each(dss.PVsystems)]
     radial = network.reduce({element.bus for element in loads + existing})
+    model.load(master)
     buses = set(radial.buses)
     loads, existing = ([element for element in kind if element.bus in buses] for kind in (loads, existing))
     customers = [load for load in loads if load.bus != radial.head]
@@ -73,9 +74,9 @@ def _element(kw, kvar):
 
 
 def _on_the_primary(customer, radial):
-    """At the nearest bus upstream that has the feeder's own voltage, on all of that bus's phases."""
+    """At the nearest bus upstream that has a primary voltage, or the feeder's own, on all of that bus's phases."""
     bus = customer.bus
-    while not math.isclose(model.base_kv(bus), radial.base_kv, rel_tol=0.1):
+    while model.base_kv(bus) < min(network.LEAST_PRIMARY_KV, 0.9 * radial.base_kv):
         bus, _ = radial.lines[bus]
     return customer._replace(bus=bus, connection="")
 
@@ -161,6 +162,9 @@ def _warnings(radial, inverters):
         yield f"a feeder has one source, so these were left out: {', '.join(dss.Vsources.AllNames()[1:])}"
     if tapped := _tapped(radial):
         yield f"a grid has no taps, so these transformers are taken to be at their nominal ratio: {', '.join(tapped)}"
+    if radial.off_ratio:
+        names = ", ".join(dict.fromkeys(radial.off_ratio))
+        yield f"a grid has no taps, so these transformers are taken to have the ratio of their buses' bases: {names}"
     if not inverters:
         yield "there are no inverters to control; add some with --solar"
 
@@ -170,3 +174,6 @@ if __name__ == "__main__":
         main(**json.loads(sys.argv[1]))
     except (model.Refusal, OSError) as refusal:
         sys.exit(f"error: {refusal}")
+    except UnicodeDecodeError as error:
+        text = error.object.decode(errors="replace")
+        sys.exit(f"error: the model is not UTF-8 text, as `{text}` shows: save its files again with the encoding UTF-8")

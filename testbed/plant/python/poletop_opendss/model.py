@@ -23,6 +23,7 @@ def load(master):
     dss.Basic.AllowChangeDir(False)
     dss.Basic.DataPath(_scratch.name)
     try:
+        dss.Text.Command("clear")
         dss.Text.Command(f'redirect "{master}"')
         dss.Text.Command("set mode=snapshot maxiterations=100 maxcontroliter=100")
     except DSSException as error:
@@ -52,6 +53,11 @@ def bus_of(terminal):
     return terminal.split(".")[0].lower()
 
 
+def buses_of_element():
+    """At each terminal of the active one."""
+    return [bus_of(terminal) for terminal in dss.CktElement.BusNames()]
+
+
 def base_kv(bus):
     """Line to line."""
     dss.Circuit.SetActiveBus(bus)
@@ -60,7 +66,9 @@ def base_kv(bus):
             f"bus {bus} has no base voltage: end the model with `Set VoltageBases=[...]` and `CalcVoltageBases`"
         )
     # OpenDSS gives each bus the nearest base that is listed, however far off that is. A dead bus cannot be judged.
-    base, pu = dss.Bus.kVBase() * 3**0.5, max(phase_voltages(bus).values(), default=0)
+    # One phase of a delta may be far from earth, so the phase that is nearest its base is judged.
+    live = [pu for pu in phase_voltages(bus).values() if pu > DEAD_PU]
+    base, pu = dss.Bus.kVBase() * 3**0.5, min(live, key=lambda pu: abs(pu - 1), default=0)
     if pu > DEAD_PU and not BELIEVABLE_PU[0] < pu < BELIEVABLE_PU[1]:
         raise Refusal(
             f"bus {bus} is at {pu:.2f} times its base of {base:.4g} kV: add its own level to `Set VoltageBases=[...]`"

@@ -1,27 +1,22 @@
 """Reduces the open model to a balanced radial network.
 
 Each branch becomes the impedance that would move the voltage as much, per unit, for the same total power, if it were a
-three-phase line at 1 kV. So a single-phase line counts three times, and parallel phases add as admittances.
+three-phase line. So a single-phase line counts three times, and parallel phases add as admittances.
 """
 
-from collections import Counter, defaultdict, deque
-from dataclasses import dataclass, field
+from collections import defaultdict, deque
+from dataclasses import dataclass
+from itertools import combinations
+from math import isclose
 
-import numpy as np
 from opendssdirect import dss
 
-from . import model
+from . import crosscheck, model, unloaded
 
-
-@dataclass
-class Branch:
-    """All the elements between two buses."""
-
-    names: list = field(default_factory=list)
-    admittance: complex = 0
-
-    def is_transformer(self):
-        return all(name.startswith("transformer.") for name in self.names)
+# Below this a network is a secondary.
+LEAST_PRIMARY_KV = 1.0
+# A transformer whose ratio is further than this from that of its buses' bases is reported.
+OFF_RATIO = 0.01
 
 
 @dataclass
@@ -35,6 +30,8 @@ class Network:
     # Each element that was opened to break a loop.
     loops: list
     islanded: list
+    # The transformers beyond the head whose windings are not in the ratio of their buses' bases.
+    off_ratio: list
 
     @property
     def buses(self):
@@ -42,93 +39,119 @@ class Network:
 
 
 def reduce(loaded_buses):
+    """It spoils the open model, so load that again afterwards."""
     branches = _branches()
     dss.Vsources.First()
-    source = model.bus_of(dss.CktElement.BusNames()[0])
-    upstream = complex(*(float(dss.Properties.Value(part)) for part in ("r1", "x1"))) / dss.Vsources.BasekV() ** 2
-    children, loops = _span(source, branches)
-    reached = {source}.union(*children.values())
+    source = model.buses_of_element()[0]
+    source_ohms = complex(*(float(dss.Properties.Value(part)) for part in ("r1", "x1"))) * 3 / dss.Vsources.Phases()
+    parents, children, loops = _span(source, branches)
+    islanded = sorted(set(dss.Circuit.AllBusNames()) - set(parents))
 
-    # The substation's transformer and regulator hold the head's voltage, and add to the source's impedance.
-    head = source
-    while len(children[head]) == 1 and head not in loaded_buses and branches[head][children[head][0]].is_transformer():
-        upstream += 1 / branches[head][children[head][0]].admittance
-        head = children[head][0]
+    unloaded.unload()
+    unloaded.switch_off(loops)
+    buses = {bus: unloaded.bus(bus) for bus in parents}
+    # A bus on a phase that its line does not have is as cut off as one behind an open switch.
+    for bus, parent in list(parents.items()):
+        if not buses[bus].voltages or (parent and parent not in parents):
+            islanded.append(bus)
+            children[parents.pop(bus)].remove(bus)
+    steps = {source: (None, source_ohms / (buses[source].pu * buses[source].base_kv) ** 2)}
+    nodes = unloaded.nodes_by_number()
+    for bus, parent in list(parents.items())[1:]:
+        steps[bus] = (parent, unloaded.across(branches[parent][bus], nodes, parent, bus, buses[bus]))
+    crosscheck.check(buses, steps)
+
+    def ohms(bus):
+        parent, impedance = steps[bus]
+        return impedance * buses[bus].pu * buses[parent or bus].pu * base_kv**2
+
+    substation = _substation(_trunk(source, parents, children, loaded_buses), branches, buses)
+    head, base_kv = substation[-1], buses[substation[-1]].base_kv
     if not children[head]:
         raise model.Refusal("the model has no lines beyond its source")
-
-    base_kv = model.base_kv(head)
-    lines, waiting = {}, [(head, child) for child in children[head]]
+    lines, waiting = {}, list(children[head])
     while waiting:
-        parent, bus = waiting.pop()
-        lines[bus] = (parent, base_kv**2 / branches[parent][bus].admittance)
-        waiting.extend((bus, child) for child in children[bus])
-    islanded = sorted(set(dss.Circuit.AllBusNames()) - reached)
-    return Network(head, base_kv, upstream * base_kv**2, lines, loops, islanded)
+        bus = waiting.pop()
+        lines[bus] = (parents[bus], ohms(bus))
+        waiting.extend(children[bus])
+    off_ratio = [
+        name.split(".", 1)[1]
+        for bus, (parent, _) in lines.items()
+        for name in filter(_is_transformer, branches[parent][bus])
+        if not isclose(buses[bus].pu, buses[parent].pu, rel_tol=OFF_RATIO)
+    ]
+    return Network(head, base_kv, sum(map(ohms, substation)), lines, loops, sorted(islanded), off_ratio)
+
+
+def _trunk(source, parents, children, loaded_buses):
+    """The buses that all power passes through, from the source to the first load or fork. A dead end is no fork."""
+    feeding = set()
+    for bus in loaded_buses & parents.keys():
+        while bus and bus not in feeding:
+            feeding.add(bus)
+            bus = parents[bus]
+    trunk = [source]
+    while trunk[-1] not in loaded_buses:
+        onward = [child for child in children[trunk[-1]] if child in feeding or not feeding]
+        if len(onward) != 1:
+            break
+        trunk += onward
+    return trunk
+
+
+def _substation(trunk, branches, buses):
+    """The trunk as far as its last step to another voltage, and the regulators straight after that.
+
+    A step down to a secondary counts only if no line comes before it. Otherwise it is a customer's transformer.
+    """
+    head, has_line = 0, False
+    for at, (parent, bus) in enumerate(zip(trunk, trunk[1:]), 1):
+        names, kv = branches[parent][bus], buses[bus].base_kv
+        is_step = not isclose(kv, buses[parent].base_kv, rel_tol=0.1) and (kv >= LEAST_PRIMARY_KV or not has_line)
+        if all(map(_is_transformer, names)) and (is_step or head == at - 1):
+            head = at
+        has_line |= any(map(_is_line, names))
+    return trunk[: head + 1]
+
+
+def _is_transformer(name):
+    return name.startswith(("transformer.", "autotrans."))
+
+
+def _is_line(name):
+    if not name.startswith("line."):
+        return False
+    dss.Lines.Name(name.split(".", 1)[1])
+    return not dss.Lines.IsSwitch()
 
 
 def _span(source, branches):
     """Breadth first, so that a loop is opened at its far side."""
-    children, parents, loops = defaultdict(list), {source: None}, set()
+    children, parents, used = defaultdict(list), {source: None}, set()
     waiting = deque([source])
     while waiting:
         bus = waiting.popleft()
-        for other, branch in branches[bus].items():
+        for other, names in branches[bus].items():
             if other not in parents:
                 parents[other] = bus
                 children[bus].append(other)
                 waiting.append(other)
-            elif other != parents[bus]:
-                loops.update(branch.names)
-    return children, sorted(loops)
+                used.update(names)
+    reached = {name for bus in parents for names in branches[bus].values() for name in names}
+    return parents, children, sorted(reached - used)
 
 
 def _branches():
-    """By bus and then neighbour."""
+    """By bus and then neighbour, the names of the elements between them."""
     branches = defaultdict(dict)
     for _ in model.each(dss.PDElements):
-        name = dss.CktElement.Name().lower()
-        buses = [model.bus_of(terminal) for terminal in dss.CktElement.BusNames()]
-        if len(set(buses)) == 1 or _is_open(len(buses)):
-            continue
-        impedances = _transformer(name, buses) if name.startswith("transformer.") else _line(buses)
-        for far, impedance in impedances.items():
-            branch = branches[far][buses[0]] = branches[buses[0]].setdefault(far, Branch())
-            branch.names.append(name)
-            branch.admittance += 1 / impedance
+        buses = model.buses_of_element()
+        closed = [bus for end, bus in enumerate(buses, 1) if not _is_open(end)]
+        for near, far in combinations(dict.fromkeys(closed), 2):
+            branches[far][near] = branches[near].setdefault(far, [])
+            branches[far][near].append(dss.CktElement.Name().lower())
     return branches
 
 
-def _is_open(terminals):
-    phases = range(1, dss.CktElement.NumPhases() + 1)
-    return any(all(dss.CktElement.IsOpen(end, phase) for phase in phases) for end in range(1, terminals + 1))
-
-
-def _line(buses):
-    """Or a switch, or a reactor. Its admittance matrix is in siemens however its length and code were given."""
-    wires = dss.CktElement.NumConductors()
-    live = [wire for wire, node in enumerate(dss.CktElement.NodeOrder()[:wires]) if node in model.PHASE_NODES]
-    if not live:
-        return {}
-    admittances = np.array(dss.CktElement.YPrim()).view(complex).reshape(2 * wires, 2 * wires)
-    ohms = np.linalg.inv(-admittances[:wires, wires:][np.ix_(live, live)])
-    phases = len(live)
-    mutual = (ohms.sum() - ohms.trace()) / max(phases * (phases - 1), 1)
-    return {buses[1]: complex(ohms.trace() / phases - mutual) * 3 / phases / model.base_kv(buses[0]) ** 2}
-
-
-def _transformer(name, buses):
-    transformer = dss.Transformers
-    transformer.Name(name.split(".", 1)[1])
-    resistances = []
-    for winding in range(len(buses), 0, -1):
-        transformer.Wdg(winding)
-        resistances.insert(0, transformer.R())
-    reactances = [transformer.Xhl(), transformer.Xht()]
-    percent = {bus: complex(resistances[0] + r, x) for bus, r, x in zip(buses[1:], resistances[1:], reactances)}
-    if Counter(buses)[buses[1]] == 2:
-        # Centre-tapped: each half carries half of the power.
-        percent[buses[1]] = complex(
-            resistances[0] + sum(resistances[1:]) / 4, sum(reactances) / 2 - transformer.Xlt() / 4
-        )
-    return {bus: value / 100 / (transformer.kVA() / 1000) for bus, value in percent.items()}
+def _is_open(end):
+    return all(dss.CktElement.IsOpen(end, phase) for phase in range(1, dss.CktElement.NumPhases() + 1))

@@ -65,6 +65,94 @@ fn impedances_are_referred_to_one_balanced_base() {
     }
 }
 
+/// Each figure is how far OpenDSS's own power flow moves the bus for a kW and a kvar, as ohms at 12.47 kV.
+#[test]
+fn any_transformer_moves_the_voltage_as_it_does_in_opendss() {
+    let kinds = [
+        ("off_base", 27.64, 41.46),
+        ("open_delta", 41.49, 62.24),
+        ("third_winding", 31.12, 72.60),
+        ("unequal", 20.73, 20.73),
+        ("auto", 20.74, 31.11),
+        ("two_phases", 20.01, 40.01),
+    ];
+    let more = "
+        New Transformer.a buses=(head off_base) kvs=(14.4 .554) kvas=(150 150) xhl=3 %rs=(1 1)
+        New Transformer.b1 phases=1 buses=(head.1 open_delta.1.2) kvs=(7.2 .48) kvas=(50 50) xhl=3 %rs=(1 1)
+        New Transformer.b2 phases=1 buses=(head.2 open_delta.2.3) kvs=(7.2 .48) kvas=(50 50) xhl=3 %rs=(1 1)
+        New Transformer.c windings=3 buses=(q head third_winding) kvs=(4.16 12.47 .48) kvas=(150 150 150)
+        ~ xhl=3 xht=5 xlt=7 %rs=(1 1 2)
+        New Transformer.d1 phases=1 buses=(head.1 unequal.1) kvs=(7.2 .277) kvas=(25 25) xhl=2 %rs=(1 1)
+        New Transformer.d2 phases=1 buses=(head.2 unequal.2) kvs=(7.2 .277) kvas=(100 100) xhl=2 %rs=(1 1)
+        New Transformer.d3 phases=1 buses=(head.3 unequal.3) kvs=(7.2 .277) kvas=(100 100) xhl=2 %rs=(1 1)
+        New AutoTrans.e buses=(head auto) conns=(s w) kvs=(12.47 4.16) kvas=(150 150) xhx=3 %rs=(1 1)
+        New Line.f phases=2 bus1=head.1.2 bus2=two_phases.1.2 r1=10 x1=20 r0=30 x0=60 c1=0 c0=0 length=1
+        Set VoltageBases=[115 69 12.47 4.16 0.48 0.208]
+        CalcVoltageBases";
+    let trial = Trial::empty();
+    succeeded(import(&trial, more, &[]));
+    let grid = Grid::load(&trial.path("grid")).unwrap();
+    let lines = cells(&grid, "line", ["to_bus", "r_ohm", "x_ohm"]);
+    for (bus, r_ohm, x_ohm) in kinds {
+        let line = lines.iter().find(|line| line[0] == bus).unwrap();
+        let is_near = |found: &str, ohms: f64| (found.parse::<f64>().unwrap() / ohms - 1.0).abs() < 0.005;
+        assert!(is_near(line[1], r_ohm) && is_near(line[2], x_ohm), "{line:?}");
+    }
+}
+
+/// A feeder of two shops, whose substation's transformer has these elements between it and the source.
+fn import_substation(trial: &Trial, upstream: &str) -> Output {
+    let model = format!(
+        "New Circuit.small basekv=115 bus1=source r1=0 x1=0.001 r0=0 x0=0.001
+        {upstream}
+        New Transformer.station buses=(high low) conns=(delta wye) kvs=(115 12.47) kvas=(20000 20000) xhl=10
+        New Line.one bus1=low bus2=near r1=0.5 x1=1 length=1
+        New Line.two bus1=near bus2=far r1=0.5 x1=1 length=1
+        New Transformer.a buses=(near shop) kvs=(12.47 0.48) kvas=(150 150) xhl=3
+        New Transformer.b buses=(far barn) kvs=(12.47 0.48) kvas=(150 150) xhl=3
+        New Load.shop bus1=shop kv=0.48 kw=50
+        New Load.barn bus1=barn kv=0.48 kw=50
+        Set VoltageBases=[115 12.47 0.48]
+        CalcVoltageBases"
+    );
+    // In Windows-1252, for as long as every letter is below 256.
+    fs::write(trial.path("Master.dss"), Vec::from_iter(model.chars().map(|letter| letter as u8))).unwrap();
+    let options = ["--out", "grid", "--replace", "--solar", "2", "--solar-on-primary"];
+    trial.command(&["import", "opendss", "Master.dss"]).args(options).output().unwrap()
+}
+
+#[test]
+fn the_feeder_begins_after_its_substation_whatever_comes_before_that() {
+    let trial = Trial::empty();
+    for upstream in [
+        "New Reactor.system bus1=source bus2=high r=0 x=12",
+        "New Line.in bus1=source bus2=high switch=yes\nNew Line.spare bus1=high bus2=nowhere switch=yes",
+        "New Line.in bus1=source bus2=high r1=1 x1=9 length=1",
+    ] {
+        succeeded(import_substation(&trial, upstream));
+        let grid = Grid::load(&trial.path("grid")).unwrap();
+        let mut buses = cells(&grid, "inverter", ["bus"]);
+        buses.sort_unstable();
+        assert_eq!(
+            (cells(&grid, "feeder", ["base_kv"]), buses),
+            (vec![["12.47"]], vec![["far"], ["near"]]),
+            "{upstream}"
+        );
+    }
+}
+
+#[test]
+fn a_model_that_the_grid_would_not_match_is_refused() {
+    let trial = Trial::empty();
+    // This shunt takes a fifth off the voltage, and a grid has no place for one.
+    let shunted = "New Reactor.system bus1=source bus2=high r=0 x=300\nNew Reactor.shunt bus1=high r=0 x=1500";
+    let refusal = complaint(import_substation(&trial, shunted));
+    assert!(refusal.contains("OpenDSS finds"), "{refusal}");
+    let refusal =
+        complaint(import_substation(&trial, "New Line.in bus1=source bus2=high\nNew Line.x bus1=high bus2=estação"));
+    assert!(refusal.contains("not UTF-8") && !refusal.contains("Traceback"), "{refusal}");
+}
+
 #[test]
 fn a_seed_places_the_solar() {
     let trial = Trial::empty();
