@@ -1,6 +1,7 @@
 //! The part of `gateway.toml` that lists equipment, and the checks on it.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -74,6 +75,14 @@ pub enum Parity {
     Odd,
 }
 
+/// All that a [`Unit`] is made from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    /// That of its register map. An inverter has none.
+    map_text: Option<String>,
+    config: EquipmentConfig,
+}
+
 /// An [`EquipmentConfig`] that has been checked, with its defaults filled in and its map read.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Unit {
@@ -86,6 +95,7 @@ pub(crate) struct Unit {
     pub write_gap: Duration,
     pub steady: Duration,
     pub kind: Kind,
+    pub entry: Entry,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -102,15 +112,23 @@ impl DriverConfig {
     }
 
     pub(crate) fn units(&self, folder: &Path) -> Result<Vec<Unit>> {
-        let sunspec = self.sunspec.iter().map(|entry| ("sunspec", entry, entry.sunspec()));
-        let mapped = self.modbus.iter().map(|entry| ("modbus", entry, entry.mapped(folder)));
+        let sunspec = self.sunspec.iter().map(|entry| ("sunspec", entry, Ok(None)));
+        let mapped = self.modbus.iter().map(|entry| ("modbus", entry, entry.read_map(folder).map(Some)));
         let mut units: Vec<Unit> = Vec::new();
-        for (section, entry, kind) in sunspec.chain(mapped) {
-            let unit = kind.and_then(|kind| entry.checked(kind, folder));
+        for (section, entry, map_text) in sunspec.chain(mapped) {
+            let unit = map_text.and_then(|map_text| Entry { map_text, config: entry.clone() }.unit(folder));
             let unit = unit.and_then(|unit| units.iter().try_for_each(|other| unit.fits_beside(other)).map(|()| unit));
             units.push(unit.with_context(|| format!("in the [[{section}]] entry for {}", entry.device))?);
         }
         Ok(units)
+    }
+}
+
+impl Entry {
+    pub fn unit(&self, folder: &Path) -> Result<Unit> {
+        let Entry { map_text, config } = self;
+        let kind = map_text.as_ref().map_or_else(|| config.sunspec(), |text| config.mapped(text, folder))?;
+        config.checked(kind, self.clone(), folder)
     }
 }
 
@@ -129,6 +147,32 @@ impl Unit {
         has_its_outputs && self.is_at_the_address_of(other)
     }
 
+    /// Whether it can take the other's place with nothing written in between.
+    pub fn succeeds(&self, other: &Unit) -> bool {
+        self.device == other.device && self.drives_the_same(other)
+    }
+
+    pub fn outputs(&self) -> Vec<Arc<str>> {
+        match &self.kind {
+            Kind::SunSpec(_) => sunspec::OUTPUTS.map(Arc::from).into(),
+            Kind::Map(map) => map.outputs().cloned().collect(),
+        }
+    }
+
+    /// Between an inverter and a register map, only the outputs' names can tell.
+    pub fn shares_a_register(&self, output: &str, other: &Unit, others_output: &str) -> bool {
+        self.is_at_the_address_of(other)
+            && match (&self.kind, &other.kind) {
+                (Kind::Map(map), Kind::Map(others)) => map.register_of(output) == others.register_of(others_output),
+                _ => output == others_output,
+            }
+    }
+
+    pub fn clashes_on_its_port_with(&self, other: &Unit) -> bool {
+        matches!((&self.link, &other.link), (Medium::Serial { path, .. }, Medium::Serial { path: others, .. }) if path == others)
+            && self.link != other.link
+    }
+
     /// A digest of where writes to that output go. It is saved, so it must not change from one build to the next.
     pub fn place_of(&self, output: &str) -> u64 {
         let register = if let Kind::Map(map) = &self.kind { map.register_of(output) } else { None };
@@ -138,10 +182,8 @@ impl Unit {
 
     fn fits_beside(&self, other: &Unit) -> Result<()> {
         ensure!(self.device != other.device, "the device is listed twice");
-        if let (Medium::Serial { path, .. }, Medium::Serial { path: other_path, .. }) = (&self.link, &other.link) {
-            let agrees = path != other_path || self.link == other.link;
-            ensure!(agrees, "{} is on the same port with another baud, parity or stop_bits", other.device);
-        }
+        let agrees = !self.clashes_on_its_port_with(other);
+        ensure!(agrees, "{} is on the same port with another baud, parity or stop_bits", other.device);
         if let (Kind::SunSpec(_), Kind::SunSpec(_)) = (&self.kind, &other.kind) {
             let is_same = self.is_at_the_address_of(other);
             ensure!(!is_same, "{} is the same unit; to share its voltage, use `voltage_for`", other.device);
@@ -171,15 +213,24 @@ impl EquipmentConfig {
         Ok(Kind::SunSpec(sunspec::Options { nominal_v: self.nominal_v, voltage_for, timer }))
     }
 
-    fn mapped(&self, folder: &Path) -> Result<Kind> {
+    fn map_path(&self, folder: &Path) -> Result<PathBuf> {
+        Ok(folder.join(self.map.as_ref().context("`map` must name a register map")?))
+    }
+
+    fn read_map(&self, folder: &Path) -> Result<String> {
         let is_plain = self.nominal_v.is_none() && self.voltage_for.is_none() && self.revert_s.is_none();
         ensure!(is_plain, "`nominal_v`, `voltage_for` and `revert_s` belong in a [[sunspec]] entry");
-        let path = folder.join(self.map.as_ref().context("`map` must name a register map")?);
-        let map = RegisterMap::load(&path).with_context(|| format!("in the register map {}", path.display()))?;
+        let path = self.map_path(folder)?;
+        std::fs::read_to_string(&path).with_context(|| format!("in the register map {}", path.display()))
+    }
+
+    fn mapped(&self, text: &str, folder: &Path) -> Result<Kind> {
+        let path = self.map_path(folder)?;
+        let map = RegisterMap::parse(text).with_context(|| format!("in the register map {}", path.display()))?;
         Ok(Kind::Map(map))
     }
 
-    fn checked(&self, kind: Kind, folder: &Path) -> Result<Unit> {
+    fn checked(&self, kind: Kind, entry: Entry, folder: &Path) -> Result<Unit> {
         let (link, id) = (self.link(folder)?, self.unit.unwrap_or(1));
         let is_serial = matches!(link, Medium::Serial { .. });
         ensure!(!is_serial || (1..=247).contains(&id), "on a serial line `unit` must be from 1 to 247");
@@ -195,6 +246,7 @@ impl EquipmentConfig {
             link,
             id,
             kind,
+            entry,
         })
     }
 

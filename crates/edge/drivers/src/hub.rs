@@ -1,5 +1,6 @@
 //! The drivers' thread. It takes the gateway's commands, and starts and stops a task for each piece of equipment.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -12,7 +13,9 @@ use crate::config::{Kind, Unit};
 use crate::interface::OutputName;
 use crate::ledger::{LONGEST_FAREWELL, Ledger};
 use crate::map::MappedDevice;
-use crate::modbus::{Line, Seat, Session};
+use crate::modbus::{Line, Medium, Seat, Session};
+use crate::removed::Removals;
+use crate::roster::Roster;
 use crate::socket::Server;
 use crate::sunspec::Inverter;
 use crate::{Event, Status, Write};
@@ -35,6 +38,10 @@ pub enum Command {
     Flush(std::sync::mpsc::Sender<()>),
     /// Answered once no Modbus device that is owed a write is out of reach.
     Linger(std::sync::mpsc::Sender<()>),
+    /// The gateway has made good all that its last start may have left.
+    StartIsOver,
+    /// Answered once the disk lists only the equipment that may still have a setpoint.
+    CloseRoster(std::sync::mpsc::Sender<()>),
     Stop,
 }
 
@@ -53,10 +60,24 @@ impl Drop for Task {
     }
 }
 
+/// Some devices take one connection, so all units on a link share its line. That is closed as soon as no task uses it.
+#[derive(Default)]
+pub struct Lines(RefCell<Vec<(Medium, Weak<Line>)>>);
+
+impl Lines {
+    pub fn open(&self, link: &Medium) -> Rc<Line> {
+        let mut lines = self.0.borrow_mut();
+        lines.retain(|(_, line)| line.strong_count() > 0);
+        lines.iter().find(|(open, _)| open == link).and_then(|(_, line)| line.upgrade()).unwrap_or_else(|| {
+            let line = Rc::new(Line::new(link.clone()));
+            lines.push((link.clone(), Rc::downgrade(&line)));
+            line
+        })
+    }
+}
+
 struct RunningUnit {
     seat: Rc<Seat>,
-    /// It is closed as soon as no task uses it.
-    line: Weak<Line>,
     task: Task,
 }
 
@@ -65,23 +86,30 @@ pub struct Hub {
     units: BTreeMap<DeviceName, RunningUnit>,
     /// Units that have been taken out of the configuration, and may still be writing their fail-safes.
     leaving: Vec<RunningUnit>,
+    removals: Rc<Removals>,
+    lines: Rc<Lines>,
     server: Rc<Server>,
     listener: Option<Task>,
 }
 
 impl Hub {
-    pub fn new(ledger: Ledger) -> Hub {
-        let ledger = Rc::new(ledger);
+    pub fn new(ledger: Ledger, roster: Roster) -> Hub {
+        let (ledger, lines) = (Rc::new(ledger), Rc::<Lines>::default());
+        let removals = Rc::new(Removals::new(roster, ledger.clone(), lines.clone()));
         let server = Rc::new(Server::new(ledger.clone()));
-        Hub { server, ledger, units: BTreeMap::new(), leaving: Vec::new(), listener: None }
+        Hub { server, ledger, units: BTreeMap::new(), leaving: Vec::new(), removals, lines, listener: None }
     }
 
     pub async fn run(mut self, mut inbox: UnboundedReceiver<Command>) {
+        let (saving, serving) = (self.removals.clone(), self.removals.clone());
+        spawn_local(async move { saving.roster.keep_saved().await });
+        spawn_local(async move { serving.serve().await });
         while let Some(command) = inbox.recv().await {
             self.leaving.retain(|unit| !unit.task.0.is_finished());
             match command {
                 Command::Write(write) => {
                     let name = (write.device.clone(), write.output.clone());
+                    self.removals.note_write(&write);
                     self.ledger.record(name.clone(), write);
                     self.announce(&name);
                 }
@@ -114,6 +142,16 @@ impl Hub {
                         let _ = done.send(());
                     });
                 }
+                Command::StartIsOver => self.removals.is_start_over.set(true),
+                Command::CloseRoster(done) => {
+                    let (removals, present) = (self.removals.clone(), self.units.values().map(|it| &it.seat.unit));
+                    let safe = Vec::from_iter(present.filter(|unit| self.ledger.is_left_safe(&unit.device)));
+                    removals.roster.remove(|listed| safe.iter().any(|unit| unit.succeeds(listed)));
+                    spawn_local(async move {
+                        until(|| !removals.roster.is_behind()).await;
+                        let _ = done.send(());
+                    });
+                }
                 Command::Stop => return self.server.disconnect_all(),
             }
         }
@@ -132,9 +170,13 @@ impl Hub {
     fn let_go(&self, device: DeviceName) {
         let is_modbus = self.units.values().chain(&self.leaving).any(|running| running.seat.unit.device == device);
         let (ledger, is_polled) = (self.ledger.clone(), self.units.contains_key(&device));
+        let removals = self.removals.clone();
         spawn_local(async move {
-            let _ = tokio::time::timeout(LONGEST_FAREWELL, until(|| ledger.is_settled_for(&device, is_polled))).await;
+            let is_settled = || ledger.is_settled_for(&device, is_polled) && !removals.owes_a_failsafe(&device);
+            let _ = tokio::time::timeout(LONGEST_FAREWELL, until(is_settled)).await;
+            let is_modbus = is_modbus || removals.has(&device);
             ledger.forget(&device);
+            removals.give_up(|unit| unit.device == device);
             if is_modbus {
                 tokio::time::sleep(LONGEST_REQUEST).await;
             }
@@ -143,7 +185,8 @@ impl Hub {
     }
 
     fn set_units(&mut self, units: Vec<Unit>) {
-        let stays = |old: &Unit| units.iter().any(|new| new.device == old.device && new.drives_the_same(old));
+        self.removals.follow(&units);
+        let stays = |old: &Unit| units.iter().any(|new| new.succeeds(old));
         for (device, gone) in self.units.extract_if(.., |_, running| !stays(&running.seat.unit)) {
             gone.seat.is_leaving.set(true);
             gone.seat.changed.notify_one();
@@ -161,29 +204,37 @@ impl Hub {
     }
 
     fn start(&self, unit: Unit) -> RunningUnit {
-        // Some devices take one connection, so all units on a link share it, whenever they were added.
-        let sharing = self.units.values().chain(&self.leaving).filter(|other| other.seat.unit.link == unit.link);
-        let line = sharing.filter_map(|other| other.line.upgrade()).next();
-        let line = line.unwrap_or_else(|| Rc::new(Line::new(unit.link.clone())));
+        let (line, removals) = (self.lines.open(&unit.link), self.removals.clone());
         // The fail-safes of a unit that is leaving must not land on top of what its successor writes.
         let have_left = self.departures(&|old| old.device == unit.device || old.is_at_the_address_of(&unit));
         let seat = Rc::new(Seat::new(unit, self.ledger.clone()));
-        let (own_seat, own_line) = (seat.clone(), line.clone());
+        let (own_seat, heard_seat, listing) = (seat.clone(), seat.clone(), removals.clone());
         let task = Task::spawn(async move {
             have_left.await;
-            let Unit { device, kind, .. } = own_seat.unit.clone();
-            match kind {
-                Kind::SunSpec(options) => Session::new(own_seat, own_line, Inverter::new(device, options)).run().await,
-                Kind::Map(map) => Session::new(own_seat, own_line, MappedDevice::new(device, map)).run().await,
-            }
+            // An address that has never answered may be a mistake, and is not worth keeping.
+            let _listing = Task::spawn(async move {
+                heard_seat.heard.notified().await;
+                listing.roster.add(&heard_seat.unit);
+            });
+            let has_its_failsafes = drive(own_seat.clone(), line).await;
+            removals.note_departure(&own_seat.unit, has_its_failsafes);
         });
-        RunningUnit { seat, line: Rc::downgrade(&line), task }
+        RunningUnit { seat, task }
     }
 
     /// Ends once those of the leaving units that are picked have left.
     fn departures(&self, pick: &dyn Fn(&Unit) -> bool) -> impl Future<Output = ()> + use<> {
         let tasks: Vec<_> = self.leaving.iter().filter(|it| pick(&it.seat.unit)).map(|it| it.task.0.clone()).collect();
         until(move || tasks.iter().all(AbortHandle::is_finished))
+    }
+}
+
+/// As [`Session::run`].
+pub async fn drive(seat: Rc<Seat>, line: Rc<Line>) -> bool {
+    let Unit { device, kind, .. } = seat.unit.clone();
+    match kind {
+        Kind::SunSpec(options) => Session::new(seat, line, Inverter::new(device, options)).run().await,
+        Kind::Map(map) => Session::new(seat, line, MappedDevice::new(device, map)).run().await,
     }
 }
 

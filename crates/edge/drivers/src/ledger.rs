@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use poletop_plan::DeviceName;
 use poletop_plan::write::{Delivery, Sending};
-use tokio::sync::mpsc::{Sender, UnboundedSender};
+use tokio::sync::mpsc::{Sender, UnboundedSender, channel, unbounded_channel};
 
 use crate::interface::OutputName;
 use crate::{Event, Sample, Source, Status, Write, now};
@@ -64,6 +64,11 @@ impl Entry {
 impl Ledger {
     pub fn new(samples: Sender<Vec<Sample>>, statuses: UnboundedSender<Event>, wake: Box<dyn Fn()>) -> Ledger {
         Ledger { outputs: RefCell::default(), samples, statuses, wake }
+    }
+
+    /// One whose samples and statuses go nowhere.
+    pub fn unheard() -> Ledger {
+        Ledger::new(channel(1).0, unbounded_channel().0, Box::new(|| ()))
     }
 
     pub fn record(&self, name: OutputName, write: Write) {
@@ -147,6 +152,17 @@ impl Ledger {
     /// No driver will send the device anything more, until it is given a new write.
     pub fn forget(&self, device: &DeviceName) {
         self.outputs.borrow_mut().retain(|name, _| name.0 != *device);
+    }
+
+    pub fn forget_output(&self, name: &OutputName) {
+        self.outputs.borrow_mut().remove(name);
+    }
+
+    /// Whether the device has leased outputs, and each has taken its fail-safe.
+    pub fn is_left_safe(&self, device: &DeviceName) -> bool {
+        let (names, outputs) = (self.outputs_of(device), self.outputs.borrow());
+        let mut leased = names.iter().map(|name| &outputs[name]).filter(|it| it.write.lease.is_some()).peekable();
+        leased.peek().is_some() && leased.all(|it| it.write.source != Source::Rule && it.arrived.is_some())
     }
 
     pub fn has_arrived(&self, name: &OutputName) -> bool {

@@ -7,7 +7,8 @@
 //! ```no_run
 //! # use poletop_drivers::{DriverConfig, Drivers, Event};
 //! let config: DriverConfig = toml::from_str("socket = 'equipment.sock'")?;
-//! let mut drivers = Drivers::start(&config, "/etc/poletop".as_ref(), || { /* wake the event loop */ })?;
+//! let (folder, data) = ("/etc/poletop".as_ref(), "/var/lib/poletop".as_ref());
+//! let mut drivers = Drivers::start(&config, folder, data, || { /* wake the event loop */ })?;
 //! while let Some(event) = drivers.poll_event() {
 //!     match event {
 //!         Event::Samples(samples) => println!("{samples:?}"),
@@ -25,6 +26,8 @@ mod interface;
 mod ledger;
 mod map;
 mod modbus;
+mod removed;
+mod roster;
 mod socket;
 mod sunspec;
 
@@ -40,12 +43,15 @@ pub use interface::{Event, Sample, Status, Write, now};
 use ledger::Ledger;
 use poletop_plan::DeviceName;
 pub use poletop_plan::write::{Hold, Lease, Source};
+use roster::Roster;
 #[doc(hidden)]
 pub use socket::read_for_fuzzing;
 use tokio::sync::mpsc::{Receiver, UnboundedReceiver, UnboundedSender, channel, unbounded_channel};
 
 /// If the gateway falls this many polls behind, further samples are dropped. Statuses never are.
 const MOST_WAITING_POLLS: usize = 4_096;
+/// How long a gateway that is stopping waits for the disk to have its list of equipment.
+const LONGEST_SAVE: Duration = Duration::from_secs(1);
 
 /// The handle to the drivers' thread. No call but [`Drivers::flush`] waits for equipment.
 ///
@@ -61,12 +67,20 @@ pub struct Drivers {
 impl Drivers {
     /// Paths in `config` are relative to `folder`. `wake` is called, on another thread, after each event is queued.
     /// A socket that cannot be opened is only logged, so that it keeps no other equipment from its fail-safe.
-    pub fn start(config: &DriverConfig, folder: &Path, wake: impl Fn() + Send + 'static) -> Result<Drivers> {
+    ///
+    /// In `data` they keep the entries of equipment that may have a setpoint. One that `config` lacks is sent only fail-safes.
+    pub fn start(
+        config: &DriverConfig,
+        folder: &Path,
+        data: &Path,
+        wake: impl Fn() + Send + 'static,
+    ) -> Result<Drivers> {
         let (commands, inbox) = unbounded_channel();
         let ((sample_sender, samples), (status_sender, statuses)) = (channel(MOST_WAITING_POLLS), unbounded_channel());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let roster = Roster::open(data, folder);
         let thread = std::thread::Builder::new().name("drivers".into()).spawn(move || {
-            let hub = Hub::new(Ledger::new(sample_sender, status_sender, Box::new(wake)));
+            let hub = Hub::new(Ledger::new(sample_sender, status_sender, Box::new(wake)), roster);
             tokio::task::LocalSet::new().block_on(&runtime, hub.run(inbox));
             // A name lookup may still be under way, and is not worth waiting for.
             runtime.shutdown_background();
@@ -129,6 +143,12 @@ impl Drivers {
         self.send(Command::LetGo(device));
     }
 
+    /// The gateway has written every output that its last start may have left a setpoint at. So equipment that has been
+    /// removed meanwhile is forgotten, once it has taken the fail-safes of those writes.
+    pub fn note_start_is_over(&self) {
+        self.send(Command::StartIsOver);
+    }
+
     /// Waits until each output's newest write has arrived or failed. False if that takes longer than `patience`.
     pub fn flush(&self, patience: Duration) -> bool {
         let (done, is_done) = std::sync::mpsc::channel();
@@ -142,7 +162,11 @@ impl Drivers {
         let is_settled = self.flush(patience);
         self.send(Command::Linger(done));
         // The answer takes a moment, even if there is nothing to wait for.
-        is_done.recv_timeout(give_up.saturating_sub(now()).max(Duration::from_millis(100))).is_ok() && is_settled
+        let is_reached = is_done.recv_timeout(give_up.saturating_sub(now()).max(Duration::from_millis(100))).is_ok();
+        let (saved, is_saved) = std::sync::mpsc::channel();
+        self.send(Command::CloseRoster(saved));
+        let _ = is_saved.recv_timeout(LONGEST_SAVE);
+        is_reached && is_settled
     }
 
     /// Call this after each wake-up, until it gives `None`.

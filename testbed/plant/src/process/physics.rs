@@ -42,7 +42,7 @@ impl Physics {
         briefing.rewind()?;
         let config = DriverConfig { socket: Some(SOCKET.into()), ..DriverConfig::default() };
         // The server looks for news at every tick, and so needs no waking.
-        let drivers = Drivers::start(&config, folder.path(), || {})?;
+        let drivers = Drivers::start(&config, folder.path(), folder.path(), || {})?;
         let mut command = Cache::usual()?.equipment()?;
         let python = command.stdin(briefing).stdout(Stdio::null()).stderr(errors.try_clone()?).spawn()?;
         let mut physics = Physics { drivers, python, errors, solved: None };

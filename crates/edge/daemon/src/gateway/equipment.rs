@@ -32,7 +32,9 @@ pub struct Equipment {
 
 impl Equipment {
     pub fn start(config_file: &Path, config: &Config, waker: Arc<Waker>) -> Result<Equipment> {
-        let drivers = Drivers::start(&config.equipment(), folder_of(config_file), move || drop(waker.wake()))?;
+        let folder = folder_of(config_file);
+        let drivers =
+            Drivers::start(&config.equipment(), folder, &folder.join(&config.data), move || drop(waker.wake()))?;
         let (applied, mistake, failing, has_too_many_inputs) = Default::default();
         Ok(Equipment { drivers, config_file: config_file.to_owned(), applied, mistake, failing, has_too_many_inputs })
     }
@@ -111,6 +113,10 @@ impl Equipment {
 
     pub fn let_go(&mut self, device: DeviceName) {
         self.drivers.let_go(device);
+    }
+
+    pub fn note_start_is_over(&self) {
+        self.drivers.note_start_is_over();
     }
 
     /// Waits for the equipment to take its last writes.

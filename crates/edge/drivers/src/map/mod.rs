@@ -3,7 +3,6 @@
 mod point;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,8 +36,8 @@ pub struct RegisterMap {
 }
 
 impl RegisterMap {
-    pub fn load(path: &Path) -> Result<RegisterMap> {
-        let map: RegisterMap = toml::from_str(&std::fs::read_to_string(path)?)?;
+    pub fn parse(text: &str) -> Result<RegisterMap> {
+        let map: RegisterMap = toml::from_str(text)?;
         ensure!(!map.input.is_empty() || !map.output.is_empty(), "it has no [input.NAME] and no [output.NAME]");
         for (input, columns) in &map.input {
             ensure!(!columns.is_empty(), "the input `{input}` has no columns");
@@ -60,6 +59,10 @@ impl RegisterMap {
     pub fn has_the_outputs_of(&self, other: &RegisterMap) -> bool {
         let has = |(name, point)| self.output.get(name) == Some(point);
         other.output.iter().all(has) && self.word_order == other.word_order
+    }
+
+    pub fn outputs(&self) -> impl Iterator<Item = &Arc<str>> {
+        self.output.keys()
     }
 
     /// Whether that output is a coil, and its address.

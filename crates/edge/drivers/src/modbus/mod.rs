@@ -18,6 +18,7 @@ use anyhow::Result;
 pub use freshness::Signs;
 pub use line::{Line, Table, Turn, doubted_until, has_hung_up, if_given, is_unanswered, may_have_acted, refusal};
 pub use medium::Medium;
+pub use output::lapse_of;
 use poletop_number::Number;
 pub use session::Session;
 use tokio::sync::Notify;
@@ -104,6 +105,8 @@ pub struct Seat {
     pub ledger: Rc<Ledger>,
     /// Told when the ledger has news for it, or it is to leave.
     pub changed: Notify,
+    /// Told when it is about to be written, if it has ever answered.
+    pub heard: Notify,
     /// It has been taken out of the configuration. It writes its fail-safes, and then its session ends.
     pub is_leaving: Cell<bool>,
     /// From when it must have a turn, because a reversion timer would otherwise end a setpoint that is still good.
@@ -115,7 +118,7 @@ pub struct Seat {
 impl Seat {
     pub fn new(unit: Unit, ledger: Rc<Ledger>) -> Seat {
         let (changed, is_leaving, timer_due, was_held_up) = Default::default();
-        Seat { unit, ledger, changed, is_leaving, timer_due, was_held_up }
+        Seat { unit, ledger, heard: Notify::new(), changed, is_leaving, timer_due, was_held_up }
     }
 
     fn is_urgent(&self) -> bool {

@@ -60,16 +60,15 @@ impl<E: Equipment> Session<E> {
         }
     }
 
-    pub async fn run(mut self) {
+    /// Ends once the unit has been taken out of the configuration. Says whether it then took its fail-safes.
+    pub async fn run(mut self) -> bool {
         while !self.seat.is_leaving.get() {
             if let Err(error) = self.serve().await {
                 self.note_failure(&error).await;
             }
             self.rest().await;
         }
-        if timeout(LONGEST_LEAVING, self.leave()).await != Ok(true) {
-            tracing::warn!(device = %self.seat.unit.device, "a device that was removed has not taken its fail-safe");
-        }
+        timeout(LONGEST_LEAVING, self.leave()).await == Ok(true)
     }
 
     /// One turn on the line.

@@ -57,6 +57,9 @@ impl Writer {
 
     /// Returns false if no output needed a request.
     async fn send_one(&mut self, equipment: &mut impl Equipment, turn: &mut Turn<'_>) -> Result<bool> {
+        if !turn.last_answer().is_zero() {
+            self.seat.heard.notify_one();
+        }
         let ledger = self.seat.ledger.clone();
         let mut names = ledger.outputs_of(&self.seat.unit.device);
         let has_had_its_turn = |name: &OutputName| Some(name) <= self.last_served.as_ref();

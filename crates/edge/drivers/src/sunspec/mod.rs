@@ -20,6 +20,7 @@ use crate::{Sample, Write, now};
 
 const LIMIT: &str = "limit";
 const REACTIVE: &str = "reactive";
+pub const OUTPUTS: [&str; 2] = [LIMIT, REACTIVE];
 /// No grid runs at this. The nominal voltage is wrong, or the device is.
 const HIGHEST_PU: f64 = 1.5;
 /// How often the maximum power is read while it is known. It is a setting, which may be changed on the spot.

@@ -1,7 +1,7 @@
 //! Outputs that are no longer this gateway's, or may not be. The fail-safe is 1.5 kW of 5.
 
-use crate::failsafes::{KINDS, limited};
-use crate::rig::{Gateway, LONG, lapse, name, unnumbered, until};
+use crate::failsafes::{KINDS, Kind, limited};
+use crate::rig::{Gateway, LONG, lapse, name, rule, unnumbered, until};
 use crate::scripted::*;
 
 #[test]
@@ -53,14 +53,87 @@ fn with_no_permit_an_inverter_gets_its_failsafe_whenever_it_shows_no_setpoint_an
     }
 }
 
-/// Only the file says where a device is, so the next start cannot reach it.
+/// As [`limited`], once the disk has its entry.
+fn listed(kind: Kind) -> (Device, Gateway, (u16, u16)) {
+    let (device, gateway, failsafe) = limited(kind, "");
+    until(|| gateway.lists_equipment());
+    (device, gateway, failsafe)
+}
+
 #[test]
-#[should_panic(expected = "it keeps its setpoint")]
-fn known_issue_e16_equipment_that_is_removed_while_its_gateway_is_down_gets_its_failsafe() {
-    let (device, crashed, (register, failsafe)) = limited(KINDS[0], "");
-    drop(crashed);
-    let gateway = Gateway::start("");
+fn e16_equipment_that_is_removed_while_its_gateway_is_down_gets_its_failsafe() {
+    for kind in KINDS {
+        let (device, crashed, (register, failsafe)) = listed(kind);
+        device.set_map("");
+        let gateway = crashed.restart("");
+        gateway.drivers.write(unnumbered("a"));
+        device.await_value(register, failsafe);
+        gateway.drivers.note_start_is_over();
+        until(|| !gateway.lists_equipment() && device.state().connections == 0);
+    }
+}
+
+#[test]
+fn equipment_that_is_removed_while_it_is_away_gets_its_failsafe_when_it_is_back_whatever_its_gateway_has_been_through()
+{
+    for (crashes, is_replaced) in [(0, false), (0, true), (2, false), (2, true)] {
+        let ((device, mut gateway, (register, failsafe)), other) = (listed(KINDS[0]), Device::over_tcp());
+        let config = if is_replaced { other.mapped("a", "") } else { String::new() };
+        device.state().hang_ups = u32::MAX;
+        gateway.reconfigure(&config);
+        assert!(gateway.drivers.flush(LONG));
+        for _ in 0..crashes {
+            gateway = gateway.restart(&config);
+            gateway.drivers.write(rule("a", "limit", 3.0, LONG));
+            gateway.drivers.note_start_is_over();
+            let hang_ups = device.state().hang_ups;
+            until(|| device.state().hang_ups < hang_ups - 3);
+        }
+        device.state().hang_ups = 0;
+        device.await_value(register, failsafe);
+        assert_eq!(device.written(register), [40, failsafe]);
+        assert!(!other.written(register).contains(&failsafe));
+    }
+}
+
+#[test]
+fn removed_equipment_is_left_alone_if_the_gateway_does_not_write_to_its_device_or_has_stopped_cleanly() {
+    for has_crashed in [true, false] {
+        let (device, gateway, _) = listed(KINDS[0]);
+        if !has_crashed {
+            gateway.drivers.write(lapse("a"));
+            assert!(gateway.drivers.finish(LONG));
+            until(|| !gateway.lists_equipment());
+        }
+        let gateway = gateway.restart("");
+        until(|| device.state().connections == 0);
+        let asked = device.state().asked.len();
+        gateway.drivers.note_start_is_over();
+        until(|| !gateway.lists_equipment());
+        gateway.drivers.write(lapse("a"));
+        assert!(gateway.drivers.flush(LONG));
+        assert_eq!(device.state().asked.len(), asked);
+    }
+}
+
+#[test]
+fn removed_equipment_gets_its_failsafe_before_its_device_is_let_go() {
+    let (device, crashed, (register, failsafe)) = listed(KINDS[0]);
+    let mut gateway = crashed.restart("");
     gateway.drivers.write(unnumbered("a"));
-    gateway.drivers.flush(std::time::Duration::from_secs(2));
-    assert_eq!(device.get(register), failsafe, "it keeps its setpoint");
+    gateway.drivers.let_go(name("a"));
+    until(|| !gateway.drain().let_go.is_empty());
+    assert_eq!(device.get(register), failsafe);
+    until(|| !gateway.lists_equipment());
+}
+
+#[test]
+fn an_output_that_is_taken_out_of_a_map_gets_its_failsafe_and_one_that_stays_does_not() {
+    let (device, crashed, (register, failsafe)) = listed(KINDS[0]);
+    device.set_map("output.close = { address = 12 }");
+    let gateway = crashed.restart(&device.mapped("a", ""));
+    ["close", "limit"].into_iter().for_each(|output| gateway.drivers.write(rule("a", output, 4.0, LONG)));
+    device.await_value(register, failsafe);
+    device.await_value(CLOSE, 4);
+    assert_eq!(device.written(CLOSE), [4]);
 }

@@ -11,6 +11,7 @@ use poletop_drivers::{Drivers, Event, Hold, Lease, Sample, Source, Status, Write
 use poletop_number::Number;
 use poletop_plan::{DeviceName, Revision};
 use serde_json::{Value, json};
+use tempfile::TempDir;
 
 pub const CRATE: &str = env!("CARGO_MANIFEST_DIR");
 pub const LONG: Duration = Duration::from_secs(600);
@@ -70,12 +71,31 @@ pub struct Gateway {
     pub last_sending: Option<poletop_plan::write::Sending>,
     pub deliveries: Vec<String>,
     pub let_go: Vec<DeviceName>,
+    data: TempDir,
 }
 
 impl Gateway {
     pub fn start(config: &str) -> Gateway {
-        let drivers = Drivers::start(&toml::from_str(config).unwrap(), Path::new(CRATE), || ()).unwrap();
+        let gateway = Gateway::start_with(config, TempDir::new().unwrap());
+        gateway.drivers.note_start_is_over();
+        gateway
+    }
+
+    /// Crashes, and starts again with this configuration.
+    pub fn restart(self, config: &str) -> Gateway {
+        drop(self.drivers);
+        Gateway::start_with(config, self.data)
+    }
+
+    /// Whether its disk has an entry for any equipment.
+    pub fn lists_equipment(&self) -> bool {
+        std::fs::read_to_string(self.data.path().join("equipment.toml")).is_ok_and(|text| text.contains("device"))
+    }
+
+    fn start_with(config: &str, data: TempDir) -> Gateway {
+        let drivers = Drivers::start(&toml::from_str(config).unwrap(), Path::new(CRATE), data.path(), || ()).unwrap();
         Gateway {
+            data,
             drivers,
             samples: Vec::new(),
             statuses: BTreeMap::new(),

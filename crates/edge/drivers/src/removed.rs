@@ -1,0 +1,175 @@
+//! Equipment that has left the configuration without its fail-safes, because it or its gateway was down.
+//!
+//! It is written nothing but the fail-safes of the gateway's own writes to that device. So it is left alone if the device has
+//! become another gateway's.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_plan::DeviceName;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use crate::config::Unit;
+use crate::hub::{Lines, Task, drive};
+use crate::ledger::Ledger;
+use crate::modbus::{Seat, lapse_of};
+use crate::roster::Roster;
+use crate::{Write, now};
+
+/// Other equipment may be given the address in time, so a device that does not answer is not tried for ever.
+const LONGEST_SILENCE: Duration = Duration::from_secs(24 * 60 * 60);
+/// A device may refuse its fail-safe while it starts.
+const LONGEST_REFUSAL: Duration = Duration::from_secs(60);
+const GLANCE: Duration = Duration::from_millis(50);
+
+pub struct Removals {
+    pub roster: Roster,
+    /// The gateway's writes.
+    ledger: Rc<Ledger>,
+    lines: Rc<Lines>,
+    /// The units of the configuration.
+    present: RefCell<Vec<Unit>>,
+    removed: RefCell<Vec<Removed>>,
+    /// Whether the gateway has made good all that its last start may have left. Until then more fail-safes may come.
+    pub is_start_over: Cell<bool>,
+    added: Notify,
+}
+
+struct Removed {
+    unit: Unit,
+    /// The fail-safes that it has yet to take. It reports nothing, since a new entry may have the device.
+    owed: Rc<Ledger>,
+    /// Its outputs that have been owed one, or are another unit's now.
+    known: BTreeSet<Arc<str>>,
+    /// There is one only while something is owed, since some devices take one connection.
+    session: Option<Task>,
+    since: Duration,
+    last_out_of_reach: Duration,
+}
+
+impl Removals {
+    /// Every unit of the roster counts as removed, until [`Removals::follow`] finds it in the configuration.
+    pub fn new(roster: Roster, ledger: Rc<Ledger>, lines: Rc<Lines>) -> Removals {
+        let removed = RefCell::new(roster.units().into_iter().map(Removed::new).collect());
+        Removals {
+            roster,
+            ledger,
+            lines,
+            present: RefCell::default(),
+            removed,
+            is_start_over: false.into(),
+            added: Notify::new(),
+        }
+    }
+
+    pub fn follow(&self, present: &[Unit]) {
+        self.removed.borrow_mut().retain(|removed| !present.iter().any(|unit| unit.succeeds(&removed.unit)));
+        self.give_up(|removed| present.iter().any(|unit| unit.clashes_on_its_port_with(removed)));
+        self.present.replace(present.to_vec());
+    }
+
+    /// A unit that was taken out while it ran has made its attempt.
+    pub fn note_departure(&self, unit: &Unit, has_its_failsafes: bool) {
+        let present = self.present.borrow();
+        if present.iter().any(|it| it.succeeds(unit)) || !self.roster.has(unit) {
+            return;
+        }
+        if has_its_failsafes && self.is_start_over.get() {
+            return self.roster.remove(|listed| listed.succeeds(unit));
+        }
+        let mut removed = Removed::new(unit.clone());
+        let in_force = self.ledger.outputs().into_iter().filter(|name| !self.ledger.is_resting(name));
+        in_force.filter_map(|name| self.ledger.newest(&name)).for_each(|write| removed.note_write(&write, &present));
+        self.removed.borrow_mut().push(removed);
+        self.added.notify_one();
+    }
+
+    pub fn note_write(&self, write: &Write) {
+        self.removed.borrow_mut().iter_mut().for_each(|removed| removed.note_write(write, &self.present.borrow()));
+    }
+
+    pub fn has(&self, device: &DeviceName) -> bool {
+        self.removed.borrow().iter().any(|it| it.unit.device == *device)
+    }
+
+    pub fn owes_a_failsafe(&self, device: &DeviceName) -> bool {
+        self.removed.borrow().iter().any(|it| it.unit.device == *device && it.is_owed())
+    }
+
+    /// Those that are picked are written no more.
+    pub fn give_up(&self, is_picked: impl Fn(&Unit) -> bool) {
+        self.forget(|removed| is_picked(&removed.unit));
+    }
+
+    fn forget(&self, is_picked: impl Fn(&Removed) -> bool) {
+        for removed in self.removed.borrow_mut().extract_if(.., |removed| is_picked(removed)) {
+            let Unit { device, link, .. } = &removed.unit;
+            if removed.is_owed() {
+                tracing::warn!(%device, %link, "a device that was removed is given up, and has not taken its fail-safe");
+            }
+            self.roster.remove(|listed| listed.succeeds(&removed.unit));
+        }
+    }
+
+    pub async fn serve(&self) {
+        loop {
+            while self.removed.borrow().is_empty() {
+                self.added.notified().await;
+            }
+            self.removed.borrow_mut().iter_mut().for_each(|removed| removed.attend(&self.lines));
+            self.forget(|removed| if removed.is_owed() { removed.is_hopeless() } else { self.is_start_over.get() });
+            sleep(GLANCE).await;
+        }
+    }
+}
+
+impl Removed {
+    fn new(unit: Unit) -> Removed {
+        let (owed, known, since) = (Rc::new(Ledger::unheard()), BTreeSet::new(), now());
+        Removed { unit, owed, known, session: None, since, last_out_of_reach: since }
+    }
+
+    fn note_write(&mut self, write: &Write, present: &[Unit]) {
+        let (device, output) = (&self.unit.device, &write.output);
+        let lapse = lapse_of(write).filter(|_| write.device == *device && self.unit.outputs().contains(output));
+        if let Some(lapse) = lapse
+            && self.known.insert(output.clone())
+        {
+            self.owed.record((device.clone(), output.clone()), lapse);
+            self.owed.leave_alone(&(device.clone(), output.clone()), true);
+            self.last_out_of_reach = now();
+        }
+        // A fail-safe must not land on top of what a unit of the configuration writes to the same register.
+        let Some(successor) = present.iter().find(|unit| unit.device == write.device) else { return };
+        for own in self.unit.outputs().into_iter().filter(|own| self.unit.shares_a_register(own, successor, output)) {
+            self.owed.forget_output(&(device.clone(), own.clone()));
+            self.known.insert(own);
+        }
+    }
+
+    fn is_owed(&self) -> bool {
+        !self.owed.outputs().is_empty()
+    }
+
+    fn attend(&mut self, lines: &Lines) {
+        if self.owed.is_out_of_reach(&self.unit.device) {
+            self.last_out_of_reach = now();
+        }
+        if !self.is_owed() {
+            self.session = None;
+        } else if self.session.is_none() {
+            let Unit { device, link, .. } = &self.unit;
+            tracing::info!(%device, %link, "a device that was removed is still owed its fail-safe");
+            let (seat, line) = (Rc::new(Seat::new(self.unit.clone(), self.owed.clone())), lines.open(link));
+            self.session = Some(Task::spawn(async move { _ = drive(seat, line).await }));
+        }
+    }
+
+    fn is_hopeless(&self) -> bool {
+        now() >= (self.since + LONGEST_SILENCE).min(self.last_out_of_reach + LONGEST_REFUSAL)
+    }
+}
