@@ -18,6 +18,9 @@ power. A *required* column with the same slip was refused, as were semicolons, a
 - Trimming cells. Ids are documented to be compared exactly, and a stored model with such an id would lose its device. ` b1` is refused with a suggestion.
 - Reading `7,6` as a number where cells are separated by semicolons. `1,234` could then be either of two numbers, so the message asks for a decimal point.
 
+**What a tester still found,** all now named or refused: a fact's file with one row and no header; `cap (1).csv`, `cap.csv.csv` and `cap.xlsx`; `sunspec_ip`, which is
+many edits from `sunspec`; and `kw` beside `KW`. One came of the fix itself: `1.000` between semicolons was read as 1, and may be a thousand.
+
 **A trap.** A fact with no columns is one row of empty cells, which now looks like a spreadsheet's leftover. So a quoted cell makes a row count, and
 poletop quotes such rows when it writes them.
 

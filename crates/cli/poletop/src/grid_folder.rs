@@ -1,10 +1,16 @@
-//! Where `generate` and `import` write a grid.
+//! The folders that commands read a grid from, and write one to.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::bail;
+use poletop_language::{Diagnostics, Grid};
 
 const WRITTEN: [&str; 5] = ["controller.csv", "feeder.csv", "bus.csv", "line.csv", "inverter.csv"];
+
+/// Warns of files that look like tables and are not read.
+pub fn load(folder: &Path) -> Result<Grid, Diagnostics> {
+    Grid::load(folder).inspect(|grid| crate::terminal::show(&grid.warnings_of_other_files(folder)))
+}
 
 #[derive(clap::Args, serde::Serialize)]
 pub struct GridFolder {

@@ -98,10 +98,31 @@ fn a_files_name_may_have_capitals_and_spaces() {
 
 #[test]
 fn a_near_miss_of_an_optional_column_is_named() {
-    let grid = grid_with("inverter", "id,bus,rated_kw,Sun Spec,Gatway,nominal_kv,owner\ni1,north,5,,,,\n").unwrap();
+    let grid =
+        grid_with("inverter", "id,bus,rated_kw,Sun Spec,Gatway,Nominal_V (volts),owner\ni1,north,5,,,,\n").unwrap();
     let titles = Vec::from_iter(Model::warnings_of(&program(), &grid).0.into_iter().map(|it| it.title));
-    assert_eq!(titles, ["the column `Gatway` is not read", "the column `nominal_kv` is not read"]);
+    assert_eq!(titles, ["the column `Gatway` is not read", "the column `Nominal_V (volts)` is not read"]);
     assert_eq!(grid.sheets["inverter"].column("sunspec"), Some(3));
+}
+
+#[test]
+fn rows_that_would_be_lost_or_misread_are_named() {
+    let refusal =
+        |name, text| Model::bind(&program(), &grid_with(name, text).unwrap()).err().map(|it| it.0[0].title.clone());
+    assert_eq!(refusal("ceiling", "north,high\n").unwrap(), "`ceiling` needs a column called `bus`");
+    assert_eq!(refusal("cap", "1500\n").unwrap(), "`cap` needs a column called `kw`");
+    assert!(refusal("ceiling", "bus;pu\nnorth;1.500\n").unwrap().ends_with("may group thousands"));
+    assert_eq!(refusal("ceiling", "bus;pu\nnorth;1.045\nsouth;1.04\n"), None);
+
+    let folder = tempfile::tempdir().unwrap();
+    grid_with("ceiling", "bus,pu,PU\n").unwrap().save(folder.path()).unwrap();
+    for name in ["Copy of cap (1).csv.csv", "halt.xlsx", "bus.xlsx", "step.csv.txt", "notes.md"] {
+        fs::write(folder.path().join(name), "kw\n1\n").unwrap();
+    }
+    let grid = Grid::load(folder.path()).unwrap();
+    let warnings = [Model::warnings_of(&program(), &grid).0, grid.warnings_of_other_files(folder.path()).0].concat();
+    let ends = ["`cap` starts empty", "by its exact name", "halt.xlsx is not read", "step.csv.txt is not read"];
+    assert!(warnings.len() == 4 && warnings.iter().zip(ends).all(|(it, end)| it.title.ends_with(end)), "{warnings:?}");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anstream::{eprintln, println};
 use poletop_compiler::{Options, compile};
-use poletop_language::{Diagnostics, Grid};
+use poletop_language::Diagnostics;
 
 use crate::terminal;
 
@@ -45,7 +45,7 @@ impl Check {
         let program = poletop_language::load(&self.program)?;
         warnings.0.extend(program.warnings.0.iter().cloned());
         if let Some(folder) = &self.grid {
-            let grid = Grid::load(folder)?;
+            let grid = crate::grid_folder::load(folder)?;
             let plan = compile(&program, &grid, &Options::default())?;
             poletop_operator::check_central_run(&program, &grid)?;
             if !self.insist && !plan.unfit.is_empty() {

@@ -35,7 +35,7 @@ pub struct Eval {
 impl Eval {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let program = self.program.as_deref().map(poletop_language::load).transpose()?;
-        let grid = self.grid.as_deref().map(Grid::load).transpose()?;
+        let grid = self.grid.as_deref().map(crate::grid_folder::load).transpose()?;
         match (program, grid, self.readings, self.record.zip(self.at)) {
             (program, grid, _, Some((record, at))) => on_record(program, grid, &Record::load(&record)?, at)?,
             (Some(program), Some(grid), Some(readings), None) => on_files(&program, &grid, &readings)?,

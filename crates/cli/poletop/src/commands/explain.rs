@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anstream::print;
 use poletop_compiler::explain::{LinkModel, Report};
 use poletop_compiler::{Options, compile};
-use poletop_language::{Diagnostics, Grid};
+use poletop_language::Diagnostics;
 
 use crate::terminal;
 
@@ -94,7 +94,7 @@ impl LinkOptions {
 impl Explain {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let program = poletop_language::load(&self.program)?;
-        let plan = compile(&program, &Grid::load(&self.grid)?, &Options::default())?;
+        let plan = compile(&program, &crate::grid_folder::load(&self.grid)?, &Options::default())?;
         let report =
             Report::new(&program, &plan, self.site.as_deref(), self.links.links()).map_err(Diagnostics::from)?;
         terminal::show(&plan.warnings);

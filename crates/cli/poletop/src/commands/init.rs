@@ -3,7 +3,6 @@ use std::process::ExitCode;
 
 use anstream::{eprintln, println};
 use poletop_edge::Address;
-use poletop_language::Grid;
 use poletop_setup::init::{AddressBook, Layout, Options, init};
 use poletop_trust::Access;
 
@@ -36,7 +35,7 @@ fn operator(text: &str) -> Result<(String, Access), &'static str> {
 
 impl Init {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let (grid, out) = (Grid::load(&self.grid)?, Layout(self.out));
+        let (grid, out) = (crate::grid_folder::load(&self.grid)?, Layout(self.out));
         let mut warnings = poletop_language::Diagnostics::default();
         grid.warn_of_misnamed_columns(None, &mut warnings);
         crate::terminal::show(&warnings);

@@ -58,6 +58,10 @@ pub fn rows(
 ) -> Vec<Row> {
     let relation = &program.relations[id];
     let mut rows = Vec::with_capacity(sheet.row_count());
+    if sheet.has_semicolons() {
+        let numbers = relation.columns.iter().zip(columns).filter(|(column, _)| column.ty == Type::Number);
+        refuse_doubtful_points(sheet, numbers.map(|(_, &at)| at), errors);
+    }
     for row in 0..sheet.row_count() {
         let mut values = Vec::with_capacity(columns.len());
         for (column, &at) in relation.columns.iter().zip(columns) {
@@ -86,6 +90,26 @@ pub fn rows(
         }
     }
     rows.into_iter().map(|(_, values)| values).collect()
+}
+
+/// `1.500` may be fifteen hundred, unless another number shows that the point is the decimal sign.
+fn refuse_doubtful_points(sheet: &Sheet, columns: impl Iterator<Item = usize>, errors: &mut Diagnostics) {
+    let places = columns.flat_map(|column| (0..sheet.row_count()).map(move |row| (row, column)));
+    let pointed = Vec::from_iter(places.filter(|&(row, column)| sheet.cell(row, column).contains('.')));
+    let may_be_grouped = |&(row, column): &(usize, usize)| {
+        let parts = sheet.cell(row, column).trim().trim_start_matches('-').split_once('.');
+        parts.is_some_and(|(whole, rest)| (1..=3).contains(&whole.len()) && !whole.starts_with('0') && rest.len() == 3)
+    };
+    if let Some(&(row, column)) = pointed.first().filter(|_| pointed.iter().all(may_be_grouped)) {
+        errors.add(|| {
+            Diagnostic::error(format!(
+                "in a file with semicolons, the point in `{}` may group thousands",
+                sheet.cell(row, column)
+            ))
+            .at(sheet.source(), sheet.cell_span(row, column), "")
+            .help("if it is a decimal point, add a zero after the last digit; if not, take it out")
+        });
+    }
 }
 
 /// None for a table whose own file is at fault, so that its mentions are not blamed as well.

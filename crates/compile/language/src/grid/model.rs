@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::cells::{self, Ids};
-use super::{Grid, Row, Sheet};
+use super::{Grid, Row, Sheet, names};
 use crate::diagnostic::words::{closest, listed};
 use crate::{CONTROLLER, Diagnostic, Diagnostics, Home, Kind, Program, Relation, RelationId, Type, Value};
 
@@ -110,7 +110,8 @@ fn host<'r>(relation: &Relation, row: &'r [Value]) -> Option<(RelationId, &'r st
 }
 
 fn stray_file<'g>(program: &Program, name: &str, grid: &'g Grid) -> Option<&'g str> {
-    closest(name, grid.sheets.keys().map(String::as_str)).filter(|file| program.relation_named(file).is_none())
+    let mut files = grid.sheets.keys().map(String::as_str).filter(|file| program.relation_named(file).is_none());
+    closest(name, files.clone()).or_else(|| files.find(|file| names::has_word(file, name)))
 }
 
 /// The file of a table or fact, and where in it each column is.
@@ -122,7 +123,9 @@ fn sheet_for<'g>(
 ) -> Option<(&'g Sheet, Vec<usize>)> {
     match (relation.kind, grid.sheets.get(&relation.name)) {
         // A fact that was emptied must not stop a later program from giving it other columns.
-        (Kind::Fact, Some(sheet)) if sheet.row_count() == 0 => None,
+        (Kind::Fact, Some(sheet)) if sheet.row_count() == 0 && !begins_with_a_row(program, relation, sheet, grid) => {
+            None
+        }
         (Kind::Table | Kind::Fact, Some(sheet)) => Some((sheet, cells::columns(relation, sheet, errors)?)),
         (Kind::Table, None) => {
             errors.add(|| missing_file(program, relation, grid));
@@ -130,6 +133,15 @@ fn sheet_for<'g>(
         }
         _ => None,
     }
+}
+
+/// Whether what was taken for a header has a number or one of the fact's ids, and none of its columns.
+fn begins_with_a_row(program: &Program, fact: &Relation, sheet: &Sheet, grid: &Grid) -> bool {
+    let header = sheet.header_for(fact);
+    let has_id = |ty| grid.ids(program, ty).any(|id| header.contains(&id));
+    fact.columns.iter().all(|column| sheet.column(&column.name).is_none())
+        && (header.iter().any(|cell| cells::number(cell).is_ok())
+            || fact.columns.iter().any(|column| has_id(column.ty)))
 }
 
 fn missing_file(program: &Program, table: &Relation, grid: &Grid) -> Diagnostic {

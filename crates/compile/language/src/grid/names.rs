@@ -1,5 +1,10 @@
 //! The names of files and columns as people write them, and the slips that would lose one in silence.
 
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use rustc_hash::FxHashMap;
+
 use super::{Grid, Sheet};
 use crate::diagnostic::words::closest;
 use crate::{Diagnostic, Diagnostics, Program};
@@ -20,6 +25,10 @@ const OF_DEVICES: &[&str] = &[
     "opendss",
 ];
 
+/// A shorter name, such as `bus`, is part of too many others for that to be a slip.
+const SHORTEST_TELLING: usize = 6;
+const OTHER_FORMATS: &[&str] = &["txt", "tsv", "xls", "xlsx", "ods", "numbers"];
+
 /// In lower case, with an underscore between words: ` Rated kW` is `rated_kw`.
 pub fn plain(name: &str) -> String {
     Vec::from_iter(name.split(is_gap).filter(|word| !word.is_empty())).join("_").to_lowercase()
@@ -27,10 +36,17 @@ pub fn plain(name: &str) -> String {
 
 /// Whether they differ only in letter case and in the gaps between words.
 pub fn are_alike(one: &str, other: &str) -> bool {
-    fn letters(name: &str) -> impl Iterator<Item = char> {
-        name.chars().filter(|&it| !is_gap(it)).flat_map(char::to_lowercase)
-    }
     letters(one).eq(letters(other))
+}
+
+fn letters(name: &str) -> impl Iterator<Item = char> {
+    name.chars().filter(|&it| !is_gap(it)).flat_map(char::to_lowercase)
+}
+
+/// Whether a file has this name among its words, as a copy or a download has: `cap (1).csv`, or `Copy of cap.csv.csv`.
+pub fn has_word(file: &str, name: &str) -> bool {
+    let words = |text: &str| format!("_{}_", text.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "_"));
+    words(file).contains(&words(name))
 }
 
 fn is_gap(letter: char) -> bool {
@@ -49,6 +65,7 @@ pub fn of_file(file: &str) -> Option<String> {
 
 impl Grid {
     /// Warns of each column that nothing reads, and whose name is nearly that of an optional one which the file lacks.
+    /// Warns too of columns that are spelt alike.
     pub fn warn_of_misnamed_columns(&self, program: Option<&Program>, warnings: &mut Diagnostics) {
         for (table, sheet) in self.sheets.iter().filter(|(_, sheet)| sheet.column("id").is_some()) {
             let optional = if table == "controller" { OF_CONTROLLERS } else { OF_DEVICES };
@@ -57,11 +74,42 @@ impl Grid {
             let read = Vec::from_iter(optional.iter().copied().chain(declared).filter_map(|name| sheet.column(name)));
             let spare = || sheet.header().enumerate().filter(|(at, _)| !read.contains(at)).map(|(_, name)| name);
             for name in optional.iter().filter(|name| sheet.column(name).is_none()) {
-                if let Some(column) = closest(name, spare()).and_then(|slip| sheet.column(slip)) {
+                let longer = || spare().find(|spare| name.len() >= SHORTEST_TELLING && spare.contains(name));
+                if let Some(column) = closest(name, spare()).or_else(longer).and_then(|slip| sheet.column(slip)) {
                     warnings.add(|| near_miss(sheet, column, name));
                 }
             }
         }
+        for sheet in self.sheets.values() {
+            let mut seen = FxHashMap::default();
+            for (column, name) in sheet.header().enumerate().filter(|(_, name)| !name.is_empty()) {
+                if let Some(first) = seen.insert(letters(name).collect::<String>(), column) {
+                    warnings.add(|| {
+                        Diagnostic::warning(
+                            "two columns differ only in spelling, so each is read only by its exact name",
+                        )
+                        .at(sheet.source(), sheet.column_span(column), "")
+                        .at(sheet.source(), sheet.column_span(first), "")
+                    });
+                }
+            }
+        }
+    }
+
+    /// Names each file of its folder that may be a table in another format, unless it has a CSV file of that name.
+    pub fn warnings_of_other_files(&self, folder: &Path) -> Diagnostics {
+        let files = std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+        let is_unread = |path: &PathBuf| {
+            let [stem, extension] =
+                [path.file_stem(), path.extension()].map(|it| it.unwrap_or_default().to_string_lossy());
+            let name = of_file(&format!("{stem}.csv")).filter(|_| OTHER_FORMATS.contains(&&*extension.to_lowercase()));
+            name.is_some_and(|name| !self.sheets.contains_key(name.trim_end_matches(".csv")))
+        };
+        let warning = |path: PathBuf| {
+            Diagnostic::warning(format!("{} is not read", path.display()))
+                .help("if it holds rows, save it as a .csv file")
+        };
+        Diagnostics(BTreeSet::from_iter(files.filter(is_unread)).into_iter().map(warning).collect())
     }
 }
 

@@ -13,6 +13,7 @@ use crate::{Diagnostic, Diagnostics, Relation, Source, Span};
 pub struct Sheet {
     source: Arc<Source>,
     width: usize,
+    separator: u8,
     /// The header in [plain](names::plain) form. Names that only their spelling tells apart are as they were written.
     names: Vec<String>,
     /// Every cell without its quoting, end to end, the header first.
@@ -34,7 +35,7 @@ impl Sheet {
         }
         let source = Arc::new(Source { name, text });
         let (names, cells, record_starts) = Default::default();
-        let mut sheet = Sheet { source, width: 0, names, cells, cell_starts: vec![0], record_starts };
+        let mut sheet = Sheet { source, width: 0, separator: b',', names, cells, cell_starts: vec![0], record_starts };
         let mut errors = Diagnostics::default();
         sheet.read_records(&mut errors).map_err(|error| Diagnostics(vec![*error]))?;
         sheet.name_columns(&mut errors);
@@ -92,6 +93,11 @@ impl Sheet {
         })
     }
 
+    /// Spreadsheets save so where a comma is the decimal sign, and a point may group thousands.
+    pub fn has_semicolons(&self) -> bool {
+        self.separator == b';'
+    }
+
     pub fn row_count(&self) -> usize {
         self.record_starts.len() - 1
     }
@@ -139,6 +145,7 @@ impl Sheet {
     fn read_records(&mut self, errors: &mut Diagnostics) -> Result<(), Box<Diagnostic>> {
         let source = self.source.clone();
         let (separator, body) = separator(source.text.trim_start_matches('\u{feff}'));
+        self.separator = separator;
         let has_quotes = body.contains('"');
         let mut reader = csv::ReaderBuilder::new()
             .delimiter(separator)
