@@ -7,7 +7,7 @@
 use std::sync::LazyLock;
 
 use poletop_fuzz::{OnlyThePlan, PLAN, SLICES, damaged};
-use poletop_gateway::{Config, Gateway, Instant, Saved, SavedBeforeDebts, SavedBeforePermits};
+use poletop_gateway::{Config, Gateway, Instant, Saved};
 use poletop_language::Number;
 use poletop_plan::permit::{SavedState, SentCommand};
 use poletop_plan::write::{Delivery, Sending};
@@ -17,7 +17,7 @@ use poletop_protocol::message::encode;
 
 const GATEWAY: &str = "bus/b0";
 
-/// Each field has something in it, apart from the revocations. The form before this one had the first six of them.
+/// Each field has something in it, apart from the revocations. It is of format 3.
 static SAVED: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let (me, device) = (NodeId::of(GATEWAY), DeviceName { table: "bus".into(), id: "b0".into() });
     let sealed = Assignments::of(&PLAN.slices[0]).excerpt(me, &SLICES[0]).unwrap();
@@ -44,10 +44,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         [b'{', ..] => return poletop_historian::fuzzing::as_the_log_of_alarms(&FOLDER.path().join("log"), input),
         _ => input.to_vec(),
     };
-    let saved = postcard::from_bytes::<Saved>(&bytes);
     // Otherwise the target would no longer reach the code that it is for.
-    assert!(input != b"g" || saved.is_ok());
-    saved.into_iter().for_each(start);
-    postcard::from_bytes::<SavedBeforeDebts>(&bytes).into_iter().map(Saved::from).for_each(start);
-    postcard::from_bytes::<SavedBeforePermits>(&bytes).into_iter().map(Saved::from).for_each(start);
+    assert!(input != b"g" || Saved::read(3, &bytes).is_some());
+    (1..=Saved::FORMAT).filter_map(|format| Saved::read(format, &bytes)).for_each(start);
 });

@@ -113,7 +113,7 @@ fn start_from_damaged_disks(blows: &[u8]) {
     let disk = bodies.zip(0..).map(|(body, nth)| {
         let blows = Vec::from_iter(blows.chunks(6).filter(|blow| blow[0] % 32 == nth).flat_map(|blow| &blow[1..]).copied());
         let body = damaged(body, &blows);
-        [&body[..], &blake3::derive_key("poletop keeper disk 3", &body)].concat()
+        [&body[..], &blake3::derive_key("poletop keeper disk 4", &body)].concat()
     });
     let mut cluster = Cluster::boot([disk.collect(), Vec::new(), Vec::new()]);
     cluster.keepers.iter().for_each(|keeper| drop((keeper.status(), keeper.snapshot().facts())));

@@ -5,6 +5,7 @@
 mod assignment;
 mod circuit;
 mod command;
+pub mod earlier;
 mod formula;
 mod frame;
 mod memory;

@@ -24,8 +24,8 @@ pub enum Source {
 /// A time that has surely come, and what the calendar would have read then.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Mark {
-    time: Duration,
-    wall: Duration,
+    pub time: Duration,
+    pub wall: Duration,
 }
 
 pub struct Clock {

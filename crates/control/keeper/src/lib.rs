@@ -18,6 +18,7 @@ mod desk;
 mod disk;
 mod driver;
 mod drivers;
+mod formats;
 mod founding;
 mod job;
 mod ledger;
@@ -39,8 +40,10 @@ use std::io;
 use std::time::Duration;
 
 pub use change::{Change, ProgramText, Request, spell};
+pub use disk::{DISK_FORMAT, has_request};
 pub use driver::{Action, Administrator, Answer, Config, Seal, Signer, Ticket, Unavailable};
 pub use drivers::cannot_write;
+pub use formats::{Migrated, migrate};
 pub use job::{Compiled, Job, Transfer, Work, check_central_run};
 pub use ledger::{DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
 pub use poletop_compiler::Planner;

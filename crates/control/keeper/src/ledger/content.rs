@@ -19,7 +19,7 @@ const MODELS_KEPT: usize = 3;
 pub struct Content {
     /// Oldest first. The last is in force.
     pub deploys: Vec<Deploy>,
-    models: BTreeMap<ModelHash, Arc<GridModel>>,
+    pub(super) models: BTreeMap<ModelHash, Arc<GridModel>>,
     /// Kept apart from the grid model so that they outlast it. Later ones cover earlier ones.
     pub facts: Vec<Arc<Fact>>,
     pub shadow: Option<(Revision, Arc<ProgramText>)>,
@@ -38,7 +38,7 @@ pub struct Content {
 pub struct Deploy {
     pub revision: Revision,
     pub program: Arc<ProgramText>,
-    model: ModelHash,
+    pub(super) model: ModelHash,
 }
 
 /// A change with nothing left to decide.

@@ -22,16 +22,13 @@ const MOST_REMOVED: usize = 1_000;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Custody {
     /// The gateways that have ever been permitted a device. No other has written to one, so no other need let go.
-    writers: BTreeSet<NodeId>,
-    holds: BTreeMap<DeviceName, Hold>,
+    pub(super) writers: BTreeSet<NodeId>,
+    pub(super) holds: BTreeMap<DeviceName, Hold>,
     /// The `kept` states that each device had when its last holder let go of it.
-    states: BTreeMap<DeviceName, Vec<(u64, SavedState)>>,
-    /// Those of these devices that no permit has named since. Whichever gateway loses one has nothing to let go of. It is
-    /// encoded after all the rest of the ledger, and is absent from those of earlier builds.
-    #[serde(skip)]
+    pub(super) states: BTreeMap<DeviceName, Vec<(u64, SavedState)>>,
+    /// Those of these devices that no permit has named since. Whichever gateway loses one has nothing to let go of.
     pub(super) unclaimed: BTreeSet<DeviceName>,
-    /// What each device that cannot be read back was last sent, and the gateway that last spoke of it. It is encoded last, in the same way.
-    #[serde(skip)]
+    /// What each device that cannot be read back was last sent, and the gateway that last spoke of it.
     pub(super) commands: BTreeMap<DeviceName, (NodeId, Vec<SentCommand>)>,
 }
 
@@ -116,10 +113,10 @@ impl Custody {
         self.unclaimed.contains(device)
     }
 
-    /// Permits have named the `claimed` devices. `None` if any may have been.
-    pub fn note_permits(&mut self, new_writers: Vec<NodeId>, claimed: Option<BTreeSet<DeviceName>>) {
+    /// Permits have named the `claimed` devices.
+    pub fn note_permits(&mut self, new_writers: Vec<NodeId>, claimed: &BTreeSet<DeviceName>) {
         self.writers.extend(new_writers);
-        self.unclaimed.retain(|device| claimed.as_ref().is_some_and(|claimed| !claimed.contains(device)));
+        self.unclaimed.retain(|device| !claimed.contains(device));
     }
 
     pub fn let_go(&mut self, words: &BTreeMap<NodeId, LetGo>) {

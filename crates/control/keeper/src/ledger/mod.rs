@@ -8,6 +8,7 @@ mod model;
 mod seats;
 mod snapshot;
 mod trimming;
+mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -23,6 +24,7 @@ pub use seats::{Incarnation, Seat, Seats};
 use serde::{Deserialize, Serialize};
 pub use snapshot::{FactRow, Record, Snapshot};
 pub use trimming::HISTORY_RECORDS;
+pub use upgrade::upgrade;
 
 use crate::Answer;
 use crate::text::shortened;
@@ -54,11 +56,8 @@ pub struct Ledger {
     /// Where in the history each request is.
     saved: BTreeMap<String, usize>,
     refusals: VecDeque<Refusal>,
-    /// It is encoded after all the rest, and is absent from a ledger that was written before there were permits.
-    #[serde(skip)]
     pub custody: Arc<Custody>,
-    /// Each with its revision, for the slices to carry. They are encoded last, if there are any. Earlier builds kept only names.
-    #[serde(skip)]
+    /// Each with its revision, for the slices to carry. Those of the first releases may be missing.
     pub operator_revocations: Vec<(Revision, OperatorRevocation)>,
 }
 
@@ -95,8 +94,6 @@ pub enum Step {
     Unseat,
     /// This revision has been committed. Whoever has the step can plan it, with no leader to ask.
     Confirm(Revision),
-    /// As `Grant`, which has replaced it. Only the logs of earlier builds have it.
-    Permit(Vec<NodeId>),
     /// The word of each of these holders. Its signature has been checked.
     LetGo(BTreeMap<NodeId, LetGo>),
     /// Permits are granted as of this entry. They give these gateways their first devices, and name these unclaimed ones.
@@ -183,11 +180,7 @@ impl Ledger {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let Custody { unclaimed, commands, .. } = &*self.custody;
-        let all = (self, &self.custody, unclaimed, commands, &self.operator_revocations);
-        let mut bytes = postcard::to_stdvec(&all).expect("a ledger always encodes");
-        bytes.pop_if(|_| self.operator_revocations.is_empty());
-        bytes
+        postcard::to_stdvec(self).expect("a ledger always encodes")
     }
 
     /// The grid models are nearly all of a ledger, and a keeper that has only restarted still has them.
@@ -204,17 +197,7 @@ impl Ledger {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Ledger> {
-        let (ledger, rest) = postcard::take_from_bytes(bytes).ok()?;
-        let (mut custody, mut rest) =
-            if rest.is_empty() { (Custody::default(), rest) } else { postcard::take_from_bytes(rest).ok()? };
-        if !rest.is_empty() {
-            (custody.unclaimed, rest) = postcard::take_from_bytes(rest).ok()?;
-        }
-        if !rest.is_empty() {
-            (custody.commands, rest) = postcard::take_from_bytes(rest).ok()?;
-        }
-        let operator_revocations = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).ok()? };
-        Some(Ledger { custody: custody.into(), operator_revocations, ..ledger })
+        postcard::from_bytes(bytes).ok()
     }
 
     /// Those who have a seat, and those who are to have one. Some come more than once.
@@ -257,10 +240,9 @@ impl Ledger {
             Step::Seat(voters) => self.seats.outgoing = std::mem::replace(&mut self.seats.voters, voters),
             Step::Unseat => self.seats.outgoing.clear(),
             Step::Confirm(revision) => self.confirmed = revision,
-            Step::Permit(writers) => Arc::make_mut(&mut self.custody).note_permits(writers, None),
             Step::Grant { new_writers, claimed } if new_writers.is_empty() && claimed.is_empty() => {}
             Step::Grant { new_writers, claimed } => {
-                Arc::make_mut(&mut self.custody).note_permits(new_writers, Some(claimed));
+                Arc::make_mut(&mut self.custody).note_permits(new_writers, &claimed);
             }
             Step::LetGo(words) => Arc::make_mut(&mut self.custody).let_go(&words),
             Step::Sent(sent) => Arc::make_mut(&mut self.custody).note_sent(sent),
@@ -389,24 +371,5 @@ impl std::fmt::Display for Loss {
              `poletop deploy` or `poletop rollback` puts what the keepers have in force",
             self.kept
         )
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A ledger that cannot be decoded counts as an empty disk, so an upgrade must never make one so.
-    #[test]
-    fn a_ledger_from_before_there_were_permits_is_read() {
-        let keeper = Contact { name: "s1".into(), address: "a:1".into() };
-        let mut ledger = Ledger::new(vec![keeper]);
-        ledger.apply(2, 7, Step::Confirm(Revision(3)));
-        let as_written_then = hex::decode(
-            "00020700000000000000000102733103613a3100000000000000000000030000000000000102733103613a31000000000000000000",
-        );
-        assert_eq!(Ledger::decode(&as_written_then.unwrap()).map(|it| it.encode()), Some(ledger.encode()));
-        let before_unclaimed_devices = postcard::to_stdvec(&(&ledger, &ledger.custody)).unwrap();
-        assert_eq!(Ledger::decode(&before_unclaimed_devices).map(|it| it.encode()), Some(ledger.encode()));
     }
 }

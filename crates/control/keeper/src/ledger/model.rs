@@ -47,6 +47,11 @@ impl GridModel {
     pub fn new(files: BTreeMap<String, String>) -> GridModel {
         let hashes = files.iter().map(|(name, text)| (name, *blake3::hash(text.as_bytes()).as_bytes()));
         let hash = blake3::hash(&postcard::to_stdvec(&Vec::from_iter(hashes)).expect("text always encodes")).into();
+        GridModel::with_hash(hash, files)
+    }
+
+    /// A model keeps the hash that it was saved with, whichever release worked that out.
+    pub(super) fn with_hash(hash: ModelHash, files: BTreeMap<String, String>) -> GridModel {
         GridModel { hash, files: files.into_iter().map(|(name, text)| (name, File::new(text))).collect() }
     }
 

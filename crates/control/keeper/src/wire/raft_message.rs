@@ -9,7 +9,7 @@ use poletop_plan::{Memory, Unread};
 use raft::eraftpb::{self, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{Custody, Incarnation, Ledger, Step};
+use crate::ledger::{Incarnation, Ledger, Step};
 use crate::log::snapshot_of;
 
 /// The kinds that travel. Proposals and reads are made only at the leader.
@@ -76,7 +76,7 @@ impl RaftMessage {
     /// Whether there is the memory to decode its snapshot and each of its steps. Once they are logged it is too late to ask.
     pub fn fits(&self, memory: Memory) -> bool {
         let steps = self.entries.iter().map(|entry| memory.decode::<Step>(&entry.step).err());
-        let snapshot = memory.decode::<(Ledger, Custody)>(&self.ledger).err();
+        let snapshot = memory.decode::<Ledger>(&self.ledger).err();
         steps.chain([snapshot]).all(|failure| failure != Some(Unread::NoRoom))
     }
 

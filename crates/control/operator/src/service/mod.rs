@@ -6,7 +6,6 @@
 mod archive;
 mod auth;
 mod body;
-mod checked_file;
 mod compiler;
 mod connections;
 mod console;

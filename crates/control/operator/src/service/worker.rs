@@ -22,12 +22,14 @@ use super::archive::{Archive, Copying, Finding, Message};
 use super::body::Share;
 use super::compiler::{Launcher, Process};
 use super::server::Server;
-use super::store::Store;
+use super::store::RecordStore;
 use super::viewers::Inspectors;
 use super::{Output, ServiceConfig, heap, history};
 use crate::api::{History, HistoryQuery};
 
 const RETRY: Duration = Duration::from_secs(2);
+/// How often the log repeats that a store cannot be opened.
+const REMINDER: Duration = Duration::from_secs(60);
 
 pub enum Input {
     Message {
@@ -79,7 +81,7 @@ struct Worker {
     inputs: SyncSender<Input>,
     inspectors: Arc<Inspectors>,
     keeper: Keeper,
-    store: Store,
+    store: RecordStore,
     archive: Archive,
     copying: Copying,
     findings: Vec<(Finding, Asked)>,
@@ -102,13 +104,14 @@ pub fn run(
     queue: &Receiver<Input>,
 ) {
     heap::keep_little();
-    let mut store = Store::new(&config.folder);
+    let mut store = RecordStore::new(&config.folder);
+    let name = config.credentials.identity().name.clone();
     let alarm = |alarm| output(Output::Alarm(alarm));
-    let Some(disk) = open_patiently(|| store.read(alarm), alarm, queue) else { return };
+    let Some(disk) = open_patiently(|| store.read(&name, alarm), alarm, queue) else { return };
     let Some(archive) = open_patiently(|| Archive::open(&config.folder), alarm, queue) else { return };
     let (sealer, trust) = (config.credentials.clone(), config.credentials.trust().clone());
     let keeper_config = Config {
-        name: config.credentials.identity().name.clone(),
+        name,
         boot: crate::random(),
         keepers: config.keepers.clone(),
         seal: Arc::new(move |body| sealer.sign(Purpose::Seal, body)),
@@ -160,16 +163,21 @@ pub fn run(
     }
 }
 
-/// A store that is sound but cannot be opened now is waited for: to go on without it would throw a good disk away.
+/// A store that is sound but cannot be opened now, or by this build, is waited for: to go on without it would throw a good disk away.
 fn open_patiently<T>(
     mut open: impl FnMut() -> io::Result<T>,
     alarm: impl Fn(String),
     queue: &Receiver<Input>,
 ) -> Option<T> {
+    let mut told_at: Option<time::Instant> = None;
     loop {
         match open() {
             Ok(opened) => return Some(opened),
-            Err(error) => alarm(format!("the keeper cannot open its store yet: {error}")),
+            Err(error) if told_at.is_none_or(|at| at.elapsed() >= REMINDER) => {
+                alarm(format!("the keeper takes no part, since it cannot open its store: {error}"));
+                told_at = Some(time::Instant::now());
+            }
+            Err(_) => {}
         }
         thread::sleep(RETRY);
         if queue.try_iter().any(|input| matches!(input, Input::Stop)) {

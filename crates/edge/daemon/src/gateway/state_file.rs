@@ -1,21 +1,18 @@
 //! The gateway's one file, written by a thread of its own so that a lease never waits for a disk.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex};
 use std::thread::JoinHandle;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use mio::Waker;
-use poletop_gateway::{Saved, SavedBeforeDebts, SavedBeforePermits};
+use poletop_gateway::Saved;
 
-use crate::stored;
+use crate::stored::{self, Contents};
 
-const FORMAT: &[u8] = b"poletop gateway 3\n";
-/// These are still read, so that an upgrade keeps the gateway's states.
-const FORMAT_BEFORE_DEBTS: &[u8] = b"poletop gateway 2\n";
-const FORMAT_BEFORE_PERMITS: &[u8] = b"poletop gateway 1\n";
+const KIND: &str = "poletop gateway";
 
 /// Dropping it finishes the pending write and unlocks the folder.
 pub struct StateFile {
@@ -43,7 +40,7 @@ impl StateFile {
     /// With what it holds. That is nothing if it is absent or damaged. `waker` is woken after each save.
     pub fn open(data: &Path, waker: Arc<Waker>) -> Result<(StateFile, Saved)> {
         let (lock, path, shared) = (stored::lock(data, "gateway")?, data.join("state"), Arc::<Shared>::default());
-        let (saved, theirs) = (read(&path).unwrap_or_default(), shared.clone());
+        let (saved, theirs) = (read(&path)?.unwrap_or_default(), shared.clone());
         let writer = std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&path, &waker))?;
         Ok((StateFile { shared, writer: Some(writer), _lock: lock }, saved))
     }
@@ -62,15 +59,29 @@ impl StateFile {
     }
 }
 
-fn read(path: &Path) -> Option<Saved> {
-    let bytes = std::fs::read(path).unwrap_or_default();
-    if bytes.starts_with(FORMAT_BEFORE_PERMITS) {
-        stored::read::<SavedBeforePermits>(path, FORMAT_BEFORE_PERMITS).map(Saved::from)
-    } else if bytes.starts_with(FORMAT_BEFORE_DEBTS) {
-        stored::read::<SavedBeforeDebts>(path, FORMAT_BEFORE_DEBTS).map(Saved::from)
-    } else {
-        stored::read(path, FORMAT)
+/// A `kept` state may be a tripped latch, and nothing else has it. So a gateway does not start without one that is there.
+fn read(path: &Path) -> Result<Option<Saved>> {
+    let Some(Contents { format, body }) = stored::open(path, KIND) else { return Ok(None) };
+    if body.is_none() && format <= Saved::FORMAT {
+        return Ok(stored::damaged(path));
     }
+    let saved = body.and_then(|body| Saved::read(format, &body)).with_context(|| {
+        format!(
+            "{} is of another format: it says {format}, and was written by another release than this, whose format is \
+             {}. It is not damaged, and has not been changed. Start the release that wrote it, or a later one. To start \
+             this one without the gateway's `kept` states, move the file away",
+            path.display(),
+            Saved::FORMAT
+        )
+    })?;
+    if format != Saved::FORMAT {
+        let copy = stored::aside(path, format);
+        match fs::copy(path, &copy) {
+            Ok(_) => tracing::info!(format, copy = %copy.display(), "migrating the state of an earlier release"),
+            Err(error) => tracing::warn!(format, %error, "migrating the state of an earlier release, with no copy"),
+        }
+    }
+    Ok(Some(saved))
 }
 
 impl Drop for StateFile {
@@ -94,8 +105,9 @@ impl Shared {
 
     /// A save that fails is not tried again here, because the gateway asks again.
     fn write_all(&self, path: &Path, waker: &Waker) {
+        let heading = format!("{KIND} {}\n", Saved::FORMAT);
         while let Some((edition, saved)) = self.next() {
-            match stored::commit(path, FORMAT, &saved) {
+            match stored::commit(path, heading.as_bytes(), &saved) {
                 Ok(()) => {
                     self.synced.store(edition, Ordering::Release);
                     let _ = waker.wake();

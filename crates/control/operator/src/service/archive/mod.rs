@@ -17,7 +17,7 @@ pub use messages::Message;
 use poletop_keeper::Record;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
-use super::store::Store;
+use super::store::{self, Store};
 
 /// By revision: the revision before it, and the record in the JSON of `poletop history --json`.
 const RECORDS: TableDefinition<u64, (u64, &[u8])> = TableDefinition::new("records");
@@ -44,7 +44,9 @@ pub struct Archive {
 
 impl Archive {
     pub fn open(folder: &Path) -> io::Result<Archive> {
-        let (store, (held, lost, unwritten, alarms)) = (Store::at(folder.join("history.redb")), Default::default());
+        let tables = store::names(&[&RECORDS, &REQUESTS, &LOST]);
+        let (store, (held, lost, unwritten, alarms)) =
+            (Store::at(folder.join("history.redb"), tables), Default::default());
         let mut archive = Archive { store, held, lost, unwritten, is_in_doubt: true, alarms };
         archive.check().map(|()| archive)
     }
@@ -186,10 +188,7 @@ fn revisions_in(database: &Database) -> Result<Vec<Range<u64>>, redb::Error> {
 }
 
 fn lost_in(database: &Database) -> Result<Gaps, redb::Error> {
-    match database.begin_read()?.open_table(LOST) {
-        Err(redb::TableError::TableDoesNotExist(_)) => Ok(Gaps::new()),
-        table => table?.iter()?.map(|row| Ok(row.map(|(start, end)| start.value()..end.value())?)).collect(),
-    }
+    store::rows(&database.begin_read()?, LOST, |start, end| start..end)
 }
 
 /// Adds a run that begins no earlier than the last.

@@ -1,0 +1,63 @@
+//! Formats 1 to 3 of a gateway's disk, which commits 88f3375 to ca7f9eb1 wrote. **Frozen**: see `docs/stored.md`.
+
+use poletop_plan::earlier::format3::{Command, Device, Millionths, Revocation, State};
+use poletop_plan::earlier::whole;
+use serde::{Deserialize, Serialize};
+
+#[derive(Default, Deserialize)]
+pub struct Saved {
+    pub since_format2: Format2,
+    pub owed: Vec<Owed>,
+    pub earlier: Vec<SealedAssignment>,
+    pub commands: Vec<Command>,
+}
+
+#[derive(Default, Deserialize)]
+pub struct Format2 {
+    pub assignment: Option<SealedAssignment>,
+    pub revocations: Vec<Revocation>,
+    pub states: Vec<State>,
+    pub number: u64,
+    pub devices: Vec<Device>,
+    pub dropped_states: Vec<State>,
+}
+
+/// From before there were permits, when a gateway counted its own starts.
+#[derive(Deserialize)]
+struct Format1 {
+    /// That count, and what vouched for it.
+    boot: Option<(u32, u64, [u8; 24])>,
+    /// It is of another protocol, whose plans this build would misread.
+    _assignment: Option<SealedAssignment>,
+    revocations: Vec<Revocation>,
+    states: Vec<State>,
+}
+
+#[derive(Deserialize)]
+pub struct Owed {
+    pub device: Device,
+    pub name: String,
+    pub revision: u64,
+    pub failsafe: Millionths,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SealedAssignment {
+    bytes: Vec<u8>,
+    path: Vec<[u8; 32]>,
+    slice: [u8; 32],
+    seal: Vec<u8>,
+}
+
+pub fn read(format: u32, bytes: &[u8]) -> Option<Saved> {
+    let since_format2 = match format {
+        1 => {
+            let Format1 { boot, revocations, states, .. } = whole(bytes)?;
+            Format2 { revocations, states, number: boot.map_or(0, |(starts, ..)| starts.into()), ..Format2::default() }
+        }
+        2 => whole(bytes)?,
+        3 => return whole(bytes),
+        _ => return None,
+    };
+    Some(Saved { since_format2, ..Saved::default() })
+}
