@@ -72,6 +72,12 @@ impl Fixture {
         }
     }
 
+    /// Waits for it to end by itself, and says whether that was with an error.
+    pub fn has_failed(&mut self, name: &str) -> bool {
+        let process = self.running.get_mut(name).unwrap();
+        !eventually("its end", || process.try_wait().unwrap()).success()
+    }
+
     /// Of its latest start.
     pub fn log(&self, name: &str) -> String {
         fs::read_to_string(self.log_path(name)).unwrap()

@@ -2,6 +2,7 @@
 
 mod equipment;
 mod fixture;
+mod later;
 
 use std::sync::atomic::Ordering;
 

@@ -9,6 +9,7 @@
 
 pub(crate) mod checked;
 mod columns;
+mod format;
 mod rows;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -99,6 +100,7 @@ impl Store {
         fs::create_dir_all(folder)?;
         let lock = File::create(folder.join("lock"))?;
         lock.try_lock().map_err(|_| anyhow!("another historian is using it"))?;
+        format::check(folder)?;
         let path = folder.join("timezone");
         if !path.exists() {
             let system = TimeZone::system();

@@ -46,6 +46,16 @@ impl HeldBack {
         Ok(())
     }
 
+    /// As a crash would: only the first so many reach the file. Says whether that was all.
+    #[cfg(test)]
+    pub fn cut_off_after(&self, count: usize) -> bool {
+        let rest = self.waiting().as_mut().expect("they have not been released").split_off(count);
+        self.release().expect("the file can be written");
+        let is_all = rest.is_empty();
+        *self.waiting() = Some(rest);
+        is_all
+    }
+
     fn waiting(&self) -> MutexGuard<'_, Option<Vec<Operation>>> {
         self.0.waiting.lock().unwrap_or_else(PoisonError::into_inner)
     }

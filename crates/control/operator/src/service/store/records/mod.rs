@@ -3,6 +3,9 @@
 //! Each format has a table of its own. A migration adds today's in one transaction, and never touches the one that it is
 //! from. So one that is cut off loses nothing, and an earlier release still finds its records, and cannot harm these.
 
+#[cfg(test)]
+mod tests;
+
 use std::io;
 use std::path::Path;
 

@@ -1,0 +1,32 @@
+//! The file `format`, which keeps a historian out of a later release's folder.
+//!
+//! It would take what it cannot read there for damage, and write over it. A new column or field needs no new format, so
+//! long as a file that lacks it can still be read.
+
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+
+const HEADING: &str = "poletop history ";
+/// A folder with no such file is of the first.
+const FORMAT: u32 = 1;
+
+pub fn check(folder: &Path) -> Result<()> {
+    let path = folder.join("format");
+    let text = fs::read_to_string(&path).unwrap_or_default();
+    let found = text.strip_prefix(HEADING).and_then(|number| number.trim_end().parse::<u32>().ok());
+    if let Some(found) = found {
+        ensure!(
+            found == FORMAT,
+            "it is of another format: {} says {found}, and this release's is {FORMAT}. It is not damaged, and has not \
+             been changed. Start the release that wrote it, or a later one",
+            path.display()
+        );
+    } else {
+        // A full disk must not keep the alarms from being served.
+        super::columns::replace(&path, |mut file| Ok(writeln!(file, "{HEADING}{FORMAT}")?)).ok();
+    }
+    Ok(())
+}
