@@ -46,5 +46,5 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     };
     // Otherwise the target would no longer reach the code that it is for.
     assert!(input != b"g" || Saved::read(3, &bytes).is_some());
-    (1..=Saved::FORMAT).filter_map(|format| Saved::read(format, &bytes)).for_each(start);
+    (1..=Saved::FIRST_PART).filter_map(|heading| Saved::read(heading, &bytes)).for_each(|(saved, _)| start(saved));
 });

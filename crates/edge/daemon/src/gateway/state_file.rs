@@ -62,16 +62,14 @@ impl StateFile {
 /// A `kept` state may be a tripped latch, and nothing else has it. So a gateway does not start without one that is there.
 fn read(path: &Path) -> Result<Option<Saved>> {
     let Some(Contents { format, body }) = stored::open(path, KIND) else { return Ok(None) };
-    if body.is_none() && format <= Saved::FORMAT {
+    if body.is_none() && format <= Saved::FIRST_PART {
         return Ok(stored::damaged(path));
     }
-    let saved = body.and_then(|body| Saved::read(format, &body)).with_context(|| {
+    let (saved, format) = body.and_then(|body| Saved::read(format, &body)).with_context(|| {
         format!(
-            "{} is of another format: it says {format}, and was written by another release than this, whose format is \
-             {}. It is not damaged, and has not been changed. Start the release that wrote it, or a later one. To start \
-             this one without the gateway's `kept` states, move the file away",
-            path.display(),
-            Saved::FORMAT
+            "{} is of another format, of a later release. It is not damaged, and has not been changed. Start the release \
+             that wrote it, or a later one. To start this one without the gateway's `kept` states, move the file away",
+            path.display()
         )
     })?;
     if format != Saved::FORMAT {
@@ -105,9 +103,9 @@ impl Shared {
 
     /// A save that fails is not tried again here, because the gateway asks again.
     fn write_all(&self, path: &Path, waker: &Waker) {
-        let heading = format!("{KIND} {}\n", Saved::FORMAT);
+        let heading = format!("{KIND} {}\n", Saved::FIRST_PART);
         while let Some((edition, saved)) = self.next() {
-            match stored::commit(path, heading.as_bytes(), &saved) {
+            match stored::commit(path, heading.as_bytes(), &saved.stored()) {
                 Ok(()) => {
                     self.synced.store(edition, Ordering::Release);
                     let _ = waker.wake();
