@@ -17,7 +17,7 @@ use poletop_plan::{SealedSlice, SiteId};
 use crate::stored;
 
 /// Begins each file, so that another build's is taken as absent.
-const SLICE_FORMAT: &[u8] = b"poletop slice 5\n";
+const SLICE_FORMAT: &[u8] = b"poletop slice 6\n";
 const EARLIER: &str = "slices/earlier";
 const RETRY: Duration = Duration::from_secs(5);
 /// A copy of another site's slice is replaced at a random time in this, which is after the busiest moment of a deploy.

@@ -31,4 +31,4 @@ pub use totals::Totals;
 pub use traces::TraceFile;
 
 /// Changes whenever nodes of two builds could no longer understand each other. Both kinds of handshake depend on it.
-pub const PROTOCOL: &[u8] = b"poletop/5";
+pub const PROTOCOL: &[u8] = b"poletop/6";

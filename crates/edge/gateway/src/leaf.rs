@@ -8,8 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_number::Number;
-use poletop_plan::{Assignment, Band, Command, Contact, Duty, Input, Lane, NodeId, Output, OutputKind, Revision, Rows};
+use poletop_plan::{Assignment, Band, Command, Contact, Duty, Input, Lane, NodeId, OutputKind, Revision, Rows};
 use poletop_protocol::edge::{Edge, Facing, Heard, Post, Stance};
 use poletop_protocol::leaf::{decode_commands, encode_readings, split_readings};
 use poletop_protocol::link::{Expected, Sender};
@@ -26,6 +25,7 @@ use crate::outside::Outside;
 use crate::rollout::Rollout;
 use crate::sensors::SensorId;
 use crate::states::Evidence;
+use crate::trail::Step;
 use crate::whole::Whole;
 use crate::{Instant, Trace};
 
@@ -280,8 +280,10 @@ impl Leaf {
             if !right.covers(&output.kind) || is_early && basis.revision < grant.revision {
                 continue;
             }
-            let (value, last_moment) = (leased_value(output, &command), basis.expires - REPEAT);
+            let last_moment = basis.expires - REPEAT;
             let is_for_want_of_a_gateway = basis.missing < frame.missing || whole.is_none();
+            let step = Step::of(&command, devices.outputs.port(port), is_for_want_of_a_gateway)
+                .filter(|_| matches!(output.kind, OutputKind::Leased { .. }));
             // An output stays with an older plan that covers more gateways, for as long as its lease allows. If the new
             // command lacks their readings it waits even beyond that, since they may only be on another plan.
             let wait_until = if frame.partial.has(place) { Instant::NEVER } else { last_moment };
@@ -289,7 +291,7 @@ impl Leaf {
                 self.served = None;
                 out.wake_by(wait_until);
             } else if let Some(replaced) =
-                value.and_then(|it| devices.outputs.port(port).trail.goes_back(it, grant.revision, frame))
+                step.and_then(|it| devices.outputs.port(port).trail.goes_back(it, grant.revision, answer))
             {
                 self.awaits_all = self.awaits_all.into_iter().chain([replaced]).min();
             } else if command == Command::Failsafe && is_for_want_of_a_gateway && out.now < basis.expires - BLINK {
@@ -300,9 +302,9 @@ impl Leaf {
                 if frame.has_a_straggler {
                     devices.outputs.note_straggler(port, out.now);
                 }
-                value
-                    .into_iter()
-                    .for_each(|value| devices.outputs.trail(port).follow(value, grant.revision, frame, out.now));
+                if let Some(step) = step {
+                    devices.outputs.trail(port).follow(step, grant.revision, answer, out.now);
+                }
                 let version = match output.kind {
                     OutputKind::State(_) => devices.states.obey(output, &command, evidence, out).then_some(0),
                     _ => devices.outputs.obey(port, &output.kind, &command, &grant, out),
@@ -458,10 +460,6 @@ impl Leaf {
         let last_lane = inputs.iter().filter(|input| input.is_timed).map(|input| input.lane).max();
         last_lane.map_or(Past::Untimed, |last| Past::Choices((0..=last).map(of_lane).collect()))
     }
-}
-
-fn leased_value(output: &Output, command: &Command) -> Option<Number> {
-    if let (OutputKind::Leased { .. }, Command::Set(value)) = (&output.kind, command) { Some(*value) } else { None }
 }
 
 /// Counts, by lane, each reading that has come, gone or left its bands since the last frame. Says if there is any news.

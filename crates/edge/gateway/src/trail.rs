@@ -1,45 +1,84 @@
-//! The values that a leased output has lately left, so that a failover or a new plan does not take it back to one.
+//! The values that a leased output has lately left. It returns to none on readings older than those that made it leave.
 //!
-//! Answers that come by one [route](Frame::route) rest on ever newer readings. One that comes by another may lack a
-//! reading that the device has already been given, and would then actuate it again with a value from before. The output then keeps
+//! An answer is known to have no older reading in two cases: all its readings were taken after the change, or it has come by the
+//! same [route](poletop_protocol::Frame::route). Any other may lack a reading that the device has already been given. The output then keeps
 //! what it has, even if that lapses, and asks for readings from after the change.
 
 use poletop_number::Number;
-use poletop_plan::Revision;
+use poletop_plan::{Command, NodeId, Revision};
+use poletop_protocol::Instant;
+use poletop_protocol::edge::Heard;
 use poletop_protocol::timing::LEASE;
-use poletop_protocol::{Frame, Instant};
+
+use crate::Source;
+use crate::outputs::Port;
 
 #[derive(Clone, Debug, Default)]
 pub struct Trail {
-    /// The last computed value.
-    last: Option<Number>,
+    last: Option<Step>,
     /// Oldest first.
     left: Vec<Left>,
 }
 
+/// Where readings have taken an output.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    Value(Number),
+    /// The rules gave it no value, as they may to stop a device.
+    Failsafe,
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Left {
-    value: Number,
-    /// When it was replaced, and the plan and route of the answer that did so.
+    step: Step,
+    /// When it was replaced, and by what way the answer came that did so.
     at: Instant,
-    route: (Revision, u16),
+    route: Route,
+}
+
+/// A route's number means something only under one plan, and from one start of one host.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Route {
+    plan: Revision,
+    host: NodeId,
+    boot: u64,
+    number: u64,
+}
+
+impl Step {
+    /// A fail-safe is none if it is only for want of a gateway, or keeps one in force. No reading has caused that, and the first
+    /// host that can is to end it.
+    pub fn of(command: &Command, port: &Port, is_for_want_of_a_gateway: bool) -> Option<Step> {
+        let has_a_value = port.last.as_ref().is_some_and(|last| last.source == Source::Rule);
+        match *command {
+            Command::Set(value) => Some(Step::Value(value)),
+            _ => (has_a_value && !is_for_want_of_a_gateway).then_some(Step::Failsafe),
+        }
+    }
+}
+
+impl Route {
+    fn of(plan: Revision, answer: &Heard) -> Route {
+        Route { plan, host: answer.host, boot: answer.boot, number: answer.frame.route }
+    }
 }
 
 impl Trail {
-    /// When the value was replaced, if some of the answer's readings were taken before that, and another route made that
+    /// When the output last left this, if some of the answer's readings were taken before then, and another route made that
     /// change or any since.
-    pub fn goes_back(&self, value: Number, plan: Revision, answer: &Frame) -> Option<Instant> {
-        self.last.filter(|&last| last != value)?;
-        let since = &self.left[self.left.iter().rposition(|left| left.value == value)?..];
-        let may_be_older = answer.oldest <= since[0].at && since.iter().any(|left| left.route != (plan, answer.route));
+    pub fn goes_back(&self, step: Step, plan: Revision, answer: &Heard) -> Option<Instant> {
+        self.last.filter(|&last| last != step)?;
+        let since = &self.left[self.left.iter().rposition(|left| left.step == step)?..];
+        let route = Route::of(plan, answer);
+        let may_be_older = answer.frame.oldest <= since[0].at && since.iter().any(|left| left.route != route);
         may_be_older.then_some(since[0].at)
     }
 
-    /// Notes the answer's value for this output.
-    pub fn follow(&mut self, value: Number, plan: Revision, answer: &Frame, now: Instant) {
-        if let Some(value) = self.last.replace(value).filter(|&last| last != value) {
+    /// Notes where the answer takes this output.
+    pub fn follow(&mut self, step: Step, plan: Revision, answer: &Heard, now: Instant) {
+        if let Some(step) = self.last.replace(step).filter(|&last| last != step) {
             self.left.retain(|left| now - left.at < LEASE);
-            self.left.push(Left { value, at: now, route: (plan, answer.route) });
+            self.left.push(Left { step, at: now, route: Route::of(plan, answer) });
         }
     }
 }

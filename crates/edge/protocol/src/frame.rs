@@ -52,9 +52,9 @@ pub struct Frame {
     pub restarted: Option<Since>,
     /// The sum of the gateways' counts of news. Of two hosts' frames, the one with more has seen more.
     pub news: u32,
-    /// A digest of which start of which host computed each part behind it, and whom each had given up. It changes with a
+    /// Of two frames from one start of one sender that have the same route, the later has no older reading. It changes with a
     /// failover at any level.
-    pub route: u16,
+    pub route: u64,
     /// Going up, the round trips from the sender to its farthest gateway. Going down, the sender's
     /// [`Patience`]. In milliseconds.
     pub timing_ms: u16,

@@ -46,7 +46,7 @@ struct Basis {
     is_recovering: bool,
     silence: Silence,
     news: u32,
-    route: u16,
+    route: u64,
     /// For each child and gateway, unless no timer depends on the part.
     pasts: Vec<Past>,
 }
@@ -174,9 +174,8 @@ impl Running {
         }
         // The parent's age covers these too, but our own knowledge does not rest on its word.
         oldest = views_up().map(|view| view.oldest).fold(oldest, Instant::min);
-        let route = views
-            .iter()
-            .fold(parent.map_or(0, |it| it.frame.route), |sum, view| sum.wrapping_mul(3).wrapping_add(view.route));
+        let below = views.iter().flat_map(|view| view.frames.iter().map(Option::as_ref));
+        let route = self.routes.1.number(below.chain([parent]), &mut out.links);
         let replay = |replay: &mut Replay| replay.down(&views, parent.map(|it| &*it.frame), oldest, out.now);
         let pasts = self.circuit.replay.as_mut().map(replay).unwrap_or_default();
         Basis {

@@ -66,7 +66,7 @@ impl Running {
             watched: view.watched_until().map(|until| Since::new(until, view.oldest)),
             restarted: view.restarted_at().map(|at| Since::new(at, view.oldest)),
             news: view.news,
-            route: view.route,
+            route: self.routes.0.number(view.frames.iter().map(Option::as_ref), &mut out.links),
             timing_ms: Frame::timing(view.depth),
             stirs,
             answers: SmallVec::new(),

@@ -33,8 +33,6 @@ pub struct View {
     pub silence: Silence,
     /// The sum of their counts of news.
     pub news: u32,
-    /// See [`Frame::route`].
-    pub route: u16,
     /// The sum of the round trips from here to the farthest gateway.
     pub depth: Duration,
     /// For each of them that was given up, or restarted, within the time that pasts cover. It is empty if no timer depends on them.
@@ -74,7 +72,6 @@ impl View {
         }
         let (missing, unreached, is_half_delivered, has_a_straggler, is_frail, silence, news, depth) =
             Default::default();
-        let route = out.links.boot() as u16;
         let mut view = View {
             frames: Vec::new(),
             oldest: out.now,
@@ -87,7 +84,6 @@ impl View {
             is_recovering: false,
             silence,
             news,
-            route,
             depth,
             departed,
             cuts,
@@ -96,7 +92,6 @@ impl View {
             let Some(Heard { frame, host, .. }) = heard else {
                 view.missing += below.gateways;
                 view.unreached += if place < part.children.len() { below.gateways } else { 0 };
-                view.route = view.route.wrapping_mul(3).wrapping_add(route | 1);
                 view.is_half_delivered |= below.edge.lacks_plan(out.now);
                 // Strain slows a failover, and may be the first sign that links have become long.
                 let is_hindered = out.links.is_strained() && below.edge.silence(out.now) != Silence::Long;
@@ -113,7 +108,6 @@ impl View {
             view.is_recovering |= frame.is_recovering && place < part.children.len();
             view.silence = if place < part.children.len() { view.silence.max(frame.silence) } else { view.silence };
             view.news = view.news.wrapping_add(frame.news);
-            view.route = view.route.wrapping_mul(3).wrapping_add(frame.route);
             view.depth = view.depth.max(frame.depth() + out.links.round_trip(*host));
         }
         view.is_frail |= view.depth >= LONG_WAY || out.links.is_lossy();

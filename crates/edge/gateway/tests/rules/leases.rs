@@ -129,6 +129,24 @@ fn a_host_that_is_catching_up_does_not_take_an_output_through_its_old_values() {
 }
 
 #[test]
+fn a_failsafe_that_the_rules_gave_is_neither_undone_nor_repeated_on_older_readings() {
+    for (first, second) in [(set(9.0), Command::Failsafe), (Command::Failsafe, set(9.0))] {
+        for (host, route) in [(1, 0), (0, 1)] {
+            let mut rig = limited();
+            for command in [set(7.0), first.clone(), second.clone()] {
+                rig.answer(0, [command]);
+            }
+            assert_eq!(rig.written().len(), 3);
+            rig.wait(TICK);
+            rig.answer(host, Answer { route, age: TICK + ms(10), ..[first.clone()].into() });
+            assert_eq!(rig.written(), []);
+            rig.answer(host, Answer { route, ..[first.clone()].into() });
+            assert_eq!(rig.written().len(), 1);
+        }
+    }
+}
+
+#[test]
 fn a_new_plan_takes_an_output_back_to_its_last_value_only_on_readings_from_after_the_change() {
     let mut rig = limited();
     rig.answer(0, [set(9.0)]);

@@ -52,6 +52,8 @@ pub struct Answer {
     pub is_premature: bool,
     /// By default there is more than in any answer before, so that it is believed.
     pub news: Option<u32>,
+    /// By default each host has only one, and all give it the same number.
+    pub route: u64,
     /// For how long the atom of a timer has held. By default, for as long as an answer can show.
     pub held: Option<Duration>,
 }
@@ -278,6 +280,7 @@ impl Rig {
                 is_partial,
                 is_premature,
                 news,
+                route,
                 held,
             },
             stub,
@@ -303,7 +306,7 @@ impl Rig {
             watched: None,
             restarted: None,
             news,
-            route: host as u16,
+            route,
             is_half_delivered,
             has_a_straggler: false,
             unreached: missing,

@@ -1,0 +1,47 @@
+//! Numbers the [routes](poletop_protocol::Frame::route) of a part's frames in one direction.
+//!
+//! A frame keeps the route of an earlier one only if it is made from the same starts of the same hosts, by their same routes, and from no
+//! frame with a lower id. So by induction down to the gateways, none of its readings is older. Any other gets a number that is new.
+
+use poletop_protocol::edge::{Heard, Post};
+use poletop_protocol::timing::LEASE;
+use poletop_protocol::{Instant, Remote};
+
+/// Hosts take turns, so a route may come back. One that has been forgotten costs a returning value some time, and nothing else.
+const MOST_REMEMBERED: usize = 8;
+
+/// The last to be used is first.
+#[derive(Default)]
+pub struct Routes(Vec<Route>);
+
+struct Route {
+    number: u64,
+    used: Instant,
+    /// The frames that it was last made from, each with its own route.
+    sources: Vec<Option<(Remote, u64)>>,
+}
+
+impl Routes {
+    /// For a frame that is made from these.
+    pub fn number<'a>(&mut self, frames: impl Iterator<Item = Option<&'a Heard>>, post: &mut impl Post) -> u64 {
+        let sources = Vec::from_iter(frames.map(|heard| heard.map(|it| (it.remote(), it.frame.route))));
+        let now = post.now();
+        let known = self.0.iter().position(|route| route.goes_on_to(&sources));
+        let number = known.map_or_else(|| post.next_number(), |at| self.0.remove(at).number);
+        self.0.retain(|route| now - route.used < LEASE);
+        self.0.insert(0, Route { number, used: now, sources });
+        self.0.truncate(MOST_REMEMBERED);
+        number
+    }
+}
+
+impl Route {
+    fn goes_on_to(&self, sources: &[Option<(Remote, u64)>]) -> bool {
+        self.sources.iter().zip(sources).all(|pair| match pair {
+            (Some((old, old_route)), Some((new, route))) => {
+                (old.controller, old.boot, old_route) == (new.controller, new.boot, route) && old.number <= new.number
+            }
+            (old, new) => old == new,
+        })
+    }
+}
