@@ -29,7 +29,7 @@ pub struct Permit {
     /// Those of its site, if it was searching for them.
     pub hosts: Vec<Contact>,
     /// What the devices' last holders handed over, each with the number of the holder's word. A gateway takes the rows of
-    /// devices that it did not have, and any that are newer than its last permit.
+    /// devices that it did not have, and any that are newer than its last permit. They come until it has said [`RowsTaken`].
     pub states: Vec<(u64, SavedState)>,
     /// All that the keepers have been told of the devices that it has or holds.
     pub commands: Vec<SentCommand>,
@@ -83,6 +83,7 @@ pub struct PermitRequest {
     pub let_go: Option<LetGo>,
     /// Those that its last permit lacked.
     pub sent: Option<SentCommands>,
+    pub rows_taken: Option<Box<RowsTaken>>,
     pub search: Option<Search>,
 }
 
@@ -115,6 +116,16 @@ pub struct LetGo {
     /// Those that it kept for such devices.
     pub states: Vec<SavedState>,
     /// The gateway's own, over [`LetGo::text`], since controllers carry it to the keepers.
+    pub signature: Vec<u8>,
+}
+
+/// A gateway's word that its disk has the `kept` states that the permit with this number handed over. The keepers then forget
+/// them, or a later start would take them again, though the states have moved on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowsTaken {
+    pub number: u64,
+    pub devices: Vec<DeviceName>,
+    /// Over [`RowsTaken::text`].
     pub signature: Vec<u8>,
 }
 
@@ -195,6 +206,13 @@ impl LetGo {
     /// What a gateway signs.
     pub fn text(&self) -> Vec<u8> {
         encode(&(self.number, &self.states))
+    }
+}
+
+impl RowsTaken {
+    /// What a gateway signs.
+    pub fn text(&self) -> Vec<u8> {
+        encode(&("rows taken", self.number, &self.devices))
     }
 }
 

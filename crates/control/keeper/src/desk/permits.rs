@@ -178,7 +178,7 @@ impl Keeper {
         if has_logged && !self.propose_for(Vec::new(), Step::Sent(sent), None) {
             return false;
         }
-        self.log_letting_go() || self.log_permits() || has_logged
+        self.log_rows_taken() || self.log_letting_go() || self.log_permits() || has_logged
     }
 
     /// Only requests add to what is known of devices, so this comes before they are gone through.
@@ -228,6 +228,26 @@ impl Keeper {
             command.in_force.iter_mut().for_each(|(.., sender)| *sender = SentCommand::BEFORE_A_REMOVAL);
         }
         news
+    }
+
+    /// A word counts only for the gateway's own devices, and for rows that were handed over before the permit that it names.
+    fn log_rows_taken(&mut self) -> bool {
+        self.update_directory();
+        let (custody, mut devices) = (&self.ahead().custody, BTreeSet::new());
+        let Some(directory) = &self.desk.permits.office.directory else { return false };
+        for (_, gateway, request) in self.desk.permits.waiting() {
+            let Some(word) = &request.rows_taken else { continue };
+            let own = BTreeSet::from_iter(directory.devices_of(gateway));
+            let is_taken = |device: &&_| {
+                let was_given = custody.states_of(device).iter().any(|&(number, _)| number < word.number);
+                was_given && own.contains(device) && !custody.is_held(device) && !custody.is_unclaimed(device)
+            };
+            let taken = Vec::from_iter(word.devices.iter().filter(is_taken));
+            if !taken.is_empty() && (self.desk.signer)(&word.text(), &word.signature) == Some(gateway) {
+                devices.extend(taken.into_iter().cloned());
+            }
+        }
+        !devices.is_empty() && self.propose_for(Vec::new(), Step::RowsTaken(Vec::from_iter(devices)), None)
     }
 
     fn log_letting_go(&mut self) -> bool {

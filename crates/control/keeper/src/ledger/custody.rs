@@ -24,7 +24,7 @@ pub struct Custody {
     /// The gateways that have ever been permitted a device. No other has written to one, so no other need let go.
     pub(super) writers: BTreeSet<NodeId>,
     pub(super) holds: BTreeMap<DeviceName, Hold>,
-    /// The `kept` states that each device had when its last holder let go of it.
+    /// The `kept` states that each device had when its last holder let go of it, until its new gateway has them.
     pub(super) states: BTreeMap<DeviceName, Vec<(u64, SavedState)>>,
     /// Those of these devices that no permit has named since. Whichever gateway loses one has nothing to let go of.
     pub(super) unclaimed: BTreeSet<DeviceName>,
@@ -101,6 +101,12 @@ impl Custody {
             self.commands.remove(device);
             self.states.remove(device);
             self.unclaimed.remove(device);
+        }
+    }
+
+    pub fn note_rows_taken(&mut self, devices: &[DeviceName]) {
+        for device in devices {
+            self.states.remove(device);
         }
     }
 

@@ -110,6 +110,8 @@ pub enum Step {
     },
     /// Drops the commands and states of these devices, which are long gone.
     Forget(Vec<DeviceName>),
+    /// Drops the states that were handed over for these devices, whose gateways now have them.
+    RowsTaken(Vec<DeviceName>),
 }
 
 /// Changes that were compiled together. Being one step, they are only ever planned together.
@@ -247,6 +249,7 @@ impl Ledger {
             Step::LetGo(words) => Arc::make_mut(&mut self.custody).let_go(&words),
             Step::Sent(sent) => Arc::make_mut(&mut self.custody).note_sent(sent),
             Step::Forget(devices) => Arc::make_mut(&mut self.custody).forget(&devices),
+            Step::RowsTaken(devices) => Arc::make_mut(&mut self.custody).note_rows_taken(&devices),
             Step::Recall { revocation, unix_s } => self.recall(revocation, unix_s),
         }
     }

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use poletop_keeper::{Change, Role};
 use poletop_language::Number;
 use poletop_plan::permit::{
-    ForGateways, LetGo, Permit, PermitRequest, SavedState, Search, SentCommand, SentCommands, VERSIONS_IN_A_PERMIT,
+    ForGateways, LetGo, Permit, PermitRequest, RowsTaken, SavedState, Search, SentCommand, SentCommands,
+    VERSIONS_IN_A_PERMIT,
 };
 use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{DeviceName, NodeId, Revision};
@@ -60,7 +61,7 @@ impl Cluster {
 }
 
 fn at_a_start() -> PermitRequest {
-    PermitRequest { nonce: 0, terms: None, let_go: None, sent: None, search: None }
+    PermitRequest { nonce: 0, terms: None, let_go: None, sent: None, rows_taken: None, search: None }
 }
 
 fn move_to(gateway: &str) -> Change {
@@ -255,6 +256,23 @@ fn kept_states_go_from_the_holder_to_the_next_gateway() {
         (cluster.permit(NEW).states, cluster.permit("bus/f1b7").states),
         (vec![(number, state("f1i1"))], vec![])
     );
+}
+
+#[test]
+fn kept_states_are_handed_over_until_the_next_gateway_has_said_that_it_has_them() {
+    let (mut cluster, _) = moved();
+    let handed_over = cluster.permit(OLD).number;
+    let let_go = Some(LetGo { number: handed_over, states: vec![state("f1i1")], signature: OLD.into() });
+    cluster.ask(OLD, PermitRequest { let_go, ..at_a_start() });
+    let number = cluster.permit(NEW).number;
+    for (gateway, signer, number, rows) in
+        [(OLD, OLD, number, 1), (NEW, OLD, number, 1), (NEW, NEW, handed_over, 1), (NEW, NEW, number, 0)]
+    {
+        let rows_taken =
+            Some(RowsTaken { number, devices: vec![state("f1i1").device], signature: signer.into() }.into());
+        cluster.ask(gateway, PermitRequest { rows_taken, ..at_a_start() });
+        assert_eq!(cluster.permit(NEW).states.len(), rows, "after the word of {signer} for {gateway}");
+    }
 }
 
 #[test]

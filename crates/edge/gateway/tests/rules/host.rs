@@ -161,6 +161,9 @@ impl Keepers {
     fn answer(&mut self, request: PermitRequest) -> Option<SealedPermits> {
         let sent = request.sent.iter().flat_map(|word| word.commands.clone()).filter(|_| self.has_leader);
         sent.for_each(|command| command.merge_into(&mut self.commands));
+        if request.rows_taken.is_some() && self.has_leader {
+            self.states.clear();
+        }
         let PermitRequest { nonce, terms, .. } = *self.request.insert(request);
         if !self.has_leader || terms == Some(self.terms.digest()) {
             return None;

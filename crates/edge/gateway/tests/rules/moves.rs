@@ -182,6 +182,43 @@ fn rows_that_were_handed_over_while_the_gateway_was_away_replace_its_own() {
     assert_eq!(read_latch(&rig), Some(Number::ONE));
 }
 
+/// The device has come with a tripped latch, while the disk was full or not.
+fn given_a_tripped_latch(is_disk_full: bool) -> Rig {
+    let mut rig = Rig::new(latch());
+    (rig.is_disk_full, rig.keepers.index) = (is_disk_full, 10);
+    rig.keepers.states = vec![(number_at(10), tripped())];
+    rig.restart(Default::default());
+    rig.wait(START);
+    assert_eq!(read_latch(&rig), Some(Number::ONE));
+    rig
+}
+
+#[test]
+fn a_start_with_an_empty_disk_is_handed_a_row_again_only_if_no_disk_has_ever_had_it() {
+    for (is_disk_full, expected) in [(false, Number::ZERO), (true, Number::ONE)] {
+        let mut rig = given_a_tripped_latch(is_disk_full);
+        rig.restart(Default::default());
+        rig.wait(START);
+        assert_eq!(read_latch(&rig), Some(expected));
+    }
+}
+
+#[test]
+fn a_state_that_was_dropped_does_not_come_back_from_an_old_move_after_a_start_with_no_work() {
+    let mut rig = given_a_tripped_latch(false);
+    (rig.keepers.revision, rig.keepers.is_assigned) = (2, false);
+    summon(&mut rig);
+    rig.restart(rig.disk.clone());
+    rig.wait(START * 2);
+    assert!(rig.gateway.assignment().unwrap().duties.is_empty());
+
+    rig.hosts.iter_mut().for_each(|host| host.plan = Plan { revision: 3, ..latch() });
+    (rig.keepers.revision, rig.keepers.is_assigned) = (3, true);
+    rig.restart(rig.disk.clone());
+    rig.wait(START);
+    assert_eq!(read_latch(&rig), Some(Number::ZERO));
+}
+
 fn with_a_tripped_latch() -> Rig {
     let mut rig = Rig::new(latch());
     rig.answer(0, [Command::Next([Number::ONE].into_iter().collect())]);
