@@ -1,11 +1,13 @@
 //! What is in force at a site's devices. `sites`, `watch` and `why` all ask here, so that they cannot disagree.
 
-use poletop_plan::{Command, OutputKind};
+use std::collections::{BTreeMap, BTreeSet};
+
+use poletop_plan::{Command, Label, OutputKind};
 use poletop_protocol::report::{self, OutputReport, Report};
 
 use crate::api::{Setpoint, Source};
 use crate::survey::Picture;
-use crate::world::{Output, Port, SiteIndex};
+use crate::world::{Gateway, Output, Port, SiteIndex};
 
 /// A [`Setpoint`] whose value may not be known: the driver could not write it, or it is declared `hold` and has had none.
 #[derive(Clone, Copy)]
@@ -64,6 +66,23 @@ impl Output {
             (standing.value, standing.source) = (None, Source::Unwritten);
         }
         (!self.is_state()).then_some(standing)
+    }
+}
+
+impl Gateway {
+    /// How many of its devices obey an older plan than the keepers have for them, or are left at a fail-safe that has since
+    /// changed. That may be by an output or a state which the slice with this label has dropped.
+    pub fn outdated_devices(&self, report: &Report, slice: &Label) -> usize {
+        let planned = BTreeMap::from_iter(self.outputs.iter().map(|it| ((&*it.port.0, &*it.port.1), it)));
+        let is_outdated = |&(name, reported): &(&str, &OutputReport)| {
+            let output = planned.get(&(name, &*reported.device));
+            let revision = output.map_or(slice.revision, |output| output.revision);
+            let failsafe = output.and_then(|output| output.kind.failsafe());
+            reported.obeyed.as_ref().is_some_and(|obeyed| obeyed.revision < revision)
+                || reported.written.zip(failsafe).is_some_and(|(it, new)| it.revision < revision && it.value != new)
+        };
+        let all = report.outputs.iter().flat_map(|output| output.devices.iter().map(|it| (&*output.name, it)));
+        BTreeSet::from_iter(all.filter(is_outdated).map(|(_, reported)| &reported.device)).len()
     }
 }
 

@@ -2,10 +2,11 @@
 
 use poletop_keeper::Snapshot;
 use poletop_plan::{Input, Label, NodeId, Revision};
+use poletop_protocol::report::Report;
 
 use crate::api::{Site, SiteState, Sites, Source};
 use crate::survey::{Holder, Picture};
-use crate::world::SiteIndex;
+use crate::world::{Gateway, SiteIndex};
 use crate::{Error, Inspector};
 
 impl Inspector {
@@ -35,6 +36,9 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
     let assigned = gateways.iter().filter_map(|&(gateway, report)| Some((report?.revision, &gateway.name)));
     let behind = assigned.min().filter(|&(revision, _)| Some(revision) < at_host);
     let revision = behind.map(|(revision, _)| revision).or(at_host);
+    let outdated =
+        |&(gateway, report): &(&Gateway, Option<&Report>)| Some(gateway.outdated_devices(report?, &site.label));
+    let outdated_devices = gateways.iter().filter_map(outdated).sum();
     let overdue = match behind.filter(|_| at_host >= Some(site.label.revision)) {
         Some((revision, gateway)) if revision < site.label.revision => {
             Some(format!("its host has the slice, but the gateway {gateway} has not taken its assignment"))
@@ -43,12 +47,15 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
         _ if site.has_work && site.label.hosts.iter().all(|&host| picture.surveys_by(host).is_none()) => {
             Some("none of its hosts answers".to_owned())
         }
+        _ if outdated_devices > 0 && revision == Some(site.label.revision) => {
+            Some("its gateways have it, but have kept devices on an older plan".to_owned())
+        }
         _ => why_overdue(picture, &site.label, at_host),
     };
     let state = match &holder {
         None if at_home.is_none() => SiteState::Unreachable,
         None if site.has_work => SiteState::Unheld,
-        _ if revision < Some(site.label.revision) => SiteState::Stale,
+        _ if revision < Some(site.label.revision) || outdated_devices > 0 => SiteState::Stale,
         Some(holder) if holder.controller != home => SiteState::Rehomed,
         Some(_) => SiteState::Home,
         None => SiteState::Idle,
@@ -81,6 +88,7 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
         missing_optional_readings: unread.filter(|&&(_, is_optional)| is_optional).count(),
         failsafes: picture.count_setpoints(index, Source::is_failsafe),
         presumed: picture.count_setpoints(index, |source| source == Source::Presumed),
+        outdated_devices,
         overdue: overdue.filter(|_| site.label.revision <= due),
     }
 }

@@ -58,6 +58,14 @@ fn failsafes(sites: &[Site]) -> String {
     }
 }
 
+/// In words, if there are any.
+pub fn outdated_devices(answer: &api::Sites) -> Option<String> {
+    let sites = Vec::from_iter(answer.sites.iter().filter(|site| site.outdated_devices > 0));
+    let count: usize = sites.iter().map(|site| site.outdated_devices).sum();
+    let names = Vec::from_iter(sites.iter().map(|site| site.name.clone()));
+    (count > 0).then(|| format!("devices on an older revision: {count}, at {}", some_of(&names)))
+}
+
 /// One sentence for each reason why sites still lack a saved revision, or may.
 pub fn overdue(answer: &api::Sites) -> Vec<String> {
     let mut by_reason: BTreeMap<&str, Vec<&Site>> = BTreeMap::new();
@@ -94,6 +102,7 @@ fn troubles(site: &Site) -> Vec<String> {
     let remarks = [
         (!site.home_answers, "its home does not answer".to_owned()),
         (is_behind, format!("should have slice {}", site.latest_revision)),
+        (site.outdated_devices > 0, format!("devices on an older revision: {}", site.outdated_devices)),
         (!site.silent_neighbours.is_empty(), format!("does not hear {}", some_of(&site.silent_neighbours))),
         (lacks_a_gateway, format!("silent gateways: {}", some_of(&site.silent_gateways))),
         (missing > 0, format!("readings missing: {missing}")),

@@ -17,6 +17,10 @@ struct Shown<'a> {
     sites: Option<String>,
     /// Which live sites a saved revision has not reached, and why.
     overdue: Vec<String>,
+    /// How many an older revision still drives, by their gateways' word. `None` if the sites could not be asked.
+    outdated_devices: Option<usize>,
+    #[serde(skip)]
+    outdated: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -32,14 +36,17 @@ impl Status {
         let status = client.status()?;
         let sites = status.program.is_some().then(|| client.with_patience(SITES_PATIENCE).sites());
         let overdue = sites.iter().flatten().flat_map(sites::overdue).collect();
+        let known = sites.iter().flatten().next();
+        let outdated_devices = known.map(|it| it.sites.iter().map(|site| site.outdated_devices).sum());
+        let outdated = known.and_then(sites::outdated_devices);
         let sites =
             sites.map(|sites| sites.map_or_else(|error| format!("not known: {error}"), |it| sites::summary(&it)));
-        self.cluster.print(&Shown { status: &status, sites, overdue }, lines)?;
+        self.cluster.print(&Shown { status: &status, sites, overdue, outdated_devices, outdated }, lines)?;
         Ok(if status.role == Role::Leader { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 
-fn lines(Shown { status, sites, overdue }: &Shown) -> Vec<String> {
+fn lines(Shown { status, sites, overdue, outdated, .. }: &Shown) -> Vec<String> {
     let deployed = |program: &Deployed| format!("{}, since revision {}", program.name, program.revision);
     let mut lines = Vec::new();
     if status.role != Role::Leader {
@@ -51,6 +58,7 @@ fn lines(Shown { status, sites, overdue }: &Shown) -> Vec<String> {
     lines.extend(status.keepers.iter().map(|keeper| format!("keeper    {}", seat(keeper))));
     lines.extend(status.compiling.iter().map(|job| format!("compiling {}, since {} s ago", job.what, job.for_s)));
     lines.extend(sites.iter().map(|sites| format!("sites     {sites}")));
+    lines.extend(outdated.iter().map(|outdated| format!("BEHIND    {outdated}")));
     lines.extend(overdue.iter().map(|overdue| format!("OVERDUE   {overdue}")));
     lines.extend(
         status.held.iter().map(|it| format!("held      {}, until gateway {} lets go of it", it.device, it.holder)),

@@ -55,6 +55,9 @@ pub struct Site {
     /// Of those, the ones that no gateway speaks for. What is really in force there is not known.
     #[serde(default)]
     pub presumed: usize,
+    /// How many of its devices an older revision still drives, by their gateways' word. A silent gateway's are not counted.
+    #[serde(default)]
+    pub outdated_devices: usize,
     /// If the site still lacks a slice that was saved ten seconds ago, or may since no host answers: why, as far as can be told.
     #[serde(default)]
     pub overdue: Option<String>,
@@ -68,7 +71,7 @@ pub enum SiteState {
     Unreachable,
     /// It has work, and no host that answers is computing it.
     Unheld,
-    /// It, or one of its gateways, runs an older slice than the keepers have.
+    /// It, one of its gateways or one of their devices is on an older revision than the keepers have.
     Stale,
     /// A standby serves it.
     Rehomed,

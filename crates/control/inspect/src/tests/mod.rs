@@ -170,10 +170,12 @@ fn a_lapse_is_shown_with_the_sites_that_are_not_heard() {
 #[test]
 fn a_revision_that_has_not_arrived_is_overdue_and_makes_no_gateway_silent() {
     let mut village = Village::start(&format!("{LIMIT} limit(I, 2) if inverter(I, _, _)."));
-    assert_eq!(village.site("p2", |it| it.state == SiteState::Home).overdue, None);
+    let site = village.site("p2", |it| it.state == SiteState::Home && it.failsafes == 0);
+    assert_eq!((site.overdue, site.outdated_devices), (None, 0));
     village.save_unsent(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
     let site = village.site("p2", |it| it.state == SiteState::Stale && it.overdue.is_some());
     assert_eq!((site.slice_revision, site.latest_revision), (Some(1), 2));
+    assert!(site.outdated_devices > 0);
     // Only the new program has work for the gateways of its two feeder heads, so nobody has asked them.
     let site = village.site("s1a", |it| it.overdue.is_some());
     assert_eq!((site.gateways, site.silent_gateways.len()), (2, 0));
