@@ -7,14 +7,20 @@ mod checks;
 mod cuts;
 mod grants;
 mod history;
+mod reach;
 mod revisions;
 mod starts;
 mod tally;
 mod verdict;
 
+use std::collections::BTreeMap;
+
 use poletop_record::Record;
 use rayon::prelude::*;
 
+use checks::in_force::Changes;
+pub use checks::in_force::InForce;
+use checks::reversal::Reversals;
 use checks::{commands, convergence, duplicate, failsafe, lost_save, mixed_revision, order, phantom, probe, stale};
 use cuts::Cuts;
 use grants::Grants;
@@ -36,9 +42,22 @@ pub fn verify_with(record: &Record, effort: Effort) -> Verdict {
     Verdict::new(record, tallies)
 }
 
+/// How long each acknowledged change took to be in force at each output and state that it concerned and could reach.
+/// These are the cases of the check `in_force`. A run with no traces shows only its writes.
+pub fn times_in_force(record: &Record) -> Vec<InForce> {
+    let cuts = Cuts::new(record);
+    let changes = Changes::new(&cuts);
+    let note = |revision: &revisions::Prepared| {
+        changes.note(revision);
+        Tallies::default()
+    };
+    revisions::judge_each(record, Effort::Bounded, &BTreeMap::new(), |_| false, note);
+    changes.times().into_iter().flatten().collect()
+}
+
 /// All that can be told of each device's writes without running the program. Nothing here is sampled.
 fn check_devices(record: &Record, cuts: &Cuts) -> Tallies {
-    let (grants, probe) = (Grants::new(cuts), probe::Probe::new(record));
+    let (grants, probe, reversals) = (Grants::new(cuts), probe::Probe::new(record), Reversals::new(cuts));
     let histories: Vec<History> = History::all(record).collect();
     let check = |history: &History| {
         let mut tallies = Tallies::default();
@@ -46,7 +65,9 @@ fn check_devices(record: &Record, cuts: &Cuts) -> Tallies {
         duplicate::check(history, &grants, &mut tallies.duplicate);
         duplicate::check_resumptions(history, &grants, cuts, &mut tallies.duplicate);
         probe.check(history, &mut tallies);
-        for computed in grants.computed(history) {
+        let computed = Vec::from_iter(grants.computed(history));
+        reversals.check(history, &computed, &mut tallies.reversal);
+        for computed in computed {
             stale::check(history, &computed, &mut tallies.stale);
             mixed_revision::check(record, history, &computed, &mut tallies.mixed_revision);
             phantom::check_traced(history, &computed, &mut tallies.phantom);
@@ -58,7 +79,7 @@ fn check_devices(record: &Record, cuts: &Cuts) -> Tallies {
 
 /// The checks that run the reference, revision by revision.
 fn check_against_reference(record: &Record, cuts: &Cuts, effort: Effort) -> Tallies {
-    let lulls = convergence::Lulls::new(cuts);
+    let (lulls, changes) = (convergence::Lulls::new(cuts), Changes::new(cuts));
     let (served, failsafes) = (phantom::Served::new(cuts), failsafe::Failsafes::new(record));
     let needed = |revision| lulls.may_come_under(revision);
     let mut tallies = revisions::judge_each(record, effort, &served.runs_wanted(), needed, |revision| {
@@ -66,8 +87,10 @@ fn check_against_reference(record: &Record, cuts: &Cuts, effort: Effort) -> Tall
         lulls.check(revision, &mut tallies.convergence);
         failsafes.check(revision, &mut tallies.stale);
         served.check(revision, &mut tallies.phantom);
+        changes.note(revision);
         tallies
     });
+    changes.check(&mut tallies.in_force);
     tallies.phantom.unchecked += served.count() - tallies.phantom.checked;
     tallies.stale.unchecked += failsafes.count() - tallies.stale.checked;
     tallies

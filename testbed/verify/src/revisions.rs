@@ -9,6 +9,7 @@ use poletop_record::{Record, Sample, Saved, Series, Time};
 use poletop_reference::Reference;
 use rayon::prelude::*;
 
+use crate::checks::MAX_AGE;
 use crate::tally::{Finding, Tallies};
 
 /// Devices times reference runs. Lakeshore gets about 400 runs, and a grid of 50 devices more than it can use.
@@ -33,6 +34,21 @@ pub struct Prepared<'a> {
     pub runs: usize,
     /// The program's inputs.
     pub inputs: Vec<Binding<'a>>,
+}
+
+impl Prepared<'_> {
+    /// The latest of each device, unless that is too old.
+    pub fn readings_at(&self, at: Time) -> Readings {
+        let mut readings = Readings::default();
+        for input in &self.inputs {
+            for (device, series) in &input.devices {
+                if let Some(sample) = series.latest(at).filter(|sample| at - sample.at < MAX_AGE) {
+                    input.add(&mut readings, device, &sample);
+                }
+            }
+        }
+        readings
+    }
 }
 
 /// An input as the plant recorded it.

@@ -92,13 +92,16 @@ pub struct Tallies {
     pub lost_save: Tally,
     pub order: Tally,
     pub duplicate: Tally,
+    pub reversal: Tally,
+    pub in_force: Tally,
 }
 
 impl Tallies {
     /// In the order of `Promises::named`.
-    pub fn each(&mut self) -> [&mut Tally; 7] {
-        let Tallies { convergence, stale, mixed_revision, phantom, lost_save, order, duplicate } = self;
-        [convergence, stale, mixed_revision, phantom, lost_save, order, duplicate]
+    pub fn each(&mut self) -> [&mut Tally; 9] {
+        let Tallies { convergence, stale, mixed_revision, phantom, lost_save, order, duplicate, reversal, in_force } =
+            self;
+        [convergence, stale, mixed_revision, phantom, lost_save, order, duplicate, reversal, in_force]
     }
 
     pub fn merged(mut self, mut other: Tallies) -> Tallies {

@@ -43,9 +43,9 @@ pub struct Violation {
 impl Verdict {
     pub(crate) fn new(record: &Record, mut tallies: Tallies) -> Verdict {
         let mut count = |of: fn(&Tally) -> u64| {
-            let [convergence, stale, mixed_revision, phantom, lost_save, order, duplicate] =
+            let [convergence, stale, mixed_revision, phantom, lost_save, order, duplicate, reversal, in_force] =
                 tallies.each().map(|it| of(it));
-            Promises { convergence, stale, mixed_revision, phantom, lost_save, order, duplicate }
+            Promises { convergence, stale, mixed_revision, phantom, lost_save, order, duplicate, reversal, in_force }
         };
         let (violations, checked, unchecked) =
             (count(|it| it.violations), count(|it| it.checked), count(|it| it.unchecked));

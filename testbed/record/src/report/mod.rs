@@ -69,10 +69,12 @@ pub struct Promises {
     pub lost_save: u64,
     pub order: u64,
     pub duplicate: u64,
+    pub reversal: u64,
+    pub in_force: u64,
 }
 
 impl Promises {
-    pub fn named(&self) -> [(&'static str, u64); 7] {
+    pub fn named(&self) -> [(&'static str, u64); 9] {
         [
             ("convergence", self.convergence),
             ("stale", self.stale),
@@ -81,6 +83,8 @@ impl Promises {
             ("lost_save", self.lost_save),
             ("order", self.order),
             ("duplicate", self.duplicate),
+            ("reversal", self.reversal),
+            ("in_force", self.in_force),
         ]
     }
 

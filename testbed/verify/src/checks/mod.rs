@@ -6,12 +6,14 @@ pub mod commands;
 pub mod convergence;
 pub mod duplicate;
 pub mod failsafe;
+pub mod in_force;
 pub mod lost_save;
 pub mod mixed_revision;
 pub mod order;
 pub mod phantom;
 pub mod probe;
+pub mod reversal;
 pub mod stale;
 
 /// The oldest that a reading may be. Taken from the promise, and not from the controller's own limits.
-const MAX_AGE: Duration = Duration::from_secs(2);
+pub const MAX_AGE: Duration = Duration::from_secs(2);

@@ -1,6 +1,8 @@
 //! Each check passes an honest record, and fails one that has been doctored to break its promise.
 
+mod changes;
 mod honest;
+mod reversals;
 mod second_edition;
 
 use std::time::Duration;
@@ -70,8 +72,16 @@ fn b_read(story: &mut Story) -> &mut Option<Reading> {
 #[test]
 fn an_honest_record_is_checked_in_full() {
     let verdict = breaks(&[], |_| ());
-    let checked =
-        Promises { convergence: 1, stale: 5, mixed_revision: 5, phantom: ROUNDS, lost_save: 1, order: 5, duplicate: 5 };
+    let checked = Promises {
+        convergence: 1,
+        stale: 5,
+        mixed_revision: 5,
+        phantom: ROUNDS,
+        lost_save: 1,
+        order: 5,
+        duplicate: 5,
+        ..Promises::default()
+    };
     assert_eq!((verdict.checked, verdict.unchecked), (checked, Promises::default()));
 }
 

@@ -117,8 +117,16 @@ fn without_the_tap(story: &mut Story) {
 fn an_honest_record_is_checked_in_full() {
     let verdict = story_breaks(story(), &[], |_| ());
     let (stale, phantom) = (5 + ROUNDS - 1, 2 * (ROUNDS - 1));
-    let checked =
-        Promises { convergence: 3, stale, mixed_revision: stale, phantom, lost_save: 1, order: 5, duplicate: 5 };
+    let checked = Promises {
+        convergence: 3,
+        stale,
+        mixed_revision: stale,
+        phantom,
+        lost_save: 1,
+        order: 5,
+        duplicate: 5,
+        ..Promises::default()
+    };
     assert_eq!((verdict.checked, verdict.unchecked), (checked, Promises::default()));
 }
 

@@ -75,7 +75,7 @@ impl Search {
 }
 
 struct Totals {
-    cases: [(&'static str, u64); 7],
+    cases: [(&'static str, u64); 9],
     /// Of seeds.
     failed: usize,
     only_relapsed: usize,

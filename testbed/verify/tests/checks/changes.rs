@@ -1,0 +1,47 @@
+//! The check `in_force`.
+
+use std::time::Duration;
+
+use poletop_plan::Revision;
+use poletop_record::{Answer, FaultKind, HistoryEntry};
+use poletop_verify::{times_in_force, verify};
+
+use crate::fault;
+use crate::honest::{Story, ms, operation};
+
+/// This edit of the program is acknowledged at 2.1 s, and the lamp stays on the first revision until the end, at 10.1 s.
+fn ignoring(from: &str, to: &str) -> Story {
+    let mut story = Story::new();
+    let mut saved = story.record.revisions[&Revision(1)].clone();
+    saved.program.text = saved.program.text.replace(from, to);
+    story.record.revisions.insert(Revision(2), saved);
+    story.record.operator.push(operation("second", ms(2_000), Answer::Saved(Revision(2))));
+    story.record.run.history.as_mut().unwrap().push(HistoryEntry { revision: Revision(2), request: "second".into() });
+    story
+}
+
+fn ignoring_a_stop() -> Story {
+    ignoring("glow(L, X) if", "glow(L, X - X) if")
+}
+
+#[test]
+fn a_device_may_stay_on_an_old_revision_only_if_the_change_does_not_concern_it() {
+    assert_eq!(verify(&ignoring("total", "all").finish()).violations.in_force, 0);
+    let mut record = ignoring_a_stop().finish();
+    assert_eq!(verify(&record).violations.in_force, 1);
+    (record.traces, record.plant.traces) = (Vec::new(), Vec::new());
+    assert_eq!(verify(&record).violations.in_force, 1);
+    let times = times_in_force(&record);
+    assert_eq!(Vec::from_iter(times.iter().map(|it| (&*it.device, it.took))), [("l", Duration::from_secs(8))]);
+}
+
+#[test]
+fn only_an_outage_that_was_in_the_way_excuses_that_and_only_while_it_lasted() {
+    for (node, until, violations) in [("bus/b", 9_000, 1), ("bus/a", 6_000, 0), ("bus/a", 4_000, 1), ("head", 4_000, 0)]
+    {
+        let mut story = ignoring_a_stop();
+        fault(&mut story, 1_000, FaultKind::Partition, node);
+        fault(&mut story, until, FaultKind::Heal, node);
+        assert_eq!(verify(&story.finish()).violations.in_force, violations, "{node} until {until}");
+    }
+}
