@@ -81,6 +81,14 @@ impl Faults {
         scenario.add(at, Happening::Fault { who, fault: draws.pick(&faults), lasting: Some(draws.ms(1..longest_ms)) });
     }
 
+    /// One controller fails outright, and stays so until `ends`.
+    pub fn add_long_single(&self, at: Duration, ends: Duration, scenario: &mut Scenario, draws: &mut Draws) {
+        let who = Who::Named(vec![draws.pick(&self.names)]);
+        let faults =
+            [self.kill(&who, draws), Fault::Pause, Fault::Partition { one_way: false, devices: draws.percent(50) }];
+        scenario.add(at, Happening::Fault { who, fault: draws.pick(&faults), lasting: Some(ends - at) });
+    }
+
     fn victims(&self, draws: &mut Draws) -> Who {
         match draws.0.u32(..100) {
             0..45 => Who::Named(vec![draws.pick(&self.names)]),

@@ -1,6 +1,7 @@
 //! The fault search. A seed makes a [`Trial`]: a grid, programs, facts, moving readings, links and faults. The
 //! simulator plays it, everything heals, and the record is judged.
 
+mod absences;
 mod demands;
 mod draws;
 mod faults;

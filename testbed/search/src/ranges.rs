@@ -9,12 +9,20 @@ const FIRST_IN_THE_FIELD: u64 = 2_000_000;
 /// Seeds from here on also draw what the earlier ones avoid. `docs/fault-search.md` lists it.
 const FIRST_THAT_SPARES_NOTHING: u64 = 20_000_000;
 
+/// Seeds from here on also have gateways that stay out of service through deploys and facts.
+const FIRST_WITH_LONG_ABSENCES: u64 = 30_000_000;
+
 pub fn is_in_the_field(seed: u64) -> bool {
     seed >= FIRST_IN_THE_FIELD
 }
 
 pub fn spares_nothing(seed: u64) -> bool {
     seed >= FIRST_THAT_SPARES_NOTHING
+}
+
+/// The seeds after these draw other things instead.
+pub fn has_long_absences(seed: u64) -> bool {
+    (FIRST_WITH_LONG_ABSENCES..FIRST_WITH_LONG_ABSENCES + 10_000_000).contains(&seed)
 }
 
 /// Such a seed has four times the requests and twice the faults in the same few seconds. Some bugs need three plans to

@@ -100,6 +100,20 @@ impl Subject {
         ProgramText { name: format!("edition-{}.rules", self.editions), text }
     }
 
+    /// Makes an example's limits need the voltage of every bus, and so gateways that they did without. Random programs
+    /// differ enough by themselves.
+    pub fn make_need_every_bus(&self, program: &mut ProgramText) {
+        const RULES: &str = "highest(max V) if voltage(_, V).\nlimit(I, 99) if inverter(I, _, _), highest(V), V < 2.\n";
+        match self.kind {
+            Kind::Example(Example::Curtail) => {}
+            Kind::Example(Example::Thermal | Example::Backstop) => {
+                program.text += "input voltage(bus; pu: number) at bus.\n"
+            }
+            _ => return,
+        }
+        program.text += RULES;
+    }
+
     /// `None` if the physics gives them.
     pub fn readings(&self, draws: &mut Draws) -> Option<Grid> {
         let Kind::Random(world, _) = &self.kind else { return None };
@@ -220,7 +234,7 @@ impl Subject {
         roster.iter().filter(|member| Some(&member.area) == area).map(|member| member.name.clone()).collect()
     }
 
-    fn ids(&self, table: &str) -> Vec<String> {
+    pub fn ids(&self, table: &str) -> Vec<String> {
         let ids = cells(&self.grid, table, ["id"]).into_iter().map(|[id]| id.to_owned());
         ids.collect()
     }

@@ -6,9 +6,9 @@ use poletop_scenario::{Conditions, Devices, Happening, PlantEvent, Request, Scen
 
 use crate::draws::Draws;
 use crate::faults::Faults;
-use crate::field;
-use crate::ranges::{is_frantic, is_in_the_field, spares_nothing};
+use crate::ranges::{has_long_absences, is_frantic, is_in_the_field, spares_nothing};
 use crate::subject::Subject;
+use crate::{absences, field};
 
 /// For a request to be answered, keepers who all lost power having first to find each other; and then to converge.
 const LULL: Duration = Duration::from_secs(20);
@@ -85,6 +85,10 @@ impl Trial {
             (Temper::Rough, 6) => add_quick_remodels(&mut scenario, &mut subject, &faults, draws),
             (Temper::Rough, 8) => add_save_and_power_cut(&mut scenario, &mut subject, &faults, draws),
             _ => {}
+        }
+        if temper == Temper::Rough && has_long_absences(seed) {
+            absences::add(&mut scenario, &mut subject, &faults, draws);
+            add_lull(&mut scenario);
         }
         Trial { scenario, temper, may_be_refused: subject.is_second_edition }
     }
