@@ -1,5 +1,6 @@
 //! While there is a leader, a saved change is in force within 5 s at every device that it can reach, if only as its fail-safe.
 
+use poletop_language::Grid;
 use poletop_record::Source;
 use poletop_scenario::{Fault, ProgramText, Request};
 
@@ -28,8 +29,12 @@ fn marked(read: &str) -> ProgramText {
     ProgramText { name: "marked.rules".into(), text }
 }
 
+/// The bus f1b5 has no inverter, so its gateway is needed only if its voltage is read.
 fn village(read: &str) -> Stage {
-    Stage::on(Stage::village("probe", 0.0).0.grid, marked(read), 12.0)
+    let mut grid = Stage::village("probe", 0.0).0.grid;
+    let inverters = grid.sheets["inverter"].text().replace(",f1b5,", ",f1b6,");
+    grid.sheets.extend(Grid::parse([("inverter".to_owned(), inverters)]).unwrap().sheets);
+    Stage::on(grid, marked(read), 12.0)
 }
 
 fn put_mark(stage: Stage, at: f64, mark: u32) -> Stage {
@@ -44,19 +49,13 @@ fn in_force(outcome: &Outcome, request: usize, output: &str, inverter: &str) -> 
     (last.value.to_f64(), last.source)
 }
 
-/// Those of f1, but for the ones that have this value in this column of their bus.
-fn others<'a>(outcome: &'a Outcome, column: &str, value: &str) -> Vec<&'a str> {
-    let spared = outcome.inverters(column, value);
-    outcome.inverters("feeder", "f1").into_iter().filter(|it| !spared.contains(it)).collect()
-}
-
 #[test]
 fn a_change_that_needs_a_gateway_which_is_not_running_is_in_force_and_so_is_each_later_one() {
     for fault in [KILL, Fault::Pause, CUT] {
         let stage = with_fault(village(", B != \"f1b5\""), 0.5, fault, 11.5).deploy(1.0, marked(""));
         let outcome = (1..=6).fold(stage, |stage, mark| put_mark(stage, 1.0 + 0.7 * f64::from(mark), mark)).play();
         outcome.assert_all_saved();
-        for inverter in others(&outcome, "id", "f1b5") {
+        for inverter in outcome.inverters("feeder", "f1") {
             for mark in 0..=6 {
                 let (limit, _) = in_force(&outcome, mark + 1, "limit", inverter);
                 let (flag, _) = in_force(&outcome, mark + 1, "flag", inverter);
@@ -72,7 +71,8 @@ fn a_site_that_lacks_a_change_and_then_dies_holds_up_no_other() {
     let stage = put_mark(village(""), 2.0, 1);
     let hosts = stage.hosts("p3");
     let outcome = stage.fault(2.0, CUT, named(&hosts), 0.5).fault(2.9, KILL, named(&hosts), 9.0).play();
-    for inverter in others(&outcome, "controller", "p3") {
+    let lost = outcome.inverters("controller", "p3");
+    for inverter in outcome.inverters("feeder", "f1").into_iter().filter(|it| !lost.contains(it)) {
         assert_eq!(in_force(&outcome, 1, "limit", inverter).0, -2.0, "{inverter}");
         assert_eq!(in_force(&outcome, 1, "flag", inverter), (2.0, Source::Rule), "{inverter}");
     }

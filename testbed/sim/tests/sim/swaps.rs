@@ -6,7 +6,7 @@ use poletop_scenario::{Happening, PlantEvent, ProgramText, Quantity};
 use crate::stage::{SILENCE, Stage, named, seconds};
 
 const AREAS: u32 = 30;
-const LENGTH: f64 = 60.0;
+const LENGTH: f64 = 200.0;
 const PROGRAM: &str = "table feeder(id; controller) at controller.
     table bus(id; feeder, controller) at controller.
     table inverter(id; bus) at bus.
@@ -40,7 +40,7 @@ fn no_setpoint_comes_back_when_two_hosts_swap_sites() {
     let sunrise = PlantEvent::Ramp { quantity: Quantity::Sun, feeders: None, to: 1.0, over: seconds(LENGTH) };
     stage.0.add(seconds(0.0), Happening::Plant(sunrise));
     let poles = named(&Vec::from_iter((0..AREAS).map(|area| format!("a{area}"))));
-    for (turn, lasting) in (0..18).zip([1.4, 0.6, 1.0].into_iter().cycle()) {
+    for (turn, lasting) in (0..62).zip([1.4, 0.6, 1.0].into_iter().cycle()) {
         stage = stage.fault(3.0 + 3.1 * f64::from(turn), SILENCE, poles.clone(), lasting);
     }
     let verdict = stage.play().verdict;
