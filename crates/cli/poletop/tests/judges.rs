@@ -39,10 +39,11 @@ fn verify_passes_a_saved_record_until_a_setpoint_in_it_is_changed() {
     let (code, verdict, _) = poletop(folder, "verify record --everything");
     assert_eq!(code, 0, "{verdict}");
     for row in verdict.lines().skip(1) {
-        let [_, violations, checked, unchecked] = row.split_whitespace().collect::<Vec<_>>()[..] else {
+        let [check, violations, checked, unchecked] = row.split_whitespace().collect::<Vec<_>>()[..] else {
             panic!("{row}")
         };
-        assert!(violations == "0" && checked != "0" && unchecked == "0", "{verdict}");
+        let has_no_case = matches!(check, "reversal" | "in_force");
+        assert!(violations == "0" && (checked == "0") == has_no_case && unchecked == "0", "{verdict}");
     }
 
     let path = folder.join("record/writes.csv");
