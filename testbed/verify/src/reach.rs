@@ -42,14 +42,18 @@ impl<'a> Reach<'a> {
     }
 }
 
-/// Any keeper that fails may have been the leader.
+/// Any keeper that fails may have been the leader. Of several that are out together, none may be able to vote until the last is back.
 fn leaderless(record: &Record, outages: &BTreeMap<&str, Vec<Span>>) -> Vec<Span> {
     let membership = record.revisions.values().next().and_then(|first| Membership::of(&first.grid).ok());
     let keepers = membership.map(|it| it.keepers).unwrap_or_default();
     let out = keepers.iter().flat_map(|keeper| outages.get(keeper.as_str())).flatten();
     let elections = out.clone().map(|&(start, _)| (start, start + ELECTION));
     let too_many = if keepers.len() < 3 { 1 } else { 2 };
-    elections.chain(overlaps(out.map(|&(start, end)| (start, end + ELECTION)), too_many)).collect()
+    let out = out.map(|&(start, end)| (start, end + ELECTION));
+    let until_all_are_back = |(from, until): Span| {
+        (from, out.clone().filter(|&(start, _)| start <= from).map(|(_, end)| end).fold(until, Time::max))
+    };
+    elections.chain(overlaps(out.clone(), too_many).into_iter().map(until_all_are_back)).collect()
 }
 
 /// An area can do without any one of its substation controllers, if it has several. If it has none, the same goes for its poles.
