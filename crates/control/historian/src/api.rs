@@ -29,6 +29,7 @@ pub struct Alarm {
     /// It is active only because the last look could not tell. Its message is from when it was last seen.
     #[serde(default)]
     pub is_unseen: bool,
+    /// The first who did.
     pub acknowledged_by: Option<String>,
 }
 
@@ -59,7 +60,20 @@ pub struct Acknowledge {
     pub note: Option<String>,
 }
 
-/// One line of the event log. `GET /historian/events?last=N` gives the newest, oldest first.
+/// In one answer.
+pub const MOST_EVENTS: usize = 10_000;
+
+/// `GET /historian/events?last=N&before=NUMBER` gives the newest of these before that number, oldest first. If there are
+/// fewer than were asked for, and than [`MOST_EVENTS`], the log begins with them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NumberedEvent {
+    /// Its line in the log, counted from 1.
+    pub number: usize,
+    #[serde(flatten)]
+    pub event: Event,
+}
+
+/// One line of the event log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Event {
     pub time_ms: i64,

@@ -32,5 +32,5 @@ pub fn as_a_gateway(name: &'static str, program: Program, grid: &Grid) -> impl F
 pub fn as_the_log_of_alarms(path: &Path, bytes: &[u8]) {
     std::fs::write(path, bytes).expect("the folder is there");
     let book = Book::open(path).expect("damage is passed over");
-    drop((book.alarms(), book.events(usize::MAX)));
+    drop((book.alarms(), book.events(usize::MAX, usize::MAX)));
 }

@@ -13,7 +13,7 @@ use poletop_operator::api::Answer;
 use poletop_trust::Access;
 use serde::Deserialize;
 
-use crate::api::{Acknowledge, Alarms, Event, Past, Report, ReportQuery, Trend};
+use crate::api::{Acknowledge, Alarms, NumberedEvent, Past, Report, ReportQuery, Trend};
 use crate::store::Time;
 use crate::{Shared, lock, now_ms, past};
 
@@ -29,8 +29,9 @@ struct Refusal(StatusCode, String);
 struct Operator(Caller);
 
 #[derive(Deserialize)]
-struct Last {
+struct Page {
     last: Option<usize>,
+    before: Option<usize>,
 }
 
 #[derive(Deserialize)]
@@ -77,8 +78,8 @@ async fn acknowledge(
     Ok(alarms(State(shared), operator).await)
 }
 
-async fn events(State(shared): Historian, _: Operator, Query(Last { last }): Query<Last>) -> Json<Vec<Event>> {
-    Json(lock(&shared.book).events(last.unwrap_or(usize::MAX)))
+async fn events(State(shared): Historian, _: Operator, Query(page): Query<Page>) -> Answered<Vec<NumberedEvent>> {
+    Ok(Json(lock(&shared.book).events(page.last.unwrap_or(usize::MAX), page.before.unwrap_or(usize::MAX))?))
 }
 
 async fn why(

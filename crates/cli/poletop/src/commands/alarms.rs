@@ -1,6 +1,7 @@
 use std::process::ExitCode;
 
-use poletop_historian::api::{self, Acknowledge, Alarm, Event, Happening, Priority};
+use poletop_historian::api::{self, Acknowledge, Alarm, Event, Happening, MOST_EVENTS, NumberedEvent, Priority};
+use poletop_operator::Client;
 
 use crate::cluster::{Cluster, local_time};
 use crate::columns::align;
@@ -27,8 +28,8 @@ impl Alarms {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let client = self.cluster.client()?;
         if let Some(last) = self.log {
-            let events: Vec<Event> = client.ask_historian(&format!("/historian/events?last={last}"))?;
-            self.cluster.print(&events, |events| align(events.iter().map(event)))?;
+            let events = last_events(&client, last)?;
+            self.cluster.print(&events, |events| align(events.iter().map(|it| event(&it.event))))?;
             return Ok(ExitCode::SUCCESS);
         }
         let mut listed: api::Alarms = client.ask_historian("/historian/alarms")?;
@@ -39,6 +40,22 @@ impl Alarms {
         self.cluster.print(&listed, lines)?;
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn last_events(client: &Client, last: usize) -> anyhow::Result<Vec<NumberedEvent>> {
+    let mut events: Vec<NumberedEvent> = Vec::new();
+    while events.len() < last {
+        let (wanted, before) =
+            (MOST_EVENTS.min(last - events.len()), events.first().map_or(usize::MAX, |it| it.number));
+        let page: Vec<NumberedEvent> =
+            client.ask_historian(&format!("/historian/events?last={wanted}&before={before}"))?;
+        let is_the_first = page.len() < wanted;
+        events.splice(..0, page);
+        if is_the_first {
+            break;
+        }
+    }
+    Ok(events)
 }
 
 fn lines(listed: &api::Alarms) -> Vec<String> {

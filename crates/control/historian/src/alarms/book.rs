@@ -3,57 +3,47 @@
 //! An alarm is listed from when it is raised until it has both cleared and been acknowledged, in either order. So one
 //! that came and went in the night is still there in the morning.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::fs::{File, OpenOptions};
-use std::io::{BufRead, BufReader, Write};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use itertools::Itertools;
 
 use super::Findings;
-use crate::api::{Acknowledge, Alarm, Condition, Event, Happening};
-use crate::store::checked;
-
-/// The log itself keeps them all.
-const EVENTS_IN_MEMORY: usize = 10_000;
+use super::log::Log;
+use crate::api::{Acknowledge, Alarm, Condition, Event, Happening, MOST_EVENTS, NumberedEvent};
 
 type Key = Vec<String>;
 
 pub struct Book {
-    log: File,
-    /// How much of the log is whole lines.
-    length: u64,
-    /// Events that could not be written yet, as lines. They go before the next.
-    unwritten: Vec<u8>,
-    listed: BTreeMap<Key, Alarm>,
+    log: Log,
+    alarms: Alarms,
     /// Conditions that have not yet lasted long enough: when each was first seen, and when it will have.
     pending: BTreeMap<Key, (i64, i64)>,
     /// Alarms that are active only because a reading is lost. If one is seen while that is so, it has another cause, and
     /// is raised again.
     held: BTreeSet<Key>,
-    last_id: u64,
-    recent: VecDeque<Event>,
     /// Whether a line of the log could not be read.
     pub is_damaged: bool,
 }
 
+/// What the log adds up to.
+#[derive(Default)]
+struct Alarms {
+    listed: BTreeMap<Key, Alarm>,
+    /// For every alarm that there has been, by its id: the numbers of its events since it was last raised.
+    events: BTreeMap<u64, Vec<usize>>,
+    last_id: u64,
+}
+
 impl Book {
     pub fn open(path: &Path) -> Result<Book> {
-        let log = OpenOptions::new().create(true).read(true).append(true).open(path)?;
-        path.parent().filter(|it| it.is_dir()).map(|folder| File::open(folder)?.sync_all()).transpose()?;
-        let (mut lines, mut line) = (BufReader::new(log.try_clone()?), Vec::new());
-        let (length, unwritten, listed, pending, held, last_id, recent, is_damaged) = Default::default();
-        let mut book = Book { log, length, unwritten, listed, pending, held, last_id, recent, is_damaged };
-        // A last line with no end was being written at a crash, and nobody was told that it was saved.
-        while lines.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
-            match checked::decode(&line) {
-                Some(event) => book.apply(with_todays_key(event)),
-                None => book.is_damaged = true,
-            }
-            book.length += std::mem::take(&mut line).len() as u64;
-        }
-        Ok(book)
+        let (mut alarms, mut is_damaged) = (Alarms::default(), false);
+        let log = Log::open(path, |number, event| match event {
+            Some(event) => alarms.apply(number, &event),
+            None => is_damaged = true,
+        })?;
+        Ok(Book { log, alarms, pending: BTreeMap::new(), held: BTreeSet::new(), is_damaged })
     }
 
     /// Raises and clears. If the log cannot be written the list changes all the same, since a full disk must hide nothing.
@@ -68,7 +58,7 @@ impl Book {
             note: None,
         };
         let mut events = Vec::new();
-        for (key, alarm) in self.listed.iter_mut().filter(|(_, alarm)| alarm.cleared_ms.is_none()) {
+        for (key, alarm) in self.alarms.listed.iter_mut().filter(|(_, alarm)| alarm.cleared_ms.is_none()) {
             let is_present = present.contains_key(key);
             alarm.is_unseen = !is_present && findings.is_unknown(alarm);
             if alarm.is_unseen && findings.has_lost_a_reading(alarm) {
@@ -83,7 +73,7 @@ impl Book {
         // If the calendar has been put back, the wait begins again.
         self.pending.retain(|key, (since, _)| present.contains_key(key) && *since <= now_ms);
         for (&key, (condition, lasting_ms)) in &present {
-            let listed = self.listed.get_mut(key);
+            let listed = self.alarms.listed.get_mut(key);
             let id = listed.as_ref().map(|alarm| alarm.id);
             if let Some(active) = listed.filter(|alarm| alarm.cleared_ms.is_none() && !self.held.contains(key)) {
                 // One that has grown worse must be looked at again.
@@ -94,21 +84,21 @@ impl Book {
             } else if self.pending.entry(key.clone()).or_insert((now_ms, now_ms + lasting_ms)).1 <= now_ms {
                 self.pending.remove(key);
                 self.held.remove(key);
-                self.last_id += u64::from(id.is_none());
-                events.push(event(Happening::Raised, id.unwrap_or(self.last_id), condition));
+                self.alarms.last_id += u64::from(id.is_none());
+                events.push(event(Happening::Raised, id.unwrap_or(self.alarms.last_id), condition));
             }
         }
         for event in events {
             tracing::info!("alarm {} {:?}: {:?}", event.id, event.event, event.condition.message);
-            self.unwritten.extend(line(&event));
-            self.apply(event);
+            self.alarms.apply(self.log.next(), &event);
+            self.log.add(&event);
         }
-        self.write(&[])
+        self.log.sync()
     }
 
     /// Now, or later if the calendar has been put back since an active alarm was raised.
     pub fn after_every_active_alarm(&self, now_ms: i64) -> i64 {
-        let active = self.listed.values().filter(|alarm| alarm.cleared_ms.is_none());
+        let active = self.alarms.listed.values().filter(|alarm| alarm.cleared_ms.is_none());
         active.map(|alarm| alarm.active_since_ms.saturating_add(1)).fold(now_ms, i64::max)
     }
 
@@ -117,24 +107,37 @@ impl Book {
         self.pending.values().filter(|(since, _)| *since == first_seen_ms).map(|&(_, due)| due).min()
     }
 
-    /// It counts only once it is synced. Repeating it does no harm.
+    /// It counts only once it is synced. Repeating it does no harm. If another was first, a note is logged all the same, even
+    /// though the alarm may no longer be listed.
     pub fn acknowledge(&mut self, now_ms: i64, operator: &str, Acknowledge { ids, note }: &Acknowledge) -> Result<()> {
-        for &id in ids {
-            ensure!((1..=self.last_id).contains(&id), "there is no alarm {id}");
+        let listed = BTreeMap::from_iter(self.alarms.listed.values().map(|alarm| (alarm.id, alarm)));
+        let mut events = Vec::new();
+        for &id in ids.iter().sorted().dedup() {
+            let numbers = self.alarms.events.get(&id).with_context(|| format!("there is no alarm {id}"))?;
+            let condition = match listed.get(&id) {
+                Some(alarm) if alarm.acknowledged_by.is_none() => alarm.condition.clone(),
+                _ if note.is_none() => continue,
+                _ => {
+                    let earlier: Vec<_> =
+                        numbers.iter().map(|&it| self.log.read(it..it + 1)).flatten_ok().try_collect()?;
+                    if earlier.iter().any(|it| it.event.operator.as_deref() == Some(operator) && it.event.note == *note)
+                    {
+                        continue;
+                    }
+                    earlier
+                        .last()
+                        .with_context(|| format!("the events of alarm {id} are damaged"))?
+                        .event
+                        .condition
+                        .clone()
+                }
+            };
+            let (event, operator) = (Happening::Acknowledged, Some(operator.to_owned()));
+            events.push(Event { time_ms: now_ms, event, id, condition, operator, note: note.clone() });
         }
-        let ids = BTreeSet::from_iter(ids);
-        let wanted = self.listed.values().filter(|alarm| alarm.acknowledged_by.is_none() && ids.contains(&alarm.id));
-        let event = |alarm: &Alarm| Event {
-            time_ms: now_ms,
-            event: Happening::Acknowledged,
-            id: alarm.id,
-            condition: alarm.condition.clone(),
-            operator: Some(operator.to_owned()),
-            note: note.clone(),
-        };
-        let events = wanted.map(event).collect_vec();
-        self.write(&events.iter().flat_map(line).collect_vec())?;
-        events.into_iter().for_each(|event| self.apply(event));
+        let first = self.log.next();
+        self.log.add_synced(&events)?;
+        (first..).zip(&events).for_each(|(number, event)| self.alarms.apply(number, event));
         Ok(())
     }
 
@@ -143,16 +146,31 @@ impl Book {
         let rank = |it: &Alarm| {
             (it.acknowledged_by.is_some(), it.cleared_ms.is_some(), it.condition.priority, -it.raised_ms, it.id)
         };
-        self.listed.values().cloned().sorted_by_key(rank).collect()
+        self.alarms.listed.values().cloned().sorted_by_key(rank).collect()
     }
 
-    pub fn events(&self, last: usize) -> Vec<Event> {
-        self.recent.range(self.recent.len().saturating_sub(last)..).cloned().collect()
+    /// The `last` so many whose numbers are below `before`, oldest first, and never more than [`MOST_EVENTS`].
+    pub fn events(&self, last: usize, before: usize) -> Result<Vec<NumberedEvent>> {
+        let (last, mut end, mut events) = (last.min(MOST_EVENTS), before.clamp(1, self.log.next()), Vec::new());
+        // Damaged lines must not make a page short, since that means that there are no more.
+        while events.len() < last && end > 1 {
+            let start = end.saturating_sub(last - events.len()).max(1);
+            events.splice(..0, self.log.read(start..end)?);
+            end = start;
+        }
+        Ok(events)
     }
+}
 
-    fn apply(&mut self, event: Event) {
-        let Event { time_ms, id, condition, .. } = &event;
+impl Alarms {
+    fn apply(&mut self, number: usize, event: &Event) {
+        let Event { time_ms, id, condition, .. } = event;
         self.last_id = self.last_id.max(*id);
+        let numbers = self.events.entry(*id).or_default();
+        if event.event == Happening::Raised {
+            numbers.clear();
+        }
+        numbers.push(number);
         match (event.event, self.listed.get_mut(&condition.key)) {
             // With no alarm to clear, the line that raised it was damaged.
             (Happening::Raised, known) | (Happening::Cleared, known @ None) => {
@@ -173,40 +191,14 @@ impl Book {
                 self.listed.insert(alarm.condition.key.clone(), alarm);
             }
             (Happening::Cleared, Some(alarm)) => alarm.cleared_ms = Some(*time_ms),
-            (Happening::Acknowledged, Some(alarm)) => alarm.acknowledged_by.clone_from(&event.operator),
-            (Happening::Acknowledged, None) => {}
+            // A late note may be of an earlier alarm with the same key.
+            (Happening::Acknowledged, Some(alarm)) if alarm.id == *id && alarm.acknowledged_by.is_none() => {
+                alarm.acknowledged_by.clone_from(&event.operator);
+            }
+            (Happening::Acknowledged, _) => {}
         }
         if self.listed.get(&condition.key).is_some_and(|it| it.cleared_ms.is_some() && it.acknowledged_by.is_some()) {
             self.listed.remove(&condition.key);
         }
-        if self.recent.len() == EVENTS_IN_MEMORY {
-            self.recent.pop_front();
-        }
-        self.recent.push_back(event);
     }
-
-    /// Writes what is waiting and then `more`. Whatever a failed write left behind is cut off first.
-    fn write(&mut self, more: &[u8]) -> Result<()> {
-        let lines = [&self.unwritten, more].concat();
-        if !lines.is_empty() {
-            let written = self.log.set_len(self.length).and_then(|()| self.log.write_all(&lines));
-            written.and_then(|()| self.log.sync_data()).context("cannot write the event log")?;
-            (self.length, self.unwritten) = (self.length + lines.len() as u64, Vec::new());
-        }
-        Ok(())
-    }
-}
-
-/// Earlier builds had a gateway's site in its key.
-fn with_todays_key(mut event: Event) -> Event {
-    if matches!(&event.condition.key[..], [kind, _, _] if kind == "gateway") {
-        event.condition.key.remove(1);
-    }
-    event
-}
-
-fn line(event: &Event) -> Vec<u8> {
-    let mut line = checked::encode(event).expect("an event always encodes");
-    line.push(b'\n');
-    line
 }

@@ -2,6 +2,7 @@
 
 mod book;
 mod conditions;
+mod log;
 mod unread;
 
 pub use book::Book;
