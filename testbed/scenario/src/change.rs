@@ -15,12 +15,13 @@ impl From<Request> for Change {
                 Change::deploy(Some(ProgramText { name: program.name, text: program.text }), grid.as_ref())
                     .insisting(true)
                     .leaving(leave)
+                    .shelving_all()
             }
             Request::Put { relation, row } => Change::Put { relation, row, for_s: None },
             Request::PutFile { relation, file } => {
                 Change::PutFile { name: format!("{relation}.csv"), relation, text: file.text().to_owned(), for_s: None }
             }
-            Request::Delete { relation, row } => Change::Delete { relation, row },
+            Request::Delete { relation, row } => Change::delete(relation, row),
         }
     }
 }

@@ -34,6 +34,20 @@ pub struct Guard<'a> {
     pub is_quiet: bool,
 }
 
+impl Review {
+    /// Binds the change to what was shown, since a question may stand for hours before it is answered. A revision that the
+    /// operator named stays.
+    pub fn bind(&self, change: Change, based_on: Option<u64>, yes: bool) -> Change {
+        let shown = self.preview.as_ref().filter(|preview| preview.not_current.is_none());
+        let change = change.based_on(based_on.or(shown.map(|preview| preview.replaces.unwrap_or(0))));
+        match shown {
+            Some(preview) if !yes => change.shelving(preview.shelved.clone()),
+            _ if yes => change.shelving_all(),
+            _ => change,
+        }
+    }
+}
+
 impl Guard<'_> {
     pub fn review(&self, change: &Change) -> Review {
         // The keepers will refuse it, or will only say again what became of it.
@@ -53,6 +67,7 @@ impl Guard<'_> {
         let doubt = match &found {
             // Such a keeper may take this for the first deploy, or compare it with a program that is no longer in force.
             Ok(Preview { not_current: Some(why), .. }) => Some(format!("Its effect is not known: {why}.")),
+            Ok(preview) if !preview.undone.is_empty() => Some("It would undo what operators have saved.".to_owned()),
             Ok(preview) => preview.is_large.then(|| "Its effect is large.".to_owned()),
             Err(error) => Some(format!("Its effect could not be worked out: {error}")),
         };
@@ -63,7 +78,7 @@ impl Guard<'_> {
             preview.iter().flat_map(lines).chain(said).for_each(|line| eprintln!("{}", printable(&line)));
         }
         let objection = match doubt {
-            Some(_) if asks => self.ask(preview.as_ref()).err().map(str::to_owned),
+            Some(_) if asks => (!ask()).then(|| "It was not confirmed.".to_owned()),
             Some(doubt) if !self.yes => Some(format!("{doubt}\nTo go ahead, repeat it with --yes.")),
             _ => None,
         };
@@ -75,20 +90,12 @@ impl Guard<'_> {
         let records = self.client.history(Some(RECENT_RECORDS)).map(|history| history.records).unwrap_or_default();
         records.iter().any(|record| record.request_id().as_deref() == Some(id))
     }
+}
 
-    fn ask(&self, preview: Option<&Preview>) -> Result<(), &'static str> {
-        eprint!("Go ahead? [y/N] ");
-        let answer = io::stdin().lines().next().and_then(Result::ok).unwrap_or_default();
-        if !["y", "yes"].contains(&answer.trim().to_lowercase().as_str()) {
-            return Err("It was not confirmed.");
-        }
-        // The question may have stood for hours, and a bare `rollback` would by now undo some other deploy.
-        let in_force = self.client.status().ok().and_then(|status| status.program).map(|it| it.revision);
-        match preview.and_then(|preview| preview.replaces).zip(in_force) {
-            Some((shown, now)) if shown != now => Err("Another deploy was saved meanwhile, so look again."),
-            _ => Ok(()),
-        }
-    }
+fn ask() -> bool {
+    eprint!("Go ahead? [y/N] ");
+    let answer = io::stdin().lines().next().and_then(Result::ok).unwrap_or_default();
+    ["y", "yes"].contains(&answer.trim().to_lowercase().as_str())
 }
 
 /// Nothing for a first deploy, or for one that the keepers are about to refuse in their own words.

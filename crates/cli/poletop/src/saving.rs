@@ -41,13 +41,18 @@ pub struct FactRow {
 #[derive(clap::Args)]
 #[command(next_help_heading = HEADING)]
 pub struct Consent {
-    /// Go ahead without asking, even if its effect on the setpoints is large or cannot be worked out
+    /// Go ahead without asking, even if its effect on the setpoints is large or cannot be worked out, or if it leaves
+    /// saved facts without effect
     #[arg(long, short)]
     yes: bool,
     /// What becomes of an output that this drops: a number or a column of its devices' table to hold it at, or
     /// `unwritten` to let it stay at its fail-safe. `unwritten` also accepts an output that some driver cannot write
     #[arg(long, value_name = "OUTPUT=VALUE", value_parser = output_and_value)]
     leave: Vec<(String, String)>,
+    /// The revision that this was made from. It is refused if a program or a grid model has been deployed since
+    /// [default: the one that its preview shows]
+    #[arg(long, value_name = "REVISION")]
+    based_on: Option<u64>,
 }
 
 fn output_and_value(text: &str) -> Result<(String, String), &'static str> {
@@ -79,10 +84,10 @@ impl Saving {
     /// Shows what a deploy, a rollback or a promotion would do, and asks if that is much. Gives the change to save.
     /// If it is not confirmed, saving it will send nothing, and will say why.
     pub fn guard(&mut self, change: Change, consent: Consent) -> anyhow::Result<Change> {
-        let (change, client) = (change.leaving(by_name(consent.leave)?), self.client()?);
+        let (change, client) = (change.leaving(by_name(consent.leave)?).based_on(consent.based_on), self.client()?);
         let guard = Guard { client: &client, id: self.id.as_deref(), yes: consent.yes, is_quiet: self.cluster.json };
         self.review = guard.review(&change);
-        Ok(change)
+        Ok(self.review.bind(change, consent.based_on, consent.yes))
     }
 
     pub fn save(self, change: Change) -> anyhow::Result<ExitCode> {

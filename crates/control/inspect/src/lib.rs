@@ -13,6 +13,7 @@ mod periods;
 mod post;
 mod preview;
 mod readings;
+mod released;
 mod rows;
 mod scope;
 mod selection;

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use imara_diff::{Algorithm, BasicLineDiffPrinter, Diff, InternedInput, UnifiedDiffConfig};
 use itertools::Itertools;
-use poletop_keeper::{Change, ProgramText, Snapshot};
+use poletop_keeper::{Change, ProgramText, Shelved, Snapshot};
 use poletop_language::{Grid, counted};
 
 use crate::api::{Computed, Effect, Preview, Source};
+use crate::released::released;
 use crate::shadow::{Compared, largest_differences, missing};
 use crate::world::Prepared;
 use crate::{Error, Inspector};
@@ -23,7 +24,8 @@ impl Inspector {
     pub fn preview(&self, snapshot: &Snapshot, change: Change) -> Result<Preview, Error> {
         let Some((replaces, in_force)) = snapshot.deploys().last() else { return Ok(Preview::default()) };
         let replaces = Some(replaces.0);
-        let proposed = snapshot.after(change).and_then(|after| {
+        let is_promotion = matches!(change, Change::Promote { .. });
+        let proposed = snapshot.after(change.shelving_all()).and_then(|after| {
             let (program, grid) = after.in_force()?;
             Ok((Prepared::on(program, &grid)?, grid, after))
         });
@@ -38,6 +40,15 @@ impl Inspector {
             grid_files: if after.has_the_model_of(snapshot) { Vec::new() } else { changed_files(&world.grid, &grid) },
             ..Preview::default()
         };
+        for Shelved { fact, what } in after.shelved_since(snapshot) {
+            preview.shelved.push(fact);
+            preview.undoes(what + ".");
+        }
+        if let Some(revision) = snapshot.program_changed_after_the_shadow().filter(|_| is_promotion) {
+            preview.undoes(format!(
+                "It would replace the program of revision {revision}, which is newer than the shadow."
+            ));
+        }
         if snapshot.has_lost_changes {
             preview.summary.push("The keepers have lost saved changes, so they do not know what is in force.".into());
         }
@@ -56,6 +67,12 @@ impl Inspector {
         for (output, pairs) in &pairs.iter().chunk_by(|((output, _), _)| output) {
             let unit = [&next, &world.in_force].into_iter().find_map(|it| unit_of(it, output)).unwrap_or_default();
             preview.outputs.push(Effect { output: output.clone(), unit, ..effect(pairs.map(|(_, pair)| *pair)) });
+        }
+        if preview.shelved.is_empty()
+            && let Some(sentence) =
+                released([snapshot, &after], &pairs, [(&world.in_force, &live[0]), (&next, &live[1])])
+        {
+            preview.undoes(sentence);
         }
         preview.is_large |= preview.outputs.iter().any(|effect| effect.is_large);
         preview.summary.extend(preview.outputs.iter().map(sentence));
@@ -78,6 +95,14 @@ impl Inspector {
         }
         preview.differences = largest_differences(pairs, LISTED);
         Ok(preview)
+    }
+}
+
+impl Preview {
+    fn undoes(&mut self, sentence: String) {
+        self.summary.push(sentence.clone());
+        self.undone.push(sentence);
+        self.is_large = true;
     }
 }
 

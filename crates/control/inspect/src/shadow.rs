@@ -127,10 +127,10 @@ fn setpoints_resting_on(reference: &Reference, readings: &[(RelationId, &str)]) 
 type Setpoints = BTreeMap<(String, String), Option<Computed>>;
 
 /// What a program would set at once, and after its states' first step.
-struct Outlook([Setpoints; 2]);
+pub struct Outlook([Setpoints; 2]);
 
 impl Outlook {
-    fn of(reference: &Reference, readings: Readings) -> Outlook {
+    pub fn of(reference: &Reference, readings: Readings) -> Outlook {
         let now = reference.evaluate(&readings);
         let has_states = reference.program().relations.iter().any(|it| it.is_state());
         let next = has_states.then(|| reference.evaluate(&after_one_step(reference, &now, readings)));
@@ -154,7 +154,7 @@ fn setpoints(reference: &Reference, run: &Run) -> Setpoints {
 }
 
 /// Compares each setpoint at whichever of the two moments the programs differ more.
-fn pair_up(outlooks: [Outlook; 2]) -> Pairs {
+pub fn pair_up(outlooks: [Outlook; 2]) -> Pairs {
     let gap = |pair: [Option<Computed>; 2]| match pair {
         [Some(old), Some(new)] if old.source == new.source => (new.value - old.value).abs(),
         [None, None] => 0.0,

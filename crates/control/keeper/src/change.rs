@@ -5,6 +5,7 @@ use std::fmt;
 
 use poletop_language::leave::{ALL_OTHERS, Leave};
 use poletop_language::{Grid, MAX_PROGRAM_BYTES, NamedRow};
+use poletop_plan::Revision;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -46,13 +47,19 @@ pub enum Change {
         #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
         #[schema(value_type = BTreeMap<String, String>)]
         leave: Leave,
+        /// The revision that it was made from. It is refused if a program or a grid model has been deployed since.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        based_on: Option<u64>,
+        /// The facts whose rows it may leave without effect. The name `*` stands for all.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        shelve: Vec<String>,
     },
-    /// Adds a row to a fact, or replaces the row with its key.
+    /// Puts a row in force, over any others with its key. One that has no lifetime replaces the others that have none.
     Put {
         relation: String,
         #[schema(value_type = BTreeMap<String, String>)]
         row: NamedRow,
-        /// After this many seconds the row ends by itself, and any lasting row that it covered is back.
+        /// After this many seconds the row ends by itself, and the row that it covered is back.
         for_s: Option<u32>,
     },
     /// Puts every row of a CSV file as one revision, or none of them.
@@ -65,10 +72,17 @@ pub enum Change {
         /// After this many seconds all the rows end together.
         for_s: Option<u32>,
     },
+    /// Ends the row in force that has this key. The row that it covered, if any, is back.
     Delete {
         relation: String,
         #[schema(value_type = BTreeMap<String, String>)]
         row: NamedRow,
+        /// Ends instead the row that this revision put, or with 0 the grid model's. It is refused if that row is gone.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        revision: Option<u64>,
+        /// Ends every row that has this key, in force or covered.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        all: bool,
     },
     /// Deploys again the program and grid model of a revision: by default, those before the last deploy.
     Rollback {
@@ -77,6 +91,12 @@ pub enum Change {
         #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
         #[schema(value_type = BTreeMap<String, String>)]
         leave: Leave,
+        /// As for a deploy.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        based_on: Option<u64>,
+        /// As for a deploy.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        shelve: Vec<String>,
     },
     /// Checks and stores a program without running it.
     Shadow { program: ProgramText },
@@ -91,6 +111,12 @@ pub enum Change {
         #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
         #[schema(value_type = BTreeMap<String, String>)]
         leave: Leave,
+        /// As for a deploy.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        based_on: Option<u64>,
+        /// As for a deploy.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        shelve: Vec<String>,
     },
     /// Forgets the shadow program.
     Drop,
@@ -105,6 +131,13 @@ pub enum Change {
         /// Each as `table/id`.
         devices: Vec<String>,
     },
+}
+
+/// What a deploy, a rollback and a promotion all say.
+pub(crate) struct Terms {
+    pub leave: Leave,
+    pub based_on: Option<Revision>,
+    pub shelve: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -127,11 +160,45 @@ impl Request {
 impl Change {
     pub fn deploy(program: Option<ProgramText>, grid: Option<&Grid>) -> Change {
         let files = |grid: &Grid| grid.sheets.iter().map(|(name, sheet)| (name.clone(), sheet.text().into())).collect();
-        Change::Deploy { program, grid: grid.map(files), insist: false, leave: Leave::new() }
+        let (insist, leave, based_on, shelve) = (false, Leave::new(), None, Vec::new());
+        Change::Deploy { program, grid: grid.map(files), insist, leave, based_on, shelve }
     }
 
     pub fn rollback(to: Option<u64>) -> Change {
-        Change::Rollback { to, leave: Leave::new() }
+        Change::Rollback { to, leave: Leave::new(), based_on: None, shelve: Vec::new() }
+    }
+
+    pub fn promote(fingerprint: String) -> Change {
+        Change::Promote { fingerprint, insist: false, leave: Leave::new(), based_on: None, shelve: Vec::new() }
+    }
+
+    /// Of the row in force.
+    pub fn delete(relation: String, row: NamedRow) -> Change {
+        Change::Delete { relation, row, revision: None, all: false }
+    }
+
+    /// Says which revision a deploy, a rollback or a promotion was made from. Other changes stay as they are.
+    pub fn based_on(mut self, revision: Option<u64>) -> Change {
+        if let Change::Deploy { based_on, .. } | Change::Rollback { based_on, .. } | Change::Promote { based_on, .. } =
+            &mut self
+        {
+            *based_on = revision;
+        }
+        self
+    }
+
+    /// Lets a deploy, a rollback or a promotion leave the rows of these facts without effect.
+    pub fn shelving(mut self, facts: Vec<String>) -> Change {
+        if let Change::Deploy { shelve, .. } | Change::Rollback { shelve, .. } | Change::Promote { shelve, .. } =
+            &mut self
+        {
+            *shelve = facts;
+        }
+        self
+    }
+
+    pub fn shelving_all(self) -> Change {
+        self.shelving(vec![ALL_OTHERS.to_owned()])
     }
 
     /// Makes a deploy or a promotion insist, or not. Other changes stay as they are.
@@ -152,10 +219,12 @@ impl Change {
     }
 
     /// `None` for a change that cannot put another program in force.
-    pub(crate) fn leave(&self) -> Option<&Leave> {
+    pub(crate) fn terms(&self) -> Option<Terms> {
         match self {
-            Change::Deploy { leave, .. } | Change::Rollback { leave, .. } | Change::Promote { leave, .. } => {
-                Some(leave)
+            Change::Deploy { leave, based_on, shelve, .. }
+            | Change::Rollback { leave, based_on, shelve, .. }
+            | Change::Promote { leave, based_on, shelve, .. } => {
+                Some(Terms { leave: leave.clone(), based_on: based_on.map(Revision), shelve: shelve.clone() })
             }
             _ => None,
         }
@@ -194,13 +263,25 @@ impl Change {
         program.text.get(..FINGERPRINT_DIGITS).map(str::to_owned)
     }
 
+    /// Whether two statements ask for the same under one id. `based_on` and `shelve` only say whether a change may be saved,
+    /// and the command line takes them from a preview, so a command that is repeated may have others.
+    pub fn is_repeated(statement: &str, again: &str) -> bool {
+        let request = |statement| {
+            let (id, change) = serde_json::from_str::<(String, Change)>(statement).ok()?;
+            Some((id, change.based_on(None).shelving(Vec::new())))
+        };
+        statement == again || request(statement).is_some_and(|first| Some(first) == request(again))
+    }
+
     /// What the operator signs: the id and the change as compact JSON, with each file's BLAKE3 hash in place of its
     /// text. So the history can be checked long after the files are gone.
     pub fn statement(&self, id: &str) -> String {
         let hash = |text: &str| blake3::hash(text.as_bytes()).to_string();
         let digest = |program: &ProgramText| ProgramText { name: program.name.clone(), text: hash(&program.text) };
         let change = match self {
-            Change::Deploy { program, grid, insist, leave } => Change::Deploy {
+            Change::Deploy { program, grid, insist, leave, based_on, shelve } => Change::Deploy {
+                based_on: *based_on,
+                shelve: shelve.clone(),
                 leave: leave.clone(),
                 insist: *insist,
                 program: program.as_ref().map(digest),
@@ -233,7 +314,15 @@ impl Change {
             Change::Put { relation, row, for_s: Some(s) } => write!(f, "put {} for {s} s", spell(relation, row)),
             Change::PutFile { relation, name, for_s: None, .. } => write!(f, "put {relation} from {name}"),
             Change::PutFile { relation, name, for_s: Some(s), .. } => write!(f, "put {relation} from {name} for {s} s"),
-            Change::Delete { relation, row } => write!(f, "delete {}", spell(relation, row)),
+            Change::Delete { relation, row, revision, all } => {
+                write!(f, "delete {}", spell(relation, row))?;
+                match revision {
+                    Some(0) => write!(f, " of the grid model"),
+                    Some(revision) => write!(f, " of revision {revision}"),
+                    None if *all => write!(f, " with all that it covers"),
+                    None => Ok(()),
+                }
+            }
             Change::Rollback { to: None, .. } => write!(f, "roll back the last deploy"),
             Change::Rollback { to: Some(revision), .. } => write!(f, "roll back to revision {revision}"),
             Change::Shadow { program } => write!(f, "shadow {}", program.name),
@@ -244,7 +333,7 @@ impl Change {
             Change::RevokeOperator { operator } => write!(f, "revoke the operator {operator}"),
             Change::Release { devices } => write!(f, "release {}", devices.join(", ")),
         }?;
-        let mut named = self.leave().into_iter().flatten().filter(|(output, _)| *output != ALL_OTHERS);
+        let mut named = self.terms().into_iter().flat_map(|it| it.leave).filter(|(output, _)| output != ALL_OTHERS);
         named.try_for_each(|(output, how)| write!(f, ", leaving {output}={how}"))
     }
 }

@@ -44,7 +44,7 @@ pub use disk::{DISK_FORMAT, has_request};
 pub use driver::{Action, Administrator, Answer, Config, Seal, Signer, Ticket, Unavailable};
 pub use drivers::cannot_write;
 pub use formats::{Migrated, migrate};
-pub use job::{Compiled, Job, Transfer, Work, check_central_run};
+pub use job::{Compiled, Job, Shelved, Transfer, Work, check_central_run};
 pub use ledger::{DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
 pub use poletop_compiler::Planner;
 use poletop_controller::Instant;

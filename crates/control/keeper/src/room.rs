@@ -44,8 +44,8 @@ impl Keeper {
     /// Why too few keepers could be sent the edit, or could be sent all that it leads to after a restart. An edit that may be
     /// what an emergency calls for is never too large, unless it adds a row.
     pub(crate) fn lack_of_room_for(&self, edit: &Edit) -> Option<String> {
-        let is_one_put = matches!(edit, Edit::Fact(fact) if fact.row.is_some());
-        if edit.is_rollback() || !(is_one_put || edit.is_deploy() || matches!(edit, Edit::Shadow(_) | Edit::Facts(_))) {
+        let is_one_put = matches!(edit, Edit::Put(rows) if rows.len() == 1);
+        if edit.is_rollback() || !(edit.is_deploy() || matches!(edit, Edit::Shadow(_) | Edit::Put(_))) {
             return None;
         }
         let ((spare, keeper), ahead) = (self.spare_at_a_majority(), self.ahead());

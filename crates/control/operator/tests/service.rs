@@ -368,6 +368,21 @@ fn clients_leave_a_keeper_that_is_cut_off_and_with_no_other_its_answers_say_so()
     eventually(|| watcher.model().is_ok() && watcher.deploys().is_ok());
 }
 
+/// This cluster has keepers alone, so each look at the grid waits seconds for sites that never answer.
+#[test]
+fn an_answer_is_not_current_if_its_keeper_was_cut_off_while_it_asked_the_grid() {
+    let cluster = Cluster::running();
+    let viewer = cluster.operator(Access::View);
+    let leader = first_answer(|| {
+        let leader = cluster.leader();
+        let answer = cluster.exchange_with(leader, &viewer, "GET /v1/deploys HTTP/1.1", "");
+        (answer.contains("curtail.rules") && !answer.contains("not_current")).then_some(leader)
+    });
+    *cluster.cut_off.lock().unwrap() = Some(NodeId::of(NAMES[leader]));
+    let answer = cluster.exchange_with(leader, &viewer, "GET /v1/devices HTTP/1.1", "");
+    assert!(answer.contains("presumed") && answer.contains("not_current"), "{answer:.300}");
+}
+
 #[test]
 fn after_a_loss_no_answer_passes_for_current_and_no_preview_for_harmless() {
     let cluster = Cluster::running();
@@ -430,7 +445,7 @@ fn an_old_id_is_not_applied_again_by_a_leader_whose_archive_is_lost_or_damaged()
         |nth: u64| (0..750).map(|it: u64| (nth + 101 * it).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_string()).collect();
     let long = |nth| [("feeder".into(), "f1".into()), ("pu".into(), digits(nth))].into();
     for nth in 0..100 {
-        let saved = client.change(Change::Delete { relation: "ceiling".into(), row: long(nth) });
+        let saved = client.change(Change::delete("ceiling".into(), long(nth)));
         assert!(matches!(saved, Outcome::Saved { .. }), "{saved:?}");
     }
     eventually(|| (0..3).all(|at| cluster.data(at).join("history.redb").exists()) && is_sound(&client));

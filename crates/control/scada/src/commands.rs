@@ -65,6 +65,19 @@ struct Last {
     received: Option<Instant>,
     /// `None` unless it was saved.
     saved: Option<Change>,
+    /// The revision of the row that the point last put.
+    own: Option<u64>,
+    /// The revision of the newest row that the point has put or deleted. An older one has come back from under that.
+    newest: u64,
+}
+
+/// The row in force that has a command's key.
+struct Found {
+    fact: FactRow,
+    /// Whether its other cells are the command's too.
+    agrees: bool,
+    /// The same, of the row that it covers.
+    next_agrees: bool,
 }
 
 impl Commands {
@@ -90,47 +103,110 @@ impl Commands {
             return Verdict::Refused;
         }
         last.received = Some(received);
-        // Many masters write every output on each scan. Each would be a revision, and a line of the history.
-        if last.saved.as_ref() == Some(&change) && self.is_in_force(&change, arrived + points.save_within / 2) {
-            return Verdict::Saved;
+        match change {
+            Change::Delete { .. } => self.turn_off(change, &mut last, master, deadline),
+            // Many masters write every output on each scan. Each would be a revision, and a line of the history.
+            _ if last.saved.as_ref() == Some(&change)
+                && self.is_in_force(&change, arrived + points.save_within / 2) =>
+            {
+                Verdict::Saved
+            }
+            _ => self.put(change, &mut last, master, deadline),
         }
-        last.saved = None;
+    }
+
+    /// Whether putting it again would change nothing. A row with a lifetime is always saved, since that renews it.
+    fn is_in_force(&self, change: &Change, deadline: Instant) -> bool {
+        let Change::Put { row, for_s: None, .. } = change else { return false };
+        let is_as_asked =
+            |Found { fact, agrees, .. }| agrees && fact.row.keys().eq(row.keys()) && fact.ends_in_s.is_none();
+        self.find(change, deadline).flatten().is_some_and(is_as_asked)
+    }
+
+    fn put(&self, change: Change, last: &mut Last, master: SocketAddr, deadline: Instant) -> Verdict {
+        let is_repeated = last.saved.take().as_ref() == Some(&change);
+        let revision = match self.save(&change, master, deadline) {
+            Ok(revision) => revision,
+            Err(verdict) => return verdict,
+        };
+        // A timed row only covers one with another value, and the master's earlier values must not come back.
+        if matches!(change, Change::Put { for_s: Some(_), .. })
+            && last.own.is_some()
+            && !is_repeated
+            && let Some(Some(Found { fact, .. })) = self.find(&change, deadline)
+            && let Some(FactRow { relation, row, revision, .. }) =
+                fact.covers.into_iter().find(|it| it.revision == last.own)
+        {
+            self.save(&Change::Delete { relation, row, revision, all: false }, master, deadline).ok();
+        }
+        (last.saved, last.own, last.newest) = (Some(change), Some(revision), revision);
+        Verdict::Saved
+    }
+
+    /// It ends the row in force and no other, and is confirmed only if the point is then off.
+    fn turn_off(&self, mut change: Change, last: &mut Last, master: SocketAddr, deadline: Instant) -> Verdict {
+        let asked = change.clone();
+        let refuse = |why: &str| {
+            tracing::warn!("{master}: {asked}: refused: {why}");
+            Verdict::Refused
+        };
+        match self.find(&change, deadline) {
+            None => return refuse("the facts cannot be read"),
+            Some(None) if last.saved.as_ref() == Some(&asked) => return Verdict::Saved,
+            Some(None) => {}
+            Some(Some(Found { fact, agrees, next_agrees })) => {
+                let shown = fact.revision.unwrap_or(0);
+                // A master that repeats an off on each scan must not go on to end the rows that come back.
+                match shown < last.newest && last.own != Some(shown) {
+                    true if agrees => return refuse("an earlier row is back, which only `poletop delete` ends"),
+                    true => return Verdict::Saved,
+                    false if next_agrees => return refuse("a row under this one would keep the point on"),
+                    false => last.newest = last.newest.max(shown),
+                }
+                if let Change::Delete { revision, .. } = &mut change {
+                    *revision = Some(shown);
+                }
+            }
+        }
+        let saved = self.save(&change, master, deadline);
+        last.saved = saved.is_ok().then_some(asked);
+        saved.err().unwrap_or(Verdict::Saved)
+    }
+
+    /// Gives its revision, or the verdict if it was not saved.
+    fn save(&self, change: &Change, master: SocketAddr, deadline: Instant) -> Result<u64, Verdict> {
         match self.keepers.save(change.clone(), deadline) {
             Outcome::Saved { revision, .. } => {
                 tracing::info!("{master}: {change}: saved as revision {revision}");
-                last.saved = Some(change);
-                Verdict::Saved
+                Ok(revision)
             }
             Outcome::Refused { reason } => {
                 tracing::warn!("{master}: {change}: refused: {}", printable(&reason));
-                Verdict::Refused
+                Err(Verdict::Refused)
             }
             Outcome::Unknown { id, reason } => {
                 tracing::warn!("{master}: {change}: may yet take effect, as request {id}: {}", printable(&reason));
-                Verdict::Unknown
+                Err(Verdict::Unknown)
             }
         }
     }
 
-    /// Whether saving it again would change nothing. A row with a lifetime is always saved, since that renews it.
-    fn is_in_force(&self, change: &Change, deadline: Instant) -> bool {
-        let (Change::Put { relation, row, for_s: None } | Change::Delete { relation, row }) = change else {
-            return false;
-        };
-        let Some((relation, facts)) = self.keepers.fact(relation, deadline) else { return false };
+    /// `None` if the facts cannot be read, and `Some(None)` if there is no such row.
+    fn find(&self, change: &Change, deadline: Instant) -> Option<Option<Found>> {
+        let (Change::Put { relation, row, .. } | Change::Delete { relation, row, .. }) = change else { return None };
+        let (relation, facts) = self.keepers.fact(relation, deadline)?;
         let agrees_in = |columns: &[Column], fact: &FactRow| {
             columns
                 .iter()
                 .all(|it| row.get(&it.name).zip(fact.row.get(&it.name)).is_none_or(|cells| are_equal(it, cells)))
         };
-        // A delete takes away the row with its key, whatever the other cells are.
-        let mut with_its_key = facts.iter().filter(|fact| agrees_in(&relation.columns[..relation.key_len], fact));
-        match change {
-            Change::Put { .. } => with_its_key.any(|fact| {
-                fact.row.keys().eq(row.keys()) && agrees_in(&relation.columns, fact) && fact.ends_in_s.is_none()
-            }),
-            _ => with_its_key.next().is_none(),
-        }
+        let fact = facts.into_iter().find(|fact| agrees_in(&relation.columns[..relation.key_len], fact));
+        let agrees = |fact: &FactRow| agrees_in(&relation.columns, fact);
+        Some(fact.map(|fact| Found {
+            agrees: agrees(&fact),
+            next_agrees: fact.covers.first().is_some_and(agrees),
+            fact,
+        }))
     }
 }
 
@@ -161,7 +237,7 @@ pub fn change_for(point: &Point, value: f32) -> Option<Change> {
     let (relation, mut row) = (point.relation.clone(), point.row.clone());
     match &point.column {
         Some(column) => drop(row.insert(column.clone(), number.to_string())),
-        None if number == 0.0 => return Some(Change::Delete { relation, row }),
+        None if number == 0.0 => return Some(Change::delete(relation, row)),
         None => {}
     }
     Some(Change::Put { relation, row, for_s: point.for_s })

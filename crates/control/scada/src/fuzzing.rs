@@ -19,8 +19,11 @@ impl Keepers for Agreeable {
         Outcome::Saved { revision: 2, warnings: String::new() }
     }
 
-    fn fact(&self, _: &str, _: Instant) -> Option<(Relation, Vec<FactRow>)> {
-        None
+    fn fact(&self, name: &str, _: Instant) -> Option<(Relation, Vec<FactRow>)> {
+        Some((
+            Relation { name: name.into(), kind: "fact".into(), live: false, columns: Vec::new(), key_len: 0 },
+            Vec::new(),
+        ))
     }
 }
 

@@ -8,6 +8,12 @@ use crate::saving::{FactRow, Saving};
 pub struct Delete {
     #[command(flatten)]
     row: FactRow,
+    /// End the row that this revision put, or with 0 the grid model's, even if another covers it [default: the row in force]
+    #[arg(long, value_name = "REVISION")]
+    revision: Option<u64>,
+    /// End every row with this key, so that none comes back
+    #[arg(long, conflicts_with = "revision")]
+    all: bool,
     #[command(flatten)]
     saving: Saving,
 }
@@ -15,6 +21,6 @@ pub struct Delete {
 impl Delete {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let (relation, row) = self.row.into_parts()?;
-        self.saving.save(Change::Delete { relation, row })
+        self.saving.save(Change::Delete { relation, row, revision: self.revision, all: self.all })
     }
 }

@@ -21,7 +21,7 @@ pub struct Deploy {
     #[arg(long, value_name = "DIR")]
     grid: Option<PathBuf>,
     /// Only store the program and show how its setpoints would differ, until `poletop promote` or `poletop drop`
-    #[arg(long, conflicts_with_all = ["grid", "leave"])]
+    #[arg(long, conflicts_with_all = ["grid", "leave", "based_on"])]
     shadow: bool,
     // Off by default, since such a plan may leave devices in fail-safe. It gets past a cost model that can be too
     // cautious, so give it once a run has shown that the boards cope. The gain was not measured. See
@@ -38,7 +38,7 @@ pub struct Deploy {
 impl Deploy {
     pub fn run(mut self) -> anyhow::Result<ExitCode> {
         let program = self.program.as_deref().map(read).transpose()?;
-        let grid = self.grid.as_deref().map(Grid::load).transpose()?;
+        let grid = self.grid.as_deref().map(crate::grid_folder::load).transpose()?;
         let grid = match grid.map(|grid| self.addressed(grid)).transpose() {
             Ok(grid) => grid,
             Err(error) => return self.saving.give_up(error),

@@ -34,7 +34,7 @@ impl Promote {
                 Err(error) => return self.saving.give_up(error),
             },
         };
-        let change = Change::Promote { fingerprint, insist: self.insist, leave: Default::default() };
+        let change = Change::promote(fingerprint).insisting(self.insist);
         let change = self.saving.guard(change, self.consent)?;
         self.saving.save(change)
     }

@@ -16,7 +16,7 @@ pub struct Put {
     /// Save every row of this CSV file as one change, or none. Its header names the fact's columns
     #[arg(long, value_name = "FILE", conflicts_with = "cells")]
     from: Option<PathBuf>,
-    /// End the row by itself after this long, as in 2h. Any lasting row with its key is then back
+    /// End the row by itself after this long, as in 2h. The row that it covered is then back
     #[arg(long = "for", value_name = "TIME", value_parser = span)]
     lifetime: Option<Duration>,
     #[command(flatten)]

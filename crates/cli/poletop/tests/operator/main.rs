@@ -4,6 +4,7 @@ mod cluster;
 mod costly_programs;
 mod long_life;
 mod mischief;
+mod undoing;
 mod upkeep;
 
 use cluster::{Cluster, PROGRAM};
@@ -25,8 +26,9 @@ fn an_operators_day() {
 
     assert_eq!(cluster.json("put cap pump=p1 kw=5"), json!({"outcome": "saved", "revision": 2, "warnings": ""}));
     cluster.says("put cap pump=p1 kw=3 --for 2h");
-    assert!(cluster.says("facts").contains("revision 3, ends in 1h"));
-    cluster.says("delete cap pump=p1");
+    let facts = cluster.says("facts");
+    assert!(facts.contains("revision 3, ends in 1h") && facts.contains("\n  covers cap kw=5 pump=p1"), "{facts}");
+    cluster.says("delete cap pump=p1 --all");
     assert_eq!(cluster.json("facts"), json!({"revision": 4, "facts": []}));
 
     cluster.says("deploy second.rules --shadow");

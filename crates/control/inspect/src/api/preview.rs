@@ -23,6 +23,12 @@ pub struct Preview {
     pub differences: Vec<Difference>,
     /// The effect in plain sentences, with what could not be seen.
     pub summary: Vec<String>,
+    /// The facts with rows that would lose their effect. The keepers refuse the change unless its `shelve` names them.
+    #[serde(default)]
+    pub shelved: Vec<String>,
+    /// What it would undo of the work of others, in plain sentences. Each is in `summary` too, and makes the effect large.
+    #[serde(default)]
+    pub undone: Vec<String>,
     /// Whether the effect is so large, or so much of it is not known, that a person should confirm it.
     pub is_large: bool,
 }

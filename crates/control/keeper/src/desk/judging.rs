@@ -125,8 +125,19 @@ impl Keeper {
     fn entry_for(&self, ticket: Ticket, request: Request) -> (Option<(Ticket, String)>, Record) {
         let Request { id, change, operator, signature } = request;
         let record =
-            Record { operator, signature, statement: change.statement(&id), ..self.record(change.to_string()) };
+            Record { operator, signature, statement: change.statement(&id), ..self.record(self.describe(&change)) };
         (Some((ticket, id)), record)
+    }
+
+    /// Which row a delete ends needs saying only if a key can have several.
+    fn describe(&self, change: &Change) -> String {
+        let has_layers = |name| self.ahead().content.facts.iter().any(|fact| fact.is_timed() && fact.relation == name);
+        match change {
+            Change::Delete { relation, row, .. } if !has_layers(relation.as_str()) => {
+                Change::delete(relation.clone(), row.clone()).to_string()
+            }
+            _ => change.to_string(),
+        }
     }
 
     /// It gets its revision when it is saved.

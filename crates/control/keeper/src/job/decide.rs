@@ -6,9 +6,13 @@ use std::time::Duration;
 use poletop_language::{Diagnostic, Diagnostics, Gateways, Grid, NamedRow, Program, Sheet};
 use poletop_plan::{Contact, Revision, SignedRevocation};
 
-use crate::ledger::facts::{declared_facts, key_of, spelt};
+use crate::change::Terms;
+use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, puts, spelt, stacks};
 use crate::ledger::{Content, Edit, Fact, GridModel};
 use crate::{Change, Request, spell};
+
+/// How a delete names the grid model's own row.
+const OF_THE_MODEL: Revision = Revision(0);
 
 pub struct Judge<'a> {
     pub content: &'a Content,
@@ -20,12 +24,29 @@ pub struct Judge<'a> {
 
 impl Judge<'_> {
     pub fn decide(&self, request: Request) -> Result<Edit, Diagnostics> {
-        let Some(leave) = request.change.leave().cloned() else { return self.edit_for(request) };
+        let Some(Terms { leave, based_on, shelve }) = request.change.terms() else { return self.edit_for(request) };
+        if let Some(base) = based_on {
+            self.check_base(base)?;
+        }
         let deploy = super::leaving::settle(self.content, self.edit_for(request)?, self.revision, &leave)?;
+        super::shelving::check(self.content, &deploy, self.revision, &shelve)?;
         super::moving::note_moves(self.content, deploy, self.revision)
     }
 
-    fn edit_for(&self, Request { id, change, signature, .. }: Request) -> Result<Edit, Diagnostics> {
+    /// A change that was made from an earlier program or grid model would undo what has been deployed since.
+    fn check_base(&self, base: Revision) -> Result<(), Diagnostics> {
+        if base >= self.revision {
+            return refuse(format!("this was made from revision {base}, and there is no such revision yet"));
+        }
+        let Some(newer) = self.content.deploys.last().filter(|deploy| deploy.revision > base) else { return Ok(()) };
+        let (name, revision) = (&newer.program.name, newer.revision);
+        let title = format!("this was made from revision {base}, and another deploy was saved meanwhile");
+        let help =
+            format!("{name} is in force since revision {revision}: see who deployed it in the history, and look again");
+        Err(Diagnostic::error(title).help(help).into())
+    }
+
+    fn edit_for(&self, Request { id, change, signature, operator: author }: Request) -> Result<Edit, Diagnostics> {
         let content = self.content;
         match change {
             Change::Deploy { program: None, grid: None, .. } => {
@@ -39,11 +60,22 @@ impl Judge<'_> {
                     (_, model) => Edit::Deploy { program, model: model.map(Arc::new) },
                 })
             }
-            Change::Put { relation, row, for_s } => self.put(relation, row, for_s),
-            Change::PutFile { relation, name, text, for_s } => {
-                self.put_file(&relation, &Sheet::parse(name, text)?, for_s)
+            Change::Put { relation, row, for_s } => {
+                let (program, model) = content.open()?;
+                model.put(&program, &relation, &row)?;
+                Ok(self.put(&program, &relation, vec![row], for_s, &author))
             }
-            Change::Delete { relation, row } => self.delete(relation, &row),
+            Change::PutFile { relation, name, text, for_s } => {
+                let file = Sheet::parse(name, text)?;
+                let (program, model) = content.open()?;
+                Ok(self.put(&program, &relation, model.rows_to_put(&program, &relation, &file)?, for_s, &author))
+            }
+            Change::Delete { revision: Some(_), all: true, .. } => {
+                refuse("name one row's revision, or all, but not both")
+            }
+            Change::Delete { relation, row, revision, all } => {
+                self.delete(relation, &row, revision.map(Revision), all, author)
+            }
             Change::Rollback { to, .. } => self.roll_back(to.map(Revision)),
             Change::Shadow { program } => Ok(Edit::Shadow(Some(Arc::new(program)))),
             Change::Promote { .. } | Change::Drop if content.shadow.is_none() => refuse("there is no shadow program"),
@@ -60,28 +92,28 @@ impl Judge<'_> {
         }
     }
 
-    fn put(&self, relation: String, row: NamedRow, for_s: Option<u32>) -> Result<Edit, Diagnostics> {
-        let (program, model) = self.content.open()?;
-        model.put(&program, &relation, &row)?;
-        Ok(Edit::Fact(self.fact(&program, &relation, row, for_s)))
-    }
-
-    fn put_file(&self, relation: &str, file: &Sheet, for_s: Option<u32>) -> Result<Edit, Diagnostics> {
-        let (program, model) = self.content.open()?;
-        let rows = model.rows_to_put(&program, relation, file)?;
-        Ok(Edit::Facts(rows.into_iter().map(|row| self.fact(&program, relation, row, for_s)).collect()))
-    }
-
-    /// A row that has been checked, as it will be saved.
-    fn fact(&self, program: &Program, relation: &str, row: NamedRow, for_s: Option<u32>) -> Arc<Fact> {
+    /// Of rows that have been checked.
+    fn put(&self, program: &Program, relation: &str, rows: Vec<NamedRow>, for_s: Option<u32>, author: &str) -> Edit {
         let declared = declared_facts(program).find(|fact| fact.name == relation);
-        let key = declared.map(|fact| key_of(fact, &row)).unwrap_or_default();
         let ends = for_s.map(|seconds| self.time.saturating_add(Duration::from_secs(seconds.into())));
-        Arc::new(Fact { revision: self.revision, relation: relation.to_owned(), key, row: Some(row), ends })
+        let fact = |row: NamedRow| {
+            let key = declared.map(|fact| key_of(fact, &row)).unwrap_or_default();
+            let (relation, operator) = (relation.to_owned(), author.to_owned());
+            Arc::new(Fact { revision: self.revision, relation, key, row: Some(row), ends, operator })
+        };
+        Edit::Put(rows.into_iter().map(fact).collect())
     }
 
-    /// It is remembered whether or not there is such a row now, since a rollback or a deploy may bring one.
-    fn delete(&self, relation: String, row: &NamedRow) -> Result<Edit, Diagnostics> {
+    /// A timed row ends by itself alone. Any other delete is remembered whether or not there is such a row now, since a
+    /// rollback or a deploy may bring one.
+    fn delete(
+        &self,
+        relation: String,
+        row: &NamedRow,
+        of: Option<Revision>,
+        all: bool,
+        operator: String,
+    ) -> Result<Edit, Diagnostics> {
         let (program, model) = self.content.open()?;
         let declared = declared_facts(&program).find(|fact| fact.name == relation);
         // A row that was put under an earlier program can still be taken back.
@@ -93,7 +125,25 @@ impl Judge<'_> {
                 declared.map(|fact| key_of(fact, row)).unwrap_or_default()
             }
         };
-        Ok(Edit::Fact(Arc::new(Fact { revision: self.revision, relation, key, row: None, ends: None })))
+        let stacks = puts(&relation, declared, &self.content.facts);
+        let layers = stacks.iter().flat_map(Stack::layers).filter_map(|layer| layer.put);
+        let mut layers = layers.filter(|put| put.has_one_of(&[&key].into()));
+        let is_gone = || refuse(format!("that row of `{}` has ended, or has been replaced", spell(&relation, &key)));
+        let meant = match of {
+            None => layers.max_by_key(|put| put.revision),
+            Some(OF_THE_MODEL) if layers.all(Fact::is_timed) => None,
+            Some(revision) => match layers.find(|put| put.revision == revision) {
+                None => return is_gone(),
+                found => found,
+            },
+        };
+        Ok(match meant.filter(|put| put.is_timed() && !all) {
+            Some(timed) => Edit::Lift { relation, key: timed.key.clone(), revision: timed.revision },
+            None => {
+                let delete = Arc::new(Fact { revision: self.revision, relation, key, row: None, ends: None, operator });
+                Edit::Delete { delete, all }
+            }
+        })
     }
 
     /// No program in force says which columns are the key, and the fact has perhaps had several. So each typed cell counts
@@ -178,6 +228,27 @@ impl Judge<'_> {
         }
         Ok(Edit::Revoke(revocation))
     }
+}
+
+/// A warning for each row that these edits have brought back in force. Whoever deleted the row over it may not know of it.
+pub fn uncovered(content: &Content, edits: &[Edit]) -> Vec<Diagnostic> {
+    let deletes = edits.iter().filter(|edit| matches!(edit, Edit::Lift { .. } | Edit::Delete { .. }));
+    let back = |edit: &Edit| {
+        let (name, key) = edit.key()?;
+        // After a delete of the lasting rows, only a timed one can be left.
+        let is_left = |fact: &Arc<Fact>| fact.relation == name && fact.has_one_of(&[key].into());
+        if matches!(edit, Edit::Delete { .. }) && !content.facts.iter().any(is_left) {
+            return None;
+        }
+        let (program, model) = content.open().ok()?;
+        let relation = declared_facts(&program).find(|fact| fact.name == name)?;
+        let mut tops = stacks(relation, &model, &content.facts).into_iter().map(|stack| stack.top);
+        let Layer { row, put } = tops.find(|top| key_of(relation, &top.row) == *key)?;
+        let origin = put.map_or("the grid model".to_owned(), |put| format!("revision {}", put.revision));
+        let warning = Diagnostic::warning(format!("`{}` is in force, from {origin}", spell(name, &row)));
+        Some(warning.help("a delete ends one row, and `--all` every row with its key. `poletop facts` lists them"))
+    };
+    deletes.filter_map(back).collect()
 }
 
 /// A warning, if a name that is being revoked is not that of a board in the grid model in force.

@@ -4,11 +4,15 @@ use poletop_language::{Diagnostic, Program, Relation, closest, counted};
 use poletop_plan::Slice;
 
 use super::decide::has_gateway;
-use crate::ledger::{Content, facts};
+use super::shelving::shelved;
+use crate::ledger::Content;
 
 pub(super) fn departures(before: &Content, after: &Content) -> Vec<Diagnostic> {
     let (Some(old), Some(new)) = (before.program(), after.program()) else { return Vec::new() };
-    let shelved = facts::declared_facts(&old).filter_map(|fact| shelved(fact, &new, after));
+    let shelved = shelved(before, after).into_iter().map(|shelved| {
+        Diagnostic::warning(shelved.what)
+            .help("rows that were put are kept for a later program; `poletop facts` lists them")
+    });
     let renamed = devices(&new).filter_map(|relation| renamed(relation, &old, &new));
     let cut_off = revoked_gateways_brought_back(before, after).into_iter().map(|gateway| {
         Diagnostic::warning(format!("this puts devices behind the revoked gateway {gateway}, so they will fail safe"))
@@ -34,15 +38,6 @@ pub(super) fn hostless(slices: &[Slice]) -> Option<Diagnostic> {
             "their gateways are not told of this, and obey the revoked controller for as long as it runs. Switch it off, \
              and add another controller to that area",
         )
-    })
-}
-
-/// Whoever put those rows still believes them to be in force.
-fn shelved(fact: &Relation, new: &Program, content: &Content) -> Option<Diagnostic> {
-    let has_rows = !facts::standing(&fact.name, Some(fact), &content.facts).is_empty();
-    (has_rows && facts::declared_facts(new).all(|it| it.name != fact.name)).then(|| {
-        Diagnostic::warning(format!("this program has no fact `{}`, so its rows will have no effect", fact.name))
-            .help("they are kept for any later program that declares it; `poletop facts` lists them")
     })
 }
 

@@ -4,6 +4,7 @@ mod decide;
 mod departures;
 mod leaving;
 mod moving;
+mod shelving;
 mod transfer;
 
 use std::collections::BTreeMap;
@@ -18,11 +19,12 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::decide::Judge;
-use self::decide::{doubt_of_revoking, locate_keepers};
+use self::decide::{doubt_of_revoking, locate_keepers, uncovered};
 pub(crate) use self::departures::revoked_gateways_brought_back;
 use self::departures::{departures, hostless};
+pub use self::shelving::Shelved;
+pub(crate) use self::shelving::shelved;
 pub use self::transfer::Transfer;
-use crate::ledger::facts::Fact;
 use crate::ledger::{Content, Edit, LineageChange, facts};
 use crate::{Change, Request, Seal};
 
@@ -158,7 +160,8 @@ impl Job {
     fn decide(&self, changes: Vec<Request>) -> Result<Vec<Edit>, Diagnostics> {
         let mut edits: Vec<Edit> = Vec::new();
         for (change, revision) in changes.into_iter().zip(self.revisions()) {
-            match (Judge { content: &self.after(&edits), revision, time: self.time }).decide(change) {
+            let judge = Judge { content: &self.after(&edits), revision, time: self.time };
+            match judge.decide(change) {
                 Ok(edit) if edits.iter().all(|earlier| earlier.key() != edit.key()) => edits.push(edit),
                 Err(refusal) if edits.is_empty() => return Err(refusal),
                 _ => break,
@@ -202,11 +205,10 @@ impl Job {
             _ => {
                 let (program, grid, options) = to_compile(&content)?;
                 // It can take seconds. A rollback, a delete or a fact's end may be what an emergency calls for.
-                let may_grow_a_sort =
-                    |fact: &Fact| fact.row.is_some() && poletop_compiler::feeds_a_sort(&program, &fact.relation);
                 let is_tried = |edit: &Edit| match edit {
-                    Edit::Fact(fact) => may_grow_a_sort(fact),
-                    Edit::Facts(facts) => facts.first().is_some_and(|fact| may_grow_a_sort(fact)),
+                    Edit::Put(rows) => {
+                        rows.first().is_some_and(|fact| poletop_compiler::feeds_a_sort(&program, &fact.relation))
+                    }
                     _ => edit.is_deploy() && !edit.is_rollback(),
                 };
                 let (plan, central_run) = rayon::join(
@@ -248,6 +250,7 @@ impl Job {
                         warnings.0.extend(doubt_of_revoking(&content, &revoked.name));
                         warnings.0.extend(hostless(&plan.slices));
                     }
+                    warnings.0.extend(uncovered(&content, edits));
                     product.warnings = warnings.to_string();
                 }
                 product.warnings += &blindness;

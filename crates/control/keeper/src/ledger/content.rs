@@ -8,7 +8,7 @@ use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow, Program};
 use poletop_plan::{Contact, DeviceName, Revision, SignedRevocation};
 use serde::{Deserialize, Serialize};
 
-use super::{DroppedOutput, Fact, GridModel, ModelHash, ModelPatch};
+use super::{DroppedOutput, Fact, GridModel, ModelHash, ModelPatch, facts};
 use crate::ProgramText;
 
 /// How far back a rollback can go. Every snapshot carries all of these, and a grid model is megabytes.
@@ -60,19 +60,24 @@ pub enum Edit {
         dropped: Vec<Arc<DroppedOutput>>,
     },
     Shadow(Option<Arc<ProgramText>>),
-    Fact(Arc<Fact>),
-    /// Takes back all that was done to one key. Only the logs of earlier builds have it.
-    Forget {
+    /// One row, or those of one file. They are alike but for their cells, and no two have the same key.
+    Put(Vec<Arc<Fact>>),
+    /// Ends one timed row before its time.
+    Lift {
         relation: String,
         key: NamedRow,
+        revision: Revision,
+    },
+    /// Of the lasting rows with this key, the grid models' among them, and with `all` of the timed ones too.
+    Delete {
+        delete: Arc<Fact>,
+        all: bool,
     },
     /// Of the facts with these revisions.
     End(Vec<Revision>),
     Keepers(Vec<Contact>),
     Revoke(SignedRevocation),
     RevokeOperator(String),
-    /// The rows of one file. No two have the same key.
-    Facts(Vec<Arc<Fact>>),
     /// A deploy whose grid model is the one in force with this patch.
     Remodel {
         program: Arc<ProgramText>,
@@ -155,9 +160,11 @@ impl Content {
             Edit::Moving { deploy, .. } | Edit::Removing { deploy, .. } => self.edit(*deploy, revision),
             Edit::Release(_) => {}
             Edit::Shadow(program) => self.shadow = program.map(|program| (revision, program)),
-            Edit::Fact(new) => self.put(vec![new]),
-            Edit::Facts(new) => self.put(new),
-            Edit::Forget { relation, key } => self.facts.retain(|fact| !fact.is(&relation, &key)),
+            Edit::Put(rows) => facts::put(&mut self.facts, rows),
+            Edit::Lift { relation, key, revision } => {
+                self.facts.retain(|fact| fact.revision != revision || !fact.is(&relation, &key));
+            }
+            Edit::Delete { delete, all } => facts::delete(&mut self.facts, delete, all),
             Edit::End(ended) => self.facts.retain(|fact| !ended.contains(&fact.revision)),
             Edit::Keepers(keepers) => self.keepers = keepers,
             Edit::Revoke(revocation) => {
@@ -168,21 +175,6 @@ impl Content {
             Edit::RevokeOperator(operator) => self.revoked_operators.push(operator),
             Edit::Replan => {}
         }
-    }
-
-    /// The `new` facts are of one relation, and alike but for their cells.
-    ///
-    /// A row with a lifetime only covers a lasting one, which is back when it ends. Any other replaces the old. A delete
-    /// stays until it is repeated, since a put does not bring back what the grid models had.
-    fn put(&mut self, new: Vec<Arc<Fact>>) {
-        let Some(first) = new.first() else { return };
-        let keys: BTreeSet<_> = new.iter().map(|fact| &fact.key).collect();
-        let is_replaced = |old: &Fact| match old.row {
-            Some(_) => old.has_one_of(&keys) && (first.ends.is_none() || old.ends.is_some()),
-            None => first.row.is_none() && keys.contains(&old.key),
-        };
-        self.facts.retain(|old| old.relation != first.relation || !is_replaced(old));
-        self.facts.extend(new);
     }
 
     pub fn new_grids(&self) -> Vec<Revision> {
@@ -261,7 +253,9 @@ impl Edit {
     /// The relation and key of the one row that it is about.
     pub fn key(&self) -> Option<(&str, &NamedRow)> {
         match self {
-            Edit::Fact(fact) => Some((&fact.relation, &fact.key)),
+            Edit::Put(rows) if rows.len() == 1 => Some((&rows[0].relation, &rows[0].key)),
+            Edit::Lift { relation, key, .. } => Some((relation, key)),
+            Edit::Delete { delete, .. } => Some((&delete.relation, &delete.key)),
             _ => None,
         }
     }

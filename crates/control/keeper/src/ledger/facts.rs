@@ -1,5 +1,8 @@
 //! What operators have done to facts, laid over the grid model's own rows.
 //!
+//! The rows with one key lie in layers: the grid model's at the bottom, and the newest put on top and in force. At most one of
+//! them is lasting, since a lasting put replaces the one before. Each timed row stays until it ends or is deleted by itself.
+//!
 //! A deploy may change which columns of a fact are its key. So each put and delete keeps the key that it was made with, and
 //! covers the earlier puts that agree with it on those columns. A delete covers every grid model's rows in the same way. Of
 //! the rows that are left, the newest of each key of the program in force counts.
@@ -24,11 +27,17 @@ pub struct Fact {
     pub row: Option<NamedRow>,
     /// On the keepers' clock.
     pub ends: Option<Duration>,
+    /// Empty if an earlier build saved it.
+    pub operator: String,
 }
 
 impl Fact {
     pub fn is(&self, relation: &str, key: &NamedRow) -> bool {
         self.relation == relation && self.key == *key
+    }
+
+    pub fn is_timed(&self) -> bool {
+        self.ends.is_some()
     }
 
     /// Whether the cells that an operator has typed give its key, when no program says which of them are numbers.
@@ -52,20 +61,65 @@ impl Fact {
     }
 }
 
-/// Some keys of one fact, by their columns.
-#[derive(Default)]
-struct Keys<'a>(BTreeMap<Vec<&'a String>, BTreeSet<&'a NamedRow>>);
+/// Lays the `new` rows on top. An operator who puts a timed row of their own again, for no shorter, only renews it.
+pub(super) fn put(facts: &mut Vec<Arc<Fact>>, new: Vec<Arc<Fact>>) {
+    let Some(first) = new.first() else { return };
+    let keys: BTreeSet<_> = new.iter().map(|fact| &fact.key).collect();
+    let rows: BTreeSet<_> = new.iter().map(|fact| &fact.row).collect();
+    let is_replaced = |old: &Fact| match (old.ends, first.ends) {
+        (None, None) => old.has_one_of(&keys),
+        (Some(ends), Some(renewed)) => old.operator == first.operator && ends <= renewed && rows.contains(&old.row),
+        _ => false,
+    };
+    facts.retain(|old| old.relation != first.relation || !is_replaced(old));
+    facts.extend(new);
+}
 
-impl<'a> Keys<'a> {
-    fn add(&mut self, key: &'a NamedRow) {
-        self.0.entry(key.keys().collect()).or_default().insert(key);
+/// A delete stays until it is repeated, since a put does not bring back what the grid models had. It lies under the timed rows
+/// that it spares.
+pub(super) fn delete(facts: &mut Vec<Arc<Fact>>, delete: Arc<Fact>, all: bool) {
+    let keys = BTreeSet::from([&delete.key]);
+    let has_its_key = |fact: &Arc<Fact>| fact.relation == delete.relation && fact.has_one_of(&keys);
+    facts.retain(|old| match old.row {
+        Some(_) => !has_its_key(old) || (old.is_timed() && !all),
+        None => !old.is(&delete.relation, &delete.key),
+    });
+    let place = facts.iter().position(has_its_key).unwrap_or(facts.len());
+    facts.insert(place, delete);
+}
+
+/// A row, with the put that it came from unless it is the grid model's.
+pub struct Layer<'a> {
+    pub row: NamedRow,
+    pub put: Option<&'a Fact>,
+}
+
+/// A row in force, and those that it covers, the next to come back first.
+pub struct Stack<'a> {
+    pub top: Layer<'a>,
+    pub covered: Vec<Layer<'a>>,
+}
+
+impl<'a> Stack<'a> {
+    pub fn layers(&self) -> impl Iterator<Item = &Layer<'a>> {
+        [&self.top].into_iter().chain(&self.covered)
+    }
+}
+
+/// Some keys of one fact, by their columns, each with a value.
+#[derive(Default)]
+struct Keys<'a, T>(BTreeMap<Vec<&'a String>, BTreeMap<&'a NamedRow, T>>);
+
+impl<'a, T: Copy> Keys<'a, T> {
+    fn add(&mut self, key: &'a NamedRow, value: T) {
+        self.0.entry(key.keys().collect()).or_default().insert(key, value);
     }
 
-    /// Whether the row agrees with any of them. `relation` is `None` while no program declares the fact.
-    fn cover(&self, relation: Option<&Relation>, row: &NamedRow) -> bool {
+    /// The value of one that the row agrees with. `relation` is `None` while no program declares the fact.
+    fn find(&self, relation: Option<&Relation>, row: &NamedRow) -> Option<T> {
         let cell = |&column: &&String| Some((column.clone(), spelt(relation, column, row.get(column)?)));
         let cells = |columns: &Vec<&String>| columns.iter().map(cell).collect::<Option<NamedRow>>();
-        self.0.iter().any(|(columns, keys)| cells(columns).is_some_and(|cells| keys.contains(&cells)))
+        self.0.iter().find_map(|(columns, keys)| keys.get(&cells(columns)?).copied())
     }
 }
 
@@ -86,34 +140,56 @@ pub fn spelt(relation: Option<&Relation>, column: &str, text: &str) -> String {
     number.map_or_else(|| text.to_owned(), |number| number.to_string())
 }
 
-/// The rows put into one fact that no later put or delete covers, oldest first.
-pub fn standing<'a>(name: &str, relation: Option<&Relation>, facts: &'a [Arc<Fact>]) -> Vec<(&'a NamedRow, &'a Fact)> {
-    let (mut later, mut rows) = (Keys::default(), Vec::new());
+/// The rows that have been put into one fact and not deleted, the newest stack first. `relation` is `None` while no program
+/// declares the fact.
+pub fn puts<'a>(name: &str, relation: Option<&Relation>, facts: &'a [Arc<Fact>]) -> Vec<Stack<'a>> {
+    let (mut deleted, mut later, mut tops) = (Keys::default(), Keys::default(), BTreeMap::new());
+    let mut stacks: Vec<Stack> = Vec::new();
     for fact in facts.iter().rev().filter(|fact| fact.relation == name) {
-        rows.extend(fact.row.as_ref().filter(|row| !later.cover(relation, row)).map(|row| (row, &**fact)));
-        later.add(&fact.key);
+        let Some(row) = fact.row.as_ref().filter(|row| deleted.find(relation, row).is_none()) else {
+            deleted.add(&fact.key, ());
+            continue;
+        };
+        let by_present_key = || Some(*tops.entry(key_of(relation?, row)).or_insert(stacks.len()));
+        let place = later.find(relation, row).or_else(by_present_key).unwrap_or(stacks.len());
+        let layer = Layer { row: row.clone(), put: Some(fact) };
+        match stacks.get_mut(place) {
+            Some(stack) => stack.covered.push(layer),
+            None => stacks.push(Stack { top: layer, covered: Vec::new() }),
+        }
+        later.add(&fact.key, place);
     }
-    rows.reverse();
-    rows
+    stacks
 }
 
-/// The rows of one fact, each with the put that it came from: the model's first, in their order.
-pub fn rows_of<'a>(relation: &Relation, model: &Grid, facts: &'a [Arc<Fact>]) -> Vec<(NamedRow, Option<&'a Fact>)> {
-    let puts = standing(&relation.name, Some(relation), facts).into_iter();
-    let latest: BTreeMap<_, _> = puts.map(|(row, fact)| (key_of(relation, row), (row.clone(), Some(fact)))).collect();
+/// All the rows of one fact. Those of the model that are in force come first, in their order, and then the others by key.
+pub fn stacks<'a>(relation: &Relation, model: &Grid, facts: &'a [Arc<Fact>]) -> Vec<Stack<'a>> {
+    let puts = puts(&relation.name, Some(relation), facts).into_iter();
+    let mut puts: BTreeMap<_, _> = puts.map(|stack| (key_of(relation, &stack.top.row), stack)).collect();
     let mut deleted = Keys::default();
     // A key of no columns agrees with every row, but was meant for the only one.
     let is_delete = |fact: &Fact| fact.row.is_none() && (relation.key_len == 0 || !fact.key.is_empty());
-    facts.iter().filter(|fact| fact.relation == relation.name && is_delete(fact)).for_each(|it| deleted.add(&it.key));
+    for delete in facts.iter().filter(|fact| fact.relation == relation.name && is_delete(fact)) {
+        deleted.add(&delete.key, ());
+    }
     let own = model.sheets.get(&relation.name).into_iter().flat_map(|sheet| {
         let header = sheet.header_for(relation);
         let named =
             move |row| header.iter().map(|&name| name.to_owned()).zip(sheet.row(row).map(str::to_owned)).collect();
         (0..sheet.row_count()).map(named)
     });
-    let stays = |row: &NamedRow| !latest.contains_key(&key_of(relation, row)) && !deleted.cover(Some(relation), row);
-    let uncovered: Vec<_> = own.filter(stays).map(|row| (row, None)).collect();
-    uncovered.into_iter().chain(latest.into_values()).collect()
+    let mut stacks = Vec::new();
+    for row in own.filter(|row| deleted.find(Some(relation), row).is_none()) {
+        match puts.get_mut(&key_of(relation, &row)) {
+            None => stacks.push(Stack { top: Layer { row, put: None }, covered: Vec::new() }),
+            Some(stack) if stack.layers().all(|it| it.put.is_some_and(Fact::is_timed)) => {
+                stack.covered.push(Layer { row, put: None });
+            }
+            Some(_replaced) => {}
+        }
+    }
+    stacks.extend(puts.into_values());
+    stacks
 }
 
 /// A fact that this program does not declare waits for one that does.
@@ -121,9 +197,9 @@ pub fn rows_of<'a>(relation: &Relation, model: &Grid, facts: &'a [Arc<Fact>]) ->
 /// Each sheet is made in one pass. `Grid::put` for each row would make every put slower than the last.
 pub fn apply(program: &Program, mut grid: Grid, facts: &[Arc<Fact>]) -> Result<Grid, Diagnostics> {
     for relation in declared_facts(program).filter(|relation| facts.iter().any(|fact| fact.relation == relation.name)) {
-        let rows = rows_of(relation, &grid, facts);
+        let rows = stacks(relation, &grid, facts);
         let mut records = vec![relation.columns.iter().map(|column| column.name.as_str()).collect::<Vec<_>>()];
-        for (row, _) in &rows {
+        for Stack { top: Layer { row, .. }, .. } in &rows {
             let cells = records[0].iter().map(|&column| cell(relation, row, column)).collect::<Result<_, _>>()?;
             records.push(cells);
         }

@@ -26,8 +26,8 @@ pub use snapshot::{FactRow, Record, Snapshot};
 pub use trimming::HISTORY_RECORDS;
 pub use upgrade::upgrade;
 
-use crate::Answer;
 use crate::text::shortened;
+use crate::{Answer, Change};
 
 /// A retry comes within seconds. After this many later refusals it is judged afresh.
 const REFUSALS_KEPT: usize = 256;
@@ -330,7 +330,7 @@ impl Record {
     /// The answer to a later request that has the id of the one in this record.
     pub fn answer_to(&self, id: &str, statement: &str) -> Answer {
         let saved = Answer::Saved { revision: self.revision, warnings: String::new() };
-        if self.statement == statement { saved } else { reused(id) }
+        if Change::is_repeated(&self.statement, statement) { saved } else { reused(id) }
     }
 }
 

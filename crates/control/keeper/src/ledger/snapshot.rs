@@ -10,8 +10,9 @@ use poletop_plan::Revision;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Content, DroppedOutput, Fact, Ledger, Line, facts};
-use crate::job::Judge;
+use super::facts::{Layer, Stack};
+use super::{Content, DroppedOutput, Ledger, Line, facts};
+use crate::job::{Judge, Shelved};
 use crate::{Change, ProgramText, Request};
 
 /// It shares nearly all its memory with the ledger. Working through it is for another thread than the keeper's.
@@ -57,16 +58,23 @@ pub struct Record {
     pub signature: Vec<u8>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct FactRow {
     pub relation: String,
     #[schema(value_type = BTreeMap<String, String>)]
     pub row: NamedRow,
     /// The revision that put it. The grid model's own rows have none.
     pub revision: Option<u64>,
+    /// Who put it, if that is known.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub operator: String,
     pub ends_in_s: Option<u64>,
     /// False while the program in force does not declare the fact.
     pub in_use: bool,
+    /// The rows with its key that lie under it. When it ends or is deleted, the first that is left is in force.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(no_recursion)]
+    pub covers: Vec<FactRow>,
 }
 
 impl Record {
@@ -125,6 +133,11 @@ impl Snapshot {
         Ok((program, grid))
     }
 
+    /// The same with the grid model as it was deployed, or `None` if operators have put and deleted nothing.
+    pub fn without_operators_facts(&self) -> Option<(Program, Grid)> {
+        if self.content.facts.is_empty() { None } else { self.content.open().ok() }
+    }
+
     /// The grid model in force, with the facts that another program declares.
     pub fn grid_for(&self, program: &Program) -> Result<Grid, Diagnostics> {
         facts::apply(program, self.content.open()?.1, &self.content.facts)
@@ -134,7 +147,8 @@ impl Snapshot {
     /// change that passes here may still be refused for its plan.
     pub fn after(&self, change: Change) -> Result<Snapshot, Diagnostics> {
         let (revision, time) = (Revision(self.revision.0 + 1), self.time);
-        let edit = Judge { content: &self.content, revision, time }.decide(Request::unsigned("", change))?;
+        let judge = Judge { content: &self.content, revision, time };
+        let edit = judge.decide(Request::unsigned("", change))?;
         let mut content = Content::clone(&self.content);
         content.edit(edit, revision);
         let (history, certificates, due, copy, has_lost_changes) = Default::default();
@@ -148,6 +162,18 @@ impl Snapshot {
     /// The revoked gateways that have devices in this grid model, and had none in the earlier one.
     pub fn revoked_gateways_back_since(&self, earlier: &Snapshot) -> Vec<String> {
         crate::job::revoked_gateways_brought_back(&earlier.content, &self.content)
+    }
+
+    /// The facts with rows that had an effect then, and have lost it.
+    pub fn shelved_since(&self, earlier: &Snapshot) -> Vec<Shelved> {
+        crate::job::shelved(&earlier.content, &self.content)
+    }
+
+    /// The revision of the last deploy that changed the program after the shadow was stored, if any did.
+    pub fn program_changed_after_the_shadow(&self) -> Option<Revision> {
+        let (stored, _) = self.content.shadow.as_ref()?;
+        let changes = self.content.deploys.windows(2).filter(|pair| pair[0].program.text != pair[1].program.text);
+        changes.map(|pair| pair[1].revision).next_back().filter(|changed| changed > stored)
     }
 
     /// The very plan that the controllers are given, compiled again.
@@ -165,25 +191,33 @@ impl Snapshot {
         self.content.new_grids()
     }
 
-    /// Every row of every fact, sorted.
+    /// Every row of every fact, sorted, each with those that it covers.
     pub fn facts(&self) -> Vec<FactRow> {
         let Ok((program, model)) = self.content.open() else { return Vec::new() };
         let mut rows = Vec::new();
         for relation in facts::declared_facts(&program) {
-            let in_force = facts::rows_of(relation, &model, &self.content.facts);
-            rows.extend(in_force.into_iter().map(|(row, put)| self.describe(&relation.name, row, put, true)));
+            let in_force = facts::stacks(relation, &model, &self.content.facts);
+            rows.extend(in_force.into_iter().map(|stack| self.describe(&relation.name, stack, true)));
         }
         let names: BTreeSet<_> = self.content.facts.iter().map(|fact| &fact.relation).collect();
         for name in names.into_iter().filter(|&name| facts::declared_facts(&program).all(|it| it.name != *name)) {
-            let waiting = facts::standing(name, None, &self.content.facts).into_iter();
-            rows.extend(waiting.map(|(row, put)| self.describe(name, row.clone(), Some(put), false)));
+            let waiting = facts::puts(name, None, &self.content.facts).into_iter();
+            rows.extend(waiting.map(|stack| self.describe(name, stack, false)));
         }
         rows.sort();
         rows
     }
 
-    fn describe(&self, relation: &str, row: NamedRow, put: Option<&Fact>, in_use: bool) -> FactRow {
-        let ends_in_s = put.and_then(|fact| fact.ends).map(|ends| ends.saturating_sub(self.time).as_secs());
-        FactRow { relation: relation.to_owned(), row, revision: put.map(|fact| fact.revision.0), ends_in_s, in_use }
+    fn describe(&self, relation: &str, Stack { top, covered }: Stack, in_use: bool) -> FactRow {
+        let describe = |Layer { row, put }| FactRow {
+            relation: relation.to_owned(),
+            row,
+            revision: put.map(|fact| fact.revision.0),
+            operator: put.map(|fact| fact.operator.clone()).unwrap_or_default(),
+            ends_in_s: put.and_then(|fact| fact.ends).map(|ends| ends.saturating_sub(self.time).as_secs()),
+            in_use,
+            covers: Vec::new(),
+        };
+        FactRow { covers: covered.into_iter().map(describe).collect(), ..describe(top) }
     }
 }

@@ -52,7 +52,7 @@ fn content(old: old::Content) -> Option<Content> {
         |it: old::Deploy| Deploy { revision: Revision(it.revision), program: program(it.program), model: it.model };
     let model = |(hash, old::Model { files, .. })| (hash, Arc::new(GridModel::with_hash(hash, files)));
     let fact = |old::Fact { revision, relation, key, row, ends }| {
-        Arc::new(Fact { revision: Revision(revision), relation, key, row, ends })
+        Arc::new(Fact { revision: Revision(revision), relation, key, row, ends, operator: String::new() })
     };
     Some(Content {
         deploys: old.deploys.into_iter().map(deploy).collect(),

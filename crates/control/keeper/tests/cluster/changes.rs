@@ -134,10 +134,10 @@ fn what_operators_put_and_deleted_survives_deploys() {
     let mut cluster = Cluster::of(3);
     cluster.save(put(LOW));
     cluster.save(delete("exempt inverter=f1i3"));
-    cluster.save(grid_with("ceiling", |_| "feeder,pu\nf1,1.06\nf3,1.02\n".into()));
+    cluster.save(grid_with("ceiling", |_| "feeder,pu\nf1,1.06\nf3,1.02\n".into()).shelving_all());
     assert!(cluster.has(LOW) && cluster.has("ceiling feeder=f3 pu=1.02") && !cluster.has("ceiling feeder=f2 pu=1.04"));
 
-    cluster.save(deploy("renamed.rules", &CURTAIL.replace("ceiling", "roof")));
+    cluster.save(deploy("renamed.rules", &CURTAIL.replace("ceiling", "roof")).shelving_all());
     assert!(!cluster.has(LOW));
     cluster.save(Change::rollback(None));
     assert!(cluster.has(LOW) && !cluster.has("exempt inverter=f1i3") && cluster.has("exempt inverter=f4i0"));
@@ -436,7 +436,7 @@ fn roll_back_to_a_grown_rank() -> (Cluster, Option<Answer>) {
     cluster.assert_refuses(put("open feeder=f1"), "`watch`, `why` and the alarms could not");
 
     // The fact comes while another program is in force. Nothing stands in the way of a rollback, or of mending it.
-    cluster.save(deploy("other.rules", &format!("{CURTAIL} fact open(feeder) at feeder.")));
+    cluster.save(deploy("other.rules", &format!("{CURTAIL} fact open(feeder) at feeder.")).shelving_all());
     cluster.save(put("open feeder=f1"));
     let answer = cluster.try_change(Change::rollback(Some(ranked)));
     assert!(matches!(answer, Some(Answer::Saved { .. })), "{answer:?}");

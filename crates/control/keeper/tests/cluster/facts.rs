@@ -7,7 +7,7 @@ use poletop_keeper::{Change, ProgramText, spell};
 use rayon::prelude::*;
 
 use crate::bench::{Cluster, STANDARD, seconds};
-use crate::operator::{delete, grid, grid_with, put, put_for};
+use crate::operator::{delete, delete_of, grid, grid_with, put, put_for};
 
 /// Of `cap`: a feeder's number, and a number of kilowatts.
 type Row = [u8; 2];
@@ -15,7 +15,7 @@ type Row = [u8; 2];
 type KeyLength = usize;
 
 fn program(key: KeyLength) -> Change {
-    Change::deploy(Some(text(key)), None)
+    Change::deploy(Some(text(key)), None).shelving_all()
 }
 
 fn text(key: KeyLength) -> ProgramText {
@@ -61,7 +61,7 @@ fn a_row_can_be_deleted_after_its_key_has_changed_however_its_number_is_spelt() 
 fn a_delete_outlasts_a_rollback_though_the_grid_model_lacked_the_row_at_the_time() {
     let mut cluster = running(1);
     cluster.save(model(&[[1, 0]]));
-    cluster.save(model(&[]));
+    cluster.save(model(&[]).shelving_all());
     cluster.save(delete("cap feeder=f1"));
     cluster.save(Change::rollback(None));
     assert_eq!(in_force(&mut cluster), [""; 0]);
@@ -78,13 +78,22 @@ struct Plain {
 
 impl Plain {
     fn put(&mut self, row: Row, key: KeyLength, end: Option<Duration>) {
-        self.puts.retain(|(old, _, old_end)| old[..key] != row[..key] || (end.is_some() && old_end.is_none()));
+        self.puts.retain(|&(old, _, old_end)| match (old_end, end) {
+            (None, None) => old[..key] != row[..key],
+            (Some(old_end), Some(end)) => old != row || end < old_end,
+            _ => true,
+        });
         self.puts.push((row, key, end));
     }
 
-    fn delete(&mut self, key: &[u8]) {
-        self.puts.retain(|(row, ..)| !row.starts_with(key));
-        self.deleted.push(key.to_vec());
+    fn delete(&mut self, key: &[u8], all: bool) {
+        match self.puts.iter().rposition(|(row, ..)| row.starts_with(key)) {
+            Some(top) if self.puts[top].2.is_some() && !all => drop(self.puts.remove(top)),
+            _ => {
+                self.puts.retain(|(row, _, end)| !row.starts_with(key) || (end.is_some() && !all));
+                self.deleted.push(key.to_vec());
+            }
+        }
     }
 
     fn in_force(&mut self, now: Duration) -> Vec<String> {
@@ -116,8 +125,9 @@ fn follow_the_plain_model(seed: u64) {
                 put_for(&words(row), for_s)
             }
             2 | 3 => {
-                plain.delete(&row[..key]);
-                delete(&words(row))
+                let all = random.u8(..4) == 0;
+                plain.delete(&row[..key], all);
+                delete_of(&words(row), None, all)
             }
             4 => {
                 plain.deploys.push((3 - key, rows));
@@ -132,9 +142,11 @@ fn follow_the_plain_model(seed: u64) {
                 Change::rollback(None)
             }
         };
-        cluster.save(change);
+        cluster.save(change.shelving_all());
         cluster.run_for(began + seconds(4) - cluster.now);
         assert_eq!(in_force(&mut cluster), plain.in_force(began + seconds(4)), "seed {seed}, step {step}");
+        let shown = cluster.read().facts().into_iter().flat_map(|top| top.covers.clone().into_iter().chain([top]));
+        assert_eq!(shown.filter(|it| it.revision.is_some()).count(), plain.puts.len(), "seed {seed}, step {step}");
     }
 }
 
@@ -149,7 +161,7 @@ fn a_row_with_a_number_in_its_key_can_be_deleted_while_no_program_declares_it() 
     cluster.save(program(2));
     cluster.save(put("cap feeder=f1 kw=2"));
     let renamed = ProgramText { text: text(2).text.replace("cap", "lid"), ..text(2) };
-    cluster.save(Change::deploy(Some(renamed), None));
+    cluster.save(Change::deploy(Some(renamed), None).shelving_all());
     cluster.save(delete("cap feeder=f1 kw=2"));
     cluster.save(Change::rollback(None));
     assert_eq!(in_force(&mut cluster), [""; 0]);
@@ -163,7 +175,7 @@ fn a_delete_of_a_waiting_row_takes_no_other_whatever_keys_the_fact_has_had() {
     cluster.save(program(2));
     ["cap feeder=f1 kw=2", "cap feeder=f2 kw=2"].into_iter().for_each(|row| _ = cluster.save(put(row)));
     let renamed = ProgramText { text: text(2).text.replace("cap", "lid"), ..text(2) };
-    cluster.save(Change::deploy(Some(renamed), None));
+    cluster.save(Change::deploy(Some(renamed), None).shelving_all());
     cluster.save(delete("cap feeder=f1 kw=1.0"));
     cluster.assert_refuses(delete("cap feeder=f2 kw=7"), "no row `cap feeder=f2 kw=7` is waiting");
     cluster.save(Change::rollback(None));

@@ -16,7 +16,7 @@ const TAPS: &str = "table bus(id; controller) at controller.
     tap(I, 1) if inverter(I, _, _).";
 
 fn leaving(change: Change, output: &str, how: &str) -> Change {
-    change.leaving([(output.to_owned(), how.to_owned())].into())
+    change.leaving([(output.to_owned(), how.to_owned())].into()).shelving_all()
 }
 
 /// The fail-safes of one output, in the slices of a revision.

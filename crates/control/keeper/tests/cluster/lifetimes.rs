@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::bench::{Cluster, seconds};
-use crate::operator::{CURTAIL, delete, deploy, put, put_for};
+use crate::operator::{CURTAIL, delete, delete_of, deploy, put, put_for};
 
 const BRIEF: &str = "ceiling feeder=f2 pu=1.01";
 const LIFETIME: u32 = 300;
@@ -89,7 +89,8 @@ fn a_fact_that_the_program_cannot_do_without_stays_until_it_can() {
     cluster.save(deploy("inverse.rules", &format!("{CURTAIL} inverse(F, 1 / Pu) if ceiling(F, Pu).")));
     cluster.run_for(seconds(20));
     assert!(cluster.has(BRIEF) && cluster.alarms.len() == 1, "{:?}", cluster.alarms);
-    cluster.save(delete("ceiling feeder=f2"));
+    cluster.assert_refuses(delete("ceiling feeder=f2"), "division by zero");
+    cluster.save(delete_of("ceiling feeder=f2", None, true));
     assert!(!cluster.has(BRIEF));
 }
 

@@ -17,10 +17,11 @@ pub fn grid() -> Grid {
 
 /// The grid with one file changed or added.
 pub fn grid_with(file: &str, edit: impl FnOnce(&str) -> String) -> Change {
-    let Change::Deploy { grid: Some(mut files), .. } = Change::deploy(None, Some(&grid())) else { unreachable!() };
+    let mut change = Change::deploy(None, Some(&grid()));
+    let Change::Deploy { grid: Some(files), .. } = &mut change else { unreachable!() };
     let text = files.entry(file.to_owned()).or_default();
     *text = edit(text);
-    Change::Deploy { program: None, grid: Some(files), insist: false, leave: Default::default() }
+    change
 }
 
 pub fn program(name: &str, text: &str) -> ProgramText {
@@ -31,12 +32,12 @@ pub fn deploy(name: &str, text: &str) -> Change {
     Change::deploy(Some(program(name, text)), None)
 }
 
-/// The outputs that it drops are left at their fail-safe.
+/// The outputs that it drops are left at their fail-safe, and the facts that it drops without effect.
 pub fn deploy_instead(name: &str, text: &str) -> Change {
     let mut change = deploy(name, text);
     let Change::Deploy { leave, .. } = &mut change else { unreachable!() };
     leave.insert("*".into(), "unwritten".into());
-    change
+    change.shelving_all()
 }
 
 /// From words as on the command line: `ceiling feeder=f1 pu=1.04`.
@@ -55,12 +56,16 @@ pub fn put(words: &str) -> Change {
 }
 
 pub fn delete(words: &str) -> Change {
+    delete_of(words, None, false)
+}
+
+pub fn delete_of(words: &str, revision: Option<u64>, all: bool) -> Change {
     let (relation, row) = parse(words);
-    Change::Delete { relation, row }
+    Change::Delete { relation, row, revision, all }
 }
 
 pub fn promote(text: &str) -> Change {
-    Change::Promote { fingerprint: program("", text).fingerprint(), insist: false, leave: Default::default() }
+    Change::promote(program("", text).fingerprint())
 }
 
 pub fn replace(old: &str, new: &str) -> Change {

@@ -4,7 +4,7 @@ use tokio::time::Instant;
 
 use super::canvass::{Canvass, LIKELY};
 use super::{Client, Error, escape};
-use crate::api::{Record, SignedChange};
+use crate::api::{Change, Record, SignedChange};
 
 impl Client {
     /// Waits until a keeper other than the `leader` shows the change as this revision. A profile that has been cut down to
@@ -26,7 +26,8 @@ impl Client {
         let statement = change.statement(id);
         while let Some((place, heard)) = canvass.next(deadline).await {
             let record = heard.ok().and_then(|(_, body)| serde_json::from_slice::<Record>(&body).ok());
-            let agrees = record.is_some_and(|record| record.revision == revision && record.statement == statement);
+            let agrees =
+                record.is_some_and(|it| it.revision == revision && Change::is_repeated(&it.statement, &statement));
             if agrees && keepers[place].name != keepers[leader].name {
                 self.remember_witness(Some(place));
                 return Ok(());

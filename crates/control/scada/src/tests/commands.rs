@@ -27,7 +27,7 @@ impl Keepers for Holding {
         let columns =
             [("feeder", "feeder"), ("pu", "number")].map(|(name, ty)| Column { name: name.into(), ty: ty.into() });
         let row = columns.iter().zip(self.1).map(|(column, cell)| (column.name.clone(), cell.into())).collect();
-        let fact = FactRow { relation: name.into(), row, revision: Some(2), ends_in_s: None, in_use: true };
+        let fact = FactRow { relation: name.into(), row, revision: Some(2), in_use: true, ..FactRow::default() };
         Some((
             Relation { name: name.into(), kind: "fact".into(), live: false, columns: columns.into(), key_len: 1 },
             vec![fact],
@@ -172,4 +172,83 @@ fn bytes_are_dated_from_the_last_look_that_emptied_the_socket() {
         assert_eq!(incoming.read(&mut buffer).unwrap(), 2);
         assert!((before..=sent).contains(&incoming.arrived));
     }
+}
+
+/// Keepers whose rows of `ceiling` for f1 lie in layers, the newest last. They begin with an operator's, of revision 1.
+#[derive(Clone)]
+struct Layered(Arc<Mutex<(u64, Vec<FactRow>)>>);
+
+impl Layered {
+    fn with(pu: &str) -> Layered {
+        let keepers = Layered(Arc::default());
+        let row = [("feeder", "f1"), ("pu", pu)].map(|(column, cell)| (column.into(), cell.into())).into();
+        keepers.save(Change::Put { relation: "ceiling".into(), row, for_s: None }, Instant::now());
+        keepers
+    }
+
+    fn revisions(&self) -> Vec<u64> {
+        self.0.lock().unwrap().1.iter().filter_map(|it| it.revision).collect()
+    }
+}
+
+impl Keepers for Layered {
+    fn save(&self, change: Change, _: Instant) -> Outcome {
+        let (newest, layers) = &mut *self.0.lock().unwrap();
+        *newest += 1;
+        match change {
+            Change::Put { relation, row, .. } => {
+                layers.push(FactRow { relation, row, revision: Some(*newest), ..FactRow::default() });
+            }
+            Change::Delete { revision: None, .. } => drop(layers.pop()),
+            Change::Delete { revision, .. } => layers.retain(|it| it.revision != revision),
+            other => panic!("{other}"),
+        }
+        Outcome::Saved { revision: *newest, warnings: String::new() }
+    }
+
+    fn fact(&self, name: &str, deadline: Instant) -> Option<(Relation, Vec<FactRow>)> {
+        let (relation, _) = Holding(Record(Arc::default(), saved()), [""; 2]).fact(name, deadline)?;
+        let mut layers = self.0.lock().unwrap().1.clone().into_iter().rev();
+        Some((relation, Vec::from_iter(layers.next().map(|top| FactRow { covers: layers.collect(), ..top }))))
+    }
+}
+
+fn timed_station(keepers: &Layered) -> Station {
+    station_with(&POINTS.replace("0.5", "60").replace("modbus = 0", "for_s = 900, modbus = 0"), keepers.clone())
+}
+
+#[test]
+fn an_off_ends_one_row_however_often_it_is_sent() {
+    let keepers = Layered::with("1.03");
+    let station = timed_station(&keepers);
+    assert_eq!([1.0, 0.0, 0.0, 0.0].map(|value| station.execute(TOGGLE, value, just_now())), [Verdict::Saved; 4]);
+    assert_eq!(keepers.revisions(), [1]);
+}
+
+#[test]
+fn an_off_is_refused_if_the_row_under_it_would_keep_the_point_on() {
+    let keepers = Layered::with("1.04");
+    let station = timed_station(&keepers);
+    assert_eq!([1.0, 0.0].map(|value| station.execute(TOGGLE, value, just_now())), [Verdict::Saved, Verdict::Refused]);
+    assert_eq!(keepers.revisions(), [1, 2]);
+}
+
+#[test]
+fn an_off_that_comes_after_its_own_row_has_ended_spares_the_row_that_is_back() {
+    let keepers = Layered::with("1.04");
+    let station = timed_station(&keepers);
+    station.execute(TOGGLE, 1.0, just_now());
+    keepers.0.lock().unwrap().1.pop();
+    assert_eq!(station.execute(TOGGLE, 0.0, just_now()), Verdict::Refused);
+    assert_eq!(keepers.revisions(), [1]);
+}
+
+#[test]
+fn a_timed_command_replaces_its_own_earlier_value_and_covers_an_operators() {
+    let keepers = Layered::with("1.04");
+    let station = timed_station(&keepers);
+    for value in [1.01, 1.02, 1.03] {
+        assert_eq!(station.execute(0, value, just_now()), Verdict::Saved);
+    }
+    assert_eq!(keepers.revisions(), [1, 5]);
 }

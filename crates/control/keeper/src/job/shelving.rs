@@ -1,0 +1,171 @@
+//! A deploy is refused if it takes away the effect of a fact's rows, unless the operator has said that it may.
+//!
+//! Whoever put those rows still believes them to be in force. This goes by the two programs' text and the rows alone, so it
+//! holds for a ceiling that bites only in the sun, and for a grid that cannot be heard.
+
+use std::collections::BTreeSet;
+
+use poletop_language::leave::ALL_OTHERS;
+use poletop_language::{Atom, Diagnostic, Diagnostics, Grid, NamedRow, Program, Relation, Role, Rule, Term, counted};
+use poletop_plan::Revision;
+
+use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, stacks};
+use crate::ledger::{Content, Edit};
+use crate::spell;
+
+/// Rows of one fact that lose their effect.
+#[derive(Debug)]
+pub struct Shelved {
+    pub fact: String,
+    /// Which rows and why, in one clause.
+    pub what: String,
+}
+
+pub(super) fn check(
+    before: &Content,
+    deploy: &Edit,
+    revision: Revision,
+    allowed: &[String],
+) -> Result<(), Diagnostics> {
+    if allowed.iter().any(|it| it == ALL_OTHERS) {
+        return Ok(());
+    }
+    let mut after = before.clone();
+    after.edit(deploy.clone(), revision);
+    let refuse = |Shelved { fact, what }| {
+        Diagnostic::error(what)
+            .help(format!("to go ahead, confirm it: with `--yes`, or in the API with `\"shelve\": [\"{fact}\"]`"))
+    };
+    let refusals =
+        Vec::from_iter(shelved(before, &after).into_iter().filter(|it| !allowed.contains(&it.fact)).map(refuse));
+    if refusals.is_empty() { Ok(()) } else { Err(Diagnostics(refusals)) }
+}
+
+pub fn shelved(before: &Content, after: &Content) -> Vec<Shelved> {
+    let (Ok((old, old_model)), Ok((new, new_model))) = (before.open(), after.open()) else { return Vec::new() };
+    let shelved = |fact: &Relation| {
+        let effect = Effect::of(&old, fact);
+        if effect.is_none() {
+            return None;
+        }
+        let successor = declared_facts(&new).find(|it| it.name == fact.name);
+        let rows = || counted_on(fact, &old_model, before);
+        let (rows, why) = match successor {
+            None => (rows(), format!("the program has no fact `{}`", fact.name)),
+            Some(successor) => match effect.loss(&new, &Effect::of(&new, successor)) {
+                Some(why) => (rows(), why),
+                None if are_read_alike([fact, successor], [&old_model, &new_model]) => return None,
+                None => displaced(rows(), successor, &new_model, after),
+            },
+        };
+        let first = spell(&fact.name, &rows.first()?.row);
+        let which = match rows.len() - 1 {
+            0 => format!("`{first}` would lose its effect"),
+            more => format!("`{first}` and {} would lose their effect", counted(more, "other row")),
+        };
+        Some(Shelved { fact: fact.name.clone(), what: format!("{which}, since {why}") })
+    };
+    declared_facts(&old).filter_map(shelved).collect()
+}
+
+/// The rows in force, and those of the grid model that a timed row covers for now.
+fn counted_on<'a>(fact: &Relation, model: &Grid, content: &'a Content) -> Vec<Layer<'a>> {
+    let rows = |Stack { top, covered }| [top].into_iter().chain(covered.into_iter().filter(|it| it.put.is_none()));
+    stacks(fact, model, &content.facts).into_iter().flat_map(rows).collect()
+}
+
+/// Whether the fact keeps its key and the grid model's rows, so that the same rows are in force.
+fn are_read_alike(facts: [&Relation; 2], models: [&Grid; 2]) -> bool {
+    let [old_key, new_key] = facts.map(|fact| Vec::from_iter(fact.columns[..fact.key_len].iter().map(|it| &it.name)));
+    let [old_file, new_file] = models.map(|model| model.sheets.get(&facts[0].name).map(|sheet| sheet.text()));
+    old_key == new_key && old_file == new_file
+}
+
+/// Those of the rows that are no longer in force, and why the first is not. A grid model may give its own row a new value.
+fn displaced<'a>(mut rows: Vec<Layer<'a>>, fact: &Relation, model: &Grid, after: &Content) -> (Vec<Layer<'a>>, String) {
+    let name = |layer: &Layer| -> (Option<Revision>, NamedRow) {
+        match layer.put {
+            Some(put) => (Some(put.revision), put.key.clone()),
+            None => (None, key_of(fact, &layer.row)),
+        }
+    };
+    let in_force = BTreeSet::from_iter(counted_on(fact, model, after).iter().map(name));
+    rows.retain(|row| !in_force.contains(&name(row)));
+    let why = match rows.first().and_then(|row| row.put) {
+        Some(_) => "a newer row has the same key under this program",
+        None => "the grid model no longer gives it",
+    };
+    (rows, why.to_owned())
+}
+
+/// What the rows of one fact can bear on, by name.
+#[derive(Default)]
+struct Effect<'a> {
+    /// The outputs whose rules read it, however indirectly.
+    outputs: BTreeSet<&'a str>,
+    /// The outputs whose fail-safes read it, and the alarms that do.
+    others: BTreeSet<&'a str>,
+    /// Those of its columns that some rule looks at, on the way to any of these.
+    columns: BTreeSet<&'a str>,
+}
+
+impl<'a> Effect<'a> {
+    fn of(program: &'a Program, fact: &Relation) -> Effect<'a> {
+        let mut effect = Effect::default();
+        for rule in &program.rules {
+            for atom in rule.reads().filter(|atom| program.relations[atom.relation].name == fact.name) {
+                let Effect { outputs, others, .. } = Effect::of_rule(program, rule);
+                if !(outputs.is_empty() && others.is_empty()) {
+                    effect.columns.extend(columns_read(program, rule, atom));
+                }
+                effect.outputs.extend(outputs);
+                effect.others.extend(others);
+            }
+        }
+        effect
+    }
+
+    fn of_rule(program: &'a Program, rule: &'a Rule) -> Effect<'a> {
+        let (mut effect, mut reached, mut waiting) = (Effect::default(), BTreeSet::new(), vec![rule]);
+        while let Some(rule) = waiting.pop() {
+            let head = &program.relations[rule.head];
+            if rule.failsafe || head.role == Role::Alarm {
+                effect.others.insert(&*head.name);
+            } else if head.has_setpoints() {
+                effect.outputs.insert(&*head.name);
+            }
+            let written = if let Role::Commands { state } = head.role { state } else { rule.head };
+            if !rule.failsafe && reached.insert(written) {
+                waiting.extend(program.rules.iter().filter(|it| it.reads().any(|atom| atom.relation == written)));
+            }
+        }
+        effect
+    }
+
+    fn is_none(&self) -> bool {
+        self.outputs.is_empty() && self.others.is_empty()
+    }
+
+    /// What the `new` program takes from it, if anything. An output that the program drops is another check's business.
+    fn loss(&self, new: &Program, left: &Effect) -> Option<String> {
+        let is_still_set = |name: &&&str| new.relations.iter().any(|it| it.has_setpoints() && it.name == **name);
+        if left.is_none() || (left.outputs.is_empty() && !self.outputs.is_empty()) {
+            Some("no rule that sets an output reads that fact any more".to_owned())
+        } else if let Some(output) = self.outputs.difference(&left.outputs).find(is_still_set) {
+            Some(format!("the rules for `{output}` no longer read that fact"))
+        } else {
+            let column = self.columns.difference(&left.columns).next()?;
+            Some(format!("no rule reads the column `{column}` any more"))
+        }
+    }
+}
+
+fn columns_read<'a>(program: &'a Program, rule: &Rule, atom: &Atom) -> impl Iterator<Item = &'a str> {
+    let is_read = |term: &Term| match term {
+        Term::Variable(variable) => !rule.variables[*variable].name.starts_with('_'),
+        Term::Literal(_) => true,
+        Term::Any => false,
+    };
+    let columns = program.relations[atom.relation].columns.iter().zip(&atom.terms);
+    columns.filter(move |(_, term)| is_read(term)).map(|(column, _)| column.name.as_str())
+}

@@ -1,0 +1,95 @@
+//! The keepers refuse a change of program that takes away the effect of a saved row, unless it says that it may.
+
+use poletop_keeper::{Answer, Change};
+
+use crate::bench::{Cluster, STANDARD};
+use crate::operator::{delete, deploy, grid, grid_with, program, promote, put, put_for};
+
+const PLAIN: &str = "table feeder(id; controller) at controller.
+    output limit(feeder; kw: number) at feeder take min. failsafe limit(F, 1) if feeder(F, _). limit(F, 9) if feeder(F, _).
+    output vars(feeder; kvar: number) at feeder take min. failsafe vars(F, 0) if feeder(F, _). vars(F, 9) if feeder(F, _).";
+const CAP: &str = "fact cap(feeder; kw: number) at feeder.";
+const READ: &str = "limit(F, Kw) if cap(F, Kw).";
+
+fn with(rules: &str) -> Change {
+    deploy("next.rules", &format!("{PLAIN} {rules}"))
+}
+
+/// `PLAIN` is revision 1, and these rules are added to it in revision 2.
+fn running(rules: &str) -> Cluster {
+    let mut cluster = Cluster::boot(3, STANDARD, 1);
+    cluster.save(Change::deploy(Some(program("plain.rules", PLAIN)), Some(&grid())));
+    cluster.save(with(rules));
+    cluster
+}
+
+#[test]
+fn a_rollback_a_deploy_and_a_promotion_must_name_each_fact_that_they_shelve() {
+    let mut cluster = running(&format!("{CAP} {READ}"));
+    cluster.save(put_for("cap feeder=f1 kw=0", Some(3600)));
+    cluster.save(Change::Shadow { program: program("plain.rules", PLAIN) });
+    for change in [Change::rollback(None), with(""), promote(PLAIN)] {
+        cluster.assert_refuses(change.clone(), "`cap feeder=f1 kw=0` would lose its effect");
+        cluster.assert_refuses(change.shelving(vec!["lid".into()]), "no fact `cap`");
+    }
+    let answer = cluster.try_change(Change::rollback(None).shelving(vec!["cap".into()]));
+    assert!(
+        matches!(&answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("no fact `cap`")),
+        "{answer:?}"
+    );
+    // What has no effect has none to lose.
+    cluster.save(with(CAP));
+    cluster.save(with(""));
+}
+
+#[test]
+fn a_fact_that_is_still_declared_can_lose_its_effect() {
+    let mut cluster = running(&format!("{CAP} {READ}"));
+    cluster.save(put("cap feeder=f1 kw=0"));
+    for (rules, why) in [
+        (CAP.to_owned(), "no rule that sets an output"),
+        (format!("{CAP} capped(F, Kw) if cap(F, Kw)."), "no rule that sets an output"),
+        (
+            format!("{CAP} alarm capped(feeder) at feeder. capped(F) if cap(F, Kw), Kw < 1."),
+            "no rule that sets an output",
+        ),
+        (format!("{CAP} vars(F, Kw) if cap(F, Kw)."), "the rules for `limit` no longer"),
+        (format!("{CAP} limit(F, 5) if cap(F, _)."), "the column `kw`"),
+        ("fact cap(feeder) at feeder. limit(F, 5) if cap(F).".to_owned(), "the column `kw`"),
+        (format!("cap(F, 5) if feeder(F, _). {READ}"), "no fact `cap`"),
+    ] {
+        cluster.assert_refuses(with(&rules), why);
+    }
+    cluster.save(with(&format!("{CAP} capped(F, Kw) if cap(F, Kw). limit(F, Kw) if capped(F, Kw).")));
+    let by_a_state =
+        "state held(feeder; kw: 0..9 starts 9) at feeder. next held(F, Kw) if cap(F, Kw). limit(F, Kw) if held(F, Kw).";
+    cluster.save(with(&format!("{CAP} {by_a_state}")));
+    cluster.save(delete("cap feeder=f1"));
+    cluster.save(with(""));
+}
+
+#[test]
+fn a_narrower_key_must_not_hide_a_row_unasked() {
+    let mut cluster = running(&format!("{} {READ}", CAP.replace(';', ",")));
+    cluster.save(put("cap feeder=f1 kw=0"));
+    cluster.save(put("cap feeder=f1 kw=5"));
+    cluster.assert_refuses(
+        with(&format!("{CAP} {READ}")),
+        "`cap feeder=f1 kw=0` would lose its effect, since a newer row",
+    );
+    cluster.save(delete("cap feeder=f1 kw=5"));
+    cluster.save(with(&format!("{CAP} {READ}")));
+}
+
+#[test]
+fn a_grid_model_may_change_its_own_row_but_not_drop_it_unasked() {
+    let mut cluster = running(&format!("{CAP} {READ}"));
+    let model = |rows: &str| grid_with("cap", |_| format!("feeder,kw\n{rows}"));
+    cluster.save(model("f1,0\n"));
+    cluster.assert_refuses(Change::rollback(None), "the grid model no longer gives it");
+    cluster.save(model("f1,2\nf2,0\n"));
+    cluster.save(put_for("cap feeder=f2 kw=3", Some(3600)));
+    cluster.assert_refuses(model("f1,2\n"), "`cap feeder=f2 kw=0` would lose");
+    cluster.save(put("cap feeder=f2 kw=3"));
+    cluster.save(model("f1,2\n"));
+}
