@@ -1,12 +1,14 @@
 // One operator's sitting at the console of a village of 12 controller processes. Each test goes on from the last.
 
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
+import { promisify } from "node:util";
 import { lakeshore } from "./lakeshore.js";
-import { launch, photograph, ROOT, serve, visit } from "./rig.js";
+import { launch, photograph, POLETOP, ROOT, serve, visit } from "./rig.js";
 
 const folder = mkdtempSync(join(tmpdir(), "poletop-console-"));
 const errors = [];
@@ -51,6 +53,16 @@ async function pretend(t, model, devices) {
   t.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
 }
 
+/** Another administrator, at the command line. */
+function command(...words) {
+  return promisify(execFile)(POLETOP, [...words, "--profile", join(folder, "village/operators/administer.toml")]);
+}
+
+function deployElsewhere(name, text) {
+  writeFileSync(join(folder, name), text);
+  return command("deploy", join(folder, name), "--yes");
+}
+
 function live(name) {
   return serve("run", join(import.meta.dirname, `${name}.toml`), "--live", "--console", "--work", join(folder, name));
 }
@@ -83,9 +95,12 @@ test("without a login, nothing can be read, changed or pressed", async () => {
 });
 
 test("a link logs in one browser, once", async () => {
+  await page.goto(`${demo.origin}/#/grid/f2`);
+  await page.waitForFunction(() => localStorage.length > 0);
   await page.goto(demo.link);
-  await seeInForce("curtail.rules");
+  await see("Feeder f2");
   assert.doesNotMatch(page.url(), /login/);
+  await follow("Grid");
   await page.reload();
   await see("normal", row("f1"));
   const thief = await visit(browser, demo.link, errors);
@@ -298,6 +313,133 @@ test("a deploy shows its text and its effect first, and a large effect must be a
   await seeInForce("curtail.rules");
 });
 
+test("a draft is refused if another deploy has come since it was begun, in this tab or a later one", async () => {
+  const [dialog, inForce] = [page.getByRole("dialog"), example("curtail.rules")];
+  await draft("mine.rules", `${inForce}// Mine.\n`);
+  await deployElsewhere("theirs.rules", `${inForce}// Theirs.\n`);
+  await seeInForce("theirs.rules");
+  await page.evaluate(() => sessionStorage.clear());
+  await page.reload();
+  await see("after this draft was begun", panel("Draft"));
+  await see(/^administer$/, row(1, panel("Deploys")).locator(".."));
+  await photograph(page, "overtaken");
+  await press("Deploy");
+  await see("another deploy was saved meanwhile", dialog);
+  assert.ok(await dialog.getByRole("button", { name: "Sign and save" }).isDisabled());
+  await press("Cancel");
+  await page.getByRole("button", { name: /^Base the draft on revision/ }).click();
+  await confirm("Deploy");
+  await seeInForce("mine.rules");
+});
+
+test("a rollback that lifts one tag must be accepted", async () => {
+  const dialog = page.getByRole("dialog");
+  await deployElsewhere(
+    "tags.rules",
+    `${example("curtail.rules")}fact tag(inverter) at inverter.\nlimit(I, 0) if tag(I).\n`,
+  );
+  await command("put", "tag", "inverter=f4i0");
+  await seeInForce("tags.rules");
+  await press("Roll back", row(1, panel("Deploys")));
+  await see("tag inverter=f4i0 would lose its effect", dialog);
+  assert.ok(await dialog.getByRole("button", { name: "Sign and save" }).isDisabled());
+  await photograph(page, "shelving");
+  await press("Cancel");
+  await confirm("Roll back", row(1, panel("Deploys")));
+  await seeInForce("curtail.rules");
+  await follow("Facts");
+  await confirm("Delete");
+  await see("There are none.", panel("Facts in force"));
+});
+
+test("a timed row covers a lasting one, and both are shown and deleted one at a time", async () => {
+  const shown = (pu) => panel("Facts in force").locator("tr", { hasText: `pu=${pu}` });
+  await command("put", "ceiling", "feeder=f3", "pu=1.048");
+  await page.getByPlaceholder("feeder", { exact: true }).fill("f3");
+  await page.getByPlaceholder("number").fill("1.047");
+  await page.getByLabel("Ends after").fill("5");
+  assert.ok(await page.getByRole("button", { name: "Put" }).isDisabled());
+  await page.getByLabel("Ends after").fill("5m");
+  await page.getByLabel("Ends after").press("Enter");
+  await see("pu=1.047 for 5 min", page.getByRole("dialog"));
+  await press("Sign and save");
+  await see("covered", shown("1.048"));
+  await photograph(page, "layers");
+  await confirm("Delete", shown("1.047"));
+  await shown("1.047").waitFor({ state: "detached" });
+  await shown("1.048").filter({ hasNotText: "covered" }).waitFor();
+  await confirm("Delete");
+  await see("There are none.", panel("Facts in force"));
+});
+
+test("an open account keeps the limit of its own moment", async (t) => {
+  const rule = { rule: { line: 1, text: "limit." }, value: 1, variables: [] };
+  const voltage = { input: "voltage", device: "f1b1", site: "p1", values: [{ name: "pu", value: 1.045 }], age_ms: 1 };
+  const account = { output: "limit", setpoint: { value: 1, source: "rule" }, readings: [voltage], missing: [] };
+  const outputs = [{ ...account, reason: { kind: "rule", winner: rule, others: [] } }];
+  const { revision } = JSON.parse((await command("facts", "--json")).stdout);
+  await page.route("**/v1/why/*", (route) => route.fulfill({ json: { revision, outputs } }));
+  t.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await page.goto(`${demo.origin}/#/grid/f1/f1i0`);
+  const why = panel("Why f1i0?");
+  await see("close to its limit of 1.05.", why);
+  await command("put", "ceiling", "feeder=f1", "pu=1.03");
+  await see("Changes have been saved since", why);
+  await panel("Trends").getByText("1.030").first().waitFor();
+  await see("close to its limit of 1.05.", why);
+  // The keepers' facts are newer than this answer, so they say nothing of it.
+  await press("Ask again", why);
+  await see("by the rule on line 1.", why);
+  await command("delete", "ceiling", "feeder=f1");
+});
+
+test("the event log has pages, down to its first event", async (t) => {
+  const event = (_, at) => ({ number: at + 1, id: at + 1, time_ms: 1, event: "raised", key: ["x"], message: "It is." });
+  await page.route("**/historian/events*", (route) => {
+    const { last, before = Infinity } = Object.fromEntries(new URL(route.request().url()).searchParams);
+    const all = Array.from({ length: 250 }, event);
+    route.fulfill({ json: all.filter(({ number }) => number < before).slice(-last) });
+  });
+  t.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await page.goto(`${demo.origin}/#/alarms`);
+  const log = panel("Event log");
+  for (const [newest, oldest] of [
+    [250, 151],
+    [150, 51],
+  ]) {
+    await Promise.all([row(newest, log).waitFor(), row(oldest, log).waitFor()]);
+    await press("Older", log);
+  }
+  await Promise.all([row(50, log).waitFor(), row(1, log).waitFor()]);
+  assert.ok(await log.getByRole("button", { name: "Older" }).isDisabled());
+  await press("Newer", log);
+  await row(150, log).waitFor();
+});
+
+test("a broken address says so, search minds no letter case, and no column is cut off at 1,280 pixels", async (t) => {
+  await page.setViewportSize({ width: 1280, height: 800 });
+  t.after(() => page.setViewportSize({ width: 1440, height: 900 }));
+  await page.goto(`${demo.origin}/#/grid/f1%2`);
+  await follow("Go to the grid");
+  await page.getByRole("searchbox").fill("F2I3");
+  await page.getByRole("searchbox").press("Enter");
+  await panel("Why f2i3?").waitFor();
+  const lastTables = {
+    "grid/f2": "Inverters",
+    grid: "Worst first",
+    controllers: "Sites",
+    program: "Deploys",
+    facts: "History",
+  };
+  for (const [path, name] of Object.entries(lastTables)) {
+    await page.goto(`${demo.origin}/#/${path}`);
+    await panel(name).locator("tbody tr").first().waitFor();
+    await photograph(page, `narrow-${path.replace("/", "-")}`);
+    const hidden = await page.locator(".rows").evaluateAll((all) => all.map((it) => it.scrollWidth - it.clientWidth));
+    assert.equal(Math.max(...hidden), 0, path);
+  }
+});
+
 test("a viewer can look, and the keepers refuse the viewer's changes", async (t) => {
   const served = await serve("console", "--no-open", "--profile", join(folder, "village/operators/view.toml"));
   t.after(served.stop);
@@ -416,6 +558,28 @@ test("an inverter whose power or limit is not known puts its feeder's figures in
   await see("some live points cover only a part of the feeder", panel("Trends"));
 });
 
+test("inverters that are not heard are not counted as in fail-safe", async (t) => {
+  const table = (name, columns, ...rows) => ({ name, columns, rows });
+  const tables = [
+    table("feeder", ["id", "controller"], ["f1", "s1a"]),
+    table("bus", ["id", "feeder", "controller"], ["b0", "f1", "p1"]),
+    table("inverter", ["id", "bus", "rated_kw"], ["i0", "b0", "5"]),
+  ];
+  const readings = [table("voltage", ["bus", "pu"])];
+  const setpoints = [table("limit", ["inverter", "kw", "source"], ["i0", 1.5, "presumed"])];
+  await pretend(
+    t,
+    { tables },
+    { readings, setpoints, freshness: { oldest_ms: null, unheard: ["p1"], refresh_ms: 2000 } },
+  );
+  await follow("Grid");
+  await page.reload();
+  await see(/^unheard$/, row("f1"));
+  for (const name of ["In fail-safe", "Curtailed"]) await see(/^–$/, page.getByRole("group", { name }));
+  assert.doesNotMatch(await row("f1").innerText(), /fail-safe|\b70\b/);
+  await photograph(page, "unheard");
+});
+
 async function killAPoleAndTheLeader() {
   await follow("Controllers");
   const leader = await page.locator(".title .tag", { hasText: "leader" }).locator("b").innerText();
@@ -465,5 +629,18 @@ test("a keeper that is cut off is shown as such", async (t) => {
   await see(/^Not up to date: s1c is /, viewer);
   await viewer.locator(".answer.outdated").first().waitFor();
   await photograph(viewer, "cut-off");
+  await viewer.close();
+});
+
+test("with no keeper at all, a reload still gives the page, which says so", async (t) => {
+  const served = await serve("console", "--no-open", "--profile", join(folder, "village-cut/operators/view.toml"));
+  t.after(served.stop);
+  const viewer = await visit(browser, served.link, errors);
+  await viewer.getByTestId("in-force").waitFor();
+  await page.close();
+  await demo.stop();
+  await viewer.reload();
+  await see("Nothing here is up to date", viewer);
+  await photograph(viewer, "no-keeper");
   await viewer.close();
 });

@@ -3,13 +3,12 @@ import { call } from "../api/call";
 import type { Alarm, AlarmEvent, Alarms } from "../api/types";
 import { type Answer, useAnswer } from "../api/useAnswer";
 import { feederLink } from "../grid/topology";
-import { Answered, Notice, Panel, Tag } from "../parts/basics";
-import { DataTable } from "../parts/DataTable";
+import { Answered, Notice, Panel, Tag, usePages } from "../parts/basics";
+import { DataTable, PAGE } from "../parts/DataTable";
 import { count, moment } from "../parts/format";
 import { may, useCluster } from "../shell/context";
 
 const EVERY_MS = 2000;
-const EVENTS_SHOWN = 200;
 /** The first page has room for no more. */
 const MOST_ON_FIRST_PAGE = 4;
 
@@ -38,10 +37,6 @@ export function AlarmBadge({ list: { value, error } }: { list: AlarmList }) {
 export function AlarmsView({ list, mayAcknowledge }: { list: AlarmList; mayAcknowledge: boolean }) {
   const [note, setNote] = useState("");
   const { acknowledge, failure } = useAcknowledge(list);
-  const log = useAnswer<AlarmEvent[]>(`/historian/events?last=${EVENTS_SHOWN}`, {
-    every: () => 2 * EVERY_MS,
-    since: list.value?.alarms.map((alarm) => `${alarm.id} ${alarm.acknowledged_by} ${alarm.cleared_ms}`).join(),
-  });
   const waiting = list.value?.alarms.filter((alarm) => !alarm.acknowledged_by).map((alarm) => alarm.id) ?? [];
   const withNote = (ids: number[]) => acknowledge(ids, note).then((isSaved) => isSaved && setNote(""));
   const actions = mayAcknowledge && (
@@ -52,6 +47,7 @@ export function AlarmsView({ list, mayAcknowledge }: { list: AlarmList; mayAckno
         maxLength={120}
         value={note}
         onInput={(it) => setNote(it.currentTarget.value)}
+        onKeyDown={(it) => it.key === "Enter" && waiting.length > 0 && withNote(waiting)}
       />
       <button disabled={waiting.length === 0} onClick={() => withNote(waiting)}>
         Acknowledge all
@@ -67,28 +63,45 @@ export function AlarmsView({ list, mayAcknowledge }: { list: AlarmList; mayAckno
             <AlarmTable
               alarms={alarms}
               acknowledge={mayAcknowledge ? withNote : undefined}
+              hasNote={note !== ""}
               empty={looked_ms ? `No alarms, as of ${moment(looked_ms)}.` : "The historian has not yet looked."}
             />
           )}
         </Answered>
       </Panel>
-      {log.value && (
-        <Panel title="Event log">
+      {list.value && <EventLog alarms={list.value.alarms} />}
+    </>
+  );
+}
+
+function EventLog({ alarms }: { alarms: Alarm[] }) {
+  const { before, buttons } = usePages();
+  // One more than a page, to learn whether there are older ones.
+  const path = `/historian/events?last=${PAGE + 1}${before ? `&before=${before}` : ""}`;
+  const log = useAnswer<AlarmEvent[]>(path, {
+    every: () => 2 * EVERY_MS,
+    since: alarms.map((it) => `${it.id} ${it.acknowledged_by} ${it.cleared_ms}`).join(),
+  });
+  const older = log.value && log.value.length > PAGE ? log.value[1].number : undefined;
+  return (
+    <Panel title="Event log" aside={buttons(older)}>
+      <Answered answer={log}>
+        {(events) => (
           <DataTable<AlarmEvent>
-            rows={log.value.toReversed()}
-            id={(it) => `${it.time_ms} ${it.id} ${it.event}`}
+            rows={events.slice(-PAGE).reverse()}
+            id={(it) => it.number}
             empty="Nothing has happened yet."
             columns={[
               { title: "Time", show: (it) => moment(it.time_ms) },
               { title: "Alarm", show: (it) => it.id, isNumber: true },
               { title: "Event", show: (it) => (it.operator ? `${it.event} by ${it.operator}` : it.event) },
-              { title: "What", show: (it) => <Message of={it} /> },
-              { title: "Note", show: (it) => it.note },
+              { title: "What", show: (it) => <Message of={it} />, wraps: true },
+              { title: "Note", show: (it) => it.note, wraps: true },
             ]}
           />
-        </Panel>
-      )}
-    </>
+        )}
+      </Answered>
+    </Panel>
   );
 }
 
@@ -127,8 +140,9 @@ function useAcknowledge(list: AlarmList) {
   return { acknowledge, failure: error && <Notice tone="alarm">It was not acknowledged: {error}</Notice> };
 }
 
-function AlarmTable(props: { alarms: Alarm[]; acknowledge?: (ids: number[]) => void; empty?: string }) {
-  const { alarms, acknowledge, empty } = props;
+type TableProps = { alarms: Alarm[]; acknowledge?: (ids: number[]) => void; hasNote?: boolean; empty?: string };
+
+function AlarmTable({ alarms, acknowledge, hasNote, empty }: TableProps) {
   const state = ({ cleared_ms, priority, is_unseen }: Alarm) =>
     cleared_ms ? (
       <Tag>cleared {moment(cleared_ms)}</Tag>
@@ -139,7 +153,10 @@ function AlarmTable(props: { alarms: Alarm[]; acknowledge?: (ids: number[]) => v
     );
   const action = ({ id, acknowledged_by }: Alarm) =>
     acknowledged_by ? (
-      <span class="quiet">acknowledged by {acknowledged_by}</span>
+      <span class="actions">
+        <span class="quiet">acknowledged by {acknowledged_by}</span>
+        {hasNote && <button onClick={() => acknowledge?.([id])}>Add the note</button>}
+      </span>
     ) : (
       <button disabled={!acknowledge} onClick={() => acknowledge!([id])}>
         Acknowledge
@@ -153,7 +170,7 @@ function AlarmTable(props: { alarms: Alarm[]; acknowledge?: (ids: number[]) => v
       columns={[
         { title: "State", show: state },
         { title: "Raised", show: (it) => moment(it.raised_ms) + (it.times > 1 ? `, ${it.times} times` : "") },
-        { title: "What", show: (it) => <Message of={it} isNew={!it.acknowledged_by} /> },
+        { title: "What", show: (it) => <Message of={it} isNew={!it.acknowledged_by} />, wraps: true },
         { title: "", show: action, isNumber: true },
       ]}
     />

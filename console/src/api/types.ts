@@ -20,13 +20,15 @@ export type Status = {
   alarms: string[];
 };
 
+/** What every change of program says. */
+type Terms = { based_on: number; leave?: NamedRow; shelve?: string[] };
 export type Change =
-  | { do: "deploy"; program: ProgramText; insist?: boolean; leave?: NamedRow }
+  | ({ do: "deploy"; program: ProgramText; insist?: boolean } & Terms)
   | { do: "shadow"; program: ProgramText }
   | { do: "put"; relation: string; row: NamedRow; for_s: number | null }
-  | { do: "delete"; relation: string; row: NamedRow }
-  | { do: "rollback"; to: number; leave?: NamedRow }
-  | { do: "promote"; fingerprint: string; insist?: boolean; leave?: NamedRow }
+  | { do: "delete"; relation: string; row: NamedRow; revision: number }
+  | ({ do: "rollback"; to: number } & Terms)
+  | ({ do: "promote"; fingerprint: string; insist?: boolean } & Terms)
   | { do: "drop" };
 
 export type Outcome =
@@ -40,10 +42,13 @@ export type Fact = {
   revision: number | null;
   ends_in_s: number | null;
   in_use: boolean;
+  operator?: string;
+  covers?: Fact[];
 };
-export type Facts = { facts: Fact[] };
-export type History = { records: { revision: number; unix_s: number; operator: string; what: string }[] };
-export type Programs = { in_force: ProgramText | null; shadow: ProgramText | null };
+export type Facts = { revision: number; facts: Fact[] };
+export type HistoryRecord = { revision: number; previous: number; unix_s: number; operator: string; what: string };
+export type History = { records: HistoryRecord[] };
+export type Programs = { revision: number; in_force: ProgramText | null; shadow: ProgramText | null };
 export type Relation = { name: string; kind: string; columns: { name: string; type: string }[]; key_len: number };
 
 export type Freshness = { oldest_ms: number | null; unheard: string[]; refresh_ms: number };
@@ -66,6 +71,7 @@ export type Site = {
   missing_readings: number;
   missing_optional_readings: number;
   failsafes: number;
+  presumed: number;
 };
 export type Sites = { sites: Site[]; refresh_ms: number };
 
@@ -90,6 +96,7 @@ export type Source = "rule" | "hold" | "failsafe" | "lapsed" | "presumed" | "unw
 export type Computed = { value: number; source: Source };
 export type Totals = { sum: number; failsafes: number };
 export type Comparison = {
+  revision: number;
   shadow: string;
   fingerprint: string;
   outputs: { output: string; devices: number; different: number; in_force: Totals | null; shadow: Totals | null }[];
@@ -104,6 +111,8 @@ export type Preview = {
   grid_files: string[];
   differences: Comparison["differences"];
   summary: string[];
+  shelved: string[];
+  undone: string[];
   is_large: boolean;
 };
 
@@ -146,7 +155,7 @@ export type Account = {
   missing: Missing[];
   disagreement: string | null;
 };
-export type Why = { program: string; outputs: Account[] };
+export type Why = { revision: number; program: string; outputs: Account[] };
 
 // The historian's answers. Every time is in milliseconds since 1970.
 
@@ -159,7 +168,13 @@ export type Alarm = Condition & {
   acknowledged_by: string | null;
 };
 export type Alarms = { alarms: Alarm[]; looked_ms: number | null };
-export type AlarmEvent = Condition & { time_ms: number; event: string; operator: string | null; note: string | null };
+export type AlarmEvent = Condition & {
+  number: number;
+  time_ms: number;
+  event: string;
+  operator: string | null;
+  note: string | null;
+};
 
 export type TrendPoint = Record<"highest_pu" | "lowest_pu" | "ceiling_pu" | "output_kw" | "limit_kw", number | null>;
 export type Trend = { period_s: number; points: (TrendPoint & Record<"time" | "recorded" | "inverters", number>)[] };

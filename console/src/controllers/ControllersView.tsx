@@ -3,7 +3,7 @@ import type { Site, Sites, SiteState, Status } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
 import { Answered, Figure, Panel, Search, Tag, type Tone } from "../parts/basics";
 import { type Column, DataTable, numberColumn, textColumn } from "../parts/DataTable";
-import { number, some } from "../parts/format";
+import { finds, number, some } from "../parts/format";
 import { useCluster } from "../shell/context";
 import { DemoButton } from "../shell/DemoBar";
 
@@ -22,7 +22,7 @@ export function ControllersView() {
   const { status, operator } = useCluster();
   const sites = useAnswer<Sites>("/v1/sites", { every });
   const [search, setSearch] = useState("");
-  const matches = (site: Site) => `${site.name} ${site.holder} ${site.state} ${site.silent_gateways}`.includes(search);
+  const matches = (site: Site) => finds(search, `${site.name} ${site.holder} ${site.state} ${site.silent_gateways}`);
   return (
     <>
       <Keepers status={status} />
@@ -92,17 +92,24 @@ function columns({ revoked }: Status): Column<Site>[] {
   const health = (site: Site) => (revoked.includes(site.name) ? "revoked" : site.home_answers ? "answers" : "silent");
   const slice = ({ slice_revision, latest_revision, state }: Site) =>
     state === "stale" ? `${number(slice_revision)}, should be ${latest_revision}` : number(slice_revision);
+  const failsafes = ({ failsafes, presumed }: Site) =>
+    [
+      (presumed === 0 || failsafes > presumed) && number(failsafes - presumed),
+      presumed > 0 && `${number(presumed)} presumed`,
+    ]
+      .filter(Boolean)
+      .join(", ");
   return [
     textColumn("Site", (it) => it.name),
     { title: "State", show: (it) => <Tag tone={STATES[it.state].tone}>{it.state}</Tag>, sort: severity },
     { title: "Its controller", show: (it) => <Tag tone={!it.home_answers && "alarm"}>{health(it)}</Tag>, sort: health },
     textColumn("Served by", (it) => it.holder ?? "–"),
-    { title: "Hosts, best first", show: (it) => it.hosts.join(", ") },
-    { title: "Does not hear", show: (it) => some(it.silent_neighbours) || "–" },
+    { title: "Hosts, best first", show: (it) => it.hosts.join(", "), wraps: true },
+    { title: "Does not hear", show: (it) => some(it.silent_neighbours) || "–", wraps: true },
     { ...numberColumn("Slice revision", (it) => it.slice_revision), show: slice },
     { title: "Gateways", show: (it) => <Gateways site={it} />, sort: (it) => it.silent_gateways.length },
     numberColumn("Missing readings", (it) => it.missing_readings),
-    numberColumn("Fail-safes", (it) => it.failsafes),
+    { ...numberColumn("Fail-safes", (it) => it.failsafes), show: failsafes },
   ];
 }
 

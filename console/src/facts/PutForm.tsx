@@ -1,20 +1,21 @@
 import { useState } from "preact/hooks";
 import type { NamedRow, Relation } from "../api/types";
 import { ChangeButton } from "../parts/ChangeButton";
-import { span, spell } from "../parts/format";
+import { parseSpan, span, spell } from "../parts/format";
 
-const LIFETIMES_S = [60, 15 * 60, 2 * 3600, 8 * 3600, 24 * 3600];
+const USUAL_LIFETIMES = ["1 min", "5 min", "15 min", "2 h", "8 h", "24 h"];
 
 export function PutForm({ facts }: { facts: Relation[] }) {
   const [name, setName] = useState("");
   const [typed, setTyped] = useState<NamedRow>({});
-  const [forS, setForS] = useState<number | null>(null);
+  const [lifetime, setLifetime] = useState("");
   const fact = facts.find((it) => it.name === name) ?? facts[0];
   if (!fact) return <p class="quiet padded">The program in force declares no facts.</p>;
 
   const row = Object.fromEntries(fact.columns.map(({ name }) => [name, typed[name]?.trim() ?? ""]));
+  const forS = lifetime.trim() ? parseSpan(lifetime) : null;
   return (
-    <div class="fields">
+    <div class="fields" onKeyDown={pressOnEnter}>
       <label>
         Fact
         <select value={fact.name} onChange={(it) => setName(it.currentTarget.value)}>
@@ -34,22 +35,35 @@ export function PutForm({ facts }: { facts: Relation[] }) {
         </label>
       ))}
       <label>
-        Ends
-        <select onChange={(it) => setForS(Number(it.currentTarget.value) || null)}>
-          <option>never</option>
-          {LIFETIMES_S.map((seconds) => (
-            <option value={seconds}>after {span(seconds)}</option>
+        Ends after
+        <input
+          list="lifetimes"
+          placeholder="never"
+          value={lifetime}
+          onInput={(it) => setLifetime(it.currentTarget.value)}
+        />
+        <datalist id="lifetimes">
+          {USUAL_LIFETIMES.map((usual) => (
+            <option value={usual} />
           ))}
-        </select>
+        </datalist>
       </label>
       <ChangeButton
-        change={{ do: "put", relation: fact.name, row, for_s: forS }}
-        what={`put ${fact.name} ${spell(row)}${forS ? ` for ${span(forS)}` : ""}`}
-        disabled={Object.values(row).includes("")}
+        change={{ do: "put", relation: fact.name, row, for_s: forS ?? null }}
+        what={`put ${fact.name} ${spell(row)}${forS ? ` for ${span(forS, Infinity)}` : ""}`}
+        disabled={Object.values(row).includes("") || forS === undefined}
         primary
       >
         Put
       </ChangeButton>
+      {forS === undefined && <p class="quiet">Give a time with its unit, as in 90s, 5m or 1h 30m.</p>}
     </div>
   );
+}
+
+/** The fields cannot be a form, since the dialog that their button opens has one. */
+function pressOnEnter(event: KeyboardEvent & { currentTarget: HTMLElement }) {
+  if (event.key !== "Enter" || !(event.target instanceof HTMLInputElement)) return;
+  event.preventDefault();
+  event.currentTarget.querySelector("button")?.click();
 }

@@ -9,7 +9,7 @@ const SIZE = { width: 900, height: 420, margin: 46 };
 /** The room that one letter of a label needs. */
 const LETTER = { width: 6.2, height: 13 };
 /** Worst first. A bus is ringed in the colour of its worst inverter. */
-const RINGS = ["failsafe", "presumed", "unheard", "curtailed"] as const;
+const RINGS = ["failsafe", "presumed", "unwritten", "unheard", "curtailed"] as const;
 
 type Point = { x: number; y: number };
 type Box = Point & { width: number; height: number };

@@ -16,6 +16,7 @@ import {
 import { type Feeder, feederLink, type Inverter, type Topology } from "../grid/topology";
 import { Answered, Notice, Panel, Search, Tag } from "../parts/basics";
 import { DataTable, numberColumn, textColumn } from "../parts/DataTable";
+import { finds } from "../parts/format";
 import { useRelations } from "../shell/context";
 import { Diagram } from "./Diagram";
 import { Trends } from "./Trends";
@@ -78,7 +79,7 @@ function LiveFeeder({ summary, live, selected, atMs }: { summary: Summary; live:
           <Diagram {...{ feeder, live, ceilingPu, selected, select }} />
           <Inverters {...{ feeder, live, selected, select }} />
         </div>
-        <WhyPanel device={selected} {...{ feeder, ceilingPu, atMs, pick }} />
+        <WhyPanel device={selected} {...{ feeder, atMs, pick }} />
       </div>
     </>
   );
@@ -91,7 +92,7 @@ function Inverters(props: { feeder: Feeder; live: Live; selected?: string; selec
   return (
     <Panel title="Inverters" aside={<Search label="Inverter, bus or state" onInput={setSearch} />}>
       <DataTable<Inverter>
-        rows={feeder.inverters.filter((it) => `${it.id} ${it.bus} ${state(it).word}`.includes(search))}
+        rows={feeder.inverters.filter((it) => finds(search, `${it.id} ${it.bus} ${state(it).word}`))}
         id={(it) => it.id}
         selected={selected}
         columns={[

@@ -1,10 +1,11 @@
 import { useMemo, useState } from "preact/hooks";
-import type { Account, Candidate, Reason, Rule, Variable, Why } from "../api/types";
+import type { Account, Candidate, Facts, Reason, Rule, Variable, Why } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
-import type { Feeder } from "../grid/topology";
+import { ceilingsOf, type Feeder } from "../grid/topology";
 import { Answered, Notice, Panel, Tag } from "../parts/basics";
 import { DataTable, numberColumn, textColumn } from "../parts/DataTable";
 import { cell, count, moment, number, some } from "../parts/format";
+import { useCluster } from "../shell/context";
 import { Derivation } from "./Derivation";
 import { headline } from "./headline";
 import { PastWhy } from "./PastWhy";
@@ -19,8 +20,7 @@ const SOURCES = {
   dropped: "dropped: fail-safe",
 };
 
-type Place = { feeder: Feeder; ceilingPu: number };
-type Props = Place & { atMs?: number; pick: (atMs?: number) => void };
+type Props = { feeder: Feeder; atMs?: number; pick: (atMs?: number) => void };
 
 export function WhyPanel({ device, ...props }: Props & { device?: string }) {
   if (device) return <WhyDevice key={device} device={device} {...props} />;
@@ -34,7 +34,7 @@ export function WhyPanel({ device, ...props }: Props & { device?: string }) {
   );
 }
 
-function WhyDevice({ device, atMs, pick, ...place }: Props & { device: string }) {
+function WhyDevice({ device, atMs, pick, feeder }: Props & { device: string }) {
   const [times, setTimes] = useState(0);
   const when = (
     <span class="actions">
@@ -50,19 +50,35 @@ function WhyDevice({ device, atMs, pick, ...place }: Props & { device: string })
   );
   return (
     <Panel title={`Why ${device}?`} aside={when}>
-      {atMs ? <PastWhy device={device} atMs={atMs} /> : <LiveWhy {...{ device, times, ...place }} />}
+      {atMs ? <PastWhy device={device} atMs={atMs} /> : <LiveWhy key={times} {...{ device, feeder }} />}
     </Panel>
   );
 }
 
-/** One setpoint is explained, and the account stays still to be read. */
-function LiveWhy({ device, times, feeder, ceilingPu }: Place & { device: string; times: number }) {
-  const why = useAnswer<Why>(`/v1/why/${encodeURIComponent(device)}`, { since: times });
-  const at = useMemo(() => moment(Date.now()), [why.value]);
+/** One setpoint is explained, and the account stays still to be read. Nothing that has changed since gets into it. */
+function LiveWhy({ device, feeder }: { device: string; feeder: Feeder }) {
+  const why = useAnswer<Why>(`/v1/why/${encodeURIComponent(device)}`);
+  const facts = useAnswer<Facts>("/v1/facts").value;
+  const then = useMemo(() => ({ at: moment(Date.now()), feeder }), [why.value]);
+  const ceilingPu = facts && facts.revision === why.value?.revision ? ceilingsOf(facts)(feeder.id) : undefined;
+  const { revision: newest } = useCluster().status;
   const explain = (account: Account) => (
-    <Explanation account={account} at={at} sentence={headline(device, account, feeder, ceilingPu)} />
+    <Explanation account={account} at={then.at} sentence={headline(device, account, then.feeder, ceilingPu)} />
   );
-  return <Answered answer={why}>{({ outputs }) => outputs.map(explain)}</Answered>;
+  return (
+    <Answered answer={why}>
+      {({ revision, outputs }) => (
+        <>
+          {newest > revision && (
+            <Notice>
+              This was so at {then.at}, under revision {revision}. Changes have been saved since.
+            </Notice>
+          )}
+          {outputs.map(explain)}
+        </>
+      )}
+    </Answered>
+  );
 }
 
 function Explanation({ account, sentence, at }: { account: Account; sentence: string; at: string }) {
@@ -99,7 +115,7 @@ function Standing({ account: { output, setpoint, holds, state, command, reason }
   const isFailsafe = source !== "rule" && source !== "hold";
   return (
     <p class="setpoint">
-      {output} = <b>{setpoint ? number(setpoint.value, 3, 0) : "unknown"}</b>{" "}
+      {output} = <b>{setpoint && source !== "presumed" ? number(setpoint.value, 3, 0) : "unknown"}</b>{" "}
       {source && <Tag tone={isFailsafe && "warning"}>{SOURCES[source]}</Tag>}
       {holds && isFailsafe && " The device is left as it was."}
     </p>

@@ -8,8 +8,12 @@ import { number } from "../parts/format";
 const NEAR_PU = 0.01;
 const ROUNDING_KW = 0.005;
 
-export function headline(device: string, account: Account, feeder: Feeder, ceilingPu: number) {
+/** `ceilingPu` is the feeder's limit at the time of the account, if that is known. */
+export function headline(device: string, account: Account, feeder: Feeder, ceilingPu?: number) {
   const { output, setpoint, reason, readings } = account;
+  if (reason.kind === "unreachable" || reason.kind === "gateway_silent") {
+    return `${device}'s ${output} is not known, because ${cause(account)}.`;
+  }
   if (reason.kind !== "rule") {
     const isLeft = account.holds || account.state;
     return reason.kind === "untraced"
@@ -27,7 +31,7 @@ export function headline(device: string, account: Account, feeder: Feeder, ceili
     .filter((it) => it.input === "voltage" && buses.has(it.device))
     .map((it) => ({ bus: it.device, pu: Number(it.values[0].value) }))
     .sort((a, b) => b.pu - a.pu);
-  if (!peak || peak.pu <= ceilingPu - NEAR_PU) return `${held} by ${rule}.`;
+  if (!peak || ceilingPu === undefined || peak.pu <= ceilingPu - NEAR_PU) return `${held} by ${rule}.`;
   const how = peak.pu > ceilingPu ? "over" : "close to";
   return `${held}, while bus ${peak.bus} is at ${number(peak.pu, 3)} pu, ${how} its limit of ${ceilingPu}.`;
 }

@@ -2,7 +2,7 @@ import type { ComponentChildren } from "preact";
 import type { Freshness } from "../api/types";
 import { Figure } from "../parts/basics";
 import { count, number, some } from "../parts/format";
-import { FLOOR_PU, type Live, type Summary, total, voltageBand } from "./live";
+import { FLOOR_PU, ifKnown, type Live, type Summary, total, voltageBand } from "./live";
 
 /** The totals of one feeder, or of many. */
 export function Figures(props: { summaries: Summary[]; live: Live; children?: ComponentChildren }) {
@@ -12,15 +12,16 @@ export function Figures(props: { summaries: Summary[]; live: Live; children?: Co
   const [lowest] = summaries.toSorted((a, b) => (a.lowestPu ?? 9) - (b.lowestPu ?? 9));
   const lowPlace = summaries.length === 1 ? `at ${lowest.lowestBus}` : `on ${lowest.feeder.id}`;
   const over = summaries.filter((it) => voltageBand(it.highestPu, it.ceilingPu) === "over").length;
-  const [curtailed, failsafes] = [sum((it) => it.curtailed), sum((it) => it.failsafes)];
+  const [curtailed, failsafes] = [sum((it) => ifKnown(it, it.curtailed)), sum((it) => ifKnown(it, it.failsafes))];
   const unheard = sum((it) => it.unheard) ?? 0;
-  const ofInverters = `of ${count(sum((it) => it.feeder.inverters.length) ?? 0, "inverter")}`;
+  const [known, all] = [sum((it) => it.known) ?? 0, sum((it) => it.feeder.inverters.length) ?? 0];
+  const ofInverters = known === all ? `of ${count(all, "inverter")}` : `of the ${number(known)} known`;
   const place = summaries.length === 1 ? `at ${highest.highestBus}` : `on ${highest.feeder.id}`;
   return (
     <div class="figures">
       {live.pu && summaries.length > 1 && (
         <Figure label="Over their limit" unit={`of ${count(summaries.length, "feeder")}`} tone={over > 0 && "alarm"}>
-          {over}
+          {number(highest.highestPu === undefined ? undefined : over)}
         </Figure>
       )}
       {live.pu && (

@@ -4,11 +4,11 @@ import type { Devices } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
 import { Answered, Notice, Panel, Search, Tag } from "../parts/basics";
 import { type Column, DataTable, numberColumn, textColumn } from "../parts/DataTable";
-import { number } from "../parts/format";
+import { finds, number } from "../parts/format";
 import { ControllerFigure } from "./ControllerFigure";
 import { Figures } from "./Figures";
-import { FEEDER_STATES, feederState, FLOOR_PU, type Live, liveOf, summarize, type Summary } from "./live";
-import { type Feeder, feederLink, type Topology } from "./topology";
+import { FEEDER_STATES, feederState, FLOOR_PU, ifKnown, type Live, liveOf, summarize, type Summary } from "./live";
+import { feederLink, type Topology } from "./topology";
 
 /** The whole grid is the dearest thing to ask for, so it is asked for less often than the keepers would allow. */
 const every = ({ freshness }: Devices) => Math.max(1000, 2.5 * freshness.refresh_ms);
@@ -28,11 +28,11 @@ function Feeders({ topology, devices }: { topology: Topology; devices: Devices }
     () => [...topology.feeders.values()].map((it) => summarize(it, topology, live)),
     [topology, live],
   );
-  const isInverter = (feeder: Feeder) => feeder.inverters.some(({ id }) => id === search);
-  const owner = all.find(({ feeder }) => isInverter(feeder) || feeder.buses.some(({ id }) => id === search))?.feeder;
+  const named = useMemo(() => deviceNamed(search, topology), [search, topology]);
   const matches = (it: Summary) =>
-    it.feeder === owner || `${it.feeder.id} ${it.feeder.controller} ${feederState(it).word}`.includes(search);
+    it.feeder === named?.feeder || finds(search, `${it.feeder.id} ${it.feeder.controller} ${feederState(it).word}`);
   const rows = all.filter(matches).sort((a, b) => severity(b) - severity(a) || depth(b) - depth(a));
+  const open = () => search && rows.length > 0 && location.assign(named?.link ?? feederLink(rows[0].feeder.id));
   const isLarge = all.length <= MOST_LARGE_TILES;
   return (
     <>
@@ -47,11 +47,14 @@ function Feeders({ topology, devices }: { topology: Topology; devices: Devices }
           ))}
         </div>
       </Panel>
-      <Panel title="Worst first" aside={<Search label="Feeder, inverter, bus or state" onInput={setSearch} />}>
-        {owner && (
+      <Panel
+        title="Worst first"
+        aside={<Search label="Feeder, inverter, bus or state" onInput={setSearch} onEnter={open} />}
+      >
+        {named && (
           <p class="padded">
-            <a href={feederLink(owner.id, isInverter(owner) ? search : undefined)}>
-              {search} is on feeder {owner.id}
+            <a href={named.link}>
+              {named.id} is on feeder {named.feeder.id}
             </a>
           </p>
         )}
@@ -59,6 +62,16 @@ function Feeders({ topology, devices }: { topology: Topology; devices: Devices }
       </Panel>
     </>
   );
+}
+
+/** The inverter or the bus with this id, in any letter case. */
+function deviceNamed(search: string, topology: Topology) {
+  const isIt = ({ id }: { id: string }) => id.toLowerCase() === search.toLowerCase();
+  for (const feeder of search ? topology.feeders.values() : []) {
+    const inverter = feeder.inverters.find(isIt);
+    const found = inverter ?? feeder.buses.find(isIt);
+    if (found) return { id: found.id, feeder, link: feederLink(feeder.id, inverter?.id) };
+  }
 }
 
 function Legend({ hasLimits }: { hasLimits: boolean }) {
@@ -78,7 +91,7 @@ function Tile({ summary, isLarge }: { summary: Summary; isLarge: boolean }) {
     <a
       class={`tile ${tone}`}
       href={feederLink(summary.feeder.id)}
-      title={`${summary.feeder.id}: ${word}, ${number(100 * summary.withheld)}% withheld`}
+      title={`${summary.feeder.id}: ${word}, ${number(ifKnown(summary, 100 * summary.withheld))}% withheld`}
     >
       <span>{summary.feeder.id}</span>
       <b>{number(word === "low voltage" ? summary.lowestPu : summary.highestPu, 3)}</b>
@@ -114,10 +127,10 @@ function columns(live: Live): (Column<Summary> | false)[] {
     !!live.kw && numberColumn("Output kW", (it) => it.outputKw),
     !!live.limitKw && numberColumn("Allowed kW", (it) => it.allowedKw),
     numberColumn("Rated kW", (it) => it.ratedKw),
-    !!live.limitKw && numberColumn("Withheld %", (it) => 100 * it.withheld),
+    !!live.limitKw && numberColumn("Withheld %", (it) => ifKnown(it, 100 * it.withheld)),
     numberColumn("Inverters", (it) => it.feeder.inverters.length),
-    !!live.limitKw && numberColumn("Curtailed", (it) => it.curtailed),
-    numberColumn("Fail-safe", (it) => it.failsafes),
+    !!live.limitKw && numberColumn("Curtailed", (it) => ifKnown(it, it.curtailed)),
+    numberColumn("Fail-safe", (it) => ifKnown(it, it.failsafes)),
   ];
 }
 

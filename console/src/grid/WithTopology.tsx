@@ -12,7 +12,12 @@ export function WithTopology({ children }: { children: (topology: Topology) => C
   const model = useAnswer<GridModel>("/v1/model", { since: status.program?.revision });
   const facts = useAnswer<Facts>("/v1/facts", { since: status.revision });
   const feeders = useMemo(() => model.value && feedersOf(model.value), [model.value]);
-  const topology = useMemo(() => feeders && { feeders, ceilingPu: ceilingsOf(facts.value) }, [feeders, facts.value]);
+  // Until the facts have come or failed to, the usual limit would pass for each feeder's own.
+  const isReady = Boolean(facts.value ?? facts.error);
+  const topology = useMemo(
+    () => (feeders && isReady ? { feeders, ceilingPu: ceilingsOf(facts.value) } : undefined),
+    [feeders, isReady, facts.value],
+  );
   return (
     <>
       {facts.error && (

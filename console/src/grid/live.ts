@@ -33,6 +33,8 @@ export type Summary = {
   withheld: number;
   curtailed: number;
   failsafes: number;
+  /** The inverters whose setpoints are known. The two counts above are of those alone. */
+  known: number;
   /** Buses with no voltage, and inverters that are missing from a sum. With any, the other figures are in doubt. */
   unheard: number;
 };
@@ -42,19 +44,24 @@ export function liveOf({ readings, setpoints, freshness }: Devices): Live {
     const table = tables.find((table) => table.name === name && table.columns.includes(column));
     return table && byDevice<number>(table, column);
   };
+  // A gateway that is not heard may be served by a host that is not heard either, so its fail-safe is only a guess.
+  const heard = (table: Table) => {
+    const source = table.columns.indexOf("source");
+    return { ...table, rows: table.rows.filter((row) => row[source] !== "presumed") };
+  };
   const outputs = setpoints.map((table) => {
     const unit = table.columns[1];
     return {
       name: table.name,
       unit,
-      values: byDevice<number>(table, unit),
+      values: byDevice<number>(heard(table), unit),
       sources: byDevice<Source>(table, "source"),
     };
   });
   return {
     pu: known(readings, "voltage", "pu"),
     kw: known(readings, "power", "kw"),
-    limitKw: known(setpoints, "limit", "kw"),
+    limitKw: known(setpoints.map(heard), "limit", "kw"),
     outputs,
     freshness,
   };
@@ -71,13 +78,18 @@ export const INVERTER_STATES = {
   curtailed: { word: "curtailed", tone: "held" },
   failsafe: { word: "fail-safe", tone: "warning" },
   presumed: { word: "presumed fail-safe", tone: "warning" },
+  unwritten: { word: "not written", tone: "warning" },
   unheard: { word: "unheard", tone: "warning" },
 } satisfies Record<string, State>;
+
+/** What is in force at such an inverter is not known. */
+const UNKNOWN = ["presumed", "unwritten", "unheard"];
 
 export function inverterState({ id, ratedKw }: Inverter, live: Live): keyof typeof INVERTER_STATES {
   const sources = live.outputs.flatMap((output) => output.sources.get(id) ?? []);
   if (sources.length === 0) return live.freshness.unheard.length > 0 ? "unheard" : "normal";
   if (sources.includes("presumed")) return "presumed";
+  if (sources.includes("unwritten")) return "unwritten";
   if (sources.some((source) => source !== "rule" && source !== "hold")) return "failsafe";
   return (live.limitKw?.get(id) ?? Infinity) < (ratedKw ?? 0) - ROUNDING_KW ? "curtailed" : "normal";
 }
@@ -93,7 +105,7 @@ export function summarize(feeder: Feeder, topology: Topology, live: Live): Summa
   const inState = (wanted: string) => states.filter((state) => state === wanted).length;
   const sum = (of: (inverter: Inverter) => number | undefined) => total(feeder.inverters.map(of));
   const isInDoubt = ({ id }: Inverter, at: number) =>
-    ["unheard", "presumed"].includes(states[at]) || [live.kw, live.limitKw].some((known) => known && !known.has(id));
+    UNKNOWN.includes(states[at]) || [live.kw, live.limitKw].some((known) => known && !known.has(id));
   const highestPu = volts.length > 0 ? Math.max(...volts) : undefined;
   const lowestPu = volts.length > 0 ? Math.min(...volts) : undefined;
   const ratedKw = sum(({ ratedKw }) => ratedKw);
@@ -110,7 +122,8 @@ export function summarize(feeder: Feeder, topology: Topology, live: Live): Summa
     ratedKw,
     withheld: ratedKw ? withheldKw! / ratedKw : 0,
     curtailed: inState("curtailed"),
-    failsafes: inState("failsafe") + inState("presumed"),
+    failsafes: inState("failsafe"),
+    known: states.filter((state) => !UNKNOWN.includes(state)).length,
     unheard: feeder.inverters.filter(isInDoubt).length + (live.pu ? feeder.buses.length - volts.length : 0),
   };
 }
@@ -120,6 +133,7 @@ export const FEEDER_STATES: (State & { holds: (summary: Summary) => boolean })[]
   { word: "over limit", tone: "alarm", holds: (it) => voltageBand(it.highestPu, it.ceilingPu) === "over" },
   { word: "low voltage", tone: "alarm", holds: (it) => voltageBand(it.lowestPu, it.ceilingPu) === "under" },
   { word: "fail-safe", tone: "warning", holds: (it) => it.failsafes > 0 },
+  { word: "unheard", tone: "warning", holds: (it) => it.unheard > 0 && it.known === 0 && it.highestPu === undefined },
   { word: "partly unheard", tone: "warning", holds: (it) => it.unheard > 0 },
   { word: "curtailing", tone: "held", holds: (it) => it.curtailed > 0 },
   { word: "normal", holds: () => true },
@@ -127,6 +141,11 @@ export const FEEDER_STATES: (State & { holds: (summary: Summary) => boolean })[]
 
 export function feederState(summary: Summary) {
   return FEEDER_STATES.find((state) => state.holds(summary))!;
+}
+
+/** A figure about a feeder's inverters, unless it has some and none is known. */
+export function ifKnown({ feeder, known }: Summary, figure: number) {
+  return known > 0 || feeder.inverters.length === 0 ? figure : undefined;
 }
 
 /** Of those that are known, if any is. */

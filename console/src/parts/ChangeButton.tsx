@@ -67,6 +67,8 @@ function Confirmation({ change, what, close }: { change: Change; what: string; c
   // A tick counts only for the preview that was on the screen.
   useLayoutEffect(() => setAccepted(false), [preview.value]);
   const needsTick = isGuarded && (preview.value?.is_large ?? true);
+  // Only the facts that were shown. The keepers refuse it if another has got a row since.
+  const shelve = preview.value?.shelved ?? ["*"];
   return (
     <dialog ref={dialog} onClose={close} class={isGuarded ? "wide" : ""}>
       <h2>Change what the grid runs?</h2>
@@ -91,6 +93,7 @@ function Confirmation({ change, what, close }: { change: Change; what: string; c
       {needsTick && (
         <Tick isOn={isAccepted} set={setAccepted}>
           <b>{preview.value ? "Go ahead with this large effect" : "Go ahead without knowing its effect"}</b>
+          {!preview.value && ", even if it leaves saved facts without effect"}
         </Tick>
       )}
       <form method="dialog" class="actions">
@@ -98,7 +101,7 @@ function Confirmation({ change, what, close }: { change: Change; what: string; c
         <button
           class="primary"
           disabled={(needsTick && !isAccepted) || Boolean(preview.value?.refusal)}
-          onClick={() => save({ ...leaving, ...(insist && { insist }) } as Change, what)}
+          onClick={() => save({ ...leaving, ...(insist && { insist }), ...(isGuarded && { shelve }) } as Change, what)}
         >
           Sign and save
         </button>

@@ -2,7 +2,7 @@ import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { number } from "./format";
 
-const PAGE = 100;
+export const PAGE = 100;
 const natural = new Intl.Collator("en", { numeric: true });
 
 export type Column<Row> = {
@@ -11,6 +11,8 @@ export type Column<Row> = {
   /** Makes the column sortable: numbers go largest first, and text in natural order. */
   sort?: (row: Row) => number | string | undefined;
   isNumber?: boolean;
+  /** Its cells may take several lines. */
+  wraps?: boolean;
 };
 
 export function numberColumn<Row>(title: string, of: (row: Row) => number | undefined | null, places = 0): Column<Row> {
@@ -55,7 +57,7 @@ export function DataTable<Row>({ rows, id, empty, selected, ...props }: Props<Ro
           {sorted.slice(0, most).map((row) => (
             <tr key={id(row)} data-id={id(row)} class={id(row) === selected ? "selected" : ""}>
               {columns.map((column) => (
-                <td class={column.isNumber ? "number" : ""}>{column.show(row)}</td>
+                <td class={column.isNumber ? "number" : column.wraps ? "wraps" : ""}>{column.show(row)}</td>
               ))}
             </tr>
           ))}

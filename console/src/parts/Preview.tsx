@@ -2,7 +2,7 @@ import { useEffect, useState } from "preact/hooks";
 import { call } from "../api/call";
 import type { Change, Computed, Preview } from "../api/types";
 import type { Answer } from "../api/useAnswer";
-import { Notice } from "./basics";
+import { Notice, withCode } from "./basics";
 import { DataTable } from "./DataTable";
 import { number } from "./format";
 
@@ -38,7 +38,7 @@ export function PreviewView({ answer: { value, error } }: { answer: Answer<Previ
       <Notice tone={value.is_large && "alarm"}>
         {value.is_large && <b>Its effect is large.</b>}
         {value.summary.map((sentence) => (
-          <p>{sentence}</p>
+          <p>{value.undone.includes(sentence) ? <b>{withCode(sentence)}</b> : sentence}</p>
         ))}
       </Notice>
       {value.diff.length ? <Diff lines={value.diff} /> : <p>The program's text stays the same.</p>}

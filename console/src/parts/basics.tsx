@@ -1,4 +1,5 @@
 import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
 import type { Answer } from "../api/useAnswer";
 
 /** Colour is kept for what is not normal, and always comes with a word. */
@@ -46,13 +47,38 @@ export function Answered<T>({ answer, children }: { answer: Answer<T>; children:
   );
 }
 
-export function Search({ label, onInput }: { label: string; onInput: (text: string) => void }) {
+export function Search(props: { label: string; onInput: (text: string) => void; onEnter?: () => void }) {
+  const { label, onInput, onEnter } = props;
   return (
     <input
       type="search"
       placeholder={label}
       aria-label={label}
       onInput={(it) => onInput(it.currentTarget.value.trim())}
+      onKeyDown={(it) => it.key === "Enter" && onEnter?.()}
     />
   );
+}
+
+/** Steps through a log. `before` is where the page on the screen ends, or nothing for the newest. */
+export function usePages() {
+  const [trail, setTrail] = useState<number[]>([]);
+  /** `older` is where the next older page ends, if there is one. */
+  const buttons = (older: number | undefined) => (
+    <span class="actions">
+      <span class="quiet">Page {trail.length + 1}</span>
+      <button disabled={trail.length === 0} onClick={() => setTrail(trail.slice(0, -1))}>
+        Newer
+      </button>
+      <button disabled={older === undefined} onClick={() => setTrail([...trail, older!])}>
+        Older
+      </button>
+    </span>
+  );
+  return { before: trail.at(-1), buttons };
+}
+
+/** The compiler and the keepers put the program's own words between backticks. */
+export function withCode(text: string) {
+  return text.split("`").map((part, at) => (at % 2 ? <code>{part}</code> : part));
 }

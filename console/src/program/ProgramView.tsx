@@ -1,7 +1,7 @@
-import { useEffect, useState } from "preact/hooks";
+import { useEffect } from "preact/hooks";
 import type { Checked, Diagnostic, Programs, ProgramText } from "../api/types";
 import { type Answer, useAnswer } from "../api/useAnswer";
-import { Answered, Panel, Tag } from "../parts/basics";
+import { Answered, Notice, Panel, Tag, withCode } from "../parts/basics";
 import { ChangeButton } from "../parts/ChangeButton";
 import { count } from "../parts/format";
 import { may, useCluster } from "../shell/context";
@@ -10,21 +10,28 @@ import type { Editor } from "./editor";
 import { PlanPanel } from "./PlanPanel";
 import { ShadowPanel } from "./ShadowPanel";
 import { useCheck } from "./useCheck";
+import { useDraft } from "./useDraft";
 import { useEditor } from "./useEditor";
-
-const DRAFT = "poletop draft";
 
 export function ProgramView() {
   const programs = useAnswer<Programs>("/v1/programs", { since: useCluster().status.revision });
-  return <Answered answer={programs}>{({ in_force }) => in_force && <Workbench inForce={in_force} />}</Answered>;
+  return (
+    <Answered answer={programs}>
+      {({ in_force, revision }) => in_force && <Workbench inForce={in_force} revision={revision} />}
+    </Answered>
+  );
 }
 
-function Workbench({ inForce }: { inForce: ProgramText }) {
+/** `inForce` is the program as of that `revision`. */
+function Workbench({ inForce, revision }: { inForce: ProgramText; revision: number }) {
   const { operator, status } = useCluster();
   const [draft, setDraft] = useDraft(inForce);
-  const program = draft ?? inForce;
+  const { program, basedOn } = draft ?? { program: inForce, basedOn: revision };
+  const edit = (program: ProgramText) => setDraft({ program, basedOn });
+  const begin = (program: ProgramText) => setDraft({ program, basedOn: revision });
+  const overtaker = draft && status.program && status.program.revision > basedOn ? status.program : undefined;
   const mayEdit = may(operator, "operate");
-  const onEdit = (text: string) => setDraft({ ...program, text });
+  const onEdit = (text: string) => edit({ ...program, text });
   const { frame, editor } = useEditor("Program", program.text, mayEdit ? onEdit : undefined);
   const check = useCheck(mayEdit ? { program } : undefined);
   useEffect(() => editor?.mark(program.name, check.value?.diagnostics ?? []), [editor, check.value]);
@@ -36,15 +43,24 @@ function Workbench({ inForce }: { inForce: ProgramText }) {
         aria-label="Name"
         value={program.name}
         disabled={!mayEdit}
-        onInput={(it) => setDraft({ ...program, name: it.currentTarget.value })}
+        onInput={(it) => edit({ ...program, name: it.currentTarget.value })}
       />
       <button disabled={!draft} onClick={() => setDraft(null)}>
         Discard draft
       </button>
-      <ChangeButton change={{ do: "shadow", program }} what={`shadow ${program.name}`} disabled={!isReady}>
+      <ChangeButton
+        change={{ do: "shadow", program }}
+        what={`shadow ${program.name}`}
+        disabled={!isReady || !!overtaker}
+      >
         Run as shadow
       </ChangeButton>
-      <ChangeButton change={{ do: "deploy", program }} what={`deploy ${program.name}`} disabled={!isReady} primary>
+      <ChangeButton
+        change={{ do: "deploy", program, based_on: basedOn }}
+        what={`deploy ${program.name}`}
+        disabled={!isReady}
+        primary
+      >
         Deploy
       </ChangeButton>
     </span>
@@ -52,27 +68,25 @@ function Workbench({ inForce }: { inForce: ProgramText }) {
   return (
     <div class="halves">
       <Panel title={draft ? "Draft" : "Program in force"} aside={actions}>
+        {overtaker && (
+          <Notice tone="warning">
+            <b>{overtaker.name}</b> was deployed as revision {overtaker.revision}, after this draft was begun. Deploying
+            the draft could undo that, so it would be refused. Take what is new into the draft, or discard it.{" "}
+            <button onClick={() => setDraft({ program, basedOn: overtaker.revision })}>
+              Base the draft on revision {overtaker.revision}
+            </button>
+          </Notice>
+        )}
         <div class="editor" ref={frame} />
         {mayEdit && <Findings check={check} editor={editor} />}
       </Panel>
       <div class="stack">
         {status.shadow && <ShadowPanel shadow={status.shadow} />}
-        <DeploysPanel open={setDraft} />
+        <DeploysPanel open={begin} />
         {mayEdit && <PlanPanel program={program} />}
       </div>
     </div>
   );
-}
-
-/** It outlives a reload, and is over once it is the program in force. */
-function useDraft(inForce: ProgramText) {
-  const [draft, setDraft] = useState<ProgramText | null>(() => JSON.parse(sessionStorage.getItem(DRAFT) ?? "null"));
-  const isInForce = draft?.name === inForce.name && draft.text === inForce.text;
-  useEffect(
-    () => (isInForce ? setDraft(null) : sessionStorage.setItem(DRAFT, JSON.stringify(draft))),
-    [draft, isInForce],
-  );
-  return [isInForce ? null : draft, setDraft] as const;
 }
 
 function Findings({ check: { value, error }, editor }: { check: Answer<Checked>; editor?: Editor }) {
@@ -106,9 +120,4 @@ function Finding({ diagnostic, editor }: { diagnostic: Diagnostic; editor?: Edit
       {labels[0] && <button onClick={() => editor?.reveal(labels[0])}>Line {labels[0].line}</button>}
     </div>
   );
-}
-
-/** The compiler puts the program's own words between backticks. */
-function withCode(text: string) {
-  return text.split("`").map((part, at) => (at % 2 ? <code>{part}</code> : part));
 }

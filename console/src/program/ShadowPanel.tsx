@@ -12,14 +12,14 @@ export function ShadowPanel({ shadow }: { shadow: Deployed }) {
   const path = `/v1/shadow?most=${MOST_SHOWN}`;
   const comparison = useAnswer<Comparison>(path, { every: () => EVERY_MS, since: shadow.revision });
   // What is promoted is the program whose differences are on the screen, whatever has been stored since.
-  const { shadow: shown = "", fingerprint = "" } = comparison.value ?? {};
+  const { shadow: shown = "", fingerprint = "", revision = 0 } = comparison.value ?? {};
   const actions = (
     <span class="actions">
       <ChangeButton change={{ do: "drop" }} what={`drop the shadow ${shadow.name}`}>
         Drop
       </ChangeButton>
       <ChangeButton
-        change={{ do: "promote", fingerprint }}
+        change={{ do: "promote", fingerprint, based_on: revision }}
         what={`promote the shadow ${shown}`}
         disabled={!fingerprint}
         primary

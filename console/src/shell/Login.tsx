@@ -4,18 +4,26 @@ import type { Operator } from "../api/types";
 import { useHash } from "./context";
 import { Shell } from "./Shell";
 
+/** The address that was opened with no session. The login link may be opened in another tab. */
+const WANTED = "poletop wanted address";
+
 type Standing = { operator?: Operator; refusal?: string };
 
 /** Trades the code in a login link for a session, and shows the console only to one who has a session. */
 export function Login() {
   const [standing, setStanding] = useState<Standing>({});
-  const code = new URLSearchParams(useHash()).get("login");
+  const hash = useHash();
+  const code = new URLSearchParams(hash).get("login");
+  const isTurnedAway = Boolean(standing.refusal) && hash.startsWith("/") && hash !== "/grid";
+  useEffect(() => {
+    if (isTurnedAway) localStorage.setItem(WANTED, `#${hash}`);
+  }, [isTurnedAway, hash]);
   useEffect(() => {
     if (!code && (standing.operator || standing.refusal)) return;
     enter(code).then((entered) => {
       setStanding(entered);
       // Any sooner, this would enter a second time with no code, and that answer could hide why the link was refused.
-      if (code) location.replace("#/grid");
+      if (code) location.replace((entered.operator && takeWanted()) || "#/grid");
     });
   }, [code]);
   useEffect(() => {
@@ -37,6 +45,12 @@ export function Login() {
       </p>
     </main>
   );
+}
+
+function takeWanted() {
+  const wanted = localStorage.getItem(WANTED);
+  localStorage.removeItem(WANTED);
+  return wanted;
 }
 
 /** A used link does no harm in a browser that is logged in already. */

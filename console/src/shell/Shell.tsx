@@ -18,7 +18,8 @@ const STATUS_EVERY_MS = 2000;
 const TABS = ["Grid", "Alarms", "Controllers", "Program", "Facts"];
 
 export function Shell({ operator }: { operator: Operator }) {
-  const [, view = "grid", ...path] = useHash().split("/");
+  const [, named, ...path] = useHash().split("/");
+  const view = named || "grid";
   const [receipt, setReceipt] = useState<Receipt>();
   const status = useAnswer<Status>("/v1/status", { every: () => STATUS_EVERY_MS, since: receipt?.outcome });
   const alarms = useAlarms();
@@ -78,7 +79,15 @@ function View({ view, path, isDeployed }: { view: string; path: string[]; isDepl
   if (view === "controllers") return <ControllersView />;
   if (view === "program") return <ProgramView />;
   if (view === "facts") return <FactsView />;
-  const [feeder, inverter, at] = path.map(decodeURIComponent);
+  const parts = view === "grid" ? decoded(path) : undefined;
+  if (!parts) {
+    return (
+      <Notice tone="warning">
+        There is no page at this address. <a href="#/grid">Go to the grid</a>
+      </Notice>
+    );
+  }
+  const [feeder, inverter, at] = parts;
   return (
     <WithTopology>
       {(topology) =>
@@ -96,6 +105,15 @@ function View({ view, path, isDeployed }: { view: string; path: string[]; isDepl
       }
     </WithTopology>
   );
+}
+
+/** Nothing if an address has been cut short within an escape. */
+function decoded(path: string[]) {
+  try {
+    return path.map(decodeURIComponent);
+  } catch {
+    return undefined;
+  }
 }
 
 function InForce({ status }: { status: Status }) {

@@ -2,7 +2,7 @@
 
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
 use axum::extract::{FromRequestParts, Path, State};
@@ -28,6 +28,8 @@ const SAFEGUARDS: [(HeaderName, &str); 4] = [
     (header::REFERRER_POLICY, "no-referrer"),
     (header::CACHE_CONTROL, "no-store"),
 ];
+
+const FILE_PATIENCE: Duration = Duration::from_secs(2);
 
 type Announce = Box<dyn Fn(&str) + Send + Sync>;
 type Shared = State<Arc<Desk>>;
@@ -82,8 +84,10 @@ pub fn router(client: Client, logins: Logins, demo: Option<SyncSender<DemoButton
 /// The page can have changes signed, so a keeper must not get to choose its code: only this build's own is let through.
 async fn file(State(desk): Shared, Path(name): Path<String>) -> Result<Response, Refusal> {
     let known = ConsoleFile::named(&name).ok_or_else(|| Refusal(StatusCode::NOT_FOUND, "no such file".to_owned()))?;
-    let (_, served) = desk.client.relay(Method::GET, format!("/console/{name}"), Bytes::new()).await?;
-    if served != known.bytes {
+    // With no keeper to ask, the page is served all the same: it says so, and still has the alarms.
+    let client = desk.client.until(Instant::now() + FILE_PATIENCE);
+    let served = client.relay(Method::GET, format!("/console/{name}"), Bytes::new()).await;
+    if served.is_ok_and(|(_, served)| served != known.bytes) {
         let reason = "the keepers serve another console than this poletop knows: use the version that they run";
         return Err(Refusal(StatusCode::BAD_GATEWAY, reason.to_owned()));
     }

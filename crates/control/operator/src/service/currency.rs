@@ -18,7 +18,7 @@ use crate::api::mark_as_not_current;
 /// Two round trips on mesh radio, which is what a follower needs.
 const ANSWER_WITHIN: Duration = Duration::from_millis(2_500);
 /// So that viewers, however many, cost the keepers' links two round trips a second at most.
-const SHARED_FOR: Duration = Duration::from_millis(500);
+pub const SHARED_FOR: Duration = Duration::from_millis(500);
 
 /// Why this keeper may lack what was saved. `None` if it has shown that it does not.
 pub type Doubt = Option<String>;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
+use std::time::Instant;
 
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
@@ -173,8 +174,14 @@ impl Api {
     ) -> Result<Response, Refusal> {
         let doubt = self.currency.doubt(self).await;
         let snapshot = self.ask(Input::Snapshot).await?;
-        let doubt = doubt.or_else(|| currency::doubt_after_a_loss(&snapshot));
-        Ok(currency::mark(answer(snapshot).await, doubt).await)
+        let (doubt, began) = (doubt.or_else(|| currency::doubt_after_a_loss(&snapshot)), Instant::now());
+        let answer = answer(snapshot).await;
+        let doubt = match doubt {
+            // A keeper that is cut off while it asks the grid finds all of it silent.
+            None if began.elapsed() > currency::SHARED_FOR => self.currency.doubt(self).await,
+            doubt => doubt,
+        };
+        Ok(currency::mark(answer, doubt).await)
     }
 
     /// Linearizable: it shows every change that was saved before the call.

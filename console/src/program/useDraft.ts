@@ -1,0 +1,25 @@
+import { useEffect, useState } from "preact/hooks";
+import type { ProgramText } from "../api/types";
+
+const KEY = "poletop draft and its base";
+
+/** `basedOn` is the revision whose program was on the screen when it was begun. */
+export type Draft = { program: ProgramText; basedOn: number };
+
+/** Each tab keeps its own through a reload, and a new tab begins with the last that was edited. It is over once it is in force. */
+export function useDraft(inForce: ProgramText) {
+  const [draft, show] = useState<Draft | null>(() =>
+    JSON.parse(sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY) ?? "null"),
+  );
+  const setDraft = (next: Draft | null) => {
+    // Ending this tab's draft must not take another tab's.
+    if (next || localStorage.getItem(KEY) === JSON.stringify(draft)) localStorage.setItem(KEY, JSON.stringify(next));
+    sessionStorage.setItem(KEY, JSON.stringify(next));
+    show(next);
+  };
+  const isInForce = draft?.program.name === inForce.name && draft.program.text === inForce.text;
+  useEffect(() => {
+    if (isInForce) setDraft(null);
+  }, [isInForce]);
+  return [isInForce ? null : draft, setDraft] as const;
+}
