@@ -14,7 +14,11 @@ fn poletop(folder: &Path, args: &[&str]) -> (i32, String) {
 
 #[test]
 fn the_examples_pass_their_own_tests() {
-    for (program, summary) in [("curtail.rules", "5 of 5 tests passed."), ("fair.rules", "2 of 2 tests passed.")] {
+    for (program, summary) in [
+        ("curtail.rules", "5 of 5 tests passed."),
+        ("curtail-tolerant.rules", "6 of 6 tests passed."),
+        ("fair.rules", "2 of 2 tests passed."),
+    ] {
         let (code, shown) = poletop(&Path::new(EXAMPLES).join("programs"), &["test", program]);
         assert!(code == 0 && shown.contains(summary), "{shown}");
     }
