@@ -10,6 +10,7 @@ use poletop_scenario::{Fault, Happening, PlantEvent, Request, Roster, Scenario};
 use crate::field::REVISION;
 
 const CURTAIL: &str = include_str!("../../../examples/programs/curtail.rules");
+const TOLERANT: &str = include_str!("../../../examples/programs/curtail-tolerant.rules");
 
 #[derive(clap::Args)]
 pub struct Job {
@@ -26,13 +27,15 @@ pub struct Job {
 impl Job {
     pub fn load(&self) -> Result<Scenario> {
         let scenario = Scenario::load(&self.scenario)?;
-        ensure!(scenario.program.text == CURTAIL, "the peers are written by hand, and run only curtail.rules");
+        let is_known = scenario.program.text == CURTAIL || is_tolerant(&scenario);
+        ensure!(is_known, "the peers are written by hand, and run only curtail.rules and curtail-tolerant.rules");
+        ensure!(!scenario.gateways.is_wired, "the peers' gateways cannot be wired");
         let has_operator = scenario.events.iter().any(|event| matches!(event.happening, Happening::Operator(_)));
         ensure!(!has_operator, "the peers take no `deploy`, `put` or `delete`");
-        let fails = |event: &PlantEvent| matches!(event, PlantEvent::Field { fault, .. } if !matches!(fault, Fault::Links(_) | Fault::Partition { .. }));
+        let fails = |event: &PlantEvent| matches!(event, PlantEvent::Field { fault, .. } if matches!(fault, Fault::Pause | Fault::FullDisk));
         ensure!(
             !scenario.plant_events().any(|(_, event)| fails(event)),
-            "the peers' gateways cannot be killed or paused"
+            "the peers' gateways cannot be paused, and have no disks"
         );
         self.record.as_deref().map_or(Ok(()), Record::check_folder)?;
         Ok(scenario)
@@ -55,6 +58,10 @@ impl Job {
         print!("{report}");
         Ok(ExitCode::from(u8::from(!verdict.promises_kept() || !record.run.errors.is_empty())))
     }
+}
+
+pub fn is_tolerant(scenario: &Scenario) -> bool {
+    scenario.program.text == TOLERANT
 }
 
 /// With the scenario's program in force from the start.

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, anyhow};
 use itertools::Itertools;
-use poletop_language::{Grid, Number};
+use poletop_language::Number;
 use poletop_plant::Facts;
-use poletop_scenario::{Roster, cells};
+use poletop_scenario::{Roster, Scenario, cells};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -14,6 +14,8 @@ pub struct Model {
     pub feeders: Vec<Feeder>,
     /// By row of `controller.csv`: what it has of each feeder.
     pub sites: Vec<Vec<Part>>,
+    /// Whether half of a feeder's voltages are enough, as in `curtail-tolerant.rules`.
+    pub is_tolerant: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -98,10 +100,11 @@ impl Inverter {
 
 impl Model {
     /// The grid must be one that `curtail.rules` accepts.
-    pub fn of(grid: &Grid) -> Result<Model> {
+    pub fn of(scenario: &Scenario) -> Result<Model> {
+        let (grid, is_tolerant) = (&scenario.grid, crate::conclude::is_tolerant(scenario));
         let (roster, facts) = (Roster::of(grid), Facts::of(grid));
         let site = |name: &str| roster.index_of(name).with_context(|| format!("there is no controller {name}"));
-        let mut model = Model { feeders: Vec::new(), sites: vec![Vec::new(); roster.0.len()] };
+        let mut model = Model { feeders: Vec::new(), sites: vec![Vec::new(); roster.0.len()], is_tolerant };
         let mut feeder_named = HashMap::new();
         for [id, controller, base_kv] in cells(grid, "feeder", ["id", "controller", "base_kv"]) {
             feeder_named.insert(id, model.feeders.len());

@@ -15,7 +15,7 @@ const EVERY: Duration = Duration::from_millis(200);
 
 pub fn simulate(mut scenario: Scenario) -> Result<Record> {
     scenario.device_links = Default::default();
-    let model = Model::of(&scenario.grid)?;
+    let model = Model::of(&scenario)?;
     let mut rig = Rig::new(&scenario, &model)?;
     let mut centre = Direct::new(&model, &Vec::from_iter(0..model.sites.len()), EVERY);
     while rig.step() {

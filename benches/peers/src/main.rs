@@ -60,7 +60,7 @@ fn main() -> Result<ExitCode> {
         Command::Centre { config } => central::serve_centre(&config).map(|()| ExitCode::SUCCESS),
         Command::Plant { .. } => {
             let went_well = poletop_plant::process::serve_steered(|plant, scenario, _| {
-                gateway::install(plant, &curtail::Model::of(&scenario.grid)?)
+                gateway::install(plant, &curtail::Model::of(scenario)?)
             });
             Ok(ExitCode::from(u8::from(!went_well)))
         }

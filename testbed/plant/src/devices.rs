@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use poletop_language::Number;
 use poletop_plan::{DeviceName, Revision};
-use poletop_record::{Series, Time};
+use poletop_record::{Episode, Series, Time};
 use poletop_scenario::Devices;
 use rand::RngExt;
 use rand_distr::StandardNormal;
@@ -26,6 +26,8 @@ pub struct Device {
     pub body: Body,
     pub random: Random,
     pub muted_until: Time,
+    /// It has a new reading at the poll that follows this time, and after each `measure_every` from then on.
+    pub measures_from: Time,
     pub wave: Option<Box<Wave>>,
     pub sensors: SmallVec<[Sensor; 2]>,
     pub writes: Writes,
@@ -92,6 +94,11 @@ pub struct Wave {
 }
 
 impl Wave {
+    /// Whether it holds the reading still, from now until a curtailment is due.
+    pub fn is_a_hold(&self, now: Time) -> bool {
+        self.amplitude_pu == 0.0 && now + Episode::DEADLINE <= self.end
+    }
+
     fn at(&self, now: Time) -> Option<f64> {
         let period = self.period.as_micros().max(1);
         let is_high = 2 * ((now - self.start).as_micros() % period) < period;
@@ -100,6 +107,12 @@ impl Wave {
 }
 
 impl Device {
+    pub fn is_due(&self, now: Time, measure_every: Duration) -> bool {
+        measure_every == Devices::POLL
+            || (now + measure_every - self.measures_from).as_micros() % measure_every.as_micros()
+                < Devices::POLL.as_micros()
+    }
+
     /// `None` if it has nothing to say for this input.
     pub fn read(&mut self, now: Time, input: &Input, feeders: &[Feeder], settings: &Devices) -> Option<Values> {
         if let Some(played) = &input.played {

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use poletop_language::Number;
-use poletop_record::{Source, Write};
+use poletop_record::{Source, Spans, Time, Write};
 
 #[derive(Default)]
 pub struct Writes {
     /// Whether second 0 still waits for it.
     pub awaits_control: bool,
+    /// When an inverter was in fail-safe, or had yet to have a computed setpoint.
+    pub unserved: Spans,
     outputs: Vec<OutputLog>,
 }
 
@@ -22,7 +24,16 @@ struct OutputLog {
 
 impl Writes {
     pub fn new(awaits_control: bool) -> Writes {
-        Writes { awaits_control, outputs: Vec::new() }
+        let mut unserved = Spans::default();
+        if awaits_control {
+            unserved.add(Time(0), Time::NEVER);
+        }
+        Writes { awaits_control, unserved, outputs: Vec::new() }
+    }
+
+    /// Whether the first program gives it a setpoint, or a later one has.
+    pub fn is_driven(&self) -> bool {
+        self.awaits_control || !self.outputs.is_empty()
     }
 
     /// The last write or lapse.

@@ -11,17 +11,23 @@ mod record;
 mod replay;
 mod report;
 mod series;
+mod spans;
 mod time;
 mod traces;
 
 pub use merge::Share;
 pub use plant::{
-    ByDevice, CommandLine, CommandSpell, Episode, FieldRecord, InputRecord, Lag, PlantRecord, Source, Totals, Write,
+    ByDevice, CommandLine, CommandSpell, Episode, FieldRecord, InputRecord, Lag, Offer, PlantRecord, Source, Totals,
+    Write,
 };
 pub use quality::{Customer, Moment, Peak, Quality};
 pub use record::{Answer, Fault, FaultKind, HistoryEntry, Operation, Record, Run, Saved, Usage};
 pub use replay::Replay;
-pub use report::{Apart, Change, Costs, Memory, Promises, Reaction, Reactions, Report, Slowest, Spread};
+pub use report::{
+    Apart, Change, Costs, FeederHosts, GatewayBytes, Hosts, Memory, Offered, Promises, Reaction, Reactions, Report,
+    Servable, Slowest, Spread,
+};
 pub use series::{Sample, Series};
+pub use spans::Spans;
 pub use time::Time;
 pub use traces::Traces;

@@ -10,7 +10,7 @@ use poletop_plan::{NodeId, Revision};
 use poletop_scenario::{Burst, Conditions, Traffic};
 use serde::{Deserialize, Serialize};
 
-use crate::{Fault, Quality, Series, Time, Traces};
+use crate::{Fault, Quality, Series, Spans, Time, Traces};
 
 /// By device id.
 pub type ByDevice<T> = BTreeMap<Arc<str>, T>;
@@ -29,6 +29,7 @@ pub struct PlantRecord {
     /// The gateways' own, with their times turned into the plant's. On disk they too are with the controllers'.
     pub traces: Vec<Traces>,
     pub episodes: Vec<Episode>,
+    pub offers: Vec<Offer>,
     pub totals: Totals,
 }
 
@@ -56,6 +57,15 @@ pub struct FieldRecord {
     pub traffic: BTreeMap<String, Traffic>,
     /// By controller: packets in and out, for each second since the plant started.
     pub packets_by_second: BTreeMap<String, Vec<u32>>,
+    /// By controller, from second 0: what its link to other controllers carried for gateways that are wired.
+    #[serde(default)]
+    pub forwarded: BTreeMap<String, Traffic>,
+    /// By gateway: bytes a second, in plus out, from second 0 until the readings are frozen for good.
+    #[serde(default)]
+    pub gateways: BTreeMap<String, f64>,
+    /// By gateway, in order: when not even a perfect system could have served it. Most have no entry.
+    #[serde(default)]
+    pub out_of_service: BTreeMap<String, Spans>,
 }
 
 impl FieldRecord {
@@ -66,6 +76,9 @@ impl FieldRecord {
         let worst = |time| Some((time, at(time).into_iter().flatten().reduce(Conditions::worst)?));
         self.links = times.into_iter().filter_map(worst).collect();
         self.bursts.extend(other.bursts);
+        self.forwarded.extend(other.forwarded);
+        self.gateways.extend(other.gateways);
+        self.out_of_service.extend(other.out_of_service);
         self.add_counts(other.traffic, other.packets_by_second, |name| name);
     }
 
@@ -147,10 +160,32 @@ impl Episode {
     pub const LIMIT: Duration = Duration::from_secs(3);
 }
 
+/// An episode that the scenario offered, by holding a reading over the limit. Which there are, and how many inverters
+/// each has, follows from the scenario and its faults, and not from anything that the system does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    pub feeder: String,
+    pub start: Time,
+    /// The sharing inverters that could be served for the whole of its first second. If the sensor could not, it is 0.
+    pub inverters: u32,
+    /// How many of those were in fail-safe or held back at the start. With any, the episode never began.
+    pub unready: u32,
+    /// How many of them had accepted no computed limit below their output within that second.
+    pub late: u32,
+}
+
 /// From second 0 to the end.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Totals {
     pub failsafe_inverter_s: f64,
+    /// The time that inverters' gateways were in service, and how much of that they spent with no computed setpoint.
+    #[serde(default)]
+    pub servable_inverter_s: f64,
+    #[serde(default)]
+    pub unserved_inverter_s: f64,
+    /// The time that they were out of service.
+    #[serde(default)]
+    pub left_out_inverter_s: f64,
     pub over_limit_bus_s: f64,
     pub energy_kwh: f64,
     pub lag: Lag,
@@ -208,6 +243,8 @@ impl PlantRecord {
         self.traces.extend(other.traces);
         self.episodes.extend(other.episodes);
         self.episodes.sort_by(|a, b| (a.start, &a.feeder).cmp(&(b.start, &b.feeder)));
+        self.offers.extend(other.offers);
+        self.offers.sort_by(|a, b| (a.start, &a.feeder).cmp(&(b.start, &b.feeder)));
         self.totals.merge(other.totals);
     }
 
@@ -236,6 +273,9 @@ impl Totals {
     /// Takes in those of other feeders.
     pub fn merge(&mut self, other: Totals) {
         self.failsafe_inverter_s += other.failsafe_inverter_s;
+        self.servable_inverter_s += other.servable_inverter_s;
+        self.unserved_inverter_s += other.unserved_inverter_s;
+        self.left_out_inverter_s += other.left_out_inverter_s;
         self.over_limit_bus_s += other.over_limit_bus_s;
         self.energy_kwh += other.energy_kwh;
         self.lag.merge(other.lag);

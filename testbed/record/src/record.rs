@@ -131,6 +131,12 @@ pub enum FaultKind {
     FreeDisk,
     Links,
     Clock,
+    /// A gateway's radio loses everything, until `Light`.
+    Dark,
+    Light,
+    /// It holds everything back, until `Flow`.
+    Stall,
+    Flow,
 }
 
 /// What one controller cost from second 0 to the end, over all its starts.
@@ -210,7 +216,7 @@ impl Record {
         self.traces.iter().chain(&self.plant.traces)
     }
 
-    /// When each controller or gateway was down, paused or cut off: each stretch from its start to its end, or to the run's.
+    /// When each controller or gateway was down, paused, cut off, dark or stalled: each stretch from its start to its end, or to the run's.
     pub fn outages(&self) -> BTreeMap<&str, Vec<(Time, Time)>> {
         let mut outages: BTreeMap<&str, Vec<(Time, Time)>> = BTreeMap::new();
         let mut open: BTreeMap<(&str, FaultKind), Time> = BTreeMap::new();
@@ -220,12 +226,22 @@ impl Record {
                 FaultKind::Resume => Some(FaultKind::Pause),
                 FaultKind::Heal => Some(FaultKind::Partition),
                 FaultKind::HealDevices => Some(FaultKind::PartitionDevices),
+                FaultKind::Light => Some(FaultKind::Dark),
+                FaultKind::Flow => Some(FaultKind::Stall),
                 _ => None,
             };
             if let Some(start) = ends.and_then(|ended| open.remove(&(controller.as_str(), ended))) {
                 outages.entry(controller).or_default().push((start, *at));
             }
-            if matches!(kind, FaultKind::Kill | FaultKind::Pause | FaultKind::Partition | FaultKind::PartitionDevices) {
+            if matches!(
+                kind,
+                FaultKind::Kill
+                    | FaultKind::Pause
+                    | FaultKind::Partition
+                    | FaultKind::PartitionDevices
+                    | FaultKind::Dark
+                    | FaultKind::Stall
+            ) {
                 open.entry((controller, *kind)).or_insert(*at);
             }
         }

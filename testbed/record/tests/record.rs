@@ -138,7 +138,7 @@ fn episodes_are_classed_by_the_faults_on_their_own_feeder() {
         episode("big", 29.0, None, None),
     ];
     let report = Report::new(&record, Promises::default(), Promises::default());
-    let Reactions { healthy, fault_hit, largest_feeder } = &report.reaction_ms;
+    let Reactions { healthy, fault_hit, largest_feeder, .. } = &report.reaction_ms;
     assert_eq!(
         (healthy.count, healthy.p50, healthy.p99, healthy.over_1s, healthy.unanswered),
         (3, Some(250.0), None, 1, 1)
@@ -250,4 +250,59 @@ fn a_fact_is_in_force_with_the_last_of_those_that_waited_with_it() {
     record.plant.writes.insert("limit".into(), [("i".into(), vec![write])].into());
     let changes = Report::new(&record, Promises::default(), Promises::default()).changes;
     assert_eq!(Vec::from_iter(changes.iter().map(|it| it.in_force_ms)), [None, Some(1250.0), Some(750.0)]);
+}
+
+#[test]
+fn an_offer_that_never_began_is_missed_and_weighs_as_much_as_its_inverters() {
+    let mut record = record();
+    let offer = |(inverters, unready, late)| Offer { feeder: "big".into(), start: at(5.0), inverters, unready, late };
+    record.plant.offers = [(10, 0, 0), (20, 0, 0), (30, 1, 0), (140, 0, 1), (0, 0, 0)].map(offer).into();
+    let totals = &mut record.plant.totals;
+    (totals.servable_inverter_s, totals.unserved_inverter_s, totals.left_out_inverter_s) = (60.0, 3.0, 20.0);
+    let folder = tempfile::tempdir().unwrap();
+    record.save(folder.path()).unwrap();
+    let report = Report::new(&Record::load(folder.path()).unwrap(), Promises::default(), Promises::default());
+    let (within_1s, within_1s_by_inverters) = (Some(0.5), Some(0.15));
+    let expected = Offered { count: 4, never_began: 1, late: 1, within_1s, within_1s_by_inverters, unanswerable: 1 };
+    assert_eq!(report.offered, expected);
+    assert_eq!((report.servable.failsafe_share, report.servable.left_out_share), (Some(0.05), Some(0.25)));
+    assert!(report.to_string().contains("50.0% were answered within 1 s, or 15.0% by inverters"), "{report}");
+}
+
+#[test]
+fn episodes_are_classed_by_the_hosts_that_the_plan_chose() {
+    let mut record = record();
+    let pause = |(name, from, to): (&str, f64, f64)| {
+        [(from, FaultKind::Pause), (to, FaultKind::Resume)].map(|(seconds, kind)| Fault {
+            at: at(seconds),
+            kind,
+            controller: name.into(),
+        })
+    };
+    let pauses = [("q", 5.0, 7.0), ("s", 10.0, 11.0), ("p", 15.0, 16.0), ("s", 20.0, 22.0), ("q", 21.0, 22.0)];
+    record.faults = pauses.into_iter().flat_map(pause).collect();
+    // The first host has just failed; failed a while ago; the second has; the third has; and the first two have.
+    let episodes = [(4.95, 0.125), (6.0, 0.25), (10.0, 0.375), (15.0, 0.5), (21.0, 0.625)];
+    record.plant.episodes = episodes.map(|(start, took)| episode("big", start, Some(took), None)).into();
+    let hosts = Hosts(vec![(at(0.0), [("big".into(), [["q", "s", "p"].map(String::from).to_vec()].into())].into())]);
+    let found = Report::with_hosts(&record, Promises::default(), Promises::default(), &hosts).reaction_ms;
+    assert_eq!((found.host_failed.all, found.first_host_failed.all), (vec![125.0, 250.0, 375.0, 625.0], vec![125.0]));
+}
+
+#[test]
+fn a_pole_pays_for_what_it_forwards_and_cpu_is_shared_over_all_packets() {
+    let mut record = record();
+    record.run.end = at(11.0);
+    let sent =
+        |packets_out| poletop_scenario::Traffic { packets_out, bytes_out: 100 * packets_out, ..Default::default() };
+    record.run.usage.insert("p".into(), Usage { traffic: sent(100), cpu_s: Some(0.5), ..Usage::default() });
+    let field = &mut record.plant.field;
+    (field.traffic, field.forwarded) = ([("p".into(), sent(400))].into(), [("p".into(), sent(50))].into());
+    field.gateways = [("bus/a", 100.0), ("bus/b", 200.0), ("bus/c", 900.0)].map(|(name, it)| (name.into(), it)).into();
+    let report = Report::new(&record, Promises::default(), Promises::default());
+    let Costs { pole_bytes_per_s, all_bytes_per_s, cores, cpu_us_per_packet, .. } = report.controller;
+    assert_eq!((pole_bytes_per_s.max, all_bytes_per_s.max, report.total_bytes), (Some(1_500.0), Some(5_500.0), 15_000));
+    assert_eq!((cores, cpu_us_per_packet), (Some(0.05), Some(1_000.0)));
+    let GatewayBytes { mean, spread } = report.gateway_bytes_per_s;
+    assert_eq!((mean, spread.median, spread.busiest.as_deref()), (Some(400.0), Some(200.0), Some("bus/c")));
 }

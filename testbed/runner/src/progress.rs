@@ -120,6 +120,10 @@ fn what_befell(kind: FaultKind) -> &'static str {
         FaultKind::FreeDisk => "disk no longer full",
         FaultKind::Links => "links changed",
         FaultKind::Clock => "clock stepped",
+        FaultKind::Dark => "dark",
+        FaultKind::Light => "no longer dark",
+        FaultKind::Stall => "stalled",
+        FaultKind::Flow => "no longer stalled",
     }
 }
 

@@ -33,15 +33,23 @@ impl Default for Conditions {
 }
 
 /// `None` leaves a condition as it is. An infinite `pole_kbit_s` lifts the cap.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ConditionsChange {
     pub delay_ms: Option<f64>,
+    /// Added to whatever delay the link has.
+    pub extra_delay_ms: Option<f64>,
     pub jitter_ms: Option<f64>,
     pub loss: Option<f64>,
     pub duplicate: Option<f64>,
     pub reorder: Option<f64>,
     pub burst: Option<f64>,
+    #[serde(serialize_with = "as_finite")]
     pub pole_kbit_s: Option<f64>,
+}
+
+/// JSON has no infinity, and would turn a cap that is lifted into one that is left as it is.
+fn as_finite<S: serde::Serializer>(cap: &Option<f64>, serializer: S) -> Result<S::Ok, S::Error> {
+    cap.map(|cap| cap.min(f64::MAX)).serialize(serializer)
 }
 
 impl Conditions {
@@ -67,7 +75,7 @@ impl Conditions {
 
     pub fn changed(self, change: &ConditionsChange) -> Conditions {
         Conditions {
-            delay_ms: change.delay_ms.unwrap_or(self.delay_ms),
+            delay_ms: change.delay_ms.unwrap_or(self.delay_ms) + change.extra_delay_ms.unwrap_or(0.0),
             jitter_ms: change.jitter_ms.unwrap_or(self.jitter_ms),
             loss: change.loss.unwrap_or(self.loss),
             duplicate: change.duplicate.unwrap_or(self.duplicate),

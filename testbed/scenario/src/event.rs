@@ -64,6 +64,11 @@ pub enum PlantEvent {
         fault: Fault,
         lasting: Option<Duration>,
     },
+    /// The report takes these buses' gateways to be out of service, whatever they do. With none, it is all of them.
+    LeaveOut {
+        buses: Vec<String>,
+        lasting: Option<Duration>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

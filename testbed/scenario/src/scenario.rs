@@ -6,7 +6,7 @@ use std::time::Duration;
 use poletop_language::Grid;
 use serde::{Deserialize, Serialize};
 
-use crate::{Conditions, Event, Happening, PlantEvent, Request};
+use crate::{Conditions, Event, GatewayLinks, Happening, PlantEvent, Request};
 
 /// Second 0 comes this long after the start, if some device has still had no computed setpoint.
 pub const START_LIMIT: Duration = Duration::from_secs(20);
@@ -31,6 +31,7 @@ pub struct Scenario {
     pub links: Conditions,
     /// Between gateways and controllers.
     pub device_links: Conditions,
+    pub gateways: GatewayLinks,
     pub devices: Devices,
     /// The share of a core that each board has. In simulation only.
     pub board_cores: f64,
@@ -73,6 +74,13 @@ pub struct Devices {
     pub curves: Curves,
     /// Whether a device can be asked what it has, before it is sent a command that may be in force already.
     pub read_back: bool,
+    /// How often a meter has a new reading. It is a multiple of [`Devices::POLL`].
+    pub measure_every: Duration,
+}
+
+impl Devices {
+    /// How often a gateway samples its devices.
+    pub const POLL: Duration = Duration::from_millis(200);
 }
 
 impl Default for Devices {
@@ -86,6 +94,7 @@ impl Default for Devices {
             kva_per_kw: None,
             curves: Curves::None,
             read_back: true,
+            measure_every: Devices::POLL,
         }
     }
 }
@@ -128,6 +137,7 @@ impl Scenario {
             opendss: None,
             links: Conditions::default(),
             device_links: Conditions::default(),
+            gateways: GatewayLinks::default(),
             devices: Devices::default(),
             board_cores: 1.0,
             wrong_bands: None,

@@ -112,6 +112,11 @@ fn a_mistake_is_refused_with_its_line_and_a_suggestion() {
         (format!("{event}do = \"pause\"\ncontrollers = [\"pole2\"]"), 7, "did you mean `pole1`?"),
         (format!("{event}do = \"pause\"\ncontrollers = \"pole1\""), 7, "such as [\"pole1\"]"),
         ("[device_links]\ndelay = 20".to_owned(), 5, "`delay_ms`"),
+        ("gateways.dark = { every_s = 5, shortest_s = 1, longest_s = 9 }".to_owned(), 4, "less than `every_s`"),
+        ("gateways.stalls = { every_s = 5, longest_s = 1 }".to_owned(), 4, "`shortest_s` is missing"),
+        ("gateways.weak = { loss = 0.1 }".to_owned(), 4, "`share` is missing"),
+        ("devices.measure_every_s = 0.5".to_owned(), 4, "polls every 0.2 s"),
+        (format!("{event}do = \"leave_out\""), 4, "`gateways` is missing"),
         ("board_cores = 0".to_owned(), 4, "a number from 0.001"),
         (format!("{event}do = \"kill\"\ngateways = [\"b2\"]"), 7, "`b1`"),
         (format!("{event}do = \"kill\"\ngateways = []"), 7, "this list is empty"),
@@ -129,5 +134,42 @@ fn an_event_between_two_microseconds_comes_due_on_a_clock_that_counts_them() {
     let mut timeline = Timeline::new(&load(&format!("{START}{event}")).unwrap());
     while let Some(at) = timeline.next_at() {
         assert!(!timeline.due(Duration::from_micros(at.as_micros() as u64), |_| Vec::new()).is_empty(), "{at:?}");
+    }
+}
+
+#[test]
+fn the_conditions_of_gateways_are_read_and_written_again() {
+    let text = r#"
+    devices.measure_every_s = 1
+    event = [{ at = 1, do = "leave_out", gateways = ["b1"], for = 2 }, { at = 2, do = "links", extra_delay_ms = 700 }]
+    [gateways]
+    wired = true
+    one_radio = true
+    weak = { share = 0.1, loss = 0.05 }
+    dark = { every_s = 60, shortest_s = 10, longest_s = 30 }
+    stalls = { every_s = 600, shortest_s = 1, longest_s = 2 }
+    until = 9"#;
+    let read = load(&format!("{START}{text}")).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let read_again = Scenario::load(&read.save(folder.path()).unwrap()).unwrap();
+    let spells = |times: [u64; 3]| {
+        let [every, shortest, longest] = times.map(Duration::from_secs);
+        Some(Spells { every, shortest, longest })
+    };
+    let expected = GatewayLinks {
+        is_wired: true,
+        has_one_radio: true,
+        weak: Some((0.1, ConditionsChange { loss: Some(0.05), ..Default::default() })),
+        dark: spells([60, 10, 30]),
+        stalls: spells([600, 1, 2]),
+        until: Some(Duration::from_secs(9)),
+    };
+    for scenario in [read, read_again] {
+        assert_eq!((scenario.gateways, scenario.devices.measure_every), (expected, Duration::from_secs(1)));
+        let [first, second] = [0, 1].map(|index| &scenario.events[index].happening);
+        assert!(
+            matches!(first, Happening::Plant(PlantEvent::LeaveOut { buses, lasting: Some(_) }) if buses == &["b1"])
+        );
+        assert!(matches!(second, Happening::Fault { fault: Fault::Links(it), .. } if it.extra_delay_ms == Some(700.0)));
     }
 }

@@ -129,6 +129,7 @@ pub fn spells(mut at: Duration, draws: &mut Draws) -> Vec<(Duration, Duration)> 
 pub fn bad_links(draws: &mut Draws) -> Fault {
     Fault::Links(ConditionsChange {
         delay_ms: Some(draws.pick(&[0.0, 100.0, 300.0, 900.0])),
+        extra_delay_ms: None,
         jitter_ms: Some(draws.pick(&[10.0, 300.0, 2_500.0])),
         loss: Some(draws.pick(&[0.0, 0.1, 0.5])),
         duplicate: Some(draws.pick(&[0.0, 0.5])),

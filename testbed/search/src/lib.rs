@@ -6,6 +6,7 @@ mod draws;
 mod faults;
 mod field;
 mod panics;
+mod radios;
 mod ranges;
 mod refusals;
 pub mod remodel;

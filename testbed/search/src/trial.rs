@@ -78,6 +78,7 @@ impl Trial {
             let count = if temper == Temper::Rough { draws.0.u32(..if is_frantic(seed) { 12 } else { 6 }) } else { 0 };
             (0..count).for_each(|_| field::add_fault(moment(&scenario, draws), &mut scenario, draws));
         }
+        crate::radios::set_conditions(&mut scenario, temper, draws);
         add_lull(&mut scenario);
         // Chance alone almost never lines these up. They follow the lull, so all before is judged as it would have been.
         match (temper, seed % 10) {

@@ -86,13 +86,14 @@ impl Centre {
     }
 
     fn feed(&mut self, now: Duration, feeder: usize) {
-        let mut voltages = Vec::new();
+        let (mut voltages, mut sensors) = (Vec::new(), 0);
         for &(site, part) in &self.model.feeders[feeder].parts {
             let state = &mut self.parts[site][part];
             state.has_news = false;
             state.latest.take_if(|(came, _)| now - *came > READING_LIFE);
             let batch = state.latest.as_ref().map(|(_, batch)| batch);
-            voltages.extend(batch.map_or(&[None][..], |batch| &batch.voltages));
+            sensors += self.model.sites[site][part].buses.len();
+            voltages.extend(batch.iter().flat_map(|batch| &batch.voltages).flatten());
             let heard = batch.and_then(|batch| batch.powers.as_ref()).into_iter().flatten();
             let rows =
                 (0..).zip(heard).zip(&self.model.sites[site][part].inverters).filter_map(|((index, heard), its)| {
@@ -106,8 +107,10 @@ impl Centre {
                 });
             replace(&mut state.rows, rows.collect(), |row, change| self.dataflow.power.update((feeder, row), change));
         }
-        // Voltage is not optional: with one missing, the feeder has no peak, and its sharing inverters no limit.
-        let voltages = voltages.into_iter().collect::<Option<_>>().unwrap_or_default();
+        // With too few voltages the feeder has no peak, and its sharing inverters no limit.
+        if voltages.len() < if self.model.is_tolerant { sensors.div_ceil(2) } else { sensors } {
+            voltages.clear();
+        }
         replace(&mut self.voltages[feeder], voltages, |pu, change| self.dataflow.voltage.update((feeder, pu), change));
     }
 

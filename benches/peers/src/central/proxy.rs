@@ -1,7 +1,8 @@
 //! The links to the centre: a TCP proxy for each forwarder, which delays and counts by Poletop's own link model.
 //!
-//! It cannot drop a packet, so there is no loss, which favours Central. Nor can it see packets: it counts the segments
-//! and delayed acknowledgements that Linux would send at an MTU of 1,500.
+//! It cannot see or drop the kernel's packets. So it counts the segments and delayed acknowledgements that Linux would
+//! send at an MTU of 1,500, and holds back a segment that the link model loses until TCP would have sent it again. That
+//! favours Central: it never backs off or shrinks its window, and a lost acknowledgement costs nothing.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -20,8 +21,9 @@ const SEGMENT: usize = 1_448;
 /// IPv4 and TCP with timestamps, beyond what the link model adds for UDP.
 const EXTRA_HEADER: usize = 52 - HEADER_BYTES;
 const DELAYED_ACK: Duration = Duration::from_millis(40);
-/// For a segment that met a partition or a full queue: Linux's shortest timeout, with no backing off.
+/// Linux's shortest timeout. A lost segment is sent again after this, or sooner by a tail loss probe.
 const RETRANSMIT: Duration = Duration::from_millis(200);
+const SOONEST_PROBE: Duration = Duration::from_millis(10);
 /// Tokio's timers ring up to 2 ms late, and this much on average.
 const TIMER_LATENESS: Duration = Duration::from_millis(1);
 
@@ -47,7 +49,7 @@ impl Proxy {
         broker: SocketAddr,
     ) -> Result<Proxy> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
-        let network = Network::new(roster, Conditions { loss: 0.0, duplicate: 0.0, reorder: 0.0, ..links }, seed);
+        let network = Network::new(roster, Conditions { duplicate: 0.0, reorder: 0.0, ..links }, seed);
         let (segments_in, owed) = (vec![0; roster.0.len()], vec![[None; 2]; roster.0.len()]);
         let links = Arc::new(Mutex::new(ProxiedLinks { network, segments_in, origin: Instant::now(), owed }));
         for (site, address) in forwarders {
@@ -91,7 +93,10 @@ async fn carry(
                 let arrival = lock(links).send(site, up, length);
                 match arrival {
                     Some(arrival) => break arrival,
-                    None => sleep(RETRANSMIT).await,
+                    None => {
+                        let wait = lock(links).resend_after(site);
+                        sleep(wait).await;
+                    }
                 }
             };
             let _ = sender.send((arrival, segment[..length].to_vec()));
@@ -109,6 +114,13 @@ async fn carry(
 }
 
 impl ProxiedLinks {
+    /// Two round trips, which is the soonest that a tail loss probe leaves.
+    fn resend_after(&self, site: usize) -> Duration {
+        let link = self.network.conditions(site, self.owed.len() - 1);
+        let round_trip = Duration::from_secs_f64((2.0 * link.delay_ms + link.jitter_ms) / 1000.0);
+        (2 * round_trip).clamp(SOONEST_PROBE, RETRANSMIT)
+    }
+
     /// When the segment arrives, if it does.
     fn send(&mut self, site: usize, up: bool, length: usize) -> Option<Instant> {
         let (now, centre) = (self.origin.elapsed(), self.owed.len() - 1);

@@ -101,7 +101,7 @@ impl<'a> Run<'a> {
         cluster: &Cluster,
         placement: &Placement,
     ) -> Result<Run<'a>> {
-        let (model, mut roster) = (Model::of(&scenario.grid)?, cluster.roster.clone());
+        let (model, mut roster) = (Model::of(scenario)?, cluster.roster.clone());
         roster.0.push(Member { name: broker::NAME.into(), area: broker::NAME.into(), is_pole: false });
         let here = placement.controllers_here().collect::<Vec<_>>().into_iter();
         let forwarders = here.map(|site| (site, placement.public(site)));

@@ -54,7 +54,7 @@ struct World {
 }
 
 pub fn simulate(scenario: &Scenario) -> Result<(Record, Tally)> {
-    let model = Model::of(&scenario.grid)?;
+    let model = Model::of(scenario)?;
     let rig = Rig::new(scenario, &model)?;
     let sites = (0..model.sites.len()).map(|site| Some(Site::new(site, &model))).collect();
     let post = Post::new(scenario, &rig.record.run.roster);

@@ -9,6 +9,7 @@ mod columns;
 mod commands;
 mod grid_folder;
 mod guard;
+mod hosts;
 mod plot;
 mod saving;
 mod scenario_file;

@@ -3,18 +3,21 @@
 //! The wires never change, but controllers know only the grid model. So a feeder here is the model's: its buses and
 //! inverters may be wired to others.
 
+mod offers;
 mod watch;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_language::Number;
-use poletop_record::{Episode, Time};
+use poletop_record::{Episode, Offer, Time};
+use poletop_scenario::Devices;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use self::watch::{Below, Watch};
 use crate::feeder::Feeder;
+use crate::field::Field;
 use crate::wiring::Wiring;
 use crate::{Facts, GridModel};
 
@@ -34,6 +37,8 @@ pub struct Episodes {
     buses: Vec<Vec<Bus>>,
     inverters: Vec<Vec<Inverter>>,
     facts: Facts,
+    /// How long after a reading its inverter is silent.
+    silence: Duration,
 }
 
 struct Bus {
@@ -44,6 +49,9 @@ struct Bus {
 struct Inverter {
     gateway: usize,
     silent_from: Time,
+    muted_until: Option<Time>,
+    /// Whether it has a computed setpoint.
+    is_served: bool,
     reported_kw: Number,
     /// A limit below this holds it back. It is the lower of its true rating and the model's.
     rated_kw: Number,
@@ -53,6 +61,11 @@ struct Inverter {
 }
 
 impl Episodes {
+    /// A slow meter is not silent merely because its next reading is not yet due.
+    pub fn new(measure_every: Duration) -> Episodes {
+        Episodes { silence: SILENCE + measure_every - Devices::POLL, ..Episodes::default() }
+    }
+
     /// All are added before the first [`remodel`](Episodes::remodel).
     pub fn add_feeder(&mut self, wiring: &Wiring, gateways: impl Iterator<Item = usize>) {
         let watch = self.watches.len();
@@ -61,6 +74,8 @@ impl Episodes {
         let inverters = wiring.inverters.iter().zip(gateways).map(|(wired, gateway)| Inverter {
             gateway,
             silent_from: Time(0),
+            muted_until: None,
+            is_served: false,
             reported_kw: Number::ZERO,
             rated_kw: wired.rated_kw,
             watch: None,
@@ -108,12 +123,17 @@ impl Episodes {
     /// A reading that was due. `kw` is `None` if it was then lost.
     pub fn note_power(&mut self, now: Time, (wired, index): Place, kw: Option<Number>) {
         let inverter = &mut self.inverters[wired][index];
-        inverter.silent_from = now + SILENCE;
+        inverter.silent_from = now + self.silence;
         inverter.reported_kw = kw.unwrap_or(inverter.reported_kw);
     }
 
-    pub fn note_muted(&mut self, now: Time, (wired, index): Place) {
-        self.inverters[wired][index].silent_from = now;
+    pub fn note_muted(&mut self, now: Time, (wired, index): Place, until: Time) {
+        let inverter = &mut self.inverters[wired][index];
+        (inverter.silent_from, inverter.muted_until) = (now, Some(until));
+    }
+
+    pub fn note_service(&mut self, (wired, index): Place, is_served: bool) {
+        self.inverters[wired][index].is_served = is_served;
     }
 
     /// A reading that was due, whether or not it was then lost. Returns the watch whose calm it breaks.
@@ -152,15 +172,18 @@ impl Episodes {
     }
 
     /// After each step of a wired feeder. The feeders that only a model has take their turn with the first.
-    pub fn review(&mut self, now: Time, stepped: usize, feeders: &[Feeder], reachable: &[bool]) {
+    pub fn review(&mut self, now: Time, stepped: usize, feeders: &[Feeder], field: &Field) {
         let unwired = if stepped == 0 { feeders.len()..self.watches.len() } else { 0..0 };
         for watch in unwired.chain([stepped]) {
-            self.watches[watch].review(now, |place| can_answer(&self.inverters, now, place, feeders, reachable));
+            self.watches[watch].review(now, |place| can_answer(&self.inverters, now, place, feeders, &field.reachable));
+            self.review_offer(now, watch, field);
         }
     }
 
-    pub fn finish(self) -> Vec<Episode> {
-        self.watches.into_iter().flat_map(Watch::into_episodes).collect()
+    /// An offer that the end cut short is not among them.
+    pub fn finish(mut self) -> (Vec<Episode>, Vec<Offer>) {
+        let offers = self.watches.iter_mut().flat_map(|watch| std::mem::take(&mut watch.offers.closed)).collect();
+        (self.watches.into_iter().flat_map(Watch::into_episodes).collect(), offers)
     }
 }
 

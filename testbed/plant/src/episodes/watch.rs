@@ -7,9 +7,10 @@ use poletop_record::{Episode, Time};
 use rustc_hash::FxHashSet;
 
 use super::Place;
+use super::offers::Offers;
 
 /// A feeder must have had no over-limit reading for this long before an episode can start.
-const CALM: Duration = Duration::from_secs(2);
+pub const CALM: Duration = Duration::from_secs(2);
 
 pub struct Watch {
     pub feeder: Arc<str>,
@@ -21,6 +22,7 @@ pub struct Watch {
     /// An unanswered one may still be open when the next starts.
     open: Vec<Open>,
     closed: Vec<Episode>,
+    pub offers: Offers,
 }
 
 struct Open {
@@ -40,7 +42,7 @@ pub enum Below {
 impl Watch {
     pub fn new(feeder: Arc<str>) -> Watch {
         let (members, over, last_over, open, closed) = Default::default();
-        Watch { feeder, members, over, last_over, open, closed }
+        Watch { feeder, members, over, last_over, open, closed, offers: Offers::default() }
     }
 
     /// Returns whether it breaks a calm.
@@ -72,6 +74,9 @@ impl Watch {
     }
 
     pub fn note_cut(&mut self, now: Time, inverter: Place, below: Below) {
+        if below == Below::Output {
+            self.offers.note_cut(now, inverter);
+        }
         for open in &mut self.open {
             open.unasked.remove(&inverter);
             if below == Below::Output {

@@ -1,10 +1,9 @@
-//! Kills, pauses and partitions gateways, impairs their links, and works out which of them a controller could reach.
+//! Kills, pauses and partitions gateways, and impairs their links.
 
 use std::time::Duration;
 
 use poletop_record::Time;
 use poletop_scenario::{Action, Event, Fault, Happening, NetworkChange, Who};
-use rustc_hash::FxHashSet;
 
 use super::Field;
 use crate::Outage;
@@ -30,7 +29,7 @@ impl Field {
             }
         }
         if !actions.is_empty() {
-            self.find_reachable();
+            self.find_reachable(now);
         }
         actions.iter().filter_map(|action| action.controller()?.checked_sub(self.controllers.len())).collect()
     }
@@ -54,6 +53,7 @@ impl Field {
             Action::Kill(_) => node.kill(now),
             Action::Restart(_, fate) => {
                 node.suffer(fate);
+                node.revive_rival();
                 self.switch_on(now, gateway);
             }
             Action::Pause(_) => node.pause(),
@@ -67,7 +67,7 @@ impl Field {
         }
     }
 
-    pub fn undergo(&mut self, outage: Outage) {
+    pub fn undergo(&mut self, now: Time, outage: Outage) {
         match outage {
             Outage::Stopped(row, is_stopped) => self.controllers[row].is_stopped = is_stopped,
             Outage::Moved(row) => self.controllers[row].moves += 1,
@@ -79,14 +79,13 @@ impl Field {
                 self.network.change(&if is_cut { cut } else { NetworkChange::Undo { event } });
             }
         }
-        self.find_reachable();
+        self.find_reachable(now);
     }
 
-    fn find_reachable(&mut self) {
-        let working = self.roster.0.iter().zip(&self.controllers).filter(|(_, it)| !it.is_stopped && !it.is_cut);
-        let areas: FxHashSet<&str> = working.map(|(member, _)| member.area.as_str()).collect();
-        for (reachable, node) in self.reachable.iter_mut().zip(&self.nodes) {
-            *reachable = node.is_heard() && areas.contains(&*node.info.area);
+    /// A change in the links between controllers, which wired gateways use too.
+    pub fn change_uplinks(&mut self, change: &NetworkChange) {
+        if let Some(uplinks) = &mut self.uplinks {
+            uplinks.change(change);
         }
     }
 }

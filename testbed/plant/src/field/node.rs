@@ -13,6 +13,8 @@ use rand::RngExt;
 
 use super::clock::Clock;
 use super::commands::CommandWatch;
+use super::radio::Radio;
+use super::service::Service;
 use super::{Configure, GatewayInfo, Rival};
 use crate::inputs::{Input, Values};
 use crate::{Random, random_for};
@@ -31,6 +33,10 @@ pub struct FieldGateway {
     pub timer: Time,
     pub is_cut: bool,
     pub is_disk_full: bool,
+    /// The row of the controller that it is behind, if it has no link of its own.
+    pub wired_to: Option<usize>,
+    pub radio: Radio,
+    pub service: Service,
     /// If there is one, it runs and no gateway of ours is started.
     pub rival: Option<Box<dyn Rival>>,
     is_killed: bool,
@@ -72,6 +78,9 @@ impl FieldGateway {
             timer,
             is_cut,
             is_disk_full,
+            wired_to: None,
+            radio: Radio::default(),
+            service: Service::default(),
             rival: None,
             is_killed,
             drift_ppm,
@@ -98,6 +107,11 @@ impl FieldGateway {
         let gateway = Gateway::new(self.clock.at(now), config, self.disk.clone());
         self.process =
             Some(Box::new(Process { gateway, started: now, sensors: Vec::new(), backlog: None, saving: None }));
+    }
+
+    /// A rival needs no new start.
+    pub fn revive_rival(&mut self) {
+        self.is_killed &= self.rival.is_none();
     }
 
     pub fn kill(&mut self, now: Time) {
@@ -142,8 +156,8 @@ impl FieldGateway {
     }
 
     /// Whether no fault of its own keeps its readings from the controllers.
-    pub fn is_heard(&self) -> bool {
-        !self.is_stopped() && !self.is_cut
+    pub fn is_heard(&self, now: Time) -> bool {
+        !self.is_stopped() && !self.is_cut && !self.radio.is_out(now)
     }
 
     fn running(&mut self) -> Option<&mut Process> {
@@ -151,7 +165,9 @@ impl FieldGateway {
     }
 
     pub fn receive(&mut self, now: Time, origin: SocketAddr, bytes: Vec<u8>) {
-        self.rival.iter_mut().for_each(|rival| rival.handle_datagram(now, &bytes));
+        if let Some(rival) = self.rival.as_mut().filter(|_| !self.is_killed) {
+            rival.handle_datagram(now, &bytes);
+        }
         let Some(process) = &mut self.process else { return };
         match &mut process.backlog {
             Some(backlog) if backlog.len() < SOCKET_DATAGRAMS => backlog.push((origin, bytes)),
@@ -242,7 +258,8 @@ impl FieldGateway {
 
     pub fn poll_action(&mut self) -> Option<Action> {
         match &mut self.rival {
-            Some(rival) => rival.poll_action(),
+            Some(rival) => std::iter::from_fn(|| rival.poll_action())
+                .find(|action| !(self.is_killed && matches!(action, Action::Datagram(_)))),
             None => self.running()?.gateway.poll_action(),
         }
     }

@@ -5,7 +5,7 @@ use poletop_language::Number;
 use poletop_plan::DeviceName;
 use poletop_record::Time;
 
-/// It keeps the plant's own time, and can be cut off but not killed or paused.
+/// It keeps the plant's own time, and cannot be paused. While it is killed it only sends and hears nothing, and keeps all that it knew.
 pub trait Rival: Send {
     /// All the samples of one turn come before the next [`advance`](Rival::advance).
     fn handle_sample(&mut self, device: &DeviceName, input: &str, values: &[Number]);

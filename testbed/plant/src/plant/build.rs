@@ -6,7 +6,7 @@ use std::sync::Arc;
 use poletop_language::{Diagnostic, Diagnostics};
 use poletop_plan::{DeviceName, Revision};
 use poletop_record::{Series, Time};
-use poletop_scenario::Scenario;
+use poletop_scenario::{Devices, Happening, Scenario};
 use rand::RngExt;
 
 use super::{FailsafeClock, PHASES, Plant, STEP_PHASES};
@@ -89,12 +89,13 @@ impl Plant {
             settings: scenario.devices,
             feeders: Vec::new(),
             detached: None,
-            episodes: Episodes::default(),
+            episodes: Episodes::new(scenario.devices.measure_every),
             step_phases: vec![Vec::new(); STEP_PHASES],
             events: scenario.plant_events().map(|(at, event)| (at, event.clone())).collect(),
             playbacks: Default::default(),
             next_tick: Time(0),
             zero: None,
+            length: scenario.length,
             begun: false,
             frozen_until: Time(0),
             frozen_for: Default::default(),
@@ -102,6 +103,7 @@ impl Plant {
             unattended: Default::default(),
             times_reactions: inventory.times_reactions,
             keeps_record: true,
+            has_requests: scenario.events.iter().any(|event| matches!(event.happening, Happening::Operator(_))),
             driven: 0,
             controlled: 0,
             failsafe: FailsafeClock::default(),
@@ -132,7 +134,10 @@ impl Plant {
             |(name, placed): (_, &Placed)| (name, placed.driven, placed.gateways.iter().map(gateway).collect());
         let mut devices: Vec<(&DeviceName, bool, Vec<usize>)> = inventory.served_devices().map(gateways).collect();
         devices.sort_by_key(|(.., gateways)| (phase_of[gateways[0]], gateways[0]));
+        let polls = self.settings.measure_every.div_duration_f64(Devices::POLL).round() as u8;
         for (name, driven, gateways) in devices {
+            let first_poll =
+                if polls > 1 { random_for(seed, "meter", &name.to_string()).random_range(0..polls) } else { 0 };
             let inputs = (0..self.inputs.len()).filter(|&input| self.inputs[input].table == *name.table);
             self.by_name.insert(name.clone(), self.devices.len());
             gateways.iter().for_each(|&gateway| self.field.nodes[gateway].devices.push(self.devices.len()));
@@ -144,6 +149,7 @@ impl Plant {
                 body: bodies.get(name).copied().unwrap_or(Body::None),
                 random: random_for(seed, &name.table, &name.id),
                 muted_until: Time(0),
+                measures_from: Time(0) + Devices::POLL * first_poll.into(),
                 wave: None,
                 sensors: inputs
                     .map(|input| Sensor { input, last: None, taken: None, series: Series::default() })

@@ -25,7 +25,7 @@ impl Plant {
         if !std::mem::replace(&mut self.begun, true) {
             self.feeders.iter_mut().for_each(Feeder::begin);
             self.failsafe.start(now);
-            self.field.begin();
+            self.field.begin(now);
         }
         while let Some((at, event)) = self.events.pop_front_if(|(at, _)| zero + *at <= now) {
             match self.playbacks.pop_front_if(|_| matches!(event, PlantEvent::Readings(_))) {
@@ -71,13 +71,19 @@ impl Plant {
                     self.devices[device].wave = Some(wave.clone());
                 }
             }
-            PlantEvent::Freeze { lasting } => self.frozen_until = self.frozen_until.max(end(lasting)),
+            PlantEvent::Freeze { lasting } => {
+                self.frozen_until = self.frozen_until.max(end(lasting));
+                // A closing freeze costs little, and would flatter a short run more than a long one.
+                if let Some(zero) = self.zero.filter(|&zero| self.frozen_until >= zero + self.length) {
+                    self.field.read_meters(start - zero);
+                }
+            }
             PlantEvent::Mute { buses, inverters, lasting } => {
                 for index in [self.devices_named("bus", buses), self.devices_named("inverter", inverters)].concat() {
                     let device = &mut self.devices[index];
                     device.muted_until = device.muted_until.max(end(lasting));
                     if let Body::Inverter(feeder, inverter) = device.body {
-                        self.episodes.note_muted(start, (feeder, inverter));
+                        self.episodes.note_muted(start, (feeder, inverter), device.muted_until);
                     }
                 }
             }
@@ -89,16 +95,27 @@ impl Plant {
             }
             PlantEvent::Readings(files) => self.play(self.read_playback(files)),
             PlantEvent::Field { buses, controllers, fault, lasting } => {
-                let sensors = self.devices_named("bus", buses).into_iter().map(|bus| self.devices[bus].gateway);
-                // A bus with no sensor may still have a gateway, for its other devices.
-                let others = buses.iter().filter_map(|bus| self.field.named(&format!("bus/{bus}")));
-                let mut nodes =
-                    Vec::from_iter(sensors.chain(others).map(|it| self.field.nodes[it].info.name.to_string()));
+                let gateways = self.gateways_at(buses).into_iter();
+                let mut nodes = Vec::from_iter(gateways.map(|it| self.field.nodes[it].info.name.to_string()));
                 nodes.extend_from_slice(controllers);
                 let is_for_all = buses.is_empty() && controllers.is_empty();
                 self.field.add_fault(start, Some(nodes).filter(|_| !is_for_all), *fault, *lasting);
             }
+            PlantEvent::LeaveOut { buses, lasting } => {
+                let gateways =
+                    if buses.is_empty() { (0..self.field.nodes.len()).collect() } else { self.gateways_at(buses) };
+                for gateway in gateways {
+                    self.field.nodes[gateway].service.leave_out(start, end(lasting));
+                }
+            }
         }
+    }
+
+    /// Some may come twice.
+    fn gateways_at(&self, buses: &[String]) -> Vec<usize> {
+        let sensors = self.devices_named("bus", buses).into_iter().map(|bus| self.devices[bus].gateway);
+        // A bus with no sensor may still have a gateway, for its other devices.
+        sensors.chain(buses.iter().filter_map(|bus| self.field.named(&format!("bus/{bus}")))).collect()
     }
 
     /// `None` means all.

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use poletop_plan::DeviceName;
 use poletop_record::Time;
-use poletop_scenario::{Devices, PlantEvent};
+use poletop_scenario::{Devices, NetworkChange, PlantEvent};
 use rustc_hash::FxHashMap;
 
 use self::detached::Detached;
@@ -27,7 +27,7 @@ use crate::{Configure, Facts, GatewayInfo, GridModel, Outage, Progress, Rival};
 
 const TICK: Duration = Duration::from_millis(1);
 /// Each gateway samples its devices at one tick in this many.
-const PHASES: usize = 200;
+const PHASES: usize = (Devices::POLL.as_millis() / TICK.as_millis()) as usize;
 const STEP_PHASES: usize = (STEP.as_millis() / TICK.as_millis()) as usize;
 
 /// The devices of some substation areas, the gateways in front of them, and the feeders under them.
@@ -59,12 +59,15 @@ pub struct Plant {
     playbacks: VecDeque<Vec<Played>>,
     next_tick: Time,
     zero: Option<Time>,
+    length: Duration,
     begun: bool,
     frozen_until: Time,
     /// How long the calendar has stood still for.
     frozen_for: Duration,
     times_reactions: bool,
     keeps_record: bool,
+    /// Whether the scenario asks anything of the keepers, and so may drop an output.
+    has_requests: bool,
     driven: usize,
     controlled: usize,
     failsafe: FailsafeClock,
@@ -151,7 +154,13 @@ impl Plant {
 
     pub fn handle_outage(&mut self, now: Time, outage: Outage) {
         self.advance(now);
-        self.field.undergo(outage);
+        self.field.undergo(now, outage);
+    }
+
+    /// The links between controllers have changed.
+    pub fn handle_network(&mut self, now: Time, change: &NetworkChange) {
+        self.advance(now);
+        self.field.change_uplinks(change);
     }
 
     /// The facts now in force. At first they are those of the scenario's grid.
@@ -203,7 +212,7 @@ impl Plant {
         let ticks = ticks_to(now);
         for &feeder in &self.step_phases[ticks % STEP_PHASES] {
             self.feeders[feeder].step(now);
-            self.episodes.review(now, feeder, &self.feeders, &self.field.reachable);
+            self.episodes.review(now, feeder, &self.feeders, &self.field);
         }
         for turn in 0..self.phases[ticks % PHASES].len() {
             self.sample(now, self.phases[ticks % PHASES][turn]);

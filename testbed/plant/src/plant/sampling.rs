@@ -39,9 +39,10 @@ impl Plant {
         self.field.run(now, gateway);
     }
 
-    /// `None` if the device has nothing to say, is muted, or its sample is lost.
+    /// `None` if the device has nothing new to say, is muted, or its sample is lost.
     fn measure(&mut self, now: Time, gateway: usize, index: usize, sensor: usize) -> Option<Values> {
-        let device = Some(&mut self.devices[index]).filter(|device| now >= device.muted_until)?;
+        let device = Some(&mut self.devices[index])
+            .filter(|device| now >= device.muted_until && device.is_due(now, self.settings.measure_every))?;
         let input = &self.inputs[device.sensors[sensor].input];
         let values = match now < self.frozen_until || device.sensors[sensor].taken == Some(now) {
             true => device.sensors[sensor].last.clone(),
@@ -58,9 +59,15 @@ impl Plant {
             (Some((Meter::Power, _)), Body::Inverter(feeder, inverter)) => {
                 self.episodes.note_power(now, (feeder, inverter), input.measurement(&values).filter(|_| !is_lost));
             }
-            // No controller can know of a reading whose gateway is down, so it is like one that is muted.
-            (Some((Meter::Voltage, _)), Body::Bus(feeder, bus)) if self.field.nodes[gateway].is_heard() => {
-                if let Some(watch) = self.episodes.note_voltage(now, (feeder, bus), values[0]).filter(|_| self.begun) {
+            (Some((Meter::Voltage, _)), Body::Bus(feeder, bus)) => {
+                if let Some(hold) = device.wave.as_ref().filter(|wave| wave.is_a_hold(now)) {
+                    self.episodes.note_hold(now, (feeder, bus), gateway, values[0], hold.end, &self.feeders);
+                }
+                // No controller can know of a reading whose gateway is down, so it is like one that is muted.
+                if self.field.nodes[gateway].is_heard(now)
+                    && let Some(watch) =
+                        self.episodes.note_voltage(now, (feeder, bus), values[0]).filter(|_| self.begun)
+                {
                     self.episodes.start(now, watch, &self.feeders, &self.field.reachable);
                 }
             }

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use poletop_record::Time;
-use poletop_scenario::Quantity;
+use poletop_scenario::{NetworkChange, Quantity};
 use serde::{Deserialize, Serialize};
 
 use crate::{Facts, GridModel, Outage, Progress};
@@ -44,6 +44,8 @@ pub enum Command {
         zero: Time,
     },
     Outage(Outage),
+    /// In the links between controllers. Only wired gateways feel it.
+    Network(NetworkChange),
     Facts(Facts),
     Model(GridModel),
     /// As the events `sun`, `load` and `source`, from now.

@@ -109,6 +109,7 @@ impl Server {
             Command::Start { .. } => bail!("the plant has already started"),
             Command::Begin { zero } => self.plant.begin(zero),
             Command::Outage(outage) => self.plant.handle_outage(now, outage),
+            Command::Network(change) => self.plant.handle_network(now, &change),
             Command::Facts(facts) => self.plant.handle_facts(now, &facts),
             Command::Model(model) => self.plant.handle_model(now, &model),
             Command::Ramp { quantity, feeders, to, over_s } => {

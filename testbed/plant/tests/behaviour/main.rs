@@ -5,6 +5,8 @@ mod closed_loop;
 mod devices;
 mod episodes;
 mod gateways;
+mod networks;
 mod physics;
 mod remodels;
 mod rig;
+mod service;

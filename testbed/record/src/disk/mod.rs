@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use poletop_plan::Revision;
 use serde::{Deserialize, Serialize};
 
-use crate::{CommandSpell, Episode, FaultKind, FieldRecord, Run, Source, Totals};
+use crate::{CommandSpell, Episode, FaultKind, FieldRecord, Offer, Run, Source, Totals};
 
 /// `run.json`: all that has no file of its own.
 #[derive(Serialize, Deserialize)]
@@ -22,6 +22,8 @@ struct RunFile {
     #[serde(default)]
     field: FieldRecord,
     episodes: Vec<Episode>,
+    #[serde(default)]
+    offers: Vec<Offer>,
     totals: Totals,
     /// The file name of each revision's program, and the revision whose folder has each of its sheets.
     revisions: Vec<RevisionFiles>,

@@ -55,6 +55,7 @@ impl Record {
             commands: self.plant.commands.clone(),
             field: self.plant.field.clone(),
             episodes: self.plant.episodes.clone(),
+            offers: self.plant.offers.clone(),
             totals: self.plant.totals.clone(),
             revisions: self.save_revisions(&folder.join("revisions"))?,
         };

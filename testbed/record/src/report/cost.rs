@@ -1,6 +1,7 @@
 //! What the controllers paid in frames, bytes, CPU and memory.
 
 use std::collections::BTreeMap;
+use std::ops::Add;
 
 use poletop_scenario::Traffic;
 use serde::Serialize;
@@ -19,6 +20,7 @@ pub struct Costs {
     /// In plus out, with gateways.
     pub device_bytes_per_s: Spread,
     /// In plus out, with controllers and gateways alike.
+    pub all_bytes_per_s: Spread,
     pub packets_per_s: Spread,
     /// The same, in each controller's worst second.
     pub peak_packets_per_s: Spread,
@@ -26,7 +28,26 @@ pub struct Costs {
     pub packets_by_second: Vec<u32>,
     /// Of one core.
     pub cpu_share: Spread,
+    /// Of all controllers together: the cores that they used, and their CPU for each packet in or out.
+    pub cores: Option<f64>,
+    pub cpu_us_per_packet: Option<f64>,
     pub rss_mb: Spread,
+}
+
+/// In plus out, over the gateways, until the readings are frozen for good.
+#[derive(Clone, Debug, Serialize)]
+pub struct GatewayBytes {
+    pub mean: Option<f64>,
+    #[serde(flatten)]
+    pub spread: Spread,
+}
+
+impl GatewayBytes {
+    pub(super) fn of(field: &FieldRecord) -> GatewayBytes {
+        let all = &field.gateways;
+        let mean = (!all.is_empty()).then(|| all.values().sum::<f64>() / all.len() as f64);
+        GatewayBytes { mean, spread: Spread::of(all.iter().map(|(name, bytes)| (name.as_str(), *bytes))) }
+    }
 }
 
 /// `None` if it was not measured.
@@ -67,19 +88,27 @@ impl Costs {
         let bytes = |traffic: Traffic| Some(per_s((traffic.bytes_in + traffic.bytes_out) as f64));
         let packets = |traffic: Traffic| Some(per_s((traffic.packets_in + traffic.packets_out) as f64));
         let with_gateways = |name: &str| field.traffic.get(name).copied().unwrap_or_default();
+        let with_controllers =
+            |name: &str, usage: &Usage| usage.traffic + field.forwarded.get(name).copied().unwrap_or_default();
+        let cores = run.usage.values().filter_map(|usage| usage.cpu_s).reduce(f64::add).map(per_s);
+        let all_packets: f64 =
+            run.usage.iter().filter_map(|(name, it)| packets(it.traffic + with_gateways(name))).sum();
         let by_second = |name: &str, usage: &Usage| {
             let all = added(&usage.packets_by_second, field.packets_by_second.get(name).map_or(&[], Vec::as_slice));
             Vec::from_iter(all.into_iter().take(run.end.seconds() as usize).skip(run.zero.seconds().ceil() as usize))
         };
         Costs {
             frames_in_per_s: spread(false, &|_, usage| Some(per_s(usage.frames_in as f64))),
-            bytes_per_s: spread(false, &|_, usage| bytes(usage.traffic)),
-            pole_bytes_per_s: spread(true, &|_, usage| bytes(usage.traffic)),
+            bytes_per_s: spread(false, &|name, usage| bytes(with_controllers(name, usage))),
+            pole_bytes_per_s: spread(true, &|name, usage| bytes(with_controllers(name, usage))),
             device_bytes_per_s: spread(false, &|name, _| bytes(with_gateways(name))),
+            all_bytes_per_s: spread(false, &|name, usage| bytes(with_controllers(name, usage) + with_gateways(name))),
             packets_per_s: spread(false, &|name, usage| packets(usage.traffic + with_gateways(name))),
             peak_packets_per_s: spread(false, &|name, usage| by_second(name, usage).into_iter().max().map(f64::from)),
             packets_by_second: run.usage.iter().fold(Vec::new(), |sum, (name, it)| added(&sum, &by_second(name, it))),
             cpu_share: spread(false, &|_, usage| usage.cpu_s.map(per_s)),
+            cores,
+            cpu_us_per_packet: cores.map(|cores| rate(1e6 * cores, all_packets)),
             rss_mb: spread(false, &|_, usage| usage.resident.iter().map(|(_, bytes)| *bytes).max().map(megabytes)),
         }
     }

@@ -1,16 +1,20 @@
 //! The figures of a run. `docs/scenarios.md` says what each means.
 
 mod cost;
+mod hosts;
 mod reaction;
+mod service;
 mod summary;
 
 use std::collections::BTreeMap;
 
-pub use cost::{Costs, Memory, Spread};
+pub use cost::{Costs, GatewayBytes, Memory, Spread};
+pub use hosts::{FeederHosts, Hosts};
 use poletop_plan::Revision;
 use poletop_scenario::{Traffic, cells};
 pub use reaction::{Apart, Reaction, Reactions, Slowest};
 use serde::Serialize;
+pub use service::{Offered, Servable};
 
 use crate::{Answer, Customer, Moment, Operation, Peak, Record, Source, Time, Write};
 
@@ -29,9 +33,12 @@ pub struct Report {
     pub void_reasons: Vec<String>,
     pub reaction_ms: Reactions,
     pub episodes_apart: Apart,
+    pub offered: Offered,
+    pub servable: Servable,
     pub violations: Promises,
     pub checked: Promises,
     pub controller: Costs,
+    pub gateway_bytes_per_s: GatewayBytes,
     pub total_bytes: u64,
     pub total_packets: u64,
     /// Dropped because a pole's link could not carry them.
@@ -106,13 +113,18 @@ pub struct Change {
 
 impl Report {
     pub fn new(record: &Record, violations: Promises, checked: Promises) -> Report {
+        Report::with_hosts(record, violations, checked, &Hosts::default())
+    }
+
+    pub fn with_hosts(record: &Record, violations: Promises, checked: Promises, hosts: &Hosts) -> Report {
         let (run, totals) = (&record.run, &record.plant.totals);
         let seconds = (run.end - run.zero).as_secs_f64();
         let grid = record.revisions.values().next().map(|saved| saved.grid.clone()).unwrap_or_default();
         let inverters = cells(&grid, "inverter", ["id"]).len();
         let writes = all_writes(record).flatten().filter(|write| write.at >= run.zero && write.source != Source::Lapse);
-        let traffic = run.usage.values().fold(Traffic::default(), |sum, usage| sum + usage.traffic);
-        let (reaction_ms, episodes_apart) = reaction::reactions(record, &grid);
+        let traffic = run.usage.values().map(|usage| &usage.traffic).chain(record.plant.field.forwarded.values());
+        let traffic = traffic.fold(Traffic::default(), |sum, traffic| sum + *traffic);
+        let (reaction_ms, episodes_apart) = reaction::reactions(record, &grid, hosts);
         let void_reasons = void_reasons(record, violations, checked);
         Report {
             simulated: run.simulated,
@@ -124,9 +136,12 @@ impl Report {
             void_reasons,
             reaction_ms,
             episodes_apart,
+            offered: Offered::of(record),
+            servable: Servable::of(record),
             violations,
             checked,
             controller: Costs::of(run, &record.plant.field),
+            gateway_bytes_per_s: GatewayBytes::of(&record.plant.field),
             total_bytes: traffic.bytes_out,
             total_packets: traffic.packets_out,
             overflowed_packets: traffic.overflowed,

@@ -7,7 +7,7 @@ use poletop_language::{Gateways, Grid};
 use poletop_scenario::cells;
 use serde::Serialize;
 
-use super::{milliseconds, percentile};
+use super::{Hosts, milliseconds, percentile};
 use crate::{Answer, Episode, Record, Time};
 
 /// A fault that ended this long before an episode still counts against it.
@@ -19,6 +19,10 @@ pub struct Reactions {
     pub fault_hit: Reaction,
     /// Its healthy episodes, which also count in `healthy`. It has most inverters, and then most hosts; all that tie count.
     pub largest_feeder: Reaction,
+    /// These two go by the plan's [`Hosts`], and are empty without them. One of the first two hosts of some part was out.
+    pub host_failed: Reaction,
+    /// Those of them in which a first host had only just failed, and no part had lost its second host too.
+    pub first_host_failed: Reaction,
 }
 
 /// In milliseconds. A percentile is `None` if it is infinite, or if there were no episodes.
@@ -63,6 +67,8 @@ pub struct Apart {
     pub emptied_by_model: usize,
 }
 
+pub type Outages<'a> = BTreeMap<&'a str, Vec<(Time, Time)>>;
+
 type Feeders<'a> = BTreeMap<&'a str, Feeder<'a>>;
 
 #[derive(Default)]
@@ -78,10 +84,11 @@ impl Feeder<'_> {
     }
 }
 
-pub fn reactions(record: &Record, grid: &Grid) -> (Reactions, Apart) {
+pub fn reactions(record: &Record, grid: &Grid, planned: &Hosts) -> (Reactions, Apart) {
     let (feeders, deployed, outages) = (feeders(grid), deployed(record), record.outages());
     let largest = feeders.values().map(Feeder::size).max();
     let (mut healthy, mut fault_hit, mut on_largest, mut apart) = (vec![], vec![], vec![], Apart::default());
+    let (mut host_failed, mut first_host_failed) = (vec![], vec![]);
     for episode in record.plant.episodes.iter().filter(|episode| episode.start >= record.run.zero) {
         apart.inverters_left_out += u64::from(episode.left_out);
         apart.inverters_not_in_model += u64::from(episode.not_in_model);
@@ -108,18 +115,26 @@ pub fn reactions(record: &Record, grid: &Grid) -> (Reactions, Apart) {
         let at_start = earlier.last().map_or(&feeders, |(_, model)| model);
         let models = later.iter().filter(|(at, _)| *at <= until).map(|(_, model)| model).chain([at_start]);
         let hosts = models.filter_map(|model| model.get(episode.feeder.as_str()));
-        let nodes = hosts.flat_map(|it| it.hosts.iter().copied().chain(it.gateways.iter().map(String::as_str)));
-        let mut outages = nodes.filter_map(|node| outages.get(node)).flatten();
-        if outages.any(|(from, to)| *from <= until && *to >= episode.start - AFTERMATH) {
+        let mut nodes = hosts.flat_map(|it| it.hosts.iter().copied().chain(it.gateways.iter().map(String::as_str)));
+        let hit = planned.hit(episode, until, &outages);
+        host_failed.extend(hit.any.then_some((ms, episode)));
+        first_host_failed.extend(hit.first_alone.then_some((ms, episode)));
+        if nodes.any(|node| was_out(&outages, node, episode.start, until)) {
             fault_hit.push((ms, episode));
         } else {
             healthy.push((ms, episode));
             on_largest.extend(feeder.is_some_and(|feeder| Some(feeder.size()) == largest).then_some((ms, episode)));
         }
     }
-    let [healthy, fault_hit, largest_feeder] =
-        [healthy, fault_hit, on_largest].map(|timed| Reaction::of(timed, record.run.zero));
-    (Reactions { healthy, fault_hit, largest_feeder }, apart)
+    let [healthy, fault_hit, largest_feeder, host_failed, first_host_failed] =
+        [healthy, fault_hit, on_largest, host_failed, first_host_failed]
+            .map(|timed| Reaction::of(timed, record.run.zero));
+    (Reactions { healthy, fault_hit, largest_feeder, host_failed, first_host_failed }, apart)
+}
+
+/// During an episode from `start` to `until`, or in the [`AFTERMATH`] before it.
+pub fn was_out(outages: &Outages, node: &str, start: Time, until: Time) -> bool {
+    outages.get(node).into_iter().flatten().any(|(from, to)| *from <= until && *to >= start - AFTERMATH)
 }
 
 /// Each deploy after the first, in order of when it was saved. Its model may have given a feeder other hosts.

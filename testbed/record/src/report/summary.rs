@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Formatter};
 
-use super::{Apart, Change, Reaction, Report, Slowest, Spread};
+use super::{Apart, Change, Offered, Reaction, Report, Slowest, Spread};
 use crate::{Customer, Peak};
 
 const MOST_CHANGES_SHOWN: usize = 8;
@@ -33,6 +33,8 @@ impl Report {
         }
         reaction(f, "  healthy", &all.healthy)?;
         reaction(f, "  fault-hit", &all.fault_hit)?;
+        reaction(f, "  a host failed", &all.host_failed)?;
+        reaction(f, "  a first host alone", &all.first_host_failed)?;
         reaction(f, "  largest feeder", &all.largest_feeder)?;
         for late in [&all.healthy, &all.fault_hit].into_iter().filter(|reaction| reaction.over_1s > 0) {
             if let Some(Slowest { feeder, began_s }) = &late.slowest {
@@ -43,7 +45,15 @@ impl Report {
             writeln!(f, "  in {count} of those over 1 s, every inverter had a limit below its reading in time,")?;
             writeln!(f, "  but not below its true output: the cut was smaller than the reading's error")?;
         }
-        counted_apart(f, apart)
+        counted_apart(f, apart)?;
+        let Offered { count, never_began, late, within_1s, within_1s_by_inverters, .. } = self.offered;
+        let Some((plain, weighted)) = within_1s.zip(within_1s_by_inverters) else { return Ok(()) };
+        let (plain, weighted) = (100.0 * plain, 100.0 * weighted);
+        writeln!(
+            f,
+            "Of {count} episodes offered, {plain:.1}% were answered within 1 s, or {weighted:.1}% by inverters."
+        )?;
+        writeln!(f, "  {never_began} never began, and {late} were late")
     }
 
     fn control(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -52,6 +62,13 @@ impl Report {
             "\n{:.2} kWh produced; {:.1} bus-seconds over the limit; {:.1} inverter-seconds in fail-safe",
             self.energy_kwh, self.over_limit_bus_s, self.failsafe_inverter_s
         )?;
+        if let Some(share) = self.servable.failsafe_share.filter(|&share| share > 0.0) {
+            writeln!(
+                f,
+                "Inverters were in fail-safe for {:.3}% of the time that they could have been served.",
+                100.0 * share
+            )?;
+        }
         if let Some(Peak { pu, bus, at_s }) = &self.peak_voltage {
             writeln!(f, "The voltage peaked at {pu:.4} pu, on bus {bus} at {at_s:.1} s.")?;
         }
@@ -84,6 +101,9 @@ impl Report {
         spread(f, "  in the worst second", &costs.peak_packets_per_s, 1.0)?;
         spread(f, "  % of a core", &costs.cpu_share, 100.0)?;
         spread(f, "  MB resident", &costs.rss_mb, 1.0)?;
+        if let Some((mean, max)) = self.gateway_bytes_per_s.mean.zip(self.gateway_bytes_per_s.spread.max) {
+            writeln!(f, "A gateway had {mean:.0} bytes a second on average, and the busiest had {max:.0}.")?;
+        }
         if self.overflowed_packets > 0 {
             writeln!(
                 f,

@@ -179,6 +179,9 @@ impl<'a> Run<'a> {
         }
         self.record.note(at, action, &network);
         drop(network);
+        if let (Action::Network(change), true) = (action, self.scenario.gateways.is_wired) {
+            self.plant.send(&Command::Network(change.clone()))?;
+        }
         Outage::of(action).map_or(Ok(()), |outage| self.plant.send(&Command::Outage(outage)))
     }
 

@@ -12,7 +12,7 @@ use crate::{Disk, Event, Fault, Happening, PlantEvent, Quantity, Request, Who, c
 
 type Read = fn(&mut Reader, &mut Fields) -> Option<Happening>;
 
-const EVENTS: [(&str, Read); 18] = [
+const EVENTS: [(&str, Read); 19] = [
     ("sun", |reader, fields| reader.ramp(fields, "sun", Quantity::Sun, 0.0..=1.0)),
     ("load", |reader, fields| reader.ramp(fields, "load", Quantity::Load, 0.0..=100.0)),
     ("source", |reader, fields| reader.ramp(fields, "source", Quantity::Source, 0.1..=2.0)),
@@ -26,6 +26,7 @@ const EVENTS: [(&str, Read); 18] = [
     ("cut", |reader, fields| reader.fault(fields, cut)),
     ("links", |reader, fields| reader.fault(fields, |fields| Some(Fault::Links(super::links(fields))))),
     ("device_links", |reader, fields| reader.device_links(fields)),
+    ("leave_out", |reader, fields| Some(reader.leave_out(fields))),
     ("fill", |reader, fields| reader.fault(fields, |_| Some(Fault::FullDisk))),
     ("clock", |reader, fields| reader.fault(fields, clock)),
     ("deploy", |reader, fields| reader.deploy(fields)),
@@ -171,6 +172,11 @@ impl Reader<'_> {
         };
         let (controllers, lasting) = (controllers.unwrap_or_default(), fields.seconds("for"));
         Some(Happening::Plant(PlantEvent::Field { buses, controllers, fault, lasting }))
+    }
+
+    fn leave_out(&self, fields: &mut Fields) -> Happening {
+        fields.require(&["gateways"]);
+        Happening::Plant(PlantEvent::LeaveOut { buses: self.gateways(fields), lasting: fields.seconds("for") })
     }
 
     /// None stands for all.

@@ -8,12 +8,13 @@ mod save;
 use std::cell::RefCell;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fields::{Fields, Mistakes};
 use poletop_language::{Diagnostic, Diagnostics, Grid, Sheet, Source};
 use toml::de::DeTable;
 
-use crate::{Conditions, ConditionsChange, Curves, Devices, ProgramText, Roster, Scenario};
+use crate::{Conditions, ConditionsChange, Curves, Devices, GatewayLinks, ProgramText, Roster, Scenario, Spells};
 
 impl Scenario {
     pub fn load(path: &Path) -> Result<Scenario, Diagnostics> {
@@ -98,6 +99,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
     let opendss = section(&mut fields, "plant", |plant| files.read(plant, "opendss", Path::canonicalize));
     let trace = fields.flag("trace").unwrap_or(true);
     let device_links = Conditions::default().changed(&section(&mut fields, "device_links", links));
+    let gateways = section(&mut fields, "gateways", gateways);
     let board_cores = fields.number("board_cores", 0.001..=1000.0).unwrap_or(1.0);
     let wrong_bands = fields.choice("wrong_bands", &crate::WrongBands::NAMED);
     let links = Conditions::default().changed(&section(&mut fields, "links", links));
@@ -119,6 +121,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
         opendss,
         links,
         device_links,
+        gateways,
         devices,
         board_cores,
         wrong_bands,
@@ -140,6 +143,7 @@ fn section<T: Default>(fields: &mut Fields, key: &'static str, read: impl FnOnce
 fn links(fields: &mut Fields) -> ConditionsChange {
     ConditionsChange {
         delay_ms: fields.number("delay_ms", 0.0..=60_000.0),
+        extra_delay_ms: fields.number("extra_delay_ms", 0.0..=60_000.0),
         jitter_ms: fields.number("jitter_ms", 0.0..=60_000.0),
         loss: fields.share("loss"),
         duplicate: fields.share("duplicate"),
@@ -147,6 +151,41 @@ fn links(fields: &mut Fields) -> ConditionsChange {
         burst: fields.number("burst", 1.0..=10_000.0),
         pole_kbit_s: fields.number("pole_kbit_s", 0.1..=f64::INFINITY),
     }
+}
+
+fn gateways(fields: &mut Fields) -> GatewayLinks {
+    GatewayLinks {
+        is_wired: fields.flag("wired").unwrap_or(false),
+        has_one_radio: fields.flag("one_radio").unwrap_or(false),
+        weak: section(fields, "weak", |weak| {
+            weak.require(&["share"]);
+            weak.share("share").zip(Some(links(weak)))
+        }),
+        dark: section(fields, "dark", spells),
+        stalls: section(fields, "stalls", spells),
+        until: fields.seconds("until"),
+    }
+}
+
+fn spells(fields: &mut Fields) -> Option<Spells> {
+    const KEYS: [&str; 3] = ["every_s", "shortest_s", "longest_s"];
+    fields.require(&KEYS);
+    let [every, shortest, longest] = KEYS.map(|key| fields.number(key, 0.001..=1e7).map(Duration::from_secs_f64));
+    let spells = Spells { every: every?, shortest: shortest?, longest: longest? };
+    if spells.longest < spells.shortest || spells.every <= spells.longest {
+        let help = "`longest_s` must be at least `shortest_s`, and less than `every_s`".to_owned();
+        fields.complain("longest_s", "no spell can be this long".to_owned(), help);
+    }
+    Some(spells)
+}
+
+fn measure_every(fields: &mut Fields) -> Option<Duration> {
+    let every = Duration::from_millis((fields.number("measure_every_s", 0.2..=1.0)? * 1000.0).round() as u64);
+    if !every.as_millis().is_multiple_of(Devices::POLL.as_millis()) {
+        let help = "a gateway polls every 0.2 s, so choose from 0.2, 0.4, 0.6, 0.8 and 1".to_owned();
+        fields.complain("measure_every_s", "`measure_every_s` cannot have this value".to_owned(), help);
+    }
+    Some(every)
 }
 
 fn devices(fields: &mut Fields) -> Devices {
@@ -165,5 +204,6 @@ fn devices(fields: &mut Fields) -> Devices {
             .choice("curves", &[("none", Curves::None), ("ieee1547", Curves::Ieee1547)])
             .unwrap_or(default.curves),
         read_back: fields.flag("read_back").unwrap_or(default.read_back),
+        measure_every: measure_every(fields).unwrap_or(default.measure_every),
     }
 }

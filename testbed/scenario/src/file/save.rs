@@ -8,8 +8,8 @@ use poletop_language::{Grid, NamedRow};
 use toml::{Table, Value};
 
 use crate::{
-    Conditions, ConditionsChange, Curves, Disk, Event, Fault, Happening, PlantEvent, ProgramText, Quantity, Request,
-    Scenario, Who,
+    Conditions, ConditionsChange, Curves, Devices, Disk, Event, Fault, GatewayLinks, Happening, PlantEvent,
+    ProgramText, Quantity, Request, Scenario, Spells, Who,
 };
 
 impl Scenario {
@@ -23,6 +23,7 @@ impl Scenario {
             .with("delay_s", self.devices.delay_s)
             .maybe("kva_per_kw", self.devices.kva_per_kw)
             .maybe("read_back", (!self.devices.read_back).then_some(false))
+            .maybe("measure_every_s", Some(self.devices.measure_every).filter(|it| *it != Devices::POLL).map(seconds))
             .maybe("curves", (self.devices.curves == Curves::Ieee1547).then_some("ieee1547"));
         let clocks = Fields::default()
             .with("drift_ppm", self.drift_ppm)
@@ -51,6 +52,7 @@ impl Scenario {
             )
             .with("links", Fields::of_links(self.links).0)
             .with("device_links", Fields::of_links(self.device_links).0)
+            .maybe("gateways", Some(Fields::of_gateways(self.gateways).0).filter(|table| !table.is_empty()))
             .with("devices", devices.0)
             .with("clocks", clocks.0)
             .maybe("event", Some(events).filter(|events| !events.is_empty()));
@@ -85,6 +87,27 @@ impl Fields {
         Conditions { delay_ms, jitter_ms, loss, duplicate, reorder, burst, pole_kbit_s }: Conditions,
     ) -> Fields {
         Fields::default().links([delay_ms, jitter_ms, loss, duplicate, reorder, burst].map(Some), pole_kbit_s)
+    }
+
+    fn of_gateways(GatewayLinks { is_wired, has_one_radio, weak, dark, stalls, until }: GatewayLinks) -> Fields {
+        let spells = |Spells { every, shortest, longest }| {
+            let fields = Fields::default().with("every_s", seconds(every));
+            fields.with("shortest_s", seconds(shortest)).with("longest_s", seconds(longest)).0
+        };
+        Fields::default()
+            .maybe("wired", is_wired.then_some(true))
+            .maybe("one_radio", has_one_radio.then_some(true))
+            .maybe("weak", weak.map(|(share, change)| Fields::default().with("share", share).change(change).0))
+            .maybe("dark", dark.map(spells))
+            .maybe("stalls", stalls.map(spells))
+            .maybe("until", until.map(seconds))
+    }
+
+    fn change(self, change: ConditionsChange) -> Fields {
+        let ConditionsChange { delay_ms, extra_delay_ms, jitter_ms, loss, duplicate, reorder, burst, pole_kbit_s } =
+            change;
+        self.links([delay_ms, jitter_ms, loss, duplicate, reorder, burst], pole_kbit_s)
+            .maybe("extra_delay_ms", extra_delay_ms)
     }
 
     fn links(self, values: [Option<f64>; 6], pole_kbit_s: Option<f64>) -> Fields {
@@ -169,8 +192,16 @@ impl Files<'_> {
                     .maybe("controllers", Some(controllers).filter(|controllers| !controllers.is_empty()))
                     .lasting(lasting)
             }
+            PlantEvent::LeaveOut { buses, lasting } => {
+                let gateways = if buses.is_empty() { Value::from("all") } else { buses.into() };
+                Fields::doing("leave_out").with("gateways", gateways).lasting(lasting)
+            }
         })
     }
+}
+
+fn seconds(time: Duration) -> f64 {
+    time.as_secs_f64()
 }
 
 fn fault_fields(fault: Fault) -> Fields {
@@ -181,9 +212,7 @@ fn fault_fields(fault: Fault) -> Fields {
         }
         Fault::Pause => Fields::doing("pause"),
         Fault::Partition { one_way, devices } => Fields::doing("cut").with("one_way", one_way).with("devices", devices),
-        Fault::Links(ConditionsChange { delay_ms, jitter_ms, loss, duplicate, reorder, burst, pole_kbit_s }) => {
-            Fields::doing("links").links([delay_ms, jitter_ms, loss, duplicate, reorder, burst], pole_kbit_s)
-        }
+        Fault::Links(change) => Fields::doing("links").change(change),
         Fault::FullDisk => Fields::doing("fill"),
         Fault::Clock { offset_s } => Fields::doing("clock").with("offset", offset_s),
     }

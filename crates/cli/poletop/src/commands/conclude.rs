@@ -53,7 +53,7 @@ impl Outputs {
             let saving = scope.spawn(|| self.save(record));
             (poletop_verify::verify(record), saving.join().expect("saving does not panic"))
         });
-        let report = Report::new(record, verdict.violations, verdict.checked);
+        let report = Report::with_hosts(record, verdict.violations, verdict.checked, &crate::hosts::of(record));
         warn_of_idle_devices(record);
         print!("{report}");
         if !verdict.promises_kept() || !verdict.excused.is_empty() || verdict.late_failsafes > 0 {

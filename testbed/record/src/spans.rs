@@ -1,0 +1,41 @@
+//! A set of stretches of time.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+
+/// Each from its start to its end, in order, with gaps between them. One that is still open ends at [`Time::NEVER`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spans(Vec<(Time, Time)>);
+
+impl Spans {
+    /// None that is there already may begin after `to`.
+    pub fn add(&mut self, mut from: Time, mut to: Time) {
+        while let Some(last) = self.0.pop_if(|last| last.1 >= from) {
+            (from, to) = (from.min(last.0), to.max(last.1));
+        }
+        self.0.push((from, to));
+    }
+
+    /// Ends the last one, if it is open.
+    pub fn close(&mut self, now: Time) {
+        if let Some((from, to @ Time::NEVER)) = self.0.last_mut() {
+            *to = now.max(*from);
+        }
+    }
+
+    pub fn last_end(&self) -> Option<Time> {
+        self.0.last().map(|&(_, to)| to)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Time, Time)> {
+        self.0.iter().copied()
+    }
+
+    /// How much of this stretch is in none of them.
+    pub fn time_outside(&self, from: Time, to: Time) -> Duration {
+        (to - from) - self.iter().map(|(start, end)| end.min(to) - start.max(from)).sum()
+    }
+}
