@@ -1,18 +1,19 @@
 """The scenarios, by name. Each fills in a Scenario that starts as curtail.rules on standard links."""
 
 import math
+from collections.abc import Callable
 
 import copies
 import storms
 from episodes import PERIOD_S, add_episodes, hold, oscillate_about_the_limit
 from grid import Grid
-from scenario import HARSH, MESH
+from scenario import HARSH, MESH, Scenario
 
 CATALOGUE = {}
 HARSH_PERIOD_S = 12.0
 
 
-def listed(fill):
+def listed(fill: Callable[[Scenario], None]) -> Callable[[Scenario], None]:
     CATALOGUE[fill.__name__.replace("_", "-")] = fill
     return fill
 

@@ -1,5 +1,8 @@
 """Over-voltage episodes, as the reaction benchmark defines them."""
 
+from grid import Feeder
+from scenario import Scenario
+
 HOLD_S = 3.0
 HELD_PU = 1.06
 # From one episode of a feeder to its next.
@@ -12,12 +15,18 @@ TARGET_PU = 1.047
 GAIN = 0.1
 
 
-def add_episodes(scenario, period=PERIOD_S, step_s=STEP_S, timed=None):
-    """Gives each feeder an episode every `period`, on a phase of its own and at a bus drawn afresh.
+def add_episodes(
+    scenario: Scenario,
+    period: float = PERIOD_S,
+    step_s: float = STEP_S,
+    timed: dict[str, list[float]] | None = None,
+    feeders: list[Feeder] | None = None,
+) -> None:
+    """Gives each feeder, or each of `feeders`, an episode every `period`, on a phase of its own and at a bus drawn afresh.
 
     `timed` has, for some feeders, episodes that must start at given times. They displace those too near them.
     """
-    for feeder in scenario.grid.feeders:
+    for feeder in scenario.grid.feeders if feeders is None else feeders:
         _make_room(scenario, feeder, steps=int((period - HOLD_S - 1) / step_s))
         fixed = (timed or {}).get(feeder.id, [])
         phase = 2.5 + scenario.random.uniform(0, period)
@@ -42,7 +51,7 @@ def _make_room(scenario, feeder, steps):
         scenario.add(0.0, "source", feeders=[feeder.id], to=head)
 
 
-def oscillate_about_the_limit(scenario):
+def oscillate_about_the_limit(scenario: Scenario) -> None:
     """The far bus of every feeder crosses its limit with each reading."""
     buses = [feeder.far_bus for feeder in scenario.grid.feeders]
     scenario.add(0.0, "oscillate", scenario.seconds, buses=buses, centre_pu=1.05, amplitude_pu=0.01, period=0.4)

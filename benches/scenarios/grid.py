@@ -3,6 +3,7 @@
 import csv
 from collections import defaultdict
 from dataclasses import dataclass, field
+from pathlib import Path
 
 
 @dataclass
@@ -38,16 +39,19 @@ class Feeder:
 
 
 class Grid:
-    def __init__(self, folder):
+    def __init__(self, folder: Path) -> None:
         self.folder = folder
         controllers = self.rows("controller")
         self.controllers = [row["id"] for row in controllers]
         self.poles = {row["id"] for row in controllers if row["kind"] == "pole"}
         self.area_of = {row["id"]: row["substation"] for row in controllers}
-        self.areas = defaultdict(list)
+        self.areas: dict[str, list[str]] = defaultdict(list)
         for controller, area in self.area_of.items():
             self.areas[area].append(controller)
-        self.feeders = [feeder for feeder in self._read_feeders() if feeder.inverters]
+        self.feeders: list[Feeder] = [feeder for feeder in self._read_feeders() if feeder.inverters]
+
+    def feeders_in(self, areas: list[str]) -> list[Feeder]:
+        return [feeder for feeder in self.feeders if self.area_of[feeder.head] in areas]
 
     def rows(self, table):
         with open(self.folder / f"{table}.csv", newline="") as file:

@@ -6,7 +6,8 @@ import catalogue
 import storms
 from catalogue import every, listed
 from episodes import add_episodes
-from scenario import CELLULAR, HARSH
+from grid import Feeder
+from scenario import CELLULAR, HARSH, Scenario
 
 
 @listed
@@ -63,10 +64,14 @@ def calm(scenario):
 def keep_over_the_limit(scenario):
     """Cloud moves over each area until the end. Even under the thickest, every feeder would be over its limit."""
     scenario.sun = 1.0
-    for feeder in scenario.grid.feeders:
+    curtail_under_cloud(scenario, scenario.grid.feeders)
+
+
+def curtail_under_cloud(scenario: Scenario, chosen: list[Feeder]) -> None:
+    for feeder in chosen:
         scenario.add(0.0, "source", feeders=[feeder.id], to=max(feeder.source_pu, 1.05 - 0.2 * feeder.rise_pu))
     for area in scenario.grid.areas:
-        feeders = [feeder.id for feeder in scenario.grid.feeders if scenario.grid.area_of[feeder.head] == area]
+        feeders = [feeder.id for feeder in chosen if scenario.grid.area_of[feeder.head] == area]
         at = 0.0
         while feeders and at < scenario.seconds:
             over = min(scenario.random.uniform(1, 4), scenario.seconds - at)

@@ -1,8 +1,10 @@
 """Controllers failing together, with episodes timed to be hit."""
 
 from collections import Counter, defaultdict
+from collections.abc import Callable
 
 from episodes import PERIOD_S, add_episodes
+from scenario import Scenario
 
 SHARE = 0.03
 GAP_S = 10.0
@@ -49,14 +51,14 @@ def roots(scenario):
     return scenario.random.sample(poles, min(len(poles), _count(grid)))
 
 
-def half_silent(scenario, at, victims):
+def half_silent(scenario: Scenario, at: float, victims: list[str], down_s: float = DOWN_S) -> None:
     """Half are killed, which closes their sockets. The others are paused or cut off, which does not."""
     scenario.random.shuffle(victims)
     first = scenario.random.randrange(4)
     ways = [("kill", {}), ("pause", {}), ("kill", {}), ("cut", dict(devices=scenario.random.random() < 0.5))]
     for turn, victim in enumerate(victims, first):
         do, fields = ways[turn % len(ways)]
-        scenario.add(at, do, DOWN_S, controllers=[victim], **fields)
+        scenario.add(at, do, down_s, controllers=[victim], **fields)
 
 
 def killed(*disks):
@@ -73,12 +75,22 @@ def paused(scenario, at, victims):
         scenario.add(at, "pause", scenario.random.uniform(0.3, 5), controllers=[victim])
 
 
-def add_storms(scenario, pick, fail, period=PERIOD_S):
-    """A storm every GAP_S, until the time is up and enough episodes have been hit. Gives their times."""
+def add_storms(
+    scenario: Scenario,
+    pick: Callable[[Scenario], list[str]],
+    fail: Callable[[Scenario, float, list[str]], None],
+    period: float = PERIOD_S,
+    whole_areas: bool = False,
+) -> list[float]:
+    """A storm every GAP_S, until the time is up and enough episodes have been hit. Gives their times.
+
+    Episodes are timed for the feeders that a victim has buses of, or else for all those of its area.
+    """
     timed, times = defaultdict(list), []
     feeders_on = defaultdict(list)
     for feeder in scenario.grid.feeders:
-        for controller in feeder.controllers:
+        area = scenario.grid.areas[scenario.grid.area_of[feeder.head]]
+        for controller in area if whole_areas else feeder.controllers:
             feeders_on[controller].append(feeder.id)
 
     at = GAP_S / 2
