@@ -7,7 +7,7 @@ from pathlib import Path
 
 sys.path[0] = str(Path(__file__).resolve().parents[1])
 
-from analysis import plots, records, results, sunrise, targets  # noqa: E402
+from analysis import plots, records, results, sunrise, targets, third_round  # noqa: E402
 from analysis.lines import line  # noqa: E402
 from analysis.records import Record  # noqa: E402
 from analysis.results import Run, number, ratio  # noqa: E402
@@ -16,7 +16,7 @@ from analysis.results import Run, number, ratio  # noqa: E402
 def table(runs):
     """The targets, from folders of `benches/run`, or from reports named CONTENDER/SCENARIO.json."""
     runs = results.load(runs)
-    return "\n".join([targets.table(runs), *results.pooled(runs), results.headline(runs)])
+    return "\n".join([third_round.tables(runs), *results.pooled(runs), results.headline(runs), third_round.summary(runs)]).rstrip()
 
 
 def lines(runs):

@@ -21,11 +21,17 @@ def line(run):
     if not run["controller"]:
         return " ".join(parts)
     timed = dict(healthy="reaction_ms.healthy", hit="reaction_ms.fault_hit", largest="reaction_ms.largest_feeder")
+    timed |= dict(host="reaction_ms.host_failed", first="reaction_ms.first_host_failed")
     for label, path in (timed | dict(steps="reading_steps")).items():
         if count := run[f"{path}.count"]:
             late = run[f"{path}.over_1s"]
             parts.append(f"{label} {count}:{figures(path, ('p50', 'p99', 'max'))}" + f" late {late}" * bool(late))
     parts += [f"{check}! {count}" for check, count in run["violations"].items() if count]
+    if count := run["offered.count"]:
+        parts.append(f"offered {count}:{figures('offered', ('within_1s', 'within_1s_by_inverters'), 0.01)}%")
+    if run["servable"]:
+        parts.append(f"unserved {figures('servable', ['failsafe_share'], 0.01)}%")
+        parts.append(f"gateway B/s {figures('gateway_bytes_per_s', ['mean'])}")
     parts += [
         f"failsafe {number(run['failsafe_inverter_s'])}",
         f"lag {number(run['plant_lag_p99_ms'])}",
@@ -43,6 +49,8 @@ def line(run):
         parts.append("kpkt/s median/peak/last " + "/".join(str(round(count / 1000)) for count in shown))
     if changes := (run["changes"] or [])[1:]:
         parts.append("in force " + ",".join(number(change["in_force_ms"]) for change in changes[:12]))
+    if run["surge"]:
+        parts.append(f"surge {figures('surge', ('peak', 'after'))}")
     if run["recovery"]:
         parts.append(f"recovery {number(run['recovery'])}")
     return " ".join(parts)

@@ -3,11 +3,23 @@
 import json
 import math
 import statistics
+from collections.abc import Callable, Iterable
+from typing import Any, TypeVar
 
+Item = TypeVar("Item")
 PEERS = ("central", "central-straight", "textbook", "ideal")
+# Parts of the names of scenarios in which some fail-safes and late reactions are expected.
+ROUGH = ("harsh", "mesh", "ordinary-day", "bad-day", "changing-day", "surge", "lossy", "slow-meters")
 
 
 class Run:
+    contender: str
+    scenario: str
+    size: int
+    seed: int
+    sim: bool
+    void: bool
+
     def __init__(self, report):
         """A report with no notes is taken to be of the scenario that it is named after, as in healthy.json."""
         self.path, notes = report, report.with_name("notes.json")
@@ -23,7 +35,7 @@ class Run:
         """What should not have happened. On slow links a few fail-safes and late reactions are expected."""
         found = list(self.figures.get("void_reasons", []))
         found += [f"{count} violations of {check}" for check, count in (self["violations"] or {}).items() if count]
-        if not any(slow in self.scenario for slow in ("harsh", "mesh")):
+        if not any(slow in self.scenario for slow in ROUGH):
             late = sum(self[f"reaction_ms.{kind}.over_1s"] or 0 for kind in ("healthy", "fault_hit"))
             found += [f"{late} reactions over 1 s"] * bool(late)
             found += [f"{seconds:.1f} inverter-seconds in fail-safe" for seconds in [self["failsafe_inverter_s"]] if seconds]
@@ -45,14 +57,14 @@ def load(paths):
     return [Run(path) for path in kept + [path for path in paths if path not in folders]]
 
 
-def grouped(runs, key):
-    groups = {}
+def grouped(runs: Iterable[Item], key: Callable[[Item], Any]) -> dict[Any, list[Item]]:
+    groups: dict[Any, list[Item]] = {}
     for run in runs:
         groups.setdefault(key(run), []).append(run)
     return groups
 
 
-def counting(runs):
+def counting(runs: list[Run]) -> list[Run]:
     """Void runs are shown only where there is no other."""
     return [run for run in runs if not run.void] or runs
 
@@ -72,7 +84,7 @@ def ratio(amount, base):
     return amount / base if base else math.inf if amount else 1.0
 
 
-def number(value):
+def number(value: float | None) -> str:
     if value is None or math.isinf(value):
         return "-" if value is None else "never"
     return f"{value:,.0f}" if abs(value) >= 100 else f"{value:.3g}"

@@ -1,13 +1,38 @@
 """The benchmark's targets, and the table that sets each beside what was measured."""
 
 import statistics
-from collections import namedtuple
+from collections.abc import Callable
+from typing import NamedTuple
 
 from .records import slowest
-from .results import PEERS, counting, grouped, number, ratio
+from .results import PEERS, Run, counting, grouped, number, ratio
 
-# `figure` takes a run and all the runs of its round. `most` is None where there is no target.
-Target = namedtuple("Target", "what scenario figure most", defaults=[None])
+# Takes a run, and all the runs of its round.
+Figure = Callable[[Run, list[Run]], float | None]
+
+
+class Target(NamedTuple):
+    what: str
+    scenario: str
+    figure: Figure
+    most: float | None = None
+    least: float | None = None
+
+    @property
+    def bound(self) -> str:
+        """Empty where there is no target."""
+        return "".join(f"{sign} {number(it)}" for sign, it in (("<=", self.most), (">=", self.least)) if it is not None)
+
+    def figures(self, runs: list[Run], all_runs: list[Run]) -> list[float]:
+        def round_of(run: Run) -> list[Run]:
+            return [it for it in all_runs if (it.seed, it.size, it.sim) == (run.seed, run.size, run.sim)]
+
+        return [figure for run in runs if (figure := self.figure(run, round_of(run))) is not None]
+
+    def is_missed_by(self, figures: list[float]) -> bool:
+        return (self.most is not None and max(figures) > self.most) or (self.least is not None and min(figures) < self.least)
+
+
 LABELS = {"textbook": "textbook (an imitation, simulated)", "ideal": "ideal (simulated)"}
 PREDICTED = {
     "frames_in_per_s.max": "frames into the busiest",
@@ -16,11 +41,11 @@ PREDICTED = {
 }
 
 
-def read(path, unit=1):
+def read(path: str, unit: float = 1) -> Figure:
     return lambda run, _: None if run[path] is None else run[path] / unit
 
 
-def against(path, scenario, contender=None):
+def against(path: str, scenario: str, contender: str | None = None) -> Figure:
     """As a multiple of the same figure in another run of the round."""
 
     def figure(run, others):
@@ -161,21 +186,21 @@ TARGETS = [
 ]
 
 
-def table(runs):
+def table(runs: list[Run], targets: list[Target] = TARGETS) -> str:
     """In Markdown, with a section for each size, the largest first."""
     settings = sorted(grouped(runs, lambda run: (run.sim, run.size)).items(), key=lambda it: (it[0][0], -it[0][1]))
-    key = "Each figure is the median run, with the highest in brackets. **Bold** misses its target in some run."
-    return "\n\n".join([key] + [_section(sim, size, its) for (sim, size), its in settings]) + "\n"
+    key = "Each figure is the median run, with the worst in brackets. **Bold** misses its target in some run."
+    return "\n\n".join([key] + [_section(sim, size, its, targets) for (sim, size), its in settings]) + "\n"
 
 
-def _section(sim, size, runs):
+def _section(sim, size, runs, targets):
     contenders = sorted(grouped(runs, lambda run: run.contender).items(), key=lambda pair: pair[0] in PEERS)
     labels = [LABELS.get(name, name) for name, _ in contenders]
-    rows = [["scenario", "what", "at most", *labels], ["---"] * (3 + len(labels))]
-    for target in TARGETS:
+    rows = [["scenario", "what", "target", *labels], ["---"] * (3 + len(labels))]
+    for target in targets:
         cells = [_cell(target, its, runs) for _, its in contenders]
         if any(cells):
-            rows.append([target.scenario, target.what, "" if target.most is None else number(target.most), *cells])
+            rows.append([target.scenario, target.what, target.bound, *cells])
     for what, count in [("runs", lambda run: 1), ("void runs", lambda run: run.void), ("promises broken", _broken)]:
         rows.append(["all", what, "", *(number(sum(map(count, its))) for _, its in contenders)])
     seeds = ", ".join(str(seed) for seed in sorted({run.seed for run in runs}))
@@ -195,10 +220,9 @@ def _broken(run):
 
 def _cell(target, its_runs, all_runs):
     runs = counting([run for run in its_runs if run.scenario == target.scenario])
-    figures = [target.figure(run, [other for other in all_runs if other.seed == run.seed]) for run in runs]
-    figures = [figure for figure in figures if figure is not None]
+    figures = target.figures(runs, all_runs)
     if not figures:
         return ""
-    text = number(statistics.median(figures)) + (f" ({number(max(figures))})" if len(figures) > 1 else "")
-    is_missed = target.most is not None and max(figures) > target.most
-    return (f"**{text}**" if is_missed else text) + (" void" if runs[0].void else "")
+    worst = max(figures) if target.least is None else min(figures)
+    text = number(statistics.median(figures)) + (f" ({number(worst)})" if len(figures) > 1 else "")
+    return (f"**{text}**" if target.is_missed_by(figures) else text) + (" void" if runs[0].void else "")

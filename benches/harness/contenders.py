@@ -29,11 +29,13 @@ class Contender:
             self.binary = build_commit(name)
 
     def can_run(self, name, text):
-        """Peers have only curtail.rules, and no operator."""
+        """Peers have only curtail.rules, no operator and no wired gateways. Central has curtail-tolerant.rules too."""
         if self.name == "ideal":
             return name == "clouds"
         beyond = ["deploy", "put", "delete"] + ["pause"] * (self.name == "textbook")
-        is_plain = 'program = "curtail.rules"' in text and not any(f'do = "{verb}"' in text for verb in beyond)
+        programs = ["curtail"] + ["curtail-tolerant"] * self.name.startswith("central")
+        is_plain = any(f'program = "{it}.rules"' in text for it in programs) and "wired = true" not in text
+        is_plain &= not any(f'do = "{verb}"' in text for verb in beyond)
         return is_plain or not self.is_peer
 
 

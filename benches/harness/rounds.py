@@ -9,7 +9,7 @@ import sys
 import time
 import tomllib
 
-from analysis import records, results
+from analysis import records, results, third_round
 from analysis.tools import ROOT
 
 # What is worked out from the record of a scenario, since the report lacks it.
@@ -23,7 +23,10 @@ FROM_RECORDS = {
     "sum-jumps": ("reading_steps", records.crossings),
     "quarter-core": ("recovery", records.recovery),
     "held": ("largest_board", records.largest_board),
+    "field-churn": ("largest_board", records.largest_board),
 }
+# Inverters for each controller, where that is not Lakeshore's.
+DENSITY = {"field-dense": 120}
 # Where the traffic is steady enough to be compared with `poletop explain`.
 PREDICTED = ("healthy", "held", "thermal", "backstop")
 
@@ -32,12 +35,15 @@ class Round:
     def __init__(self, poletop, size, seed, scenarios, options):
         self.size, self.seed, self.scenarios, self.options = size, seed, scenarios, options
         self.folder = options.out.resolve() / f"{size}-{seed}"
-        grid, drawn = self.folder / "grid", ["--seed", str(seed)]
-        if not grid.exists():
-            _quietly(poletop, "generate", "lakeshore", "--controllers", str(size), *drawn, "--out", grid)
-        where = ["--grid", grid, "--out", self.folder, "--seconds", str(options.seconds)]
-        where += ["--no-traces"] * options.no_traces
-        _quietly(sys.executable, ROOT / "benches" / "scenarios", *drawn, *where, *scenarios)
+        drawn = ["--seed", str(seed)]
+        for density, names in results.grouped(scenarios, DENSITY.get).items():
+            grid = self.folder / (f"grid-{density}" if density else "grid")
+            counts = ["--controllers", str(size)] + (["--inverters", str(density * size)] if density else [])
+            if not grid.exists():
+                _quietly(poletop, "generate", "lakeshore", *counts, *drawn, "--out", grid)
+            where = ["--grid", grid, "--out", self.folder, "--seconds", str(options.seconds)]
+            where += ["--no-traces"] * options.no_traces
+            _quietly(sys.executable, ROOT / "benches" / "scenarios", *drawn, *where, *names)
 
     def play(self, contenders):
         runs = []
@@ -57,11 +63,15 @@ class Round:
         # A simulation can be played again. What goes wrong on real processes may never do so twice.
         is_real = not (self.options.sim or contender.is_peer)
         command += ["--record", record] if self.options.records or is_real or name in FROM_RECORDS else []
+        began = time.monotonic()
         with open(folder / "output.txt", "w") as output:
             notes["exit"] = subprocess.run(command, stdout=output, stderr=subprocess.STDOUT).returncode
+        notes["wall_s"] = time.monotonic() - began
         if name in FROM_RECORDS and report.exists():
             key, work_out = FROM_RECORDS[name]
             notes[key] = work_out(records.Record(record, scenario))
+        if name.startswith("surge") and report.exists() and not contender.is_peer:
+            notes["surge"] = third_round.surge(results.Run(report)["controller.packets_by_second"], scenario)
         if name in PREDICTED and not contender.is_peer:
             notes |= _explain(contender.binary, scenario)
         (folder / "notes.json").write_text(json.dumps(notes))
