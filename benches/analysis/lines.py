@@ -39,8 +39,10 @@ def line(run):
         f"kB/s pole {figures('controller.pole_bytes_per_s', ['median'], 1000)}",
         f"top {figures('controller.bytes_per_s', ['max'], 1000)}",
         f"gateways {costs('device_bytes_per_s', 1000)}",
+        f"all {figures('controller.all_bytes_per_s', ['max'], 1000)}",
         f"frames {figures('controller.frames_in_per_s', ['max'])}",
         f"cpu% {costs('cpu_share', 0.01)}",
+        f"us/packet {figures('controller', ['cpu_us_per_packet'])}",
         f"MB {costs('rss_mb')}",
         f"total {number(run['total_bytes'] / 1e6)}MB",
     ]
@@ -49,6 +51,8 @@ def line(run):
         parts.append("kpkt/s median/peak/last " + "/".join(str(round(count / 1000)) for count in shown))
     if changes := (run["changes"] or [])[1:]:
         parts.append("in force " + ",".join(number(change["in_force_ms"]) for change in changes[:12]))
+    if run["largest_board"]:
+        parts.append(f"largest board {figures('largest_board', ['cpu_share'], 0.01)}%")
     if run["surge"]:
         parts.append(f"surge {figures('surge', ('peak', 'after'))}")
     if run["recovery"]:

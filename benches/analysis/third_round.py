@@ -1,16 +1,34 @@
 """The third round's targets: a row for each, and a summary in plain text."""
 
 import statistics
-import tomllib
 from collections.abc import Iterator
 from pathlib import Path
+
+import tomllib
 
 from .results import PEERS, Run, counting, grouped, number
 from .targets import Target, against, read, table
 
 # What `third-round` stands for.
-SCENARIOS = """field field-largest busy field-faults field-first-hosts cellular harsh-field wired ordinary-day bad-day field-dense
-    calm field-churn surge-calm surge-busy field-lossy slow-meters""".split()
+SCENARIOS = [
+    "field",
+    "field-largest",
+    "busy",
+    "field-faults",
+    "field-first-hosts",
+    "cellular",
+    "harsh-field",
+    "wired",
+    "ordinary-day",
+    "bad-day",
+    "field-dense",
+    "calm",
+    "field-churn",
+    "surge-calm",
+    "surge-busy",
+    "field-lossy",
+    "slow-meters",
+]
 HEALTHY_P99 = "reaction_ms.healthy.p99"
 GATEWAY_BYTES = "gateway_bytes_per_s.mean"
 PERCENT = 0.01
@@ -25,7 +43,7 @@ def surge(packets_by_second: list[int], scenario: Path) -> dict[str, float]:
     start, end = int(event["at"]), int(event["at"] + event["for"])
     normal = statistics.mean(packets_by_second[start - 5 : start - 1])
     peak, after = max(packets_by_second[start - 1 : end + 2]), statistics.mean(packets_by_second[end + 2 : end + 4])
-    return dict(peak=peak / normal, after=after / normal)
+    return {"peak": peak / normal, "after": after / normal}
 
 
 def _reaction(scenario: str, most: float | None) -> Iterator[Target]:
@@ -36,7 +54,9 @@ def _reaction(scenario: str, most: float | None) -> Iterator[Target]:
 
 def _service(scenario: str, least: float | None = None, most: float | None = None) -> Iterator[Target]:
     """Every reaction time has these beside it, since a system in fail-safe starts no slow episode."""
-    yield Target("% of offered in 1 s, by inverters", scenario, read("offered.within_1s_by_inverters", PERCENT), least=least)
+    yield Target(
+        "% of offered in 1 s, by inverters", scenario, read("offered.within_1s_by_inverters", PERCENT), least=least
+    )
     yield Target("% in fail-safe, of servable", scenario, read("servable.failsafe_share", PERCENT), most)
 
 
@@ -107,13 +127,19 @@ def summary(runs: list[Run]) -> str:
     """A line for each scenario, with every figure that has a target. A figure is the median of the runs."""
     ours = [run for run in runs if run.contender not in PEERS and run.scenario in SCENARIOS]
     lines, met, judged = [], 0, 0
-    for (contender, scenario, size, sim), its in grouped(ours, lambda it: (it.contender, it.scenario, it.size, it.sim)).items():
+    for (contender, scenario, size, sim), its in grouped(
+        ours, lambda it: (it.contender, it.scenario, it.size, it.sim)
+    ).items():
         counted, told = counting(its), []
         for target in (it for it in TARGETS if it.scenario == scenario and it.bound):
             if figures := target.figures(counted, runs):
                 has_missed = counted[0].void or target.is_missed_by(figures)
                 met, judged = met + (not has_missed), judged + 1
-                told.append(f"{target.what} {number(statistics.median(figures))} ({'MISSES ' * has_missed}{target.bound})")
+                told.append(
+                    f"{target.what} {number(statistics.median(figures))} ({'MISSES ' * has_missed}{target.bound})"
+                )
         void = f", {count} of {len(its)} void" if (count := sum(run.void for run in its)) else ""
-        lines.append(f"{contender} {scenario}, {size:,}{' simulated' * sim}{void}: {'; '.join(told) or 'nothing judged'}")
+        lines.append(
+            f"{contender} {scenario}, {size:,}{' simulated' * sim}{void}: {'; '.join(told) or 'nothing judged'}"
+        )
     return "\n".join([*lines, f"{met} of {judged} targets met."]) if lines else ""

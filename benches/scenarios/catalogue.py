@@ -18,11 +18,11 @@ def listed(fill: Callable[[Scenario], None]) -> Callable[[Scenario], None]:
     return fill
 
 
-def every(gap, scenario, first=5.0):
+def every(gap: float, scenario: Scenario, first: float = 5.0) -> list[float]:
     return [first + gap * turn for turn in range(int((scenario.seconds - first) / gap) + 1)]
 
 
-def put_a_ceiling(scenario, at):
+def put_a_ceiling(scenario: Scenario, at: float) -> None:
     feeder = scenario.random.choice(scenario.grid.feeders)
     row = dict(feeder=feeder.id, pu=scenario.random.uniform(1.0490, 1.0499))
     scenario.add(at, "put", relation="ceiling", row=row)

@@ -35,7 +35,7 @@ def harsh_field(scenario: Scenario) -> None:
 @listed
 def wired(scenario: Scenario) -> None:
     """As `healthy`, with each gateway behind its pole."""
-    scenario.gateways = dict(wired=True)
+    scenario.gateways = {"wired": True}
     add_episodes(scenario)
 
 
@@ -108,13 +108,22 @@ def ordinary_day(scenario: Scenario) -> None:
     second_round.curtail_under_cloud(scenario, curtailing)
     taken = {feeder.id for feeder in curtailing}
     add_episodes(scenario, HARSH_PERIOD_S, step_s=1.0, feeders=[it for it in by_size if it.id not in taken])
-    scenario.gateways = dict(
-        one_radio=True,
-        weak=dict(share=0.1, **HARSH),
-        dark=dict(every_s=20 / DARK_SHARE, shortest_s=10, longest_s=30),
-        stalls=dict(every_s=600, shortest_s=0.3, longest_s=1),
-        until=scenario.last_moment(),
-    )
+    scenario.gateways = {
+        "one_radio": True,
+        "weak": dict(share=0.1, **HARSH),
+        "dark": {"every_s": 20 / DARK_SHARE, "shortest_s": 10, "longest_s": 30},
+        "stalls": {"every_s": 600, "shortest_s": 0.3, "longest_s": 1},
+        "until": scenario.last_moment(),
+    }
+
+
+@listed
+def changing_day(scenario: Scenario) -> None:
+    """An ordinary day, with a new fact and a new program in every 20 s."""
+    ordinary_day(scenario)
+    for number, at in enumerate(catalogue.every(20, scenario), 1):
+        catalogue.put_a_ceiling(scenario, at)
+        scenario.add(at + 5, "deploy", program=scenario.edition(number))
 
 
 @listed
@@ -155,7 +164,9 @@ def fire(scenario: Scenario, at: float) -> None:
 def congestion(scenario: Scenario, at: float) -> None:
     """The links of half the gateways gain 200 ms."""
     buses = buses_of(scenario.grid.feeders)
-    scenario.add(at, "device_links", TROUBLE_S, gateways=scenario.random.sample(buses, len(buses) // 2), extra_delay_ms=200)
+    scenario.add(
+        at, "device_links", TROUBLE_S, gateways=scenario.random.sample(buses, len(buses) // 2), extra_delay_ms=200
+    )
 
 
 def blackout(scenario: Scenario, at: float) -> None:
