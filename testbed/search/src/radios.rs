@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use poletop_scenario::{ConditionsChange, Fault, GatewayLinks, Happening, PlantEvent, Scenario, Spells, cells};
+use poletop_scenario::{
+    Conditions, ConditionsChange, Fault, GatewayLinks, Happening, PlantEvent, Scenario, Spells, cells,
+};
 
 use crate::Temper;
 use crate::draws::Draws;
@@ -31,6 +33,9 @@ pub fn set_conditions(scenario: &mut Scenario, temper: Temper, draws: &mut Draws
         return scenario.gateways.has_one_radio = draws.percent(50);
     }
     let is_wired = draws.percent(25);
+    if is_wired {
+        scenario.device_links = Conditions::default();
+    }
     scenario.gateways = GatewayLinks {
         is_wired,
         has_one_radio: !is_wired && draws.percent(70),
@@ -41,6 +46,8 @@ pub fn set_conditions(scenario: &mut Scenario, temper: Temper, draws: &mut Draws
     };
     if draws.percent(20) {
         scenario.devices.measure_every = Duration::from_millis(draws.pick(&[400, 1_000]));
+        // One lost reading of such a meter is a missing one, and then no lull would ever come.
+        scenario.devices.loss = 0.0;
     }
     if draws.percent(30) {
         add_surge(scenario, draws);
