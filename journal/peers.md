@@ -41,7 +41,7 @@ So Poletop sent 58% of Central's bytes here, not half. All of Central's 3,800 se
 freeze. It leaves no traces, so its setpoints in between are checked only for order and duplicates. With the centre killed for
 4 s (`sunrise.toml --centre-down 3 7`), 150 inverters spent 430 inverter-seconds in fail-safe, and then recovered.
 
-**In Central's favour:** it has no packet loss on one machine, since a TCP proxy cannot drop a packet. A segment that meets a
+**In Central's favour:** in these runs it had no packet loss, since a TCP proxy cannot drop a packet. [The proxy now imitates loss](measuring-a-bad-day.md#central). A segment that meets a
 cut is tried again every 200 ms with no backing off. It has no operator, no saved state and no changes of program.
 
 **Against it:** its packets pass through a proxy and a broker on a busy machine. Its headers and acknowledgements are modelled
