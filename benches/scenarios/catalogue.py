@@ -1,27 +1,28 @@
 """The scenarios, by name. Each fills in a Scenario that starts as curtail.rules on standard links."""
 
 import math
+from collections.abc import Callable
 
 import copies
 import storms
 from episodes import PERIOD_S, add_episodes, hold, oscillate_about_the_limit
 from grid import Grid
-from scenario import HARSH, MESH
+from scenario import HARSH, MESH, Scenario
 
 CATALOGUE = {}
 HARSH_PERIOD_S = 12.0
 
 
-def listed(fill):
+def listed(fill: Callable[[Scenario], None]) -> Callable[[Scenario], None]:
     CATALOGUE[fill.__name__.replace("_", "-")] = fill
     return fill
 
 
-def every(gap, scenario, first=5.0):
+def every(gap: float, scenario: Scenario, first: float = 5.0) -> list[float]:
     return [first + gap * turn for turn in range(int((scenario.seconds - first) / gap) + 1)]
 
 
-def put_a_ceiling(scenario, at):
+def put_a_ceiling(scenario: Scenario, at: float) -> None:
     feeder = scenario.random.choice(scenario.grid.feeders)
     row = dict(feeder=feeder.id, pu=scenario.random.uniform(1.0490, 1.0499))
     scenario.add(at, "put", relation="ceiling", row=row)
