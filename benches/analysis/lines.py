@@ -51,6 +51,8 @@ def line(run):
         parts.append("kpkt/s median/peak/last " + "/".join(str(round(count / 1000)) for count in shown))
     if changes := (run["changes"] or [])[1:]:
         parts.append("in force " + ",".join(number(change["in_force_ms"]) for change in changes[:12]))
+    if reached := [it for change in changes if (it := change.get("reachable_ms"))]:
+        parts.append("reachable p99/max " + ",".join(f"{number(it['p99'])}/{number(it['max'])}" for it in reached[:12]))
     if run["largest_board"]:
         parts.append(f"largest board {figures('largest_board', ['cpu_share'], 0.01)}%")
     if run["surge"]:

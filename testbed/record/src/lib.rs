@@ -24,8 +24,8 @@ pub use quality::{Customer, Moment, Peak, Quality};
 pub use record::{Answer, Fault, FaultKind, HistoryEntry, Operation, Record, Run, Saved, Usage};
 pub use replay::Replay;
 pub use report::{
-    Apart, Change, Costs, FeederHosts, GatewayBytes, Hosts, Memory, Offered, Promises, Reaction, Reactions, Report,
-    Servable, Slowest, Spread,
+    Apart, Change, Costs, FeederHosts, GatewayBytes, Hosts, Memory, Offered, Promises, Reached, Reaction, Reactions,
+    Report, Servable, Slowest, Spread,
 };
 pub use series::{Sample, Series};
 pub use spans::Spans;

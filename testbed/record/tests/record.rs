@@ -290,6 +290,22 @@ fn episodes_are_classed_by_the_hosts_that_the_plan_chose() {
 }
 
 #[test]
+fn each_change_has_the_times_of_its_own_revision() {
+    let mut record = record();
+    let put = |answer| {
+        let (verb, what, request) = ("put".into(), String::new(), String::new());
+        Operation { sent: at(2.0), answered: at(3.0), verb, what, request, answer }
+    };
+    record.operator = [Answer::Saved(Revision(3)), Answer::Refused, Answer::Saved(Revision(2))].map(put).into();
+    let times = (1..=200).rev().map(|ms| (2, ms)).chain([(3, 7)]);
+    let mut report = Report::new(&record, Promises::default(), Promises::default());
+    report.note_times_in_force(&record, times.map(|(revision, ms)| (Revision(revision), Duration::from_millis(ms))));
+    let reached = |count, p50, p99, max| Some(Reached { count, p50, p99, max });
+    let found = Vec::from_iter(report.changes.into_iter().map(|change| change.reachable_ms));
+    assert_eq!(found, [reached(1, 7.0, 7.0, 7.0), None, reached(200, 100.0, 198.0, 200.0)]);
+}
+
+#[test]
 fn a_pole_pays_for_what_it_forwards_and_cpu_is_shared_over_all_packets() {
     let mut record = record();
     record.run.end = at(11.0);

@@ -2,6 +2,7 @@
 
 mod cost;
 mod hosts;
+mod reached;
 mod reaction;
 mod service;
 mod summary;
@@ -12,6 +13,7 @@ pub use cost::{Costs, GatewayBytes, Memory, Spread};
 pub use hosts::{FeederHosts, Hosts};
 use poletop_plan::Revision;
 use poletop_scenario::{Traffic, cells};
+pub use reached::Reached;
 pub use reaction::{Apart, Reaction, Reactions, Slowest};
 use serde::Serialize;
 pub use service::{Offered, Servable};
@@ -113,6 +115,8 @@ pub struct Change {
     /// Until the last device that got a setpoint of its revision, or of a later one that it may have been planned with,
     /// first did; `None` if none did.
     pub in_force_ms: Option<f64>,
+    /// Unlike the others, it counts from the answer. It is `None` until [`Report::note_times_in_force`].
+    pub reachable_ms: Option<Reached>,
 }
 
 impl Report {
@@ -232,6 +236,7 @@ fn changes(record: &Record) -> Vec<Change> {
         what: operation.what.clone(),
         outcome: operation.answer.word(),
         answered_ms: milliseconds(operation.sent, operation.answered),
+        reachable_ms: None,
         in_force_ms: match operation.answer {
             Answer::Saved(revision) => {
                 in_force(revision, operation.answered).map(|at| milliseconds(operation.sent, *at))

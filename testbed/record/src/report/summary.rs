@@ -116,7 +116,7 @@ impl Report {
 
     fn operator(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "\nOperator")?;
-        for Change { at_s, verb, what, outcome, answered_ms, in_force_ms } in
+        for Change { at_s, verb, what, outcome, answered_ms, in_force_ms, .. } in
             self.changes.iter().take(MOST_CHANGES_SHOWN)
         {
             let in_force = in_force_ms.map(|ms| format!(", in force after {ms:.0} ms")).unwrap_or_default();

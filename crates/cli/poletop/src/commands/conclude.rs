@@ -53,7 +53,11 @@ impl Outputs {
             let saving = scope.spawn(|| self.save(record));
             (poletop_verify::verify(record), saving.join().expect("saving does not panic"))
         });
-        let report = Report::with_hosts(record, verdict.violations, verdict.checked, &crate::hosts::of(record));
+        let mut report = Report::with_hosts(record, verdict.violations, verdict.checked, &crate::hosts::of(record));
+        if record.revisions.len() > 1 {
+            let times = poletop_verify::times_in_force(record);
+            report.note_times_in_force(record, times.into_iter().map(|it| (it.revision, it.took)));
+        }
         warn_of_idle_devices(record);
         print!("{report}");
         if !verdict.promises_kept() || !verdict.excused.is_empty() || verdict.late_failsafes > 0 {
