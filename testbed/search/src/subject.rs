@@ -181,7 +181,9 @@ impl Subject {
         let inverters = self.ids("inverter");
         self.grid = match self.kind {
             Kind::Example(_) if draws.percent(30) => {
-                remodel::add_inverter(&self.grid, &format!("added{}", inverters.len()), &draws.pick(&inverters))
+                let mut names = (inverters.len()..).map(|number| format!("added{number}"));
+                let name = names.find(|name| !inverters.contains(name)).expect("they have no end");
+                remodel::add_inverter(&self.grid, &name, &draws.pick(&inverters))
             }
             _ => remodel::move_row(&self.grid, "bus", bus, &draws.pick(&self.near(owner))),
         };

@@ -13,7 +13,7 @@ use crate::checks::convergence::{LinkQuality, worst_links};
 /// For the keepers to replace a leader, or to take one of them back.
 const ELECTION: Duration = Duration::from_secs(4);
 
-type Span = (Time, Time);
+pub type Span = (Time, Time);
 
 pub struct Reach<'a> {
     outages: BTreeMap<&'a str, Vec<Span>>,
@@ -28,8 +28,8 @@ impl<'a> Reach<'a> {
         Reach { blocked: blocked.concat(), outages }
     }
 
-    /// The longest stretch of this span in which nothing was in the way. `None` if something always was.
-    pub fn longest_clear(&self, gateway: &str, (from, until): Span) -> Option<Span> {
+    /// The stretches of this span in which nothing was in the way.
+    pub fn clear(&self, gateway: &str, (from, until): Span) -> Vec<Span> {
         let obstacles = self.outages.get(gateway).into_iter().flatten().chain(&self.blocked).copied();
         let obstacles = obstacles.filter(|&(start, end)| start <= until && from < end).sorted();
         let (mut clear_from, mut clear) = (from, Vec::new());
@@ -38,7 +38,7 @@ impl<'a> Reach<'a> {
             clear_from = clear_from.max(end);
         }
         clear.extend((clear_from <= until).then_some((clear_from, until)));
-        clear.into_iter().max_by_key(|&(start, end)| end - start)
+        clear
     }
 }
 

@@ -18,7 +18,7 @@ use super::MAX_AGE;
 use super::convergence::{LinkQuality, worst_links};
 use crate::cuts::Cuts;
 use crate::history::History;
-use crate::reach::Reach;
+use crate::reach::{Reach, Span};
 use crate::revisions::Prepared;
 use crate::tally::{Finding, Tally};
 
@@ -42,6 +42,9 @@ pub struct InForce {
 type Port = (String, String);
 /// What the reference gives each, column by column.
 type Given = BTreeMap<Port, Vec<(Option<Number>, &'static str)>>;
+
+/// For each revision that an output or a state has had a plan or a write of: when it was on that.
+type Spells = BTreeMap<Revision, Vec<Span>>;
 
 pub struct Changes<'c, 'a> {
     cuts: &'c Cuts<'a>,
@@ -79,31 +82,29 @@ impl<'c, 'a> Changes<'c, 'a> {
         }
     }
 
-    /// For each output and state, and each revision that it had a plan or a write of: until when it was on that.
-    fn spells(&self) -> BTreeMap<(&str, &str), BTreeMap<Revision, Time>> {
-        let (record, mut spells) = (self.cuts.record, BTreeMap::<_, BTreeMap<_, Time>>::new());
-        let mut note = |port, revision, until: Time| {
-            let known = spells.entry(port).or_default().entry(revision).or_default();
-            *known = until.min(record.run.end).max(*known);
-        };
+    fn spells(&self) -> BTreeMap<(&str, &str), Spells> {
+        let (record, mut all) = (self.cuts.record, BTreeMap::<_, Spells>::new());
         for history in History::all(record) {
+            let spells = all.entry((history.output, history.device)).or_default();
             for (at, write) in history.writes.iter().enumerate().filter(|(_, write)| write.source != Source::Lapse) {
-                let replaced = history.writes.get(at + 1).map_or(Time::NEVER, |next| next.at);
+                let replaced = history.writes.get(at + 1).map_or(record.run.end, |next| next.at);
                 let until = if write.expires == Time::NEVER { write.at } else { write.expires.min(replaced) };
-                note((history.output, history.device), write.revision, until);
+                extend(spells.entry(write.revision).or_default(), (write.at, until));
             }
         }
         for duty in self.cuts.duties() {
-            let mut last_obeyed = vec![Time(0); duty.outputs.len()];
+            let mut obeyed = vec![Vec::new(); duty.outputs.len()];
             for serving in &duty.servings {
                 // It was obeyed no earlier than its oldest reading was taken.
-                serving.outputs.iter().for_each(|&(place, ..)| last_obeyed[place as usize] = serving.expires - MAX_AGE);
+                let at = serving.expires - MAX_AGE;
+                serving.outputs.iter().for_each(|&(place, ..)| extend(&mut obeyed[place as usize], (at, at)));
             }
-            for (output, until) in duty.outputs.iter().zip(last_obeyed) {
-                note((&*output.name, &*output.device.id), duty.revision, until);
+            for (output, obeyed) in duty.outputs.iter().zip(obeyed) {
+                let spells = all.entry((&*output.name, &*output.device.id)).or_default();
+                spells.entry(duty.revision).or_default().extend(obeyed);
             }
         }
-        spells
+        all
     }
 
     /// Those to which the reference gives something else after the change, if it was run for both revisions.
@@ -124,12 +125,19 @@ impl<'c, 'a> Changes<'c, 'a> {
             let is_concerned =
                 |(port, spells): &(&_, &BTreeMap<_, _>)| spells.contains_key(&revision) || altered.contains(port);
             for (&(output, device), spells) in spells.iter().filter(is_concerned) {
-                let Some((&old, &until)) = spells.range(..revision).max_by_key(|&(_, until)| until) else { continue };
+                let older =
+                    || spells.range(..revision).flat_map(|(&old, spans)| spans.iter().map(move |&it| (old, it)));
+                let Some((old, (_, until))) = older().max_by_key(|&(_, (_, until))| until) else { continue };
                 let writers = writers.entry(old).or_insert_with(|| Writers::under(record, old));
                 let gateway = writers.as_ref().and_then(|writers| writers.of(output, device));
-                let clear = gateway.and_then(|gateway| reach.longest_clear(&gateway, (saved, until.max(saved))));
+                let clear = gateway.map(|gateway| reach.clear(&gateway, (saved, until.max(saved)))).unwrap_or_default();
+                let wait = |(from, end): Span| {
+                    let ends = older().filter(|(_, (start, _))| *start <= end).map(|(_, (_, until))| until.min(end));
+                    (ends.fold(from, Time::max) - from, from)
+                };
                 let (output, device) = (output.to_owned(), device.to_owned());
-                times.push(clear.map(|(from, until)| InForce { revision, output, device, from, took: until - from }));
+                let longest = clear.into_iter().map(wait).max();
+                times.push(longest.map(|(took, from)| InForce { revision, output, device, from, took }));
             }
         }
         times
@@ -149,6 +157,14 @@ impl<'c, 'a> Changes<'c, 'a> {
                 tally.violated(from + took, || Finding::new(from + took, what).about(&output, &device));
             }
         }
+    }
+}
+
+/// Spans that are closer than the life of a command count as one.
+fn extend(spans: &mut Vec<Span>, (from, until): Span) {
+    match spans.last_mut() {
+        Some((_, end)) if from <= *end + MAX_AGE => *end = until.max(*end),
+        _ => spans.push((from, until)),
     }
 }
 
