@@ -82,3 +82,5 @@ For that hour on a feeder of 800 they are 14 million, which would have to be sen
 
 **Test.** In the simulator, `a_timer_sees_a_lone_dip_that_its_links_lose`, `a_timer_counts_from_a_dip_that_any_fault_has_hidden`,
 `a_timer_does_not_end_while_the_end_of_its_spell_is_on_its_way` and `a_timer_that_has_ended_starts_again_after_a_dip_that_its_links_lose`.
+
+**Later.** The raised threshold is taken up in [W23](w23-timer-counts-time-over-an-old-threshold.md).

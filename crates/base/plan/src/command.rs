@@ -27,7 +27,7 @@ pub struct StateSpec {
     pub kind: StateKind,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StateKind {
     /// It returns to its starts after a restart.
     Plain,
@@ -35,6 +35,40 @@ pub enum StateKind {
     Kept,
     /// The hidden state of a `for`. It counts only the seconds for which answers have shown its atom to hold.
     Timer,
+    /// The same, as every plan has it. The other is left in assignments that were stored before timers knew their atoms.
+    TimerOf(TimedAtom),
+}
+
+/// What a timer's gateway knows of its atom.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimedAtom {
+    /// Of all that the atom could depend on, but for those thresholds.
+    #[serde(with = "postcard::fixint::le")]
+    pub digest: u64,
+    /// Each has the sign with which lowering it can only make the atom true more often.
+    pub thresholds: Vec<i64>,
+}
+
+impl TimedAtom {
+    /// Whether the other surely holds on any readings on which this does.
+    pub fn implies(&self, other: &TimedAtom) -> bool {
+        self.digest == other.digest && self.thresholds.iter().zip(&other.thresholds).all(|(own, other)| other <= own)
+    }
+}
+
+impl StateSpec {
+    pub fn is_timer(&self) -> bool {
+        matches!(self.kind, StateKind::Timer | StateKind::TimerOf(_))
+    }
+
+    pub fn atom(&self) -> Option<&TimedAtom> {
+        if let StateKind::TimerOf(atom) = &self.kind { Some(atom) } else { None }
+    }
+
+    /// A timer is the same whatever its atom.
+    pub fn declares_the_same(&self, other: &StateSpec) -> bool {
+        self.columns == other.columns && (self.kind == other.kind || self.is_timer() && other.is_timer())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,7 +101,7 @@ impl OutputKind {
 
     /// Whether it is the hidden state of a `for`.
     pub fn is_timer(&self) -> bool {
-        matches!(self, OutputKind::State(state) if state.kind == StateKind::Timer)
+        matches!(self, OutputKind::State(state) if state.is_timer())
     }
 
     /// The width of a candidate. A state's has one more word than it has columns: 0 for `rate`, else `next`.

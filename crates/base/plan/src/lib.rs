@@ -21,7 +21,7 @@ pub mod write;
 
 pub use assignment::{Assignment, Assignments, Duty, SealedAssignment};
 pub use circuit::*;
-pub use command::{Command, OutputKind, StateColumn, StateKind, StateSpec};
+pub use command::{Command, OutputKind, StateColumn, StateKind, StateSpec, TimedAtom};
 pub use formula::Formula;
 pub use frame::{Band, Interval, Rows};
 pub use memory::{Memory, Unread, deflate};

@@ -8,7 +8,7 @@
 //! 3. `split` divides that graph into scopes, and `clusters` finds what is local in each.
 //! 4. `tree` gives each scope a tree of sites.
 //! 5. `place` and `localize` give each node its work and its sends, guided by `cost`.
-//! 6. `lower` writes those as parts, with their `lanes` and `leaves`.
+//! 6. `lower` writes those as parts, with their `lanes` and `leaves`, and their timers' `atoms`.
 //! 7. `slices` gathers the parts by site, and gives each site the hosts that `standbys` chooses.
 //!
 //! `planner` runs the passes on only the piece of the grid that a change touches. `explain` and `warnings` tell the user
@@ -16,6 +16,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod atoms;
 mod clusters;
 mod cost;
 pub mod explain;

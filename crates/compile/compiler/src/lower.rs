@@ -11,6 +11,7 @@ use poletop_plan::{
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
+use crate::atoms::Digests;
 use crate::ground::Ground;
 use crate::localize::{Local, Task};
 use crate::place::{Crossing, Way};
@@ -72,7 +73,7 @@ impl<'a> Lowering<'a> {
 
     /// The part of each node of a scope's tree, by position.
     pub fn parts(&self, scope: &Scope, tree: &Tree, locals: &[Local]) -> Vec<Part> {
-        let children = tree.children();
+        let (children, atoms) = (tree.children(), Digests::new(self.ground, scope));
         let neighbour =
             |node: Position| Neighbour { site: tree.site_id(node, self.site_list), position: node as u32, gateways: 0 };
         let part = |node: Position| Part {
@@ -80,7 +81,12 @@ impl<'a> Lowering<'a> {
             depth: tree.edges(node, 0).count() as Lane,
             parent: (node > 0).then(|| neighbour(tree.parents[node])),
             children: children[node].iter().map(|&child| neighbour(child)).collect(),
-            ..self.part(scope, &locals[node], &Vec::from_iter(children[node].iter().map(|&child| &locals[child])))
+            ..self.part(
+                scope,
+                &atoms,
+                &locals[node],
+                &Vec::from_iter(children[node].iter().map(|&child| &locals[child])),
+            )
         };
         let mut parts: Vec<Part> = (0..locals.len()).into_par_iter().map(part).collect();
         bound_rows(&mut parts, &children);
@@ -94,7 +100,7 @@ impl<'a> Lowering<'a> {
         parts
     }
 
-    fn part(&self, scope: &Scope, local: &Local, children: &[&Local]) -> Part {
+    fn part(&self, scope: &Scope, atoms: &Digests, local: &Local, children: &[&Local]) -> Part {
         let ground = self.ground;
         let id = |cell: &usize| scope.cells[*cell].id;
         let numbering = Numbering::new(scope, local, children);
@@ -139,7 +145,7 @@ impl<'a> Lowering<'a> {
         };
         Part {
             inputs: local.readings.iter().map(|cell| self.input(id(cell))).collect(),
-            outputs: setpoints.iter().map(|cell| self.output(id(cell))).collect(),
+            outputs: setpoints.iter().map(|cell| self.output(id(cell), atoms)).collect(),
             ..unnamed_part(circuit)
         }
     }
@@ -164,9 +170,13 @@ impl<'a> Lowering<'a> {
         }
     }
 
-    fn output(&self, cell: CellId) -> Output {
+    fn output(&self, cell: CellId, atoms: &Digests) -> Output {
         let relation = self.ground.family(cell).relation;
         let (named, kind) = match (self.ground.relation(cell).role, &self.states[relation]) {
+            (Role::Commands { state }, Some(spec)) if spec.is_timer() => {
+                let spec = StateSpec { kind: StateKind::TimerOf(atoms.timed_by(cell)), ..StateSpec::clone(spec) };
+                (state, OutputKind::State(Arc::new(spec)))
+            }
             (Role::Commands { state }, Some(spec)) => (state, OutputKind::State(spec.clone())),
             (Role::Hold, _) => (relation, OutputKind::Hold { reads_optional: self.reads_optional[relation] }),
             _ => (relation, OutputKind::Leased { failsafe: self.failsafes[relation][self.ground.row(cell) as usize] }),

@@ -516,20 +516,12 @@ fn writes_around_a_raised_threshold(timer_s: u32) -> Vec<(f64, f64)> {
 }
 
 #[test]
-fn a_dip_that_only_a_new_plan_finds_in_the_past_and_that_resets_no_timer_holds_up_no_output() {
-    let writes = writes_around_a_raised_threshold(1);
-    assert!(writes.windows(2).all(|it| it[1].0 - it[0].0 < 1.6), "{writes:?}");
-    assert!(writes.iter().all(|&(_, value)| (2.0..3.0).contains(&value)), "{writes:?}");
-}
-
-#[test]
-fn a_dip_that_only_a_new_plan_finds_in_the_past_resets_a_timer_and_holds_up_no_output() {
-    let writes = writes_around_a_raised_threshold(4);
-    let lifted = writes.iter().position(|&(_, value)| value == 5.0).expect("the timer starts again");
-    let (before, after) = (&writes[..=lifted], &writes[lifted + 1..]);
-    assert!((11.0..12.0).contains(&after[0].0), "{writes:?}");
-    assert!([before, after].iter().flat_map(|it| it.windows(2)).all(|it| it[1].0 - it[0].0 < 1.6), "{writes:?}");
-    assert!(before[..lifted].iter().chain(after).all(|&(_, value)| (2.0..3.0).contains(&value)), "{writes:?}");
+fn a_dip_that_only_a_new_plan_finds_in_the_past_takes_no_end_back_and_holds_up_no_output() {
+    for timer_s in [1, 4] {
+        let writes = writes_around_a_raised_threshold(timer_s);
+        assert!(writes.windows(2).all(|it| it[1].0 - it[0].0 < 1.6), "{writes:?}");
+        assert!(writes.iter().all(|&(_, value)| (2.0..3.0).contains(&value)), "{writes:?}");
+    }
 }
 
 /// f1b5 is high but for seconds 7 to 14, and its ramp starts afresh as that begins.
@@ -717,33 +709,57 @@ fn a_timer_counts_from_a_dip_of_two_ticks_between_two_noisy_readings() {
     }
 }
 
-/// The voltage rises at second 8. Then a deploy raises the threshold, which it had always been over. When the new rule first cuts.
-fn first_cut_after_raising_the_threshold(at: f64) -> f64 {
-    let rules = "
-        over(I) if inverter(I, B), bus(B, F, _), peak(F, V), V > 0.5.
+/// The voltage has always been over 0.5, and is over 1.2 from second 8. A deploy raises the threshold from the one to the other, and
+/// makes the cut 0 in place of 3.
+fn raising_the_threshold(timer_s: f64, at: f64) -> Outcome {
+    let rules = format!(
+        "over(I) if inverter(I, B), bus(B, F, _), peak(F, V), V > 0.5.
         limit(I, 5) if inverter(I, _).
-        limit(I, 3) if over(I) for 6 s.
-    ";
-    let mut stage = village(rules, 18.0);
+        limit(I, 3) if over(I) for {timer_s} s."
+    );
+    let mut stage = village(&rules, at + timer_s + 3.0);
     swell(&mut stage, 8.0, 30.0);
     let text = stage.0.program.text.replace("V > 0.5", "V > 1.2").replace("limit(I, 3)", "limit(I, 0)");
-    cuts(&stage.deploy(at, ProgramText { name: "higher.rules".into(), text }).play(), "f1i0")[0]
+    stage.deploy(at, ProgramText { name: "higher.rules".into(), text }).play()
 }
 
 #[test]
-fn a_timer_counts_only_time_over_a_threshold_that_a_deploy_has_raised() {
-    for at in [7.5, 8.1, 9.0, 10.5] {
-        let cut = first_cut_after_raising_the_threshold(at);
-        assert!(cut >= 14.0, "it counted time under the old threshold");
-        assert!(cut < 15.0, "it was cut at {cut} after a deploy at {at}");
+fn a_running_timer_counts_only_time_over_a_threshold_that_a_deploy_has_raised() {
+    for at in [7.5, 8.1, 9.0, 10.5, 12.0_f64] {
+        let (cut, due) = (cuts(&raising_the_threshold(14.0, at), "f1i0")[0], at.max(8.0) + 14.0);
+        assert!(cut >= due, "it counted time under the old threshold: {cut} after a deploy at {at}");
+        assert!(cut < due + 1.0, "it was cut at {cut} after a deploy at {at}");
     }
 }
 
-/// Frames are the same as if the voltage had been over the new threshold all along. See the journal.
 #[test]
-#[should_panic(expected = "it counted time under the old threshold")]
-fn known_issue_a_timer_counts_only_time_over_a_threshold_that_is_raised_long_after_it_was_crossed() {
-    assert!(first_cut_after_raising_the_threshold(12.0) >= 14.0, "it counted time under the old threshold");
+fn a_timer_runs_on_while_its_threshold_is_lowered_again_and_again() {
+    let rules = "over(I) if inverter(I, B), bus(B, F, _), peak(F, V), V > 1.2.
+        limit(I, 5) if inverter(I, _).
+        limit(I, 0) if over(I) for 6 s.";
+    let mut stage = village(rules, 10.0);
+    swell(&mut stage, 2.0, 30.0);
+    let text = stage.0.program.text.clone();
+    for (at, lower) in [(4.0, "V > 1.19"), (6.0, "V > 1.18")] {
+        stage = stage.deploy(at, ProgramText { name: "lower.rules".into(), text: text.replace("V > 1.2", lower) });
+    }
+    let cuts = cuts(&stage.play(), "f1i0");
+    assert!(matches!(cuts[..], [at] if (8.0..9.0).contains(&at)), "{cuts:?}");
+}
+
+#[test]
+fn a_timer_that_has_ended_stays_so_while_its_new_atom_holds() {
+    for at in [8.3, 9.0, 10.5, 12.0] {
+        let outcome = raising_the_threshold(3.0, at);
+        let later = outcome.writes("limit", "f1i0").filter(|it| outcome.seconds(it.at) > 7.0);
+        assert_eq!(Vec::from_iter(later.map(|it| it.value.to_f64())), [0.0], "after a deploy at {at}");
+    }
+}
+
+#[test]
+fn a_timer_that_has_ended_starts_again_if_its_new_atom_does_not_hold() {
+    let cut = cuts(&raising_the_threshold(3.0, 7.0), "f1i0")[0];
+    assert!((11.0..12.0).contains(&cut), "{cut}");
 }
 
 #[test]

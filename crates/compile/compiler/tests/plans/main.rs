@@ -1,5 +1,6 @@
 //! Compiles programs, wires their slices together in memory, and looks at what comes out.
 
+mod atoms;
 mod bands;
 mod cases;
 mod changes;
