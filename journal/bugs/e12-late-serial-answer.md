@@ -36,3 +36,5 @@ The first form of this fix put a read between every two, which was too slow for 
 
 **Open.** A review showed that listening is not sure: `known_issue_a_repeated_answer_and_then_a_slow_one_mislead_no_meter_that_ignores_wider_reads`. Such a unit answers no question that could be told from its
 readings, so only time can show that no answer is left, and no time is sure to be enough. Listening for the whole timeout after each poll would make every such unit's readings too old, and would still miss a later answer.
+
+**Later.** What was left open here is taken up in [W20](w20-surprises-on-a-serial-line.md).

@@ -11,3 +11,5 @@ may be a late one to an earlier question, so it is not read for up to 2 s more.
 What is left to try is to ask first for a length that no open question had, so that the answer needs no doubt.
 
 **Test.** `known_issue_an_inverter_on_a_serial_line_gets_its_failsafe_as_soon_as_it_answers_after_a_silence` is expected to fail. It always shows the first wait. The second depends on which questions went unanswered.
+
+**Later.** What was left open here is taken up in [W20](w20-surprises-on-a-serial-line.md).

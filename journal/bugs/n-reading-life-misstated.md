@@ -11,3 +11,5 @@
 **Cost.** With `steady_ms`, a freeze goes unnoticed for that long.
 
 **Test.** None is new. On real processes the same inverter never failed safe in 20 s with `steady_ms = 1500`, nor did one that measures twice a second and has no such setting.
+
+**Later.** What was left open here is taken up in [W5](w05-slow-devices.md).

@@ -19,3 +19,5 @@ Its limit stayed in control. `known_issue_a_stray_byte_that_equals_the_units_num
 and to go by the checksum where the two are equal.
 
 **Test.** `a_repeat_that_arrives_together_with_the_next_answer_misleads_no_meter`, `a_stray_byte_after_each_serial_answer_is_no_second_answer` and `a_stray_byte_of_any_value_hides_no_answer_to_a_command`.
+
+**Later.** What was left open here is taken up in [W20](w20-surprises-on-a-serial-line.md).

@@ -24,6 +24,7 @@ mod survey;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod troubles;
 mod why;
 mod world;
 

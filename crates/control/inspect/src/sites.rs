@@ -86,6 +86,7 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
         unasked_gateways: itertools::sorted(unasked.map(|(gateway, _)| gateway.name.to_string())).collect(),
         missing_readings: unread.clone().count(),
         missing_optional_readings: unread.filter(|&&(_, is_optional)| is_optional).count(),
+        troubles: crate::troubles::at_site(picture, index),
         failsafes: picture.count_setpoints(index, Source::is_failsafe),
         presumed: picture.count_setpoints(index, |source| source == Source::Presumed),
         outdated_devices,

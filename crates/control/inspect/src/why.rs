@@ -10,17 +10,19 @@ use poletop_plan::{Command, OutputKind};
 use poletop_protocol::report::{Obeyed, Report};
 use poletop_reference::Explanation;
 
-use crate::api::{self, Account, Candidate, Missing, Reason, Rule, Setpoint, Source, Variable, Why};
+use crate::api::{self, Account, Candidate, Missing, Reason, Rule, Setpoint, Source, Trouble, Variable, Why};
 use crate::cut::{Cut, Opened, named};
 use crate::sites::silent_neighbours;
 use crate::survey::Picture;
 use crate::tables::{command_text, split_command};
 use crate::world::{Gateway, Output, Port, SiteIndex, World};
-use crate::{Error, Inspector};
+use crate::{Error, Inspector, troubles};
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(6);
 /// On good links, time for a busy scope to make a choice and answer it. A calm one takes four times as long.
 const PAUSE: Duration = Duration::from_millis(300);
+/// A reading that is this old when its site chooses it may be from a device that is too slow.
+const OLD_MS: u32 = 500;
 
 /// One output or state of one device.
 struct Subject<'w> {
@@ -44,13 +46,27 @@ impl Inspector {
         let plans: BTreeSet<_> = subjects.iter().map(|subject| subject.output.plan).collect();
         plans.into_iter().for_each(|plan| self.capture(&world, plan));
         let deadline = Instant::now() + GIVE_UP_AFTER;
+        let outputs = Vec::from_iter(subjects.iter().map(|subject| self.account(subject, deadline)).chain(dropped));
         Ok(Why {
             not_current: None,
             revision: world.revision.0,
             program: world.in_force.program().source.name.clone(),
             device: device.to_owned(),
-            outputs: subjects.iter().map(|subject| self.account(subject, deadline)).chain(dropped).collect(),
+            troubles: self.troubles_behind(&world, device, &outputs),
+            outputs,
         })
+    }
+
+    /// Only a site whose readings are missing or old is asked.
+    fn troubles_behind(&self, world: &World, device: &str, accounts: &[Account]) -> Vec<Trouble> {
+        let old = accounts.iter().flat_map(|it| &it.readings).filter(|it| it.age_ms >= OLD_MS);
+        let missing = accounts.iter().flat_map(|it| &it.missing).map(|it| (&*it.site, &*it.device));
+        let own = accounts.iter().map(|it| (&*it.site, device));
+        let suspects = own.chain(missing).chain(old.map(|it| (&*it.site, &*it.device)));
+        let (sites, devices): (BTreeSet<_>, BTreeSet<_>) = suspects.unzip();
+        let picture = self.survey(world, (0..world.sites.len()).filter(|&site| sites.contains(&*world.name(site))));
+        let all = picture.sites.iter().flat_map(|&site| troubles::at_site(&picture, site));
+        all.filter(|trouble| devices.contains(&*trouble.device)).collect()
     }
 
     /// Only an answer that was made wholly since the capture began can be followed, so it may take several attempts.

@@ -13,6 +13,10 @@ use crate::map::RegisterMap;
 use crate::modbus::Medium;
 use crate::{socket, sunspec};
 
+/// No setpoint may rest on a reading that is older. A device that measures within it needs no `steady_ms`, which would only
+/// hide a freeze.
+const PROMISED_AGE_MS: u32 = 2_000;
+
 /// ```toml
 /// socket = "equipment.sock"
 ///
@@ -55,7 +59,7 @@ pub struct EquipmentConfig {
     pub timeout_ms: Option<u32>,
     /// The least time between two write requests.
     pub write_gap_ms: Option<u32>,
-    /// For how long registers that have not changed still count as new measurements.
+    /// For how long registers that have not changed still count as new measurements, if that is over 2,000.
     pub steady_ms: Option<u32>,
     /// The register map. Only for `[[modbus]]`.
     pub map: Option<PathBuf>,
@@ -135,6 +139,12 @@ impl Entry {
 impl Unit {
     pub fn is_at_the_address_of(&self, other: &Unit) -> bool {
         self.link == other.link && self.id == other.id
+    }
+
+    /// The rows that it gives readings to.
+    pub fn devices(&self) -> impl Iterator<Item = &DeviceName> {
+        let also = if let Kind::SunSpec(options) = &self.kind { options.voltage_for.as_ref() } else { None };
+        std::iter::once(&self.device).chain(also)
     }
 
     /// Whether it writes to the same registers of the same equipment.
@@ -239,10 +249,10 @@ impl EquipmentConfig {
         Ok(Unit {
             device: parse_device(&self.device)?,
             // Every unit on a line waits while one is silent, so patience there is shorter.
-            timeout: millis(self.timeout_ms, if is_serial { 300 } else { 1_000 }),
+            timeout: millis(self.timeout_ms, if is_serial { 400 } else { 1_000 }),
             may_be_hurried: !is_serial && self.timeout_ms.is_none(),
             write_gap: millis(self.write_gap_ms, 0),
-            steady: millis(self.steady_ms, 0),
+            steady: millis(self.steady_ms.filter(|&ms| ms > PROMISED_AGE_MS), 0),
             link,
             id,
             kind,

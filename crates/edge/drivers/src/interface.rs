@@ -29,6 +29,8 @@ pub enum Event {
     Status { device: DeviceName, output: Arc<str>, status: Status },
     /// Sent for a command to a `hold` output that cannot be read back: just before it goes, and when more is known.
     Delivery { device: DeviceName, output: Arc<str>, version: u64, sending: Sending },
+    /// Sent when what keeps a device from being read changes, or ends.
+    Trouble(DeviceName, Option<Trouble>),
     /// The answer to [`Drivers::let_go`](crate::Drivers::let_go).
     LetGo(DeviceName),
 }
@@ -43,6 +45,16 @@ pub struct Sample {
     pub values: SmallVec<[Number; 2]>,
     /// No later than the measurement, on the clock of [`now`].
     pub taken: Duration,
+    /// When it reached the driver, which is no earlier than the measurement.
+    pub arrived: Duration,
+}
+
+/// Why some of a device's readings are missing, or may be older than they seem.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Trouble {
+    pub why: Arc<str>,
+    /// It measures too seldom for the promise of fresh inputs.
+    pub is_too_slow: bool,
 }
 
 /// Whether writes to an output are getting through. Each reason is a phrase for an operator.

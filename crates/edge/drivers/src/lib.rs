@@ -14,6 +14,7 @@
 //!         Event::Samples(samples) => println!("{samples:?}"),
 //!         Event::Status { device, output, status } => println!("{device} {output}: {status}"),
 //!         Event::Delivery { device, output, sending, .. } => println!("{device} {output}: {sending:?}"),
+//!         Event::Trouble(device, trouble) => println!("{device}: {trouble:?}"),
 //!         Event::LetGo(device) => println!("{device} is written no more"),
 //!     }
 //! }
@@ -21,6 +22,7 @@
 //! ```
 
 mod config;
+mod grid;
 mod hub;
 mod interface;
 mod ledger;
@@ -39,7 +41,7 @@ use std::time::Duration;
 use anyhow::Result;
 pub use config::{DriverConfig, EquipmentConfig, Parity};
 use hub::{Command, Hub};
-pub use interface::{Event, Sample, Status, Write, now};
+pub use interface::{Event, Sample, Status, Trouble, Write, now};
 use ledger::Ledger;
 use poletop_plan::DeviceName;
 pub use poletop_plan::write::{Hold, Lease, Source};

@@ -14,7 +14,7 @@ use poletop_protocol::history::{
 };
 use poletop_protocol::leaf::Values;
 use poletop_protocol::message::encode;
-use poletop_protocol::timing::{LEASE, READING_LIFE};
+use poletop_protocol::timing::LEASE;
 
 use crate::Instant;
 use crate::devices::Devices;
@@ -100,14 +100,15 @@ impl Tally {
 }
 
 impl InputTally {
-    /// If the last sample stood too long before this one, nobody knows what happened in between.
-    pub fn add(&mut self, taken: Instant, columns: &Columns, values: &[Number]) {
+    /// If the last sample stood too long before this one, nobody knows what happened in between. It `is_late` if
+    /// the last no longer counted as a reading by then.
+    pub fn add(&mut self, taken: Instant, is_late: bool, columns: &Columns, values: &[Number]) {
         let last = self.standing.replace((taken, columns.clone(), values.into()));
         let Some((since, columns, values)) = last.filter(|(since, ..)| taken - *since <= LONGEST_STAND) else {
             return self.has_gap = true;
         };
         let at = self.tallies.iter().position(|(known, _)| *known == columns).unwrap_or(self.tallies.len());
-        self.has_gap |= taken - since >= READING_LIFE || at == MOST_SETS_OF_COLUMNS;
+        self.has_gap |= is_late || at == MOST_SETS_OF_COLUMNS;
         if at == self.tallies.len() && at < MOST_SETS_OF_COLUMNS {
             self.tallies.push((columns, vec![Tally::default(); values.len()]));
         }
@@ -287,7 +288,12 @@ mod tests {
             let sensor = self.devices.sensors.find_or_add(&device, &"power".into(), &["kw".into()].into());
             for _ in 0..5 * seconds {
                 kw.into_iter().for_each(|kw| {
-                    self.devices.sensors.set(sensor, self.now, &[Number::from_integer(kw).unwrap()], self.now)
+                    self.devices.sensors.set(
+                        sensor,
+                        self.now..=self.now,
+                        &[Number::from_integer(kw).unwrap()],
+                        self.now,
+                    )
                 });
                 self.history.advance(self.now, Revision(1), &mut self.devices, &Inspection::default());
                 self.now = self.now + Duration::from_millis(200);
@@ -328,7 +334,7 @@ mod tests {
             (InputTally::default(), [["kw".into()].into(), ["kw".into(), "more".into()].into()]);
         for second in 0..=60 {
             let columns = &columns[usize::from(second % 4 > 0)];
-            tally.add(Instant(second * 1_000_000), columns, &vec![Number::default(); columns.len()]);
+            tally.add(Instant(second * 1_000_000), false, columns, &vec![Number::default(); columns.len()]);
         }
         let covered: Vec<_> =
             tally.close(&columns[0], None).iter().map(|(it, sum)| (it.len(), sum.covered_ms)).collect();

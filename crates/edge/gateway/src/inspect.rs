@@ -8,8 +8,9 @@ use poletop_plan::{DeviceName, NodeId};
 use poletop_protocol::link::MAX_DATAGRAM;
 use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{
-    LONGEST_REST, Obeyed, OutputReport, Query, REPLY_BYTES_PER_S, Reading, Report, Written,
+    LONGEST_REST, Obeyed, OutputReport, Query, REPLY_BYTES_PER_S, Reading, Report, Trouble, Written,
 };
+use poletop_protocol::timing::SLOW_READING_LIFE;
 
 use crate::outputs::Port;
 use crate::{Gateway, Instant, Source, Write};
@@ -22,6 +23,8 @@ pub struct Inspection {
     sending_until: Option<Instant>,
     /// By device and output, why the driver cannot write it.
     failures: BTreeMap<(DeviceName, Arc<str>), String>,
+    /// By device, why the driver cannot read it.
+    troubles: BTreeMap<DeviceName, Trouble>,
 }
 
 impl Inspection {
@@ -40,6 +43,27 @@ impl Gateway {
             Ok(()) => self.inspection.failures.remove(&key),
             Err(why) => self.inspection.failures.insert(key, why),
         };
+    }
+
+    /// Why the driver cannot read a device, if it cannot. This too is only for operators.
+    pub fn handle_trouble(&mut self, device: DeviceName, trouble: Option<Trouble>) {
+        match trouble {
+            Some(trouble) => self.inspection.troubles.insert(device, trouble),
+            None => self.inspection.troubles.remove(&device),
+        };
+    }
+
+    /// A device that is too slow seems frozen to its driver between its measurements, so that is the better reason.
+    fn troubles(&self) -> Vec<(DeviceName, Trouble)> {
+        let mut troubles = self.inspection.troubles.clone();
+        for (device, age) in self.devices.sensors.too_slow(self.out.now) {
+            let (age, life) = (age.as_secs_f64(), SLOW_READING_LIFE.as_secs_f64());
+            let why = format!(
+                "it is too slow: a reading is {age:.1} s old before the next comes, and counts for {life} s at most"
+            );
+            troubles.insert(device.clone(), Trouble { why: why.into(), is_too_slow: true });
+        }
+        troubles.into_iter().collect()
     }
 
     /// How many outputs of the assignment have their fail-safe.
@@ -82,6 +106,7 @@ impl Gateway {
             revision: self.assignment.as_ref().map(|assignment| assignment.revision).unwrap_or_default(),
             served_by: self.served_by(),
             calendar: devices.sensors.day_and_hour(now),
+            troubles: self.troubles(),
             ..Report::default()
         };
         for (device, input, columns, taken, values) in devices.sensors.fresh(now) {

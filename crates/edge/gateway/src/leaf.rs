@@ -15,7 +15,7 @@ use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Note};
 use poletop_protocol::past::{Cut, Moment, Moments, Past, Since, line_up};
 use poletop_protocol::report::Obeyed;
-use poletop_protocol::timing::{HANDOVER, LEASE, READING_LIFE, REMEMBERED, REPEAT, TICK, answer_life};
+use poletop_protocol::timing::{HANDOVER, LEASE, REMEMBERED, REPEAT, TICK, answer_life};
 use poletop_protocol::{Absence, Frame, Reading, Remote, Stir};
 use smallvec::{SmallVec, smallvec};
 
@@ -437,7 +437,8 @@ impl Leaf {
         });
         self.wake().offer(now, frame.clone());
         // Samples come each tick, so this timer runs only when there are none: for states, clocks and silent equipment.
-        let expires = Some((now + TICK + REPEAT).min(oldest + READING_LIFE));
+        let lives = self.sensors.iter().flatten().filter_map(|&sensor| devices.sensors.expires(sensor, now));
+        let expires = Some(lives.fold(now + TICK + REPEAT, Instant::min));
         self.offer = Offer { frame: Some(frame), taken: Some(taken), expires, ..self.offer };
     }
 

@@ -1,13 +1,15 @@
 //! The latest sample of each input that the equipment offers, and the calendar.
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use poletop_number::Number;
 use poletop_plan::{DeviceName, Input};
 use poletop_protocol::history::{InputName, InputSummary};
 use poletop_protocol::leaf::Values;
 use poletop_protocol::report::is_clock;
-use poletop_protocol::timing::READING_LIFE;
+use poletop_protocol::timing::{READING_LIFE, SLOW_READING_LIFE, reading_life};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Instant;
@@ -16,6 +18,8 @@ use crate::recent::{Recent, Stay};
 
 /// Once there are this many sensors, only those that the assignment reads are added. The rest are for the history.
 const MOST_SENSORS: usize = 1_024;
+/// A sensor is too slow if two of its readings have run out within this long, or within three times the age that they reach.
+const SLOWNESS_MEMORY: Duration = Duration::from_secs(30);
 
 /// One input of one device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -49,6 +53,12 @@ struct Sensor {
     sample: Option<(Instant, Values)>,
     /// When the last sample was taken, even if it had other columns.
     sampled: Instant,
+    /// The latest that it can have been taken.
+    arrived: Instant,
+    /// For how long that counts as a reading.
+    life: Duration,
+    /// The last two times that a sample came after the one before had run out, with that one's age. A quick sample clears them.
+    lapses: [Option<(Instant, Duration)>; 2],
     recent: Recent,
     is_offered: bool,
     tally: InputTally,
@@ -78,9 +88,17 @@ impl Sensors {
             Some(sensor) if sensor.is_offered && sensor.columns == *columns => {}
             Some(sensor) => (sensor.columns, sensor.sample, sensor.is_offered) = (columns.clone(), None, true),
             None => {
-                let (columns, sampled, (sample, recent, tally)) =
-                    (columns.clone(), Instant::LONG_AGO, Default::default());
-                self.sensors.push(Sensor { columns, sample, sampled, recent, is_offered: true, tally });
+                self.sensors.push(Sensor {
+                    columns: columns.clone(),
+                    sample: None,
+                    sampled: Instant::LONG_AGO,
+                    arrived: Instant::LONG_AGO,
+                    life: READING_LIFE,
+                    lapses: [None; 2],
+                    recent: Recent::default(),
+                    is_offered: true,
+                    tally: InputTally::default(),
+                });
             }
         }
         id
@@ -98,20 +116,30 @@ impl Sensors {
         self.sensors[id.0].is_offered
     }
 
-    /// A sample that is dated far ahead is no reason to ignore those that follow it.
-    pub fn set(&mut self, id: SensorId, taken: Instant, values: &[Number], now: Instant) {
-        let sensor = &mut self.sensors[id.0];
+    /// It was taken at some time in that span. Its age counts from the start, and its place in the past from the end, so that neither
+    /// a lease nor a timer has the benefit of the doubt. A sample that is dated far ahead is no reason to ignore those that follow it.
+    pub fn set(&mut self, id: SensorId, span: RangeInclusive<Instant>, values: &[Number], now: Instant) {
+        let (sensor, taken, arrived) = (&mut self.sensors[id.0], *span.start(), *span.start().max(span.end()));
         let is_newest = sensor.sample.as_ref().is_none_or(|(last, _)| *last <= taken || *last - now > READING_LIFE);
-        if values.len() == sensor.columns.len() && is_newest {
-            sensor.tally.add(taken, &sensor.columns, values);
-            let expired = std::mem::replace(&mut sensor.sampled, taken) + READING_LIFE;
-            if expired < taken {
-                sensor.recent.note(expired, &sensor.columns, None);
-            }
-            sensor.recent.note(taken, &sensor.columns, Some(values.into()));
-            sensor.sample = Some((taken, values.into()));
-            self.edition += 1;
+        if values.len() != sensor.columns.len() || !is_newest {
+            return;
         }
+        let is_first = sensor.sampled == Instant::LONG_AGO;
+        let (expired, age) = (sensor.expires(), arrived - if is_first { taken } else { sensor.sampled });
+        sensor.tally.add(taken, expired <= taken, &sensor.columns, values);
+        if expired < arrived {
+            sensor.recent.note(expired.max(sensor.arrived), &sensor.columns, None);
+        }
+        if age > SLOW_READING_LIFE {
+            sensor.lapses = [sensor.lapses[1], Some((arrived, age))];
+        }
+        (sensor.sampled, sensor.arrived, sensor.life) = (taken, arrived, reading_life(age));
+        if sensor.life == READING_LIFE {
+            sensor.lapses = [None; 2];
+        }
+        sensor.recent.note(arrived, &sensor.columns, (arrived < sensor.expires()).then(|| values.into()));
+        sensor.sample = Some((taken, values.into()));
+        self.edition += 1;
     }
 
     /// When the reading was taken, and its columns. `None` if it is old, lacks a column, or claims to be from the future.
@@ -126,7 +154,7 @@ impl Sensors {
         let sensor = &self.sensors[id.0];
         let mut stays = sensor.recent.read(&input.columns, now);
         if sensor.fresh(now).is_none() {
-            stays.insert(0, (now.min(sensor.sampled + READING_LIFE), None));
+            stays.insert(0, (now.min(sensor.expires().max(sensor.arrived)), None));
         }
         stays
     }
@@ -136,6 +164,22 @@ impl Sensors {
         self.ids.iter().filter_map(move |((device, input), id)| {
             let sensor = &self.sensors[id.0];
             sensor.fresh(now).map(|(taken, values)| (device, input, &sensor.columns, *taken, values))
+        })
+    }
+
+    /// When its reading will be missing, if it has one.
+    pub fn expires(&self, id: SensorId, now: Instant) -> Option<Instant> {
+        self.sensors[id.0].fresh(now).map(|_| self.sensors[id.0].expires())
+    }
+
+    /// Each device whose readings keep running out before the next come, and how old they then are.
+    pub fn too_slow(&self, now: Instant) -> impl Iterator<Item = (&DeviceName, Duration)> {
+        self.ids.iter().filter_map(move |((device, _), id)| {
+            let Sensor { lapses: [Some((before, _)), Some((_, age))], is_offered: true, .. } = self.sensors[id.0]
+            else {
+                return None;
+            };
+            (now - before < SLOWNESS_MEMORY.max(age * 3)).then_some((device, age))
         })
     }
 
@@ -183,7 +227,11 @@ impl Sensors {
 }
 
 impl Sensor {
+    fn expires(&self) -> Instant {
+        self.sampled + self.life
+    }
+
     fn fresh(&self, now: Instant) -> Option<&(Instant, Values)> {
-        self.sample.as_ref().filter(|(taken, _)| *taken <= now && now - *taken < READING_LIFE)
+        self.sample.as_ref().filter(|(taken, _)| *taken <= now && now - *taken < self.life)
     }
 }

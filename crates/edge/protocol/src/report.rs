@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use poletop_number::Number;
 pub use poletop_plan::write::Source;
-use poletop_plan::{Command, Memory, NodeId, Revision, deflate};
+use poletop_plan::{Command, DeviceName, Memory, NodeId, Revision, deflate};
 use serde::{Deserialize, Serialize};
 
 use crate::Remote;
@@ -41,6 +41,7 @@ pub struct Report {
     /// The day and the hour, if it trusts its time.
     pub calendar: Option<[Number; 2]>,
     pub outputs: Vec<OutputReports>,
+    pub troubles: Vec<(DeviceName, Trouble)>,
     /// Only in answer to [`Query::history`].
     pub history: Option<Page>,
     /// In place of all the rest on the way to the host, if that is long: the report, deflated. It says much the same of each device.
@@ -86,6 +87,15 @@ pub struct Reading {
     pub device: Arc<str>,
     pub age_ms: u32,
     pub values: Values,
+}
+
+/// Why some of a device's readings are missing, at least at times.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trouble {
+    /// A phrase for an operator.
+    pub why: Arc<str>,
+    /// It is too slow for setpoints to rest steadily on fresh readings of it.
+    pub is_too_slow: bool,
 }
 
 /// Of one output or state.

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
-use poletop_inspect::api::{self, Site, SiteState};
+use poletop_inspect::api::{self, Site, SiteState, Trouble};
 
 use crate::cluster::Cluster;
 use crate::columns::{align, some_of};
@@ -79,6 +79,18 @@ pub fn overdue(answer: &api::Sites) -> Vec<String> {
         format!("after ten seconds, revision {revision} {is_not} in force at {}: {reason}", some_of(&names))
     };
     by_reason.into_iter().map(sentence).collect()
+}
+
+/// One line for each reason why devices are not read, naming those that are too slow first.
+pub fn unread_devices<'a>(troubles: impl IntoIterator<Item = &'a Trouble>) -> Vec<String> {
+    let mut by_reason: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for Trouble { table, device, why, too_slow } in troubles {
+        by_reason.entry((!too_slow, why)).or_default().push(format!("{table}/{device}"));
+    }
+    let line = |((is_quick, why), devices): ((bool, _), Vec<_>)| {
+        format!("{:10}{}: {why}", if is_quick { "unread" } else { "TOO SLOW" }, some_of(&devices))
+    };
+    by_reason.into_iter().map(line).collect()
 }
 
 fn is_well(state: SiteState) -> bool {

@@ -1,6 +1,7 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
+use poletop_inspect::api::Trouble;
 use poletop_operator::Role;
 use poletop_operator::api::{self, Deployed, SeatStatus};
 
@@ -21,6 +22,8 @@ struct Shown<'a> {
     outdated_devices: Option<usize>,
     #[serde(skip)]
     outdated: Option<String>,
+    /// The devices that are too slow, or that are not read for a reason that their gateways know.
+    troubles: Vec<Trouble>,
 }
 
 #[derive(clap::Args)]
@@ -38,15 +41,16 @@ impl Status {
         let overdue = sites.iter().flatten().flat_map(sites::overdue).collect();
         let known = sites.iter().flatten().next();
         let outdated_devices = known.map(|it| it.sites.iter().map(|site| site.outdated_devices).sum());
+        let troubles = known.iter().flat_map(|it| &it.sites).flat_map(|site| site.troubles.clone()).collect();
         let outdated = known.and_then(sites::outdated_devices);
         let sites =
             sites.map(|sites| sites.map_or_else(|error| format!("not known: {error}"), |it| sites::summary(&it)));
-        self.cluster.print(&Shown { status: &status, sites, overdue, outdated_devices, outdated }, lines)?;
+        self.cluster.print(&Shown { status: &status, sites, overdue, outdated_devices, outdated, troubles }, lines)?;
         Ok(if status.role == Role::Leader { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 
-fn lines(Shown { status, sites, overdue, outdated, .. }: &Shown) -> Vec<String> {
+fn lines(Shown { status, sites, overdue, outdated, troubles, .. }: &Shown) -> Vec<String> {
     let deployed = |program: &Deployed| format!("{}, since revision {}", program.name, program.revision);
     let mut lines = Vec::new();
     if status.role != Role::Leader {
@@ -60,6 +64,7 @@ fn lines(Shown { status, sites, overdue, outdated, .. }: &Shown) -> Vec<String> 
     lines.extend(sites.iter().map(|sites| format!("sites     {sites}")));
     lines.extend(outdated.iter().map(|outdated| format!("BEHIND    {outdated}")));
     lines.extend(overdue.iter().map(|overdue| format!("OVERDUE   {overdue}")));
+    lines.extend(sites::unread_devices(troubles));
     lines.extend(
         status.held.iter().map(|it| format!("held      {}, until gateway {} lets go of it", it.device, it.holder)),
     );

@@ -32,7 +32,8 @@ impl Why {
         let why = self.cluster.client()?.why(&self.device)?;
         self.cluster.print(&why, |why| {
             let accounts = why.outputs.iter().flat_map(|account| self.lines(why, account));
-            super::watch::warning(&why.not_current).into_iter().chain(accounts).collect()
+            let troubles = super::sites::unread_devices(&why.troubles);
+            super::watch::warning(&why.not_current).into_iter().chain(accounts).chain(troubles).collect()
         })?;
         let disagrees = why.outputs.iter().any(|account| account.disagreement.is_some());
         Ok(if disagrees { ExitCode::FAILURE } else { ExitCode::SUCCESS })

@@ -50,6 +50,9 @@ pub struct Site {
     /// Of the missing readings, those that the program declares `optional`. They are no sign of trouble.
     #[serde(default)]
     pub missing_optional_readings: usize,
+    /// Its devices that are too slow, or whose readings are missing for a reason that their gateways know.
+    #[serde(default)]
+    pub troubles: Vec<Trouble>,
     /// Of its outputs, those at their fail-safe for any reason, or presumed to be.
     pub failsafes: usize,
     /// Of those, the ones that no gateway speaks for. What is really in force there is not known.
@@ -61,6 +64,16 @@ pub struct Site {
     /// If the site still lacks a slice that was saved ten seconds ago, or may since no host answers: why, as far as can be told.
     #[serde(default)]
     pub overdue: Option<String>,
+}
+
+/// Why a device's readings are missing, at least at times.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Trouble {
+    pub table: String,
+    pub device: String,
+    pub why: String,
+    /// It is too slow for setpoints to rest steadily on fresh readings of it.
+    pub too_slow: bool,
 }
 
 /// The first that applies.

@@ -16,6 +16,9 @@ pub struct Why {
     pub device: String,
     /// One for each output and state that has this device.
     pub outputs: Vec<Account>,
+    /// Those of this device, and of the devices whose readings are behind its setpoints or are missing there.
+    #[serde(default)]
+    pub troubles: Vec<super::Trouble>,
 }
 
 /// One setpoint that was really served, and the very readings that it came from.

@@ -423,3 +423,28 @@ fn a_state_is_compared_as_its_gateway_would_have_it_under_the_other_program() {
         until(pair, |pair| pair.map(|it| it.map(|it| it.value)) == [Some(5.0), Some(limit)]);
     }
 }
+
+#[test]
+fn a_device_that_is_too_slow_or_says_why_it_has_no_reading_is_named_for_its_site_and_in_why() {
+    let village = Village::start(&format!(
+        "{LIMIT} input flow(bus; kw: number) at bus. total(F, sum Kw) if flow(B, Kw), bus(B, F, _).
+        limit(I, T) if inverter(I, B, _), bus(B, F, _), total(F, T)."
+    ));
+    let bus = |id: &str| DeviceName { table: "bus".into(), id: id.into() };
+    let mut network = village.network();
+    let (now, gateway) = (network.now, network.gateway("bus/f1b5"));
+    let sensor = gateway.sensor(&bus("f1b5"), &"flow".into(), &["kw".into()].into()).unwrap();
+    for ago_s in [120, 60, 0] {
+        gateway.handle_sample(sensor, now - Duration::from_secs(ago_s), &[Default::default()]);
+    }
+    let asleep = poletop_protocol::report::Trouble { why: "it is asleep".into(), is_too_slow: false };
+    network.gateway("bus/f1b1").handle_trouble(bus("f1b1"), Some(asleep));
+    drop(network);
+
+    let named = |troubles: &[crate::api::Trouble]| {
+        Vec::from_iter(itertools::sorted(troubles.iter().map(|it| format!("{} {}", it.device, it.too_slow))))
+    };
+    village.site("p2", |site| named(&site.troubles).contains(&"f1b5 true".to_owned()));
+    let behind = || named(&village.inspector.why(&village.snapshot, "f1i0").unwrap().troubles);
+    until(behind, |named| *named == ["f1b1 false", "f1b5 true"]);
+}

@@ -10,6 +10,7 @@ use mio::Waker;
 use poletop_drivers::{Drivers, Event, Status};
 use poletop_gateway::{Gateway, Instant, Write};
 use poletop_plan::DeviceName;
+use poletop_protocol::report::Trouble;
 
 use super::Config;
 use super::config::folder_of;
@@ -65,7 +66,8 @@ impl Equipment {
                 Event::Samples(samples) => {
                     for sample in samples {
                         if let Some(sensor) = gateway.sensor(&sample.device, &sample.input, &sample.columns) {
-                            gateway.handle_sample(sensor, from_drivers(sample.taken), &sample.values);
+                            let taken = from_drivers(sample.taken)..=from_drivers(sample.arrived);
+                            gateway.handle_sample_within(sensor, taken, &sample.values);
                         } else if !std::mem::replace(&mut self.has_too_many_inputs, true) {
                             tracing::warn!(
                                 "the equipment has too many inputs, so new ones that no program reads are ignored"
@@ -75,6 +77,10 @@ impl Equipment {
                 }
                 Event::Delivery { device, output, version, sending } => {
                     gateway.handle_delivery(&device, &output, version, sending);
+                }
+                Event::Trouble(device, trouble) => {
+                    gateway
+                        .handle_trouble(device, trouble.map(|it| Trouble { why: it.why, is_too_slow: it.is_too_slow }));
                 }
                 Event::LetGo(device) => {
                     self.failing.retain(|(failing, _)| *failing != device);

@@ -1,8 +1,9 @@
 //! Any Modbus device, described by a register map in a TOML file. `examples/` has a meter and a capacitor bank.
 
 mod point;
+mod reads;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,16 +11,19 @@ use anyhow::{Context, Result, ensure};
 use point::{Point, Registers, WordOrder};
 use poletop_number::Number;
 use poletop_plan::DeviceName;
+use reads::{Read, covers};
 use serde::Deserialize;
 
+use tokio_modbus::ExceptionCode;
+
+use crate::grid::{POSSIBLE_PU, is_blank};
 use crate::ledger::Ledger;
 use crate::modbus::{
-    Equipment, Poll, ROUNDING, Signs, Table, Turn, as_one_number, has_hung_up, if_given, is_unanswered, may_have_acted,
+    Equipment, Poll, READ_BACK_PERIOD, ROUNDING, Signs, Table, Turn, as_one_number, has_hung_up, if_given,
+    is_unanswered, may_have_acted, refusal,
 };
 use crate::{Sample, Write, now};
 
-/// Modbus allows 125 registers in one read. This leaves room to finish the point that crosses the line.
-const LONGEST_READ: u16 = 120;
 /// A value that the device does not hold is written again no sooner than this, to spare its relays and its flash.
 const REWRITE: Duration = Duration::from_secs(2);
 const LEAST_WAIT_FOR_A_HANG_UP: Duration = Duration::from_millis(200);
@@ -30,6 +34,8 @@ pub struct RegisterMap {
     word_order: WordOrder,
     /// Points of which at least one keeps changing while the device is measuring.
     signs_of_life: Vec<Point>,
+    /// Points that are all within their bounds while the device is measuring, such as its state.
+    health: Vec<Point>,
     /// By input, and then by column.
     input: BTreeMap<Arc<str>, BTreeMap<Arc<str>, Point>>,
     output: BTreeMap<Arc<str>, Point>,
@@ -37,7 +43,7 @@ pub struct RegisterMap {
 
 impl RegisterMap {
     pub fn parse(text: &str) -> Result<RegisterMap> {
-        let map: RegisterMap = toml::from_str(text)?;
+        let mut map: RegisterMap = toml::from_str(text)?;
         ensure!(!map.input.is_empty() || !map.output.is_empty(), "it has no [input.NAME] and no [output.NAME]");
         for (input, columns) in &map.input {
             ensure!(!columns.is_empty(), "the input `{input}` has no columns");
@@ -53,6 +59,10 @@ impl RegisterMap {
             }
         }
         map.signs_of_life.iter().try_for_each(|point| point.check(false)).context("in `signs_of_life`")?;
+        map.health.iter().try_for_each(|point| point.check(false)).context("in `health`")?;
+        if let Some(pu) = map.input.get_mut("voltage").and_then(|columns| columns.get_mut("pu")) {
+            pu.bound_by_default(POSSIBLE_PU);
+        }
         Ok(map)
     }
 
@@ -70,32 +80,37 @@ impl RegisterMap {
         self.output.get(output).map(|point| (point.table != Table::Holding, point.address))
     }
 
-    /// The requests of one poll, as table, address and count. Only neighbours are joined, since many devices refuse a
-    /// read that spans a gap. No point is split, since its halves could then come from different measurements.
-    fn reads(&self) -> Vec<(Table, u16, u16)> {
-        let outputs = self.output.values().filter(|point| point.reads_back());
-        let points = self.input.values().flat_map(BTreeMap::values).chain(outputs).chain(&self.signs_of_life);
-        let spans: BTreeSet<_> = points.map(|point| (point.table, point.address, point.length())).collect();
-        let mut reads: Vec<(Table, u16, u16)> = Vec::new();
-        for (table, address, length) in spans {
-            match reads.last_mut() {
-                Some((last, start, count)) if *last == table && address - *start <= LONGEST_READ.min(*count) => {
-                    *count = (*count).max(address - *start + length);
-                }
-                _ => reads.push((table, address, length)),
-            }
-        }
-        // A value that was read before the signs of life may be from before a frozen device came back.
-        reads.sort_by_key(|read| (!self.signs_of_life.iter().any(|point| covers(read, point)), self.has_input(read)));
-        reads
+    fn inputs(&self) -> impl Iterator<Item = &Point> {
+        self.input.values().flat_map(BTreeMap::values)
     }
 
-    fn has_input(&self, read: &(Table, u16, u16)) -> bool {
-        self.input.values().flat_map(BTreeMap::values).any(|point| covers(read, point))
+    /// The requests that give samples, and those that only read outputs back.
+    fn reads(&self, spans_gaps: bool) -> (Vec<Read>, Vec<Read>) {
+        let measured = || self.inputs().chain(&self.signs_of_life).chain(&self.health);
+        let all = reads::of(measured().chain(self.output.values().filter(|point| point.reads_back())), spans_gaps);
+        let (mut reads, checks): (Vec<_>, _) = all.into_iter().partition(|read| measured().any(|it| covers(read, it)));
+        // A value that was read before the signs of life may be from before a frozen device came back.
+        reads.sort_by_key(|read| (!self.signs_of_life.iter().any(|point| covers(read, point)), self.has_input(read)));
+        (reads, checks)
+    }
+
+    /// Why nothing in these registers is a measurement, if so. A switch may well give only zeros, but it has no signs of life.
+    fn why_void(&self, registers: &Registers) -> Option<&'static str> {
+        let points = self.inputs().chain(&self.signs_of_life);
+        let words = Vec::from_iter(points.filter_map(|point| point.words(registers)).flatten());
+        if !self.signs_of_life.is_empty() && is_blank(&words) {
+            return Some("its measurements are blank");
+        }
+        let is_well = self.health.iter().all(|point| point.decode(registers, self.word_order).is_some());
+        (!is_well).then_some("a point of its `health` is out of its bounds")
+    }
+
+    fn has_input(&self, read: &Read) -> bool {
+        self.inputs().any(|point| covers(read, point))
     }
 
     /// `None` if one of them could not be read.
-    fn signs(&self, reads: &[(Table, u16, u16)], registers: &Registers) -> Option<Signs> {
+    fn signs(&self, reads: &[Read], registers: &Registers) -> Option<Signs> {
         let early = &reads[..reads.iter().position(|read| self.has_input(read)).map_or(reads.len(), |first| first + 1)];
         let mut signs = Signs { words: Vec::new(), are_late: Vec::new() };
         for point in &self.signs_of_life {
@@ -106,19 +121,46 @@ impl RegisterMap {
     }
 }
 
-fn covers(&(table, start, count): &(Table, u16, u16), point: &Point) -> bool {
-    point.table == table && point.address.checked_sub(start).is_some_and(|offset| offset < count)
+/// Gives the last refusal, if there was any. Nothing may be believed before [`Turn::prove`].
+async fn read_unproven(
+    turn: &mut Turn<'_>,
+    reads: &[Read],
+    registers: &mut Registers,
+) -> Result<Option<anyhow::Error>> {
+    let mut refusal = None;
+    for &(table, address, count) in reads {
+        match turn.read_unproven(table, address, count).await {
+            Err(error) if !is_unanswered(&error) => refusal = Some(error),
+            words => registers.extend((address..=u16::MAX).map(|address| (table, address)).zip(words?)),
+        }
+    }
+    Ok(refusal)
 }
 
 pub struct MappedDevice {
     device: DeviceName,
     map: RegisterMap,
-    reads: Vec<(Table, u16, u16)>,
-    /// Those that the last poll could read, less any that have been written since.
+    /// Those that give samples, in their order.
+    reads: Vec<Read>,
+    /// Those that only read outputs back, how many of them have been made in this round, and when the last round ended.
+    checks: Vec<Read>,
+    checked: usize,
+    read_back: Duration,
+    gaps: Gaps,
+    /// Those that were read when they were last asked for, less any that have been written since.
     registers: Registers,
     written: BTreeMap<Arc<str>, Written>,
     /// Since when each poll that it has answered has had a read refused.
     refusing_since: Option<Duration>,
+}
+
+/// Whether a read may span registers that are not in the map, to spare a slow device some requests.
+#[derive(Clone, Copy, PartialEq)]
+enum Gaps {
+    Untried,
+    BeingTried,
+    Taken,
+    Refused,
 }
 
 /// The last value that the device acknowledged for an output, or was found to hold already.
@@ -137,21 +179,46 @@ struct Written {
 impl MappedDevice {
     pub fn new(device: DeviceName, map: RegisterMap) -> MappedDevice {
         let (registers, written, refusing_since) = Default::default();
-        MappedDevice { device, reads: map.reads(), map, registers, written, refusing_since }
+        let ((reads, checks), gaps, read_back) = (map.reads(false), Gaps::Untried, Duration::ZERO);
+        MappedDevice { device, reads, checks, checked: 0, read_back, gaps, map, registers, written, refusing_since }
     }
 
-    /// Gives the last refusal, if there was any. After an error no register has changed.
-    async fn read(&mut self, turn: &mut Turn<'_>, reads: &[(Table, u16, u16)]) -> Result<Option<anyhow::Error>> {
-        let (mut registers, mut refusal) = (Registers::default(), None);
-        for &(table, address, count) in reads {
-            match turn.read_unproven(table, address, count).await {
-                Err(error) if !is_unanswered(&error) => refusal = Some(error),
-                words => registers.extend((address..=u16::MAX).map(|address| (table, address)).zip(words?)),
+    fn set_gaps(&mut self, gaps: Gaps) {
+        ((self.reads, self.checks), self.checked, self.gaps) = (self.map.reads(gaps == Gaps::BeingTried), 0, gaps);
+    }
+
+    /// After a poll, which has failed if there is an `error`.
+    fn review_gaps(&mut self, turn: &Turn<'_>, error: Option<&anyhow::Error>) {
+        let is_passing = error.is_some_and(|it| refusal(it) == Some(ExceptionCode::ServerDeviceBusy));
+        let is_slow = !turn.can_afford(self.reads.len() as u32);
+        match (self.gaps, error) {
+            (Gaps::Untried, None) if is_slow && self.map.reads(true).0.len() < self.reads.len() => {
+                self.set_gaps(Gaps::BeingTried);
             }
+            (Gaps::BeingTried, None) => self.gaps = Gaps::Taken,
+            (Gaps::BeingTried, Some(_)) if !is_passing => self.set_gaps(Gaps::Refused),
+            // One register that has failed would cost every input.
+            (Gaps::Taken, Some(error)) if !is_passing && !is_unanswered(error) => self.set_gaps(Gaps::Untried),
+            _ => {}
         }
+    }
+
+    /// Makes the reads of one poll, with the checks that there is room for. Gives the last refusal, if there was any.
+    async fn read_all(&mut self, turn: &mut Turn<'_>, room: u32) -> Result<Option<anyhow::Error>> {
+        let checks = Vec::from_iter(self.checks[self.checked..].iter().take(room as usize).copied());
+        self.checked += checks.len();
+        let is_asked = |&(table, address): &(Table, u16)| {
+            checks.iter().chain(&self.reads).any(|read| reads::has(read, table, address))
+        };
+        self.registers.retain(|register, _| !is_asked(register));
+        let mut registers = Registers::default();
+        let refused_check = read_unproven(turn, &checks, &mut registers).await?;
+        turn.begin_measurement();
+        let refused_read = read_unproven(turn, &self.reads, &mut registers).await?;
         turn.prove().await?;
+        turn.end_measurement();
         self.registers.extend(registers);
-        Ok(refusal)
+        Ok(refused_read.or(refused_check))
     }
 
     fn encode(&self, output: &str, value: Number) -> Vec<u16> {
@@ -190,29 +257,52 @@ impl Equipment for MappedDevice {
     }
 
     /// A read that is refused costs only what needs those registers.
-    async fn poll(&mut self, turn: &mut Turn<'_>, _: &Ledger, asked: Duration) -> Result<Poll> {
-        let refusing_since = self.refusing_since.take();
-        let last = std::mem::take(&mut self.registers);
-        let fault = self.read(turn, &self.reads.clone()).await?;
-        self.refusing_since = fault.as_ref().map(|_| refusing_since.unwrap_or(asked));
-        if refusing_since.is_some() && fault.is_none() {
+    async fn poll(&mut self, turn: &mut Turn<'_>, _: &Ledger, is_watching: bool) -> Result<Poll> {
+        let (refusing_since, last) = (self.refusing_since.take(), self.registers.clone());
+        let room = if is_watching && !self.needs_room() { 0 } else { turn.room() };
+        let outcome = self.read_all(turn, room).await;
+        let has_read_back = self.checked == self.checks.len();
+        if has_read_back {
+            (self.checked, self.read_back) = (0, now());
+        }
+        let signs = self.map.signs(&self.reads, &self.registers);
+        self.review_gaps(turn, outcome.as_ref().map_or_else(Some, Option::as_ref));
+        let fault = outcome.inspect_err(|_| (self.registers, self.checked) = Default::default())?;
+        // A poll that has left a check out does not show that it would be answered.
+        self.refusing_since =
+            fault.as_ref().map(|_| refusing_since.unwrap_or_else(now)).or(refusing_since.filter(|_| !has_read_back));
+        if refusing_since.is_some() && self.refusing_since.is_none() {
             // Many devices refuse every read while they start.
             self.note_lost_contact();
         }
+
         let (registers, order) = (&self.registers, self.map.word_order);
-        let Some(signs) = self.map.signs(&self.reads, registers) else {
-            return Ok(Poll { fault, ..Poll::default() });
-        };
+        let mut poll = Poll { fault, has_read_back, withheld: self.map.why_void(registers), ..Poll::default() };
+        let Some(signs) = signs.filter(|_| poll.withheld.is_none()) else { return Ok(poll) };
         // Signs that move go first from now on, so that they vouch for the whole of their own poll.
         let has_moved = |point: &&Point| point.words(&last).is_some_and(|last| Some(last) != point.words(registers));
         self.reads
             .sort_by_key(|read| !self.map.signs_of_life.iter().filter(has_moved).any(|point| covers(read, point)));
-        let samples = self.map.input.iter().filter_map(|(input, columns)| {
-            let values = columns.values().map(|point| point.decode(registers, order)).collect::<Option<_>>()?;
-            let columns = columns.keys().cloned().collect();
-            Some(Sample { device: self.device.clone(), input: input.clone(), columns, values, taken: asked })
-        });
-        Ok(Poll { samples: samples.collect(), signs_of_life: (!signs.words.is_empty()).then_some(signs), fault })
+        for (input, columns) in &self.map.input {
+            let Some(values) = columns.values().map(|point| point.decode(registers, order)).collect() else {
+                poll.withheld = Some("one of its values is out of its bounds");
+                continue;
+            };
+            let (device, input, columns) = (self.device.clone(), input.clone(), columns.keys().cloned().collect());
+            poll.samples.push(Sample {
+                device,
+                input,
+                columns,
+                values,
+                taken: turn.measurement_began(),
+                arrived: now(),
+            });
+        }
+        Ok(Poll { signs_of_life: (!signs.words.is_empty()).then_some(signs), ..poll })
+    }
+
+    fn needs_room(&self) -> bool {
+        !self.checks.is_empty() && now() >= self.read_back + READ_BACK_PERIOD
     }
 
     fn note_lost_contact(&mut self) {
@@ -244,7 +334,9 @@ impl Equipment for MappedDevice {
 
     async fn knock(&mut self, turn: &mut Turn<'_>, output: &str) -> Result<()> {
         let point = &self.map.output[output];
-        let is_no_answer = |outcome: &Result<_>| self.reads.is_empty() && outcome.as_ref().is_err_and(has_hung_up);
+        let is_no_answer = |outcome: &Result<_>| {
+            self.reads.is_empty() && self.checks.is_empty() && outcome.as_ref().is_err_and(has_hung_up)
+        };
         let outcome = if_given(turn.read(point.table, point.address, point.length()).await);
         if !is_no_answer(&outcome) {
             return outcome.map(drop);
@@ -273,7 +365,9 @@ impl Equipment for MappedDevice {
         let is_unsure = write.hold.is_some_and(|hold| hold.may_be_in_force)
             && self.written.get(output).is_none_or(|last| last.version != write.version);
         if is_unsure && point.reads_back() && self.read_back(output).is_none() {
-            return self.read(turn, &[(point.table, point.address, point.length())]).await?.map_or(Ok(true), Err);
+            let words = turn.read(point.table, point.address, point.length()).await?;
+            self.registers.extend(point.addresses().map(|address| (point.table, address)).zip(words));
+            return Ok(true);
         }
         let (value, version) = (write.value_at(now()), write.version);
         let words = self.encode(output, value);
@@ -308,7 +402,7 @@ mod tests {
     fn signs_of_life_are_read_before_the_values_that_they_date() {
         let map = "signs_of_life = [{ address = 0 }, { address = 70 }]
                    input.flow = { kw = { address = 12 }, pu = { address = 0 } }";
-        let reads = toml::from_str::<RegisterMap>(map).unwrap().reads();
+        let reads = toml::from_str::<RegisterMap>(map).unwrap().reads(false).0;
         assert_eq!(Vec::from_iter(reads.iter().map(|&(_, address, _)| address)), [70, 0, 12]);
     }
 }

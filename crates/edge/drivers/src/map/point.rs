@@ -1,7 +1,7 @@
 //! One value in a register map: where it is, and how its registers turn into a number and back.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -111,6 +111,11 @@ impl Point {
 
     pub fn refresh(&self) -> Duration {
         Duration::from_secs(self.refresh_s.unwrap_or(REFRESH_S).into())
+    }
+
+    /// Gives it whichever of these bounds it has none in place of.
+    pub fn bound_by_default(&mut self, usual: Range<f64>) {
+        (self.min, self.max) = (self.min.or(Some(usual.start)), self.max.or(Some(usual.end)));
     }
 
     fn bounds(&self) -> RangeInclusive<f64> {

@@ -8,8 +8,10 @@
 //! No wait is sure to be long enough, and a new port knows nothing of the last start's questions. One answer too many would
 //! then shift all the rest, for good. So in both cases the next read is preceded by a *marker*: a read of another length.
 //! A link may also repeat an answer, so the second of two reads that are alike is made wider. If the unit refuses or ignores
-//! such reads, its answers are believed only once it is shown that no answer is left over.
+//! such reads, its answers are believed only once it is shown that no answer is left over. Where only listening can show that, it
+//! is not sure. But a repeat is the same as the answer before it, so a poll is also distrusted if that is so of one for the first time.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio_modbus::Request;
@@ -17,7 +19,7 @@ use tokio_modbus::Request;
 /// However quick a unit has been, its answer is not overdue before this.
 const LEAST_PATIENCE: Duration = Duration::from_millis(100);
 /// A neighbour's readings outlive two waits of this length.
-const HURRIED_PATIENCE: Duration = Duration::from_millis(400);
+pub const HURRIED_PATIENCE: Duration = Duration::from_millis(400);
 /// The longest wait for further late answers, once one has come.
 const LONGEST_DOUBT: Duration = Duration::from_secs(2);
 /// A unit is read with no marker once it has ignored so many, and has answered the read after each.
@@ -29,7 +31,7 @@ pub struct Shape {
     function: u8,
     /// How many registers it reads, or bytes of bits.
     length: u16,
-    is_write: bool,
+    pub is_write: bool,
 }
 
 impl Shape {
@@ -69,6 +71,12 @@ pub struct Answers {
     has_refused: [bool; 2],
     /// The last that was ignored. A unit may take some and not others.
     ignored: Option<(u16, Next)>,
+    /// The address of the last reading, and its words unless it was refused.
+    last_reading: Option<(u16, Option<Vec<u16>>)>,
+    /// Until then the line is watched more closely, since an answer has been lost or has come unasked.
+    wary_until: Duration,
+    /// The addresses whose last reading was the same as the one before it.
+    alike: BTreeSet<u16>,
 }
 
 /// What the next read is good for.
@@ -87,6 +95,9 @@ pub enum Next {
 impl Answers {
     pub fn note_question(&mut self, shape: Shape, now: Duration) {
         let (last, _) = std::mem::replace(&mut self.question, (shape, now));
+        if self.open.is_some() {
+            self.wary_until = now + LONGEST_DOUBT;
+        }
         if self.open.is_some() && !self.given_up.contains(&last) {
             self.given_up.push(last);
         }
@@ -133,8 +144,24 @@ impl Answers {
         next
     }
 
-    pub fn note_refused_reading(&mut self) {
-        self.has_refused[0] = true;
+    /// `words` is `None` if it was refused. Returns true if it is the same as that of another address just before it, and was not last time.
+    pub fn note_reading(&mut self, address: u16, words: Option<Vec<u16>>) -> bool {
+        self.has_refused[0] |= words.is_none();
+        let last = self.last_reading.replace((address, words.clone()));
+        if last.is_some_and(|(other, theirs)| other != address && theirs == words) {
+            return self.alike.insert(address);
+        }
+        self.alike.remove(&address);
+        false
+    }
+
+    /// An answer has come that nobody asked for, so more may be on their way.
+    pub fn note_surprise(&mut self, now: Duration) {
+        (self.is_in_step, self.wary_until) = (false, now + LONGEST_DOUBT);
+    }
+
+    pub fn is_wary(&self, now: Duration) -> bool {
+        now < self.wary_until
     }
 
     /// Whether a marker can show that no answer is left over. It cannot if one could be a refusal, as the marker's own may be.
@@ -173,8 +200,13 @@ impl Answers {
 
     /// After this long, the answer to the last question is not waited for at the cost of an urgent write.
     pub fn overdue_after(&self) -> Duration {
-        LEAST_PATIENCE.max(self.slowest[usize::from(self.question.0.is_write)] * 2)
+        overdue_after(self.slowest[usize::from(self.question.0.is_write)])
     }
+}
+
+/// For a unit that has taken this long.
+pub fn overdue_after(slowest: Duration) -> Duration {
+    LEAST_PATIENCE.max(slowest * 2)
 }
 
 #[cfg(test)]

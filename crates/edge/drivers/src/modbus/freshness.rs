@@ -4,7 +4,12 @@
 //! live measurements flicker in their last digits. So registers that changed between two polls were measured after the
 //! first of them, and registers that did not change say nothing new: the last sample stands, and grows old.
 
+use std::ops::Range;
 use std::time::Duration;
+
+/// A device that has shown no change at these ages may measure once a second. It is watched, so that its next measurement is
+/// dated closely and seen soon.
+const MEASUREMENT_DUE: Range<Duration> = Duration::from_millis(650)..Duration::from_millis(1_500);
 
 /// Registers that keep changing while a device is measuring.
 pub struct Signs {
@@ -53,7 +58,13 @@ impl Freshness {
         date.or(owed)
     }
 
-    fn is_trusted(&self, now: Duration) -> bool {
+    /// After a poll that began at `asked` and has given nothing new.
+    pub fn expects_a_measurement(&self, asked: Duration) -> bool {
+        self.has_changed && MEASUREMENT_DUE.contains(&self.unchanged_for(asked))
+    }
+
+    /// Whether unchanged registers count as new measurements.
+    pub fn is_trusted(&self, now: Duration) -> bool {
         self.has_changed && self.unchanged_for(now) < self.steady
     }
 

@@ -19,7 +19,8 @@ use tokio_modbus::client::Client;
 use tokio_modbus::slave::SlaveContext;
 use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
-use super::answers::{Answers, Next, Shape};
+use super::answers::{Answers, HURRIED_PATIENCE, Next, Shape, overdue_after};
+use super::cadence::{self, Cadence};
 use super::medium::Connection;
 use super::{Medium, Seat};
 use crate::now;
@@ -51,6 +52,8 @@ enum NoAnswer {
     /// The bridge could not pass it on.
     NoPath,
     HungUp,
+    /// There are signs that an answer came twice. The unit is well, and may be read again at once.
+    Distrusted,
     Other(&'static str),
 }
 
@@ -60,6 +63,7 @@ impl fmt::Display for NoAnswer {
             NoAnswer::Within(patience) => write!(f, "it did not answer within {} ms", patience.as_millis()),
             NoAnswer::DoubtedUntil(_) => write!(f, "it has answered late, and its answers cannot be told apart yet"),
             NoAnswer::HungUp => write!(f, "it hung up, or its answer was garbled"),
+            NoAnswer::Distrusted => write!(f, "one question got two answers"),
             NoAnswer::NoPath => write!(f, "the bridge in front of it has no path to it"),
             NoAnswer::Other(reason) => reason.fmt(f),
         }
@@ -80,6 +84,10 @@ pub fn is_unanswered(error: &anyhow::Error) -> bool {
 
 pub fn has_hung_up(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(NoAnswer::HungUp))
+}
+
+pub fn is_distrusted(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(NoAnswer::Distrusted))
 }
 
 /// Whether a write that failed with this error may have been carried out all the same.
@@ -153,10 +161,18 @@ impl Line {
             rank: self.rank(seat),
             follows_silence,
             is_unproven: false,
+            may_have_a_repeat: false,
+            slowest_in_turn: Duration::ZERO,
+            is_a_probe: false,
             closing_marker: Default::default(),
             is_firm: false,
             was_deferred: false,
         }
+    }
+
+    /// Whether a question that gets no answer costs the other units more than the wait for it.
+    pub fn stays_busy(&self) -> bool {
+        self.stays_busy.get()
     }
 
     fn is_next(&self, seat: &Rc<Seat>) -> bool {
@@ -209,6 +225,11 @@ pub struct Turn<'a> {
     /// The unit has been answering, and the last turn on the line ended with no answer.
     follows_silence: bool,
     is_unproven: bool,
+    /// One of the answers since the last proof looks like a repeat of the one before.
+    may_have_a_repeat: bool,
+    slowest_in_turn: Duration,
+    /// The unit is silent, and is being tried out of turn. It is not waited for long, nor at another's cost.
+    pub is_a_probe: bool,
     /// A read that is wider than the last, by table, address and count.
     closing_marker: (Table, u16, u16),
     /// While this is set no request is given up early, because one that is sent again may actuate twice.
@@ -284,21 +305,35 @@ impl Turn<'_> {
             self.with_answers(|it| it.note_read(next, answer.is_none()));
             if let Some(words) = answer.filter(|_| next == Next::Wider) {
                 self.check_doubt()?;
-                return Ok(words[..count.into()].to_vec());
+                let words = words[..count.into()].to_vec();
+                self.note_reading(address, Some(words.clone()));
+                return Ok(words);
             }
         }
         self.check_doubt()?;
         let answer = self.ask(table, address, count).await;
         self.check_doubt()?;
-        if answer.as_ref().is_err_and(|error| !is_unanswered(error)) {
-            self.with_answers(|it| it.note_refused_reading());
+        if !answer.as_ref().is_err_and(is_unanswered) && matches!(self.line.link, Medium::Serial { .. }) {
+            self.note_reading(address, answer.as_ref().ok().cloned());
         }
         answer.with_context(|| format!("cannot read address {address}"))
     }
 
+    fn note_reading(&mut self, address: u16, words: Option<Vec<u16>>) {
+        self.may_have_a_repeat |= self.with_answers(|it| it.note_reading(address, words));
+    }
+
+    /// For holding registers whose content shows what they are, so that no late answer can mislead.
+    pub async fn read_despite_doubt(&mut self, address: u16, count: u16) -> Result<Vec<u16>> {
+        self.ask(Table::Holding, address, count).await
+    }
+
     /// If a repeat of an older answer was taken for a later one, every answer since was one behind, and the last is still to come.
     pub async fn prove(&mut self) -> Result<()> {
+        let may_have_a_repeat = std::mem::take(&mut self.may_have_a_repeat);
+        let is_wary = self.with_answers(|it| it.is_wary(now()));
         if !std::mem::take(&mut self.is_unproven) {
+            ensure!(!(may_have_a_repeat && is_wary), NoAnswer::Distrusted);
             return Ok(());
         }
         if self.with_answers(|it| it.begin_proof(self.closing_marker.1)) {
@@ -308,9 +343,14 @@ impl Turn<'_> {
             self.check_doubt()?;
         } else {
             let connection = self.connection.take().ok_or(LOST)?;
-            let is_silent = connection.stays_silent(self.with_answers(|it| it.overdue_after())).await;
+            let least = if may_have_a_repeat || is_wary { HURRIED_PATIENCE } else { Duration::ZERO };
+            let is_silent = connection.stays_silent(overdue_after(self.slowest_in_turn).max(least)).await;
+            if !is_silent {
+                self.with_answers(|it| it.note_surprise(now()));
+            }
             ensure!(is_silent, NoAnswer::Other("one question got two answers"));
             self.connection = Some(connection);
+            ensure!(!may_have_a_repeat, NoAnswer::Distrusted);
         }
         Ok(())
     }
@@ -375,6 +415,34 @@ impl Turn<'_> {
         self.with_answers(|it| it.second_slowest[0].max(it.second_slowest[1]))
     }
 
+    /// The same for a request of a write, with the measurements that it must wait for.
+    pub fn time_for_a_write(&self) -> Duration {
+        self.seat.cadence.get().time_for_a_write(self.slowest_answer(), now())
+    }
+
+    /// How many requests may go before the next measurement.
+    pub fn room(&self) -> u32 {
+        self.seat.cadence.get().room(self.slowest_answer(), now())
+    }
+
+    /// Whether the unit is quick enough for each measurement to take so many reads.
+    pub fn can_afford(&self, reads: u32) -> bool {
+        cadence::can_afford(reads, self.with_answers(|it| it.second_slowest[0]))
+    }
+
+    /// The reads until [`Turn::end_measurement`] are those that give samples.
+    pub fn begin_measurement(&self) {
+        self.seat.with_cadence(|it| it.begin_measurement(now()));
+    }
+
+    pub fn measurement_began(&self) -> Duration {
+        self.seat.cadence.get().began()
+    }
+
+    pub fn end_measurement(&self) {
+        self.seat.with_cadence(Cadence::end_measurement);
+    }
+
     fn check_doubt(&self) -> Result<(), NoAnswer> {
         self.with_answers(|it| it.doubted_until).map_or(Ok(()), |until| Err(NoAnswer::DoubtedUntil(until)))
     }
@@ -392,10 +460,19 @@ impl Turn<'_> {
         accept: impl FnOnce(Response) -> Option<T>,
     ) -> Result<T> {
         let mut connection = self.connection.take().ok_or(LOST)?;
+        if connection.drain() {
+            self.with_answers(|it| it.note_surprise(now()));
+            if !Shape::of(&request).is_write {
+                self.connection = Some(connection);
+                bail!(NoAnswer::Distrusted);
+            }
+        }
+        self.seat.with_cadence(Cadence::note_request);
         connection.context.set_slave(Slave(self.seat.unit.id));
         let link = &self.line.link;
         let on_the_wire = link.time_for(17 + 2 * words as u32);
-        self.with_answers(|it| it.note_question(Shape::of(&request), now()));
+        let asked = now();
+        self.with_answers(|it| it.note_question(Shape::of(&request), asked));
         let answer = match self.await_answer(connection.context.call(request), on_the_wire).await? {
             Ok(Ok(response)) => Ok(accept(response).ok_or(WRONG_ANSWER)?),
             Ok(Err(exception)) => Err(exception),
@@ -416,6 +493,7 @@ impl Turn<'_> {
             }
             _ => {}
         }
+        self.slowest_in_turn = self.slowest_in_turn.max(now() - asked);
         self.line.last_heard.set(Some(self.seat.unit.id));
         self.with_answers(|it| it.note_answer(now(), answer.is_err(), matches!(link, Medium::Tcp(_))));
         Ok(answer?)
@@ -444,11 +522,9 @@ impl Turn<'_> {
     /// A bridge may still be busy with a question that was given up, so a unit that has been answering is not hurried after one.
     fn is_hurried(&self) -> bool {
         let is_shared = self.line.answers.borrow().len() > 1;
-        self.seat.unit.may_be_hurried
-            && is_shared
-            && !self.is_firm
-            && !self.follows_silence
-            && !self.line.stays_busy.get()
+        let spares_others =
+            self.seat.unit.may_be_hurried && is_shared && !self.follows_silence && !self.line.stays_busy.get();
+        (spares_others || self.is_a_probe) && !self.is_firm
     }
 
     /// An urgent turn gives way only to a unit that is answering. So a slow one that has been cut short once is not cut
@@ -456,7 +532,10 @@ impl Turn<'_> {
     fn must_give_way(&self) -> bool {
         let is_ordinary = self.rank == Rank::Ordinary;
         let least = if is_ordinary { Rank::Urgent } else { Rank::UrgentAndAnswering };
-        let is_waited_for = || self.line.waiting.borrow().iter().any(|seat| self.line.rank(seat) >= least);
+        let goes_first = |seat: &Rc<Seat>| {
+            self.line.rank(seat) >= least || self.is_a_probe && self.line.with_answers(seat, |it| it.is_answering())
+        };
+        let is_waited_for = || self.line.waiting.borrow().iter().any(goes_first);
         !self.is_firm && (is_ordinary && self.seat.is_urgent() || is_waited_for())
     }
 }

@@ -1,22 +1,16 @@
 //! A TCP connection or a serial port.
 
-use std::collections::VecDeque;
 use std::path::PathBuf;
-use std::pin::Pin;
-use std::task::{self, Poll, ready};
 use std::time::Duration;
 use std::{fmt, io};
 
 use serial2_tokio::{CharSize, FlowControl, SerialPort, Settings, StopBits};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_modbus::client::{Context, rtu, tcp};
 
+use super::framing::Port;
 use crate::Parity;
-
-/// Fewer bytes are noise.
-const SHORTEST_ANSWER: usize = 5;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Medium {
@@ -36,71 +30,21 @@ impl fmt::Display for Medium {
 pub struct Connection {
     pub context: Context,
     /// A second handle on a serial port, to hear what nobody asked for.
-    port: Option<SerialPort>,
+    port: Option<Port>,
     /// Some devices hang up after they have refused a request.
     pub may_be_ending: bool,
 }
 
 impl Connection {
+    /// Throws away what has come on a serial line with no question, if that may have been an answer, and says whether it was.
+    pub fn drain(&self) -> bool {
+        self.port.as_ref().is_some_and(Port::drain)
+    }
+
     /// Whether no answer arrives for this long. If one does, the connection is of no more use.
     pub async fn stays_silent(&self, span: Duration) -> bool {
         let Some(port) = &self.port else { return true };
-        let shortest_answer = async {
-            for _ in 0..SHORTEST_ANSWER {
-                port.read(&mut [0]).await?;
-            }
-            io::Result::Ok(())
-        };
-        timeout(span, shortest_answer).await.is_err()
-    }
-}
-
-/// Leaves in the port whatever follows an answer. The client would read it too, and throw it away unseen.
-#[derive(Debug)]
-struct ByteByByte {
-    port: SerialPort,
-    /// The unit that has been asked, until its answer begins.
-    awaited: Option<u8>,
-    /// What has come meanwhile. It is noise, unless it grows as long as another unit's answer.
-    early: VecDeque<u8>,
-}
-
-impl AsyncRead for ByteByByte {
-    fn poll_read(mut self: Pin<&mut Self>, task: &mut task::Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        while self.awaited.is_some() || self.early.is_empty() {
-            let mut byte = [0];
-            let mut one = ReadBuf::new(&mut byte[..buffer.remaining().min(1)]);
-            ready!(Pin::new(&mut self.port).poll_read(task, &mut one))?;
-            let &[byte] = one.filled() else { return Poll::Ready(Ok(())) };
-            if self.awaited.take_if(|unit| *unit == byte).is_some() {
-                self.early.clear();
-            } else if self.awaited.is_some() && self.early.is_empty() && matches!(byte, 0 | 0xff) {
-                // A line that floats between answers may give any number of these.
-                task.waker().wake_by_ref();
-                return Poll::Pending;
-            }
-            self.early.push_back(byte);
-            if self.early.len() >= SHORTEST_ANSWER {
-                self.awaited = None;
-            }
-        }
-        buffer.put_slice(self.early.pop_front().as_slice());
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl AsyncWrite for ByteByByte {
-    fn poll_write(mut self: Pin<&mut Self>, task: &mut task::Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.awaited = self.awaited.or(bytes.first().copied());
-        Pin::new(&mut self.port).poll_write(task, bytes)
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, task: &mut task::Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.port).poll_flush(task)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, task: &mut task::Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.port).poll_shutdown(task)
+        timeout(span, port.hear_an_answer()).await.is_err()
     }
 }
 
@@ -130,11 +74,8 @@ impl Medium {
                 })?;
                 // What is waiting there answers questions that were given up.
                 port.discard_buffers()?;
-                Ok(Connection {
-                    port: Some(port.try_clone()?),
-                    context: rtu::attach(ByteByByte { port, awaited: None, early: VecDeque::new() }),
-                    may_be_ending: false,
-                })
+                let port = Port::new(port);
+                Ok(Connection { context: rtu::attach(port.clone()), port: Some(port), may_be_ending: false })
             }
         }
     }

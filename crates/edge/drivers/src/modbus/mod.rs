@@ -3,11 +3,14 @@
 //! One rule orders it all: **a fail-safe that is due goes first, and nothing else that has failed may stand in its way.**
 
 mod answers;
+mod cadence;
+mod framing;
 mod freshness;
 mod line;
 mod medium;
 mod output;
 mod session;
+mod troubles;
 mod writer;
 
 use std::cell::Cell;
@@ -15,6 +18,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
+use cadence::Cadence;
 pub use freshness::Signs;
 pub use line::{Line, Table, Turn, doubted_until, has_hung_up, if_given, is_unanswered, may_have_acted, refusal};
 pub use medium::Medium;
@@ -25,18 +29,31 @@ use tokio::sync::Notify;
 
 use crate::config::Unit;
 use crate::ledger::Ledger;
-use crate::{Sample, Write, now};
+use crate::{Sample, Source, Write, now};
 
 /// A device that is nearer to its value than this share may only have rounded it.
 pub const ROUNDING: f64 = 0.01;
+
+/// Outputs that have not been read back for this long are, before a slow device is written again.
+pub const READ_BACK_PERIOD: Duration = Duration::from_secs(2);
 
 /// A kind of Modbus device.
 pub trait Equipment {
     /// Learns what the device is. Called at the start, and again while things go wrong.
     async fn open(&mut self, turn: &mut Turn<'_>) -> Result<()>;
 
-    /// Reads the inputs, and reads the outputs back. The samples are dated `asked`.
-    async fn poll(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, asked: Duration) -> Result<Poll>;
+    /// Whether it is plainly laid out as when it was last opened, so that it can be written before it is opened again. It takes
+    /// one request at most.
+    async fn recognise(&mut self, _turn: &mut Turn<'_>) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// Reads the outputs back as far as there is [room](Turn::room), and then the inputs. The samples are dated by when that
+    /// [began](Turn::begin_measurement). It `is_watching` if the poll is out of turn, to catch a measurement as it is made.
+    async fn poll(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, is_watching: bool) -> Result<Poll>;
+
+    /// Whether the next poll needs room, since something has gone unread for long.
+    fn needs_room(&self) -> bool;
 
     /// It has not answered, and so may have restarted.
     fn note_lost_contact(&mut self) {}
@@ -97,6 +114,10 @@ pub struct Poll {
     pub signs_of_life: Option<Signs>,
     /// Why some readings are missing, though the device answers.
     pub fault: Option<anyhow::Error>,
+    /// The same, where it has given all that it was asked for.
+    pub withheld: Option<&'static str>,
+    /// Whether the outputs have been read back, or have been refused.
+    pub has_read_back: bool,
 }
 
 /// One entry of the configuration, as the hub, its session and its line all see it.
@@ -113,12 +134,28 @@ pub struct Seat {
     timer_due: Cell<Option<Duration>>,
     /// It is waiting for the line, and has already waited for a unit that did not answer.
     was_held_up: Cell<bool>,
+    cadence: Cell<Cadence>,
 }
 
 impl Seat {
     pub fn new(unit: Unit, ledger: Rc<Ledger>) -> Seat {
-        let (changed, is_leaving, timer_due, was_held_up) = Default::default();
-        Seat { unit, ledger, heard: Notify::new(), changed, is_leaving, timer_due, was_held_up }
+        let (changed, is_leaving, timer_due, was_held_up, cadence) = Default::default();
+        Seat { unit, ledger, heard: Notify::new(), changed, is_leaving, timer_due, was_held_up, cadence }
+    }
+
+    fn with_cadence(&self, change: impl FnOnce(&mut Cadence)) {
+        let mut cadence = self.cadence.get();
+        change(&mut cadence);
+        self.cadence.set(cadence);
+    }
+
+    /// Whether a fail-safe has yet to arrive, however often it has been tried.
+    fn misses_a_failsafe(&self) -> bool {
+        let is_missed = |name| {
+            self.ledger.newest(name).is_some_and(|write| write.source != Source::Rule) && !self.ledger.has_arrived(name)
+        };
+        self.ledger.is_out_of_reach(&self.unit.device)
+            && self.ledger.outputs_of(&self.unit.device).iter().any(is_missed)
     }
 
     fn is_urgent(&self) -> bool {

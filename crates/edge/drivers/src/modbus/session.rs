@@ -6,21 +6,30 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::time::{sleep, timeout};
 
+use super::cadence::Cadence;
 use super::freshness::Freshness;
+use super::line::is_distrusted;
+use super::troubles::Troubles;
 use super::writer::Writer;
 use super::{Equipment, Line, Poll, Seat, Turn, doubted_until, is_unanswered};
 use crate::ledger::{LONGEST_FAREWELL, MOST_FAILURES};
 use crate::{Status, now};
 
 const POLL: Duration = Duration::from_millis(200);
+/// How often a device is polled while its next measurement is due.
+const WATCH: Duration = Duration::from_millis(50);
+/// How long a silent device is left alone between the tries at its fail-safe.
+const PROBE_GAP: Duration = Duration::from_millis(100);
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const LONGEST_RETRY: Duration = Duration::from_secs(2);
-/// Registers that stand still for this long are worth a line in the log.
+/// Registers that stand still for this long are too old for any setpoint.
 const FROZEN: Duration = Duration::from_secs(2);
 /// A device that has not been heard for this long may have been replaced. It is not written until it is known again.
 const STRANGE_AFTER: Duration = Duration::from_secs(3);
 /// While a device answers but lacks a reading or an output, it is asked this often what it is.
 const REOPEN: Duration = Duration::from_secs(5);
+/// That costs a slow device its readings for some seconds, so if it has them it is asked only this often.
+const SLOW_REOPEN: Duration = Duration::from_secs(600);
 /// A reversion timer that has this long left is started again before anything else.
 const TIMER_NOTICE: Duration = Duration::from_millis(450);
 /// How long a unit that is leaving tries to write its fail-safes.
@@ -32,13 +41,16 @@ pub struct Session<E> {
     equipment: E,
     writer: Writer,
     freshness: Freshness,
-    is_frozen: bool,
+    troubles: Troubles,
+    /// Whether the next poll is out of turn, to catch a measurement as it is made.
+    is_watching: bool,
     /// When it last said what it is. `None` if it must do so before anything else.
     opened: Option<Duration>,
     /// Whether the last poll that it answered had a fault.
     has_fault: bool,
     is_poll_failing: bool,
     next_poll: Duration,
+    next_probe: Duration,
     /// The last wait before trying again, or `None` while all is well.
     retry: Option<Duration>,
 }
@@ -48,7 +60,9 @@ impl<E: Equipment> Session<E> {
         Session {
             writer: Writer::new(seat.clone()),
             freshness: Freshness::new(seat.unit.steady),
-            is_frozen: false,
+            troubles: Troubles::default(),
+            is_watching: false,
+            next_probe: Duration::ZERO,
             opened: None,
             has_fault: false,
             is_poll_failing: false,
@@ -75,6 +89,11 @@ impl<E: Equipment> Session<E> {
     async fn serve(&mut self) -> Result<()> {
         let (line, seat) = (self.line.clone(), self.seat.clone());
         let mut turn = line.turn(&seat).await;
+        turn.is_a_probe = self.probe_due().is_some() && now() < self.next_poll && !seat.is_urgent();
+        if turn.is_a_probe {
+            self.probe(&mut turn).await;
+            return Ok(());
+        }
         if let Err(error) = self.reach(&mut turn).await {
             self.writer.is_failing = true;
             seat.timer_due.set(None);
@@ -103,6 +122,23 @@ impl<E: Equipment> Session<E> {
         Ok(())
     }
 
+    /// When to try a device that is failing again with the fail-safe that it has missed, if it has.
+    fn probe_due(&self) -> Option<Duration> {
+        let is_needed = self.retry.is_some() && self.seat.misses_a_failsafe() && !self.line.stays_busy();
+        is_needed.then(|| self.next_probe.max(self.writer.next_write))
+    }
+
+    /// It is no news if this fails. If it does not, the device is back.
+    async fn probe(&mut self, turn: &mut Turn<'_>) {
+        if self.probe_due().is_some_and(|due| now() < due) {
+            return;
+        }
+        if self.reach(turn).await.is_ok() && self.write(turn).await.is_ok() && turn.has_answered_within(PROBE_GAP) {
+            self.next_poll = now();
+        }
+        self.next_probe = now() + PROBE_GAP;
+    }
+
     /// As [`Writer::write`]. A timer that it could not start again in time is not urgent twice.
     async fn write(&mut self, turn: &mut Turn<'_>) -> Result<bool> {
         let outcome = self.writer.write(&mut self.equipment, turn).await;
@@ -117,6 +153,9 @@ impl<E: Equipment> Session<E> {
         }
         turn.connect().await?;
         if self.opened.is_none() {
+            if self.seat.misses_a_failsafe() && self.equipment.recognise(turn).await? {
+                self.write(turn).await?;
+            }
             self.equipment.open(turn).await?;
             self.opened = Some(now());
         }
@@ -124,55 +163,75 @@ impl<E: Equipment> Session<E> {
     }
 
     async fn poll(&mut self, turn: &mut Turn<'_>) -> Result<()> {
-        let asked = now();
-        self.next_poll = asked + POLL;
-        let mut poll = match self.read(turn, asked).await {
-            Err(error) if !is_unanswered(&error) => Poll { fault: Some(error), ..Poll::default() },
+        self.next_poll = now() + POLL;
+        let mut poll = match self.read(turn).await {
+            Err(error) if is_distrusted(&error) => {
+                self.next_poll = now();
+                return Ok(());
+            }
+            Err(error) if !is_unanswered(&error) => Poll { fault: Some(error), has_read_back: true, ..Poll::default() },
             poll => poll?,
         };
-        let had_fault = std::mem::replace(&mut self.has_fault, poll.fault.is_some());
-        if let Some(fault) = poll.fault.take().filter(|_| !had_fault) {
-            tracing::warn!(device = %self.seat.unit.device, reason = format!("{fault:#}"), "a device's readings have failed");
+        if poll.samples.is_empty() && poll.fault.is_some() {
+            self.seat.with_cadence(Cadence::note_failure);
         }
-        if !self.seat.is_leaving.get() {
+        let fault = poll.fault.take().map(|fault| format!("{fault:#}"));
+        self.has_fault = fault.is_some();
+        if self.seat.is_leaving.get() {
+            return Ok(());
+        }
+        if poll.has_read_back {
             self.writer.judge(&self.equipment);
-            self.report(poll, asked);
         }
+        let (withheld, is_frozen) = (poll.withheld, self.report(poll));
+        let frozen = is_frozen.then_some("its registers stand still, so it is too slow or has stopped measuring");
+        self.troubles.note(fault.as_deref().or(frozen).or(withheld), &self.seat);
         Ok(())
     }
 
     /// A device that is starting may answer before it has all its parts, so it is asked again while any is missed.
-    async fn read(&mut self, turn: &mut Turn<'_>, asked: Duration) -> Result<Poll> {
+    async fn read(&mut self, turn: &mut Turn<'_>) -> Result<Poll> {
         let Seat { ledger, unit, .. } = &*self.seat;
         let lacks_an_output = || ledger.outputs_of(&unit.device).iter().any(|it| self.equipment.lacks(&it.1).is_some());
-        let is_amiss = self.has_fault || self.retry.is_some() || lacks_an_output();
-        if is_amiss && self.opened.is_some_and(|opened| asked >= opened + REOPEN) {
-            self.opened = Some(asked);
+        let is_failing = self.has_fault || self.retry.is_some();
+        let period = if is_failing || turn.can_afford(4) { REOPEN } else { SLOW_REOPEN };
+        if (is_failing || lacks_an_output()) && self.opened.is_some_and(|opened| now() >= opened + period) {
+            self.opened = Some(now());
             self.equipment.open(turn).await?;
         }
-        self.equipment.poll(turn, ledger, asked).await
+        self.equipment.poll(turn, ledger, std::mem::take(&mut self.is_watching)).await
     }
 
-    fn report(&mut self, Poll { mut samples, signs_of_life, .. }: Poll, asked: Duration) {
-        let device = &self.seat.unit.device;
+    /// Dates the samples and hands them over. Returns true if there are none because the registers have long stood still.
+    fn report(&mut self, Poll { mut samples, signs_of_life, .. }: Poll) -> bool {
+        let (asked, has_signs) = (self.seat.cadence.get().began(), signs_of_life.is_some());
         if let Some(signs) = signs_of_life {
-            let Some(taken) = self.freshness.date_poll(asked, signs) else {
-                if self.freshness.unchanged_for(asked) > FROZEN && !std::mem::replace(&mut self.is_frozen, true) {
-                    tracing::warn!(%device, "a device's registers are frozen, so it has no readings");
+            let taken = self.freshness.date_poll(asked, signs);
+            let is_frozen = self.freshness.unchanged_for(asked) > FROZEN;
+            let Some(taken) = taken else {
+                self.is_watching = self.freshness.expects_a_measurement(asked);
+                if self.is_watching {
+                    self.next_poll = asked + WATCH;
                 }
-                return;
+                return is_frozen;
             };
+            if is_frozen && self.freshness.is_trusted(asked) {
+                self.troubles.note_too_slow();
+            }
             samples.iter_mut().for_each(|sample| sample.taken = taken);
         }
-        if !samples.is_empty() && std::mem::take(&mut self.is_frozen) {
-            tracing::info!(%device, "a device's registers are changing again");
+        if let Some(sample) = samples.first() {
+            self.seat.with_cadence(|it| it.note_samples(sample.taken, has_signs));
         }
         self.seat.ledger.deliver(samples);
+        false
     }
 
     async fn note_failure(&mut self, error: &anyhow::Error) {
         self.equipment.note_lost_contact();
         let (Seat { ledger, unit, .. }, reason) = (&*self.seat, format!("{error:#}"));
+        self.seat.with_cadence(Cadence::note_failure);
+        self.troubles.note(Some("it does not answer, or not in time"), &self.seat);
         if self.retry.is_none() {
             tracing::warn!(device = %unit.device, link = %unit.link, reason, "lost a Modbus device");
         }
@@ -192,6 +251,7 @@ impl<E: Equipment> Session<E> {
             let is_pressing = seat.is_urgent() || is_write_pending;
             let due = if is_pressing { next_write.min(self.next_poll) } else { self.next_poll };
             let due = seat.timer_due.get().map_or(due, |timer_due| due.min(timer_due.max(next_write)));
+            let due = self.probe_due().map_or(due, |probe_due| due.min(probe_due));
             let Some(wait) = due.checked_sub(now()) else { return };
             if timeout(wait, seat.changed.notified()).await.is_err() || !self.writer.is_failing {
                 return;

@@ -45,7 +45,8 @@ impl Writer {
     /// Writes until the device must be given a rest, or no output needs more. Returns true in that last case.
     pub async fn write(&mut self, equipment: &mut impl Equipment, turn: &mut Turn<'_>) -> Result<bool> {
         for _ in 0..MOST_WRITES_IN_A_TURN {
-            if now() < self.next_write {
+            let has_room = turn.room() > equipment.needs_room().into();
+            if now() < self.next_write || !has_room && !self.seat.is_urgent() {
                 break;
             }
             if !self.send_one(equipment, turn).await? {

@@ -38,7 +38,8 @@ impl Reading {
             ensure!(value.abs() < 1e12, "`{column}` of {device} must be below 10^12 in size");
         }
         let values = self.values.values().map(|&value| Number::from_f64(value)).collect();
-        Ok(Sample { device, input: self.input, columns: self.values.into_keys().collect(), values, taken })
+        let columns = self.values.into_keys().collect();
+        Ok(Sample { device, input: self.input, columns, values, taken, arrived: now() })
     }
 }
 

@@ -84,6 +84,15 @@ fn required_field<M: Model, T: Value>(block: &Block, point: Point<M, T>) -> Opti
     Some(Field { offset: point.offset.into(), length: 1 }).filter(|field| block.words[field.offset] != 0xffff)
 }
 
+/// Whether the scale factor of its limit is anything but 0.
+pub fn has_a_scale_factor(block: &Block) -> bool {
+    let factor = match block.model {
+        704 => block.optional(Model704::W_MAX_LIM_PCT_SF),
+        _ => block.required(Model123::W_MAX_LIM_PCT_SF),
+    };
+    factor.is_some_and(|factor| factor != 0)
+}
+
 type Found<'a> = Result<(Layout, &'a Block), &'static str>;
 
 pub fn limit(block: Option<&Block>, max_kw: Option<Number>) -> Found<'_> {

@@ -3,20 +3,21 @@
 //! The `sunspec` crate supplies the offsets. Its client is not used, because it panics on a short answer.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use poletop_number::Number;
-use sunspec::models::model101::Model101;
 use sunspec::models::model120::Model120;
 use sunspec::models::model121::Model121;
 use sunspec::models::model122::Model122;
 use sunspec::models::model123::Model123;
-use sunspec::models::model701::Model701;
 use sunspec::models::model702::Model702;
 use sunspec::models::model704::Model704;
 use sunspec::{FixedSize, Model, Point, SUNS_IDENTIFIER, Value};
 use tokio_modbus::ExceptionCode;
 
+use super::measurements::{FORMS, Frame};
+use crate::grid::is_blank;
 use crate::modbus::{Table, Turn, if_given, refusal};
 
 const BASES: [u16; 3] = [40_000, 0, 50_000];
@@ -47,16 +48,6 @@ impl Block {
     pub fn required<M: Model, T: FixedSize>(&self, point: Point<M, T>) -> Option<T> {
         point.from_data(&self.words).ok().filter(|value| !value.is_invalid())
     }
-}
-
-pub struct Measured {
-    pub kw: Option<Number>,
-    /// `None` if the read was refused.
-    pub available_kw: Option<Option<Number>>,
-    /// Line to neutral.
-    pub volts: Option<Number>,
-    /// All that was read with them, including currents and frequency.
-    pub registers: Vec<u16>,
 }
 
 #[derive(Default)]
@@ -101,21 +92,29 @@ impl Models {
         bail!("it has no SunSpec marker at address 40000, 0 or 50000")
     }
 
-    /// From `first` to `last` of a model, or `None` if the device has no such model.
+    /// From one point of a model to another, or `None` if the device has no such model.
     async fn read<M: Model, A: Value, B: Value>(
         &self,
         turn: &mut Turn<'_>,
         model: u16,
-        (first, last): (Point<M, A>, Point<M, B>),
+        points: (Point<M, A>, Point<M, B>),
+    ) -> Result<Option<Block>> {
+        self.read_span(turn, model, span(points)).await
+    }
+
+    async fn read_span(
+        &self,
+        turn: &mut Turn<'_>,
+        model: u16,
+        Range { start, end }: Range<u16>,
     ) -> Result<Option<Block>> {
         let Some(&(address, length)) = self.places.get(&model) else { return Ok(None) };
-        let (start, end) = (first.offset, last.offset + last.length);
         ensure!(end <= length, "its model {model} is too short");
         let words = turn.read(Table::Holding, address + start, end - start).await?;
         Ok(Some(Block { model, address, words: [vec![0; start.into()], words].concat() }))
     }
 
-    /// A model that is refused is taken to have what it last gave. Returns false if it has given nothing, and is only busy.
+    /// A model that is refused, or blank, is taken to have what it last gave. Returns false if it has given nothing, and is only busy.
     async fn read_rating<M: Model, A: Value, B: Value>(
         &mut self,
         turn: &mut Turn<'_>,
@@ -124,7 +123,8 @@ impl Models {
     ) -> Result<bool> {
         let outcome = self.read(turn, model, points).await;
         let is_busy = outcome.as_ref().err().and_then(refusal) == Some(ExceptionCode::ServerDeviceBusy);
-        self.ratings.extend(if_given(outcome)?.flatten().map(|block| (model, block)));
+        let block = if_given(outcome)?.flatten().filter(|block| !is_blank(&block.words));
+        self.ratings.extend(block.map(|block| (model, block)));
         Ok(!is_busy || self.ratings.contains_key(&model))
     }
 
@@ -133,7 +133,8 @@ impl Models {
     pub async fn read_ratings(&mut self, turn: &mut Turn<'_>) -> Result<()> {
         let are_settings_known = self.read_rating(turn, 702, (Model702::W_MAX_RTG, Model702::W_SF)).await?
             && self.read_rating(turn, 121, (Model121::W_MAX, Model121::V_AR_MAX_SF)).await?;
-        if are_settings_known {
+        // A rating never changes.
+        if are_settings_known && !(self.ratings.contains_key(&120) && turn.room() == 0) {
             self.read_rating(turn, 120, (Model120::W_RTG, Model120::V_AR_RTG_SF)).await?;
         }
         let (mut kw, mut kvar) = (Vec::new(), Vec::new());
@@ -155,54 +156,60 @@ impl Models {
         Ok(())
     }
 
-    async fn read_available_kw(&self, turn: &mut Turn<'_>) -> Result<Option<Number>> {
+    pub fn has_available_kw(&self) -> bool {
+        self.places.contains_key(&122)
+    }
+
+    pub async fn read_available_kw(&self, turn: &mut Turn<'_>) -> Result<Option<Number>> {
         let Some(block) = self.read(turn, 122, (Model122::W_AVAL, Model122::W_AVAL_SF)).await? else { return Ok(None) };
         kilo(block.optional(Model122::W_AVAL), block.optional(Model122::W_AVAL_SF))
     }
 
-    /// What is read before the signs of life may be from before a frozen device came back, so they come first.
-    pub async fn measure(&self, turn: &mut Turn<'_>) -> Result<Measured> {
-        let measured = self.read_signs_of_life(turn).await?;
-        // Some devices have it only by day.
-        Ok(Measured { available_kw: if_given(self.read_available_kw(turn).await)?, ..measured })
-    }
-
-    async fn read_signs_of_life(&self, turn: &mut Turn<'_>) -> Result<Measured> {
-        if let Some(block) = self.read(turn, 701, (Model701::W, Model701::W_SF)).await? {
-            let kw = kilo(block.optional(Model701::W), block.optional(Model701::W_SF))?;
-            let volts = block.optional(Model701::LNV).or(block.optional(Model701::VL1));
-            let volts = scaled(volts, block.optional(Model701::V_SF), 0)?;
-            return Ok(Measured { kw, available_kw: None, volts, registers: block.words });
-        }
-        // These three are laid out alike.
-        for model in [101, 102, 103] {
-            if let Some(block) = self.read(turn, model, (Model101::A, Model101::WH)).await? {
-                let kw = kilo(block.required(Model101::W), block.required(Model101::W_SF))?;
-                let volts = scaled(block.required(Model101::PH_VPH_A), block.required(Model101::V_SF), 0)?;
-                return Ok(Measured { kw, available_kw: None, volts, registers: block.words });
+    pub async fn measure(&self, turn: &mut Turn<'_>) -> Result<Frame> {
+        for form in &FORMS {
+            if let Some(block) = self.read_span(turn, form.model, 0..form.length).await? {
+                return Ok(Frame { form, words: block.words });
             }
         }
         bail!("it has none of the models 701, 101, 102 and 103")
     }
 
-    pub async fn read_controls(&self, turn: &mut Turn<'_>) -> Result<Option<Block>> {
-        match self.read(turn, 704, (Model704::W_MAX_LIM_PCT_ENA, Model704::VAR_SET_PCT_SF)).await? {
-            None => self.read(turn, 123, (Model123::W_MAX_LIM_PCT, Model123::V_AR_PCT_SF)).await,
-            newer => Ok(newer),
-        }
+    /// The model of its controls, and which of its registers are needed.
+    fn controls(&self) -> Option<(u16, Range<u16>)> {
+        let newer = (704, span((Model704::W_MAX_LIM_PCT_ENA, Model704::VAR_SET_PCT_SF)));
+        let older = (123, span((Model123::W_MAX_LIM_PCT, Model123::V_AR_PCT_SF)));
+        [newer, older].into_iter().find(|(model, _)| self.places.contains_key(model))
     }
+
+    pub async fn read_controls(&self, turn: &mut Turn<'_>) -> Result<Option<Block>> {
+        let Some((model, offsets)) = self.controls() else { return Ok(None) };
+        self.read_span(turn, model, offsets).await
+    }
+
+    /// The same in one request with the model's number and length. `None` unless it is still where it was.
+    pub async fn find_controls_again(&self, turn: &mut Turn<'_>) -> Result<Option<Block>> {
+        let Some((model, Range { end, .. })) = self.controls() else { return Ok(None) };
+        let (address, length) = self.places[&model];
+        let words = if_given(turn.read_despite_doubt(address - 2, end + 2).await)?.unwrap_or_default();
+        Ok(words.strip_prefix(&[model, length]).map(|body| Block { model, address, words: body.to_vec() }))
+    }
+}
+
+/// The offsets from one point to another.
+fn span<M: Model, A: Value, B: Value>((first, last): (Point<M, A>, Point<M, B>)) -> Range<u16> {
+    first.offset..last.offset + last.length
 }
 
 fn is_unmapped(error: &anyhow::Error) -> bool {
     refusal(error) == Some(ExceptionCode::IllegalDataAddress)
 }
 
-fn kilo(value: Option<impl Into<i128>>, scale: Option<i16>) -> Result<Option<Number>> {
+pub fn kilo(value: Option<impl Into<i128>>, scale: Option<i16>) -> Result<Option<Number>> {
     scaled(value, scale, 3)
 }
 
 /// `value` times ten to the `scale`, in units of ten to the `unit`.
-fn scaled(value: Option<impl Into<i128>>, scale: Option<i16>, unit: i16) -> Result<Option<Number>> {
+pub fn scaled(value: Option<impl Into<i128>>, scale: Option<i16>, unit: i16) -> Result<Option<Number>> {
     let Some((value, scale)) = value.zip(scale) else { return Ok(None) };
     ensure!((-10..=10).contains(&scale), "{scale} is not a scale factor");
     let exponent = scale - unit + 6;

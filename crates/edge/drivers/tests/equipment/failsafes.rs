@@ -38,10 +38,8 @@ fn a_device_whose_measurement_fails_is_still_written() {
     }
 }
 
-/// It is asked only every 2 s, and its first answer may be doubted for 2 s more. It is not written until it has said what it is.
 #[test]
-#[should_panic(expected = "its fail-safe has waited")]
-fn known_issue_an_inverter_on_a_serial_line_gets_its_failsafe_as_soon_as_it_answers_after_a_silence() {
+fn an_inverter_on_a_serial_line_gets_its_failsafe_as_soon_as_it_answers_after_a_silence() {
     let device = Device::over_rtu();
     let mut gateway = Gateway::start(&device.sunspec("a", ""));
     gateway.await_more("a", 2);

@@ -1,6 +1,7 @@
 //! The drivers against other people's implementations of their protocols, judged from the equipment's side.
 
 mod babble;
+mod belief;
 mod config;
 mod failsafes;
 mod hidden;
@@ -10,5 +11,6 @@ mod map;
 mod readings;
 mod rig;
 mod scripted;
+mod slow;
 mod socket;
 mod sunspec;

@@ -64,7 +64,7 @@ fn an_answer_that_is_repeated_on_a_serial_line_is_never_taken_for_another_readin
     assert_readings_are_right(&misled_by_a_repeated_answer(&Device::over_rtu(), 30, None));
 }
 
-/// The device's thread can be held up just after a repeat. That is the known issue's case and not this one, so the trial is void.
+/// The device's thread can be held up just after a repeat. That is another test's case and not this one, so the trial is void.
 fn assert_no_repeat_misleads(set_up: impl Fn(&mut State), repeats: usize, late: Option<(u16, Duration)>) {
     // The driver listens for at least this long for an answer too many.
     let listening = late.map_or(Duration::from_millis(100), |(_, lateness)| lateness);
@@ -124,8 +124,7 @@ fn a_repeat_that_arrives_together_with_the_next_answer_misleads_no_meter() {
 }
 
 #[test]
-#[should_panic(expected = "it is taken for another reading")]
-fn known_issue_a_repeated_answer_and_then_a_slow_one_mislead_no_meter_that_ignores_wider_reads() {
+fn a_repeated_answer_and_then_a_slow_one_mislead_no_meter_that_ignores_wider_reads() {
     let device = Device::over_rtu();
     device.state().silent.extend([VOLTS + 1, POWER + 1]);
     let gateway = misled_by_a_repeated_answer(&device, 10, Some((POWER, Duration::from_secs(3))));
@@ -344,8 +343,7 @@ fn a_stray_byte_of_any_value_hides_no_answer_to_a_command() {
 
 /// It looks like the start of the answer.
 #[test]
-#[should_panic(expected = "its answer is lost")]
-fn known_issue_a_stray_byte_that_equals_the_units_number_hides_no_answer_to_a_command() {
+fn a_stray_byte_that_equals_the_units_number_hides_no_answer_to_a_command() {
     let device = Device::over_rtu();
     let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 2000"));
     gateway.await_more("a", 1);

@@ -7,7 +7,7 @@ use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use poletop_drivers::{Drivers, Event, Hold, Lease, Sample, Source, Status, Write, now};
+use poletop_drivers::{Drivers, Event, Hold, Lease, Sample, Source, Status, Trouble, Write, now};
 use poletop_number::Number;
 use poletop_plan::{DeviceName, Revision};
 use serde_json::{Value, json};
@@ -68,6 +68,7 @@ pub struct Gateway {
     pub drivers: Drivers,
     pub samples: Vec<Sample>,
     statuses: BTreeMap<String, Status>,
+    troubles: BTreeMap<String, Option<Trouble>>,
     pub last_sending: Option<poletop_plan::write::Sending>,
     pub deliveries: Vec<String>,
     pub let_go: Vec<DeviceName>,
@@ -99,6 +100,7 @@ impl Gateway {
             drivers,
             samples: Vec::new(),
             statuses: BTreeMap::new(),
+            troubles: BTreeMap::new(),
             let_go: Vec::new(),
             deliveries: Vec::new(),
             last_sending: None,
@@ -117,6 +119,7 @@ impl Gateway {
                     self.deliveries.push(format!("{output} {:?}", sending.delivery));
                     self.last_sending = Some(sending);
                 }
+                Event::Trouble(device, trouble) => _ = self.troubles.insert(device.id.to_string(), trouble),
                 Event::LetGo(device) => self.let_go.push(device),
                 Event::Status { device, output, status } => {
                     self.statuses.insert(format!("{} {output}", device.id), status);
@@ -146,6 +149,12 @@ impl Gateway {
             format!("{} {}{}", sample.device.id, sample.input, values.collect::<String>())
         };
         until(|| self.drain().samples.iter().any(|sample| describe(sample).starts_with(wanted)));
+    }
+
+    /// Waits until a device is said not to be read, for a reason that has these words.
+    #[track_caller]
+    pub fn await_trouble(&mut self, id: &str, words: &str) {
+        until(|| self.drain().troubles.get(id).into_iter().flatten().any(|trouble| trouble.why.contains(words)));
     }
 
     /// Waits until the status of an output, named like `i1 limit`, begins with `wanted`.

@@ -30,7 +30,9 @@ pub const PULSE: u16 = 14;
 const MODELS: [(u16, u16); 5] = [(101, 50), (121, 30), (122, 44), (123, 24), (0xffff, 0)];
 pub const MEASUREMENTS: u16 = 40_004;
 pub const WATTS: u16 = 40_004 + 12;
-const HERTZ: u16 = 40_004 + 14;
+pub const HERTZ: u16 = 40_004 + 14;
+pub const PHASES: u16 = 40_004 + 8;
+pub const OPERATING_STATE: u16 = 40_004 + 36;
 pub const MOST_WATTS: u16 = 40_056;
 pub const AVAILABLE_WATTS: u16 = 40_088 + 29;
 pub const PERCENT: u16 = 40_134 + 3;
@@ -62,6 +64,8 @@ pub struct State {
     /// A value that is refused, and one that is acknowledged and not taken.
     pub refused: Option<u16>,
     pub ignored: Option<u16>,
+    /// Writes are noted and acknowledged, and change no register.
+    pub ignores_writes: bool,
     /// Writes are carried out, and then get this exception, or with `Some(None)` no answer.
     pub after_write: Option<Option<u8>>,
     /// It holds each value rounded down to a multiple of this.
@@ -86,6 +90,10 @@ pub struct State {
     pub is_frozen: bool,
     /// Those changes do not end that, and the next read that begins here is then answered "busy".
     pub busy_after_changes: Option<u16>,
+    /// Where each request began.
+    pub begun: Vec<u16>,
+    /// On a serial line, how long each answer takes.
+    pub lag: Duration,
     /// Where each read of registers began.
     pub reads: Vec<u16>,
     /// Over TCP: how long the answers to a read and to a write take, and how many connections are open.
@@ -113,6 +121,7 @@ impl State {
         let (unit, function, [first, count]) = (request[0], request[1], words(&request[2..6]).try_into().unwrap());
         let exception = |code| Some(vec![unit, function | 0x80, code]);
         self.asked.push(unit);
+        self.begun.push(first);
         if unit != 1 || self.is_off || function == 3 && self.silent.range(first..first + count).count() > 0 {
             return None;
         }
@@ -155,7 +164,8 @@ impl State {
         }
         if Some(values[0]) != self.ignored {
             self.writes.extend((first..).zip(values.clone()));
-            self.registers.extend((first..).zip(values.into_iter().map(|it| it - it % self.step.unwrap_or(1))));
+            let held = values.into_iter().map(|it| it - it % self.step.unwrap_or(1));
+            self.registers.extend((first..).zip(held).filter(|_| !self.ignores_writes));
         }
         self.after_write.map_or(Some(request[..6].to_vec()), |code| exception(code?))
     }
@@ -311,7 +321,8 @@ fn serve_rtu(mut port: File, state: &Mutex<State>) -> io::Result<()> {
         // If an answer is to be repeated, nothing before it is late.
         let is_early = state.lock().unwrap().repeats_next && request[2..4] != VOLTS.to_be_bytes();
         let late = state.lock().unwrap().late.take_if(|(at, _)| !is_early && request[2..4] == at.to_be_bytes());
-        std::thread::sleep(late.map_or(Duration::ZERO, |(_, by)| by));
+        let lag = state.lock().unwrap().lag;
+        std::thread::sleep(late.map_or(lag, |(_, by)| by));
         let Some(answer) = state.lock().unwrap().answer(&request[..request.len() - 2]) else { continue };
         let shift = |crc: u16, _| crc >> 1 ^ (0xa001 * (crc & 1));
         let crc = answer.iter().fold(0xffff, |crc, &byte| (0..8).fold(crc ^ u16::from(byte), shift));

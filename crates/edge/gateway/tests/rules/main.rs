@@ -11,4 +11,5 @@ mod overload;
 mod questions;
 mod restarts;
 mod rig;
+mod sensors;
 mod states;

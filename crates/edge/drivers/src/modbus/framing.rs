@@ -1,0 +1,159 @@
+//! Picks the answer to a question out of whatever arrives on a serial line.
+//!
+//! An answer is a run of bytes that has the unit of the question, the length that its function calls for, and a right checksum.
+//! Stray bytes and other units' answers are passed over. So is an answer of another function, if the question is a write. A read
+//! must hear of that, since it shows that the reads before it may have been given each other's answers.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{self, Poll, Waker, ready};
+
+use crc::{CRC_16_MODBUS, Crc};
+use serial2_tokio::SerialPort;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+/// That of a refusal. Fewer bytes are noise.
+const SHORTEST_ANSWER: usize = 5;
+const LONGEST_ANSWER: usize = 256;
+const CHECKSUM: Crc<u16> = Crc::<u16>::new(&CRC_16_MODBUS);
+/// The functions up to this one read.
+const LAST_READ: u8 = 4;
+const REFUSED: u8 = 0x80;
+
+/// The Modbus client has one handle, and the line another.
+#[derive(Clone, Debug)]
+pub struct Port(Arc<Mutex<Inner>>);
+
+#[derive(Debug)]
+struct Inner {
+    port: SerialPort,
+    /// The unit and the function that have been asked, until the answer is whole.
+    awaited: Option<[u8; 2]>,
+    /// Since the last answer.
+    heard: Vec<u8>,
+    answer: VecDeque<u8>,
+}
+
+impl Port {
+    pub fn new(port: SerialPort) -> Port {
+        Port(Arc::new(Mutex::new(Inner { port, awaited: None, heard: Vec::new(), answer: VecDeque::new() })))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Inner> {
+        self.0.lock().expect("only the drivers' thread has it")
+    }
+
+    /// Ends once as much as an answer has come since the last, or the port has failed.
+    pub async fn hear_an_answer(&self) {
+        poll_fn(|task| {
+            let mut inner = self.lock();
+            while !inner.may_have_an_answer() && ready!(inner.poll_byte(task)).is_ok() {}
+            Poll::Ready(())
+        })
+        .await
+    }
+
+    /// Less than an answer is kept, since it may be the start of one.
+    pub fn drain(&self) -> bool {
+        let mut inner = self.lock();
+        while let Poll::Ready(Ok(())) = inner.poll_byte(&mut task::Context::from_waker(Waker::noop())) {}
+        let is_surprise = inner.may_have_an_answer();
+        if is_surprise {
+            inner.heard.clear();
+        }
+        is_surprise
+    }
+}
+
+impl Inner {
+    /// One at a time, so that whatever follows an answer is not taken with it. The client would throw that away unseen.
+    fn poll_byte(&mut self, task: &mut task::Context) -> Poll<io::Result<()>> {
+        if self.heard.len() >= 2 * LONGEST_ANSWER {
+            // Endless noise must not keep the other lines, or a timeout, from their turn.
+            self.heard.drain(..LONGEST_ANSWER);
+            task.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let mut byte = [0];
+        let mut one = ReadBuf::new(&mut byte);
+        ready!(Pin::new(&mut self.port).poll_read(task, &mut one))?;
+        self.heard.push(*one.filled().first().ok_or(io::ErrorKind::UnexpectedEof)?);
+        Poll::Ready(Ok(()))
+    }
+
+    /// A line that floats between answers may give any number of 0 and 0xff.
+    fn may_have_an_answer(&self) -> bool {
+        self.heard.iter().skip_while(|byte| matches!(byte, 0 | 0xff)).count() >= SHORTEST_ANSWER
+    }
+}
+
+/// The answer that ends with the last of these bytes.
+fn answer_at_the_end(heard: &[u8], [unit, function]: [u8; 2]) -> Option<&[u8]> {
+    let is_answer = |frame: &&[u8]| {
+        let [from, kind, bytes, ..] = **frame else { return false };
+        let length = match kind {
+            ..=LAST_READ => SHORTEST_ANSWER + usize::from(bytes),
+            REFUSED.. => SHORTEST_ANSWER,
+            _ => 8,
+        };
+        let is_wanted = from == unit && (function <= LAST_READ || kind & !REFUSED == function);
+        // The checksum of a frame together with its own is 0.
+        is_wanted && frame.len() == length && CHECKSUM.checksum(frame) == 0
+    };
+    (0..heard.len()).map(|start| &heard[start..]).find(is_answer)
+}
+
+impl AsyncRead for Port {
+    fn poll_read(self: Pin<&mut Self>, task: &mut task::Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let inner = &mut *self.lock();
+        while let Some(question) = inner.awaited {
+            ready!(inner.poll_byte(task))?;
+            if let Some(answer) = answer_at_the_end(&inner.heard, question) {
+                (inner.answer, inner.awaited) = (answer.to_vec().into(), None);
+                inner.heard.clear();
+            }
+        }
+        let length = inner.answer.len().min(buffer.remaining());
+        buffer.put_slice(&Vec::from_iter(inner.answer.drain(..length)));
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Port {
+    fn poll_write(self: Pin<&mut Self>, task: &mut task::Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let mut inner = self.lock();
+        inner.awaited = inner.awaited.or(bytes.first_chunk().copied());
+        Pin::new(&mut inner.port).poll_write(task, bytes)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, task: &mut task::Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.lock().port).poll_flush(task)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, task: &mut task::Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.lock().port).poll_shutdown(task)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn framed(body: &[u8]) -> Vec<u8> {
+        [body, &CHECKSUM.checksum(body).to_le_bytes()].concat()
+    }
+
+    #[test]
+    fn an_answer_is_found_after_any_stray_byte_and_after_another_units_answer() {
+        let answers = [&[1, 1, 1, 1][..], &[1, 3, 2, 1, 3], &[1, 0x83, 2], &[1, 6, 0, 14, 0, 1]].map(framed);
+        let noises = (0..=255).map(|byte| vec![byte]).chain([framed(&[2, 3, 2, 0, 0])]);
+        for (noise, answer) in noises.flat_map(|noise| answers.iter().map(move |answer| (noise.clone(), answer))) {
+            let (heard, question) = ([noise, answer.clone()].concat(), [1, answer[1] & !REFUSED]);
+            let first = (0..=heard.len()).find_map(|end| answer_at_the_end(&heard[..end], question));
+            assert_eq!(first, Some(&answer[..]), "{heard:?}");
+        }
+    }
+}
