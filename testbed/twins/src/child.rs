@@ -1,0 +1,105 @@
+//! The lower end of an edge: when a frame goes up, and to which hosts. Gateways and aggregators use it alike.
+
+use crate::frame::Frame;
+use crate::schedule::{LONG_AGO, Ms, Schedule, TICK, Tokens};
+use crate::world::Rules;
+
+pub struct Child {
+    rules: Rules,
+    schedule: Schedule,
+    pub answer: Frame,
+    /// The best host that has echoed its latest frames.
+    host: usize,
+    sent: Frame,
+    sent_at: Ms,
+    /// When the first frame that no host has echoed was sent, and when the next try is due.
+    unechoed: Option<(Ms, Ms)>,
+    /// When the lineage of its answer last changed.
+    changed_at: Ms,
+    news: Tokens,
+    repairs: Tokens,
+    /// The host that is next to get a frame when tokens are short.
+    turn: usize,
+}
+
+/// A frame's way up.
+pub struct Sending {
+    pub hosts: Vec<usize>,
+    pub is_urgent: bool,
+}
+
+impl Child {
+    pub fn new(rules: Rules, schedule: Schedule) -> Child {
+        Child {
+            rules,
+            schedule,
+            answer: Frame::NONE,
+            host: 0,
+            sent: Frame::NONE,
+            sent_at: LONG_AGO,
+            unechoed: None,
+            changed_at: LONG_AGO,
+            news: Tokens::for_news(),
+            repairs: Tokens::for_repairs(),
+            turn: 0,
+        }
+    }
+
+    pub fn hear_echo(&mut self, rank: usize, echo: Ms) {
+        if self.unechoed.is_some_and(|(since, _)| echo >= since) {
+            (self.host, self.unechoed) = (rank, None);
+        } else if echo + self.schedule.patience >= self.sent_at && echo > LONG_AGO {
+            self.host = self.host.min(rank);
+        }
+    }
+
+    pub fn take(&mut self, now: Ms, answer: Frame) {
+        if answer.lineage != self.answer.lineage {
+            self.changed_at = now;
+        }
+        self.answer = answer;
+    }
+
+    /// Rules 1 to 3. `next_in` is how long it will be before a fresher frame can be made, or `None` for an aggregator, whose
+    /// frames get fresher when its children's do.
+    pub fn offer(&mut self, now: Ms, frame: Frame, next_in: Option<Ms>) -> Option<Sending> {
+        let Schedule { trip, patience, renewal, alarm, reach, .. } = self.schedule;
+        let (ago, age, gain) = (now - self.sent_at, now - self.answer.oldest, frame.oldest - self.sent.oldest);
+        let is_due = match next_in {
+            Some(next_in) => {
+                let is_unsettled =
+                    self.rules.settles && self.sent.oldest < self.changed_at && frame.oldest >= self.changed_at;
+                let is_in_the_answer = self.answer.oldest + 2 * trip + TICK >= self.sent.oldest || renewal < 4 * TICK;
+                let is_last_chance = now + next_in - self.sent.oldest > renewal + TICK;
+                ago >= TICK && gain > 0 && (age >= renewal && is_in_the_answer || is_last_chance || is_unsettled)
+            }
+            None => gain >= TICK && ago >= TICK / 4,
+        };
+        let is_overdue = self.unechoed.is_some_and(|(_, next)| now >= next) || age >= alarm && ago >= TICK;
+        let is_news = frame.news > self.sent.news && self.news.spend(now, 1) == 1;
+        if !(is_news || is_overdue || is_due || frame.has_moved_from(&self.sent) && ago >= TICK) {
+            return None;
+        }
+
+        let (all, is_urgent) = (self.rules.hosts, is_news || is_overdue);
+        let reach = reach.max(self.rules.least_reach);
+        // It keeps to its host. Those before it are tried too, so that it goes back to the first when that returns.
+        let mut hosts = Vec::from_iter((self.host..self.host + reach).map(|rank| rank % all));
+        let mut others = Vec::from_iter((0..if is_urgent { all } else { self.host }).filter(|it| !hosts.contains(it)));
+        if !is_news && !others.is_empty() {
+            let (paid, first) = (self.repairs.spend(now, others.len()), self.turn % others.len());
+            others.rotate_left(first);
+            others.truncate(paid);
+            self.turn += paid;
+        }
+        hosts.extend(others);
+        let next = now + if is_urgent { trip.min(TICK) + 10 } else { patience };
+        self.unechoed = Some(match self.unechoed {
+            Some((since, earlier)) if !is_urgent => (since, earlier),
+            Some((since, _)) => (since, next),
+            None => (now, now + if is_urgent { trip + 10 } else { patience }),
+        });
+        (self.sent, self.sent_at) = (frame, now);
+        Some(Sending { hosts, is_urgent })
+    }
+}
