@@ -14,8 +14,10 @@ pub struct Child {
     sent_at: Ms,
     /// When the first frame that no host has echoed was sent, and when the next try is due.
     unechoed: Option<(Ms, Ms)>,
-    /// When the lineage of its answer last changed.
-    changed_at: Ms,
+    /// The `oldest` of the last answer that it has sent a frame to renew.
+    renewed: Ms,
+    /// It owes a frame whose readings are later than this, since the lineage of its answer has changed.
+    unsettled: Option<Ms>,
     news: Tokens,
     repairs: Tokens,
     /// The host that is next to get a frame when tokens are short.
@@ -38,7 +40,8 @@ impl Child {
             sent: Frame::NONE,
             sent_at: LONG_AGO,
             unechoed: None,
-            changed_at: LONG_AGO,
+            renewed: LONG_AGO,
+            unsettled: None,
             news: Tokens::for_news(),
             repairs: Tokens::for_repairs(),
             turn: 0,
@@ -54,8 +57,8 @@ impl Child {
     }
 
     pub fn take(&mut self, now: Ms, answer: Frame) {
-        if answer.lineage != self.answer.lineage {
-            self.changed_at = now;
+        if self.rules.settles && answer.lineage != self.answer.lineage {
+            self.unsettled.get_or_insert(now + self.schedule.depth);
         }
         self.answer = answer;
     }
@@ -63,26 +66,29 @@ impl Child {
     /// Rules 1 to 3. `next_in` is how long it will be before a fresher frame can be made, or `None` for an aggregator, whose
     /// frames get fresher when its children's do.
     pub fn offer(&mut self, now: Ms, frame: Frame, next_in: Option<Ms>) -> Option<Sending> {
-        let Schedule { trip, patience, renewal, alarm, reach, .. } = self.schedule;
+        let Schedule { trip, patience, renewal, alarm, .. } = self.schedule;
         let (ago, age, gain) = (now - self.sent_at, now - self.answer.oldest, frame.oldest - self.sent.oldest);
+        let is_settling = self.unsettled.is_some_and(|since| frame.oldest >= since);
         let is_due = match next_in {
             Some(next_in) => {
-                let is_unsettled =
-                    self.rules.settles && self.sent.oldest < self.changed_at && frame.oldest >= self.changed_at;
-                let is_in_the_answer = self.answer.oldest + 2 * trip + TICK >= self.sent.oldest || renewal < 4 * TICK;
+                let is_in_the_wave = age >= renewal && self.answer.oldest > self.renewed;
                 let is_last_chance = now + next_in - self.sent.oldest > renewal + TICK;
-                ago >= TICK && gain > 0 && (age >= renewal && is_in_the_answer || is_last_chance || is_unsettled)
+                ago >= TICK && gain > 0 && (is_in_the_wave || is_last_chance || is_settling)
             }
-            None => gain >= TICK && ago >= TICK / 4,
+            None => gain >= self.schedule.gain(now - self.sent.oldest + 2 * trip) && ago >= TICK / 4,
         };
+        let has_moved = frame.has_moved_from(&self.sent) && ago >= TICK || frame.missing < self.sent.missing && ago >= TICK / 4;
         let is_overdue = self.unechoed.is_some_and(|(_, next)| now >= next) || age >= alarm && ago >= TICK;
         let is_news = frame.news > self.sent.news && self.news.spend(now, 1) == 1;
-        if !(is_news || is_overdue || is_due || frame.has_moved_from(&self.sent) && ago >= TICK) {
+        // One frame a tick is free.
+        if !(is_news || is_due || has_moved || is_overdue && (ago >= TICK || self.repairs.spend(now, 1) == 1)) {
             return None;
         }
 
         let (all, is_urgent) = (self.rules.hosts, is_news || is_overdue);
-        let reach = reach.max(self.rules.least_reach);
+        // A frame that has too little time left to be tried again goes to more hosts at once.
+        let short_by = if next_in.is_some() { now - self.sent.oldest - renewal - TICK } else { TICK - renewal / 2 };
+        let reach = (1 + usize::from(short_by > 0) + usize::from(short_by > TICK)).max(self.rules.least_reach).min(all);
         // It keeps to its host. Those before it are tried too, so that it goes back to the first when that returns.
         let mut hosts = Vec::from_iter((self.host..self.host + reach).map(|rank| rank % all));
         let mut others = Vec::from_iter((0..if is_urgent { all } else { self.host }).filter(|it| !hosts.contains(it)));
@@ -93,6 +99,10 @@ impl Child {
             self.turn += paid;
         }
         hosts.extend(others);
+        if age >= renewal {
+            self.renewed = self.answer.oldest;
+        }
+        self.unsettled = self.unsettled.filter(|_| !is_settling);
         let next = now + if is_urgent { trip.min(TICK) + 10 } else { patience };
         self.unechoed = Some(match self.unechoed {
             Some((since, earlier)) if !is_urgent => (since, earlier),

@@ -37,10 +37,12 @@ impl Gateway {
 
     /// Gives how many outputs went back to a value on an older reading.
     pub fn follow(&mut self, now: Ms, held: &Frame, answer: &Frame) -> u64 {
+        let mut returns = 0;
         for switch in changed(held, answer) {
-            self.changed_by[switch] = Some((*answer, now));
+            let left = self.changed_by[switch].replace((*answer, now));
+            returns += u64::from(left.is_some_and(|(left, _)| answer.throws[switch] < left.throws[switch]));
         }
-        changed(held, answer).filter(|&switch| answer.throws[switch] < held.throws[switch]).count() as u64
+        returns
     }
 }
 

@@ -18,6 +18,8 @@ pub struct Host {
     choices: VecDeque<u64>,
     unmirrored: BTreeSet<usize>,
     unmirrored_since: Ms,
+    /// The `oldest` of its table when it last mirrored.
+    mirrored: Ms,
     heard: Ms,
     news_told: u32,
     news: Tokens,
@@ -28,6 +30,7 @@ pub struct Host {
 struct Caller {
     /// Until then it is sent each answer that has moved.
     listens_until: Ms,
+    heard: Ms,
     echo: Ms,
     /// When it must have an echo.
     owed: Option<Ms>,
@@ -38,7 +41,7 @@ struct Caller {
 impl Host {
     pub fn new(now: Ms, rank: usize, part: &Part, parts: &[Part], lineage: u64) -> Host {
         let caller =
-            Caller { listens_until: LONG_AGO, echo: LONG_AGO, owed: None, sent: Frame::NONE, sent_at: LONG_AGO };
+            Caller { listens_until: LONG_AGO, heard: LONG_AGO, echo: LONG_AGO, owed: None, sent: Frame::NONE, sent_at: LONG_AGO };
         Host {
             rank,
             schedule: part.schedule,
@@ -49,6 +52,7 @@ impl Host {
             choices: VecDeque::new(),
             unmirrored: BTreeSet::new(),
             unmirrored_since: now,
+ mirrored: LONG_AGO,
             heard: LONG_AGO,
             news_told: 0,
             news: Tokens::for_news(),
@@ -77,11 +81,11 @@ impl Host {
 
     pub fn hear_from(&mut self, now: Ms, (place, rank): (usize, usize), sent: Ms, is_urgent: bool) {
         let caller = &mut self.callers[place][rank];
-        let (echo_in, listens_for) =
-            if is_urgent { (0, self.schedule.linger + TICK) } else { (self.schedule.linger, LEASE) };
-        caller.owed = Some(caller.owed.unwrap_or(Ms::MAX).min(now + echo_in));
-        (caller.echo, caller.listens_until) = (caller.echo.max(sent), caller.listens_until.max(now + listens_for));
-        self.heard = now;
+        caller.owed = Some(caller.owed.unwrap_or(Ms::MAX).min(if is_urgent { now } else { now + self.schedule.linger }));
+        if !is_urgent {
+            caller.listens_until = now + LEASE;
+        }
+        (caller.echo, caller.heard, self.heard) = (caller.echo.max(sent), now, now);
     }
 
     /// Only a host that children send to sends up.
@@ -129,15 +133,13 @@ impl Host {
         for ((place, callers), child) in self.callers.iter_mut().enumerate().zip(children) {
             for (rank, caller) in callers.iter_mut().enumerate() {
                 let (ago, gain) = (now - caller.sent_at, answer.oldest - caller.sent.oldest);
-                let has_moved = answer.has_moved_from(&caller.sent) && ago >= TICK;
-                // It is waiting for a renewal if it has asked, or if its answer is old enough that it has.
-                let is_waiting = caller.owed.is_some() || now - caller.sent.oldest + child.trip >= child.renewal;
-                let is_renewal = is_waiting && gain >= TICK && ago >= TICK / 4 && {
-                    let age = now - answer.oldest + child.trip;
-                    age + TICK < child.renewal || ago >= TICK || now - caller.sent.oldest + child.trip >= child.alarm
-                };
-                let is_owed = caller.owed.is_some_and(|due| now >= due);
-                if is_news || is_owed || now < caller.listens_until && (has_moved || is_renewal) {
+                let age = now - caller.sent.oldest + child.trip;
+                let (is_listening, has_asked) = (now < caller.listens_until, now - caller.heard < self.schedule.linger + TICK);
+                let has_moved = is_listening && answer.has_moved_from(&caller.sent) && ago >= TICK;
+                let is_waiting = caller.owed.is_some() || age >= child.renewal && (is_listening || has_asked);
+                let is_fresher = is_waiting && gain >= child.gain(age) && ago >= TICK / 4;
+                let is_fuller = has_asked && answer.missing < caller.sent.missing && (answer.missing == 0 || ago >= TICK / 4);
+                if is_news || has_moved || is_fresher || is_fuller || caller.owed.is_some_and(|due| now >= due) {
                     messages.push((
                         place,
                         rank,
@@ -151,8 +153,12 @@ impl Host {
     }
 
     /// Rule 5: with each choice, and otherwise in batches.
-    pub fn mirror(&mut self, now: Ms, choice: Option<u64>) -> Option<Message> {
-        let is_due = choice.is_some() || !self.unmirrored.is_empty() && now - self.unmirrored_since >= TICK / 2;
+    pub fn mirror(&mut self, now: Ms, choice: Option<u64>, oldest: Ms) -> Option<Message> {
+        let has_gained = oldest - self.mirrored >= 2 * TICK;
+        let is_due = choice.is_some() || !self.unmirrored.is_empty() && (has_gained || now - self.unmirrored_since >= TICK / 2);
+        if is_due {
+            self.mirrored = oldest;
+        }
         let frames = is_due.then(|| std::mem::take(&mut self.unmirrored))?;
         Some(Message::Mirror { frames: frames.into_iter().map(|place| (place, self.table[place])).collect(), choice })
     }

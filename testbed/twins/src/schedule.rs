@@ -4,6 +4,8 @@ pub type Ms = i64;
 pub const LONG_AGO: Ms = -1_000_000;
 pub const LEASE: Ms = 2_000;
 pub const TICK: Ms = 200;
+/// The language counts no reading as missing in its first second.
+const LEAST_LIMIT: Ms = 1_100;
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Link {
@@ -45,30 +47,36 @@ pub struct Schedule {
     pub renewal: Ms,
     /// As a child: the age of its answer at which it asks every host.
     pub alarm: Ms,
-    /// As a child: how many hosts get each frame, at least.
-    pub reach: usize,
+    /// The sum of the hops from the root to its farthest gateway.
+    pub depth: Ms,
 }
 
 impl Schedule {
     /// `descent` is the sum of the hops to the farthest gateway, and `last` is that gateway's link.
     pub fn of_root(descent: Ms, last: Link) -> Schedule {
-        Schedule { limit: LEASE - descent - last.trip().clamp(TICK / 2, TICK), linger: TICK, ..Schedule::default() }
+        let limit = (LEASE - descent - last.trip().clamp(TICK / 2, TICK)).max(LEAST_LIMIT + descent - last.hop());
+        Schedule { limit, linger: TICK, depth: descent, ..Schedule::default() }
     }
 
     /// For a child of this part. `descent` is from the child, and is 0 for a gateway.
     pub fn of_child(&self, link: Link, descent: Ms) -> Schedule {
         let (trip, patience) = (link.trip(), self.linger + link.trip() + 10);
-        // There is time for one frame to be lost, and for two tries at every host.
-        let renewal = self.limit - link.hop() - patience - trip.min(TICK);
+        let alarm = LEASE - descent - trip - TICK;
         Schedule {
-            limit: self.limit - link.hop() - trip.min(TICK),
+            limit: (self.limit - link.hop() - trip.min(TICK)).max(LEAST_LIMIT),
             linger: self.linger + trip,
             trip,
             patience,
-            renewal,
-            alarm: LEASE - descent - trip - TICK,
-            reach: if renewal < 2 * link.hop() + 2 * TICK { 2 } else { 1 },
+            // A frame can be lost and sent again before anyone is alarmed, and once more before it is given up.
+            renewal: (alarm - self.depth).min(self.limit - link.hop()) - patience - trip.min(TICK) - TICK / 2,
+            alarm,
+            depth: self.depth,
         }
+    }
+
+    /// How much fresher a frame must be to be worth a packet, when the receiver's is this old.
+    pub fn gain(&self, age: Ms) -> Ms {
+        ((self.alarm - age) / 2).clamp(TICK / 4, 3 * TICK / 2)
     }
 }
 
@@ -86,7 +94,7 @@ impl Tokens {
     }
 
     pub fn for_repairs() -> Tokens {
-        Tokens { most: 18, pace: TICK, spent_until: LONG_AGO }
+        Tokens { most: 9, pace: TICK, spent_until: LONG_AGO }
     }
 
     /// Gives how many there were, of those wanted.

@@ -297,7 +297,7 @@ impl World {
                         messages.push((parts[part.children[place]].nodes.start + rank, message));
                     }
                 }
-                if let Some(mirror) = host.mirror(now, choice).filter(|_| self.rules.mirrors) {
+                if let Some(mirror) = host.mirror(now, choice, sum.map_or(LONG_AGO, |it| it.oldest)).filter(|_| self.rules.mirrors) {
                     messages.extend(part.nodes.clone().filter(|&twin| twin != node).map(|twin| (twin, mirror.clone())));
                 }
             }
