@@ -1,6 +1,6 @@
 //! The lower end of an edge: when a frame goes up, and to which hosts. Gateways and aggregators use it alike.
 
-use crate::frame::Frame;
+use crate::frame::{Frame, Kind};
 use crate::schedule::{LONG_AGO, Ms, Schedule, TICK, Tokens};
 use crate::world::Rules;
 
@@ -16,6 +16,10 @@ pub struct Child {
     unechoed: Option<(Ms, Ms)>,
     /// The `oldest` of the last answer that it has sent a frame to renew.
     renewed: Ms,
+    /// When its answer last got fresher.
+    answered: Ms,
+    /// The ranks of the hosts that have called it.
+    pub called_by: Vec<usize>,
     /// It owes a frame whose readings are later than this, since the lineage of its answer has changed.
     unsettled: Option<Ms>,
     news: Tokens,
@@ -27,7 +31,7 @@ pub struct Child {
 /// A frame's way up.
 pub struct Sending {
     pub hosts: Vec<usize>,
-    pub is_urgent: bool,
+    pub kind: Kind,
 }
 
 impl Child {
@@ -41,6 +45,8 @@ impl Child {
             sent_at: LONG_AGO,
             unechoed: None,
             renewed: LONG_AGO,
+            answered: LONG_AGO,
+            called_by: Vec::new(),
             unsettled: None,
             news: Tokens::for_news(),
             repairs: Tokens::for_repairs(),
@@ -60,13 +66,16 @@ impl Child {
         if self.rules.settles && answer.lineage != self.answer.lineage {
             self.unsettled.get_or_insert(now + self.schedule.depth);
         }
+        if answer.oldest > self.answer.oldest {
+            self.answered = now;
+        }
         self.answer = answer;
     }
 
     /// Rules 1 to 3. `next_in` is how long it will be before a fresher frame can be made, or `None` for an aggregator, whose
     /// frames get fresher when its children's do.
     pub fn offer(&mut self, now: Ms, frame: Frame, next_in: Option<Ms>) -> Option<Sending> {
-        let Schedule { trip, patience, renewal, alarm, .. } = self.schedule;
+        let Schedule { trip, patience, renewal, alarm, deadline, .. } = self.schedule;
         let (ago, age, gain) = (now - self.sent_at, now - self.answer.oldest, frame.oldest - self.sent.oldest);
         let is_settling = self.unsettled.is_some_and(|since| frame.oldest >= since);
         let is_due = match next_in {
@@ -77,18 +86,22 @@ impl Child {
             }
             None => gain >= self.schedule.gain(now - self.sent.oldest + 2 * trip) && ago >= TICK / 4,
         };
-        let has_moved = frame.has_moved_from(&self.sent) && ago >= TICK || frame.missing < self.sent.missing && ago >= TICK / 4;
-        let is_overdue = self.unechoed.is_some_and(|(_, next)| now >= next) || age >= alarm && ago >= TICK;
+        let has_moved =
+            frame.has_moved_from(&self.sent) && ago >= TICK || frame.missing < self.sent.missing && ago >= TICK / 4;
+        let is_overdue = self.unechoed.is_some_and(|(_, next)| now >= next)
+            || age >= alarm && ago >= TICK && now - self.answered >= TICK;
         let is_news = frame.news > self.sent.news && self.news.spend(now, 1) == 1;
+        let callers = std::mem::take(&mut self.called_by);
         // One frame a tick is free.
         if !(is_news || is_due || has_moved || is_overdue && (ago >= TICK || self.repairs.spend(now, 1) == 1)) {
-            return None;
+            return (!callers.is_empty()).then_some(Sending { hosts: callers, kind: Kind::Reply });
         }
 
         let (all, is_urgent) = (self.rules.hosts, is_news || is_overdue);
         // A frame that has too little time left to be tried again goes to more hosts at once.
-        let short_by = if next_in.is_some() { now - self.sent.oldest - renewal - TICK } else { TICK - renewal / 2 };
-        let reach = (1 + usize::from(short_by > 0) + usize::from(short_by > TICK)).max(self.rules.least_reach).min(all);
+        let left = deadline - (now - self.sent.oldest);
+        let is_tight = next_in.is_some() && left < patience || renewal < 3 * TICK;
+        let reach = (1 + usize::from(is_tight) + usize::from(renewal < 2 * TICK)).max(self.rules.least_reach).min(all);
         // It keeps to its host. Those before it are tried too, so that it goes back to the first when that returns.
         let mut hosts = Vec::from_iter((self.host..self.host + reach).map(|rank| rank % all));
         let mut others = Vec::from_iter((0..if is_urgent { all } else { self.host }).filter(|it| !hosts.contains(it)));
@@ -110,6 +123,7 @@ impl Child {
             None => (now, now + if is_urgent { trip + 10 } else { patience }),
         });
         (self.sent, self.sent_at) = (frame, now);
-        Some(Sending { hosts, is_urgent })
+        hosts.extend(Vec::from_iter(callers.into_iter().filter(|it| !hosts.contains(it))));
+        Some(Sending { hosts, kind: if is_urgent { Kind::Urgent } else { Kind::Plain } })
     }
 }

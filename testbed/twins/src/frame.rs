@@ -48,18 +48,30 @@ impl Frame {
     }
 }
 
+/// What a frame asks of the host that gets it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    /// An echo within `linger`, and each answer that moves.
+    Plain,
+    /// An echo at once.
+    Urgent,
+    /// Nothing. Two hosts would otherwise keep each other busy with calls.
+    Reply,
+}
+
 #[derive(Clone)]
 pub enum Message {
     Up {
         frame: Frame,
         sent: Ms,
-        is_urgent: bool,
+        kind: Kind,
     },
     /// `choice` is the number of the receiver's frame that the answer used, and `echo` the `sent` of its last message.
     Down {
         answer: Frame,
         choice: u64,
         echo: Ms,
+        is_call: bool,
     },
     /// The frames that a host has heard, each with its child's place, and the number of one that it has sent up.
     Mirror {

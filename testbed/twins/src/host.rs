@@ -31,6 +31,8 @@ struct Caller {
     /// Until then it is sent each answer that has moved.
     listens_until: Ms,
     heard: Ms,
+    called: Ms,
+    calls: Tokens,
     echo: Ms,
     /// When it must have an echo.
     owed: Option<Ms>,
@@ -40,8 +42,16 @@ struct Caller {
 
 impl Host {
     pub fn new(now: Ms, rank: usize, part: &Part, parts: &[Part], lineage: u64) -> Host {
-        let caller =
-            Caller { listens_until: LONG_AGO, heard: LONG_AGO, echo: LONG_AGO, owed: None, sent: Frame::NONE, sent_at: LONG_AGO };
+        let caller = Caller {
+            listens_until: LONG_AGO,
+            heard: LONG_AGO,
+            called: LONG_AGO,
+            calls: Tokens::for_calls(),
+            echo: LONG_AGO,
+            owed: None,
+            sent: Frame::NONE,
+            sent_at: LONG_AGO,
+        };
         Host {
             rank,
             schedule: part.schedule,
@@ -52,7 +62,7 @@ impl Host {
             choices: VecDeque::new(),
             unmirrored: BTreeSet::new(),
             unmirrored_since: now,
- mirrored: LONG_AGO,
+            mirrored: LONG_AGO,
             heard: LONG_AGO,
             news_told: 0,
             news: Tokens::for_news(),
@@ -81,7 +91,8 @@ impl Host {
 
     pub fn hear_from(&mut self, now: Ms, (place, rank): (usize, usize), sent: Ms, is_urgent: bool) {
         let caller = &mut self.callers[place][rank];
-        caller.owed = Some(caller.owed.unwrap_or(Ms::MAX).min(if is_urgent { now } else { now + self.schedule.linger }));
+        caller.owed =
+            Some(caller.owed.unwrap_or(Ms::MAX).min(if is_urgent { now } else { now + self.schedule.linger }));
         if !is_urgent {
             caller.listens_until = now + LEASE;
         }
@@ -126,24 +137,44 @@ impl Host {
         &mut self,
         now: Ms,
         answer: Frame,
+        may_call: bool,
         children: impl Iterator<Item = Schedule>,
     ) -> Vec<(usize, usize, Message)> {
         let is_news = answer.news > std::mem::replace(&mut self.news_told, answer.news) && self.news.spend(now, 1) == 1;
         let mut messages = Vec::new();
         for ((place, callers), child) in self.callers.iter_mut().enumerate().zip(children) {
+            let waited = now - self.table[place].oldest;
             for (rank, caller) in callers.iter_mut().enumerate() {
+                let is_late = waited > child.renewal + child.trip / 2 && waited <= self.schedule.limit;
+                let is_ours = now - caller.heard < LEASE && now - self.heard < self.schedule.linger;
+                let is_call = may_call
+                    && is_late
+                    && is_ours
+                    && now - caller.called >= child.trip.min(TICK)
+                    && caller.calls.spend(now, 1) == 1;
+                if is_call {
+                    caller.called = now;
+                }
                 let (ago, gain) = (now - caller.sent_at, answer.oldest - caller.sent.oldest);
                 let age = now - caller.sent.oldest + child.trip;
-                let (is_listening, has_asked) = (now < caller.listens_until, now - caller.heard < self.schedule.linger + TICK);
+                let (is_listening, has_asked) =
+                    (now < caller.listens_until, now - caller.heard < self.schedule.linger + TICK);
                 let has_moved = is_listening && answer.has_moved_from(&caller.sent) && ago >= TICK;
                 let is_waiting = caller.owed.is_some() || age >= child.renewal && (is_listening || has_asked);
                 let is_fresher = is_waiting && gain >= child.gain(age) && ago >= TICK / 4;
-                let is_fuller = has_asked && answer.missing < caller.sent.missing && (answer.missing == 0 || ago >= TICK / 4);
-                if is_news || has_moved || is_fresher || is_fuller || caller.owed.is_some_and(|due| now >= due) {
+                let is_fuller =
+                    has_asked && answer.missing < caller.sent.missing && (answer.missing == 0 || ago >= TICK / 4);
+                if is_news
+                    || is_call
+                    || has_moved
+                    || is_fresher
+                    || is_fuller
+                    || caller.owed.is_some_and(|due| now >= due)
+                {
                     messages.push((
                         place,
                         rank,
-                        Message::Down { answer, choice: self.table[place].number, echo: caller.echo },
+                        Message::Down { answer, choice: self.table[place].number, echo: caller.echo, is_call },
                     ));
                     (caller.owed, caller.sent, caller.sent_at) = (None, answer, now);
                 }
@@ -155,7 +186,8 @@ impl Host {
     /// Rule 5: with each choice, and otherwise in batches.
     pub fn mirror(&mut self, now: Ms, choice: Option<u64>, oldest: Ms) -> Option<Message> {
         let has_gained = oldest - self.mirrored >= 2 * TICK;
-        let is_due = choice.is_some() || !self.unmirrored.is_empty() && (has_gained || now - self.unmirrored_since >= TICK / 2);
+        let is_due =
+            choice.is_some() || !self.unmirrored.is_empty() && (has_gained || now - self.unmirrored_since >= TICK / 2);
         if is_due {
             self.mirrored = oldest;
         }

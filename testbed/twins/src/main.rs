@@ -25,6 +25,8 @@ struct Options {
     #[arg(long)]
     no_mirrors: bool,
     #[arg(long)]
+    no_calls: bool,
+    #[arg(long)]
     no_guard: bool,
     #[arg(long)]
     no_settling: bool,
@@ -36,6 +38,7 @@ impl Options {
             hosts: self.hosts.into(),
             least_reach: 1 + usize::from(self.hot),
             mirrors: !self.no_mirrors,
+            calls: !self.no_calls,
             guards: !self.no_guard,
             settles: !self.no_settling,
         }
@@ -89,7 +92,7 @@ fn spread(reactions: &Reactions) -> String {
 }
 
 fn harm(tally: Tally) -> String {
-    format!("{:.3}%", 100.0 * (tally.lapsed + tally.lacking) as f64 / tally.counted as f64)
+    [tally.lapsed, tally.lacking].map(|it| format!("{:.3}", 100.0 * it as f64 / tally.counted as f64)).join("+")
 }
 
 fn main() {

@@ -47,6 +47,8 @@ pub struct Schedule {
     pub renewal: Ms,
     /// As a child: the age of its answer at which it asks every host.
     pub alarm: Ms,
+    /// As a child: the age by which a frame must have been replaced, lest its hosts give it up.
+    pub deadline: Ms,
     /// The sum of the hops from the root to its farthest gateway.
     pub depth: Ms,
 }
@@ -55,20 +57,21 @@ impl Schedule {
     /// `descent` is the sum of the hops to the farthest gateway, and `last` is that gateway's link.
     pub fn of_root(descent: Ms, last: Link) -> Schedule {
         let limit = (LEASE - descent - last.trip().clamp(TICK / 2, TICK)).max(LEAST_LIMIT + descent - last.hop());
-        Schedule { limit, linger: TICK, depth: descent, ..Schedule::default() }
+        Schedule { limit, linger: (2 * last.trip()).clamp(TICK, 3 * TICK / 2), depth: descent, ..Schedule::default() }
     }
 
     /// For a child of this part. `descent` is from the child, and is 0 for a gateway.
     pub fn of_child(&self, link: Link, descent: Ms) -> Schedule {
         let (trip, patience) = (link.trip(), self.linger + link.trip() + 10);
-        let alarm = LEASE - descent - trip - TICK;
+        let (alarm, deadline) = (LEASE - descent - trip - TICK, self.limit - link.hop());
         Schedule {
-            limit: (self.limit - link.hop() - trip.min(TICK)).max(LEAST_LIMIT),
+            limit: (deadline - trip.min(TICK)).max(LEAST_LIMIT),
             linger: self.linger + trip,
             trip,
             patience,
-            // A frame can be lost and sent again before anyone is alarmed, and once more before it is given up.
-            renewal: (alarm - self.depth).min(self.limit - link.hop()) - patience - trip.min(TICK) - TICK / 2,
+            // If its host has died, there is time to try them all twice.
+            renewal: alarm.min(deadline - trip.min(TICK)) - patience - TICK / 4,
+            deadline,
             alarm,
             depth: self.depth,
         }
@@ -95,6 +98,10 @@ impl Tokens {
 
     pub fn for_repairs() -> Tokens {
         Tokens { most: 9, pace: TICK, spent_until: LONG_AGO }
+    }
+
+    pub fn for_calls() -> Tokens {
+        Tokens { most: 4, pace: 2 * TICK, spent_until: LONG_AGO }
     }
 
     /// Gives how many there were, of those wanted.

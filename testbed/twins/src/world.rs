@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::child::Child;
-use crate::frame::{Frame, Message};
+use crate::frame::{Frame, Kind, Message};
 use crate::gateway::Gateway;
 use crate::host::Host;
 use crate::network::{Network, Packet, Port};
@@ -19,6 +19,7 @@ pub struct Rules {
     /// How many hosts get every frame.
     pub least_reach: usize,
     pub mirrors: bool,
+    pub calls: bool,
     /// Whether rule 8 keeps an output from going back.
     pub guards: bool,
     /// Whether a gateway renews when its answer's lineage changes.
@@ -26,7 +27,7 @@ pub struct Rules {
 }
 
 impl Rules {
-    pub const LEAN: Rules = Rules { hosts: 4, least_reach: 1, mirrors: true, guards: true, settles: true };
+    pub const LEAN: Rules = Rules { hosts: 4, least_reach: 1, mirrors: true, calls: true, guards: true, settles: true };
 }
 
 #[derive(Clone, Copy)]
@@ -231,11 +232,13 @@ impl World {
         let (place, rank) = (sender.place, from - sender.nodes.start);
         let Node { role, child, .. } = &mut self.nodes[to];
         match (message, role) {
-            (Message::Up { frame, sent, is_urgent }, Role::Host(host)) => {
+            (Message::Up { frame, sent, kind }, Role::Host(host)) => {
                 if host.merge(place, aged(frame), late, fresh) {
                     host.note_for_twins(now, place);
                 }
-                host.hear_from(now, (place, rank), sent, is_urgent);
+                if kind != Kind::Reply {
+                    host.hear_from(now, (place, rank), sent, kind == Kind::Urgent);
+                }
             }
             (Message::Mirror { frames, choice }, Role::Host(host)) => {
                 for (place, frame) in frames {
@@ -245,9 +248,10 @@ impl World {
                     host.remember(choice);
                 }
             }
-            (Message::Down { answer, choice, echo }, role) => {
+            (Message::Down { answer, choice, echo, is_call }, role) => {
                 let answer = aged(answer);
                 child.hear_echo(rank, echo);
+                child.called_by.extend(is_call.then_some(rank));
                 if !child.answer.yields_to(&answer, late) {
                     return;
                 }
@@ -275,7 +279,7 @@ impl World {
         let mut offer = |child: &mut Child, frame: Frame, next_in| {
             let hosts = &parts[part.parent?].nodes;
             let sending = child.offer(now, frame, next_in)?;
-            let message = Message::Up { frame, sent: now, is_urgent: sending.is_urgent };
+            let message = Message::Up { frame, sent: now, kind: sending.kind };
             messages.extend(sending.hosts.iter().map(|rank| (hosts.start + rank, message.clone())));
             Some(frame.number)
         };
@@ -293,11 +297,15 @@ impl World {
                 // A host with nothing to give is silent, so its children turn to its twins.
                 let answer = if part.parent.is_some() { Some(child.answer) } else { sum };
                 if let Some(answer) = answer.filter(|answer| now - answer.oldest < LEASE) {
-                    for (place, rank, message) in host.answer(now, answer, children().map(|it| it.schedule)) {
+                    for (place, rank, message) in
+                        host.answer(now, answer, self.rules.calls, children().map(|it| it.schedule))
+                    {
                         messages.push((parts[part.children[place]].nodes.start + rank, message));
                     }
                 }
-                if let Some(mirror) = host.mirror(now, choice, sum.map_or(LONG_AGO, |it| it.oldest)).filter(|_| self.rules.mirrors) {
+                if let Some(mirror) =
+                    host.mirror(now, choice, sum.map_or(LONG_AGO, |it| it.oldest)).filter(|_| self.rules.mirrors)
+                {
                     messages.extend(part.nodes.clone().filter(|&twin| twin != node).map(|twin| (twin, mirror.clone())));
                 }
             }
