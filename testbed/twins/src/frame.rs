@@ -64,6 +64,7 @@ pub enum Message {
     Up {
         frame: Frame,
         sent: Ms,
+        next_in: Ms,
         kind: Kind,
     },
     /// `choice` is the number of the receiver's frame that the answer used, and `echo` the `sent` of its last message.

@@ -2,63 +2,47 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use crate::caller::Caller;
 use crate::frame::{Frame, Message};
 use crate::schedule::{LEASE, LONG_AGO, Ms, Schedule, TICK, Tokens};
-use crate::world::Part;
+use crate::world::{Part, Rules};
+
+/// More than a part sends up, from all its hosts, in a lease.
+const CHOICES_KEPT: usize = 128;
 
 pub struct Host {
+    rules: Rules,
     rank: usize,
     schedule: Schedule,
     started: Ms,
     lineage: u64,
     table: Vec<Frame>,
     /// By child, and then by the rank of that child's host.
-    callers: Vec<Vec<Caller>>,
+    pub callers: Vec<Vec<Caller>>,
     /// The frames that it or a twin has sent up lately. It can use an answer only to one of those.
     choices: VecDeque<u64>,
     unmirrored: BTreeSet<usize>,
     unmirrored_since: Ms,
     /// The `oldest` of its table when it last mirrored.
     mirrored: Ms,
-    heard: Ms,
+    /// When a child last sent to it unasked.
+    pub heard: Ms,
     news_told: u32,
     news: Tokens,
 }
 
-/// What a host knows of one node below it.
-#[derive(Clone)]
-struct Caller {
-    /// Until then it is sent each answer that has moved.
-    listens_until: Ms,
-    heard: Ms,
-    called: Ms,
-    calls: Tokens,
-    echo: Ms,
-    /// When it must have an echo.
-    owed: Option<Ms>,
-    sent: Frame,
-    sent_at: Ms,
-}
-
 impl Host {
-    pub fn new(now: Ms, rank: usize, part: &Part, parts: &[Part], lineage: u64) -> Host {
-        let caller = Caller {
-            listens_until: LONG_AGO,
-            heard: LONG_AGO,
-            called: LONG_AGO,
-            calls: Tokens::for_calls(),
-            echo: LONG_AGO,
-            owed: None,
-            sent: Frame::NONE,
-            sent_at: LONG_AGO,
-        };
+    pub fn new(rules: Rules, now: Ms, rank: usize, part: &Part, parts: &[Part], lineage: u64) -> Host {
+        let callers =
+            |&child: &usize| vec![Caller::new(parts[child].schedule, part.schedule.linger); parts[child].nodes.len()];
         Host {
+            rules,
             rank,
             schedule: part.schedule,
             started: now,
             lineage,
             table: vec![Frame::NONE; part.children.len()],
-            callers: part.children.iter().map(|&child| vec![caller.clone(); parts[child].nodes.len()]).collect(),
+            callers: part.children.iter().map(callers).collect(),
             choices: VecDeque::new(),
             unmirrored: BTreeSet::new(),
             unmirrored_since: now,
@@ -89,16 +73,6 @@ impl Host {
         self.unmirrored.insert(place);
     }
 
-    pub fn hear_from(&mut self, now: Ms, (place, rank): (usize, usize), sent: Ms, is_urgent: bool) {
-        let caller = &mut self.callers[place][rank];
-        caller.owed =
-            Some(caller.owed.unwrap_or(Ms::MAX).min(if is_urgent { now } else { now + self.schedule.linger }));
-        if !is_urgent {
-            caller.listens_until = now + LEASE;
-        }
-        (caller.echo, caller.heard, self.heard) = (caller.echo.max(sent), now, now);
-    }
-
     /// Only a host that children send to sends up.
     pub fn is_in_use(&self, now: Ms) -> bool {
         now - self.heard < LEASE / 2
@@ -106,7 +80,7 @@ impl Host {
 
     pub fn remember(&mut self, choice: u64) {
         self.choices.push_back(choice);
-        if self.choices.len() > 128 {
+        if self.choices.len() > CHOICES_KEPT {
             self.choices.pop_front();
         }
     }
@@ -133,65 +107,28 @@ impl Host {
     }
 
     /// Rule 6. Gives each message with the place and rank of the node that it is for.
-    pub fn answer(
-        &mut self,
-        now: Ms,
-        answer: Frame,
-        may_call: bool,
-        children: impl Iterator<Item = Schedule>,
-    ) -> Vec<(usize, usize, Message)> {
+    pub fn answer(&mut self, now: Ms, answer: Frame) -> Vec<(usize, usize, Message)> {
         let is_news = answer.news > std::mem::replace(&mut self.news_told, answer.news) && self.news.spend(now, 1) == 1;
+        let is_wave = self.rules.calls && now - self.heard < self.schedule.linger;
         let mut messages = Vec::new();
-        for ((place, callers), child) in self.callers.iter_mut().enumerate().zip(children) {
-            let waited = now - self.table[place].oldest;
+        for (place, (callers, held)) in self.callers.iter_mut().zip(&self.table).enumerate() {
+            let may_call = is_wave && now - held.oldest <= self.schedule.limit;
             for (rank, caller) in callers.iter_mut().enumerate() {
-                let is_late = waited > child.renewal + child.trip / 2 && waited <= self.schedule.limit;
-                let is_ours = now - caller.heard < LEASE && now - self.heard < self.schedule.linger;
-                let is_call = may_call
-                    && is_late
-                    && is_ours
-                    && now - caller.called >= child.trip.min(TICK)
-                    && caller.calls.spend(now, 1) == 1;
-                if is_call {
-                    caller.called = now;
-                }
-                let (ago, gain) = (now - caller.sent_at, answer.oldest - caller.sent.oldest);
-                let age = now - caller.sent.oldest + child.trip;
-                let (is_listening, has_asked) =
-                    (now < caller.listens_until, now - caller.heard < self.schedule.linger + TICK);
-                let has_moved = is_listening && answer.has_moved_from(&caller.sent) && ago >= TICK;
-                let is_waiting = caller.owed.is_some() || age >= child.renewal && (is_listening || has_asked);
-                let is_fresher = is_waiting && gain >= child.gain(age) && ago >= TICK / 4;
-                let is_fuller =
-                    has_asked && answer.missing < caller.sent.missing && (answer.missing == 0 || ago >= TICK / 4);
-                if is_news
-                    || is_call
-                    || has_moved
-                    || is_fresher
-                    || is_fuller
-                    || caller.owed.is_some_and(|due| now >= due)
-                {
-                    messages.push((
-                        place,
-                        rank,
-                        Message::Down { answer, choice: self.table[place].number, echo: caller.echo, is_call },
-                    ));
-                    (caller.owed, caller.sent, caller.sent_at) = (None, answer, now);
-                }
+                messages
+                    .extend(caller.offer(now, answer, held, is_news, may_call).map(|message| (place, rank, message)));
             }
         }
         messages
     }
 
-    /// Rule 5: with each choice, and otherwise in batches.
+    /// Rule 5: with each choice, as a wave ends, and otherwise in batches. So a twin knows what any child has been told.
     pub fn mirror(&mut self, now: Ms, choice: Option<u64>, oldest: Ms) -> Option<Message> {
-        let has_gained = oldest - self.mirrored >= 2 * TICK;
-        let is_due =
-            choice.is_some() || !self.unmirrored.is_empty() && (has_gained || now - self.unmirrored_since >= TICK / 2);
-        if is_due {
-            self.mirrored = oldest;
+        let is_ripe = oldest - self.mirrored >= 2 * TICK || now - self.unmirrored_since >= TICK / 2;
+        if !self.rules.mirrors || choice.is_none() && (self.unmirrored.is_empty() || !is_ripe) {
+            return None;
         }
-        let frames = is_due.then(|| std::mem::take(&mut self.unmirrored))?;
-        Some(Message::Mirror { frames: frames.into_iter().map(|place| (place, self.table[place])).collect(), choice })
+        self.mirrored = oldest;
+        let frames = std::mem::take(&mut self.unmirrored).into_iter().map(|place| (place, self.table[place]));
+        Some(Message::Mirror { frames: frames.collect(), choice })
     }
 }

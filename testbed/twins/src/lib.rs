@@ -1,5 +1,6 @@
 //! A timing model of an edge on which no single failure waits to be noticed. `README.md` states its rules, by number.
 
+mod caller;
 mod child;
 mod frame;
 mod gateway;

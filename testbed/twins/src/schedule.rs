@@ -56,7 +56,7 @@ pub struct Schedule {
 impl Schedule {
     /// `descent` is the sum of the hops to the farthest gateway, and `last` is that gateway's link.
     pub fn of_root(descent: Ms, last: Link) -> Schedule {
-        let limit = (LEASE - descent - last.trip().clamp(TICK / 2, TICK)).max(LEAST_LIMIT + descent - last.hop());
+        let limit = (LEASE - descent - TICK).max(LEAST_LIMIT + descent - last.hop());
         Schedule { limit, linger: (2 * last.trip()).clamp(TICK, 3 * TICK / 2), depth: descent, ..Schedule::default() }
     }
 
@@ -75,6 +75,11 @@ impl Schedule {
             alarm,
             depth: self.depth,
         }
+    }
+
+    /// The time between tries, once one has failed.
+    pub fn retry(&self) -> Ms {
+        self.trip.min(TICK)
     }
 
     /// How much fresher a frame must be to be worth a packet, when the receiver's is this old.

@@ -7,7 +7,7 @@ use crate::frame::{Frame, Kind, Message};
 use crate::gateway::Gateway;
 use crate::host::Host;
 use crate::network::{Network, Packet, Port};
-use crate::schedule::{LEASE, LONG_AGO, Link, Ms, Schedule, TICK};
+use crate::schedule::{LEASE, LONG_AGO, Link, Ms, Schedule};
 
 /// A node that hears nothing looks at its timers this often.
 const POLL: usize = 10;
@@ -161,7 +161,7 @@ impl World {
         let (lineage, period, it) = (self.number(), self.scope.period, &self.parts[part]);
         let role = match it.children.is_empty() {
             true => Role::Gateway(Gateway::new(period, self.dice.i64(0..period), lineage)),
-            false => Role::Host(Host::new(self.now, node - it.nodes.start, it, &self.parts, lineage)),
+            false => Role::Host(Host::new(self.rules, self.now, node - it.nodes.start, it, &self.parts, lineage)),
         };
         Node { part, role, child: Child::new(self.rules, it.schedule), is_down: false, excused_until: LONG_AGO }
     }
@@ -232,12 +232,13 @@ impl World {
         let (place, rank) = (sender.place, from - sender.nodes.start);
         let Node { role, child, .. } = &mut self.nodes[to];
         match (message, role) {
-            (Message::Up { frame, sent, kind }, Role::Host(host)) => {
+            (Message::Up { frame, sent, next_in, kind }, Role::Host(host)) => {
                 if host.merge(place, aged(frame), late, fresh) {
                     host.note_for_twins(now, place);
                 }
+                host.callers[place][rank].hear(now, kind, sent, next_in);
                 if kind != Kind::Reply {
-                    host.hear_from(now, (place, rank), sent, kind == Kind::Urgent);
+                    host.heard = now;
                 }
             }
             (Message::Mirror { frames, choice }, Role::Host(host)) => {
@@ -276,37 +277,32 @@ impl World {
         let (now, number) = (self.now, self.number());
         let Node { part, role, child, is_down: false, .. } = &mut self.nodes[node] else { return };
         let (parts, part, mut messages) = (&self.parts, &self.parts[*part], Vec::new());
-        let mut offer = |child: &mut Child, frame: Frame, next_in| {
-            let hosts = &parts[part.parent?].nodes;
-            let sending = child.offer(now, frame, next_in)?;
-            let message = Message::Up { frame, sent: now, kind: sending.kind };
-            messages.extend(sending.hosts.iter().map(|rank| (hosts.start + rank, message.clone())));
+        let mut offer = |child: &mut Child, frame: Frame, next: Option<Ms>| {
+            let first = parts[part.parent?].nodes.start;
+            let (hosts, kind) = child.offer(now, frame, next)?;
+            let message = Message::Up { frame, sent: now, next_in: next.map_or(0, |next| next - now), kind };
+            messages.extend(hosts.iter().map(|rank| (first + rank, message.clone())));
             Some(frame.number)
         };
         match role {
             Role::Gateway(gateway) => {
-                offer(child, gateway.frame(now, number), Some(gateway.period.max(TICK) - gateway.since_measuring(now)));
+                offer(child, gateway.frame(now, number), Some(now + gateway.period - gateway.since_measuring(now)));
             }
             Role::Host(host) => {
-                let children = || part.children.iter().map(|&child| &parts[child]);
-                let sum = host.sum(now, number, children().map(|it| it.gateways));
+                let sum = host.sum(now, number, part.children.iter().map(|&child| parts[child].gateways));
                 let choice = sum.filter(|_| host.is_in_use(now)).and_then(|sum| offer(child, sum, None));
                 if let Some(choice) = choice {
                     host.remember(choice);
                 }
+                if let Some(mirror) = host.mirror(now, choice, sum.map_or(LONG_AGO, |sum| sum.oldest)) {
+                    messages.extend(part.nodes.clone().filter(|&twin| twin != node).map(|twin| (twin, mirror.clone())));
+                }
                 // A host with nothing to give is silent, so its children turn to its twins.
                 let answer = if part.parent.is_some() { Some(child.answer) } else { sum };
                 if let Some(answer) = answer.filter(|answer| now - answer.oldest < LEASE) {
-                    for (place, rank, message) in
-                        host.answer(now, answer, self.rules.calls, children().map(|it| it.schedule))
-                    {
+                    for (place, rank, message) in host.answer(now, answer) {
                         messages.push((parts[part.children[place]].nodes.start + rank, message));
                     }
-                }
-                if let Some(mirror) =
-                    host.mirror(now, choice, sum.map_or(LONG_AGO, |it| it.oldest)).filter(|_| self.rules.mirrors)
-                {
-                    messages.extend(part.nodes.clone().filter(|&twin| twin != node).map(|twin| (twin, mirror.clone())));
                 }
             }
         }
