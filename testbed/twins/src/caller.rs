@@ -8,11 +8,11 @@ pub struct Caller {
     /// The child's.
     schedule: Schedule,
     linger: Ms,
-    /// When it last sent any frame, and a plain one. A plain one shows that this is its host.
     heard: Ms,
-    heard_plain: Ms,
-    /// When it said that it would have a fresher frame.
-    next: Ms,
+    /// When it last showed that this is its host.
+    chosen: Ms,
+    /// When its next frame should have come.
+    due: Ms,
     echo: Ms,
     /// When it must have that echo.
     owed: Option<Ms>,
@@ -24,28 +24,27 @@ pub struct Caller {
 
 impl Caller {
     pub fn new(schedule: Schedule, linger: Ms) -> Caller {
-        let [heard, heard_plain, next, echo, sent_at, called] = [LONG_AGO; 6];
+        let [heard, chosen, due, echo, sent_at, called] = [LONG_AGO; 6];
         let (sent, calls) = (Frame::NONE, Tokens::for_calls());
-        Caller { schedule, linger, heard, heard_plain, next, echo, owed: None, sent, sent_at, calls, called }
+        Caller { schedule, linger, heard, chosen, due, echo, owed: None, sent, sent_at, calls, called }
     }
 
-    pub fn hear(&mut self, now: Ms, kind: Kind, sent: Ms, next_in: Ms) {
-        (self.heard, self.next) = (now, now + next_in);
-        let due = match kind {
+    pub fn hear(&mut self, now: Ms, kind: Kind, sent: Ms, due_in: Ms, is_chosen: bool) {
+        (self.heard, self.due) = (now, now + due_in + self.schedule.trip / 4);
+        if is_chosen {
+            self.chosen = now;
+        }
+        let by = match kind {
             Kind::Plain => now + self.linger,
             Kind::Urgent => now,
             Kind::Reply => return,
         };
-        self.owed = Some(self.owed.map_or(due, |owed| owed.min(due)));
-        self.echo = self.echo.max(sent);
-        if kind == Kind::Plain {
-            self.heard_plain = now;
-        }
+        (self.owed, self.echo) = (Some(self.owed.map_or(by, |owed| owed.min(by))), self.echo.max(sent));
     }
 
     /// `held` is the child's frame that the answer used.
     pub fn offer(&mut self, now: Ms, answer: Frame, held: &Frame, is_news: bool, may_call: bool) -> Option<Message> {
-        let is_call = may_call && self.is_late(now, held) && self.calls.spend(now, 1) == 1;
+        let is_call = may_call && self.is_late(now) && self.calls.spend(now, 1) == 1;
         if !(is_news || is_call || self.owed.is_some_and(|due| now >= due) || self.is_worth(now, &answer)) {
             return None;
         }
@@ -57,17 +56,11 @@ impl Caller {
     }
 
     fn is_ours(&self, now: Ms) -> bool {
-        now - self.heard_plain < LEASE
+        now - self.chosen < LEASE
     }
 
-    /// Whether a frame should have come by now, in the wave that is under way.
-    fn is_late(&self, now: Ms, held: &Frame) -> bool {
-        let Schedule { renewal, patience, trip, .. } = self.schedule;
-        let is_silent = now - self.heard >= patience + trip / 2 && now - self.next >= trip / 2;
-        self.is_ours(now)
-            && is_silent
-            && now - held.oldest > renewal + trip / 2
-            && now - self.called >= self.schedule.retry()
+    fn is_late(&self, now: Ms) -> bool {
+        self.is_ours(now) && now > self.due && now - self.called >= self.schedule.retry()
     }
 
     fn is_worth(&self, now: Ms, answer: &Frame) -> bool {

@@ -11,7 +11,9 @@ pub struct Child {
     /// When its answer last got fresher.
     answered: Ms,
     /// The best host that has echoed its latest frames.
-    host: usize,
+    pub host: usize,
+    /// When it will send again, at the latest.
+    pub due: Ms,
     sent: Frame,
     sent_at: Ms,
     /// When the first frame that no host has echoed was sent, and when the next try is due.
@@ -42,6 +44,7 @@ impl Child {
             answer: Frame::NONE,
             answered: LONG_AGO,
             host: 0,
+            due: 0,
             sent: Frame::NONE,
             sent_at: LONG_AGO,
             unechoed: None,
@@ -88,7 +91,7 @@ impl Child {
             (None, _) => (now, now + trip),
         });
         self.unsettled = self.unsettled.filter(|&since| frame.oldest < since);
-        (self.sent, self.sent_at) = (frame, now);
+        (self.sent, self.sent_at, self.due) = (frame, now, self.next_due(now, &frame, next));
         Some((hosts, if cause == Cause::Due { Kind::Plain } else { Kind::Urgent }))
     }
 
@@ -105,8 +108,9 @@ impl Child {
         }
         let gain = frame.oldest - self.sent.oldest;
         let is_due = match next {
-            Some(next) => {
-                ago >= TICK && (frame.has_moved_from(&self.sent) || gain > 0 && self.must_renew(now, frame, next))
+            Some(_) => {
+                let is_settling = self.unsettled.is_some_and(|since| frame.oldest >= since);
+                now >= self.due || ago >= TICK && (frame.has_moved_from(&self.sent) || is_settling)
             }
             None => {
                 let is_better = gain >= self.schedule.gain(now - self.sent.oldest + 2 * self.schedule.trip)
@@ -117,12 +121,15 @@ impl Child {
         is_due.then_some(Cause::Due)
     }
 
-    /// All gateways hold the same answer, so they renew in a wave, and one answer serves them all.
-    fn must_renew(&self, now: Ms, frame: &Frame, next: Ms) -> bool {
-        let Schedule { renewal, patience, .. } = self.schedule;
-        let is_in_the_wave = now - self.answer.oldest >= renewal && now - self.sent_at >= patience;
-        let is_last_chance = next - self.sent.oldest > renewal + TICK;
-        is_in_the_wave || is_last_chance || self.unsettled.is_some_and(|since| frame.oldest >= since)
+    /// The next beat that is a tick away, unless that is too late for this frame or would bring no fresher one.
+    fn next_due(&self, now: Ms, frame: &Frame, next: Option<Ms>) -> Ms {
+        let Schedule { renewal, descent, trip, .. } = self.schedule;
+        let beat = self.schedule.beat_after(now + TICK - 1);
+        match next {
+            Some(next) if next > now + TICK => next,
+            Some(_) => beat.min(frame.oldest + renewal).max(now + TICK),
+            None => beat + descent + trip,
+        }
     }
 
     /// Rules 2 and 3.

@@ -64,7 +64,8 @@ pub enum Message {
     Up {
         frame: Frame,
         sent: Ms,
-        next_in: Ms,
+        due_in: Ms,
+        host: usize,
         kind: Kind,
     },
     /// `choice` is the number of the receiver's frame that the answer used, and `echo` the `sent` of its last message.

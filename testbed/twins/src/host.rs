@@ -23,8 +23,8 @@ pub struct Host {
     choices: VecDeque<u64>,
     unmirrored: BTreeSet<usize>,
     unmirrored_since: Ms,
-    /// The `oldest` of its table when it last mirrored.
-    mirrored: Ms,
+    /// The `oldest` of each child's frame when it was last mirrored.
+    mirrored: Vec<Ms>,
     /// When a child last sent to it unasked.
     pub heard: Ms,
     news_told: u32,
@@ -46,7 +46,7 @@ impl Host {
             choices: VecDeque::new(),
             unmirrored: BTreeSet::new(),
             unmirrored_since: now,
-            mirrored: LONG_AGO,
+            mirrored: vec![LONG_AGO; part.children.len()],
             heard: LONG_AGO,
             news_told: 0,
             news: Tokens::for_news(),
@@ -109,26 +109,35 @@ impl Host {
     /// Rule 6. Gives each message with the place and rank of the node that it is for.
     pub fn answer(&mut self, now: Ms, answer: Frame) -> Vec<(usize, usize, Message)> {
         let is_news = answer.news > std::mem::replace(&mut self.news_told, answer.news) && self.news.spend(now, 1) == 1;
-        let is_wave = self.rules.calls && now - self.heard < self.schedule.linger;
         let mut messages = Vec::new();
         for (place, (callers, held)) in self.callers.iter_mut().zip(&self.table).enumerate() {
-            let may_call = is_wave && now - held.oldest <= self.schedule.limit;
+            let may_call = self.rules.calls && now - held.oldest <= self.schedule.limit;
             for (rank, caller) in callers.iter_mut().enumerate() {
                 messages
                     .extend(caller.offer(now, answer, held, is_news, may_call).map(|message| (place, rank, message)));
             }
         }
+        // A child that has its echo will not send that frame to a twin.
+        let is_ahead = |place: &usize| {
+            self.unmirrored.contains(place) && self.table[*place].oldest - self.mirrored[*place] > 2 * TICK
+        };
+        if messages.iter().any(|(place, ..)| is_ahead(place)) {
+            self.unmirrored_since = LONG_AGO;
+        }
         messages
     }
 
-    /// Rule 5: with each choice, as a wave ends, and otherwise in batches. So a twin knows what any child has been told.
-    pub fn mirror(&mut self, now: Ms, choice: Option<u64>, oldest: Ms) -> Option<Message> {
-        let is_ripe = oldest - self.mirrored >= 2 * TICK || now - self.unmirrored_since >= TICK / 2;
-        if !self.rules.mirrors || choice.is_none() && (self.unmirrored.is_empty() || !is_ripe) {
+    /// Rule 5: with each choice, and otherwise in batches.
+    pub fn mirror(&mut self, now: Ms, choice: Option<u64>) -> Option<Message> {
+        let is_ripe = !self.unmirrored.is_empty() && now - self.unmirrored_since >= TICK / 2;
+        if !self.rules.mirrors || choice.is_none() && !is_ripe {
             return None;
         }
-        self.mirrored = oldest;
-        let frames = std::mem::take(&mut self.unmirrored).into_iter().map(|place| (place, self.table[place]));
-        Some(Message::Mirror { frames: frames.collect(), choice })
+        let frames =
+            Vec::from_iter(std::mem::take(&mut self.unmirrored).into_iter().map(|place| (place, self.table[place])));
+        for (place, frame) in &frames {
+            self.mirrored[*place] = frame.oldest;
+        }
+        Some(Message::Mirror { frames, choice })
     }
 }

@@ -43,12 +43,16 @@ pub struct Schedule {
     pub trip: Ms,
     /// As a child: how long it waits for the echo of a frame that is not urgent.
     pub patience: Ms,
-    /// As a child: the age of its answer at which it sends a fresher frame.
+    /// As a child: the age at which its frame should be replaced.
     pub renewal: Ms,
     /// As a child: the age of its answer at which it asks every host.
     pub alarm: Ms,
     /// As a child: the age by which a frame must have been replaced, lest its hosts give it up.
     pub deadline: Ms,
+    /// The time between waves. Each answer tells its phase, so all the gateways of a scope send together.
+    pub beat: Ms,
+    /// The sum of the hops to its own farthest gateway.
+    pub descent: Ms,
     /// The sum of the hops from the root to its farthest gateway.
     pub depth: Ms,
 }
@@ -73,8 +77,19 @@ impl Schedule {
             renewal: alarm.min(deadline - trip.min(TICK)) - patience - TICK / 4,
             deadline,
             alarm,
+            beat: 0,
+            descent,
             depth: self.depth,
         }
+    }
+
+    /// The longest beat that suits this gateway.
+    pub fn longest_beat(&self) -> Ms {
+        (self.renewal - TICK - self.depth / 2).max(TICK)
+    }
+
+    pub fn beat_after(&self, time: Ms) -> Ms {
+        (time.div_euclid(self.beat) + 1) * self.beat
     }
 
     /// The time between tries, once one has failed.
@@ -84,7 +99,7 @@ impl Schedule {
 
     /// How much fresher a frame must be to be worth a packet, when the receiver's is this old.
     pub fn gain(&self, age: Ms) -> Ms {
-        ((self.alarm - age) / 2).clamp(TICK / 4, 3 * TICK / 2)
+        ((self.alarm - age) / 2).clamp(TICK / 2, 3 * TICK / 2)
     }
 }
 

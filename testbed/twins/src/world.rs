@@ -121,6 +121,12 @@ impl World {
                 world.late = world.late.min(schedule.limit);
             }
         }
+        // A gateway on a worse link than most sends between the beats too.
+        let beat =
+            world.parts.iter().filter(|part| part.children.is_empty()).map(|part| part.schedule.longest_beat()).max();
+        for part in 0..world.parts.len() {
+            world.parts[part].schedule.beat = beat.expect("a scope has gateways");
+        }
         for part in 0..world.parts.len() {
             for node in world.parts[part].nodes.clone() {
                 let started = world.start(part, node);
@@ -230,13 +236,14 @@ impl World {
         let aged = |frame: Frame| Frame { oldest: frame.oldest - doubt, ..frame };
         let sender = &self.parts[self.nodes[from].part];
         let (place, rank) = (sender.place, from - sender.nodes.start);
+        let own_rank = to - self.parts[self.nodes[to].part].nodes.start;
         let Node { role, child, .. } = &mut self.nodes[to];
         match (message, role) {
-            (Message::Up { frame, sent, next_in, kind }, Role::Host(host)) => {
+            (Message::Up { frame, sent, due_in, host: named, kind }, Role::Host(host)) => {
                 if host.merge(place, aged(frame), late, fresh) {
                     host.note_for_twins(now, place);
                 }
-                host.callers[place][rank].hear(now, kind, sent, next_in);
+                host.callers[place][rank].hear(now, kind, sent, due_in, kind == Kind::Plain || named == own_rank);
                 if kind != Kind::Reply {
                     host.heard = now;
                 }
@@ -280,7 +287,7 @@ impl World {
         let mut offer = |child: &mut Child, frame: Frame, next: Option<Ms>| {
             let first = parts[part.parent?].nodes.start;
             let (hosts, kind) = child.offer(now, frame, next)?;
-            let message = Message::Up { frame, sent: now, next_in: next.map_or(0, |next| next - now), kind };
+            let message = Message::Up { frame, sent: now, due_in: child.due - now, host: child.host, kind };
             messages.extend(hosts.iter().map(|rank| (first + rank, message.clone())));
             Some(frame.number)
         };
@@ -294,15 +301,15 @@ impl World {
                 if let Some(choice) = choice {
                     host.remember(choice);
                 }
-                if let Some(mirror) = host.mirror(now, choice, sum.map_or(LONG_AGO, |sum| sum.oldest)) {
-                    messages.extend(part.nodes.clone().filter(|&twin| twin != node).map(|twin| (twin, mirror.clone())));
-                }
                 // A host with nothing to give is silent, so its children turn to its twins.
                 let answer = if part.parent.is_some() { Some(child.answer) } else { sum };
                 if let Some(answer) = answer.filter(|answer| now - answer.oldest < LEASE) {
                     for (place, rank, message) in host.answer(now, answer) {
                         messages.push((parts[part.children[place]].nodes.start + rank, message));
                     }
+                }
+                if let Some(mirror) = host.mirror(now, choice) {
+                    messages.extend(part.nodes.clone().filter(|&twin| twin != node).map(|twin| (twin, mirror.clone())));
                 }
             }
         }
