@@ -66,7 +66,7 @@ impl Child {
 
     pub fn take(&mut self, now: Ms, answer: Frame) {
         if self.rules.settles && answer.lineage != self.answer.lineage {
-            self.unsettled.get_or_insert(now + self.schedule.depth);
+            self.unsettled = Some(now + 2 * self.schedule.depth);
         }
         if answer.oldest > self.answer.oldest {
             self.answered = now;
@@ -109,7 +109,7 @@ impl Child {
         let gain = frame.oldest - self.sent.oldest;
         let is_due = match next {
             Some(_) => {
-                let is_settling = self.unsettled.is_some_and(|since| frame.oldest >= since);
+                let is_settling = self.unsettled.is_some_and(|since| frame.oldest >= since || ago >= 2 * TICK);
                 now >= self.due || ago >= TICK && (frame.has_moved_from(&self.sent) || is_settling)
             }
             None => {
@@ -135,7 +135,8 @@ impl Child {
     /// Rules 2 and 3.
     fn hosts(&mut self, now: Ms, cause: Cause, is_gateway: bool) -> Vec<usize> {
         let (all, Schedule { deadline, patience, renewal, .. }) = (self.rules.hosts, self.schedule);
-        let has_no_second_try = renewal < patience || is_gateway && now - self.sent.oldest + patience > deadline;
+        let has_no_second_try =
+            renewal < patience || is_gateway && now - self.sent.oldest + patience + self.schedule.retry() > deadline;
         let reach = (1 + usize::from(has_no_second_try)).max(self.rules.least_reach);
         let mut hosts = Vec::from_iter((self.host..self.host + reach).map(|rank| rank % all));
         // Those before its host are tried too, so that it goes back to the first when that returns.

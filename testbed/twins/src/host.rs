@@ -22,13 +22,16 @@ pub struct Host {
     /// The frames that it or a twin has sent up lately. It can use an answer only to one of those.
     choices: VecDeque<u64>,
     unmirrored: BTreeSet<usize>,
-    unmirrored_since: Ms,
+    mirror_at: Option<Ms>,
     /// The `oldest` of each child's frame when it was last mirrored.
     mirrored: Vec<Ms>,
     /// When a child last sent to it unasked.
     pub heard: Ms,
     news_told: u32,
     news: Tokens,
+    /// When it will tell its news again, unless two twins have shown by then that they are telling it too.
+    repeat_at: Option<Ms>,
+    pub twins_heard: BTreeSet<usize>,
 }
 
 impl Host {
@@ -45,10 +48,12 @@ impl Host {
             callers: part.children.iter().map(callers).collect(),
             choices: VecDeque::new(),
             unmirrored: BTreeSet::new(),
-            unmirrored_since: now,
+            mirror_at: None,
             mirrored: vec![LONG_AGO; part.children.len()],
             heard: LONG_AGO,
             news_told: 0,
+            repeat_at: None,
+            twins_heard: BTreeSet::new(),
             news: Tokens::for_news(),
         }
     }
@@ -67,9 +72,7 @@ impl Host {
     }
 
     pub fn note_for_twins(&mut self, now: Ms, place: usize) {
-        if self.unmirrored.is_empty() {
-            self.unmirrored_since = now;
-        }
+        self.mirror_at.get_or_insert(now + TICK / 2);
         self.unmirrored.insert(place);
     }
 
@@ -109,6 +112,12 @@ impl Host {
     /// Rule 6. Gives each message with the place and rank of the node that it is for.
     pub fn answer(&mut self, now: Ms, answer: Frame) -> Vec<(usize, usize, Message)> {
         let is_news = answer.news > std::mem::replace(&mut self.news_told, answer.news) && self.news.spend(now, 1) == 1;
+        if is_news {
+            (self.repeat_at, self.twins_heard, self.mirror_at) = (Some(now + TICK / 2), BTreeSet::new(), Some(now));
+        }
+        let is_repeat =
+            self.repeat_at.take_if(|due| now >= *due).is_some() && self.twins_heard.len() < 2 && self.rules.repeats;
+        let is_news = is_news || is_repeat;
         let mut messages = Vec::new();
         for (place, (callers, held)) in self.callers.iter_mut().zip(&self.table).enumerate() {
             let may_call = self.rules.calls && now - held.oldest <= self.schedule.limit;
@@ -118,25 +127,30 @@ impl Host {
             }
         }
         // A child that has its echo will not send that frame to a twin.
-        let is_ahead = |place: &usize| {
-            self.unmirrored.contains(place) && self.table[*place].oldest - self.mirrored[*place] > 2 * TICK
-        };
-        if messages.iter().any(|(place, ..)| is_ahead(place)) {
-            self.unmirrored_since = LONG_AGO;
+        if messages.iter().any(|&(place, ..)| self.unmirrored.contains(&place) && self.is_ahead(place)) {
+            self.mirror_at = Some(now);
         }
         messages
     }
 
-    /// Rule 5: with each choice, and otherwise in batches.
+    /// Whether its twins could give this child up before its next frame, if they lacked the one that it holds.
+    fn is_ahead(&self, place: usize) -> bool {
+        self.table[place].oldest - self.mirrored[place] > 2 * TICK
+    }
+
+    /// Rule 5.
     pub fn mirror(&mut self, now: Ms, choice: Option<u64>) -> Option<Message> {
-        let is_ripe = !self.unmirrored.is_empty() && now - self.unmirrored_since >= TICK / 2;
-        if !self.rules.mirrors || choice.is_none() && !is_ripe {
+        let is_due = self.mirror_at.take_if(|due| now >= *due || choice.is_some()).is_some() || choice.is_some();
+        if !is_due || !self.rules.mirrors {
             return None;
         }
         let frames =
             Vec::from_iter(std::mem::take(&mut self.unmirrored).into_iter().map(|place| (place, self.table[place])));
-        for (place, frame) in &frames {
-            self.mirrored[*place] = frame.oldest;
+        for &(place, frame) in &frames {
+            if self.is_ahead(place) {
+                self.note_for_twins(now, place);
+            }
+            self.mirrored[place] = frame.oldest;
         }
         Some(Message::Mirror { frames, choice })
     }

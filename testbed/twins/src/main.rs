@@ -27,6 +27,8 @@ struct Options {
     #[arg(long)]
     no_calls: bool,
     #[arg(long)]
+    no_repeats: bool,
+    #[arg(long)]
     no_guard: bool,
     #[arg(long)]
     no_settling: bool,
@@ -39,6 +41,7 @@ impl Options {
             least_reach: 1 + usize::from(self.hot),
             mirrors: !self.no_mirrors,
             calls: !self.no_calls,
+            repeats: !self.no_repeats,
             guards: !self.no_guard,
             settles: !self.no_settling,
         }

@@ -20,6 +20,8 @@ pub struct Rules {
     pub least_reach: usize,
     pub mirrors: bool,
     pub calls: bool,
+    /// Whether a host that is short of twins tells its news twice.
+    pub repeats: bool,
     /// Whether rule 8 keeps an output from going back.
     pub guards: bool,
     /// Whether a gateway renews when its answer's lineage changes.
@@ -27,7 +29,8 @@ pub struct Rules {
 }
 
 impl Rules {
-    pub const LEAN: Rules = Rules { hosts: 4, least_reach: 1, mirrors: true, calls: true, guards: true, settles: true };
+    pub const LEAN: Rules =
+        Rules { hosts: 4, least_reach: 1, mirrors: true, calls: true, repeats: true, guards: true, settles: true };
 }
 
 #[derive(Clone, Copy)]
@@ -249,6 +252,7 @@ impl World {
                 }
             }
             (Message::Mirror { frames, choice }, Role::Host(host)) => {
+                host.twins_heard.insert(rank);
                 for (place, frame) in frames {
                     host.merge(place, aged(frame), late, fresh);
                 }
