@@ -31,6 +31,7 @@ def main(master, out, feeder, controllers, solar, solar_kw, solar_on_primary, se
     buses = set(radial.buses)
     loads, existing = ([element for element in kind if element.bus in buses] for kind in (loads, existing))
     customers = [load for load in loads if load.bus != radial.head]
+    customers = [load for load in customers if model.base_kv(load.bus) <= network.MOST_PRIMARY_KV]
     if solar_on_primary:
         customers = [_on_the_primary(customer, radial) for customer in customers]
     inverters = existing + _rooftops(customers, solar, solar_kw, seed, {inverter.name for inverter in existing})
@@ -78,6 +79,9 @@ def _on_the_primary(customer, radial):
     bus = customer.bus
     while model.base_kv(bus) < min(network.LEAST_PRIMARY_KV, 0.9 * radial.base_kv):
         bus, _ = radial.lines[bus]
+    # A substation's own supply has no primary.
+    if model.base_kv(bus) > network.MOST_PRIMARY_KV:
+        return customer
     return customer._replace(bus=bus, connection="")
 
 
@@ -141,6 +145,8 @@ def _tapped(radial):
 
 
 def _warnings(radial, inverters):
+    if radial.base_kv > network.MOST_PRIMARY_KV:
+        yield f"the network forks or has a load at bus {radial.head}, so the feeder begins there, at {radial.base_kv:.4g} kV"
     if radial.loops:
         yield f"a grid is radial, so these were opened to break loops: {', '.join(radial.loops)}"
     if radial.islanded:

@@ -15,6 +15,8 @@ from . import crosscheck, model, unloaded
 
 # Below this a network is a secondary.
 LEAST_PRIMARY_KV = 1.0
+# Above this it is transmission, which has no rooftops.
+MOST_PRIMARY_KV = 40.0
 # A transformer whose ratio is further than this from that of its buses' bases is reported.
 OFF_RATIO = 0.01
 

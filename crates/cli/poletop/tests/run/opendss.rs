@@ -142,6 +142,19 @@ fn the_feeder_begins_after_its_substation_whatever_comes_before_that() {
 }
 
 #[test]
+fn no_rooftop_is_put_on_a_transmission_bus() {
+    let trial = Trial::empty();
+    let own_supply = |at| format!("New Load.own{at} bus1=own kv=0.48 kw=5\n");
+    let upstream =
+        "New Line.in bus1=source bus2=high\nNew Transformer.own buses=(high own) kvs=(115 0.48) kvas=(150 150)\n";
+    let output = import_substation(&trial, &(upstream.to_owned() + &(0..20).map(own_supply).collect::<String>()));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("the feeder begins there, at 115 kV"));
+    succeeded(output);
+    let grid = Grid::load(&trial.path("grid")).unwrap();
+    assert!(cells(&grid, "inverter", ["bus"]).iter().all(|[bus]| ["own", "near", "far"].contains(bus)));
+}
+
+#[test]
 fn a_model_that_the_grid_would_not_match_is_refused() {
     let trial = Trial::empty();
     // This shunt takes a fifth off the voltage, and a grid has no place for one.
