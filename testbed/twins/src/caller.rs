@@ -37,7 +37,8 @@ impl Caller {
         let by = match kind {
             Kind::Plain => now + self.linger,
             Kind::Urgent => now,
-            Kind::Reply => return,
+            Kind::News if is_chosen => now,
+            Kind::News | Kind::Reply => return,
         };
         (self.owed, self.echo) = (Some(self.owed.map_or(by, |owed| owed.min(by))), self.echo.max(sent));
     }

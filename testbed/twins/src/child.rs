@@ -28,14 +28,6 @@ pub struct Child {
     turn: usize,
 }
 
-/// Why a frame is sent. A later cause overrides an earlier.
-#[derive(Clone, Copy, PartialEq)]
-enum Cause {
-    Due,
-    Overdue,
-    News,
-}
-
 impl Child {
     pub fn new(rules: Rules, schedule: Schedule) -> Child {
         Child {
@@ -68,7 +60,7 @@ impl Child {
         if self.rules.settles && answer.lineage != self.answer.lineage {
             self.unsettled = Some(now + 2 * self.schedule.depth);
         }
-        if answer.oldest > self.answer.oldest {
+        if answer.oldest >= self.answer.oldest + TICK / 4 {
             self.answered = now;
         }
         self.answer = answer;
@@ -78,33 +70,33 @@ impl Child {
     /// An aggregator has none, since its frames get fresher when its children's do.
     pub fn offer(&mut self, now: Ms, frame: Frame, next: Option<Ms>) -> Option<(Vec<usize>, Kind)> {
         let mut callers = std::mem::take(&mut self.called_by);
-        let Some(cause) = self.cause(now, &frame, next) else {
+        let Some(kind) = self.kind_due(now, &frame, next) else {
             callers.truncate(self.repairs.spend(now, callers.len()));
             return (!callers.is_empty()).then_some((callers, Kind::Reply));
         };
-        let hosts = self.hosts(now, cause, next.is_some());
+        let hosts = self.hosts(now, kind, next.is_some());
         let Schedule { trip, patience, .. } = self.schedule;
-        self.unechoed = Some(match (self.unechoed, cause) {
-            (Some(waiting), Cause::Due) => waiting,
+        self.unechoed = Some(match (self.unechoed, kind) {
+            (Some(waiting), Kind::Plain) => waiting,
             (Some((since, _)), _) => (since, now + self.schedule.retry()),
-            (None, Cause::Due) => (now, now + patience),
+            (None, Kind::Plain) => (now, now + patience),
             (None, _) => (now, now + trip),
         });
         self.unsettled = self.unsettled.filter(|&since| frame.oldest < since);
         (self.sent, self.sent_at, self.due) = (frame, now, self.next_due(now, &frame, next));
-        Some((hosts, if cause == Cause::Due { Kind::Plain } else { Kind::Urgent }))
+        Some((hosts, kind))
     }
 
     /// Rules 1 and 3. One frame a tick is free, and any other costs a token.
-    fn cause(&mut self, now: Ms, frame: &Frame, next: Option<Ms>) -> Option<Cause> {
+    fn kind_due(&mut self, now: Ms, frame: &Frame, next: Option<Ms>) -> Option<Kind> {
         let ago = now - self.sent_at;
         if frame.news > self.sent.news && self.news.spend(now, 1) == 1 {
-            return Some(Cause::News);
+            return Some(Kind::News);
         }
         let is_alarmed = now - self.answer.oldest >= self.schedule.alarm && now - self.answered >= TICK;
         let is_overdue = self.unechoed.is_some_and(|(_, due)| now >= due) || is_alarmed && ago >= self.schedule.retry();
         if is_overdue && (ago >= TICK || self.repairs.spend(now, 1) == 1) {
-            return Some(Cause::Overdue);
+            return Some(Kind::Urgent);
         }
         let gain = frame.oldest - self.sent.oldest;
         let is_due = match next {
@@ -118,7 +110,7 @@ impl Child {
                 ago >= TICK && frame.has_moved_from(&self.sent) || ago >= TICK / 4 && is_better
             }
         };
-        is_due.then_some(Cause::Due)
+        is_due.then_some(Kind::Plain)
     }
 
     /// The next beat that is a tick away, unless that is too late for this frame or would bring no fresher one.
@@ -133,16 +125,16 @@ impl Child {
     }
 
     /// Rules 2 and 3.
-    fn hosts(&mut self, now: Ms, cause: Cause, is_gateway: bool) -> Vec<usize> {
+    fn hosts(&mut self, now: Ms, kind: Kind, is_gateway: bool) -> Vec<usize> {
         let (all, Schedule { deadline, patience, renewal, .. }) = (self.rules.hosts, self.schedule);
-        let has_no_second_try =
-            renewal < patience || is_gateway && now - self.sent.oldest + patience + self.schedule.retry() > deadline;
-        let reach = (1 + usize::from(has_no_second_try)).max(self.rules.least_reach);
+        let has_no_second_try = is_gateway && now - self.sent.oldest + patience + self.schedule.retry() > deadline;
+        let reach = if renewal < patience { self.rules.poor_reach } else { 1 + usize::from(has_no_second_try) };
+        let reach = reach.max(self.rules.least_reach).min(all);
         let mut hosts = Vec::from_iter((self.host..self.host + reach).map(|rank| rank % all));
         // Those before its host are tried too, so that it goes back to the first when that returns.
-        let wanted = 0..if cause == Cause::Due { self.host } else { all };
+        let wanted = 0..if kind == Kind::Plain { self.host } else { all };
         let mut others = Vec::from_iter(wanted.filter(|rank| !hosts.contains(rank)));
-        if cause != Cause::News && !others.is_empty() {
+        if kind != Kind::News && !others.is_empty() {
             let (paid, first) = (self.repairs.spend(now, others.len()), self.turn % others.len());
             others.rotate_left(first);
             others.truncate(paid);

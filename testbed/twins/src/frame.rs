@@ -34,7 +34,7 @@ impl Frame {
         let is_late = self.oldest < late;
         if self.author == other.author {
             other.number > self.number && (is_late || other.missing <= self.missing)
-        } else if is_late {
+        } else if is_late || other.oldest < late {
             other.oldest > self.oldest
         } else {
             let worth = |it: &Frame, lead: Ms| (Reverse(it.missing), it.news, it.oldest + lead);
@@ -55,6 +55,8 @@ pub enum Kind {
     Plain,
     /// An echo at once.
     Urgent,
+    /// An echo at once from its own host. The others need give none, since they will tell the news to all.
+    News,
     /// Nothing. Two hosts would otherwise keep each other busy with calls.
     Reply,
 }

@@ -94,7 +94,7 @@ impl Host {
 
     /// Rule 4. `None` while it has run too briefly to know whether a child that it has not heard is missing.
     pub fn sum(&self, now: Ms, number: u64, gateways: impl Iterator<Item = u32>) -> Option<Frame> {
-        let too_old = now - self.schedule.limit;
+        let too_old = now - if self.rules.gives_up { self.schedule.limit } else { LEASE };
         let mut sum = Frame { number, author: self.rank, lineage: self.lineage, oldest: now, ..Frame::NONE };
         for (frame, gateways) in self.table.iter().zip(gateways) {
             if frame.number == 0 && self.started >= too_old {

@@ -19,6 +19,12 @@ struct Options {
     /// Send every frame to two hosts
     #[arg(long)]
     hot: bool,
+    /// How many hosts get every frame on a harsh link
+    #[arg(long, default_value_t = Rules::LEAN.poor_reach)]
+    poor_reach: usize,
+    /// No output can do without any gateway
+    #[arg(long)]
+    required: bool,
     /// Strike while every reading moves
     #[arg(long)]
     busy: bool,
@@ -39,6 +45,8 @@ impl Options {
         Rules {
             hosts: self.hosts.into(),
             least_reach: 1 + usize::from(self.hot),
+            poor_reach: self.poor_reach,
+            gives_up: !self.required,
             mirrors: !self.no_mirrors,
             calls: !self.no_calls,
             repeats: !self.no_repeats,

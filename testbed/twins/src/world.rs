@@ -18,6 +18,10 @@ pub struct Rules {
     pub hosts: usize,
     /// How many hosts get every frame.
     pub least_reach: usize,
+    /// How many do on a link so slow that no frame has time for a second try.
+    pub poor_reach: usize,
+    /// Whether a host gives a child up before the lease does. That gains nothing if no output can do without the child.
+    pub gives_up: bool,
     pub mirrors: bool,
     pub calls: bool,
     /// Whether a host that is short of twins tells its news twice.
@@ -29,8 +33,17 @@ pub struct Rules {
 }
 
 impl Rules {
-    pub const LEAN: Rules =
-        Rules { hosts: 4, least_reach: 1, mirrors: true, calls: true, repeats: true, guards: true, settles: true };
+    pub const LEAN: Rules = Rules {
+        hosts: 4,
+        least_reach: 1,
+        poor_reach: 3,
+        gives_up: true,
+        mirrors: true,
+        calls: true,
+        repeats: true,
+        guards: true,
+        settles: true,
+    };
 }
 
 #[derive(Clone, Copy)]
@@ -235,7 +248,9 @@ impl World {
     }
 
     fn hear(&mut self, Packet { from, to, message, .. }: Packet) {
-        let (now, late, fresh, doubt) = (self.now, self.now - self.late, self.number(), self.link(from, to).delay);
+        let (now, fresh, doubt) = (self.now, self.number(), self.link(from, to).delay);
+        // A frame that lacks a child which was rightly given up took this link's least delay to come, and is doubted for as long.
+        let late = now - self.late - if matches!(message, Message::Mirror { .. }) { 0 } else { 2 * doubt };
         let aged = |frame: Frame| Frame { oldest: frame.oldest - doubt, ..frame };
         let sender = &self.parts[self.nodes[from].part];
         let (place, rank) = (sender.place, from - sender.nodes.start);
