@@ -1,7 +1,7 @@
 //! The upper end of an edge: when a host sends its answer to one node below it.
 
 use crate::frame::{Frame, Kind, Message};
-use crate::schedule::{LEASE, LONG_AGO, Ms, Schedule, TICK, Tokens};
+use crate::schedule::{LONG_AGO, Ms, Schedule, TICK, Tokens};
 
 #[derive(Clone)]
 pub struct Caller {
@@ -9,7 +9,7 @@ pub struct Caller {
     schedule: Schedule,
     linger: Ms,
     heard: Ms,
-    /// When it last showed that this is its host.
+    /// This is its host until then, unless it says so again.
     chosen: Ms,
     /// When its next frame should have come.
     due: Ms,
@@ -32,7 +32,7 @@ impl Caller {
     pub fn hear(&mut self, now: Ms, kind: Kind, sent: Ms, due_in: Ms, is_chosen: bool) {
         (self.heard, self.due) = (now, now + due_in + self.schedule.trip / 4);
         if is_chosen {
-            self.chosen = now;
+            self.chosen = self.due + self.schedule.patience;
         }
         let by = match kind {
             Kind::Plain => now + self.linger,
@@ -57,7 +57,7 @@ impl Caller {
     }
 
     fn is_ours(&self, now: Ms) -> bool {
-        now - self.chosen < LEASE
+        now < self.chosen
     }
 
     fn is_late(&self, now: Ms) -> bool {
