@@ -18,8 +18,6 @@ pub struct Child {
     sent_at: Ms,
     /// When the first frame that no host has echoed was sent, and when the next try is due.
     unechoed: Option<(Ms, Ms)>,
-    /// It owes a frame whose readings are later than this, since the lineage of its answer has changed.
-    unsettled: Option<Ms>,
     /// The ranks of the hosts that have called it.
     pub called_by: Vec<usize>,
     news: Tokens,
@@ -40,7 +38,6 @@ impl Child {
             sent: Frame::NONE,
             sent_at: LONG_AGO,
             unechoed: None,
-            unsettled: None,
             called_by: Vec::new(),
             news: Tokens::for_news(),
             repairs: Tokens::for_repairs(),
@@ -57,9 +54,6 @@ impl Child {
     }
 
     pub fn take(&mut self, now: Ms, answer: Frame) {
-        if self.rules.settles && answer.lineage != self.answer.lineage {
-            self.unsettled = Some(now + 2 * self.schedule.depth);
-        }
         if answer.oldest >= self.answer.oldest + TICK / 4 {
             self.answered = now;
         }
@@ -82,7 +76,6 @@ impl Child {
             (None, Kind::Plain) => (now, now + patience),
             (None, _) => (now, now + trip),
         });
-        self.unsettled = self.unsettled.filter(|&since| frame.oldest < since);
         (self.sent, self.sent_at, self.due) = (frame, now, self.next_due(now, &frame, next));
         Some((hosts, kind))
     }
@@ -100,10 +93,7 @@ impl Child {
         }
         let gain = frame.oldest - self.sent.oldest;
         let is_due = match next {
-            Some(_) => {
-                let is_settling = self.unsettled.is_some_and(|since| frame.oldest >= since || ago >= 2 * TICK);
-                now >= self.due || ago >= TICK && (frame.has_moved_from(&self.sent) || is_settling)
-            }
+            Some(_) => now >= self.due || ago >= TICK && frame.has_moved_from(&self.sent),
             None => {
                 let is_better = gain >= self.schedule.gain(now - self.sent.oldest + 2 * self.schedule.trip)
                     || frame.missing < self.sent.missing;

@@ -36,8 +36,6 @@ struct Options {
     no_repeats: bool,
     #[arg(long)]
     no_guard: bool,
-    #[arg(long)]
-    no_settling: bool,
 }
 
 impl Options {
@@ -51,7 +49,6 @@ impl Options {
             calls: !self.no_calls,
             repeats: !self.no_repeats,
             guards: !self.no_guard,
-            settles: !self.no_settling,
         }
     }
 

@@ -28,8 +28,6 @@ pub struct Rules {
     pub repeats: bool,
     /// Whether rule 8 keeps an output from going back.
     pub guards: bool,
-    /// Whether a gateway renews when its answer's lineage changes.
-    pub settles: bool,
 }
 
 impl Rules {
@@ -42,7 +40,6 @@ impl Rules {
         calls: true,
         repeats: true,
         guards: true,
-        settles: true,
     };
 }
 
