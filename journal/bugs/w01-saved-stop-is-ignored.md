@@ -47,6 +47,31 @@ A gateway asks only if the plan is half delivered or silent after 2 s, so a dead
 
 A living gateway or site that is over 3.5 s behind its neighbours now costs them a fail-safe, where it cost a delay. With no leader nothing has changed, but that a waiting gateway checks in twice a second.
 
+These are single simulated runs of 22 s, with 200 controllers, 2,000 gateways and one deploy. They show that a healthy deploy brings no storm of permits.
+
+| links between controllers, and to gateways | permits for the deploy | inverter-seconds in fail-safe, before and after | in force, before and after |
+| --- | --- | --- | --- |
+| standard, standard | 0 | 0; 0 | 0.8 s; 0.8 s |
+| harsh, standard | 0 | 43; 9 | 2.6 s; 2.4 s |
+| harsh, harsh | 269 | 7,975; 9,777 | 4.4 s; 5.2 s |
+
+The last row has a fifth more time in fail-safe. It is one draw of links on which a twentieth of the time is in fail-safe anyway, and both this fix and that of the routes are in it, so we do not know which is to blame, if either.
+
+While a scope lacks a gateway, each plan of a stream of facts runs for its 3.5 s, so several run at once. With a fact every 0.45 s on an overloaded machine, a tester saw that cost a healthy feeder of the same scope one fail-safe in three runs.
+
 If the leader dies just after a save, the change is in force in 3.5 s wherever it was delivered whole. Where it was half delivered, or not at all, it waits for the next leader, and then for up to 3.5 s more. With no quorum that has no bound.
+
+## The check
+
+`in_force` fails an output or state that stays on an older revision for over 5 s while a change that concerns it could reach it, or 10 s on harsh links. A revision alone does not say whom a change concerns, since plans that it
+does not touch keep theirs. Asking the compiler would have made the judge trust it. So an output is concerned if it is ever given a plan or a write of that revision, or if the reference gives it something else than before on the same readings.
+The second needs no traces, and finds a change that never arrives at all.
+
+The record does not say who led, so the check counts no time while an outage may have been in the way. That hides a change that is slow because two of an area's substation controllers are out. Its poles then turn to the keepers only after
+7 s, unless a neighbour shows them that they are behind.
+
+Its first 1,500 seeds had four false alarms, of two kinds. A keeper that was back with an empty disk was taken to vote while another was dead. And a gateway that restarted with an old disk, long after a change was in force, was blamed for all the time between.
+
+Seeds from 30,000,000 keep gateways away through a run of changes. With the old gateway the check failed 6 of the first 40, three of them for as long as the gateway was away.
 
 **Tests.** `sim/in_force.rs` has the promise. In the gateway's `rules/leases.rs`, `a_new_plan_that_lacks_gateways_is_in_force_within_five_seconds_whatever_it_says` and the three after it have the rows above.

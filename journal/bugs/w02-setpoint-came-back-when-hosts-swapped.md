@@ -1,6 +1,6 @@
 # W2: a setpoint went A, B, A when two hosts swapped sites
 
-**How it showed.** Readings only rose, and in each of 30 feeders one pole lost its links for a second, again and again. In about one failover of 600 a device got its last setpoint again. `poletop sim` exited with 0.
+**How it showed.** Readings only rose, and in each of 30 feeders one pole lost its links for a second, again and again. In about one failover of 700 a device got its last setpoint again. `poletop sim` exited with 0.
 
 **Cause.** A gateway lets a value come back at once if the answer has [the same route](n-setpoint-goes-back-after-failover.md) as the one that replaced it, since readings on one route only get newer. A route was a 16-bit
 sum of the hosts' boots, times powers of 3. Two hosts with equal weights could swap sites and leave it unchanged. Any other two routes also met once in 65,536, and the digest was all that safety rested on.
@@ -18,6 +18,9 @@ frame ids or of dates. The old digest also trusted the rule of belief never to g
 
 **A sibling.** Only computed values were remembered. But a program may stop a device by giving it no value, and a host that was behind could then undo the stop, or repeat it. A fail-safe that the rules gave is now a step like any other.
 One that is only for want of a gateway is not, since no reading caused it, and the first host that can should end it.
+
+That at first opened a hole, which the new check found in seed 20000675. An output went from 0 to its fail-safe, then to 0.5, and 4 ms later back to 0 on older readings, since the 0 counted as left two seconds before.
+A value that ends a fail-safe now also replaces the one from before it: `a_value_from_before_a_failsafe_does_not_replace_the_next_on_older_readings`.
 
 **Cost.** The field is as many bytes as a frame's id, where it was three. A gateway's own frames still have one. No duration or mode was added.
 

@@ -16,6 +16,8 @@ use crate::outputs::Port;
 #[derive(Clone, Debug, Default)]
 pub struct Trail {
     last: Option<Step>,
+    /// The last of them that was a value.
+    last_value: Option<Step>,
     /// Oldest first.
     left: Vec<Left>,
 }
@@ -74,11 +76,16 @@ impl Trail {
         may_be_older.then_some(since[0].at)
     }
 
-    /// Notes where the answer takes this output.
+    /// Notes where the answer takes this output. A value that ends a fail-safe also replaces the one from before that.
     pub fn follow(&mut self, step: Step, plan: Revision, answer: &Heard, now: Instant) {
-        if let Some(step) = self.last.replace(step).filter(|&last| last != step) {
-            self.left.retain(|left| now - left.at < LEASE);
-            self.left.push(Left { step, at: now, route: Route::of(plan, answer) });
+        if self.last == Some(step) {
+            return;
         }
+        let ended_failsafe = self.last.filter(|&last| last == Step::Failsafe);
+        let left = ended_failsafe.into_iter().chain(self.last_value).filter(|&left| left != step);
+        self.left.retain(|left| now - left.at < LEASE);
+        self.left.extend(left.map(|step| Left { step, at: now, route: Route::of(plan, answer) }));
+        self.last = Some(step);
+        self.last_value = self.last.filter(|&last| last != Step::Failsafe).or(self.last_value);
     }
 }

@@ -147,6 +147,17 @@ fn a_failsafe_that_the_rules_gave_is_neither_undone_nor_repeated_on_older_readin
 }
 
 #[test]
+fn a_value_from_before_a_failsafe_does_not_replace_the_next_on_older_readings() {
+    let mut rig = limited();
+    rig.answer(0, [set(9.0)]);
+    rig.answer(0, [Command::Failsafe]);
+    rig.wait(ms(1_000));
+    rig.answer(0, Answer { age: TICK, ..[set(8.0)].into() });
+    rig.answer(0, Answer { route: 1, age: TICK * 2, ..[set(9.0)].into() });
+    assert_eq!(rig.written(), [(9.0, Rule), (1.5, Failsafe), (8.0, Rule)]);
+}
+
+#[test]
 fn a_new_plan_takes_an_output_back_to_its_last_value_only_on_readings_from_after_the_change() {
     let mut rig = limited();
     rig.answer(0, [set(9.0)]);
