@@ -109,3 +109,5 @@ No fix is possible for an output that could depend on a reading of its own gatew
 made the rules withdraw the command, and in the other it did not. The hosts heard the same in both, and so does the gateway if the outage goes on for 3.3 s more. Sending the command is a second actuation in the first run. That leaves an output which reads only other gateways, whose host lives through the whole outage under one plan.
 That host could keep the gateway's rule for ends and beginnings, and say in its answers when it last saw one. This has not been tried. It needs a new field in frames, and would make a second actuation rest on a host's memory, to send a device the value that it was last sent.
 `known_issue_a_command_that_ends_and_begins_again_while_its_gateway_is_away_is_given_anew` is expected to fail.
+
+**Later.** [W21](w21-hold-command-sent-twice.md) has since fixed the commands that a crash, a lost disk or a revocation sent twice.

@@ -21,3 +21,5 @@ No fix has been tried. The driver could report each write-only place as soon as 
 `known_issue_a_switch_that_is_moved_and_then_replaced_while_it_has_no_command_gets_the_next` is expected to fail.
 
 **Test.** `the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_at_their_place`, and `a_command_that_the_keepers_hear_of_after_its_device_was_removed_counts_only_at_its_place`. The driver has `a_command_from_an_earlier_start_goes_only_to_equipment_that_has_not_had_it`.
+
+**Later.** [W22](w22-moved-and-replaced-switch.md) has since fixed what is called open here.

@@ -24,3 +24,5 @@ And what a point made of a number is taken from the first poll after the write, 
 No fix was tried. What is left to try is to switch the control on with its fail-safe first, which needs no lease, and to take a point's first movement after a write for what it made of it.
 
 **Test.** Those of `crates/edge/drivers/src/sunspec/control/tests.rs`.
+
+**Later.** [W18](w18-slow-inverter-at-full-power.md) has since fixed what is called open here.

@@ -15,7 +15,7 @@ use poletop_inspect::api::{Draft, PeriodsQuery};
 use poletop_keeper::{Action, Answer, Change, Config, Keeper, ProgramText, Request, Role, Ticket};
 use poletop_language::{Grid, Number};
 use poletop_operator::api::SignedChange;
-use poletop_plan::permit::{LetGo, PermitRequest, PermitRequests, SavedState, SentCommand, SentCommands};
+use poletop_plan::permit::{Later, LetGo, PermitRequest, PermitRequests, SavedState, SentCommand, SentCommands};
 use poletop_plan::{Contact, DeviceName, NodeId};
 use poletop_protocol::message::encode;
 
@@ -98,7 +98,7 @@ impl Cluster {
 
 /// It says that the inverter was sent a command with this stamp.
 fn request(gateway: &str, let_go: Option<LetGo>, stamp: u64) -> PermitRequests {
-    let commands = vec![SentCommand { device: inverter(), output: "close".into(), stamp, in_force: None }];
+    let commands = vec![SentCommand { device: inverter(), output: "close".into(), stamp, in_force: None, later: Later::Lost }];
     let sent = Some(SentCommands { commands, signature: Vec::new() });
     vec![(NodeId::of(gateway), PermitRequest { nonce: stamp, terms: None, let_go, sent, rows_taken: None, search: None })]
 }

@@ -23,6 +23,8 @@ pub struct PlantRecord {
     pub writes: BTreeMap<String, ByDevice<Vec<Write>>>,
     /// What gateways had in force for each state, and each output that is declared `hold`.
     pub commands: Vec<CommandSpell>,
+    /// The `hold` commands that gateways withheld, each for as long as the keepers had an alarm for it.
+    pub commands_in_doubt: Vec<CommandSpell>,
     pub field: FieldRecord,
     /// Those of gateways, in order of time. On disk they are with the controllers'.
     pub faults: Vec<Fault>,
@@ -237,6 +239,7 @@ impl PlantRecord {
             self.writes.entry(name).or_default().extend(devices);
         }
         self.commands.extend(other.commands);
+        self.commands_in_doubt.extend(other.commands_in_doubt);
         self.field.merge(other.field);
         self.faults.extend(other.faults);
         self.faults.sort_by_key(|fault| fault.at);

@@ -62,7 +62,7 @@ fn check_devices(record: &Record, cuts: &Cuts) -> Tallies {
     let check = |history: &History| {
         let mut tallies = Tallies::default();
         order::check(history, &mut tallies.order);
-        duplicate::check(history, &grants, &mut tallies.duplicate);
+        duplicate::check(record, history, &grants, &mut tallies.duplicate);
         duplicate::check_resumptions(history, &grants, cuts, &mut tallies.duplicate);
         probe.check(history, &mut tallies);
         let computed = Vec::from_iter(grants.computed(history));

@@ -15,7 +15,7 @@ pub struct Tally {
     pub violations: u64,
     /// The earliest.
     pub examples: Vec<Finding>,
-    /// Each fail-safe that lost packets account for. Only convergence has any.
+    /// Each fail-safe that lost packets account for, and each command that was withheld with an alarm. Only convergence has any.
     pub excused: Vec<Finding>,
 }
 

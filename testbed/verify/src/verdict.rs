@@ -22,6 +22,7 @@ pub struct Verdict {
     /// The earliest few of each check.
     pub examples: Vec<Violation>,
     /// Each fail-safe in a lull that is not held against promise 1, with the burst of lost packets that caused it.
+    /// And each command that was withheld with an alarm.
     pub excused: Vec<String>,
     /// As in [`poletop_record::Totals`]. They are not held against promise 4, but equipment that took them would break it.
     pub late_failsafes: u64,
@@ -122,7 +123,11 @@ impl fmt::Display for Verdict {
             writeln!(f, "{check:<15}{violations:>12}{checked:>12}{unchecked:>12}")?;
         }
         if !self.excused.is_empty() {
-            writeln!(f, "\nFail-safes that are excused by lost packets: {}", self.excused.len())?;
+            writeln!(
+                f,
+                "\nExcused, as fail-safes after lost packets or as commands with an alarm: {}",
+                self.excused.len()
+            )?;
         }
         self.excused.iter().try_for_each(|line| writeln!(f, "  {line}"))?;
         if self.late_failsafes > 0 {

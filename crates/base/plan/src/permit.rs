@@ -11,7 +11,7 @@ use std::sync::Arc;
 use poletop_number::Number;
 use serde::{Deserialize, Serialize};
 
-use crate::write::Sending;
+use crate::write::{Delivery, Sending};
 use crate::{Assignment, Contact, DeviceName, NodeId, Revision, Signatures, Slice};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,10 +40,22 @@ pub struct Permit {
 pub struct SentCommand {
     pub device: DeviceName,
     pub output: Arc<str>,
-    /// Rises with each change to the rest, through any restart or move, as a version does.
+    /// Rises with each change to the rest, through any restart or move, as a version does. See [`SentCommand::stamp_after`].
     pub stamp: u64,
     /// Its value, and what became of it at which gateway. `None` once it has ended, or if the device did not take it.
     pub in_force: Option<(Number, Sending, NodeId)>,
+    pub later: Later,
+}
+
+/// Which commands may have been sent after the one in a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Later {
+    /// None, since its gateway has let go of the device.
+    None,
+    /// This gateway sends each as soon as its own disk has it.
+    OnDiskOf(NodeId),
+    /// Any, since that disk has been lost, or its gateway revoked.
+    Lost,
 }
 
 /// A gateway's word of what it has sent.
@@ -151,6 +163,9 @@ pub enum ForGateways {
 /// A version is a permit's number times this, plus a count of writes. That is sixty years at five a second.
 pub const VERSIONS_IN_A_PERMIT: u64 = 10_000_000_000;
 
+/// A gateway's stamps are multiples of this.
+const STAMP_STEP: u64 = 100;
+
 /// The number of a permit that is granted by this entry of the keepers' log. Gateways once counted their own starts
 /// instead, and the offset puts their new versions above those.
 pub fn number_at(index: u64) -> u64 {
@@ -197,6 +212,11 @@ pub fn grant_as_planned(slices: &[Slice], index: u64, requests: &PermitRequests)
 }
 
 impl Terms {
+    /// For [`PermitRequest::terms`]. It also changes when an operator settles one of the permit's commands.
+    pub fn digest_with<'a>(&self, commands: impl IntoIterator<Item = &'a SentCommand>) -> u64 {
+        self.digest().wrapping_add(commands.into_iter().filter_map(SentCommand::in_doubt).count() as u64)
+    }
+
     pub fn digest(&self) -> u64 {
         u64::from_le_bytes(*blake3::hash(&encode(self)).as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
@@ -220,6 +240,44 @@ impl SentCommand {
     /// Takes the place of the gateway once the device has left the grid. A move can give one switch another address, but an
     /// id that comes back may well be other equipment. So any gateway then goes by the command's place.
     pub const BEFORE_A_REMOVAL: NodeId = NodeId(0);
+
+    /// A gateway's next stamp. The keepers [amend](SentCommand::amend) a record in steps of 1, so a later one that they have not
+    /// heard of still wins.
+    pub fn stamp_after(stamp: u64) -> u64 {
+        (stamp / STAMP_STEP + 1).saturating_mul(STAMP_STEP)
+    }
+
+    pub fn amend(&mut self, change: impl FnOnce(&mut SentCommand)) {
+        change(self);
+        self.stamp = self.stamp.saturating_add(1);
+    }
+
+    pub fn is_an_amendment_of(&self, other: &SentCommand) -> bool {
+        self.stamp / STAMP_STEP == other.stamp / STAMP_STEP
+    }
+
+    /// As a gateway takes it whose disk is old. An operator's order to send it may have been obeyed.
+    pub fn with_later_ones_lost(mut self) -> SentCommand {
+        if let Some((_, Sending { delivery: delivery @ Delivery::Failed, .. }, _)) = &mut self.in_force {
+            *delivery = Delivery::Unknown;
+        }
+        SentCommand { later: Later::Lost, ..self }
+    }
+
+    pub fn delivery(&self) -> Option<Delivery> {
+        self.in_force.map(|(_, sending, _)| sending.delivery)
+    }
+
+    /// Its value, if its outcome is unknown and its device is in the grid.
+    pub fn in_doubt(&self) -> Option<Number> {
+        let (value, sending, sender) = self.in_force?;
+        (sending.delivery == Delivery::Unknown && sender != SentCommand::BEFORE_A_REMOVAL).then_some(value)
+    }
+
+    /// As an operator names it, with the device as `table/id`.
+    pub fn is_named(&self, device: &str, output: &str) -> bool {
+        *self.output == *output && self.device.to_string() == device
+    }
 
     pub fn is_to(&self, device: &DeviceName, output: &str) -> bool {
         self.device == *device && *self.output == *output

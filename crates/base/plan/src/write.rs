@@ -37,25 +37,35 @@ pub struct Hold<Time> {
     /// not to be actuated again.
     pub may_be_in_force: bool,
     /// What became of it then, if it went to equipment that cannot be read back. It is not sent there again.
-    pub earlier: Option<Sending>,
+    pub earlier: Option<Earlier>,
+}
+
+/// A command that was given before its output entered service at this gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Earlier {
+    pub sending: Sending,
+    /// Another gateway sent it. Another place may then be the same equipment by another address, or may not.
+    pub is_moved: bool,
 }
 
 /// A command's way to an output that cannot be read back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sending {
     pub delivery: Delivery,
-    /// A digest of the address and register that it went to. `None` if another gateway sent it, whose addresses may differ.
+    /// A digest of the address and register that it went to. `None` if that is not known, so that it may be any.
     pub place: Option<u64>,
 }
 
 /// What a driver knows of a command to a `hold` output that cannot be read back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Delivery {
-    /// It is on its way, or has gone unanswered.
+    /// It has gone unanswered, or is withheld because it may have been sent before.
     Unknown,
     Acknowledged,
     /// The device has certainly not carried it out.
     Failed,
+    /// It is about to be sent, or is on its way.
+    Pending,
 }
 
 /// Unless it is renewed, the output goes to `failsafe` when the gateway's clock reads `expires`.

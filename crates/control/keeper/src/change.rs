@@ -131,6 +131,18 @@ pub enum Change {
         /// Each as `table/id`.
         devices: Vec<String>,
     },
+    /// Has a `hold` command whose outcome is unknown sent once, if the rules still give it.
+    SendCommand {
+        /// As `table/id`.
+        device: String,
+        output: String,
+    },
+    /// Says that such a command is not to be sent, which ends its alarm.
+    DismissCommand {
+        /// As `table/id`.
+        device: String,
+        output: String,
+    },
 }
 
 /// What a deploy, a rollback and a promotion all say.
@@ -332,6 +344,8 @@ impl Change {
             Change::Revoke { controller } => write!(f, "revoke {controller}"),
             Change::RevokeOperator { operator } => write!(f, "revoke the operator {operator}"),
             Change::Release { devices } => write!(f, "release {}", devices.join(", ")),
+            Change::SendCommand { device, output } => write!(f, "send the command {output} to {device}"),
+            Change::DismissCommand { device, output } => write!(f, "dismiss the command {output} to {device}"),
         }?;
         let mut named = self.terms().into_iter().flat_map(|it| it.leave).filter(|(output, _)| output != ALL_OTHERS);
         named.try_for_each(|(output, how)| write!(f, ", leaving {output}={how}"))

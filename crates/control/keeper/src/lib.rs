@@ -50,7 +50,7 @@ pub use poletop_compiler::Planner;
 use poletop_controller::Instant;
 use poletop_plan::{Contact, Memory, NodeId, Revision, SealedSlice, Unread};
 use raft::RawNode;
-pub use status::{Compiling, Deployed, Held, Role, SeatStatus, Status};
+pub use status::{CommandInDoubt, Compiling, Deployed, Held, Role, SeatStatus, Status};
 pub use text::{printable, shortened};
 
 use crate::clock::Clock;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::ledger::{Hold, Incarnation};
-use crate::text::shortened;
+use crate::text::{printable, shortened};
 use crate::wire::{Body, Standing};
 use crate::{Action, Keeper, ProgramText, Record, Snapshot, Unavailable};
 
@@ -38,6 +38,29 @@ pub struct Status {
     /// The devices that no gateway may write to, until the one that had them has let go.
     #[serde(default)]
     pub held: Vec<Held>,
+    /// The `hold` commands that may or may not have reached their devices, and are not sent unless an operator says so.
+    #[serde(default)]
+    pub commands_in_doubt: Vec<CommandInDoubt>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CommandInDoubt {
+    /// As `table/id`.
+    pub device: String,
+    pub output: String,
+    pub value: String,
+}
+
+impl std::fmt::Display for CommandInDoubt {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let [device, output] = [&self.device, &self.output].map(|name| printable(name));
+        write!(
+            f,
+            "{device} may or may not have had its command {output} = {}, which is withheld so that it cannot act twice. \
+             Check the equipment, and then run `poletop command send {device} {output}` or `poletop command dismiss {device} {output}`.",
+            self.value
+        )
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -130,6 +153,11 @@ impl Keeper {
             device: device.to_string(),
             holder: hold.gateway.to_string(),
         };
+        let in_doubt = ledger.custody.commands_in_doubt().map(|(command, value)| CommandInDoubt {
+            device: command.device.to_string(),
+            output: command.output.to_string(),
+            value: value.to_string(),
+        });
         Status {
             name: self.name.clone(),
             role: self.role(),
@@ -140,6 +168,7 @@ impl Keeper {
             keepers: ledger.everyone().filter(|keeper| listed.insert(&keeper.name)).map(seat).collect(),
             compiling: self.desk.compiling(self.now),
             held: ledger.custody.holds().map(held).collect(),
+            commands_in_doubt: in_doubt.collect(),
             revoked: content.revoked_names().map(str::to_owned).collect(),
             revoked_operators: content.revoked_operators.clone(),
             alarms: self.all_alarms(),

@@ -70,6 +70,7 @@ pub fn access_needed(change: &Change) -> Access {
         Change::Put { .. } | Change::PutFile { .. } | Change::Delete { .. } | Change::Shadow { .. } | Change::Drop => {
             Access::Operate
         }
+        Change::SendCommand { .. } | Change::DismissCommand { .. } => Access::Operate,
         Change::Deploy { .. }
         | Change::Rollback { .. }
         | Change::Promote { .. }

@@ -71,6 +71,8 @@ pub struct Gateways {
     reported: BTreeMap<NodeId, Revision>,
     /// See [`Receipt::claim`].
     claims: BTreeMap<NodeId, Claim>,
+    /// See [`Message::LastStamp`].
+    stamps: BTreeMap<NodeId, u64>,
 }
 
 impl Gateways {
@@ -123,6 +125,10 @@ impl Gateways {
         };
         let revision = current.map_or_else(elsewhere, |sealed| sealed.label.revision);
         let (is_depot, is_strained) = (stock.sources.is_depot(), out.links.is_strained());
+        self.stamps.extend(check_in.newest_stamp().map(|stamp| (gateway, stamp)));
+        if let Some(&stamp) = self.stamps.get(&gateway).filter(|_| check_in.claim.is_none()) {
+            out.links.send(gateway, Message::LastStamp(stamp));
+        }
         self.claims.extend(check_in.claim.map(|claim| (gateway, claim)));
         let claim = self.claims.get(&gateway).copied();
         let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot, is_answered, is_strained, claim };

@@ -169,6 +169,11 @@ impl Unit {
         }
     }
 
+    pub fn write_only_outputs(&self) -> Vec<Arc<str>> {
+        let Kind::Map(map) = &self.kind else { return Vec::new() };
+        map.outputs().filter(|output| !map.reads_back(output)).cloned().collect()
+    }
+
     /// Between an inverter and a register map, only the outputs' names can tell.
     pub fn shares_a_register(&self, output: &str, other: &Unit, others_output: &str) -> bool {
         self.is_at_the_address_of(other)

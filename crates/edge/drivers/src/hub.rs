@@ -6,6 +6,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use poletop_plan::DeviceName;
+use poletop_plan::write::Sending;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::{AbortHandle, spawn_local};
 
@@ -30,6 +31,7 @@ pub enum Command {
     Write(Write),
     WriteIfVacant(Write),
     Renew(OutputName, Duration),
+    Recorded(OutputName, u64, Sending),
     LeaveAlone(OutputName),
     LetGo(DeviceName),
     Units(Vec<Unit>),
@@ -121,6 +123,10 @@ impl Hub {
                     self.ledger.renew(&name, expires);
                     self.announce(&name);
                 }
+                Command::Recorded(name, version, sending) => {
+                    self.ledger.note_recorded(&name, version, sending);
+                    self.announce(&name);
+                }
                 Command::LetGo(device) => self.let_go(device),
                 Command::Units(units) => self.set_units(units),
                 Command::Listen(socket) => {
@@ -186,6 +192,8 @@ impl Hub {
 
     fn set_units(&mut self, units: Vec<Unit>) {
         self.removals.follow(&units);
+        let write_only = units.iter().map(|unit| (unit.device.clone(), unit.write_only_outputs()));
+        self.ledger.report(Event::WriteOnly(write_only.filter(|(_, outputs)| !outputs.is_empty()).collect()));
         let stays = |old: &Unit| units.iter().any(|new| new.succeeds(old));
         for (device, gone) in self.units.extract_if(.., |_, running| !stays(&running.seat.unit)) {
             gone.seat.is_leaving.set(true);

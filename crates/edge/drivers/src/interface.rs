@@ -1,5 +1,6 @@
 //! What passes between the gateway and its drivers.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,10 +28,13 @@ pub enum Event {
     Samples(Vec<Sample>),
     /// Sent when the status of an output that has been written changes.
     Status { device: DeviceName, output: Arc<str>, status: Status },
-    /// Sent for a command to a `hold` output that cannot be read back: just before it goes, and when more is known.
+    /// Sent for a command to a `hold` output that cannot be read back: when it is ready to go, and when more is known. One that
+    /// is pending waits for [`Drivers::note_recorded`](crate::Drivers::note_recorded).
     Delivery { device: DeviceName, output: Arc<str>, version: u64, sending: Sending },
     /// Sent when what keeps a device from being read changes, or ends.
     Trouble(DeviceName, Option<Trouble>),
+    /// The outputs that cannot be read back, whenever the equipment is configured.
+    WriteOnly(BTreeMap<DeviceName, Vec<Arc<str>>>),
     /// The answer to [`Drivers::let_go`](crate::Drivers::let_go).
     LetGo(DeviceName),
 }

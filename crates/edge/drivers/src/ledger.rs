@@ -36,8 +36,12 @@ struct Entry {
     in_doubt: Option<Duration>,
     /// What has become of it, if it is a command that cannot be read back.
     sending: Option<Sending>,
-    /// Whether a driver has said so, and not only an earlier record.
-    is_told: bool,
+    /// When a driver said so, if it is not only an earlier record.
+    told: Option<Duration>,
+    /// Another gateway sent it, and its place has yet to be compared with this one's.
+    is_moved: bool,
+    /// It is pending, and the gateway has recorded that.
+    is_recorded: bool,
     /// Once it has arrived, the output is written no more.
     is_last: bool,
     /// An unnumbered fail-safe is not kept in force. It is sent only if the device shows no setpoint at all, which no other
@@ -74,11 +78,14 @@ impl Ledger {
     pub fn record(&self, name: OutputName, write: Write) {
         let mut outputs = self.outputs.borrow_mut();
         let status = outputs.remove(&name).and_then(|entry| entry.status);
+        let earlier = write.hold.and_then(|hold| hold.earlier);
         outputs.insert(
             name,
             Entry {
-                sending: write.hold.and_then(|hold| hold.earlier),
-                is_told: false,
+                sending: earlier.map(|earlier| earlier.sending),
+                told: None,
+                is_moved: earlier.is_some_and(|earlier| earlier.is_moved),
+                is_recorded: false,
                 write,
                 status,
                 arrived: None,
@@ -206,24 +213,59 @@ impl Ledger {
     pub fn note_delivery(&self, name: &OutputName, version: u64, sending: Sending) {
         self.update(name, |entry| {
             let known = [sending, Sending { delivery: Delivery::Acknowledged, ..sending }];
-            let is_news = !entry.is_told || entry.sending.is_none_or(|it| !known.contains(&it));
+            let is_news = entry.told.is_none() || entry.sending.is_none_or(|it| !known.contains(&it));
             if is_news && entry.write.version == version {
-                (entry.sending, entry.is_told) = (Some(sending), true);
+                (entry.sending, entry.told, entry.is_recorded) = (Some(sending), Some(now()), false);
                 let (device, output) = name.clone();
                 self.report(Event::Delivery { device, output, version, sending });
             }
         });
     }
 
-    pub fn delivery(&self, name: &OutputName) -> Option<Delivery> {
-        Some(self.outputs.borrow().get(name)?.sending?.delivery)
+    pub fn sending(&self, name: &OutputName) -> Option<Sending> {
+        self.outputs.borrow().get(name)?.sending
     }
 
-    /// The output is now at this place. A command that went to another has yet to be sent.
+    /// The gateway has recorded that this command is pending, or the device was too busy for it and it still is.
+    pub fn note_recorded(&self, name: &OutputName, version: u64, sending: Sending) {
+        self.update(name, |entry| {
+            let is_unsent = entry.sending == Some(sending) || entry.told.is_none();
+            if entry.write.version == version && is_unsent && entry.sending.is_some_and(|it| it.place == sending.place)
+            {
+                (entry.sending, entry.is_recorded) = (Some(sending), true);
+                entry.told.get_or_insert_with(now);
+            }
+        });
+    }
+
+    pub fn is_recorded(&self, name: &OutputName) -> bool {
+        self.outputs.borrow().get(name).is_some_and(|entry| entry.is_recorded)
+    }
+
+    /// Since when the newest command has waited to be recorded.
+    pub fn unrecorded_since(&self, name: &OutputName) -> Option<Duration> {
+        let outputs = self.outputs.borrow();
+        let entry = outputs.get(name).filter(|entry| !entry.is_recorded && !entry.write.is_left_alone(now()))?;
+        entry.told.filter(|_| entry.sending.is_some_and(|it| it.delivery == Delivery::Pending))
+    }
+
+    /// The recorded command is leaving. If its driver is ended before it has an answer, the next one finds its outcome unknown.
+    pub fn note_departure(&self, name: &OutputName) {
+        self.update(name, |entry| {
+            entry.sending = entry.sending.map(|sending| Sending { delivery: Delivery::Unknown, ..sending });
+            (entry.told, entry.is_recorded) = (None, false);
+        });
+    }
+
+    /// The output is now at this place. A command that went to another has yet to be sent, unless another gateway sent it.
+    /// Then nobody knows whether this is the same equipment.
     pub fn note_place(&self, name: &OutputName, place: impl Fn() -> u64) {
         self.update(name, |entry| {
-            if entry.sending.take_if(|it| it.place.is_some_and(|old| old != place())).is_some() {
-                (entry.arrived, entry.in_doubt, entry.failures) = (None, None, 0);
+            let is_moved = std::mem::take(&mut entry.is_moved);
+            if let Some(elsewhere) = entry.sending.take_if(|it| it.place.is_some_and(|old| old != place())) {
+                let is_in_doubt = is_moved && elsewhere.delivery != Delivery::Failed;
+                entry.sending = is_in_doubt.then_some(Sending { delivery: Delivery::Unknown, place: None });
+                (entry.arrived, entry.in_doubt, entry.failures, entry.is_recorded) = (None, None, 0, false);
             }
         });
     }

@@ -15,6 +15,7 @@
 //!         Event::Status { device, output, status } => println!("{device} {output}: {status}"),
 //!         Event::Delivery { device, output, sending, .. } => println!("{device} {output}: {sending:?}"),
 //!         Event::Trouble(device, trouble) => println!("{device}: {trouble:?}"),
+//!         Event::WriteOnly(outputs) => println!("{outputs:?} cannot be read back"),
 //!         Event::LetGo(device) => println!("{device} is written no more"),
 //!     }
 //! }
@@ -44,6 +45,7 @@ use hub::{Command, Hub};
 pub use interface::{Event, Sample, Status, Trouble, Write, now};
 use ledger::Ledger;
 use poletop_plan::DeviceName;
+use poletop_plan::write::Sending;
 pub use poletop_plan::write::{Hold, Lease, Source};
 use roster::Roster;
 #[doc(hidden)]
@@ -137,6 +139,11 @@ impl Drivers {
     /// Moves the end of the last write's lease, or of its hold.
     pub fn renew(&self, device: &DeviceName, output: &Arc<str>, expires: Duration) {
         self.send(Command::Renew((device.clone(), output.clone()), expires));
+    }
+
+    /// The command that was reported as pending can no longer be forgotten, and so may be sent.
+    pub fn note_recorded(&self, device: DeviceName, output: Arc<str>, version: u64, sending: Sending) {
+        self.send(Command::Recorded((device, output), version, sending));
     }
 
     /// Gives the device's last writes a chance to arrive, and then writes to it no more, until it is given a new one.

@@ -21,7 +21,7 @@ use crate::outputs::Grant;
 /// What the rules are taken to be asking of one output.
 #[derive(Clone, Debug)]
 pub struct Asking {
-    asked: Option<Number>,
+    asked: Option<Asked>,
     /// When `asked` last changed. Hosts answer out of order, so only younger readings may change it again.
     changed: Instant,
     /// What the last answer that gave a value lacked.
@@ -33,6 +33,13 @@ pub struct Asking {
     leftover: Leftover,
     /// Whether the last answer would have changed `asked`, but for the age of its readings.
     is_waiting: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Asked {
+    Value(Number),
+    /// The record of what an earlier start sent is lost. So the first value that the rules give is taken to continue it.
+    Any,
 }
 
 /// What an answer was made without.
@@ -95,9 +102,10 @@ impl Asking {
         self.leftover == Leftover::Any
     }
 
-    /// The device is known to have had this command before then, and it has not been seen to end.
-    pub fn resume(&mut self, value: Number) {
-        (self.asked, self.leftover, self.sure_until) = (Some(value), Leftover::None, Instant::LONG_AGO);
+    /// The device has had this command before then, and it has not been seen to end. With `None` it may have had any.
+    pub fn resume(&mut self, value: Option<Number>) {
+        let asked = value.map_or(Asked::Any, Asked::Value);
+        (self.asked, self.leftover, self.sure_until) = (Some(asked), Leftover::None, Instant::LONG_AGO);
     }
 
     /// If it cannot go on until it has an answer from younger readings: how young.
@@ -121,12 +129,13 @@ impl Asking {
             });
         self.is_waiting = !is_young
             && match *command {
-                Command::Set(value) => self.asked != Some(value),
+                Command::Set(value) => self.asked != Some(Asked::Value(value)),
                 Command::Hold => self.asked.is_some(),
                 _ => false,
             };
+        let is_any = self.asked == Some(Asked::Any) && is_young;
         match *command {
-            Command::Set(value) if self.asked == Some(value) => {
+            Command::Set(value) if is_any || self.asked == Some(Asked::Value(value)) => {
                 // Nothing has come back, so the gap was not for want of one.
                 let had_ended = self.gap.as_ref().is_some_and(|(gap, since)| {
                     let is_explained = gap.has_more_readings_missing_than(&lack)
@@ -134,7 +143,7 @@ impl Asking {
                         || grant.rests_on_a_ramp && lack.unread.has_a_ramp_beyond(&self.lacked.unread);
                     !is_explained && oldest > *since
                 });
-                self.changed = if had_ended { now } else { self.changed };
+                self.changed = if had_ended || is_any { now } else { self.changed };
                 self.note_value(value, grant);
                 Some(if had_ended { Effect::Begins { value, may_be_in_force: true } } else { Effect::Continues })
             }
@@ -145,9 +154,12 @@ impl Asking {
                 Effect::Begins { value, may_be_in_force }
             }),
             Command::Hold if !is_partial => {
-                let value = self.asked.take_if(|_| is_young)?;
+                let leftover = match self.asked.take_if(|_| is_young)? {
+                    Asked::Value(value) => Leftover::Value(value),
+                    Asked::Any => Leftover::Any,
+                };
                 let is_sure = now < self.sure_until && !reads_optional;
-                (self.changed, self.leftover) = (now, if is_sure { Leftover::None } else { Leftover::Value(value) });
+                (self.changed, self.leftover) = (now, if is_sure { Leftover::None } else { leftover });
                 Some(Effect::Ends)
             }
             Command::Hold if is_young && self.asked.is_some() => {
@@ -165,7 +177,8 @@ impl Asking {
 
     /// This answer gives the value, or finds it in force under a lease.
     pub fn note_value(&mut self, value: Number, grant: &Grant) {
-        (self.asked, self.lacked, self.gap, self.leftover) = (Some(value), Lack::of(grant), None, Leftover::None);
+        (self.asked, self.lacked, self.gap, self.leftover) =
+            (Some(Asked::Value(value)), Lack::of(grant), None, Leftover::None);
         self.sure_until = self.sure_until.max(grant.expires);
     }
 }

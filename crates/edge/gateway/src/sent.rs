@@ -1,48 +1,95 @@
-//! Remembers the `hold` command in force at each output that cannot be read back, so that no later start sends it again.
+//! Sends each `hold` command to an output that cannot be read back at most once, through any crash, lost disk or move.
 //!
-//! The driver says which commands those are. Each goes to the disk at once, and to the keepers in the background, since a disk
-//! may be old and a device may move. Every permit has what the keepers know, and the newer of the two counts. No command waits for either.
+//! The driver asks before it sends one, and is cleared once the disk or the keepers have its record. The keepers hear of each
+//! record in the background, and every permit has what they know. A record also says whose disk may have later ones, and is
+//! opened in this gateway's name as soon as the output enters service. So a start can tell these apart:
+//!
+//! - The keepers have no record, or one that its last gateway has closed. Nothing else has been sent.
+//! - The disk's record is at least as new as theirs. It has all that was sent, unless a host remembers a newer.
+//! - Theirs is open, and newer. Later commands may be [lost](Later::Lost), so the one that stands is withheld, unless it is the last that is known.
+//!
+//! A command that is withheld, or unanswered, has an [unknown](Delivery::Unknown) outcome until it ends or an operator settles it.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_number::Number;
-use poletop_plan::permit::{Permit, SentCommand, SentCommands, VERSIONS_IN_A_PERMIT};
-use poletop_plan::write::Sending;
+use poletop_plan::permit::{Later, Permit, SentCommand, SentCommands, VERSIONS_IN_A_PERMIT};
+use poletop_plan::write::{Delivery, Earlier, Sending};
 use poletop_plan::{DeviceName, NodeId};
+use poletop_protocol::timing::LEASE;
 
+use crate::outputs::Right;
 use crate::outside::Outside;
-use crate::{Gateway, Instant};
+use crate::{Action, Gateway, Instant};
 
-/// The least time from a permit to the next word, which bounds what commands can cost the keepers' log.
+/// The least time from a permit to the next word that nothing waits for, which bounds what those can cost the keepers' log.
 const WORD_GAP: Duration = Duration::from_secs(1);
 /// The stamp of a record that was made with no permit. It is newer than any that the keepers have, and the next permit dates it.
 const UNDATED: u64 = u64::MAX;
 
-fn in_force(device: &DeviceName, output: &str, out: &Outside) -> Option<(Number, Sending, NodeId)> {
-    out.disk.saved().commands.iter().find(|it| it.is_to(device, output))?.in_force
+/// A device, and one of its outputs.
+pub type OutputName = (DeviceName, Arc<str>);
+/// Whether an output of a device is one that cannot be read back.
+pub type IsWriteOnly = Box<dyn Fn(&DeviceName, &str) -> bool + Send>;
+
+/// What an output was sent before it entered service here.
+#[derive(Clone, Copy, Debug)]
+pub struct Recalled {
+    /// The last command that is known, unless that has ended.
+    pub last: Option<(Number, Earlier)>,
+    /// Whether others may have been sent since.
+    pub is_lost: bool,
 }
 
-/// The value that the output was last sent, unless that command has ended.
-pub fn recall(device: &DeviceName, output: &str, out: &Outside) -> Option<(Number, Sending)> {
-    let (value, sending, gateway) = in_force(device, output, out)?;
-    let has_a_place = [NodeId::of(&out.name), SentCommand::BEFORE_A_REMOVAL].contains(&gateway);
-    Some((value, Sending { place: sending.place.filter(|_| has_a_place), ..sending }))
+impl Recalled {
+    /// What has become of the command with this value, which the rules give.
+    pub fn outcome_of(&self, value: Number) -> Earlier {
+        let unknown = Earlier { sending: Sending { delivery: Delivery::Unknown, place: None }, is_moved: false };
+        self.last.filter(|&(last, _)| last == value).map_or(unknown, |(_, earlier)| earlier)
+    }
+}
+
+fn find<'a>(records: &'a [SentCommand], device: &DeviceName, output: &str) -> Option<&'a SentCommand> {
+    records.iter().find(|it| it.is_to(device, output))
+}
+
+/// `None` if the device is known to have no command in force.
+pub fn recall(device: &DeviceName, output: &str, out: &Outside) -> Option<Recalled> {
+    let record = find(&out.disk.saved().commands, device, output)?;
+    let last = record.in_force.map(|(value, sending, gateway)| {
+        let is_moved = ![NodeId::of(&out.name), SentCommand::BEFORE_A_REMOVAL].contains(&gateway);
+        let delivery = if sending.delivery == Delivery::Pending { Delivery::Unknown } else { sending.delivery };
+        (value, Earlier { sending: Sending { delivery, ..sending }, is_moved })
+    });
+    Some(Recalled { last, is_lost: record.later == Later::Lost }).filter(|it| it.is_lost || it.last.is_some())
 }
 
 /// Takes the place of what [`recall`] gives.
 pub fn note(device: &DeviceName, output: &Arc<str>, sent: Option<(Number, Sending)>, out: &mut Outside) {
-    let before = in_force(device, output, out);
-    let in_force = sent.map(|(value, sending)| (value, sending, NodeId::of(&out.name)));
-    if before != in_force {
-        // The number of the versions may be a thief's, and the keepers take no stamp that is ahead of their log.
-        let first = out.permit_number.unwrap_or_default() * VERSIONS_IN_A_PERMIT;
-        out.disk.change(|saved| {
-            let last = saved.commands.extract_if(.., |it| it.is_to(device, output)).next().map_or(0, |it| it.stamp);
-            let stamp = last.max(first).saturating_add(1);
-            saved.commands.push(SentCommand { device: device.clone(), output: output.clone(), stamp, in_force });
-        });
+    let (me, before) = (NodeId::of(&out.name), find(&out.disk.saved().commands, device, output));
+    let in_force = sent.map(|(value, sending)| (value, sending, me));
+    if before.and_then(|it| it.in_force) != in_force || before.is_some_and(|it| it.later == Later::Lost) {
+        let (device, output) = (device.clone(), output.clone());
+        save(SentCommand { device, output, stamp: 0, in_force, later: Later::OnDiskOf(me) }, out);
     }
+}
+
+fn newest_stamp(records: &[SentCommand]) -> u64 {
+    records.iter().map(|it| it.stamp).filter(|&stamp| stamp != UNDATED).max().unwrap_or(0)
+}
+
+/// With a stamp above those of all the others.
+fn save(record: SentCommand, out: &mut Outside) {
+    // The number of the versions may be a thief's, and the keepers take no stamp that is ahead of their log.
+    let first = out.permit_number.unwrap_or_default() * VERSIONS_IN_A_PERMIT;
+    out.disk.change(|saved| {
+        let stamp = SentCommand::stamp_after(newest_stamp(&saved.commands).max(first));
+        saved.commands.retain(|it| !it.is_to(&record.device, &record.output));
+        saved.commands.push(SentCommand { stamp, ..record });
+    });
 }
 
 /// The output has been written a fail-safe with no version. That ends any command, even one that only the keepers know of.
@@ -50,10 +97,17 @@ pub fn overwrite(device: &DeviceName, output: &Arc<str>, out: &mut Outside) {
     if out.permit_number.is_some() {
         return note(device, output, None, out);
     }
-    let ended = SentCommand { device: device.clone(), output: output.clone(), stamp: UNDATED, in_force: None };
+    let (device, output) = (device.clone(), output.clone());
+    let ended = SentCommand { device, output, stamp: UNDATED, in_force: None, later: Later::None };
     if ended.is_news_to(&out.disk.saved().commands) {
         out.disk.change(|saved| ended.merge_into(&mut saved.commands));
     }
+}
+
+/// Whether a gateway that found this record, and had none on its disk, would withhold whatever may have been sent since.
+fn warns_of_later_commands(record: &SentCommand, sender: NodeId) -> bool {
+    let is_to_be_sent = record.delivery() == Some(Delivery::Failed);
+    record.later == Later::OnDiskOf(sender) || record.later == Later::Lost && !is_to_be_sent
 }
 
 /// What the keepers have been told, and are being told.
@@ -63,32 +117,128 @@ pub struct Witness {
     known: Option<(Vec<SentCommand>, Instant)>,
     /// It stays the same until the next permit, so that the request does.
     word: Option<SentCommands>,
+    /// When this start opened each record.
+    opened: BTreeMap<OutputName, Instant>,
+    /// The commands that the driver waits to send.
+    pending: BTreeMap<OutputName, Pending>,
+    /// From the first permit until it may write: the stamps that only a record which it lacks can have, and whether a host has one.
+    unaccounted: Option<Range<u64>>,
+    lacks_a_record: bool,
+    is_stopped: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Pending {
+    version: u64,
+    sending: Sending,
+    /// That of the disk which has its record.
+    edition: u64,
 }
 
 impl Witness {
     /// Takes what the permit has that is newer than the disk, and forgets the devices that are no longer the gateway's.
-    /// A record whose stamp is ahead of the keepers' log is dated by this permit, unless they have the same.
-    pub fn follow(&mut self, Permit { number, terms, commands, .. }: &Permit, out: &mut Outside) {
-        let mut merged = out.disk.saved().commands.clone();
+    /// A record whose stamp is ahead of the keepers' log is dated by this permit. Gives the outputs whose command has changed.
+    pub fn follow(&mut self, Permit { number, terms, commands, .. }: &Permit, out: &mut Outside) -> Vec<OutputName> {
+        let (me, mut merged) = (NodeId::of(&out.name), out.disk.saved().commands.clone());
+        if self.known.is_none() {
+            // A disk has all that was recorded under permits before its last, though it may have forgotten those devices.
+            let known = newest_stamp(&merged).max(newest_stamp(commands));
+            let first = (known + 1).max(out.disk.saved().number.saturating_mul(VERSIONS_IN_A_PERMIT));
+            self.unaccounted = Some(first..number * VERSIONS_IN_A_PERMIT);
+        }
+        let says_something = |own: &SentCommand| own.stamp != UNDATED || own.in_force.is_some();
         merged.retain(|it| terms.devices.contains(&it.device) || terms.held.contains(&it.device));
-        merged.retain_mut(|own| {
-            if own.is_from_after(*number) {
-                let theirs = commands.iter().find(|it| it.is_to(&own.device, &own.output));
-                if theirs.and_then(|it| it.in_force) == own.in_force {
-                    return false;
-                }
-                own.stamp = number * VERSIONS_IN_A_PERMIT;
+        merged.retain(|own| says_something(own) || find(commands, &own.device, &own.output).is_some());
+        for own in merged.iter_mut().filter(|own| own.is_from_after(*number)) {
+            own.stamp = number * VERSIONS_IN_A_PERMIT;
+        }
+        let mut changed = Vec::new();
+        for theirs in commands.iter().filter(|theirs| theirs.is_news_to(&merged)).cloned().collect::<Vec<_>>() {
+            let own = find(&merged, &theirs.device, &theirs.output);
+            let is_whole = match theirs.later {
+                Later::None | Later::Lost => true,
+                Later::OnDiskOf(gateway) => gateway == me && own.is_some_and(|own| theirs.is_an_amendment_of(own)),
+            };
+            let record = if is_whole {
+                theirs
+            } else {
+                SentCommand { stamp: number * VERSIONS_IN_A_PERMIT, ..theirs.with_later_ones_lost() }
+            };
+            if own.is_none_or(|own| own.in_force != record.in_force) {
+                changed.push((record.device.clone(), record.output.clone()));
             }
-            true
-        });
-        commands.iter().for_each(|command| command.clone().merge_into(&mut merged));
+            merged.retain(|it| !it.is_to(&record.device, &record.output));
+            merged.push(record);
+        }
         out.disk.change(|saved| saved.commands = merged);
+        self.opened.retain(|(device, _), _| terms.devices.contains(device));
         (self.known, self.word) = (Some((commands.clone(), out.now)), None);
+        changed
+    }
+
+    /// A disk that was copied while the gateway ran may be as new as the keepers' records, and yet not be the newest. A host
+    /// that `remembers` a later stamp shows that. Gives the outputs that are then in doubt.
+    fn hear_hosts(&mut self, mut remembers: impl Iterator<Item = u64>, out: &mut Outside) -> Vec<OutputName> {
+        let Some(_) = self.unaccounted.take_if(|stamps| remembers.any(|it| stamps.contains(&it))) else {
+            return Vec::new();
+        };
+        self.lacks_a_record = true;
+        let is_own = |it: &&SentCommand| it.later == Later::OnDiskOf(NodeId::of(&out.name));
+        let own = Vec::from_iter(out.disk.saved().commands.iter().filter(is_own).cloned());
+        own.iter().for_each(|record| save(record.clone().with_later_ones_lost(), out));
+        own.into_iter().map(|record| (record.device, record.output)).collect()
+    }
+
+    /// Stamps the output's record anew in each start, so that no disk from an earlier one passes for the newest.
+    fn open(&mut self, name: OutputName, out: &mut Outside) {
+        let ((device, output), me) = (name.clone(), NodeId::of(&out.name));
+        let last = find(&out.disk.saved().commands, &device, &output);
+        let is_lost = self.lacks_a_record || last.is_some_and(|it| it.later == Later::Lost);
+        let later = if is_lost { Later::Lost } else { Later::OnDiskOf(me) };
+        save(SentCommand { in_force: last.and_then(|it| it.in_force), device, output, stamp: 0, later }, out);
+        self.opened.insert(name, out.now);
+    }
+
+    fn theirs(&self, (device, output): &OutputName) -> Option<&SentCommand> {
+        find(&self.known.as_ref()?.0, device, output)
+    }
+
+    fn is_open_with_the_keepers(&self, name: &OutputName, out: &Outside) -> bool {
+        self.theirs(name).is_some_and(|theirs| warns_of_later_commands(theirs, NodeId::of(&out.name)))
+    }
+
+    /// A running gateway needs no keeper, so the disk will do if they are lost just as the output enters service.
+    fn is_recorded(&self, name: &OutputName, own: &SentCommand, edition: u64, out: &mut Outside) -> bool {
+        let mut has_waited = || self.opened.get(name).is_none_or(|&opened| out.has_come(opened + LEASE));
+        self.theirs(name).is_some_and(|theirs| theirs.stamp >= own.stamp)
+            || (has_waited() || self.is_open_with_the_keepers(name, out)) && out.disk.has_synced(edition)
+    }
+
+    /// Tells the driver of each command that it may now send.
+    fn clear_recorded_commands(&mut self, out: &mut Outside) {
+        for (name, pending) in std::mem::take(&mut self.pending) {
+            let Pending { version, sending, edition } = pending;
+            let own = find(&out.disk.saved().commands, &name.0, &name.1);
+            let Some(own) = own.filter(|own| own.delivery() == Some(Delivery::Pending)).cloned() else { continue };
+            if self.is_recorded(&name, &own, edition, out) {
+                out.actions.push_back(Action::Recorded { device: name.0, output: name.1, version, sending });
+            } else {
+                self.pending.insert(name, pending);
+            }
+        }
+    }
+
+    /// No command is cleared from now on, so those that wait have certainly not been sent.
+    pub fn stop(&mut self, out: &mut Outside) {
+        self.is_stopped = true;
+        std::mem::take(&mut self.pending).keys().for_each(|(device, output)| note(device, output, None, out));
     }
 
     /// What the keepers lack, if it is time to tell them. A holder's last word must have it all, so it `is_due` at once.
     pub fn word(&mut self, is_due: bool, sign: &dyn Fn(&[u8]) -> Vec<u8>, out: &Outside) -> Option<SentCommands> {
         let (known, since) = self.known.as_ref()?;
+        let is_awaited = !self.pending.is_empty() || self.opened.values().any(|opened| opened >= since);
+        let is_due = is_due || is_awaited;
         if self.word.is_none() || is_due {
             let news = Vec::from_iter(out.disk.saved().commands.iter().filter(|it| it.is_news_to(known)).cloned());
             let is_new = self.word.as_ref().map_or(!news.is_empty(), |word| word.commands != news);
@@ -102,10 +252,50 @@ impl Witness {
 }
 
 impl Gateway {
-    /// What has become of the write with this version, to a `hold` output that cannot be read back. It may be called after
-    /// [`Gateway::stop`] too.
-    pub fn handle_delivery(&mut self, device: &DeviceName, output: &str, version: u64, sending: Sending) {
-        self.devices.outputs.note_delivery(device, output, version, sending, &mut self.out);
-        self.out.save_if_due();
+    /// Says which outputs cannot be read back, whenever the equipment changes. At first none is taken to be so.
+    pub fn set_write_only(&mut self, is_write_only: impl Fn(&DeviceName, &str) -> bool + Send + 'static) {
+        self.is_write_only = Box::new(is_write_only);
+    }
+
+    /// What has become of the write with this version, to a `hold` output that cannot be read back. If it is pending, the
+    /// driver must wait for [`Action::Recorded`]. It may be called after [`Gateway::stop`] too.
+    pub fn handle_delivery(&mut self, device: &DeviceName, output: &Arc<str>, version: u64, sending: Sending) {
+        let (witness, out, is_pending) =
+            (&mut self.permits.witness, &mut self.out, sending.delivery == Delivery::Pending);
+        let value = self.devices.outputs.command_with(device, output, version);
+        let Some(value) = value.filter(|_| !(is_pending && witness.is_stopped)) else { return };
+        note(device, output, (sending.delivery != Delivery::Failed).then_some((value, sending)), out);
+        if is_pending {
+            let pending = Pending { version, sending, edition: out.disk.edition() };
+            witness.pending.insert((device.clone(), output.clone()), pending);
+        }
+        out.save_if_due();
+    }
+
+    /// The commands of unknown outcome that the keepers have been told of, and so raise an alarm for. `None` until it has a permit.
+    pub fn commands_in_doubt(&self) -> Option<impl Iterator<Item = (&DeviceName, &Arc<str>, Number)>> {
+        let (known, _) = self.permits.witness.known.as_ref()?;
+        Some(known.iter().filter_map(|it| Some((&it.device, &it.output, it.in_doubt()?))))
+    }
+
+    pub(crate) fn record_commands(&mut self) {
+        let Gateway { permits, devices, hosts, is_write_only, out, .. } = self;
+        for (device, output) in permits.witness.hear_hosts(hosts.remembered_stamps(), out) {
+            devices.outputs.recall_afresh(&device, &output, out.now);
+        }
+        for port in
+            devices.outputs.ports().iter().filter(|port| port.is_hold && is_write_only(&port.device, &port.name))
+        {
+            let name = (port.device.clone(), port.name.clone());
+            if permits.names(&port.device) && !permits.witness.opened.contains_key(&name) {
+                permits.witness.open(name, out);
+            }
+        }
+        let witness = &mut permits.witness;
+        let is_starting = witness.unaccounted.is_some() || witness.lacks_a_record;
+        if is_starting && devices.outputs.ports().iter().any(|port| port.right == Right::Write) {
+            (witness.unaccounted, witness.lacks_a_record) = (None, false);
+        }
+        witness.clear_recorded_commands(out);
     }
 }

@@ -53,6 +53,8 @@ pub enum Message {
     InUse(Channel),
     /// From a gateway, in reply to a note that asks: it has no leaf for it, and its assignment is of this revision.
     NoSuchDuty(Channel, Revision),
+    /// With the receipt to a gateway that has no permit: the newest stamp in the last word of its commands that the sender has seen.
+    LastStamp(u64),
 }
 
 /// An edge of a scope's tree, named by its lower end.
@@ -164,6 +166,13 @@ pub struct CheckIn {
     pub lacks_a_depot: bool,
     /// Once it has a permit.
     pub claim: Option<Claim>,
+}
+
+impl CheckIn {
+    /// Of the commands that it has word of for the keepers.
+    pub fn newest_stamp(&self) -> Option<u64> {
+        self.request.as_ref()?.sent.as_ref()?.commands.iter().map(|command| command.stamp).max()
+    }
 }
 
 /// What a gateway may write to. Its hosts remember this for it, in case it loses its disk while there is no leader.

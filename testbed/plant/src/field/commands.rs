@@ -1,15 +1,19 @@
 //! Notes the commands that one gateway has in force for its states, and for its outputs that are declared `hold`.
 //! No write to equipment shows those.
 
+use std::sync::Arc;
+
 use poletop_gateway::Gateway;
-use poletop_plan::{Command, Output, OutputKind};
-use poletop_record::{CommandLine, CommandSpell, Time};
+use poletop_plan::{Command, DeviceName, Output, OutputKind};
+use poletop_record::{CommandLine, CommandSpell, PlantRecord, Time};
 
 #[derive(Default)]
 pub struct CommandWatch {
     /// Each with when it came.
     in_force: Vec<(Output, Command, Time)>,
     ended: Vec<CommandSpell>,
+    /// Those that it has had the keepers raise an alarm for. Only the gateway ends one, so it outlasts a crash.
+    in_doubt: Vec<CommandSpell>,
     /// A plant with no end keeps only what is in force.
     pub keeps_record: bool,
 }
@@ -17,6 +21,7 @@ pub struct CommandWatch {
 impl CommandWatch {
     /// Call it whenever the gateway has run.
     pub fn look(&mut self, now: Time, gateway: &Gateway) {
+        self.note_doubts(now, gateway);
         let is_watched = |output: &Output| !matches!(output.kind, OutputKind::Leased { .. });
         let duties = gateway.assignment().into_iter().flat_map(|assignment| &assignment.duties);
         if !duties.flat_map(|duty| duty.outputs.iter()).any(is_watched) {
@@ -36,13 +41,28 @@ impl CommandWatch {
         }
     }
 
+    fn note_doubts(&mut self, now: Time, gateway: &Gateway) {
+        let Some(in_doubt) = gateway.commands_in_doubt().filter(|_| self.keeps_record) else { return };
+        let line = |(device, output, value): (&DeviceName, &Arc<str>, _)| {
+            (output.to_string(), device.id.to_string(), Some(value), "rule".to_owned())
+        };
+        let mut lines = Vec::from_iter(in_doubt.map(line));
+        for spell in self.in_doubt.iter_mut().filter(|spell| spell.until == Time::NEVER) {
+            if lines.extract_if(.., |line| *line == spell.line).count() == 0 {
+                spell.until = now;
+            }
+        }
+        self.in_doubt.extend(lines.into_iter().map(|line| CommandSpell { line, from: now, until: Time::NEVER }));
+    }
+
     pub fn end_all(&mut self, now: Time) {
         self.ended.extend(spells(std::mem::take(&mut self.in_force), now));
     }
 
-    pub fn finish(mut self) -> Vec<CommandSpell> {
+    pub fn finish(mut self, record: &mut PlantRecord) {
         self.end_all(Time::NEVER);
-        self.ended
+        record.commands.extend(self.ended);
+        record.commands_in_doubt.extend(self.in_doubt);
     }
 }
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use poletop_gateway::{Action, Calendar, Gateway, Instant, Saved, SensorId, Trace};
+use poletop_gateway::{Action, Calendar, Gateway, Instant, Saved, SensorId, Trace, Write};
 use poletop_language::Number;
 use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{DeviceName, NodeId, Output, Revision};
@@ -40,6 +40,7 @@ pub struct FieldGateway {
     /// If there is one, it runs and no gateway of ours is started.
     pub rival: Option<Box<dyn Rival>>,
     is_killed: bool,
+    read_back: bool,
     drift_ppm: f64,
     random: Random,
     process: Option<Box<Process>>,
@@ -83,6 +84,7 @@ impl FieldGateway {
             service: Service::default(),
             rival: None,
             is_killed,
+            read_back: scenario.devices.read_back,
             drift_ppm,
             random,
             process,
@@ -104,7 +106,8 @@ impl FieldGateway {
         config.trace &= keeps_record;
         self.commands.keeps_record = keeps_record;
         self.traces.extend(config.trace.then(|| Traces::new(NodeId::of(&self.info.name), config.boot)));
-        let gateway = Gateway::new(self.clock.at(now), config, self.disk.clone());
+        let (mut gateway, read_back) = (Gateway::new(self.clock.at(now), config, self.disk.clone()), self.read_back);
+        gateway.set_write_only(move |_, _| !read_back);
         self.process =
             Some(Box::new(Process { gateway, started: now, sensors: Vec::new(), backlog: None, saving: None }));
     }
@@ -264,15 +267,32 @@ impl FieldGateway {
         }
     }
 
-    /// As a driver does for a command to a device that cannot be read back. Gives a time to be woken.
-    pub fn acknowledge(&mut self, now: Time, write: &poletop_gateway::Write) -> Option<Time> {
-        let process = self.running().filter(|_| write.hold.is_some())?;
-        process.gateway.handle_delivery(
-            &write.device,
-            &write.output,
-            write.version,
-            Sending { delivery: Delivery::Acknowledged, place: None },
-        );
+    /// As a driver does with a command to a device that cannot be read back. Gives a time to be woken.
+    pub fn announce(&mut self, now: Time, write: &Write) -> Option<Time> {
+        let earlier = write.hold?.earlier.map(|it| it.sending.delivery).filter(|&it| it != Delivery::Failed);
+        self.tell(now, write, earlier.unwrap_or(Delivery::Pending))
+    }
+
+    /// The command that has been recorded, unless the rules no longer give it. It is then sent at once. Gives a time to be woken.
+    pub fn send(
+        &mut self,
+        now: Time,
+        device: &DeviceName,
+        output: &str,
+        version: u64,
+    ) -> (Option<Write>, Option<Time>) {
+        let is_it = |it: &&Write| it.device == *device && *it.output == *output && it.version == version;
+        let Some(write) = self.running().and_then(|it| it.gateway.in_force().find(is_it).cloned()) else {
+            return (None, None);
+        };
+        let is_given = !write.is_left_alone(self.clock.at(now));
+        let timer = self.tell(now, &write, if is_given { Delivery::Acknowledged } else { Delivery::Failed });
+        (is_given.then_some(write), timer)
+    }
+
+    fn tell(&mut self, now: Time, write: &Write, delivery: Delivery) -> Option<Time> {
+        let sending = Sending { delivery, place: None };
+        self.running()?.gateway.handle_delivery(&write.device, &write.output, write.version, sending);
         self.wake_by(now, now)
     }
 
@@ -302,6 +322,6 @@ impl FieldGateway {
 
     pub fn finish(self, record: &mut PlantRecord) {
         record.traces.extend(self.traces);
-        record.commands.extend(self.commands.finish());
+        self.commands.finish(record);
     }
 }

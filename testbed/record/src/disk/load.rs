@@ -32,10 +32,18 @@ impl Record {
         let path = folder.join("run.json");
         let file: RunFile =
             serde_json::from_str(&read(&path)?).with_context(|| format!("{} is damaged", path.display()))?;
-        let RunFile { run, commands, field, episodes, offers, totals, revisions, .. } = file;
+        let RunFile { run, commands, commands_in_doubt, field, episodes, offers, totals, revisions, .. } = file;
         Ok(Record {
             run,
-            plant: PlantRecord { commands, field, episodes, offers, totals, ..PlantRecord::default() },
+            plant: PlantRecord {
+                commands,
+                commands_in_doubt,
+                field,
+                episodes,
+                offers,
+                totals,
+                ..PlantRecord::default()
+            },
             operator: operator(&folder.join("operator.csv"))?,
             faults: faults(&folder.join("faults.csv"))?,
             revisions: saved(&folder.join("revisions"), revisions)?,

@@ -20,6 +20,8 @@ struct RunFile {
     #[serde(default)]
     commands: Vec<CommandSpell>,
     #[serde(default)]
+    commands_in_doubt: Vec<CommandSpell>,
+    #[serde(default)]
     field: FieldRecord,
     episodes: Vec<Episode>,
     #[serde(default)]

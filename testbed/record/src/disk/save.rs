@@ -53,6 +53,7 @@ impl Record {
             second_0_at_s: self.run.zero.seconds(),
             run: self.run.clone(),
             commands: self.plant.commands.clone(),
+            commands_in_doubt: self.plant.commands_in_doubt.clone(),
             field: self.plant.field.clone(),
             episodes: self.plant.episodes.clone(),
             offers: self.plant.offers.clone(),

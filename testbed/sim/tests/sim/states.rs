@@ -330,6 +330,29 @@ fn an_old_or_empty_disk_repeats_no_command_to_a_device_that_cannot_be_read() {
     }
 }
 
+/// The disk is from before the command, which no keeper has heard of. Only the gateway's hosts can tell.
+#[test]
+fn an_old_disk_repeats_no_command_to_a_device_that_cannot_be_read_though_the_keepers_missed_it() {
+    let stage = with_devices_that_cannot_be_read().fault(0.2, KILL, poletop_scenario::Who::Keepers, 4.0);
+    let outcome = crate::field::with_fault(stage, 3.0, Fault::Kill { disk: Disk::Old }, 2.0).play();
+    assert_eq!((cuts(&outcome, "f1i1").len(), outcome.record.plant.commands_in_doubt.is_empty()), (1, false));
+}
+
+/// The disk is lost before the keepers have heard of the command, or just after, or before it is sent.
+#[test]
+fn a_lost_disk_never_repeats_a_command_to_a_device_that_cannot_be_read_and_withholds_one_only_with_an_alarm() {
+    let mut withheld = 0;
+    for step in 0..8 {
+        let (at, fault) = (0.9 + 0.1 * f64::from(step), Fault::Kill { disk: Disk::Empty });
+        let outcome = crate::field::with_fault(with_devices_that_cannot_be_read(), at, fault, 1.0).play();
+        let plant = &outcome.record.plant;
+        let (sent, alarms) = (plant.writes["limit"].get("f1i1").map_or(0, Vec::len), plant.commands_in_doubt.len());
+        assert!(sent == 1 || sent == 0 && alarms > 0, "killed at {at} s: sent {sent} times, with {alarms} alarms");
+        withheld += 1 - sent;
+    }
+    assert!((1..8).contains(&withheld), "the kills must fall on both sides of the command: {withheld}");
+}
+
 /// Its gateway hears the same as if the command had gone on. See the journal.
 #[test]
 #[should_panic(expected = "two commands were taken for one")]

@@ -178,6 +178,21 @@ fn a_command_to_a_state_must_be_the_references_on_the_row_that_was_sent() {
 }
 
 #[test]
+fn a_command_that_is_not_sent_is_excused_only_by_an_alarm_for_it() {
+    let withheld = |value, from_ms, until| {
+        move |story: &mut Story| {
+            story.record.plant.writes.get_mut("tap").unwrap().get_mut("l").unwrap().pop();
+            let line = ("tap".into(), "l".into(), Some(number(value)), "rule".into());
+            story.record.plant.commands_in_doubt.push(CommandSpell { line, from: ms(from_ms), until });
+        }
+    };
+    breaks(&[], withheld(515, 1300, Time::NEVER));
+    for alarm in [withheld(514, 1300, Time::NEVER), withheld(515, 6000, Time::NEVER), withheld(515, 1300, ms(6000))] {
+        breaks(&["convergence"], alarm);
+    }
+}
+
+#[test]
 fn a_state_must_end_a_lull_with_the_references_command() {
     breaks(&["convergence"], |story| story.record.plant.commands[1].line.2 = Some(number(521)));
     breaks(&["convergence"], |story| story.record.plant.commands[1].line.3 = "next".into());

@@ -8,7 +8,7 @@ use poletop_number::Number;
 use serde::Deserialize;
 
 use self::format3 as old;
-use crate::permit::{SavedState, SentCommand};
+use crate::permit::{Later, SavedState, SentCommand};
 use crate::write::{Delivery, Sending};
 use crate::{DeviceName, NodeId, SignedRevocation};
 
@@ -33,7 +33,13 @@ pub fn command(old: old::Command) -> Option<SentCommand> {
         }
         None => None,
     };
-    Some(SentCommand { device: device(old.device), output: old.output.into(), stamp: old.stamp, in_force })
+    Some(SentCommand {
+        device: device(old.device),
+        output: old.output.into(),
+        stamp: old.stamp,
+        in_force,
+        later: Later::None,
+    })
 }
 
 pub fn device((table, id): old::Device) -> DeviceName {

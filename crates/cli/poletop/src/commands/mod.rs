@@ -4,6 +4,7 @@ use clap::Subcommand;
 
 mod alarms;
 mod check;
+mod command;
 mod completions;
 mod conclude;
 mod console;
@@ -131,6 +132,9 @@ commands! {
         Put(put::Put),
         /// Remove a row of a fact
         Delete(delete::Delete),
+        /// Send or dismiss a `hold` command that may or may not have reached its device
+        #[command(subcommand, name = "command")]
+        Settlement(command::Settlement),
     }
     "Set up and keep up controllers" {
         /// Make the certificates, operators' profiles and each controller's configuration for a grid

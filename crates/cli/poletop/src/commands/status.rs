@@ -70,6 +70,7 @@ fn lines(Shown { status, sites, overdue, outdated, troubles, .. }: &Shown) -> Ve
     );
     lines.extend(status.revoked.iter().map(|controller| format!("revoked   {controller}")));
     lines.extend(status.revoked_operators.iter().map(|operator| format!("revoked   the operator {operator}")));
+    lines.extend(status.commands_in_doubt.iter().map(|command| format!("ALARM     {command}")));
     for alarm in &status.alarms {
         let labels = ["ALARM"].into_iter().chain(std::iter::repeat(""));
         lines.extend(labels.zip(alarm.lines()).map(|(label, line)| format!("{label:10}{line}")));

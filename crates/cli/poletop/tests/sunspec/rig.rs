@@ -118,6 +118,10 @@ impl Rig {
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     }
 
+    pub fn status(&self) -> String {
+        String::from_utf8(self.poletop(&["status"]).output().unwrap().stdout).unwrap()
+    }
+
     pub fn start(&mut self, node: &'static str) {
         let log = File::options().create(true).append(true).open(self.config(node).with_file_name("log")).unwrap();
         let (kind, config) = (if is_gateway(node) { "gateway" } else { "node" }, self.config(node));

@@ -110,6 +110,7 @@ impl Findings {
         if status.leader.is_none() {
             cannot_save("none of them leads. Control goes on.".to_owned());
             self.cannot_see(&["keeper"]);
+            self.cannot_see(&["command"]);
         }
         // With no leader, the keeper that answers may have an old disk or an empty one, and lack what an alarm is about.
         if status.leader.is_none() || status.program.is_none() {
@@ -127,6 +128,9 @@ impl Findings {
         for keeper in status.keepers.iter().filter(|it| it.role.is_none()) {
             self.cannot_see(&["keeper", &keeper.name]);
             self.unheard_keepers.push(format!("keeper {}: ", keeper.name));
+        }
+        for command in &status.commands_in_doubt {
+            self.add(&["command", &command.device, &command.output], Priority::High, None, 0, command.to_string());
         }
         // Each keeper has its own list, which begins afresh when it starts.
         for alarm in &status.alarms {

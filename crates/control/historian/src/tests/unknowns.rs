@@ -76,6 +76,31 @@ fn a_report_counts_the_customers_that_have_no_record() {
 }
 
 #[test]
+fn a_command_in_doubt_is_an_alarm_that_only_a_leader_can_clear() {
+    let findings = |leader: Option<&str>, commands: serde_json::Value| {
+        let status = serde_json::json!({
+            "name": "s1a", "role": Role::Leader, "leader": leader, "revision": 1, "keepers": [], "revoked": [], "alarms": [],
+            "commands_in_doubt": commands,
+        });
+        let mut findings = Findings::default();
+        findings.of_keepers(Ok(&serde_json::from_value(status).unwrap()));
+        findings
+    };
+    let command = serde_json::json!([{ "device": "switch/s1", "output": "close", "value": "1" }]);
+    let folder = TempDir::new().unwrap();
+    let mut book = Book::open(&folder.path().join("log")).unwrap();
+    book.review(0, &findings(Some("s1a"), command)).unwrap();
+    let is_active = |book: &Book| book.alarms()[0].cleared_ms.is_none();
+    assert!(is_active(&book));
+    book.review(60_000, &findings(None, serde_json::json!([]))).unwrap();
+    book.review(120_000, &findings(None, serde_json::json!([]))).unwrap();
+    assert!(is_active(&book));
+    book.review(180_000, &findings(Some("s1a"), serde_json::json!([]))).unwrap();
+    book.review(240_000, &findings(Some("s1a"), serde_json::json!([]))).unwrap();
+    assert!(!is_active(&book));
+}
+
+#[test]
 fn a_revocation_is_remembered_and_until_the_leader_is_heard_nobody_is_admitted() {
     let status = |role: Role, revoked: &[&str]| -> Status {
         let status = serde_json::json!({

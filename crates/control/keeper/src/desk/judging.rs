@@ -73,6 +73,11 @@ impl Keeper {
                 let free = devices.iter().find(|device| !held.contains(*device))?;
                 Some(format!("no gateway holds {free}. `poletop status` lists the devices that wait to be let go"))
             }
+            Change::SendCommand { device, output } | Change::DismissCommand { device, output }
+                if !ahead.custody.commands_in_doubt().any(|(command, _)| command.is_named(device, output)) =>
+            {
+                Some(format!("no command {output} to {device} is in doubt. `poletop status` lists those that are"))
+            }
             Change::RevokeOperator { .. } | Change::Deploy { .. } | Change::Rollback { .. } => None,
             // A thief can fake a loss, so shutting it out must not wait. No slices go out until the loss is answered.
             Change::ReplaceKeeper { .. } | Change::Revoke { .. } => None,

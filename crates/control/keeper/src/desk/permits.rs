@@ -314,8 +314,8 @@ impl Keeper {
             let label = labels.get(&gateway);
             let sought = label.filter(|label| request.search.is_some_and(|it| it.known < label.revision));
             let is_dismissed = label.is_none() && request.search.is_some_and(|it| it.has_duties && it.known < planned);
-            if request.terms != Some(terms.digest()) || sought.is_some() || is_dismissed {
-                let commands = terms.devices.iter().chain(&terms.held).flat_map(|it| ledger.custody.commands_of(it));
+            let commands = terms.devices.iter().chain(&terms.held).flat_map(|it| ledger.custody.commands_of(it));
+            if request.terms != Some(terms.digest_with(commands.clone())) || sought.is_some() || is_dismissed {
                 granted.entry(relay).or_default().push(Permit {
                     gateway,
                     nonce: request.nonce,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_language::{Diagnostic, Diagnostics, Gateways, Grid, NamedRow, Program, Sheet};
+use poletop_plan::write::Delivery;
 use poletop_plan::{Contact, Revision, SignedRevocation};
 
 use crate::change::Terms;
@@ -89,6 +90,10 @@ impl Judge<'_> {
             },
             Change::Release { devices } if devices.is_empty() => refuse("name at least one device to release"),
             Change::Release { devices } => Ok(Edit::Release(devices)),
+            Change::SendCommand { device, output } => Ok(Edit::Settle { device, output, delivery: Delivery::Failed }),
+            Change::DismissCommand { device, output } => {
+                Ok(Edit::Settle { device, output, delivery: Delivery::Acknowledged })
+            }
         }
     }
 

@@ -199,7 +199,7 @@ impl Job {
                 content.edit(Edit::Promote, self.revision);
                 product.warnings = self.news(compile(&content)?.warnings, &content);
             }
-            [Edit::Shadow(None)] => {}
+            [Edit::Shadow(None) | Edit::Settle { .. }] => {}
             // These must be saved even if this keeper could not compile what is in force.
             [Edit::RevokeOperator(_) | Edit::Release(_)] if self.sealed.is_empty() => {}
             _ => {

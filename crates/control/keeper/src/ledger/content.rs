@@ -97,6 +97,12 @@ pub enum Edit {
         deploy: Box<Edit>,
         taken: Vec<(DeviceName, Arc<str>)>,
     },
+    /// An operator's word on a command whose outcome is unknown. The device is as `table/id`.
+    Settle {
+        device: String,
+        output: String,
+        delivery: poletop_plan::write::Delivery,
+    },
 }
 
 /// The few scopes and slices that one revision touches, out of thousands.
@@ -158,7 +164,7 @@ impl Content {
                 self.dropped.extend(dropped.into_iter().map(|output| (output.name.clone(), output)));
             }
             Edit::Moving { deploy, .. } | Edit::Removing { deploy, .. } => self.edit(*deploy, revision),
-            Edit::Release(_) => {}
+            Edit::Release(_) | Edit::Settle { .. } => {}
             Edit::Shadow(program) => self.shadow = program.map(|program| (revision, program)),
             Edit::Put(rows) => facts::put(&mut self.facts, rows),
             Edit::Lift { relation, key, revision } => {
@@ -247,7 +253,7 @@ impl Content {
 impl Edit {
     /// If only by the revision that some slices bear, so that keepers who have lost the edit are told so.
     pub fn changes_the_plan(&self) -> bool {
-        !matches!(self, Edit::Shadow(_))
+        !matches!(self, Edit::Shadow(_) | Edit::Settle { .. })
     }
 
     /// The relation and key of the one row that it is about.

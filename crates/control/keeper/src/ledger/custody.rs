@@ -7,7 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_plan::permit::{LetGo, SavedState, SentCommand};
+use poletop_language::Number;
+use poletop_plan::permit::{Later, LetGo, SavedState, SentCommand};
+use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{DeviceName, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +73,11 @@ impl Custody {
         self.commands.get(device).map_or(&[], |(_, commands)| commands)
     }
 
+    /// Each with its value.
+    pub fn commands_in_doubt(&self) -> impl Iterator<Item = (&SentCommand, Number)> {
+        self.commands.values().flat_map(|(_, commands)| commands).filter_map(|it| Some((it, it.in_doubt()?)))
+    }
+
     pub fn note_sent(&mut self, sent: Vec<(NodeId, SentCommand)>) {
         for (gateway, command) in sent {
             let (speaker, known) = self.commands.entry(command.device.clone()).or_insert((gateway, Vec::new()));
@@ -130,6 +137,10 @@ impl Custody {
             let Some(word) = words.get(&NodeId::of(&hold.gateway)).filter(|it| it.number > hold.since) else {
                 return true;
             };
+            // Its word of what it has sent came first.
+            let commands = self.commands.get_mut(device).into_iter().flat_map(|(_, commands)| commands);
+            let open = commands.filter(|it| it.later == Later::OnDiskOf(NodeId::of(&hold.gateway)));
+            open.for_each(|command| command.amend(|it| it.later = Later::None));
             let states = word.states.iter().filter(|state| state.device == *device);
             let states = Vec::from_iter(states.map(|state| (word.number, state.clone())));
             self.states.extend((!states.is_empty()).then(|| (device.clone(), states)));
@@ -140,7 +151,10 @@ impl Custody {
 
     /// Whether [`Custody::edit`] has anything to do for it.
     pub fn is_changed_by(edit: &Edit) -> bool {
-        matches!(edit, Edit::Moving { .. } | Edit::Removing { .. } | Edit::Release(_) | Edit::Revoke(_))
+        matches!(
+            edit,
+            Edit::Moving { .. } | Edit::Removing { .. } | Edit::Release(_) | Edit::Revoke(_) | Edit::Settle { .. }
+        )
     }
 
     /// `number` is that of a permit at the edit's entry.
@@ -153,9 +167,14 @@ impl Custody {
                 taken.iter().for_each(|(device, _)| self.note_removal(device));
             }
             Edit::Release(devices) => self.free_by_force(|device, _| devices.contains(&device.to_string())),
+            Edit::Settle { device, output, delivery } => self.settle(device, output, *delivery),
             Edit::Revoke(revocation) => {
                 self.writers.remove(&NodeId::of(&revocation.name));
-                self.commands.retain(|_, (speaker, _)| *speaker != NodeId::of(&revocation.name));
+                // It may have been a thief's, so nothing is known of what its devices were sent.
+                let said = self.commands.values_mut().filter(|(speaker, _)| *speaker == NodeId::of(&revocation.name));
+                for command in said.flat_map(|(_, commands)| commands) {
+                    command.amend(|it| (it.in_force, it.later) = (None, Later::Lost));
+                }
                 self.free_by_force(|_, hold| *hold.gateway == revocation.name);
             }
             _ => {}
@@ -177,8 +196,17 @@ impl Custody {
 
     fn note_removal(&mut self, device: &DeviceName) {
         for command in self.commands.get_mut(device).into_iter().flat_map(|(_, commands)| commands) {
-            if let Some((.., sender)) = &mut command.in_force {
-                (*sender, command.stamp) = (SentCommand::BEFORE_A_REMOVAL, command.stamp.saturating_add(1));
+            if let Some((value, sending, _)) = command.in_force {
+                command.amend(|it| it.in_force = Some((value, sending, SentCommand::BEFORE_A_REMOVAL)));
+            }
+        }
+    }
+
+    fn settle(&mut self, device: &str, output: &str, delivery: Delivery) {
+        let commands = self.commands.values_mut().flat_map(|(_, commands)| commands);
+        for command in commands.filter(|it| it.in_doubt().is_some() && it.is_named(device, output)) {
+            if let Some((value, sending, sender)) = command.in_force {
+                command.amend(|it| it.in_force = Some((value, Sending { delivery, ..sending }, sender)));
             }
         }
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use poletop_keeper::{Change, Role};
 use poletop_language::Number;
 use poletop_plan::permit::{
-    ForGateways, LetGo, Permit, PermitRequest, RowsTaken, SavedState, Search, SentCommand, SentCommands,
+    ForGateways, Later, LetGo, Permit, PermitRequest, RowsTaken, SavedState, Search, SentCommand, SentCommands,
     VERSIONS_IN_A_PERMIT,
 };
 use poletop_plan::write::{Delivery, Sending};
@@ -308,6 +308,7 @@ fn what_a_device_was_sent_is_taken_from_its_writer_alone_and_goes_with_it() {
         output: "close".into(),
         stamp,
         in_force: Some((Number::ONE, Sending { delivery: Delivery::Acknowledged, place: None }, NodeId::of(OLD))),
+        later: Later::None,
     };
     let word = |signer: &str, stamp| Some(SentCommands { commands: vec![command(stamp)], signature: signer.into() });
     let (mut cluster, _) = moved();
@@ -325,7 +326,7 @@ fn what_a_device_was_sent_is_taken_from_its_writer_alone_and_goes_with_it() {
     let permit = cluster.ask(NEW, PermitRequest { sent: word(NEW, 2), ..at_a_start() }).unwrap();
     assert_eq!(permit.commands, [command(3)]);
     cluster.save(Change::Revoke { controller: OLD.into() });
-    assert_eq!(cluster.permit(NEW).commands, []);
+    assert_eq!(cluster.permit(NEW).commands, [SentCommand { in_force: None, later: Later::Lost, ..command(4) }]);
 }
 
 /// The thief is found out only after its device has moved. The new gateway then has its record, and would tell of it again.
@@ -334,7 +335,13 @@ fn no_stamp_of_a_stolen_gateway_makes_its_successors_commands_lose() {
     let word = |signer: &str, stamp, value| {
         let sending = Sending { delivery: Delivery::Acknowledged, place: None };
         let in_force = Some((Number::from_f64(value), sending, NodeId::of(signer)));
-        let commands = vec![SentCommand { device: state("f1i1").device, output: "close".into(), stamp, in_force }];
+        let commands = vec![SentCommand {
+            device: state("f1i1").device,
+            output: "close".into(),
+            stamp,
+            in_force,
+            later: Later::None,
+        }];
         PermitRequest { sent: Some(SentCommands { commands, signature: signer.into() }), ..at_a_start() }
     };
     let mut cluster = Cluster::of(5);
@@ -361,6 +368,7 @@ fn the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_a
         output: "close".into(),
         stamp,
         in_force: Some((Number::ONE, sending, gateway)),
+        later: Later::None,
     };
     let sent = Some(SentCommands { commands: vec![command(1, NodeId::of(OLD))], signature: OLD.into() });
     let mut cluster = Cluster::of(5);
@@ -386,7 +394,13 @@ fn the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_a
 #[test]
 fn a_command_that_the_keepers_hear_of_after_its_device_was_removed_counts_only_at_its_place() {
     let in_force = Some((Number::ONE, Sending { delivery: Delivery::Acknowledged, place: Some(7) }, NodeId::of(OLD)));
-    let commands = vec![SentCommand { device: state("f1i1").device, output: "close".into(), stamp: 1, in_force }];
+    let commands = vec![SentCommand {
+        device: state("f1i1").device,
+        output: "close".into(),
+        stamp: 1,
+        in_force,
+        later: Later::None,
+    }];
     let mut cluster = Cluster::of(5);
     cluster.permit(OLD);
     cluster.save(grid_with("inverter", |text| text.replace("f1i1,f1b5,5\n", "")));
@@ -397,31 +411,64 @@ fn a_command_that_the_keepers_hear_of_after_its_device_was_removed_counts_only_a
     assert_eq!(cluster.permit(NEW).commands[0].in_force.unwrap().2, SentCommand::BEFORE_A_REMOVAL);
 }
 
-/// The old gateway tells the keepers what f1i1 was sent and is lost. Whether the one that replaces it is told.
-fn replacement_knows_the_command(is_revoked: bool) -> bool {
-    let in_force = Some((Number::ONE, Sending { delivery: Delivery::Acknowledged, place: None }, NodeId::of(OLD)));
-    let commands = vec![SentCommand { device: state("f1i1").device, output: "close".into(), stamp: 1, in_force }];
-    let sent = Some(SentCommands { commands: commands.clone(), signature: OLD.into() });
+/// The old gateway has told the keepers that f1i1 was sent a command, and may send more.
+fn with_a_command(delivery: Delivery) -> (Cluster, SentCommand) {
+    let (in_force, later) =
+        (Some((Number::ONE, Sending { delivery, place: None }, NodeId::of(OLD))), Later::OnDiskOf(NodeId::of(OLD)));
+    let command = SentCommand { device: state("f1i1").device, output: "close".into(), stamp: 100, in_force, later };
+    let sent = Some(SentCommands { commands: vec![command.clone()], signature: OLD.into() });
     let mut cluster = Cluster::of(5);
     cluster.permit(OLD);
-    assert_eq!(cluster.ask(OLD, PermitRequest { sent, ..at_a_start() }).unwrap().commands, commands);
-    if is_revoked {
-        cluster.save(Change::Revoke { controller: OLD.into() });
-    }
-    cluster.save(move_to(NEW));
-    if !cluster.holders().is_empty() {
-        cluster.save(Change::Release { devices: vec![state("f1i1").device.to_string()] });
-    }
-    assert!(cluster.may_write(NEW));
-    cluster.permit(NEW).commands == commands
+    assert_eq!(
+        cluster.ask(OLD, PermitRequest { sent, ..at_a_start() }).unwrap().commands,
+        std::slice::from_ref(&command)
+    );
+    (cluster, command)
 }
 
-/// A revoked gateway may have been a thief, so the keepers forget what it said. A new gateway has no other record.
+/// A revoked gateway may have been a thief's, so the keepers keep only that something may have been sent.
 #[test]
-#[should_panic(expected = "it would send the command again")]
-fn known_issue_a_command_is_not_given_again_when_its_gateway_is_revoked_and_replaced() {
-    assert!(replacement_knows_the_command(false), "the command is lost even with no revocation");
-    assert!(replacement_knows_the_command(true), "the new gateway is not told, so it would send the command again");
+fn a_command_is_not_given_again_when_its_gateway_is_revoked_and_replaced() {
+    let (mut cluster, command) = with_a_command(Delivery::Acknowledged);
+    cluster.save(Change::Revoke { controller: OLD.into() });
+    cluster.save(move_to(NEW));
+    assert!(cluster.may_write(NEW));
+    assert_eq!(
+        cluster.permit(NEW).commands,
+        [SentCommand { stamp: 101, in_force: None, later: Later::Lost, ..command }]
+    );
+}
+
+#[test]
+fn only_a_holder_that_lets_go_closes_its_record_of_commands() {
+    for has_let_go in [true, false] {
+        let (mut cluster, command) = with_a_command(Delivery::Acknowledged);
+        cluster.save(move_to(NEW));
+        if has_let_go {
+            let number = cluster.permit(OLD).number;
+            cluster.say_let_go(OLD, OLD, number);
+        } else {
+            cluster.save(Change::Release { devices: vec![state("f1i1").device.to_string()] });
+        }
+        let closed = SentCommand { stamp: 101, later: Later::None, ..command.clone() };
+        assert_eq!(cluster.permit(NEW).commands, [if has_let_go { closed } else { command }]);
+    }
+}
+
+#[test]
+fn an_operator_settles_a_command_in_doubt_once_and_its_gateway_is_told() {
+    let send = |output: &str| Change::SendCommand { device: "inverter/f1i1".into(), output: output.into() };
+    let dismiss = Change::DismissCommand { device: "inverter/f1i1".into(), output: "close".into() };
+    for (change, delivery) in [(send("close"), Delivery::Failed), (dismiss, Delivery::Acknowledged)] {
+        let (mut cluster, _) = with_a_command(Delivery::Unknown);
+        let Permit { terms, commands, .. } = cluster.permit(OLD);
+        cluster.assert_refuses(send("open"), "no command open to inverter/f1i1 is in doubt");
+        cluster.save(change);
+        cluster.assert_refuses(send("close"), "no command close to inverter/f1i1 is in doubt");
+        let permit =
+            cluster.ask(OLD, PermitRequest { terms: Some(terms.digest_with(&commands)), ..at_a_start() }).unwrap();
+        assert_eq!(permit.commands[0].delivery(), Some(delivery));
+    }
 }
 
 #[test]
@@ -444,7 +491,13 @@ fn the_commands_of_only_the_last_few_hundred_removed_devices_are_kept() {
     let mut cluster = Cluster::of(3);
     cluster.save(with_them());
     cluster.permit(OLD);
-    let command = |nth| SentCommand { device: device(nth), output: "close".into(), stamp: 1 + nth, in_force: None };
+    let command = |nth| SentCommand {
+        device: device(nth),
+        output: "close".into(),
+        stamp: 1 + nth,
+        in_force: None,
+        later: Later::None,
+    };
     let sent = Some(SentCommands { commands: (0..2_000).map(command).collect(), signature: OLD.into() });
     assert_eq!(cluster.ask(OLD, PermitRequest { sent, ..at_a_start() }).unwrap().commands.len(), 2_000);
 

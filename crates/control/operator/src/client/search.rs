@@ -125,6 +125,7 @@ mod tests {
             revoked: Vec::new(),
             compiling: Vec::new(),
             held: Vec::new(),
+            commands_in_doubt: Vec::new(),
             revoked_operators: Vec::new(),
             alarms: alarms.iter().map(|&alarm| alarm.into()).collect(),
         })

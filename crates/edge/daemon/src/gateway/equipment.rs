@@ -10,6 +10,7 @@ use mio::Waker;
 use poletop_drivers::{Drivers, Event, Status};
 use poletop_gateway::{Gateway, Instant, Write};
 use poletop_plan::DeviceName;
+use poletop_plan::write::Sending;
 use poletop_protocol::report::Trouble;
 
 use super::Config;
@@ -82,6 +83,9 @@ impl Equipment {
                     gateway
                         .handle_trouble(device, trouble.map(|it| Trouble { why: it.why, is_too_slow: it.is_too_slow }));
                 }
+                Event::WriteOnly(outputs) => gateway.set_write_only(move |device, output| {
+                    outputs.get(device).is_some_and(|outputs| outputs.iter().any(|it| **it == *output))
+                }),
                 Event::LetGo(device) => {
                     self.failing.retain(|(failing, _)| *failing != device);
                     gateway.handle_let_go(&device);
@@ -115,6 +119,10 @@ impl Equipment {
 
     pub fn renew(&self, device: &DeviceName, output: &Arc<str>, expires: Instant) {
         self.drivers.renew(device, output, for_drivers(expires));
+    }
+
+    pub fn note_recorded(&self, device: DeviceName, output: Arc<str>, version: u64, sending: Sending) {
+        self.drivers.note_recorded(device, output, version, sending);
     }
 
     pub fn let_go(&mut self, device: DeviceName) {

@@ -75,6 +75,10 @@ impl RegisterMap {
         self.output.keys()
     }
 
+    pub fn reads_back(&self, output: &str) -> bool {
+        self.output[output].reads_back()
+    }
+
     /// Whether that output is a coil, and its address.
     pub fn register_of(&self, output: &str) -> Option<(bool, u16)> {
         self.output.get(output).map(|point| (point.table != Table::Holding, point.address))
@@ -329,7 +333,7 @@ impl Equipment for MappedDevice {
     }
 
     fn reads_back(&self, output: &str) -> bool {
-        self.map.output[output].reads_back()
+        self.map.reads_back(output)
     }
 
     async fn knock(&mut self, turn: &mut Turn<'_>, output: &str) -> Result<()> {

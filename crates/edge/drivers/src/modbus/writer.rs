@@ -23,6 +23,7 @@ const MOST_BUSY_ANSWERS: u32 = 25;
 const LATELY: Duration = Duration::from_millis(500);
 /// How long a device may take to show a command that it has said will take long.
 const LONG_PATIENCE: Duration = Duration::from_secs(30);
+const UNRECORDED: &str = "its command cannot be sent until the gateway's disk or the keepers have recorded it";
 
 pub struct Writer {
     seat: Rc<Seat>,
@@ -66,41 +67,27 @@ impl Writer {
         let has_had_its_turn = |name: &OutputName| Some(name) <= self.last_served.as_ref();
         names.sort_by_key(|name| (!ledger.owes_failsafe(name), !equipment.is_midway(&name.1), has_had_its_turn(name)));
         for name in names {
-            let Some(mut write) = self.wanted(equipment, &name) else { continue };
+            let Some(mut write) = self.wanted(equipment, &name) else {
+                self.retract(&name);
+                continue;
+            };
             let is_blind = write.hold.is_some() && !equipment.reads_back(&name.1);
-            let place = is_blind.then(|| self.seat.unit.place_of(&name.1));
-            let tell =
-                |version, delivery| is_blind.then(|| ledger.note_delivery(&name, version, Sending { delivery, place }));
-            // It may have gone in an earlier start, or under an earlier entry of the configuration.
-            let earlier = ledger.delivery(&name).filter(|_| is_blind);
-            earlier.and_then(|delivery| tell(write.version, delivery));
-            match earlier {
-                Some(Delivery::Acknowledged) => {
-                    self.note_arrival(&name, &write);
-                    continue;
-                }
-                Some(Delivery::Unknown) => {
-                    ledger.note_tried(&name, write.version, Some(Duration::MAX));
-                    continue;
-                }
-                Some(Delivery::Failed) | None => {}
-            }
             if is_blind {
-                if !turn.has_answered_within(LATELY) {
-                    let outcome = equipment.knock(turn, &name.1).await;
-                    self.note_outcome(name.clone(), outcome)?;
-                }
-                turn.connect_surely().await?;
-                // That took time, in which the command may have ended or been replaced.
-                let Some(newest) = self.wanted(equipment, &name) else { continue };
-                write = newest;
+                let Some(recorded) = self.ready_command(equipment, turn, &name, write).await? else { continue };
+                write = recorded;
+                ledger.note_departure(&name);
             }
             let value = write.value_at(now());
             turn.is_firm = write.hold.is_some();
-            tell(write.version, Delivery::Unknown);
             let outcome = equipment.write(turn, &write).await;
             turn.is_firm = false;
-            tell(write.version, delivery(&outcome));
+            match is_blind.then(|| self.sending(&name, delivery(&outcome))) {
+                Some(sending) if sending.delivery == Delivery::Pending => {
+                    ledger.note_recorded(&name, write.version, sending)
+                }
+                Some(sending) => ledger.note_delivery(&name, write.version, sending),
+                None => {}
+            }
             if matches!(outcome, Ok(false)) {
                 self.output(&name).note_arrival();
                 self.note_arrival(&name, &write);
@@ -126,6 +113,59 @@ impl Writer {
             return Ok(true);
         }
         Ok(false)
+    }
+
+    /// Gives the command that cannot be read back, if it may go now. It must not have gone before, the device must be there,
+    /// and the gateway must have recorded it.
+    async fn ready_command(
+        &mut self,
+        equipment: &mut impl Equipment,
+        turn: &mut Turn<'_>,
+        name: &OutputName,
+        write: Write,
+    ) -> Result<Option<Write>> {
+        let ledger = self.seat.ledger.clone();
+        // It may have gone in an earlier start, or under an earlier entry of the configuration.
+        match ledger.sending(name) {
+            Some(Sending { delivery: Delivery::Acknowledged, .. }) => {
+                ledger.note_delivery(name, write.version, self.sending(name, Delivery::Acknowledged));
+                self.note_arrival(name, &write);
+                return Ok(None);
+            }
+            Some(unknown @ Sending { delivery: Delivery::Unknown, .. }) => {
+                ledger.note_delivery(name, write.version, unknown);
+                ledger.note_tried(name, write.version, Some(Duration::MAX));
+                return Ok(None);
+            }
+            Some(Sending { delivery: Delivery::Pending, .. }) if !ledger.is_recorded(name) => return Ok(None),
+            _ => {}
+        }
+        if !turn.has_answered_within(LATELY) {
+            let outcome = equipment.knock(turn, &name.1).await;
+            self.note_outcome(name.clone(), outcome).inspect_err(|_| self.retract(name))?;
+        }
+        turn.connect_surely().await.inspect_err(|_| self.retract(name))?;
+        // That took time, in which the command may have ended or been replaced.
+        let newest =
+            self.wanted(equipment, name).filter(|newest| newest.version == write.version && newest.hold.is_some());
+        if newest.is_some() && !ledger.is_recorded(name) {
+            ledger.note_delivery(name, write.version, self.sending(name, Delivery::Pending));
+        }
+        Ok(newest.filter(|_| ledger.is_recorded(name)))
+    }
+
+    fn sending(&self, name: &OutputName, delivery: Delivery) -> Sending {
+        Sending { delivery, place: Some(self.seat.unit.place_of(&name.1)) }
+    }
+
+    /// A command that has been recorded cannot go after all, so a later start must not take it for one that may have.
+    fn retract(&self, name: &OutputName) {
+        let ledger = &self.seat.ledger;
+        if ledger.is_recorded(name)
+            && let Some(write) = ledger.newest(name)
+        {
+            ledger.note_delivery(name, write.version, self.sending(name, Delivery::Failed));
+        }
     }
 
     fn output(&mut self, name: &OutputName) -> &mut Output {
@@ -209,6 +249,10 @@ impl Writer {
                     &name,
                     Status::Unreachable("it may or may not have carried out its last command".into()),
                 );
+            } else if let Some(since) = ledger.unrecorded_since(&name) {
+                if now() >= since + PATIENCE {
+                    ledger.set_status(&name, Status::Unreachable(UNRECORDED.into()));
+                }
             } else if ledger.is_resting(&name) {
                 if has_long_been_vacant {
                     ledger.rouse(&name);
@@ -226,6 +270,7 @@ fn delivery(outcome: &Result<bool>) -> Delivery {
     match outcome {
         Ok(_) => Delivery::Acknowledged,
         Err(error) if may_have_acted(error) => Delivery::Unknown,
+        Err(error) if refusal(error) == Some(ExceptionCode::ServerDeviceBusy) => Delivery::Pending,
         Err(_) => Delivery::Failed,
     }
 }

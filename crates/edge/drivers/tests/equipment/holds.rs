@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use poletop_drivers::{Write, now};
+use poletop_plan::write::{Delivery, Earlier, Sending};
 
 use crate::rig::{Gateway, LONG, command, lapse, name, until};
 use crate::scripted::*;
@@ -50,7 +51,7 @@ fn each_command_is_sent_once_though_it_equals_the_last() {
         for output in ["close", "pulse"] {
             gateway.drivers.write(Write { version, ..command("a", output, 1.0, LONG, false) });
         }
-        assert!(gateway.drivers.flush(LONG));
+        gateway.flush();
     }
     gateway.reconfigure(&device.mapped("a", "timeout_ms = 500000"));
     gateway.await_more("a", A_WHILE);
@@ -63,7 +64,7 @@ fn a_slow_command_is_not_given_up_for_a_failsafe_and_sent_again() {
     device.state().write_time = Duration::from_millis(600);
     let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
     gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));
-    until(|| device.get(PULSE) == 1);
+    gateway.until(|| device.get(PULSE) == 1);
     gateway.drivers.write(lapse("a"));
     device.await_value(LIMIT, 15);
     gateway.await_status("a pulse", "written");
@@ -78,7 +79,7 @@ fn a_command_that_was_carried_out_is_not_sent_again_whatever_the_answer() {
         device.state().after_write = Some(answer);
         let mut gateway = Gateway::start(&device.mapped("a", answer.map_or("", |_| "timeout_ms = 600000")));
         ["close", "pulse"].into_iter().for_each(|it| gateway.drivers.write(command("a", it, 1.0, LONG, false)));
-        device.await_value(PULSE, 1);
+        gateway.until(|| device.get(PULSE) == 1);
         gateway.await_more("a", A_WHILE);
         assert_eq!([device.written(CLOSE), device.written(PULSE)], [[1]; 2], "{answer:?}");
         gateway.await_status("a close", "written");
@@ -151,9 +152,9 @@ fn a_command_reaches_a_device_that_answers_no_read_and_passes_a_bridge_that_had_
     device.map_only_the_pulse();
     device.state().hangs_up_on_reads = true;
     device.state().pathless_writes = 1;
-    let gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
     gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));
-    device.await_value(PULSE, 1);
+    gateway.until(|| device.get(PULSE) == 1);
 }
 
 #[test]
@@ -178,7 +179,7 @@ fn a_command_that_is_replaced_while_its_device_is_asked_for_is_not_sent() {
     until(|| !gateway.drain().let_go.is_empty());
     device.state().holds_answers = false;
     gateway.await_status("a pulse", "written");
-    device.await_value(PULSE, 2);
+    gateway.until(|| device.get(PULSE) == 2);
     assert_eq!(device.written(PULSE), [2]);
 }
 
@@ -186,9 +187,9 @@ fn a_command_that_is_replaced_while_its_device_is_asked_for_is_not_sent() {
 #[test]
 fn the_gateway_is_told_what_becomes_of_each_command_that_cannot_be_read_back() {
     let cases = [
-        (None, "written", Some("pulse Acknowledged")),
-        (Some(3), "unsupported", Some("pulse Failed")),
-        (Some(4), "unreachable: it may or may not", None),
+        (None, "written", "pulse Acknowledged"),
+        (Some(3), "unsupported", "pulse Failed"),
+        (Some(4), "unreachable: it may or may not", "pulse Unknown"),
     ];
     for (exception, status, outcome) in cases {
         let device = Device::over_tcp();
@@ -197,7 +198,7 @@ fn the_gateway_is_told_what_becomes_of_each_command_that_cannot_be_read_back() {
         ["close", "pulse"].into_iter().for_each(|it| gateway.drivers.write(command("a", it, 1.0, LONG, false)));
         gateway.await_status("a pulse", status);
         let told = Vec::from_iter(gateway.deliveries.iter().take(2).map(String::as_str));
-        assert_eq!(told, Vec::from_iter(["pulse Unknown"].into_iter().chain(outcome)));
+        assert_eq!(told, ["pulse Pending", outcome]);
     }
 }
 
@@ -208,7 +209,7 @@ fn a_command_that_has_only_just_gone_is_not_sent_again_when_its_entry_changes() 
         device.state().after_write = (!is_answered).then_some(None);
         let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000\nwrite_gap_ms = 60000"));
         gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));
-        device.await_value(PULSE, 1);
+        gateway.until(|| device.get(PULSE) == 1);
         gateway.await_more("a", if is_answered { 4 } else { 0 });
         gateway.reconfigure(&device.mapped("a", "timeout_ms = 500000"));
         gateway.await_more("a", 6);
@@ -235,40 +236,89 @@ fn a_command_from_an_earlier_start_goes_only_to_equipment_that_has_not_had_it() 
         let mut write = command("a", output, 1.0, LONG, true);
         write.hold.iter_mut().for_each(|hold| hold.earlier = earlier);
         gateway.drivers.write(write);
-        assert!(gateway.drivers.flush(LONG));
+        gateway.flush();
         gateway.await_more("a", 4);
         gateway
     };
-    let sent = start(&first, "pulse", None).last_sending;
-    // Another gateway's addresses say nothing, so its word is taken.
-    let moved = sent.map(|it| poletop_plan::write::Sending { place: None, ..it });
-    assert_eq!(start(&first, "pulse", moved).last_sending, sent);
+    let sending = start(&first, "pulse", None).last_sending;
+    let [sent, moved] = [false, true].map(|is_moved| sending.map(|sending| Earlier { sending, is_moved }));
+    assert_eq!(start(&first, "pulse", moved).last_sending, sending);
     let mut gateway = start(&first, "pulse", sent);
     assert_eq!(first.written(PULSE), [1]);
     // That ends any mark of a removal.
     assert_eq!(gateway.drain().deliveries, ["pulse Acknowledged"], "it has not said that the place is the same");
 
     gateway.reconfigure(&second.mapped("a", "timeout_ms = 600000"));
-    second.await_value(PULSE, 1);
+    gateway.until(|| second.get(PULSE) == 1);
     start(&third, "pulse", sent);
     start(&third, "close", moved);
     assert_eq!([third.written(PULSE), third.written(CLOSE)], [[1]; 2]);
 }
 
-/// The record is another gateway's, and so has no place.
+/// It may as well be the same switch by another address, so an operator must say.
 #[test]
-#[should_panic(expected = "it is taken for the switch that was moved")]
-fn known_issue_a_switch_that_is_moved_and_then_replaced_while_it_has_no_command_gets_the_next() {
-    let [moved, replacement] = [(); 2].map(|()| Device::over_tcp());
+fn a_switch_that_is_moved_and_then_replaced_while_it_has_no_command_gets_the_next_once_that_is_confirmed() {
+    let [moved, replacement, corrected] = [(); 3].map(|()| Device::over_tcp());
     let mut gateway = Gateway::start(&moved.mapped("a", "timeout_ms = 600000"));
-    gateway.await_more("a", 1);
-    gateway.reconfigure(&replacement.mapped("a", "timeout_ms = 600000"));
-    let earlier = poletop_plan::write::Sending { delivery: poletop_plan::write::Delivery::Acknowledged, place: None };
-    let mut write = command("a", "pulse", 1.0, LONG, true);
-    write.hold.iter_mut().for_each(|hold| hold.earlier = Some(earlier));
-    gateway.drivers.write(write);
-    assert!(gateway.drivers.flush(LONG));
-    assert_eq!(replacement.written(PULSE), [1], "it is taken for the switch that was moved");
+    let give = |gateway: &Gateway, version, earlier| {
+        let mut write = Write { version, ..command("a", "pulse", 1.0, LONG, true) };
+        write.hold.iter_mut().for_each(|hold| hold.earlier = earlier);
+        gateway.drivers.write(write);
+    };
+    give(&gateway, 1, None);
+    gateway.await_status("a pulse", "written");
+    let sending = gateway.last_sending.unwrap();
+
+    let mut gateway = Gateway::start(&replacement.mapped("a", "timeout_ms = 600000"));
+    give(&gateway, 2, Some(Earlier { sending, is_moved: true }));
+    gateway.await_status("a pulse", "unreachable: it may or may not");
+    gateway.reconfigure(&corrected.mapped("a", "timeout_ms = 600000"));
+    gateway.await_more("a", 6);
+    assert_eq!(gateway.deliveries, ["pulse Unknown"]);
+    assert!(replacement.written(PULSE).is_empty() && corrected.written(PULSE).is_empty());
+
+    give(&gateway, 3, Some(Earlier { sending: Sending { delivery: Delivery::Failed, place: None }, is_moved: false }));
+    gateway.await_status("a pulse", "written");
+    assert_eq!(corrected.written(PULSE), [1]);
+}
+
+#[test]
+fn a_command_waits_to_be_recorded_and_holds_up_no_failsafe_meanwhile() {
+    let device = Device::over_tcp();
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    gateway.is_disk_full = true;
+    gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));
+    gateway.await_status("a pulse", "unreachable: its command cannot be sent until");
+    gateway.drivers.write(lapse("a"));
+    device.await_value(LIMIT, 15);
+    assert!(device.written(PULSE).is_empty());
+    gateway.drivers.note_recorded(name("a"), "pulse".into(), 1, gateway.last_sending.unwrap());
+    gateway.await_status("a pulse", "written");
+    assert_eq!(device.written(PULSE), [1]);
+}
+
+#[test]
+fn a_command_that_ends_while_it_is_being_recorded_is_reported_as_not_sent() {
+    let device = Device::over_tcp();
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    gateway.is_disk_full = true;
+    gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));
+    until(|| gateway.drain().last_sending.is_some());
+    gateway.drivers.renew(&name("a"), &"pulse".into(), now());
+    gateway.drivers.note_recorded(name("a"), "pulse".into(), 1, gateway.last_sending.unwrap());
+    until(|| gateway.drain().deliveries == ["pulse Pending", "pulse Failed"]);
+    assert!(device.written(PULSE).is_empty());
+}
+
+#[test]
+fn a_command_is_recorded_only_once_for_a_device_that_is_busy() {
+    let device = Device::over_tcp();
+    device.state().after_write = Some(Some(6));
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));
+    gateway.until(|| device.written(PULSE).len() >= 3);
+    device.state().after_write = None;
+    until(|| gateway.drain().deliveries == ["pulse Pending", "pulse Acknowledged"]);
 }
 
 #[test]
@@ -277,9 +327,9 @@ fn a_command_reaches_a_device_that_hangs_up_after_refusing_a_read() {
     device.map_only_the_pulse();
     device.state().broken.insert(PULSE);
     device.state().hangs_up_after_refusing = true;
-    let gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
     gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));
-    device.await_value(PULSE, 1);
+    gateway.until(|| device.get(PULSE) == 1);
 }
 
 #[test]

@@ -337,7 +337,7 @@ fn a_stray_byte_of_any_value_hides_no_answer_to_a_command() {
         gateway.await_more("a", 1);
         gateway.drivers.write(crate::rig::command("a", "pulse", 1.0, crate::rig::LONG, false));
         until(|| gateway.drain().deliveries.len() == 2);
-        assert_eq!(gateway.deliveries, ["pulse Unknown", "pulse Acknowledged"]);
+        assert_eq!(gateway.deliveries, ["pulse Pending", "pulse Acknowledged"]);
     }
 }
 
@@ -351,10 +351,10 @@ fn a_stray_byte_that_equals_the_units_number_hides_no_answer_to_a_command() {
     let asked = device.state().asked.len();
     until(|| device.state().asked.len() > asked);
     gateway.drivers.write(crate::rig::command("a", "pulse", 1.0, crate::rig::LONG, false));
-    device.await_value(PULSE, 1);
+    gateway.until(|| device.get(PULSE) == 1);
     let asked = device.state().asked.len();
     until(|| device.state().asked.len() > asked);
-    assert_eq!(gateway.drain().deliveries, ["pulse Unknown", "pulse Acknowledged"], "its answer is lost");
+    assert_eq!(gateway.drain().deliveries, ["pulse Pending", "pulse Acknowledged"], "its answer is lost");
 }
 
 #[test]

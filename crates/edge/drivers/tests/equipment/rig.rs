@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use poletop_drivers::{Drivers, Event, Hold, Lease, Sample, Source, Status, Trouble, Write, now};
 use poletop_number::Number;
+use poletop_plan::write::Delivery;
 use poletop_plan::{DeviceName, Revision};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -72,6 +73,8 @@ pub struct Gateway {
     pub last_sending: Option<poletop_plan::write::Sending>,
     pub deliveries: Vec<String>,
     pub let_go: Vec<DeviceName>,
+    /// It then records no command.
+    pub is_disk_full: bool,
     data: TempDir,
 }
 
@@ -97,6 +100,7 @@ impl Gateway {
         let drivers = Drivers::start(&toml::from_str(config).unwrap(), Path::new(CRATE), data.path(), || ()).unwrap();
         Gateway {
             data,
+            is_disk_full: false,
             drivers,
             samples: Vec::new(),
             statuses: BTreeMap::new(),
@@ -115,7 +119,11 @@ impl Gateway {
         while let Some(event) = self.drivers.poll_event() {
             match event {
                 Event::Samples(samples) => self.samples.extend(samples),
-                Event::Delivery { output, sending, .. } => {
+                Event::WriteOnly(_) => {}
+                Event::Delivery { device, output, version, sending } => {
+                    if sending.delivery == Delivery::Pending && !self.is_disk_full {
+                        self.drivers.note_recorded(device, output.clone(), version, sending);
+                    }
                     self.deliveries.push(format!("{output} {:?}", sending.delivery));
                     self.last_sending = Some(sending);
                 }
@@ -127,6 +135,20 @@ impl Gateway {
             }
         }
         self
+    }
+
+    /// Records commands meanwhile.
+    #[track_caller]
+    pub fn until(&mut self, mut is_done: impl FnMut() -> bool) {
+        until(|| {
+            self.drain();
+            is_done()
+        });
+    }
+
+    /// As `Drivers::flush`, in the same way.
+    pub fn flush(&mut self) {
+        until(|| self.drain().drivers.flush(Duration::from_millis(50)));
     }
 
     pub fn count(&mut self, id: &str) -> usize {

@@ -13,7 +13,7 @@ use crate::rig::{Answer, Rig, START, ms, set};
 
 type Happening = fn(&mut Rig);
 
-fn with_tap(revision: u64) -> Plan {
+pub fn with_tap(revision: u64) -> Plan {
     Plan::new(revision, [output("tap", OutputKind::Hold { reads_optional: false })])
 }
 
@@ -34,7 +34,7 @@ fn asked() -> Rig {
 }
 
 /// On readings that are younger than all that has happened.
-fn answer(rig: &mut Rig, answer: impl Into<Answer>) {
+pub fn answer(rig: &mut Rig, answer: impl Into<Answer>) {
     rig.wait(TICK);
     rig.answer(0, answer);
 }
@@ -187,16 +187,24 @@ fn a_state_that_has_started_afresh_ends_no_command_until_it_is_sure_of_its_row()
     assert_eq!([ended, unrelated].map(|answers| writes_after_lacking(with_tap(1), answers)), [1, 1]);
 }
 
-/// As [`asked`], with a device that cannot be read back. The keepers hear of it only if they have a leader.
-fn asked_blindly(delivery: Delivery, has_leader: bool) -> Rig {
+/// Its output cannot be read back, and has had no command.
+pub fn write_only(delivery: Delivery) -> Rig {
     let mut rig = Rig::new(with_tap(1));
-    (rig.delivery, rig.keepers.has_leader) = (Some(delivery), has_leader);
+    rig.delivery = Some(delivery);
+    rig.wait(LEASE);
+    rig
+}
+
+/// As [`asked`], with a device that cannot be read back. The keepers hear of it only if they have a leader.
+pub fn asked_blindly(delivery: Delivery, has_leader: bool) -> Rig {
+    let mut rig = write_only(delivery);
+    rig.keepers.has_leader = has_leader;
     answer(&mut rig, [set(3.0)]);
     assert_eq!(rig.written(), [(3.0, Rule)]);
     rig
 }
 
-fn restart(rig: &mut Rig, disk: Saved) {
+pub fn restart(rig: &mut Rig, disk: Saved) {
     rig.restart(disk);
     rig.keepers.has_leader = true;
     rig.wait(START);
@@ -311,9 +319,11 @@ fn the_keepers_make_up_for_a_disk_that_is_old_or_empty() {
         restart(&mut rig, disk);
         rig.written();
         answer(&mut rig, [set(value)]);
-        assert_eq!(rig.written().len(), usize::from(value == 3.0));
-        // Once they know, they are left alone.
         rig.wait(LEASE);
+        // A 3 may have followed the 4, with only the lost disk to show it.
+        let in_doubt = rig.keepers.commands[0].in_doubt().map(|it| it.to_f64());
+        assert_eq!((rig.written(), in_doubt), (vec![], Some(value).filter(|&it| it == 3.0)));
+        // Once they know, they are left alone.
         let index = rig.keepers.index;
         rig.wait(LEASE * 5);
         assert_eq!(rig.keepers.index, index);
@@ -347,7 +357,9 @@ fn no_stamp_of_a_stolen_keeper_makes_a_command_lose_after_its_revocation() {
             restart(&mut rig, if is_empty { Saved::default() } else { old_disk });
             rig.written();
             answer(&mut rig, [set(value)]);
-            assert_eq!(rig.written().len(), usize::from(value == 4.0), "{stamp}, {index}, {is_empty}, {value}");
+            rig.wait(LEASE);
+            let outcome = (rig.written().len(), rig.keepers.commands[0].in_doubt().is_some());
+            assert_eq!(outcome, (0, value == 4.0), "{stamp}, {index}, {is_empty}, {value}");
             let ceiling = (number_at(rig.keepers.index) + 1) * VERSIONS_IN_A_PERMIT;
             assert!(rig.keepers.commands[0].stamp < ceiling, "real keepers would not have taken it");
         }
@@ -368,10 +380,8 @@ fn a_holder_says_what_it_has_sent_as_it_lets_go() {
     assert_eq!(rig.keepers.commands[0].in_force.map(|(value, ..)| value.to_f64()), Some(3.0));
 }
 
-/// Nothing that is left has heard of the command. See the journal.
 #[test]
-#[should_panic(expected = "the command was given again")]
-fn known_issue_a_command_that_neither_the_disk_nor_the_keepers_have_is_not_given_again() {
+fn a_command_that_neither_the_disk_nor_the_keepers_have_is_not_given_again() {
     let mut rig = asked_blindly(Delivery::Acknowledged, false);
     restart(&mut rig, Saved::default());
     answer(&mut rig, [set(3.0)]);

@@ -165,7 +165,7 @@ impl Keepers {
             self.states.clear();
         }
         let PermitRequest { nonce, terms, .. } = *self.request.insert(request);
-        if !self.has_leader || terms == Some(self.terms.digest()) {
+        if !self.has_leader || terms == Some(self.terms.digest_with(&self.commands)) {
             return None;
         }
         self.permits_left = self.permits_left.checked_sub(1)?;
@@ -203,6 +203,7 @@ pub struct Host {
     pub wanted: Vec<PlanName>,
     pub check_ins: u32,
     pub claim: Option<Claim>,
+    pub last_stamp: Option<u64>,
     pub is_strained: bool,
     /// All that it answers a check-in with, if that is not to be as a controller would.
     pub only_receipt: Option<Option<Receipt>>,
@@ -226,6 +227,7 @@ impl Host {
             wanted: Vec::new(),
             check_ins: 0,
             claim: None,
+            last_stamp: None,
             is_strained: false,
             only_receipt: None,
             replies: 0,
@@ -238,6 +240,10 @@ impl Host {
                 Event::Message(_, Message::CheckIn(check_in)) => {
                     self.check_ins += 1;
                     self.claim = check_in.claim.or(self.claim);
+                    self.last_stamp = check_in.newest_stamp().or(self.last_stamp);
+                    if let Some(stamp) = self.last_stamp.filter(|_| check_in.claim.is_none()) {
+                        self.links.send(id(GATEWAY), Message::LastStamp(stamp));
+                    }
                     if let Some(receipt) = self.only_receipt {
                         receipt.into_iter().for_each(|it| self.links.send(id(GATEWAY), Message::Receipt(it)));
                         continue;

@@ -13,3 +13,4 @@ mod restarts;
 mod rig;
 mod sensors;
 mod states;
+mod write_only;

@@ -71,7 +71,7 @@ pub struct Rig {
     pub now: Instant,
     pub disk: Saved,
     pub is_disk_full: bool,
-    /// What the driver says of each command, if the device cannot be read back.
+    /// What the driver says of each command, if the device cannot be read back. With `Pending` it says no more.
     pub delivery: Option<Delivery>,
     /// Each address that the driver has been given.
     pub contacts: Vec<Contact>,
@@ -191,6 +191,8 @@ impl Rig {
 
     fn settle(&mut self) {
         self.set_the_hosts_clocks();
+        let is_write_only = self.delivery.is_some();
+        self.gateway.set_write_only(move |_, _| is_write_only);
         let mut is_busy = true;
         while std::mem::take(&mut is_busy) {
             for (place, host) in self.hosts.iter_mut().enumerate() {
@@ -225,19 +227,19 @@ impl Rig {
                         write.version > last.version || write.cancels_lease_of(last) || write.source == Source::Lapse;
                     assert!(is_in_order && write.revision >= last.revision, "{write:?} came after {last:?}");
                 }
-                if let Some(delivery) = self.delivery.filter(|_| write.hold.is_some()) {
-                    self.gateway.handle_delivery(
-                        &write.device,
-                        &write.output,
-                        write.version,
-                        Sending { delivery, place: Some(0) },
-                    );
-                    if write.hold.is_some_and(|hold| hold.earlier.is_some()) {
-                        return;
-                    }
+                if let Some(hold) = write.hold.filter(|_| self.delivery.is_some()) {
+                    let earlier = hold.earlier.map(|it| it.sending.delivery).filter(|&it| it != Delivery::Failed);
+                    return self.tell(&write, earlier.unwrap_or(Delivery::Pending));
                 }
                 self.writes.push((self.now, write));
                 (self.is_driven, self.if_vacant) = (true, None);
+            }
+            Action::Recorded { version, .. } => {
+                let write = self.gateway.in_force().find(|write| write.version == version).unwrap().clone();
+                if let Some(delivery) = self.delivery.filter(|&it| it != Delivery::Pending) {
+                    self.tell(&write, delivery);
+                }
+                self.writes.push((self.now, write));
             }
             Action::Contact(contact) => self.contacts.push(contact),
             Action::WriteIfVacant(write) => self.if_vacant = Some(write.value.to_f64()),
@@ -249,6 +251,10 @@ impl Rig {
             }
             _ => {}
         }
+    }
+
+    fn tell(&mut self, write: &Write, delivery: Delivery) {
+        self.gateway.handle_delivery(&write.device, &write.output, write.version, Sending { delivery, place: Some(0) });
     }
 
     pub fn say(&mut self, host: usize, message: Message) {
