@@ -75,3 +75,15 @@ Its first 1,500 seeds had four false alarms, of two kinds. A keeper that was bac
 Seeds from 30,000,000 keep gateways away through a run of changes. With the old gateway the check failed 6 of the first 40, three of them for as long as the gateway was away.
 
 **Tests.** `sim/in_force.rs` has the promise. In the gateway's `rules/leases.rs`, `a_new_plan_that_lacks_gateways_is_in_force_within_five_seconds_whatever_it_says` and the three after it have the rows above.
+
+## The search afterwards
+
+With both new checks, 5,800 seeds were run as the fixes went in: 2,600 from 30,000,000, 2,200 from 20,000,000, and 1,000 of the earlier ranges. The last 1,600 were on the finished code, and neither check failed any of those. In all 44 failed:
+
+| seeds | what |
+| --- | --- |
+| 34 | Promise 1, by a fail-safe or a first write that came late. Of the same 1,200 seeds from 20,000,000, 13 failed with the old gateway and 6 with the new, so this is no worse. |
+| 4 | The false alarms above. |
+| 3 | The search added an inverter whose name was taken. |
+| 2 | Promise 2, by 7 and 57 ms, where [clocks stand still](n-clock-that-stands-still.md). 20000331 and 30001374 fail with the old gateway too. |
+| 1 | [A reversal](w02-setpoint-came-back-when-hosts-swapped.md), which is fixed. |
