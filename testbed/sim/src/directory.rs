@@ -3,6 +3,7 @@
 use poletop_plan::NodeId;
 use poletop_plant::Plant;
 use poletop_scenario::Roster;
+use poletop_setup::{Member, Membership};
 use rustc_hash::FxHashMap;
 
 pub struct Directory {
@@ -39,5 +40,38 @@ impl Directory {
 
     pub fn rows_in(&self, region: usize) -> impl Iterator<Item = usize> {
         (0..self.places.len()).filter(move |&row| self.places[row].region == region)
+    }
+}
+
+/// The membership, area by area. A node's contacts are all in its own area, so finding them need not search the grid.
+pub struct Areas {
+    areas: Vec<Membership>,
+    /// By row: its area, and its place in that.
+    places: Vec<(usize, usize)>,
+    rows: FxHashMap<String, usize>,
+}
+
+impl Areas {
+    pub fn of(Membership { members, keepers }: &Membership) -> Areas {
+        let (mut areas, mut places, mut numbers) = (Vec::new(), Vec::new(), FxHashMap::default());
+        for member in members {
+            let area = *numbers.entry(&member.area).or_insert_with(|| {
+                areas.push(Membership { members: Vec::new(), keepers: keepers.clone() });
+                areas.len() - 1
+            });
+            places.push((area, areas[area].members.len()));
+            areas[area].members.push(member.clone());
+        }
+        Areas { areas, places, rows: members.iter().map(|member| member.name.clone()).zip(0..).collect() }
+    }
+
+    /// With the members of its area.
+    pub fn member(&self, row: usize) -> (&Member, &Membership) {
+        let (area, place) = self.places[row];
+        (&self.areas[area].members[place], &self.areas[area])
+    }
+
+    pub fn named(&self, name: &str) -> Option<(&Member, &Membership)> {
+        self.rows.get(name).map(|&row| self.member(row))
     }
 }

@@ -7,9 +7,9 @@ use poletop_gateway::Config;
 use poletop_plan::{Contact, NodeId};
 use poletop_plant::{Configure, GatewayInfo};
 use poletop_protocol::link::Unsecured;
-use poletop_setup::Membership;
 
 use crate::board::Checksums;
+use crate::directory::Areas;
 
 #[derive(Clone, Copy)]
 pub enum Address {
@@ -47,10 +47,9 @@ pub fn signer(_text: &[u8], signature: &[u8]) -> Option<NodeId> {
 }
 
 /// What `poletop init` would have written for each gateway.
-pub fn configure(membership: Arc<Membership>, trace: bool) -> Configure {
+pub fn configure(areas: Arc<Areas>, trace: bool) -> Configure {
     Box::new(move |GatewayInfo { name, controller, .. }, boot| {
-        let home = membership.members.iter().filter(|member| *member.name == **controller);
-        let contacts = home.flat_map(|home| membership.gateway_contacts(home));
+        let contacts = areas.named(controller).into_iter().flat_map(|(home, area)| area.gateway_contacts(home));
         let id = NodeId::of(name);
         Config {
             name: name.clone(),

@@ -12,7 +12,7 @@ use poletop_record::Time;
 use crate::Options;
 use crate::agenda::{Agenda, Event};
 use crate::board::{Board, Incarnation, Input};
-use crate::compiling::Compiling;
+use crate::compiling::Jobs;
 use crate::directory::Directory;
 use crate::gateways::Address;
 use crate::operator::Reply;
@@ -27,6 +27,8 @@ pub struct Region {
     pub around: Surroundings,
     /// The boards that something has reached at this moment.
     stirred: Vec<usize>,
+    /// How many moments its last window had, which is a guess at how long the next will take.
+    pub moments: usize,
 }
 
 /// All that a board can touch.
@@ -36,7 +38,7 @@ pub struct Surroundings {
     pub transport: Transport,
     /// `None` after the end, while the keepers are asked for their history.
     pub plant: Option<Plant>,
-    pub compiling: Compiling,
+    pub jobs: Jobs,
     /// From keepers, for the operator.
     pub replies: Vec<(Ticket, Reply)>,
     /// What keepers have trimmed from their history. One copy stands for all of their archives.
@@ -51,7 +53,7 @@ impl Region {
     /// Switches every board on.
     pub fn new(mut boards: Vec<Board>, mut around: Surroundings) -> Region {
         boards.iter_mut().for_each(|board| board.start(&mut around));
-        Region { boards, around, stirred: Vec::new() }
+        Region { boards, around, stirred: Vec::new(), moments: 0 }
     }
 
     /// Goes to the next moment at which anything happens, or to `limit` if that is sooner, and does all of it.
@@ -76,8 +78,10 @@ impl Region {
     }
 
     pub fn run_until(&mut self, limit: Time) {
+        self.moments = 0;
         while self.around.agenda.now < limit {
             self.step(limit);
+            self.moments += 1;
         }
     }
 

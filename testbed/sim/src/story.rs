@@ -4,6 +4,7 @@ use poletop_plant::{Facts, GridModel, Outage};
 use poletop_record::{Record, Replay, Run, Time, Usage};
 use poletop_scenario::{Action, Group, Network, Request, START_LIMIT, Scenario, Timeline};
 use poletop_setup::Membership;
+use rayon::prelude::*;
 
 use crate::Options;
 use crate::board::Board;
@@ -52,6 +53,7 @@ impl Story<'_> {
         if let Some((at, revision)) = self.operator.unsynced {
             anyhow::bail!("revision {revision} was acknowledged at {at}, before it was synced to two disks");
         }
+        self.world.regions.into_par_iter().for_each(drop);
         Ok(self.record)
     }
 
@@ -72,7 +74,7 @@ impl Story<'_> {
         }
         let zero = self.world.now();
         (self.record.run.zero, self.record.run.end) = (zero, zero + self.scenario.length);
-        self.world.plants().for_each(|plant| plant.begin(zero));
+        self.world.for_each_plant(|plant| plant.begin(zero));
         self.world.rows().for_each(|row| self.world.seat(row).0.disk.remember(zero));
         Ok(())
     }
@@ -92,10 +94,10 @@ impl Story<'_> {
             let request = &self.operator.requests[&self.operator.operations[saved].request];
             let now = self.world.now();
             if let Some(model) = GridModel::deployed_by(request) {
-                self.world.plants().for_each(|plant| plant.handle_model(now, &model));
+                self.world.for_each_plant(|plant| plant.handle_model(now, &model));
             }
             if let Some(facts) = self.replay.apply(request).map(|in_force| Facts::of(&in_force.grid)) {
-                self.world.plants().for_each(|plant| plant.handle_facts(now, &facts));
+                self.world.for_each_plant(|plant| plant.handle_facts(now, &facts));
             }
         }
     }
@@ -111,7 +113,7 @@ impl Story<'_> {
     fn carry_out(&mut self, action: Action) {
         let now = self.world.now();
         if let Some(outage) = Outage::of(&action) {
-            self.world.plants().for_each(|plant| plant.handle_outage(now, outage));
+            self.world.for_each_plant(|plant| plant.handle_outage(now, outage));
         }
         match (&action, action.controller()) {
             (Action::Network(change), _) => {
@@ -162,9 +164,9 @@ impl Story<'_> {
         self.record.run.usage = self.record.run.roster.0.iter().map(|member| member.name.clone()).zip(usage).collect();
         let bursts = self.world.regions.iter().flat_map(|region| region.around.transport.network.bursts());
         self.record.run.bursts = bursts.collect();
-        for plant in self.world.regions.iter_mut().filter_map(|region| region.around.plant.take()) {
-            self.record.plant.merge(plant.finish(self.record.run.end));
-        }
+        let plants = self.world.regions.par_iter_mut().filter_map(|region| region.around.plant.take());
+        let records: Vec<_> = plants.map(|plant| plant.finish(self.record.run.end)).collect();
+        records.into_iter().for_each(|record| self.record.plant.merge(record));
         self.record.traces =
             self.world.rows().flat_map(|row| std::mem::take(&mut self.world.seat(row).0.traces)).collect();
         self.operator.hang_up(self.record.run.end);

@@ -3,6 +3,7 @@
 //! A small grid is one region. A large one is several, which run side by side for a window shorter than any link's
 //! delay, and then exchange what they sent. Each has its own stream of chance, so the threads' order changes nothing.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +17,8 @@ use rayon::prelude::*;
 use crate::Options;
 use crate::agenda::{Agenda, Event};
 use crate::board::Board;
-use crate::compiling::Compiling;
-use crate::directory::{Directory, Place};
+use crate::compiling::{Compiler, Jobs};
+use crate::directory::{Areas, Directory, Place};
 use crate::region::{Region, Surroundings};
 use crate::transport::{Arrival, Crossing, Transport};
 
@@ -31,6 +32,7 @@ const MOST_REGIONS: usize = 96;
 pub struct World {
     pub regions: Vec<Region>,
     directory: Arc<Directory>,
+    compiler: Compiler,
 }
 
 impl World {
@@ -43,14 +45,14 @@ impl World {
         let members = Arc::new(poletop_scenario::Roster::of(&scenario.grid));
         let plants = Plant::divided(scenario, regions_for(scenario, members.0.len(), options))?;
         let directory = Arc::new(Directory::new(&members, &plants));
-        let shared_membership = Arc::new(membership.clone());
+        let areas = Arc::new(Areas::of(membership));
         let dead_link = options.dead_link.into_iter().flatten().filter_map(|end| directory.row_of(end));
         let dead_link: Vec<_> = dead_link.collect();
         let mut seeds = fastrand::Rng::with_seed(scenario.seed);
         let randoms = Vec::from_iter(std::iter::once(seeds.clone()).chain((1..plants.len()).map(|_| seeds.fork())));
         let region = |(index, (mut plant, mut random)): (_, (Plant, fastrand::Rng))| {
-            plant.start_gateways(crate::gateways::configure(shared_membership.clone(), scenario.trace));
-            let board = |row| Board::new(row, membership, scenario, &mut random);
+            plant.start_gateways(crate::gateways::configure(areas.clone(), scenario.trace));
+            let board = |row| Board::new(row, &areas, scenario, &mut random);
             let boards = directory.rows_in(index).map(board).collect();
             let network = Network::new(&members, scenario.links, random.u64(..));
             let around = Surroundings {
@@ -58,7 +60,7 @@ impl World {
                 transport: Transport::new(network, directory.clone(), index, dead_link.clone()),
                 random,
                 plant: Some(plant),
-                compiling: Compiling::new(scenario),
+                jobs: Jobs::new(scenario),
                 replies: Vec::new(),
                 archive: Vec::new(),
                 options,
@@ -67,7 +69,8 @@ impl World {
             };
             Region::new(boards, around)
         };
-        Ok(World { regions: plants.into_iter().zip(randoms).enumerate().map(region).collect(), directory })
+        let regions = plants.into_par_iter().zip(randoms).enumerate().map(region).collect();
+        Ok(World { regions, directory, compiler: Compiler::default() })
     }
 
     pub fn now(&self) -> Time {
@@ -77,11 +80,19 @@ impl World {
     /// Goes on in time, though not past `limit`. One region alone stops at each moment at which anything happens.
     pub fn step(&mut self, limit: Time) {
         let limit = limit.min(self.now() + WINDOW);
+        self.regions.iter_mut().for_each(|region| self.compiler.finish(&mut region.around.jobs));
         if let [alone] = &mut self.regions[..] {
             return alone.step(limit);
         }
         self.exchange();
-        self.regions.par_iter_mut().with_max_len(1).for_each(|region| region.run_until(limit));
+        // The busiest go first, so that no core is left with a long one when the others have finished.
+        let mut regions = Vec::from_iter(&mut self.regions);
+        regions.sort_by_key(|region| Reverse(region.moments));
+        regions.into_iter().par_bridge().for_each(|region| region.run_until(limit));
+    }
+
+    pub fn for_each_plant(&mut self, act: impl Fn(&mut Plant) + Send + Sync) {
+        self.regions.par_iter_mut().filter_map(|region| region.around.plant.as_mut()).for_each(act);
     }
 
     fn exchange(&mut self) {
@@ -105,7 +116,7 @@ impl World {
     pub fn give_new_address(&mut self, row: usize) {
         let now = self.now();
         self.regions.iter_mut().for_each(|region| region.around.moves[row] += 1);
-        self.plants().for_each(|plant| plant.handle_outage(now, Outage::Moved(row)));
+        self.for_each_plant(|plant| plant.handle_outage(now, Outage::Moved(row)));
     }
 
     pub fn row_of(&self, name: &str) -> Option<usize> {

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+mod allocator;
 mod cluster;
 mod columns;
 mod commands;
@@ -14,9 +15,6 @@ mod plot;
 mod saving;
 mod scenario_file;
 mod terminal;
-
-#[global_allocator]
-static ALLOCATOR: poletop_edge::memory::Counting = poletop_edge::memory::Counting;
 
 /// One control program for a whole grid, run on the controllers beside the equipment.
 #[derive(Parser)]

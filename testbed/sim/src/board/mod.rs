@@ -12,17 +12,18 @@ use std::time::Duration;
 use clock::Clock;
 use disk::Disk;
 use poletop_controller::{Controller, Stored};
-use poletop_keeper::{Compiled, Keeper, Request, Role, Ticket};
+use poletop_keeper::{Keeper, Request, Role, Ticket};
 use poletop_plan::permit::PermitRequests;
 use poletop_plan::{Contact, NodeId, Revision, Signatures};
 use poletop_protocol::link::Unsecured;
 use poletop_record::{Time, Traces, Usage};
 use poletop_scenario::{Scenario, WrongBands};
-use poletop_setup::Membership;
 use process::Process;
 use processor::Processor;
 
 use crate::agenda::Event;
+use crate::compiling::Outcome;
+use crate::directory::Areas;
 use crate::gateways::signer;
 use crate::region::Surroundings;
 use crate::transport::{Arrival, Packet};
@@ -43,7 +44,7 @@ pub enum Input {
 
 pub enum KeeperInput {
     Synced,
-    Compiled(Compiled),
+    Compiled(Outcome),
     Submit(Ticket, Request),
     Read(Ticket),
     PermitRequests(NodeId, PermitRequests),
@@ -96,8 +97,8 @@ impl Signatures for Checksums {
 }
 
 impl Board {
-    pub fn new(row: usize, membership: &Membership, scenario: &Scenario, random: &mut fastrand::Rng) -> Board {
-        let member = &membership.members[row];
+    pub fn new(row: usize, areas: &Areas, scenario: &Scenario, random: &mut fastrand::Rng) -> Board {
+        let (member, membership) = areas.member(row);
         let contact = |name: &String| Contact { name: name.as_str().into(), address: "".into() };
         let keepers = membership.keepers.iter().map(contact);
         let may_keep = member.role == poletop_trust::Role::Substation;

@@ -82,7 +82,9 @@ impl Board {
             }
             (Input::Keeper(input), Some(keeper)) => match *input {
                 KeeperInput::Synced => keeper.handle_written(self.disk.sync_record()),
-                KeeperInput::Compiled(compiled) => keeper.handle_compiled(compiled),
+                KeeperInput::Compiled(outcome) => {
+                    keeper.handle_compiled(outcome.get().expect("a job outlasts a step").clone())
+                }
                 KeeperInput::Submit(ticket, request) => keeper.submit(ticket, request),
                 KeeperInput::Read(ticket) => keeper.read(ticket),
                 KeeperInput::PermitRequests(relay, requests) => keeper.handle_permit_requests(relay, requests),
@@ -175,8 +177,8 @@ impl Board {
             }
             KeeperAction::Archive(records) => around.archive.extend(records),
             KeeperAction::Compile(job) => {
-                let (takes, compiled) = around.compiling.run(job, &mut around.random);
-                self.tell_keeper(takes, KeeperInput::Compiled(compiled), around);
+                let (takes, outcome) = around.jobs.begin(job, &mut around.random);
+                self.tell_keeper(takes, KeeperInput::Compiled(outcome), around);
             }
             KeeperAction::Publish { slices, push, .. } => {
                 controller.publish(self.clock.monotonic(around.agenda.now), slices, push);

@@ -20,6 +20,7 @@ pub struct Merge {
 
 impl Merge {
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        crate::allocator::prefer_speed();
         self.outputs.prepare()?;
         let load = if self.only.is_some() { Record::load_outline } else { Record::load };
         let shares = self.records.iter().map(|folder| load(folder)).collect::<anyhow::Result<_>>()?;

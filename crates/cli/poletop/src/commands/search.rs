@@ -38,6 +38,7 @@ fn seeds(text: &str) -> Result<Range<u64>, &'static str> {
 
 impl Search {
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        crate::allocator::prefer_speed();
         let Some(folder) = self.write else { return self.search() };
         for seed in self.seeds {
             let folder = folder.join(seed.to_string());

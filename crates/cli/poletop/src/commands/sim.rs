@@ -32,6 +32,7 @@ pub struct Sim {
 
 impl Sim {
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        crate::allocator::prefer_speed();
         let scenario = self.scenario.load()?;
         let rivals: Vec<_> = self.compare.iter().map(|path| with_program(&scenario, path)).collect::<Result<_, _>>()?;
         if self.log {

@@ -20,6 +20,7 @@ pub struct Verify {
 
 impl Verify {
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        crate::allocator::prefer_speed();
         let effort = if self.everything { Effort::Everything } else { Effort::Bounded };
         let verdict = poletop_verify::verify_with(&Record::load(&self.record)?, effort);
         print!("{verdict}");
