@@ -38,13 +38,14 @@ impl Cursor {
         Cursor { sample: Sample { at, values: SmallVec::from_elem(Number::ZERO, width) }, period: 0 }
     }
 
-    fn unpack(&mut self, bytes: &mut &[u8]) -> Option<Sample> {
+    /// Goes on to the next reading, unless that was taken after `limit`.
+    fn advance(&mut self, bytes: &mut &[u8], limit: Time) -> Option<()> {
         self.period = self.period.checked_add(take(bytes)?)?;
-        self.sample.at.0 = self.sample.at.0.checked_add_signed(self.period)?;
+        self.sample.at = Some(Time(self.sample.at.0.checked_add_signed(self.period)?)).filter(|&at| at <= limit)?;
         for value in &mut self.sample.values {
             *value = Number::try_from(value.millionths().checked_add(take(bytes)?)?).ok()?;
         }
-        Some(self.sample.clone())
+        Some(())
     }
 }
 
@@ -90,7 +91,9 @@ impl Series {
     /// The last one taken at or before `at`.
     pub fn latest(&self, at: Time) -> Option<Sample> {
         let block = self.blocks.partition_point(|(start, _)| *start <= at).checked_sub(1)?;
-        self.block(block).take_while(|sample| sample.at <= at).last()
+        let (mut cursor, mut bytes) = self.open(block);
+        let passed = (0..BLOCK).map_while(|_| cursor.advance(&mut bytes, at)).count();
+        (passed > 0).then_some(cursor.sample)
     }
 
     /// The one taken at exactly this time.
@@ -99,10 +102,13 @@ impl Series {
     }
 
     fn block(&self, block: usize) -> impl Iterator<Item = Sample> {
+        let (mut cursor, mut bytes) = self.open(block);
+        (0..BLOCK).map_while(move |_| cursor.advance(&mut bytes, Time(u64::MAX)).map(|()| cursor.sample.clone()))
+    }
+
+    fn open(&self, block: usize) -> (Cursor, &[u8]) {
         let (start, offset) = self.blocks[block];
-        let mut cursor = Cursor::start_of_block(start, self.last.sample.values.len());
-        let mut bytes = self.bytes.get(offset..).unwrap_or_default();
-        std::iter::from_fn(move || cursor.unpack(&mut bytes)).take(BLOCK)
+        (Cursor::start_of_block(start, self.last.sample.values.len()), self.bytes.get(offset..).unwrap_or_default())
     }
 }
 

@@ -24,11 +24,14 @@ impl Traces {
 
     /// In the order they were emitted.
     pub fn iter(&self) -> impl Iterator<Item = Trace> {
-        let mut bytes = self.bytes.as_slice();
+        self.since(0).map(|(_, trace)| trace)
+    }
+
+    /// Each with its offset in `bytes`, from the one that has this offset.
+    pub fn since(&self, mut offset: usize) -> impl Iterator<Item = (usize, Trace)> {
         std::iter::from_fn(move || {
-            let (trace, rest) = postcard::take_from_bytes(bytes).ok()?;
-            bytes = rest;
-            Some(trace)
+            let (trace, rest) = postcard::take_from_bytes(self.bytes.get(offset..)?).ok()?;
+            Some((std::mem::replace(&mut offset, self.bytes.len() - rest.len()), trace))
         })
     }
 }

@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
-use crate::starts::{Answer, Choice, Part, Reading, Serving, Start};
+use crate::starts::{Answer, Chosen, Part, Reading, Serving, Start};
 
 /// No tree is this deep, so a longer chain of traces is a circle.
 const DEEPEST: usize = 64;
@@ -97,7 +97,7 @@ impl<'a> Cuts<'a> {
         let names = record.run.roster.0.iter().map(|member| (NodeId::of(&member.name), member.name.as_str()));
         let names: FxHashMap<_, _> = names.collect();
         let read =
-            |traces: &&poletop_record::Traces| Start::read(record, traces, names.get(&traces.controller).copied());
+            |traces: &&'a poletop_record::Traces| Start::read(record, traces, names.get(&traces.controller).copied());
         let mut starts: Vec<Start> = traces.par_iter().map(read).collect();
         // So that the sample of cuts does not depend on the order in which traces were collected.
         starts.sort_by_key(|start| (start.node, start.boot));
@@ -129,10 +129,10 @@ impl<'a> Cuts<'a> {
 
     fn descend(&self, name: Remote, lanes: &RangeInclusive<Lane>, visit: &mut impl FnMut(&Part<'a>, &Reading)) {
         if let Ok((start, choice)) = self.find(name, |start| &start.choices) {
-            let part = &start.parts[choice.part];
-            let wanted = choice.readings.iter().filter(|reading| lanes.contains(&part.inputs[reading.input].0.lane));
+            let Chosen { part, readings, children } = start.open(choice);
+            let wanted = readings.iter().filter(|reading| lanes.contains(&part.inputs[reading.input].0.lane));
             wanted.for_each(|reading| visit(part, reading));
-            choice.children.iter().for_each(|&child| self.descend(child, lanes, visit));
+            children.iter().for_each(|&child| self.descend(child, lanes, visit));
         }
     }
 
@@ -148,16 +148,17 @@ impl<'a> Cuts<'a> {
         let (start, choice) = self.find(name, |start| &start.choices)?;
         if choice.lanes.get().is_none() {
             // Not within `get_or_init`, where a circle of traces would deadlock.
-            let lanes = confirm(&start.parts[choice.part], choice).and_then(|own| {
-                choice.children.iter().try_fold(own, |mut all, &child| {
+            let Chosen { part, readings, children } = start.open(choice);
+            let lanes = confirm(part, &readings).and_then(|own| {
+                children.iter().try_fold(own, |mut all, &child| {
                     let below = self.lanes(child, deeper(depth_left)?)?;
                     below.taken.iter().enumerate().for_each(|(lane, taken)| all.add(lane, *taken));
                     Ok(Lanes { plans: widest(all.plans, below.plans), ..all })
                 })
             });
-            choice.lanes.get_or_init(|| lanes);
+            choice.lanes.get_or_init(|| Box::new(lanes));
         }
-        choice.lanes.get().expect("it has just been worked out").as_ref().map_err(Gap::clone)
+        choice.lanes.get().expect("it has just been worked out").as_ref().as_ref().map_err(Gap::clone)
     }
 
     fn find<'s, T>(
@@ -175,9 +176,9 @@ impl<'a> Cuts<'a> {
 }
 
 /// Sums up a choice's own readings. Each one from equipment must be in the plant's record.
-fn confirm(part: &Part, choice: &Choice) -> Result<Lanes, Gap> {
+fn confirm(part: &Part, readings: &[Reading]) -> Result<Lanes, Gap> {
     let mut lanes = Lanes { taken: SmallVec::new(), plans: [(part.revision, part.plan); 2] };
-    for Reading { input, at, own } in &choice.readings {
+    for Reading { input, at, own } in readings {
         let (input, series) = &part.inputs[*input];
         if own.is_none() && series.and_then(|series| series.taken_at(*at)).is_none() {
             let (name, device) = (&input.name, &input.device);

@@ -1,6 +1,7 @@
 //! What one start of one controller or gateway traced, arranged for looking up by number.
 
 use std::ops::RangeInclusive;
+use std::sync::OnceLock;
 
 use poletop_language::Number;
 use poletop_plan::{Command, Input, Lane, NodeId, Output, OutputKind, PlanName, Revision};
@@ -9,7 +10,7 @@ use poletop_protocol::{Instant, Remote, Trace};
 use poletop_record::{Record, Series, Time, Traces};
 use rustc_hash::FxHashMap;
 
-use crate::cuts::{Known, Lanes, Origin};
+use crate::cuts::{Gap, Known, Lanes, Origin};
 
 pub struct Start<'a> {
     pub node: NodeId,
@@ -18,6 +19,7 @@ pub struct Start<'a> {
     pub parts: Vec<Part<'a>>,
     pub choices: FxHashMap<u64, Choice>,
     pub answers: FxHashMap<u64, Answer>,
+    traces: &'a Traces,
 }
 
 /// A controller's part, or a gateway's duty. Only a duty has inputs, outputs and servings.
@@ -41,11 +43,21 @@ pub struct Serving {
     pub origin: Known<Origin>,
 }
 
+/// A large run has a hundred million, so what one rests on stays encoded until it is [opened](Start::open).
 pub struct Choice {
-    pub part: usize,
-    pub readings: Box<[Reading]>,
-    pub children: Box<[Remote]>,
-    pub lanes: Known<Lanes>,
+    part: u32,
+    /// How many parts had started by then.
+    parts_before: u32,
+    /// Of its trace.
+    offset: usize,
+    pub lanes: OnceLock<Box<Result<Lanes, Gap>>>,
+}
+
+/// What a choice rests on.
+pub struct Chosen<'s, 'a> {
+    pub part: &'s Part<'a>,
+    pub readings: Vec<Reading>,
+    pub children: Vec<Remote>,
 }
 
 pub struct Reading {
@@ -75,18 +87,35 @@ fn time(instant: Instant) -> Time {
 
 impl<'a> Start<'a> {
     /// Whether the input is a clock or one of this gateway's states. Only their values are taken from a trace.
-    fn keeps(&self, input: &Input) -> bool {
+    fn keeps(&self, input: &Input, choice: &Choice) -> bool {
         let is_the_state =
             |it: &Output| matches!(it.kind, OutputKind::State(_)) && it.name == input.name && it.device == input.device;
-        is_clock(&input.name) || self.parts.iter().rev().flat_map(|part| &part.outputs).any(is_the_state)
+        let parts = &self.parts[..choice.parts_before as usize];
+        is_clock(&input.name) || parts.iter().rev().flat_map(|part| &part.outputs).any(is_the_state)
+    }
+
+    pub fn open(&self, choice: &Choice) -> Chosen<'_, 'a> {
+        let part = &self.parts[choice.part as usize];
+        match self.traces.since(choice.offset).next() {
+            Some((_, Trace::Chose { children, .. })) => Chosen { part, readings: Vec::new(), children },
+            Some((_, Trace::Read { readings, .. })) => {
+                let readings = readings.into_iter().take(part.inputs.len()).enumerate().filter_map(|(input, reading)| {
+                    let reading = reading?;
+                    let own = reading.own.filter(|_| self.keeps(&part.inputs[input].0, choice));
+                    Some(Reading { input, at: time(reading.taken), own: own.map(|own| own[..].into()) })
+                });
+                Chosen { part, readings: readings.collect(), children: Vec::new() }
+            }
+            _ => unreachable!("a choice was read at that offset"),
+        }
     }
 
     /// Only controllers have a `name`. A trace of no known part is dropped, and whatever rests on it is then found false.
-    pub fn read(record: &'a Record, traces: &Traces, name: Option<&'a str>) -> Self {
+    pub fn read(record: &'a Record, traces: &'a Traces, name: Option<&'a str>) -> Self {
         let (name, parts, choices, answers) = (name.unwrap_or("a gateway"), Vec::new(), <_>::default(), <_>::default());
-        let mut start = Start { node: traces.controller, name, boot: traces.boot, parts, choices, answers };
+        let mut start = Start { node: traces.controller, name, boot: traces.boot, parts, choices, answers, traces };
         let mut numbers = FxHashMap::default();
-        for (place, trace) in traces.iter().enumerate() {
+        for (place, (offset, trace)) in traces.since(0).enumerate() {
             match trace {
                 Trace::Started { part, plan, revision, inputs, outputs } => {
                     let series = |input: &Input| record.plant.readings.get(&*input.name)?.devices.get(&input.device.id);
@@ -94,21 +123,10 @@ impl<'a> Start<'a> {
                     numbers.insert(part, start.parts.len());
                     start.parts.push(Part { plan, revision, inputs, outputs, servings: Vec::new() });
                 }
-                Trace::Read { part, choice, readings } => {
+                Trace::Read { part, choice, .. } | Trace::Chose { part, choice, .. } => {
                     let Some(&part) = numbers.get(&part) else { continue };
-                    let readings = readings.into_iter().take(start.parts[part].inputs.len()).enumerate();
-                    let readings = readings.filter_map(|(input, reading)| {
-                        let reading = reading?;
-                        let own = reading.own.filter(|_| start.keeps(&start.parts[part].inputs[input].0));
-                        Some(Reading { input, at: time(reading.taken), own: own.map(|own| own[..].into()) })
-                    });
-                    let (readings, children, lanes) = (readings.collect(), Box::default(), Known::new());
-                    start.choices.insert(choice, Choice { part, readings, children, lanes });
-                }
-                Trace::Chose { part, choice, children } => {
-                    let Some(&part) = numbers.get(&part) else { continue };
-                    let (readings, children, lanes) = (Box::default(), children.into(), Known::new());
-                    start.choices.insert(choice, Choice { part, readings, children, lanes });
+                    let (part, parts_before) = (part as u32, start.parts.len() as u32);
+                    start.choices.insert(choice, Choice { part, parts_before, offset, lanes: OnceLock::new() });
                 }
                 Trace::Answered { answer, lane, parent } => drop(start.answers.insert(answer, Answer { lane, parent })),
                 Trace::Served { part, answer, expires, mut outputs } => {
@@ -125,6 +143,7 @@ impl<'a> Start<'a> {
                 }
             }
         }
+        start.parts.iter_mut().for_each(|part| part.servings.shrink_to_fit());
         start
     }
 }

@@ -2,7 +2,7 @@
 //! No write to equipment shows those.
 
 use poletop_gateway::Gateway;
-use poletop_plan::{Command, Output, OutputKind};
+use poletop_plan::{Command, Output, OutputKind, PlanName};
 use poletop_record::{CommandLine, CommandSpell, Time};
 
 #[derive(Default)]
@@ -10,6 +10,8 @@ pub struct CommandWatch {
     /// Each with when it came.
     in_force: Vec<(Output, Command, Time)>,
     ended: Vec<CommandSpell>,
+    /// The plans of the last assignment that had nothing to watch, so that its outputs are gone through only once.
+    leased_only: smallvec::SmallVec<[PlanName; 2]>,
     /// A plant with no end keeps only what is in force.
     pub keeps_record: bool,
 }
@@ -19,7 +21,12 @@ impl CommandWatch {
     pub fn look(&mut self, now: Time, gateway: &Gateway) {
         let is_watched = |output: &Output| !matches!(output.kind, OutputKind::Leased { .. });
         let duties = gateway.assignment().into_iter().flat_map(|assignment| &assignment.duties);
+        let plans = duties.clone().map(|duty| duty.plan);
+        if plans.clone().eq(self.leased_only.iter().copied()) {
+            return self.end_all(now);
+        }
         if !duties.flat_map(|duty| duty.outputs.iter()).any(is_watched) {
+            self.leased_only = plans.collect();
             return self.end_all(now);
         }
         let mut before = std::mem::take(&mut self.in_force);
