@@ -99,11 +99,12 @@ impl<'a> Start<'a> {
         match self.traces.since(choice.offset).next() {
             Some((_, Trace::Chose { children, .. })) => Chosen { part, readings: Vec::new(), children },
             Some((_, Trace::Read { readings, .. })) => {
-                let readings = readings.into_iter().take(part.inputs.len()).enumerate().filter_map(|(input, reading)| {
-                    let reading = reading?;
-                    let own = reading.own.filter(|_| self.keeps(&part.inputs[input].0, choice));
-                    Some(Reading { input, at: time(reading.taken), own: own.map(|own| own[..].into()) })
-                });
+                let readings =
+                    readings.into_iter().take(part.inputs.len()).enumerate().filter_map(|(input, reading)| {
+                        let reading = reading?;
+                        let own = reading.own.filter(|_| self.keeps(&part.inputs[input].0, choice));
+                        Some(Reading { input, at: time(reading.taken), own: own.map(|own| own[..].into()) })
+                    });
                 Chosen { part, readings: readings.collect(), children: Vec::new() }
             }
             _ => unreachable!("a choice was read at that offset"),

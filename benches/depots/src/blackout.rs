@@ -1,0 +1,110 @@
+//! The depots after a blackout. Each gateway asks all those of its area for a permit, twice a second until it has one,
+//! and each depot passes that on to every keeper in batches, as the controller's `relay.rs` does. Poles pass nothing on,
+//! so this is kinder than a real start.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Result;
+use poletop_edge::noise::Noise;
+use poletop_plan::NodeId;
+use poletop_plan::permit::{PermitRequest, in_batches};
+use poletop_protocol::link::{Event, Links};
+use poletop_protocol::{Instant, Message};
+
+use crate::cluster::{Addresses, Cluster};
+use crate::progress::{Progress, Total};
+use crate::turns::{Socket, StandIn, now};
+
+const BATCH_GAP: Duration = Duration::from_millis(50);
+const BATCH_BYTES: usize = 1_000;
+/// A gateway asks once in this many batches.
+const BATCHES_TO_A_REPEAT: u64 = 10;
+
+pub struct Relay {
+    socket: Socket,
+    links: Links,
+    keepers: Vec<NodeId>,
+    /// The nonce of each of the area's gateways that has no permit yet.
+    waiting: Arc<Mutex<BTreeMap<NodeId, u64>>>,
+    batches: u64,
+    next_batch: Instant,
+    addresses: Addresses,
+    progress: Progress,
+}
+
+impl Relay {
+    /// Each is a new start, at a new address.
+    pub fn all(cluster: &Cluster, progress: &Progress) -> Result<Vec<Relay>> {
+        let mut relays = Vec::new();
+        for area in &cluster.areas {
+            let waiting = Arc::new(Mutex::new(area.gateways.iter().map(|&it| (it, fastrand::u64(..))).collect()));
+            for config in &area.depots {
+                let credentials = config.load_credentials()?;
+                let id = NodeId::of(&credentials.identity().name);
+                let mut links = Links::new(now(), id, fastrand::u64(..), Box::new(Noise::new(&credentials)));
+                let keepers = Vec::from_iter(config.keepers.iter().map(|keeper| keeper.contact().id()));
+                keepers.iter().for_each(|&keeper| links.introduce(keeper));
+                relays.push(Relay {
+                    socket: Socket::bind((Ipv4Addr::new(127, 0, 0, 2), 0).into())?,
+                    links,
+                    keepers,
+                    waiting: Arc::clone(&waiting),
+                    batches: 0,
+                    next_batch: now(),
+                    addresses: cluster.addresses.clone(),
+                    progress: progress.clone(),
+                });
+            }
+        }
+        relays.iter_mut().for_each(|relay| relay.next_batch = now() + BATCH_GAP.mul_f64(fastrand::f64()));
+        Ok(relays)
+    }
+
+    fn ask(&mut self) {
+        let (waiting, turn) = (self.waiting.lock().expect("no thread panics"), self.batches % BATCHES_TO_A_REPEAT);
+        let asking = waiting.iter().filter(|&(_, nonce)| nonce % BATCHES_TO_A_REPEAT == turn);
+        let request = |nonce| PermitRequest { nonce, terms: None, let_go: None, sent: None, search: None };
+        for batch in in_batches(asking.map(|(&gateway, &nonce)| (gateway, request(nonce))), BATCH_BYTES) {
+            self.keepers.iter().for_each(|&keeper| self.links.send(keeper, Message::PermitRequests(batch.clone())));
+        }
+    }
+}
+
+impl StandIn for Relay {
+    fn socket(&self) -> &Socket {
+        &self.socket
+    }
+
+    fn hear(&mut self, from: SocketAddr, bytes: &[u8]) {
+        self.links.set_time(now(), Instant::NEVER);
+        self.links.handle_datagram(from, bytes);
+        while let Some(event) = self.links.poll_event() {
+            let Event::Message(_, Message::Permits(sealed)) = event else { continue };
+            let mut waiting = self.waiting.lock().expect("no thread panics");
+            for permit in sealed.permits.iter() {
+                if waiting.get(&permit.gateway) == Some(&permit.nonce) {
+                    waiting.remove(&permit.gateway);
+                    self.progress.add(Total::Permitted, 1);
+                }
+            }
+        }
+    }
+
+    fn advance(&mut self) -> Instant {
+        self.links.set_time(now(), Instant::NEVER);
+        if now() >= self.next_batch {
+            (self.batches, self.next_batch) = (self.batches + 1, now().max(self.next_batch + BATCH_GAP));
+            self.ask();
+        }
+        self.links.flush();
+        while let Some(datagram) = self.links.poll_datagram() {
+            if let Some(address) = self.addresses.of(datagram.to) {
+                self.socket.send(address, &datagram.bytes);
+            }
+        }
+        self.next_batch.min(self.links.next_timer())
+    }
+}

@@ -1,0 +1,47 @@
+//! Stands in for every depot of a cluster that `poletop init` has made, in one process, for `benches/keepers`.
+//!
+//! Keepers see the real protocol, under each depot's own certificate. There are no poles and no gateways: what those would
+//! say is made up here. Progress is printed a line at a time, and the process ends when its standard input is closed.
+
+mod blackout;
+mod cluster;
+mod depot;
+mod poles;
+mod progress;
+mod turns;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Parser;
+
+use crate::blackout::Relay;
+use crate::cluster::Cluster;
+use crate::depot::Depot;
+use crate::progress::Progress;
+
+#[derive(Parser)]
+#[command(name = "poletop-depots", about = "Stands in for every depot of a cluster")]
+enum Command {
+    /// Stock slices, and answer the keepers' questions for every pole and gateway
+    Serve { cluster: PathBuf },
+    /// Pass on a request for a permit from every gateway, until it is answered
+    Blackout { cluster: PathBuf },
+}
+
+fn main() -> Result<()> {
+    rlimit::increase_nofile_limit(u64::MAX)?;
+    let progress = Progress::default();
+    match Command::parse() {
+        Command::Serve { cluster } => {
+            let cluster = Cluster::load(&cluster)?;
+            turns::start(Depot::all(&cluster, &progress)?)?;
+        }
+        Command::Blackout { cluster } => {
+            let cluster = Cluster::load(&cluster)?;
+            turns::start(Relay::all(&cluster, &progress)?)?;
+        }
+    }
+    progress.print_until_input_ends();
+    Ok(())
+}

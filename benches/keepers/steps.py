@@ -1,0 +1,207 @@
+"""What is asked of the keepers. Each step gives up at its limit, and says in a few words how it went."""
+
+import json
+import subprocess
+import tempfile
+import time
+from collections import defaultdict
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from cluster import Cluster
+from processes import wait_until
+
+PROGRAM = Path(__file__).parent / "program.rules"
+SWITCHING = Path(__file__).resolve().parents[2] / "examples/programs/switching.rules"
+CLIENTS = 8
+STREAM_S = 10
+SLOTS_IN_A_DAY = 288
+INVERTERS_IN_LAKESHORE = 38_000
+NEARLY_ALL = 0.99
+# How long a command is left to say that it has given up.
+GRACE_S = 2
+
+
+@dataclass
+class Answer:
+    """Of one command."""
+
+    seconds: float
+    # None if it had to be ended.
+    code: int | None
+    printed: str
+    complaint: str
+
+    def reason(self) -> str:
+        """Its first few words, without folders."""
+        return " ".join(word.rpartition("/")[2] for word in self.complaint.split()).removeprefix("error: ")[:70]
+
+    def failure(self) -> str:
+        if self.code == 1:
+            return f"refused after {self.seconds:.1f} s: {self.reason()}"
+        return f"not in {self.seconds:.0f} s"
+
+
+class Steps:
+    def __init__(self, cluster: Cluster, limit_s: float) -> None:
+        self.cluster, self.site, self.limit_s = cluster, cluster.site, limit_s
+        self.buses = self.site.rows("bus")
+        self.inverters = [row["id"] for row in self.site.rows("inverter")]
+        self.feeders = [row["id"] for row in self.site.rows("feeder")]
+        self.is_deployed = False
+        self._editions = 0
+
+    def _run(self, *words: str | Path, limit_s: float) -> Answer:
+        command, began = self.cluster.command(*words, "--json", "--timeout", f"{limit_s:.0f}s"), time.monotonic()
+        try:
+            done = subprocess.run(command, capture_output=True, text=True, timeout=limit_s + GRACE_S, check=False)
+        except subprocess.TimeoutExpired:
+            return Answer(limit_s, None, "", "")
+        complaint = json.loads(done.stdout).get("reason", "") if done.stdout else done.stderr
+        return Answer(time.monotonic() - began, done.returncode, done.stdout, complaint)
+
+    def _save(self, *words: str | Path, is_grid_wide: bool, limit_s: float | None = None) -> str:
+        """Until it is saved, and until the depots have it: for some gateway, or for nearly all."""
+        began, limit_s = time.monotonic(), limit_s or self.limit_s
+        answer = self._run(*words, limit_s=limit_s)
+        if answer.code != 0:
+            return answer.failure()
+        self.is_deployed = True
+        revision, wanted = json.loads(answer.printed)["revision"], NEARLY_ALL * len(self.buses) if is_grid_wide else 1
+        if wait_until(lambda: self.cluster.depots.stocked_since(revision) >= wanted, began + limit_s):
+            return f"saved {answer.seconds:.2f} s, at depots {time.monotonic() - began:.2f} s"
+        return f"saved {answer.seconds:.2f} s, not at depots in {limit_s:.0f} s"
+
+    def _sheet(self, name: str, header: str, rows: Iterable[str]) -> Path:
+        with open(self.site.folder / name, "w") as file:
+            file.write(header + "\n")
+            file.writelines(row + "\n" for row in rows)
+        return self.site.folder / name
+
+    def _new_edition(self) -> Path:
+        """A program that changes the plan of every feeder."""
+        self._editions += 1
+        path = self.site.folder / f"edition-{self._editions}.rules"
+        path.write_text(PROGRAM.read_text().replace("Top + 0.003", f"Top + 0.003{self._editions}"))
+        return path
+
+    def _deploy_grid(self, program: Path) -> str:
+        words = ["deploy", str(program), "--grid", str(self.site.grid), "--yes"]
+        return self._save(*words, is_grid_wide=True, limit_s=2.5 * self.limit_s)
+
+    def first_deploy(self) -> str:
+        return self._deploy_grid(PROGRAM)
+
+    def program(self) -> str:
+        return self._save("deploy", self._new_edition(), "--yes", is_grid_wide=True)
+
+    def fact(self) -> str:
+        return self._save("put", "ceiling", f"feeder={self.feeders[6]}", "pu=1.04", is_grid_wide=False)
+
+    def inverter(self) -> str:
+        with open(self.site.grid / "inverter.csv", "a") as sheet:
+            sheet.write(f"added,{self.buses[len(self.buses) // 2]['id']},5\n")
+        return self._save("deploy", "--grid", self.site.grid, "--yes", is_grid_wide=False)
+
+    def _stream_facts(self, client: int, until: float) -> int:
+        """One client's, one after another. Says how many were saved."""
+        sent = saved = 0
+        while time.monotonic() < until:
+            feeder, pu = self.feeders[(client + CLIENTS * sent) % len(self.feeders)], 1.04 + time.time() % 100 / 10_000
+            saved += self._run("put", "ceiling", f"feeder={feeder}", f"pu={pu:.6f}", limit_s=self.limit_s).code == 0
+            sent += 1
+        return saved
+
+    def facts(self) -> str:
+        began = time.monotonic()
+        with ThreadPoolExecutor(CLIENTS) as pool:
+            saved = sum(pool.map(lambda client: self._stream_facts(client, began + STREAM_S), range(CLIENTS)))
+        return f"{saved / (time.monotonic() - began):.1f} a second"
+
+    def stop(self) -> str:
+        """It is sent a second after a new envelope for every inverter, and a new program."""
+        others = [["put", "envelope", "--from", str(self._envelopes(4))], ["deploy", str(self._new_edition()), "--yes"]]
+        with ThreadPoolExecutor(len(others)) as pool:
+            for words in others:
+                pool.submit(self._run, *words, limit_s=self.limit_s)
+            time.sleep(1)
+            return self._save("put", "stop", "kw=0", is_grid_wide=True)
+
+    def _envelopes(self, least_kw: int) -> Path:
+        rows = (f"{inverter},{least_kw + place % 50 / 10}" for place, inverter in enumerate(self.inverters))
+        return self._sheet("envelopes.csv", "inverter,kw", rows)
+
+    def envelopes(self) -> str:
+        return self._save("put", "envelope", "--from", self._envelopes(2), is_grid_wide=True)
+
+    def day(self) -> str:
+        """It needs a `slot` to be in force, so only its saving is timed."""
+        some = self.inverters[:INVERTERS_IN_LAKESHORE]
+        rows = (
+            f"{it},{slot},{2 + (place + slot) % 50 / 10}"
+            for place, it in enumerate(some)
+            for slot in range(SLOTS_IN_A_DAY)
+        )
+        answer = self._run(
+            "put", "day", "--from", self._sheet("day.csv", "inverter,slot,kw", rows), limit_s=self.limit_s
+        )
+        return f"saved {answer.seconds:.2f} s" if answer.code == 0 else answer.failure()
+
+    def permits(self) -> str:
+        self.cluster.depots.pause()
+        relays = self.cluster.start_depots("blackout")
+        began = time.monotonic()
+        is_done = wait_until(lambda: relays.totals.get("permitted", 0) == len(self.buses), began + self.limit_s)
+        seconds, share = time.monotonic() - began, relays.totals.get("permitted", 0) / len(self.buses)
+        relays.stop()
+        self.cluster.depots.resume()
+        return f"{seconds:.2f} s" if is_done else f"{share:.0%} in {seconds:.0f} s"
+
+    def status(self) -> str:
+        answer = self._run("status", limit_s=self.limit_s)
+        if answer.code != 0:
+            return answer.failure()
+        sites = json.loads(answer.printed)["sites"]
+        return f"{answer.seconds:.2f} s" + (", without sites" if sites.startswith("not known") else "")
+
+    def console(self) -> str:
+        """What the page of the grid asks for again and again."""
+        began = time.monotonic()
+        answer = self.cluster.get(self.cluster.leader(), "/v1/devices", self.limit_s)
+        seconds = time.monotonic() - began
+        if answer is None:
+            return f"no answer after {seconds:.0f} s"
+        shown = sum(len(table["rows"]) for table in json.loads(answer)["readings"])
+        return f"{seconds:.2f} s, {shown / (len(self.buses) + len(self.inverters)):.0%} of devices"
+
+    def historian(self) -> str:
+        """From a new historian's first question until it has stored a minute."""
+        totals, deadline = self.cluster.depots.totals, time.monotonic() + self.limit_s
+        with tempfile.TemporaryDirectory(dir=self.site.folder) as data:
+            process = subprocess.Popen(self.cluster.command("historian", data), stdout=subprocess.DEVNULL)
+            wait_until(lambda: "recalled" in totals, deadline)
+            began = time.monotonic()
+            is_done = wait_until((Path(data) / "cursors.json").exists, deadline)
+            seconds = time.monotonic() - began
+            process.kill()
+            process.wait()
+        asked = totals.get("recalled", 0) / len(self.buses)
+        return f"{seconds:.2f} s" if is_done and asked >= 1 else f"{asked:.0%} asked in {self.limit_s:.0f} s"
+
+    def switching(self) -> str:
+        """On a cluster of its own, since it needs another program. Each feeder is tied to the next."""
+        feeder_of, lines = {bus["id"]: bus["feeder"] for bus in self.buses}, defaultdict(list)
+        for line in self.site.rows("line"):
+            lines[feeder_of[line["to_bus"]]].append((line["from_bus"], line["to_bus"]))
+        switches = []
+        for feeder, neighbour in zip(self.feeders, self.feeders[1:], strict=False):
+            near, far = lines[feeder][len(lines[feeder]) // 2]
+            switches += [f"{feeder}s,{near},{far},1", f"{feeder}t,{far},{lines[neighbour][0][1]},0"]
+        self._sheet("cluster/grid/switch.csv", "id,near,far,normal", switches)
+        deployed = self._deploy_grid(SWITCHING)
+        if not self.is_deployed or not self.cluster.settle(self.limit_s):
+            return f"its deploy: {deployed}"
+        transfer = self._sheet("transfer.csv", "switch,closed", [f"{self.feeders[6]}s,0", f"{self.feeders[6]}t,1"])
+        return self._save("put", "position", "--from", transfer, is_grid_wide=False)
