@@ -28,6 +28,8 @@ pub struct Options {
     pub dead_link: Option<[NodeId; 2]>,
     /// At most how many parts of the grid run side by side. Left out, its size decides. Each count draws other chances.
     pub regions: Option<usize>,
+    /// Whether keepers are spared the time that permits and compression take, which can stop a large grid from starting.
+    pub keepers_work_for_free: bool,
     /// Is told why a request of the scenario was refused. The record has only that it was.
     pub complain: Option<fn(&str)>,
 }

@@ -17,7 +17,8 @@ const WAY_THERE: Duration = Duration::from_millis(1);
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(50);
 /// A paused keeper takes a request and says nothing.
 const ATTEMPT: Duration = Duration::from_secs(5);
-const PATIENCE: Duration = Duration::from_secs(30);
+/// As a command has by default.
+pub const PATIENCE: Duration = Duration::from_secs(30);
 
 pub enum Reply {
     Answer(KeeperAnswer),
@@ -75,21 +76,21 @@ impl Operator {
         &self.keepers
     }
 
-    pub fn send(&mut self, now: Time, request: Request) {
+    pub fn send(&mut self, now: Time, request: Request, patience: Duration) {
         let (index, id) = (self.operations.len(), format!("request-{}", self.operations.len()));
         self.operations.push(Operation::sent(now, &request, id.clone()));
-        self.call(now, Some((index, poletop_keeper::Request::unsigned(&id, request.clone().into()))));
+        self.call(now, patience, Some((index, poletop_keeper::Request::unsigned(&id, request.clone().into()))));
         self.requests.insert(id, request);
     }
 
     pub fn ask_for_history(&mut self, now: Time) {
-        self.call(now, None);
+        self.call(now, PATIENCE, None);
     }
 
-    fn call(&mut self, now: Time, change: Option<(usize, poletop_keeper::Request)>) {
+    fn call(&mut self, now: Time, patience: Duration, change: Option<(usize, poletop_keeper::Request)>) {
         self.calls.push(Call {
             change,
-            gives_up: now + PATIENCE,
+            gives_up: now + patience,
             keeper: self.likely,
             next_attempt: now,
             ticket: None,

@@ -1,5 +1,7 @@
 //! A run from start to finish: switching on, second 0, the scenario's events, the end, and the keepers' last word.
 
+use std::time::Duration;
+
 use poletop_plant::{Facts, GridModel, Outage};
 use poletop_record::{Record, Replay, Run, Time, Usage};
 use poletop_scenario::{Action, Group, Network, Request, START_LIMIT, Scenario, Timeline};
@@ -8,9 +10,14 @@ use rayon::prelude::*;
 
 use crate::Options;
 use crate::board::Board;
-use crate::operator::Operator;
+use crate::operator::{Operator, PATIENCE};
 use crate::region::{Region, Surroundings};
 use crate::world::World;
+
+/// Up to this many controllers, second 0 comes by [`START_LIMIT`], as in a real run. A larger grid is given that long again
+/// and again, for as long as its first deploy is under way or more devices come under control.
+const MOST_IN_A_REAL_RUN: usize = 1_000;
+const LARGE_DEPLOY_PATIENCE: Duration = Duration::from_secs(300);
 
 pub struct Story<'a> {
     scenario: &'a Scenario,
@@ -59,11 +66,28 @@ impl Story<'_> {
 
     fn start_up(&mut self) -> anyhow::Result<()> {
         let Scenario { program, grid, .. } = self.scenario;
-        self.operator.send(
-            Time(0),
-            Request::Deploy { program: program.clone(), grid: Some(grid.clone()), leave: Default::default() },
-        );
-        let limit = Time::from(START_LIMIT);
+        let deploy = Request::Deploy { program: program.clone(), grid: Some(grid.clone()), leave: Default::default() };
+        let is_large = self.world.rows().len() > MOST_IN_A_REAL_RUN;
+        self.operator.send(Time(0), deploy, if is_large { LARGE_DEPLOY_PATIENCE } else { PATIENCE });
+        let mut controlled = None;
+        loop {
+            self.run_until_controlled(self.world.now() + START_LIMIT)?;
+            if self.record.run.all_controlled || !is_large {
+                break;
+            }
+            let before = std::mem::replace(&mut controlled, self.controlled());
+            if controlled.is_some() && controlled == before {
+                break;
+            }
+        }
+        let zero = self.world.now();
+        (self.record.run.zero, self.record.run.end) = (zero, zero + self.scenario.length);
+        self.world.for_each_plant(|plant| plant.begin(zero));
+        self.world.rows().for_each(|row| self.world.seat(row).0.disk.remember(zero));
+        Ok(())
+    }
+
+    fn run_until_controlled(&mut self, limit: Time) -> anyhow::Result<()> {
         while self.world.now() < limit && !self.record.run.all_controlled {
             self.step(limit);
             if let Some(reason) = self.operator.first_refusal.take() {
@@ -72,11 +96,12 @@ impl Story<'_> {
             let is_controlled = self.world.plants().all(|plant| plant.all_controlled());
             self.record.run.all_controlled = is_controlled && self.operator.is_idle();
         }
-        let zero = self.world.now();
-        (self.record.run.zero, self.record.run.end) = (zero, zero + self.scenario.length);
-        self.world.for_each_plant(|plant| plant.begin(zero));
-        self.world.rows().for_each(|row| self.world.seat(row).0.disk.remember(zero));
         Ok(())
+    }
+
+    /// How many devices have had a computed setpoint. `None` while the first deploy is unanswered.
+    fn controlled(&mut self) -> Option<usize> {
+        self.operator.is_idle().then(|| self.world.plants().map(|plant| plant.progress().controlled).sum())
     }
 
     fn play_events(&mut self) {
@@ -120,7 +145,7 @@ impl Story<'_> {
                 self.world.regions.iter_mut().for_each(|region| region.around.transport.network.change(change));
                 self.world.plants().for_each(|plant| plant.handle_network(now, change));
             }
-            (Action::Operator(request), _) => self.operator.send(now, request.clone()),
+            (Action::Operator(request), _) => self.operator.send(now, request.clone(), PATIENCE),
             (_, Some(row)) => self.befall(row, &action),
             (_, None) => {}
         }

@@ -2,6 +2,7 @@
 
 mod clock;
 mod disk;
+mod keeper_thread;
 mod process;
 mod processor;
 mod wrong_bands;
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use clock::Clock;
 use disk::Disk;
+use keeper_thread::KeeperThread;
 use poletop_controller::{Controller, Stored};
 use poletop_keeper::{Keeper, Request, Role, Ticket};
 use poletop_plan::permit::PermitRequests;
@@ -43,6 +45,7 @@ pub enum Input {
 }
 
 pub enum KeeperInput {
+    Message(NodeId, Vec<u8>),
     Synced,
     Compiled(Outcome),
     Submit(Ticket, Request),
@@ -143,7 +146,8 @@ impl Board {
         let slices = self.disk.synced.slices.values().cloned().collect();
         let mut controller = Controller::new(now, config, Stored { slices, earlier: self.disk.synced.earlier.clone() });
         wrong_bands.iter().for_each(|&kind| controller.distort_bands(wrong_bands::distortion(kind)));
-        let keeper = may_keep.then(|| Box::new(self.keeper_from_disk(time, boot)));
+        let is_charged = !around.options.keepers_work_for_free;
+        let keeper = may_keep.then(|| Box::new(KeeperThread::new(self.keeper_from_disk(time, boot), is_charged)));
         self.traces.extend(trace.then(|| Traces::new(id, boot)));
         self.process = Some(Process::new(controller, keeper, Processor::new(*cores)));
         self.run(around);
@@ -205,7 +209,7 @@ impl Board {
         self.process
             .as_ref()
             .and_then(|process| process.keeper.as_ref())
-            .is_some_and(|keeper| keeper.role() == Role::Leader)
+            .is_some_and(|thread| thread.keeper.role() == Role::Leader)
     }
 
     /// Since the plant started.

@@ -9,6 +9,8 @@ use poletop_plan::NodeId;
 use poletop_protocol::link::MAX_DATAGRAM;
 use poletop_record::Time;
 
+use super::disk::Disk;
+use super::keeper_thread::KeeperThread;
 use super::processor::{CELL, DATAGRAM, Processor, TURN};
 use super::{Board, Input, KeeperInput};
 use crate::agenda::Event;
@@ -25,7 +27,7 @@ const BETWEEN_THREADS: Duration = Duration::from_micros(100);
 
 pub struct Process {
     pub controller: Controller,
-    pub keeper: Option<Box<Keeper>>,
+    pub keeper: Option<Box<KeeperThread>>,
     pub is_paused: bool,
     processor: Processor,
     unread: VecDeque<Input>,
@@ -34,7 +36,7 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(controller: Controller, keeper: Option<Box<Keeper>>, processor: Processor) -> Process {
+    pub fn new(controller: Controller, keeper: Option<Box<KeeperThread>>, processor: Processor) -> Process {
         Process { controller, keeper, is_paused: false, processor, unread: VecDeque::new(), timer: Time(0) }
     }
 
@@ -70,37 +72,37 @@ impl Board {
     fn read(&mut self, input: Input, around: &mut Surroundings) {
         let Some(process) = &mut self.process else { return };
         process.processor.charge(DATAGRAM);
-        match (input, &mut process.keeper) {
-            (Input::Packet(packet), _) => {
+        match input {
+            Input::Packet(packet) => {
                 let arrival = around.transport.receive(packet, &mut around.agenda);
                 arrival.into_iter().for_each(|arrival| self.hear_peer(arrival, around));
             }
-            (Input::Whole(arrival), _) => self.hear_peer(arrival, around),
-            (Input::FromGateway(gateway, bytes), _) => {
+            Input::Whole(arrival) => self.hear_peer(arrival, around),
+            Input::FromGateway(gateway, bytes) => {
                 let now = self.clock.monotonic(around.agenda.now);
                 process.controller.handle_datagram(now, Address::Gateway(gateway).into(), &bytes);
             }
-            (Input::Keeper(input), Some(keeper)) => match *input {
-                KeeperInput::Synced => keeper.handle_written(self.disk.sync_record()),
-                KeeperInput::Compiled(outcome) => {
-                    keeper.handle_compiled(outcome.get().expect("a job outlasts a step").clone())
-                }
-                KeeperInput::Submit(ticket, request) => keeper.submit(ticket, request),
-                KeeperInput::Read(ticket) => keeper.read(ticket),
-                KeeperInput::PermitRequests(relay, requests) => keeper.handle_permit_requests(relay, requests),
-            },
-            (Input::Keeper(_), None) => {}
+            Input::Keeper(input) => self.offer_to_keeper(*input, around.agenda.now),
+        }
+    }
+
+    fn offer_to_keeper(&mut self, input: KeeperInput, now: Time) {
+        if let Some(thread) = self.process.as_mut().and_then(|process| process.keeper.as_mut())
+            && let Some(input) = thread.offer(now, input)
+        {
+            hand_over(input, &mut thread.keeper, &mut self.disk);
         }
     }
 
     fn hear_peer(&mut self, Arrival { from, message }: Arrival, around: &Surroundings) {
-        let Some(Process { controller, keeper, .. }) = &mut self.process else { return };
+        let Some(Process { controller, .. }) = &mut self.process else { return };
         let (now, id) = (self.clock.monotonic(around.agenda.now), around.directory.places[from].id);
-        match (message, keeper) {
-            (Message::Datagram(bytes), _) => controller.handle_datagram(now, around.address_of(from).into(), &bytes),
-            (Message::Bulk(Addressee::Controller, bytes), _) => controller.handle_bulk(now, id, &bytes),
-            (Message::Bulk(Addressee::Keeper, bytes), Some(keeper)) => keeper.handle_message(id, bytes),
-            (Message::Bulk(Addressee::Keeper, _), None) => {}
+        match message {
+            Message::Datagram(bytes) => controller.handle_datagram(now, around.address_of(from).into(), &bytes),
+            Message::Bulk(Addressee::Controller, bytes) => controller.handle_bulk(now, id, &bytes),
+            Message::Bulk(Addressee::Keeper, bytes) => {
+                self.offer_to_keeper(KeeperInput::Message(id, bytes), around.agenda.now)
+            }
         }
     }
 
@@ -108,20 +110,7 @@ impl Board {
     pub(super) fn turn(&mut self, around: &mut Surroundings) {
         let Some(mut process) = self.process.take() else { return };
         let (time, now) = (around.agenda.now, self.clock.monotonic(around.agenda.now));
-        let keeper_due = process.keeper.as_mut().and_then(|keeper| {
-            let controller = &process.controller;
-            keeper.handle_controller(
-                controller.highest_revision_seen(),
-                controller.newest_slice_seen(),
-                controller.keepers(),
-            );
-            // A story begins with a cluster that is known to be new, so only a keeper that has restarted has to ask.
-            keeper.handle_canvass(if self.me.start == 0 { Canvass::Over } else { controller.canvass() });
-            keeper.advance(now, self.clock.wall(time))
-        });
-        while let Some(action) = process.keeper.as_mut().and_then(|keeper| keeper.poll_action()) {
-            self.serve_keeper(action, &mut process.controller, around);
-        }
+        let keeper_due = process.keeper.as_mut().and_then(|it| self.run_keeper(it, &mut process.controller, around));
         let cells_before = process.controller.cells();
         let controller_due = process.controller.advance(now);
         process.processor.charge(TURN + CELL.mul_f64((process.controller.cells() - cells_before) as f64));
@@ -130,10 +119,51 @@ impl Board {
             self.serve_controller(action, around);
         }
         process.processor.settle(time);
-        let due = self.clock.time_of(keeper_due.map_or(controller_due, |due| due.min(controller_due)));
+        let due = self.clock.time_of(controller_due).min(keeper_due.unwrap_or(Time::NEVER));
         assert!(due > time, "{} would spin: it asks to be woken in the past", self.settings.name);
         process.wake_by(due, self.me.board, around);
         self.process = Some(process);
+    }
+
+    /// Lets the keeper go on until it has nothing to do or has fallen behind, and says when to call again.
+    fn run_keeper(
+        &mut self,
+        thread: &mut KeeperThread,
+        controller: &mut Controller,
+        around: &mut Surroundings,
+    ) -> Option<Time> {
+        let time = around.agenda.now;
+        if let Some(until) = thread.behind_until(time) {
+            return Some(until);
+        }
+        if std::mem::take(&mut thread.owes_actions) {
+            self.serve_keeper_fully(&mut thread.keeper, controller, around);
+        }
+        loop {
+            let keeper = &mut thread.keeper;
+            keeper.handle_controller(
+                controller.highest_revision_seen(),
+                controller.newest_slice_seen(),
+                controller.keepers(),
+            );
+            // A story begins with a cluster that is known to be new, so only a keeper that has restarted has to ask.
+            keeper.handle_canvass(if self.me.start == 0 { Canvass::Over } else { controller.canvass() });
+            let due = keeper.advance(self.clock.monotonic(time), self.clock.wall(time));
+            thread.charge(time);
+            if let Some(until) = thread.behind_until(time) {
+                thread.owes_actions = true;
+                return Some(until);
+            }
+            self.serve_keeper_fully(&mut thread.keeper, controller, around);
+            let Some(input) = thread.next_queued() else { return due.map(|due| self.clock.time_of(due)) };
+            hand_over(input, &mut thread.keeper, &mut self.disk);
+        }
+    }
+
+    fn serve_keeper_fully(&mut self, keeper: &mut Keeper, controller: &mut Controller, around: &mut Surroundings) {
+        while let Some(action) = keeper.poll_action() {
+            self.serve_keeper(action, controller, around);
+        }
     }
 
     fn serve_controller(&mut self, action: Action, around: &mut Surroundings) {
@@ -192,5 +222,16 @@ impl Board {
             // The record is what the plant and the operator saw, and neither sees a board's log.
             KeeperAction::Alarm(_) => {}
         }
+    }
+}
+
+fn hand_over(input: KeeperInput, keeper: &mut Keeper, disk: &mut Disk) {
+    match input {
+        KeeperInput::Message(from, bytes) => keeper.handle_message(from, bytes),
+        KeeperInput::Synced => keeper.handle_written(disk.sync_record()),
+        KeeperInput::Compiled(outcome) => keeper.handle_compiled(outcome.get().expect("a job outlasts a step").clone()),
+        KeeperInput::Submit(ticket, request) => keeper.submit(ticket, request),
+        KeeperInput::Read(ticket) => keeper.read(ticket),
+        KeeperInput::PermitRequests(relay, requests) => keeper.handle_permit_requests(relay, requests),
     }
 }

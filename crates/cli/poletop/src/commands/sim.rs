@@ -22,6 +22,11 @@ pub struct Sim {
     /// Report this machine's time on each controller as its CPU. Those figures alone differ between runs of one seed
     #[arg(long)]
     cpu: bool,
+    // Off by default, since it hides that the keepers of a large grid fall behind. It lets such a grid start sooner, or
+    // at all, so give it when only the edge is being measured. See journal/simulator-at-scale.md.
+    /// Charge keepers no time for permits and compression
+    #[arg(long)]
+    free_keepers: bool,
     /// Print what the controllers would log, such as each failover
     #[arg(long)]
     log: bool,
@@ -43,7 +48,13 @@ impl Sim {
         }
         self.outputs.prepare()?;
         let complain: Option<fn(&str)> = Some(|complaint| eprintln!("{complaint}"));
-        let options = || Options { time_controllers: self.cpu, regions: self.regions, complain, ..Options::default() };
+        let options = || Options {
+            time_controllers: self.cpu,
+            regions: self.regions,
+            keepers_work_for_free: self.free_keepers,
+            complain,
+            ..Options::default()
+        };
         let record = poletop_sim::simulate(&scenario, options())?;
         let others: Vec<_> =
             rivals.iter().map(|rival| poletop_sim::simulate(rival, options())).collect::<Result<_, _>>()?;

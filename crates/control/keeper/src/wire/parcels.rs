@@ -14,6 +14,7 @@ use poletop_plan::{Memory, NodeId, Unread};
 use serde::{Deserialize, Serialize};
 
 use super::RaftMessage;
+use crate::ParcelEffort;
 use crate::ledger::Incarnation;
 
 /// Each piece costs a round trip, so they double in size for as long as their receipts come within [`PROMPT`].
@@ -48,6 +49,7 @@ pub struct Receipt {
 pub struct Parcels {
     outgoing: BTreeMap<NodeId, Outgoing>,
     incoming: BTreeMap<NodeId, Incoming>,
+    pub effort: ParcelEffort,
 }
 
 struct Outgoing {
@@ -78,6 +80,7 @@ impl Parcels {
     pub fn send(&mut self, now: Instant, to: NodeId, parcel: u64, message: &RaftMessage, last_index: u64) {
         let plain = postcard::to_stdvec(message).expect("a message always encodes");
         let bytes = compress_to_vec(&plain, FASTEST_COMPRESSION);
+        self.effort.deflated += plain.len() as u64;
         let (receiver, piece_bytes) = (message.to, FIRST_PIECE_BYTES);
         self.outgoing.insert(
             to,
@@ -143,7 +146,8 @@ impl Parcels {
             }
             bytes = self.incoming.remove(&from).map(|incoming| incoming.bytes).unwrap_or_default();
         }
-        let message = memory.inflate(&bytes, usize::MAX).and_then(|plain| memory.decode(&plain)).map(Some);
+        let plain = memory.inflate(&bytes, usize::MAX).inspect(|plain| self.effort.inflated += plain.len() as u64);
+        let message = plain.and_then(|plain| memory.decode(&plain)).map(Some);
         (Receipt { parcel, received: total }, message)
     }
 
