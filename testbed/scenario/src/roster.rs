@@ -1,6 +1,7 @@
 //! The controllers of a run. Everything here knows a controller by its row in `controller.csv`.
 
 use poletop_language::Grid;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -23,6 +24,17 @@ impl Roster {
 
     pub fn index_of(&self, name: &str) -> Option<usize> {
         self.0.iter().position(|member| member.name == name)
+    }
+
+    /// In the order of the names, leaving out any that are unknown.
+    pub fn indexes_of(&self, names: &[String]) -> Vec<usize> {
+        let mut found: FxHashMap<&str, Option<usize>> = names.iter().map(|name| (&**name, None)).collect();
+        for (index, member) in self.0.iter().enumerate() {
+            if let Some(place) = found.get_mut(&*member.name) {
+                place.get_or_insert(index);
+            }
+        }
+        names.iter().filter_map(|name| found[&**name]).collect()
     }
 }
 

@@ -14,8 +14,8 @@ pub struct Timeline {
     steps: VecDeque<Step>,
     /// By event: whom each fault that has not yet ended struck.
     struck: BTreeMap<usize, Vec<usize>>,
-    /// By controller.
-    states: Vec<State>,
+    /// Of those that any fault has struck.
+    states: BTreeMap<usize, State>,
 }
 
 /// Controllers that only the running cluster can name.
@@ -119,8 +119,7 @@ impl Timeline {
     pub fn among(roster: Roster, events: Vec<Event>) -> Timeline {
         let mut steps = Vec::from_iter(events.iter().enumerate().flat_map(Step::of));
         steps.sort();
-        let states = vec![State::default(); roster.0.len()];
-        Timeline { roster, events, steps: steps.into(), struck: BTreeMap::new(), states }
+        Timeline { roster, events, steps: steps.into(), struck: BTreeMap::new(), states: BTreeMap::new() }
     }
 
     /// An event that the scenario did not foresee.
@@ -146,7 +145,7 @@ impl Timeline {
                     let controllers = self.victims(&step, &who, &mut members);
                     actions.extend(network_change(&step, fault, &controllers).map(Action::Network));
                     for controller in controllers {
-                        self.states[controller].undergo(controller, &step, fault, &mut actions);
+                        self.states.entry(controller).or_default().undergo(controller, &step, fault, &mut actions);
                     }
                 }
             }
@@ -159,8 +158,8 @@ impl Timeline {
             return self.struck.remove(&step.event).unwrap_or_default();
         }
         let controllers: Vec<usize> = match who {
-            Who::All => (0..self.states.len()).collect(),
-            Who::Named(names) => names.iter().filter_map(|name| self.roster.index_of(name)).collect(),
+            Who::All => (0..self.roster.0.len()).collect(),
+            Who::Named(names) => self.roster.indexes_of(names),
             Who::Keepers => members(Group::Keepers),
             Who::Leader => members(Group::Leader),
         };

@@ -143,7 +143,7 @@ impl Story<'_> {
         match (&action, action.controller()) {
             (Action::Network(change), _) => {
                 self.world.regions.iter_mut().for_each(|region| region.around.transport.network.change(change));
-                self.world.plants().for_each(|plant| plant.handle_network(now, change));
+                self.world.for_each_plant(|plant| plant.handle_network(now, change));
             }
             (Action::Operator(request), _) => self.operator.send(now, request.clone(), PATIENCE),
             (_, Some(row)) => self.befall(row, &action),

@@ -79,7 +79,10 @@ impl Field {
                 self.network.change(&if is_cut { cut } else { NetworkChange::Undo { event } });
             }
         }
-        self.find_reachable(now);
+        let (Outage::Stopped(row, _) | Outage::Moved(row) | Outage::DevicesCut(row, _)) = outage;
+        if self.controllers[row].area.is_some() {
+            self.find_reachable(now);
+        }
     }
 
     /// A change in the links between controllers, which wired gateways use too.

@@ -26,6 +26,8 @@ const SOCKET_DATAGRAMS: usize = 64;
 
 pub struct FieldGateway {
     pub info: GatewayInfo,
+    /// The number that its field gives to `info.area`.
+    pub area: usize,
     /// The plant's devices that it samples.
     pub devices: Vec<usize>,
     pub clock: Clock,
@@ -73,6 +75,7 @@ impl FieldGateway {
         let (random, drift_ppm) = (random_for(scenario.seed, "gateway", &info.name), scenario.drift_ppm);
         FieldGateway {
             info,
+            area: 0,
             devices,
             clock,
             timer,

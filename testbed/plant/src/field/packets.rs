@@ -31,8 +31,9 @@ impl Field {
     /// Gateways reach only the controllers of the areas that their devices are ever in.
     pub(super) fn send(&mut self, now: Time, from: usize, to: usize, bytes: Vec<u8>) {
         let (row, gateway) = (from.min(to), &self.nodes[from.max(to) - self.controllers.len()]);
-        let area = self.roster.0[row].area.as_str();
-        if *gateway.info.area != *area && !gateway.info.later_areas.contains(area) {
+        if self.controllers[row].area != Some(gateway.area)
+            && !gateway.info.later_areas.contains(&*self.roster.0[row].area)
+        {
             return;
         }
         let forwarder = gateway.wired_to.filter(|&own| own != row);

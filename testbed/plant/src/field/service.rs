@@ -41,12 +41,12 @@ impl Service {
 impl Field {
     /// Call it after a fault that may have befallen any node.
     pub(super) fn find_reachable(&mut self, now: Time) {
-        let working = self.roster.0.iter().zip(&self.controllers).filter(|(_, it)| it.is_working());
-        let areas: FxHashSet<&str> = working.map(|(member, _)| member.area.as_str()).collect();
+        let working = self.controllers.iter().filter(|it| it.is_working());
+        let areas: FxHashSet<usize> = working.filter_map(|it| it.area).collect();
         for node in &mut self.nodes {
             node.service.lacks_controller = match node.wired_to {
                 Some(row) => !self.controllers[row].is_working(),
-                None => !areas.contains(&*node.info.area),
+                None => !areas.contains(&node.area),
             };
         }
         (0..self.nodes.len()).for_each(|gateway| self.review_reach(now, gateway));

@@ -8,8 +8,9 @@ use poletop_plan::{DeviceName, Revision};
 use poletop_record::{Series, Time};
 use poletop_scenario::{Devices, Happening, Scenario};
 use rand::RngExt;
+use rayon::prelude::*;
 
-use super::{FailsafeClock, PHASES, Plant, STEP_PHASES};
+use super::{Events, FailsafeClock, PHASES, Plant, STEP_PHASES};
 use crate::devices::{Body, Device, Sensor};
 use crate::episodes::Episodes;
 use crate::feeder::Feeder;
@@ -29,17 +30,21 @@ impl Plant {
     pub fn shard(scenario: &Scenario, serves: impl Fn(&str) -> bool) -> Result<Plant, Diagnostics> {
         let mut inventory = Inventory::of(scenario)?;
         inventory.areas.retain(|area| serves(area));
-        Plant::of(scenario, inventory)
+        Plant::of(scenario, inventory, events_of(scenario), &Facts::of(&scenario.grid))
     }
 
     /// Every one of [`shards`](crate::shards).
     pub fn divided(scenario: &Scenario, count: usize) -> Result<Vec<Plant>, Diagnostics> {
-        Inventory::of(scenario)?.divide(count).into_iter().map(|share| Plant::of(scenario, share)).collect()
+        let (shares, events, facts) =
+            (Inventory::of(scenario)?.divide(count), events_of(scenario), Facts::of(&scenario.grid));
+        let plants: Vec<_> =
+            shares.into_par_iter().map(|share| Plant::of(scenario, share, events.clone(), &facts)).collect();
+        plants.into_iter().collect()
     }
 
-    fn of(scenario: &Scenario, mut inventory: Inventory) -> Result<Plant, Diagnostics> {
+    fn of(scenario: &Scenario, mut inventory: Inventory, events: Events, facts: &Facts) -> Result<Plant, Diagnostics> {
         let wirings = feeders_within(&mut inventory).map_err(|error| Diagnostics(vec![error]))?;
-        let mut plant = Plant::empty(scenario, &inventory);
+        let mut plant = Plant::empty(scenario, &inventory, events);
 
         let mut bodies = BTreeMap::new();
         for wiring in &wirings {
@@ -48,9 +53,8 @@ impl Plant {
         plant.inputs = std::mem::take(&mut inventory.inputs);
         plant.add_devices(scenario.seed, &inventory, &bodies);
         plant.prepare_playbacks();
-        let facts = Facts::of(&scenario.grid);
-        plant.feeders.iter_mut().for_each(|feeder| feeder.learn(&facts));
-        plant.episodes.learn(&facts);
+        plant.feeders.iter_mut().for_each(|feeder| feeder.learn(facts));
+        plant.episodes.learn(facts);
         plant.episodes.remodel(Time(0), &inventory.first_model, &plant.feeders);
         Ok(plant)
     }
@@ -62,7 +66,7 @@ impl Plant {
         Plant { keeps_record: false, times_reactions: false, ..self }
     }
 
-    fn empty(scenario: &Scenario, inventory: &Inventory) -> Plant {
+    fn empty(scenario: &Scenario, inventory: &Inventory, events: Events) -> Plant {
         let mut gateways = BTreeMap::new();
         for (_, Placed { area, later_areas, controller, gateways: names, .. }) in inventory.served_devices() {
             for name in names {
@@ -91,7 +95,7 @@ impl Plant {
             detached: None,
             episodes: Episodes::new(scenario.devices.measure_every),
             step_phases: vec![Vec::new(); STEP_PHASES],
-            events: scenario.plant_events().map(|(at, event)| (at, event.clone())).collect(),
+            events,
             playbacks: Default::default(),
             next_tick: Time(0),
             zero: None,
@@ -158,6 +162,10 @@ impl Plant {
             });
         }
     }
+}
+
+fn events_of(scenario: &Scenario) -> Events {
+    scenario.plant_events().map(|(at, event)| (at, Arc::new(event.clone()))).collect()
 }
 
 /// Takes out the feeders that lie in the inventory's areas, in order of name.

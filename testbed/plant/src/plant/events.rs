@@ -28,7 +28,7 @@ impl Plant {
             self.field.begin(now);
         }
         while let Some((at, event)) = self.events.pop_front_if(|(at, _)| zero + *at <= now) {
-            match self.playbacks.pop_front_if(|_| matches!(event, PlantEvent::Readings(_))) {
+            match self.playbacks.pop_front_if(|_| matches!(*event, PlantEvent::Readings(_))) {
                 Some(playback) => self.play(playback),
                 None => self.happen(zero + at, &event),
             }
@@ -36,7 +36,7 @@ impl Plant {
     }
 
     pub(super) fn prepare_playbacks(&mut self) {
-        let read = |(_, event): &(Duration, PlantEvent)| match event {
+        let read = |(_, event): &(Duration, Arc<PlantEvent>)| match &**event {
             PlantEvent::Readings(files) => Some(self.read_playback(files)),
             _ => None,
         };

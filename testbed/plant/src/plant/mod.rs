@@ -30,6 +30,9 @@ const TICK: Duration = Duration::from_millis(1);
 const PHASES: usize = (Devices::POLL.as_millis() / TICK.as_millis()) as usize;
 const STEP_PHASES: usize = (STEP.as_millis() / TICK.as_millis()) as usize;
 
+/// Each with its time from second 0. The plants of one simulation share them.
+type Events = VecDeque<(Duration, Arc<PlantEvent>)>;
+
 /// The devices of some substation areas, the gateways in front of them, and the feeders under them.
 ///
 /// Give it time that never goes back. After any call, drain [`poll_datagram`](Plant::poll_datagram), and call
@@ -52,8 +55,7 @@ pub struct Plant {
     episodes: Episodes,
     /// The feeders that move at each tick of a step.
     step_phases: Vec<Vec<usize>>,
-    /// Each with its time from second 0.
-    events: VecDeque<(Duration, PlantEvent)>,
+    events: Events,
     /// For each of `events` that plays readings, in the same order, what every input will play. Parsing a whole grid's
     /// file when it falls due would hold up every gateway, so it is done beforehand.
     playbacks: VecDeque<Vec<Played>>,
