@@ -48,6 +48,7 @@ impl Writes {
         if !keep {
             log.writes.clear();
         }
+        poletop_record::make_room(&mut log.writes, 1);
         log.writes.push(write);
     }
 

@@ -4,6 +4,7 @@
 //! Only the traces come from controllers and gateways, and a checker takes them as claims to confirm.
 
 mod disk;
+mod growth;
 mod merge;
 mod plant;
 mod quality;
@@ -15,6 +16,7 @@ mod spans;
 mod time;
 mod traces;
 
+pub use growth::make_room;
 pub use merge::Share;
 pub use plant::{
     ByDevice, CommandLine, CommandSpell, Episode, FieldRecord, InputRecord, Lag, Offer, PlantRecord, Source, Totals,

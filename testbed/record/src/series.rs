@@ -114,6 +114,7 @@ impl Series {
 
 /// Postcard writes a small number, of either sign, in few bytes.
 fn put(bytes: &mut Vec<u8>, number: i64) {
+    crate::make_room(bytes, 10);
     bytes.extend_from_slice(postcard::to_slice(&number, &mut [0; 10]).expect("ten bytes hold any i64"));
 }
 

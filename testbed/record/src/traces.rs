@@ -4,6 +4,9 @@ use poletop_plan::NodeId;
 use poletop_protocol::Trace;
 use serde::{Deserialize, Serialize};
 
+/// Few traces are longer.
+const USUAL_BYTES: usize = 1_024;
+
 /// Kept encoded, which takes a quarter of the room.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Traces {
@@ -19,6 +22,7 @@ impl Traces {
     }
 
     pub fn push(&mut self, trace: &Trace) {
+        crate::make_room(&mut self.bytes, USUAL_BYTES);
         postcard::to_io(trace, &mut self.bytes).expect("a trace always encodes");
     }
 

@@ -46,7 +46,7 @@ pub struct Summary {
 /// A [`Summary`] of a choice, with the times kept apart by lane.
 #[derive(Clone)]
 pub struct Lanes {
-    taken: SmallVec<[Option<(Time, Time)>; 2]>,
+    taken: SmallVec<[Option<(Time, Time)>; 1]>,
     plans: [(Revision, PlanName); 2],
 }
 

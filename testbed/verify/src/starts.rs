@@ -1,7 +1,7 @@
 //! What one start of one controller or gateway traced, arranged for looking up by number.
 
 use std::ops::RangeInclusive;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use poletop_language::Number;
 use poletop_plan::{Command, Input, Lane, NodeId, Output, OutputKind, PlanName, Revision};
@@ -39,7 +39,7 @@ pub struct Serving {
     pub answer: Remote,
     pub expires: Time,
     /// Each output's index in the duty, ascending, with its version and command.
-    pub outputs: Vec<(u32, u64, Command)>,
+    pub outputs: Arc<[(u32, u64, Command)]>,
     pub origin: Known<Origin>,
 }
 
@@ -134,6 +134,10 @@ impl<'a> Start<'a> {
                     let Some(part) = numbers.get(&part).map(|&part| &mut start.parts[part]) else { continue };
                     outputs.retain(|&(index, ..)| (index as usize) < part.outputs.len());
                     outputs.sort_by_key(|&(index, ..)| index);
+                    // Most only renew the one before.
+                    let same = part.servings.last().map(|last| &last.outputs).filter(|last| last[..] == outputs);
+                    let outputs = same.cloned().unwrap_or_else(|| outputs.into());
+                    poletop_record::make_room(&mut part.servings, 1);
                     part.servings.push(Serving {
                         order: (traces.boot, place),
                         answer,
@@ -144,7 +148,6 @@ impl<'a> Start<'a> {
                 }
             }
         }
-        start.parts.iter_mut().for_each(|part| part.servings.shrink_to_fit());
         start
     }
 }

@@ -102,7 +102,7 @@ impl<'c, 'a> Served<'c, 'a> {
         let mut tally = Tally::default();
         for cut in batch {
             for (part, serving) in &cut.servings {
-                for (index, version, command) in &serving.outputs {
+                for (index, version, command) in serving.outputs.iter() {
                     let output = &part.outputs[*index as usize];
                     let expected = run.command(&output.name, &output.device.id).map(as_planned);
                     tally.checked += 1;
