@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+#[cfg(target_arch = "x86_64")]
 mod allocator;
 mod cluster;
 mod columns;
@@ -15,6 +16,15 @@ mod plot;
 mod saving;
 mod scenario_file;
 mod terminal;
+
+/// The other allocator was measured only on x86-64, and boards should not have to carry it.
+#[cfg(not(target_arch = "x86_64"))]
+mod allocator {
+    #[global_allocator]
+    static ALLOCATOR: poletop_edge::memory::Counting = poletop_edge::memory::Counting;
+
+    pub fn prefer_speed() {}
+}
 
 /// One control program for a whole grid, run on the controllers beside the equipment.
 #[derive(Parser)]
