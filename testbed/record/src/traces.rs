@@ -4,6 +4,9 @@ use poletop_plan::NodeId;
 use poletop_protocol::Trace;
 use serde::{Deserialize, Serialize};
 
+/// Few traces are longer.
+const USUAL_BYTES: usize = 1_024;
+
 /// Kept encoded, which takes a quarter of the room.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Traces {
@@ -19,16 +22,20 @@ impl Traces {
     }
 
     pub fn push(&mut self, trace: &Trace) {
+        crate::make_room(&mut self.bytes, USUAL_BYTES);
         postcard::to_io(trace, &mut self.bytes).expect("a trace always encodes");
     }
 
     /// In the order they were emitted.
     pub fn iter(&self) -> impl Iterator<Item = Trace> {
-        let mut bytes = self.bytes.as_slice();
+        self.since(0).map(|(_, trace)| trace)
+    }
+
+    /// Each with its offset in `bytes`, from the one that has this offset.
+    pub fn since(&self, mut offset: usize) -> impl Iterator<Item = (usize, Trace)> {
         std::iter::from_fn(move || {
-            let (trace, rest) = postcard::take_from_bytes(bytes).ok()?;
-            bytes = rest;
-            Some(trace)
+            let (trace, rest) = postcard::take_from_bytes(self.bytes.get(offset..)?).ok()?;
+            Some((std::mem::replace(&mut offset, self.bytes.len() - rest.len()), trace))
         })
     }
 }

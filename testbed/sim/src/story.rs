@@ -1,15 +1,23 @@
 //! A run from start to finish: switching on, second 0, the scenario's events, the end, and the keepers' last word.
 
+use std::time::Duration;
+
 use poletop_plant::{Facts, GridModel, Outage};
 use poletop_record::{Record, Replay, Run, Time, Usage};
 use poletop_scenario::{Action, Group, Network, Request, START_LIMIT, Scenario, Timeline};
 use poletop_setup::Membership;
+use rayon::prelude::*;
 
 use crate::Options;
 use crate::board::Board;
-use crate::operator::Operator;
+use crate::operator::{Operator, PATIENCE};
 use crate::region::{Region, Surroundings};
 use crate::world::World;
+
+/// Up to this many controllers, second 0 comes by [`START_LIMIT`], as in a real run. A larger grid is given that long again
+/// and again, for as long as its first deploy is under way or more devices come under control.
+const MOST_IN_A_REAL_RUN: usize = 1_000;
+const LARGE_DEPLOY_PATIENCE: Duration = Duration::from_secs(300);
 
 pub struct Story<'a> {
     scenario: &'a Scenario,
@@ -52,16 +60,34 @@ impl Story<'_> {
         if let Some((at, revision)) = self.operator.unsynced {
             anyhow::bail!("revision {revision} was acknowledged at {at}, before it was synced to two disks");
         }
+        self.world.regions.into_par_iter().for_each(drop);
         Ok(self.record)
     }
 
     fn start_up(&mut self) -> anyhow::Result<()> {
         let Scenario { program, grid, .. } = self.scenario;
-        self.operator.send(
-            Time(0),
-            Request::Deploy { program: program.clone(), grid: Some(grid.clone()), leave: Default::default() },
-        );
-        let limit = Time::from(START_LIMIT);
+        let deploy = Request::Deploy { program: program.clone(), grid: Some(grid.clone()), leave: Default::default() };
+        let is_large = self.world.rows().len() > MOST_IN_A_REAL_RUN;
+        self.operator.send(Time(0), deploy, if is_large { LARGE_DEPLOY_PATIENCE } else { PATIENCE });
+        let mut controlled = None;
+        loop {
+            self.run_until_controlled(self.world.now() + START_LIMIT)?;
+            if self.record.run.all_controlled || !is_large {
+                break;
+            }
+            let before = std::mem::replace(&mut controlled, self.controlled());
+            if controlled.is_some() && controlled == before {
+                break;
+            }
+        }
+        let zero = self.world.now();
+        (self.record.run.zero, self.record.run.end) = (zero, zero + self.scenario.length);
+        self.world.for_each_plant(|plant| plant.begin(zero));
+        self.world.rows().for_each(|row| self.world.seat(row).0.disk.remember(zero));
+        Ok(())
+    }
+
+    fn run_until_controlled(&mut self, limit: Time) -> anyhow::Result<()> {
         while self.world.now() < limit && !self.record.run.all_controlled {
             self.step(limit);
             if let Some(reason) = self.operator.first_refusal.take() {
@@ -70,11 +96,12 @@ impl Story<'_> {
             let is_controlled = self.world.plants().all(|plant| plant.all_controlled());
             self.record.run.all_controlled = is_controlled && self.operator.is_idle();
         }
-        let zero = self.world.now();
-        (self.record.run.zero, self.record.run.end) = (zero, zero + self.scenario.length);
-        self.world.plants().for_each(|plant| plant.begin(zero));
-        self.world.rows().for_each(|row| self.world.seat(row).0.disk.remember(zero));
         Ok(())
+    }
+
+    /// How many devices have had a computed setpoint. `None` while the first deploy is unanswered.
+    fn controlled(&mut self) -> Option<usize> {
+        self.operator.is_idle().then(|| self.world.plants().map(|plant| plant.progress().controlled).sum())
     }
 
     fn play_events(&mut self) {
@@ -92,10 +119,10 @@ impl Story<'_> {
             let request = &self.operator.requests[&self.operator.operations[saved].request];
             let now = self.world.now();
             if let Some(model) = GridModel::deployed_by(request) {
-                self.world.plants().for_each(|plant| plant.handle_model(now, &model));
+                self.world.for_each_plant(|plant| plant.handle_model(now, &model));
             }
             if let Some(facts) = self.replay.apply(request).map(|in_force| Facts::of(&in_force.grid)) {
-                self.world.plants().for_each(|plant| plant.handle_facts(now, &facts));
+                self.world.for_each_plant(|plant| plant.handle_facts(now, &facts));
             }
         }
     }
@@ -111,14 +138,14 @@ impl Story<'_> {
     fn carry_out(&mut self, action: Action) {
         let now = self.world.now();
         if let Some(outage) = Outage::of(&action) {
-            self.world.plants().for_each(|plant| plant.handle_outage(now, outage));
+            self.world.for_each_plant(|plant| plant.handle_outage(now, outage));
         }
         match (&action, action.controller()) {
             (Action::Network(change), _) => {
                 self.world.regions.iter_mut().for_each(|region| region.around.transport.network.change(change));
-                self.world.plants().for_each(|plant| plant.handle_network(now, change));
+                self.world.for_each_plant(|plant| plant.handle_network(now, change));
             }
-            (Action::Operator(request), _) => self.operator.send(now, request.clone()),
+            (Action::Operator(request), _) => self.operator.send(now, request.clone(), PATIENCE),
             (_, Some(row)) => self.befall(row, &action),
             (_, None) => {}
         }
@@ -162,9 +189,9 @@ impl Story<'_> {
         self.record.run.usage = self.record.run.roster.0.iter().map(|member| member.name.clone()).zip(usage).collect();
         let bursts = self.world.regions.iter().flat_map(|region| region.around.transport.network.bursts());
         self.record.run.bursts = bursts.collect();
-        for plant in self.world.regions.iter_mut().filter_map(|region| region.around.plant.take()) {
-            self.record.plant.merge(plant.finish(self.record.run.end));
-        }
+        let plants = self.world.regions.par_iter_mut().filter_map(|region| region.around.plant.take());
+        let records: Vec<_> = plants.map(|plant| plant.finish(self.record.run.end)).collect();
+        records.into_iter().for_each(|record| self.record.plant.merge(record));
         self.record.traces =
             self.world.rows().flat_map(|row| std::mem::take(&mut self.world.seat(row).0.traces)).collect();
         self.operator.hang_up(self.record.run.end);

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use poletop_gateway::Gateway;
-use poletop_plan::{Command, DeviceName, Output, OutputKind};
+use poletop_plan::{Command, DeviceName, Output, OutputKind, PlanName};
 use poletop_record::{CommandLine, CommandSpell, PlantRecord, Time};
 
 #[derive(Default)]
@@ -14,6 +14,8 @@ pub struct CommandWatch {
     ended: Vec<CommandSpell>,
     /// Those that it has had the keepers raise an alarm for. Only the gateway ends one, so it outlasts a crash.
     in_doubt: Vec<CommandSpell>,
+    /// The plans of the last assignment that had nothing to watch, so that its outputs are gone through only once.
+    leased_only: smallvec::SmallVec<[PlanName; 2]>,
     /// A plant with no end keeps only what is in force.
     pub keeps_record: bool,
 }
@@ -24,7 +26,12 @@ impl CommandWatch {
         self.note_doubts(now, gateway);
         let is_watched = |output: &Output| !matches!(output.kind, OutputKind::Leased { .. });
         let duties = gateway.assignment().into_iter().flat_map(|assignment| &assignment.duties);
+        let plans = duties.clone().map(|duty| duty.plan);
+        if plans.clone().eq(self.leased_only.iter().copied()) {
+            return self.end_all(now);
+        }
         if !duties.flat_map(|duty| duty.outputs.iter()).any(is_watched) {
+            self.leased_only = plans.collect();
             return self.end_all(now);
         }
         let mut before = std::mem::take(&mut self.in_force);

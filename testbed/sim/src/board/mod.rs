@@ -2,6 +2,7 @@
 
 mod clock;
 mod disk;
+mod keeper_thread;
 mod process;
 mod processor;
 mod wrong_bands;
@@ -11,18 +12,20 @@ use std::time::Duration;
 
 use clock::Clock;
 use disk::Disk;
+use keeper_thread::KeeperThread;
 use poletop_controller::{Controller, Stored};
-use poletop_keeper::{Compiled, Keeper, Request, Role, Ticket};
+use poletop_keeper::{Keeper, Request, Role, Ticket};
 use poletop_plan::permit::PermitRequests;
 use poletop_plan::{Contact, NodeId, Revision, Signatures};
 use poletop_protocol::link::Unsecured;
 use poletop_record::{Time, Traces, Usage};
 use poletop_scenario::{Scenario, WrongBands};
-use poletop_setup::Membership;
 use process::Process;
 use processor::Processor;
 
 use crate::agenda::Event;
+use crate::compiling::Outcome;
+use crate::directory::Areas;
 use crate::gateways::signer;
 use crate::region::Surroundings;
 use crate::transport::{Arrival, Packet};
@@ -42,8 +45,9 @@ pub enum Input {
 }
 
 pub enum KeeperInput {
+    Message(NodeId, Vec<u8>),
     Synced,
-    Compiled(Compiled),
+    Compiled(Outcome),
     Submit(Ticket, Request),
     Read(Ticket),
     PermitRequests(NodeId, PermitRequests),
@@ -96,8 +100,8 @@ impl Signatures for Checksums {
 }
 
 impl Board {
-    pub fn new(row: usize, membership: &Membership, scenario: &Scenario, random: &mut fastrand::Rng) -> Board {
-        let member = &membership.members[row];
+    pub fn new(row: usize, areas: &Areas, scenario: &Scenario, random: &mut fastrand::Rng) -> Board {
+        let (member, membership) = areas.member(row);
         let contact = |name: &String| Contact { name: name.as_str().into(), address: "".into() };
         let keepers = membership.keepers.iter().map(contact);
         let may_keep = member.role == poletop_trust::Role::Substation;
@@ -142,7 +146,8 @@ impl Board {
         let slices = self.disk.synced.slices.values().cloned().collect();
         let mut controller = Controller::new(now, config, Stored { slices, earlier: self.disk.synced.earlier.clone() });
         wrong_bands.iter().for_each(|&kind| controller.distort_bands(wrong_bands::distortion(kind)));
-        let keeper = may_keep.then(|| Box::new(self.keeper_from_disk(time, boot)));
+        let is_charged = !around.options.keepers_work_for_free;
+        let keeper = may_keep.then(|| Box::new(KeeperThread::new(self.keeper_from_disk(time, boot), is_charged)));
         self.traces.extend(trace.then(|| Traces::new(id, boot)));
         self.process = Some(Process::new(controller, keeper, Processor::new(*cores)));
         self.run(around);
@@ -204,7 +209,7 @@ impl Board {
         self.process
             .as_ref()
             .and_then(|process| process.keeper.as_ref())
-            .is_some_and(|keeper| keeper.role() == Role::Leader)
+            .is_some_and(|thread| thread.keeper.role() == Role::Leader)
     }
 
     /// Since the plant started.
