@@ -17,6 +17,10 @@ came was my first idea, but the console learns of a change up to 2 s late. It no
    answer. It now shows that again after any answer that took over half a second. That also protects the historian's alarms and the outstation. It costs such an answer up to one round trip between keepers.
 2. The console added `presumed` setpoints to the fail-safes, and used their values in its sums. They are now unknown, as are those that the driver could not write. A figure with nothing known behind it is a dash, and not 0.
 
+I did not catch the 150 in a browser. With the village on real processes and its leader cut off twice, the old build and the new both showed 0 throughout, since the cut must
+fall within half a second of a question. The first cause shows every time in the test below, which cuts the leader off just after it has answered. In the same runs, of two
+acknowledgements that were sent together the old build logged one note, and the new one both.
+
 Until the facts had come, the console also drew every feeder against 1.05. It now waits for them.
 
 **Smaller faults of the console,** fixed at the same time: a lifetime can be typed; the page loads with no keeper; a login leads to the address that was wanted; a broken address
