@@ -28,5 +28,5 @@ pub use memory::{Memory, Unread, deflate};
 pub use names::{Contact, DeviceName, NodeId, PlanName, Revision, SiteId};
 pub use packing::FEWEST_PACKED;
 pub use part::{DEEPEST, Input, Lane, Leaf, Neighbour, Output, Part};
-pub use revocations::{OperatorRevocation, Revocations, RevokedDigest, Signatures, SignedRevocation};
+pub use revocations::{AnyRevocation, OperatorRevocation, Revocations, RevokedDigest, Signatures, SignedRevocation};
 pub use slice::{Label, SealedSlice, Slice};

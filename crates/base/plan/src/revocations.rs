@@ -58,6 +58,35 @@ impl OperatorRevocation {
     }
 }
 
+/// Either kind, as keepers that have lost it take it back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AnyRevocation {
+    Operator(OperatorRevocation),
+    Node(SignedRevocation),
+}
+
+impl AnyRevocation {
+    /// The statement, and the signature on it.
+    pub fn signed(&self) -> (String, &[u8]) {
+        match self {
+            AnyRevocation::Operator(it) => (it.statement(), &it.signature),
+            AnyRevocation::Node(it) => (it.statement(), &it.signature),
+        }
+    }
+
+    pub fn is_of_the_operator(&self, name: &str) -> bool {
+        matches!(self, AnyRevocation::Operator(it) if it.operator == name)
+    }
+
+    /// Whether both shut out the same name, on whoever's order.
+    pub fn is_of_the_same_as(&self, other: &AnyRevocation) -> bool {
+        match self {
+            AnyRevocation::Operator(it) => other.is_of_the_operator(&it.operator),
+            AnyRevocation::Node(it) => matches!(other, AnyRevocation::Node(other) if other.name == it.name),
+        }
+    }
+}
+
 fn quoted(text: &str) -> String {
     serde_json::Value::from(text).to_string()
 }

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::assignment::Hash;
 use crate::{
-    Assignments, Contact, Memory, NodeId, OperatorRevocation, Part, Revision, SignedRevocation, SiteId, Unread,
+    AnyRevocation, Assignments, Contact, Memory, NodeId, OperatorRevocation, Part, Revision, SignedRevocation, SiteId,
+    Unread,
 };
 
 const COMPRESSION_LEVEL: u8 = 3;
@@ -69,7 +70,7 @@ impl Slice {
         self.seal_with(&[], sign)
     }
 
-    /// Only keepers read the `operators`, with [`SealedSlice::revoked_operators`].
+    /// The `operators` are read only by [`SealedSlice::revocations`].
     pub fn seal_with(&self, operators: &[&OperatorRevocation], sign: impl FnOnce(&[u8]) -> Vec<u8>) -> SealedSlice {
         let plain =
             if operators.is_empty() { postcard::to_stdvec(self) } else { postcard::to_stdvec(&(self, operators)) };
@@ -109,9 +110,15 @@ impl SealedSlice {
     }
 
     /// Those as of its revision, if there is memory to read them. The caller must check their signatures.
-    pub fn revoked_operators(&self, memory: Memory) -> Vec<OperatorRevocation> {
-        let read = memory.inflate(&self.body, LARGEST_SLICE).and_then(|plain| memory.decode::<(Slice, _)>(&plain));
-        read.map_or(Vec::new(), |(_, operators)| operators)
+    pub fn revocations(&self, memory: Memory) -> Vec<AnyRevocation> {
+        // With no revocations of operators, not even their number is there. A byte that is left over is ignored.
+        let read = memory.inflate(&self.body, LARGEST_SLICE).and_then(|mut plain| {
+            plain.push(0);
+            memory.decode::<(Slice, Vec<OperatorRevocation>)>(&plain)
+        });
+        let Ok((slice, operators)) = read else { return Vec::new() };
+        let nodes = slice.revocations.into_iter().map(AnyRevocation::Node);
+        nodes.chain(operators.into_iter().map(AnyRevocation::Operator)).collect()
     }
 
     /// Decodes a slice that this process has sealed, or has no reason to doubt.

@@ -90,6 +90,11 @@ impl fmt::Debug for Credentials {
 }
 
 impl Trust {
+    /// Names the authority, and so the cluster: a hash of its public key, in hex.
+    pub fn fingerprint(&self) -> String {
+        blake3::hash(&self.anchor[0].subject_public_key_info).to_string()
+    }
+
     /// Whom the authority issued this certificate to.
     pub fn identify(&self, certificate: &CertificateDer<'_>) -> Result<Identity, Error> {
         let parsed = EndEntityCert::try_from(certificate).map_err(Error::Untrusted)?;

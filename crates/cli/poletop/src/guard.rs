@@ -50,8 +50,7 @@ impl Review {
 
 impl Guard<'_> {
     pub fn review(&self, change: &Change) -> Review {
-        // The keepers will refuse it, or will only say again what became of it.
-        if self.client.identity().role.access() != Some(Access::Administer) || self.is_saved_already() {
+        if self.is_moot() {
             return Review::default();
         }
         // A preview reads the whole grid. A script that keeps the grid model up to date must not pay that for each edit.
@@ -71,7 +70,20 @@ impl Guard<'_> {
             Ok(preview) => preview.is_large.then(|| "Its effect is large.".to_owned()),
             Err(error) => Some(format!("Its effect could not be worked out: {error}")),
         };
-        let preview = found.ok();
+        self.settle(doubt, found.ok())
+    }
+
+    /// As [`Guard::review`], for a change that has no preview.
+    pub fn confirm(&self, doubt: impl FnOnce() -> Option<String>) -> Review {
+        if self.is_moot() { Review::default() } else { self.settle(doubt(), None) }
+    }
+
+    /// The keepers will refuse it, or will only say again what became of it.
+    fn is_moot(&self) -> bool {
+        self.client.identity().role.access() != Some(Access::Administer) || self.is_saved_already()
+    }
+
+    fn settle(&self, doubt: Option<String>, preview: Option<Preview>) -> Review {
         let asks = doubt.is_some() && !self.yes && io::stdin().is_terminal() && io::stderr().is_terminal();
         if asks || !self.is_quiet {
             let said = doubt.iter().filter(|_| asks || self.yes).flat_map(|doubt| doubt.lines().map(str::to_owned));

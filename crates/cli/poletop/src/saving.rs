@@ -90,6 +90,19 @@ impl Saving {
         Ok(self.review.bind(change, consent.based_on, consent.yes))
     }
 
+    /// For a change that has no preview. It asks if `doubt` gives a reason to.
+    pub fn confirm(
+        &mut self,
+        change: Change,
+        consent: Consent,
+        doubt: impl FnOnce() -> Option<String>,
+    ) -> anyhow::Result<Change> {
+        let (change, client) = (change.leaving(by_name(consent.leave)?).based_on(consent.based_on), self.client()?);
+        let guard = Guard { client: &client, id: self.id.as_deref(), yes: consent.yes, is_quiet: self.cluster.json };
+        self.review = guard.confirm(doubt);
+        Ok(change)
+    }
+
     pub fn save(self, change: Change) -> anyhow::Result<ExitCode> {
         self.save_and_show(change, |_| None::<()>, |()| Vec::new())
     }

@@ -98,6 +98,20 @@ pub enum Change {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         shelve: Vec<String>,
     },
+    /// Puts in force the program, the grid model, the facts and the shadow of a backup. No revocation is undone.
+    Restore {
+        /// The file name that diagnostics and the history show.
+        name: String,
+        /// As `poletop backup` wrote it.
+        text: String,
+        /// As for a deploy.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        #[schema(value_type = BTreeMap<String, String>)]
+        leave: Leave,
+        /// As for a deploy.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        based_on: Option<u64>,
+    },
     /// Checks and stores a program without running it.
     Shadow { program: ProgramText },
     /// Deploys the shadow program, if it is still the one that was reviewed.
@@ -191,8 +205,10 @@ impl Change {
 
     /// Says which revision a deploy, a rollback or a promotion was made from. Other changes stay as they are.
     pub fn based_on(mut self, revision: Option<u64>) -> Change {
-        if let Change::Deploy { based_on, .. } | Change::Rollback { based_on, .. } | Change::Promote { based_on, .. } =
-            &mut self
+        if let Change::Deploy { based_on, .. }
+        | Change::Rollback { based_on, .. }
+        | Change::Promote { based_on, .. }
+        | Change::Restore { based_on, .. } = &mut self
         {
             *based_on = revision;
         }
@@ -223,7 +239,10 @@ impl Change {
 
     /// Says how a deploy, a rollback or a promotion is to leave outputs. Other changes stay as they are.
     pub fn leaving(mut self, outputs: Leave) -> Change {
-        if let Change::Deploy { leave, .. } | Change::Rollback { leave, .. } | Change::Promote { leave, .. } = &mut self
+        if let Change::Deploy { leave, .. }
+        | Change::Rollback { leave, .. }
+        | Change::Promote { leave, .. }
+        | Change::Restore { leave, .. } = &mut self
         {
             *leave = outputs;
         }
@@ -238,6 +257,9 @@ impl Change {
             | Change::Promote { leave, based_on, shelve, .. } => {
                 Some(Terms { leave: leave.clone(), based_on: based_on.map(Revision), shelve: shelve.clone() })
             }
+            Change::Restore { leave, based_on, .. } => {
+                Some(Terms { leave: leave.clone(), based_on: based_on.map(Revision), shelve: Vec::new() })
+            }
             _ => None,
         }
     }
@@ -246,6 +268,10 @@ impl Change {
     /// emergency calls for, so those are only warned of.
     pub(crate) fn must_fit(&self) -> bool {
         matches!(self, Change::Deploy { insist: false, .. } | Change::Promote { insist: false, .. })
+    }
+
+    pub(crate) fn is_a_restore(&self) -> bool {
+        matches!(self, Change::Restore { .. })
     }
 
     pub(crate) fn is_shadow(&self) -> bool {
@@ -303,6 +329,9 @@ impl Change {
             Change::PutFile { relation, name, text, for_s } => {
                 Change::PutFile { relation: relation.clone(), name: name.clone(), text: hash(text), for_s: *for_s }
             }
+            Change::Restore { name, text, leave, based_on } => {
+                Change::Restore { name: name.clone(), text: hash(text), leave: leave.clone(), based_on: *based_on }
+            }
             other => other.clone(),
         };
         serde_json::to_string(&(id, change)).expect("a change always encodes")
@@ -337,6 +366,7 @@ impl Change {
             }
             Change::Rollback { to: None, .. } => write!(f, "roll back the last deploy"),
             Change::Rollback { to: Some(revision), .. } => write!(f, "roll back to revision {revision}"),
+            Change::Restore { name, .. } => write!(f, "restore {name}"),
             Change::Shadow { program } => write!(f, "shadow {}", program.name),
             Change::Promote { fingerprint, .. } => write!(f, "promote the shadow program {fingerprint}"),
             Change::Drop => write!(f, "drop the shadow program"),

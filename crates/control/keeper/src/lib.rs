@@ -11,6 +11,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod backup;
 mod change;
 mod clock;
 mod consensus;
@@ -39,6 +40,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::time::Duration;
 
+pub use backup::{Backup, BackupDraft};
 pub use change::{Change, ProgramText, Request, spell};
 pub use disk::{DISK_FORMAT, has_request};
 pub use driver::{Action, Administrator, Answer, Config, Seal, Signer, Ticket, Unavailable};
@@ -222,8 +224,9 @@ impl Keeper {
 
     /// What the controller on this board knows: its `highest_revision_seen`, `newest_slice_seen` and `keepers`.
     pub fn handle_controller(&mut self, seen: Revision, newest: Option<&SealedSlice>, keepers: &[NodeId]) {
-        if std::mem::replace(&mut self.seen_here, seen) < seen && seen > self.ledger().kept() {
-            self.recall(newest.map_or(Vec::new(), |slice| slice.revoked_operators(self.memory)));
+        let shows_a_loss = std::mem::replace(&mut self.seen_here, seen) < seen && seen > self.ledger().kept();
+        if let Some(slice) = newest {
+            self.recall_from(slice, shows_a_loss);
         }
         self.note_seen(seen);
         keepers.clone_into(&mut self.rumoured);

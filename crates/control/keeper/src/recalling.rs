@@ -1,13 +1,14 @@
-//! How keepers that have all lost the revocation of an operator get it back.
+//! How keepers that have all lost a revocation get it back.
 //!
 //! Each slice carries those as of its revision, as the administrators signed them, so the slice that shows a loss has them
 //! too. A keeper passes them on with the revision that it has seen. So a leader hears of both at once, and logs them before
-//! it judges any change.
+//! it judges any change. After a restore, a controller that comes back shows its slice even if that is an older one.
 
-use poletop_plan::OperatorRevocation;
+use poletop_plan::{AnyRevocation, Revision, SealedSlice, SiteId};
 
 use crate::Keeper;
 use crate::driver::Administrator;
+use crate::ledger::Ledger;
 
 /// Each takes about 500 bytes of every message until it is logged.
 const MOST: usize = 256;
@@ -15,12 +16,27 @@ const MOST: usize = 256;
 pub struct Recalled {
     administrator: Administrator,
     /// Their signatures have been checked.
-    revocations: Vec<OperatorRevocation>,
+    revocations: Vec<AnyRevocation>,
+    /// The last slice that was read for them.
+    read: Option<(SiteId, Revision)>,
 }
 
 impl Default for Recalled {
     fn default() -> Recalled {
-        Recalled { administrator: Box::new(|_, _| None), revocations: Vec::new() }
+        Recalled { administrator: Box::new(|_, _| None), revocations: Vec::new(), read: None }
+    }
+}
+
+impl Ledger {
+    /// A keeper cannot be revoked until it has been replaced, so that takes an administrator.
+    pub fn should_take_back(&self, revocation: &AnyRevocation) -> bool {
+        match revocation {
+            AnyRevocation::Operator(it) => self.content.bars(&it.operator).is_none(),
+            AnyRevocation::Node(it) => {
+                let keepers = self.everyone().map(|keeper| &*keeper.name);
+                !self.content.revoked_names().chain(keepers).any(|name| name == it.name)
+            }
+        }
     }
 }
 
@@ -30,29 +46,35 @@ impl Keeper {
         self.recalled.administrator = administrator;
     }
 
+    /// `shows_a_loss` if the controller has just seen a revision that the ledger lacks.
+    pub(crate) fn recall_from(&mut self, slice: &SealedSlice, shows_a_loss: bool) {
+        let name = Some((slice.label.site, slice.label.revision));
+        if shows_a_loss || self.ledger().is_restored() && self.recalled.read != name {
+            self.recalled.read = name;
+            self.recall(slice.revocations(self.memory));
+        }
+    }
+
     /// A stolen keeper could say anything, and a revoked administrator could sign anything.
-    pub(crate) fn recall(&mut self, heard: Vec<OperatorRevocation>) {
+    pub(crate) fn recall(&mut self, heard: Vec<AnyRevocation>) {
         if heard.is_empty() {
             return;
         }
-        let mut known = self.lost_revocations();
-        let is_revoked = |operator: &str| self.ledger().content.bars(operator).is_some();
-        for revocation in heard.into_iter().filter(|it| !is_revoked(&it.operator)).take(MOST) {
-            if known.len() == MOST || known.iter().any(|it| it.operator == revocation.operator) {
+        let (mut known, ledger) = (self.lost_revocations(), self.ledger());
+        for revocation in heard.into_iter().filter(|it| ledger.should_take_back(it)).take(MOST) {
+            if known.len() == MOST || known.iter().any(|it| it.is_of_the_same_as(&revocation)) {
                 continue;
             }
-            let Some(signer) = (self.recalled.administrator)(&revocation.statement(), &revocation.signature) else {
-                break;
-            };
-            let is_shut_out = is_revoked(&signer) || known.iter().any(|it| it.operator == signer);
-            known.extend((!is_shut_out && signer != revocation.operator).then_some(revocation));
+            let (statement, signature) = revocation.signed();
+            let Some(signer) = (self.recalled.administrator)(&statement, signature) else { break };
+            let is_revoked_here = known.iter().chain([&revocation]).any(|it| it.is_of_the_operator(&signer));
+            known.extend((!is_revoked_here && ledger.content.bars(&signer).is_none()).then_some(revocation));
         }
         self.recalled.revocations = known;
     }
 
     /// Those that it has heard of and its ledger lacks.
-    pub(crate) fn lost_revocations(&self) -> Vec<OperatorRevocation> {
-        let is_lost = |it: &&OperatorRevocation| self.ledger().content.bars(&it.operator).is_none();
-        self.recalled.revocations.iter().filter(is_lost).cloned().collect()
+    pub(crate) fn lost_revocations(&self) -> Vec<AnyRevocation> {
+        self.recalled.revocations.iter().filter(|it| self.ledger().should_take_back(it)).cloned().collect()
     }
 }

@@ -64,6 +64,12 @@ pub struct Programs {
     pub shadow: Option<ProgramText>,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BackupText {
+    /// A file that `poletop restore` takes.
+    pub text: String,
+}
+
 /// Those who operate work within the program. Changing it, or the cluster, is for those who administer.
 pub fn access_needed(change: &Change) -> Access {
     match change {
@@ -73,6 +79,7 @@ pub fn access_needed(change: &Change) -> Access {
         Change::SendCommand { .. } | Change::DismissCommand { .. } => Access::Operate,
         Change::Deploy { .. }
         | Change::Rollback { .. }
+        | Change::Restore { .. }
         | Change::Promote { .. }
         | Change::ReplaceKeeper { .. }
         | Change::Release { .. }

@@ -5,7 +5,9 @@ mod client;
 mod service;
 
 pub use client::{Client, Error, Outcome, USUAL_HISTORIAN, default_profile, escape};
-pub use poletop_keeper::{Change, HISTORY_RECORDS, ProgramText, Role, Status, check_central_run, printable, spell};
+pub use poletop_keeper::{
+    Backup, Change, HISTORY_RECORDS, ProgramText, Role, Status, check_central_run, printable, spell,
+};
 #[doc(hidden)]
 pub use service::ArchiveMessage;
 pub use service::{

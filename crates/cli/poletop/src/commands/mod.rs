@@ -3,6 +3,7 @@ use std::process::ExitCode;
 use clap::Subcommand;
 
 mod alarms;
+mod backup;
 mod check;
 mod command;
 mod completions;
@@ -28,6 +29,7 @@ mod promote;
 mod put;
 mod release;
 mod report;
+mod restore;
 mod revoke;
 mod rollback;
 mod run;
@@ -150,6 +152,10 @@ commands! {
         /// Change which controllers are keepers
         #[command(subcommand)]
         Keeper(keeper::Keeper),
+        /// Write the program, the grid model, the facts and the history to a file
+        Backup(backup::Backup),
+        /// Put a backup in force, on running keepers or on ones that have lost their disks
+        Restore(restore::Restore),
         /// Shut a stolen or broken controller, or an operator, out for good
         Revoke(revoke::Revoke),
         /// Let moved devices be written by their new gateways, when the old ones are gone and cannot let go

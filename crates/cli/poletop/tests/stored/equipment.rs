@@ -32,9 +32,19 @@ impl Inverters {
         });
     }
 
+    /// The write by which the rules give an inverter this limit.
+    pub fn await_limit(&self, inverter: &str, kw: f64) -> Value {
+        self.first_write(inverter, |write| write["value"] == kw)
+    }
+
     /// The first limit that the rules give an inverter.
     pub fn first_limit(&self, inverter: &str) -> Value {
-        let is_it = |write: &&Value| write["device"] == format!("inverter/{inverter}") && write["source"] == "rule";
+        self.first_write(inverter, |_| true)
+    }
+
+    fn first_write(&self, inverter: &str, fits: impl Fn(&Value) -> bool) -> Value {
+        let device = format!("inverter/{inverter}");
+        let is_it = |write: &&Value| write["device"] == device && write["source"] == "rule" && fits(write);
         eventually(&format!("a limit for {inverter}"), || self.0.lock().unwrap().iter().find(is_it).cloned())
     }
 }

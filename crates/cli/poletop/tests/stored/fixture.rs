@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use poletop_plan::{Memory, NodeId, SealedSlice};
 use serde_json::Value;
 
 pub const KEEPERS: [&str; 3] = ["s1", "s2", "s4"];
@@ -88,13 +89,27 @@ impl Fixture {
     }
 
     pub fn run(&self, line: &str) -> Output {
-        self.command(&format!("{line} --timeout 2m")).output().unwrap()
+        self.run_alone(&format!("{line} --timeout 2m"))
+    }
+
+    /// For a command that needs no cluster.
+    pub fn run_alone(&self, line: &str) -> Output {
+        self.command(line).output().unwrap()
+    }
+
+    /// Whether a controller's own slice, as its disk has it, revokes this operator.
+    pub fn has_stored(&self, controller: &str, operator: &str) -> bool {
+        let name = format!("cluster/controllers/{controller}/data/slices/{:016x}.slice", NodeId::of(controller).0);
+        let bytes = fs::read(self.path(&name)).unwrap_or_default();
+        let after_heading = bytes.splitn(2, |&byte| byte == b'\n').nth(1).unwrap_or_default();
+        let slice = after_heading.get(32..).and_then(|body| postcard::from_bytes::<SealedSlice>(body).ok());
+        slice.is_some_and(|it| it.revocations(Memory::UNLIMITED).iter().any(|it| it.is_of_the_operator(operator)))
     }
 
     #[track_caller]
     pub fn json(&self, line: &str) -> Value {
         let output = self.run(&format!("{line} --json"));
-        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        assert!(output.status.success(), "{line}: {output:?}");
         serde_json::from_slice(&output.stdout).unwrap()
     }
 

@@ -1,5 +1,6 @@
 //! What earlier releases stored opens whole. Their own binaries wrote the fixtures, and said what is in them.
 
+mod backup;
 mod equipment;
 mod fixture;
 mod later;

@@ -24,9 +24,8 @@ impl Keeper {
             let step = Step::Lose { seen: self.seen, unix_s: self.clock.wall.as_secs() };
             return self.desk.proposals.is_empty() && self.propose_for(Vec::new(), step, None);
         }
-        if self.ahead().loss.is_some()
-            && let Some(revocation) =
-                self.lost_revocations().into_iter().find(|it| self.ahead().content.bars(&it.operator).is_none())
+        if (self.ahead().loss.is_some() || self.ahead().is_restored())
+            && let Some(revocation) = self.lost_revocations().into_iter().find(|it| self.ahead().should_take_back(it))
         {
             let step = Step::Recall { revocation, unix_s: self.clock.wall.as_secs() };
             return self.propose_for(Vec::new(), step, None);
@@ -34,7 +33,7 @@ impl Keeper {
         if self.is_hearing_controllers() {
             return false;
         }
-        if self.end_facts() || self.finish_shadow() {
+        if self.stand_by_the_restore() || self.end_facts() || self.finish_shadow() {
             return true;
         }
         // Seats that are on their way into the ledger might be for the very controller that is to be revoked.
@@ -49,6 +48,19 @@ impl Keeper {
             let changes = batch.iter().map(|(_, request)| request.clone()).collect();
             self.start_job(Task::Changes(changes), Purpose::Judge(batch));
         }
+        true
+    }
+
+    /// A controller has come back with a revision from before a restore, so what is in force is planned again above that.
+    /// It is tried once: if it fails, the loss stands until an administrator answers it.
+    fn stand_by_the_restore(&mut self) -> bool {
+        let ahead = self.ahead();
+        let can_go_on = ahead.is_restored() && ahead.next_revision() < ahead.content.next_generation();
+        if ahead.loss.is_none() || !can_go_on || self.desk.stood_by == ahead.revision {
+            return false;
+        }
+        self.desk.stood_by = ahead.revision;
+        self.start_job(Task::Replan, Purpose::Replan);
         true
     }
 
@@ -78,7 +90,10 @@ impl Keeper {
             {
                 Some(format!("no command {output} to {device} is in doubt. `poletop status` lists those that are"))
             }
-            Change::RevokeOperator { .. } | Change::Deploy { .. } | Change::Rollback { .. } => None,
+            Change::RevokeOperator { .. }
+            | Change::Deploy { .. }
+            | Change::Rollback { .. }
+            | Change::Restore { .. } => None,
             // A thief can fake a loss, so shutting it out must not wait. No slices go out until the loss is answered.
             Change::ReplaceKeeper { .. } | Change::Revoke { .. } => None,
             // After a loss, these would quietly put an old program and old facts back in force.

@@ -33,8 +33,8 @@ use self::reads::Reads;
 use self::requests::{Asked, Requests};
 use self::retry::Retry;
 use self::shadows::ShadowJob;
-use crate::job::Task;
-use crate::{Action, Compiled, Compiling, Job, Keeper, Seal, Signer, Unavailable};
+use crate::job::{Landmark, Task};
+use crate::{Action, Compiled, Compiling, Job, Keeper, Record, Seal, Signer, Unavailable};
 
 /// Of each operator's changes, again of their shadow programs, and again of all reads.
 const MAX_WAITING: usize = 64;
@@ -59,6 +59,8 @@ pub struct Desk {
     publishing: Publishing,
     retry: Retry,
     permits: Permits,
+    /// The revision at which this leader last tried to answer a loss with a restore that came before it.
+    stood_by: Revision,
 }
 
 /// Why a job is running.
@@ -67,7 +69,7 @@ enum Purpose {
     Judge(Vec<Asked>),
     /// Of the facts with these revisions.
     End(Vec<Revision>),
-    /// This build does not make the plan that was saved.
+    /// This build does not make the plan that was saved, or a restore must be put above a revision from before it.
     Replan,
     /// No longer for anything.
     Moot,
@@ -94,6 +96,7 @@ impl Desk {
             publishing,
             retry,
             permits,
+            stood_by: Revision(0),
         }
     }
 
@@ -119,7 +122,7 @@ impl Desk {
             Purpose::Plan(revision) => format!("revision {revision}"),
             Purpose::Judge(batch) => asked_for(batch.first()),
             Purpose::End(_) => "the end of a temporary fact".to_owned(),
-            Purpose::Replan => "the plan of a new build".to_owned(),
+            Purpose::Replan => "a new plan of what is saved".to_owned(),
             Purpose::Moot => asked_for(None),
         };
         let is_long = |began: Instant| now - began >= LONG_COMPILE;
@@ -162,7 +165,7 @@ impl Keeper {
         if std::mem::replace(&mut self.desk.office, office) == office {
             return;
         }
-        self.desk.publishing.is_pushed = false;
+        (self.desk.publishing.is_pushed, self.desk.stood_by) = (false, Revision(0));
         self.desk.lifetimes = Lifetimes::default();
         self.desk.permits.leave_office();
         self.peers.values_mut().for_each(|peer| peer.applicant = None);
@@ -198,8 +201,12 @@ impl Keeper {
 
     fn job(&self, task: Task) -> Job {
         let ahead = self.ahead();
+        let is_a_restore = matches!(&task, Task::Changes(changes) if changes.iter().any(|it| it.change.is_a_restore()));
+        let landmark = |Record { previous, revision, unix_s, .. }| Landmark { previous, revision, unix_s };
         Job {
             task,
+            unix_s: self.clock.wall.as_secs(),
+            history: if is_a_restore { self.ledger().records().map(landmark).collect() } else { Vec::new() },
             content: ahead.content.clone(),
             revision: ahead.next_revision(),
             time: self.clock.time,

@@ -10,7 +10,6 @@ use std::time::Duration;
 use poletop_controller::Instant;
 use poletop_plan::permit::{
     ForGateways, LetGo, Permit, PermitRequest, PermitRequests, SealedPermits, Search, SentCommand, Terms, in_batches,
-    number_at,
 };
 use poletop_plan::{Label, NodeId};
 
@@ -203,7 +202,7 @@ impl Keeper {
         self.update_directory();
         let (custody, mut news) = (&self.ahead().custody, Vec::new());
         let Some(directory) = &self.desk.permits.office.directory else { return news };
-        let highest_number = number_at(self.raft.raft.raft_log.last_index());
+        let highest_number = self.ahead().permit_number(self.raft.raft.raft_log.last_index());
         for (_, gateway, request) in self.desk.permits.waiting().filter(|(_, gateway, _)| custody.is_a_writer(*gateway))
         {
             let Some(word) = request.sent.as_ref().filter(|_| request.terms.is_none()) else { continue };
@@ -319,7 +318,7 @@ impl Keeper {
                 granted.entry(relay).or_default().push(Permit {
                     gateway,
                     nonce: request.nonce,
-                    number: number_at(index),
+                    number: ledger.permit_number(index),
                     // A gateway that is in no slice can use only an assignment that is yet to be made.
                     revision: label.map_or(planned, |label| label.revision),
                     states: terms.devices.iter().flat_map(|device| ledger.custody.states_of(device)).cloned().collect(),

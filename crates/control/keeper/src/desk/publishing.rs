@@ -133,8 +133,12 @@ impl Keeper {
     }
 
     pub(super) fn finish_replanning(&mut self, result: Result<Product, String>) {
+        let what = match self.ahead().is_restored() && self.ahead().content.lineage.is_empty() {
+            true => "planned again, above what controllers had from before the restore",
+            false => "planned again, by another build",
+        };
         match result {
-            Ok(product) => self.save(vec![(None, self.record("planned again, by another build".to_owned()))], product),
+            Ok(product) => self.save(vec![(None, self.record(what.to_owned()))], product),
             Err(reason) => self.finish_plan(self.desk.publishing.planned, Err(reason)),
         }
     }

@@ -35,7 +35,7 @@ impl Judge<'_> {
     }
 
     /// A change that was made from an earlier program or grid model would undo what has been deployed since.
-    fn check_base(&self, base: Revision) -> Result<(), Diagnostics> {
+    pub(super) fn check_base(&self, base: Revision) -> Result<(), Diagnostics> {
         if base >= self.revision {
             return refuse(format!("this was made from revision {base}, and there is no such revision yet"));
         }
@@ -78,6 +78,7 @@ impl Judge<'_> {
                 self.delete(relation, &row, revision.map(Revision), all, author)
             }
             Change::Rollback { to, .. } => self.roll_back(to.map(Revision)),
+            Change::Restore { .. } => refuse("a restore has no preview"),
             Change::Shadow { program } => Ok(Edit::Shadow(Some(Arc::new(program)))),
             Change::Promote { .. } | Change::Drop if content.shadow.is_none() => refuse("there is no shadow program"),
             Change::Promote { fingerprint, .. } => self.promote(&fingerprint),

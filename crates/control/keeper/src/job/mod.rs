@@ -4,6 +4,7 @@ mod decide;
 mod departures;
 mod leaving;
 mod moving;
+mod restoring;
 mod shelving;
 mod transfer;
 
@@ -22,6 +23,7 @@ pub(crate) use self::decide::Judge;
 use self::decide::{doubt_of_revoking, locate_keepers, uncovered};
 pub(crate) use self::departures::revoked_gateways_brought_back;
 use self::departures::{departures, hostless};
+pub(crate) use self::restoring::Landmark;
 pub use self::shelving::Shelved;
 pub(crate) use self::shelving::shelved;
 pub use self::transfer::Transfer;
@@ -51,6 +53,9 @@ pub struct Job {
     pub(crate) warned: Vec<String>,
     /// Each with its revision.
     pub(crate) operator_revocations: Vec<(Revision, OperatorRevocation)>,
+    /// For a restore: the leader's calendar, and the records that it has not archived.
+    pub(crate) unix_s: u64,
+    pub(crate) history: Vec<Landmark>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -140,6 +145,9 @@ impl Job {
         let is_of_a_shadow = self.is_of_a_shadow();
         let product = match std::mem::replace(&mut self.task, Task::Plan) {
             Task::Plan => self.produce(&[], planner),
+            Task::Changes(changes) if changes.iter().any(|it| it.change.is_a_restore()) => {
+                self.restore(&changes[0], planner)
+            }
             Task::Changes(changes) => {
                 if let [Request { id, change: Change::RevokeOperator { operator }, signature, .. }] = &changes[..] {
                     let (operator, request, signature) = (operator.clone(), id.clone(), signature.clone());

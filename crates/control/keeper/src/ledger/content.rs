@@ -8,7 +8,7 @@ use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow, Program};
 use poletop_plan::{Contact, DeviceName, Revision, SignedRevocation};
 use serde::{Deserialize, Serialize};
 
-use super::{DroppedOutput, Fact, GridModel, ModelHash, ModelPatch, facts};
+use super::{DroppedOutput, Fact, GridModel, ModelHash, ModelPatch, Recovery, facts};
 use crate::ProgramText;
 
 /// How far back a rollback can go. Every snapshot carries all of these, and a grid model is megabytes.
@@ -52,6 +52,8 @@ pub enum Edit {
     /// Of the deploy with this revision.
     Restore(Revision),
     Promote,
+    /// Restores a backup.
+    Recover(Arc<Recovery>),
     /// A deploy of any kind, with what the operator said of the outputs that it drops.
     Leaving {
         deploy: Box<Edit>,
@@ -117,9 +119,14 @@ impl Content {
         Content { keepers, ..Content::default() }
     }
 
-    /// What an edit is saved as, if `next` is the first unused revision. A revocation begins a new generation of them.
+    /// What an edit is saved as, if `next` is the first unused revision. A revocation begins a new generation of them,
+    /// and a restore leaps.
     pub fn revision_for(&self, edit: &Edit, next: Revision) -> Revision {
-        if matches!(edit, Edit::Revoke(_)) { next.max(self.next_generation()) } else { next }
+        match edit {
+            Edit::Revoke(_) => next.max(self.next_generation()),
+            Edit::Recover(recovery) => next.max(recovery.revision),
+            _ => next,
+        }
     }
 
     /// Controllers accept only revisions below this, until there is another revocation.
@@ -151,6 +158,7 @@ impl Content {
                     self.deploy(revision, old.program, old.model);
                 }
             }
+            Edit::Recover(recovery) => self.recover(&recovery, revision),
             Edit::Promote => {
                 if let Some((_, program)) = self.shadow.take() {
                     self.deploy(revision, program, model_in_force);
@@ -282,6 +290,7 @@ impl Edit {
                 | Edit::Remodel { .. }
                 | Edit::Restore(_)
                 | Edit::Promote
+                | Edit::Recover(_)
                 | Edit::Leaving { .. }
                 | Edit::Moving { .. }
                 | Edit::Removing { .. }

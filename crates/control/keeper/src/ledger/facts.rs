@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::change::spell;
 
 /// A row that an operator has put or deleted.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Fact {
     pub revision: Revision,
     pub relation: String,

@@ -5,6 +5,7 @@ mod custody;
 mod dropped;
 pub mod facts;
 mod model;
+mod recovery;
 mod seats;
 mod snapshot;
 mod trimming;
@@ -18,8 +19,9 @@ pub use custody::{Custody, Hold, LONGEST_OUTPUT};
 pub use dropped::{DroppedOutput, LeftDevice};
 pub use facts::Fact;
 pub use model::{GridModel, ModelHash, ModelPatch};
-use poletop_plan::permit::{LetGo, SentCommand, number_at};
-use poletop_plan::{Contact, DeviceName, NodeId, OperatorRevocation, Revision};
+use poletop_plan::permit::{LetGo, SentCommand};
+use poletop_plan::{AnyRevocation, Contact, DeviceName, NodeId, OperatorRevocation, Revision};
+pub use recovery::{Past, Recovery};
 pub use seats::{Incarnation, Seat, Seats};
 use serde::{Deserialize, Serialize};
 pub use snapshot::{FactRow, Record, Snapshot};
@@ -59,6 +61,10 @@ pub struct Ledger {
     pub custody: Arc<Custody>,
     /// Each with its revision, for the slices to carry. Those of the first releases may be missing.
     pub operator_revocations: Vec<(Revision, OperatorRevocation)>,
+    /// Added to an entry's index to number its permits. Restores raise it.
+    permit_offset: u64,
+    /// The era in which a backup was last restored.
+    restored_in: Option<u64>,
 }
 
 /// The end of a log. The greatest is the best.
@@ -105,7 +111,7 @@ pub enum Step {
     Sent(Vec<(NodeId, SentCommand)>),
     /// It was lost, and a slice has brought it back. Its signature has been checked.
     Recall {
-        revocation: OperatorRevocation,
+        revocation: AnyRevocation,
         unix_s: u64,
     },
     /// Drops the commands and states of these devices, which are long gone.
@@ -157,8 +163,10 @@ impl Ledger {
     /// Enough to judge a change by, and cheap however long the history is.
     pub fn without_history(&self) -> Ledger {
         let (seats, content, warned) = (self.seats.clone(), self.content.clone(), self.warned.clone());
-        let Ledger { tip, revision, confirmed, loss, .. } = *self;
+        let Ledger { tip, revision, confirmed, loss, permit_offset, restored_in, .. } = *self;
         Ledger {
+            permit_offset,
+            restored_in,
             tip,
             seats,
             revision,
@@ -255,20 +263,24 @@ impl Ledger {
     }
 
     fn save(&mut self, Saving { changes, lineage, keepers, warned }: Saving) {
+        let had_a_loss = self.loss.is_some();
+        // During a loss the leader plans again only if a restore has answered it.
+        self.loss.take_if(|_| changes.iter().any(|change| matches!(change.edit, Edit::Replan)));
         if changes.iter().any(|change| change.edit.is_deploy()) {
             (self.loss, self.warned) = (None, warned);
         }
-        for Saved { id, record, edit } in changes {
+        for Saved { id, mut record, edit } in changes {
+            if let Edit::Recover(recovery) = &edit {
+                record.what += &format!(", a backup of revision {}", recovery.backup_of);
+                self.recover(recovery, had_a_loss);
+            }
             let record = Record { previous: self.revision.0, ..record };
             self.revision = Revision(record.revision);
             if let (Edit::RevokeOperator(operator), Some(id)) = (&edit, &id) {
                 let (operator, request, signature) = (operator.clone(), id.clone(), record.signature.clone());
                 self.operator_revocations.push((self.revision, OperatorRevocation { operator, request, signature }));
             }
-            if Custody::is_changed_by(&edit) {
-                Arc::make_mut(&mut self.custody).edit(&edit, number_at(self.tip.index), &self.content);
-            }
-            Arc::make_mut(&mut self.content).edit(edit, self.revision);
+            self.edit(edit);
             self.saved.extend(id.map(|id| (id, self.history.len())));
             self.record(record);
         }
@@ -292,13 +304,33 @@ impl Ledger {
         self.record(Record { previous, ..Record::by_keepers(self.revision, unix_s, what) });
     }
 
-    fn recall(&mut self, revocation: OperatorRevocation, unix_s: u64) {
-        let what = format!("revoke the operator {} again, as the controllers' slices show", revocation.operator);
-        let record = Record { previous: self.revision.0, ..Record::by_keepers(self.next_revision(), unix_s, what) };
-        self.revision = self.next_revision();
-        Arc::make_mut(&mut self.content).edit(Edit::RevokeOperator(revocation.operator.clone()), self.revision);
-        self.operator_revocations.push((self.revision, revocation));
-        self.record(record);
+    /// As the present revision.
+    fn edit(&mut self, edit: Edit) {
+        let of_devices = if let Edit::Recover(recovery) = &edit { &recovery.deploy } else { &edit };
+        if Custody::is_changed_by(of_devices) {
+            let number = self.permit_number(self.tip.index);
+            Arc::make_mut(&mut self.custody).edit(of_devices, number, &self.content);
+        }
+        Arc::make_mut(&mut self.content).edit(edit, self.revision);
+    }
+
+    fn recall(&mut self, revocation: AnyRevocation, unix_s: u64) {
+        let (whom, edit) = match &revocation {
+            AnyRevocation::Operator(it) => {
+                (format!("the operator {}", it.operator), Edit::RevokeOperator(it.operator.clone()))
+            }
+            AnyRevocation::Node(it) => (it.name.clone(), Edit::Revoke(it.clone())),
+        };
+        let what = format!("revoke {whom} again, as the controllers' slices show");
+        let (previous, next) = (self.revision.0, self.content.revision_for(&edit, self.next_revision()));
+        self.revision = next;
+        self.edit(edit);
+        // With no lineage, the next plan takes it to every site.
+        Arc::make_mut(&mut self.content).lineage = Arc::default();
+        if let AnyRevocation::Operator(revocation) = revocation {
+            self.operator_revocations.push((next, revocation));
+        }
+        self.record(Record { previous, ..Record::by_keepers(next, unix_s, what) });
     }
 
     fn record(&mut self, mut record: Record) {
@@ -371,7 +403,8 @@ impl std::fmt::Display for Loss {
             "SAVED CHANGES HAVE BEEN LOST: more than one keeper lost its disk. Their log ends at revision {}, and \
              controllers have seen {seen}. The controllers go on as they are. Check `poletop facts` and `poletop \
              history`, and revoke again any operator whom `poletop status` no longer lists as revoked. The next \
-             `poletop deploy` or `poletop rollback` puts what the keepers have in force",
+             `poletop deploy` or `poletop rollback` puts what the keepers have in force, and `poletop restore` \
+             a backup",
             self.kept
         )
     }

@@ -37,6 +37,8 @@ pub fn upgrade(old: old::Ledger) -> Option<Ledger> {
         refusals: old.refusals.into_iter().map(refusal).collect(),
         custody: Arc::new(custody(old.custody)?),
         operator_revocations: old.operator_revocations.into_iter().map(of_an_operator).collect(),
+        permit_offset: 0,
+        restored_in: None,
     };
     for (record, certificate) in old.history {
         let old::Record { revision, previous, unix_s, operator, what, statement, mut signature } = record;

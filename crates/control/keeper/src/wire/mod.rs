@@ -6,14 +6,14 @@ mod raft_message;
 use std::time::Duration;
 
 pub use parcels::{Parcels, Piece, Receipt};
-use poletop_plan::{Memory, NodeId, OperatorRevocation, Revision};
+use poletop_plan::{AnyRevocation, Memory, NodeId, Revision};
 pub use raft_message::{Entry, RaftMessage};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Source;
 use crate::ledger::{Incarnation, ModelHash, Tip};
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 #[derive(Serialize, Deserialize)]
 pub struct Envelope {
@@ -26,7 +26,7 @@ pub struct Envelope {
     pub seen: Revision,
     pub body: Body,
     /// See `recalling`. There are nearly always none, and then not even their number is sent.
-    pub lost_revocations: Vec<OperatorRevocation>,
+    pub lost_revocations: Vec<AnyRevocation>,
 }
 
 /// Which leg of its way an envelope is on.

@@ -16,8 +16,8 @@ use crate::operator::{grid_with, put};
 
 /// The inverter f1i1 begins behind the first, and can be moved to the others.
 const GATEWAYS: [&str; 3] = ["bus/f1b5", "bus/f1b6", "bus/f1b7"];
-const OLD: &str = GATEWAYS[0];
-const NEW: &str = GATEWAYS[1];
+pub const OLD: &str = GATEWAYS[0];
+pub const NEW: &str = GATEWAYS[1];
 
 impl Cluster {
     /// Asks every keeper, and gives any permit that comes within a second.
@@ -36,11 +36,11 @@ impl Cluster {
         })
     }
 
-    fn permit(&mut self, gateway: &str) -> Permit {
+    pub fn permit(&mut self, gateway: &str) -> Permit {
         self.ask(gateway, at_a_start()).expect("it is answered")
     }
 
-    fn may_write(&mut self, gateway: &str) -> bool {
+    pub fn may_write(&mut self, gateway: &str) -> bool {
         self.permit(gateway).terms.devices.iter().any(|device| &*device.id == "f1i1")
     }
 
@@ -64,7 +64,7 @@ fn at_a_start() -> PermitRequest {
     PermitRequest { nonce: 0, terms: None, let_go: None, sent: None, rows_taken: None, search: None }
 }
 
-fn move_to(gateway: &str) -> Change {
+pub fn move_to(gateway: &str) -> Change {
     grid_with("inverter", |text| text.replace("f1i1,f1b5,", &format!("f1i1,{},", &gateway["bus/".len()..])))
 }
 

@@ -271,7 +271,8 @@ fn a_lost_revocation_can_be_repeated_though_its_board_has_been_retired() {
     let mut cluster = Cluster::of(3);
     cluster.save(grid_with("controller", |text| format!("{text}p99,s1,pole\n")));
     cluster.save(deploy_grid());
-    cluster.save(revoke());
+    // No slice can bring it back, as when its signer has been revoked since.
+    cluster.save_signed(b"\xff", "<p99>", revoke());
     cluster.crash(0..3);
     cluster.boards.iter_mut().for_each(|board| board.disk.clear());
     cluster.start(0..3);
@@ -351,20 +352,23 @@ fn a_revoked_administrator_stays_revoked_though_every_keeper_is_restored() {
     assert!(!matches!(cluster.answers[&ticket], Answer::Saved { .. }), "the revoked administrator has deployed");
 }
 
+impl Cluster {
+    fn save_signed(&mut self, signature: &[u8], id: &str, change: Change) {
+        let (leader, ticket) = (self.settle(3), Ticket(self.requests.len() as u64));
+        self.requests.push(id.to_owned());
+        let request = Request { signature: signature.into(), ..Request::unsigned(id, change) };
+        self.boards[leader].keeper.as_mut().unwrap().submit(ticket, request);
+        self.run_for(seconds(3));
+        assert!(matches!(self.answers[&ticket], Answer::Saved { .. }));
+    }
+}
+
 /// The backup of three keepers, which have since revoked the second of each pair over the signature of the first.
 fn backup_before(revocations: &[(&[u8], &str)]) -> (Cluster, Vec<Vec<Vec<u8>>>) {
     let mut cluster = Cluster::of(3);
     let backup = cluster.boards.iter().map(|board| board.disk.clone()).collect();
     for &(signature, operator) in revocations {
-        let (leader, ticket) = (cluster.settle(3), Ticket(cluster.requests.len() as u64));
-        let request = Request::unsigned(format!("<{operator}>"), Change::RevokeOperator { operator: operator.into() });
-        cluster.requests.push(request.id.clone());
-        cluster.boards[leader]
-            .keeper
-            .as_mut()
-            .unwrap()
-            .submit(ticket, Request { signature: signature.into(), ..request });
-        cluster.run_for(seconds(3));
+        cluster.save_signed(signature, &format!("<{operator}>"), Change::RevokeOperator { operator: operator.into() });
     }
     (cluster, backup)
 }
@@ -414,8 +418,8 @@ fn no_revocation_comes_back_from_a_slice_unless_an_administrator_who_is_not_revo
 fn a_slice_carries_the_very_statement_that_the_administrator_signed() {
     let (cluster, _) = backup_before(&[(b"ann", "b\"ob")]);
     let slices = cluster.plans.values().flatten();
-    let carried = slices.flat_map(|slice| slice.revoked_operators(poletop_plan::Memory::UNLIMITED)).next().unwrap();
-    assert_eq!(carried.statement(), Change::RevokeOperator { operator: "b\"ob".into() }.statement("<b\"ob>"));
+    let carried = slices.flat_map(|slice| slice.revocations(poletop_plan::Memory::UNLIMITED)).next().unwrap();
+    assert_eq!(carried.signed().0, Change::RevokeOperator { operator: "b\"ob".into() }.statement("<b\"ob>"));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! A blocking client. It finds the leader, and tries until it has an answer or its patience is over.
 
+mod backup;
 mod canvass;
 mod historian;
 mod http;
@@ -153,9 +154,13 @@ impl Client {
 
     /// All of it, or its last so many records.
     pub fn history(&self, last: Option<usize>) -> Result<History, Error> {
+        self.history_before(u64::MAX, last)
+    }
+
+    fn history_before(&self, end: u64, last: Option<usize>) -> Result<History, Error> {
         let page = |last: usize, before: u64| self.call(&Call::get(format!("/v1/history?last={last}&before={before}")));
         let last = last.unwrap_or(u32::MAX as usize);
-        let mut history: History = page(last, u64::MAX)?;
+        let mut history: History = page(last, end)?;
         while let Some(before) = history.more_before {
             let earlier: History = page(last.saturating_sub(history.records.len()), before)?;
             history.records.splice(..0, earlier.records);

@@ -5,6 +5,7 @@
 
 mod archive;
 mod auth;
+mod backup;
 mod body;
 mod compiler;
 mod connections;
@@ -39,7 +40,7 @@ use poletop_controller::inspect::Letter;
 use poletop_edge::keeper::Keeper;
 pub use poletop_edge::keeper::Output;
 use poletop_plan::permit::PermitRequests;
-use poletop_plan::{Contact, Memory, NodeId, Revision, SealedSlice};
+use poletop_plan::{Contact, Memory, NodeId, Revision, SealedSlice, SiteId};
 use poletop_trust::Credentials;
 pub use routes::openapi;
 
@@ -64,10 +65,13 @@ pub struct ServiceConfig {
     pub memory: Memory,
 }
 
+/// What the keeper was last told of its controller. A slice goes by its site and revision.
+type Observed = (Revision, Option<(SiteId, Revision)>, Vec<NodeId>, Canvass);
+
 /// No method waits. Dropping it stops the service.
 pub struct Service {
     inputs: SyncSender<Input>,
-    observed: Mutex<(Revision, Vec<NodeId>, Canvass)>,
+    observed: Mutex<Observed>,
     worker: Option<JoinHandle<()>>,
 }
 
@@ -113,14 +117,15 @@ impl Keeper for Service {
     }
 
     fn observe(&self, seen: Revision, newest: Option<&SealedSlice>, keepers: &[NodeId], canvass: Canvass) {
+        let slice = newest.map(|slice| (slice.label.site, slice.label.revision));
         if let Ok(mut observed) = self.observed.lock()
-            && (observed.0, &observed.1[..], observed.2) != (seen, keepers, canvass)
+            && (observed.0, observed.1, &observed.2[..], observed.3) != (seen, slice, keepers, canvass)
             && self
                 .inputs
                 .try_send(Input::Controller { seen, newest: newest.cloned(), keepers: keepers.to_vec(), canvass })
                 .is_ok()
         {
-            *observed = (seen, keepers.to_vec(), canvass);
+            *observed = (seen, slice, keepers.to_vec(), canvass);
         }
     }
 }

@@ -36,7 +36,7 @@ struct Document;
 #[derive(Clone)]
 pub struct Api {
     keeper: SyncSender<Input>,
-    trust: Trust,
+    pub trust: Trust,
     pub inspectors: Arc<Inspectors>,
     currency: Arc<Currency>,
     budget: Arc<Budget>,
@@ -50,6 +50,7 @@ fn paths() -> OpenApiRouter<Api> {
         .routes(routes!(history))
         .routes(routes!(programs))
         .routes(routes!(status))
+        .routes(routes!(super::backup::backup))
         .merge(super::inspect::paths())
 }
 
@@ -74,7 +75,7 @@ pub fn router(keeper: SyncSender<Input>, trust: Trust, inspectors: Arc<Inspector
     router.with_state(Api { keeper, trust, inspectors, currency: Arc::default(), budget: Arc::default() })
 }
 
-/// Saves a change: a deploy, a fact, a rollback, a shadow program, a new keeper or a revocation.
+/// Saves a change: a deploy, a fact, a rollback, a restore, a shadow program, a new keeper or a revocation.
 #[utoipa::path(post, path = "/v1/changes", request_body = SignedChange, params(
     ("poletop-within-ms" = Option<u32>, Header, description = "It is not logged later than this after its connection was opened"),
 ), responses(
@@ -97,6 +98,7 @@ async fn change(
         return Err(refusal(StatusCode::BAD_REQUEST, format!("a request id has 1 to {MAX_ID_BYTES} bytes")));
     }
     let request = changer.authorize(&api.trust, signed)?;
+    super::backup::check_cluster(&request.change, &api.trust).await?;
     Ok(respond(api.ask(|reply| Input::Change(Box::new(Asked { request, deadline, reply, share }))).await?))
 }
 

@@ -11,7 +11,7 @@ use std::{io, thread};
 use poletop_controller::inspect::{Errand, Letter};
 use poletop_controller::{Canvass, Instant};
 use poletop_keeper::{
-    Action, Answer, Compiled, Config, Job, Keeper, Record, Request, Snapshot, Status, Ticket, Unavailable,
+    Action, Answer, BackupDraft, Compiled, Config, Job, Keeper, Record, Request, Snapshot, Status, Ticket, Unavailable,
 };
 use poletop_plan::permit::PermitRequests;
 use poletop_plan::{NodeId, Revision, SealedSlice};
@@ -54,6 +54,7 @@ pub enum Input {
     Bars(String, oneshot::Sender<Option<String>>),
     Status(oneshot::Sender<Status>),
     Snapshot(oneshot::Sender<Snapshot>),
+    Backup(oneshot::Sender<Result<BackupDraft, String>>),
     Errands(Vec<Errand>),
     Replies {
         relay: NodeId,
@@ -222,6 +223,7 @@ impl Worker {
             Input::Bars(operator, reply) => drop(reply.send(self.keeper.bars(&operator))),
             Input::Status(reply) => drop(reply.send(self.keeper.status())),
             Input::Snapshot(reply) => drop(reply.send(self.keeper.snapshot())),
+            Input::Backup(reply) => drop(reply.send(self.keeper.draft_backup())),
             Input::Errands(errands) => errands.into_iter().map(Output::Inquire).for_each(&self.output),
             Input::Replies { relay, replies } => self.inspectors.deliver(relay, &replies),
             Input::PermitRequests { relay, requests } => self.keeper.handle_permit_requests(relay, requests),

@@ -14,13 +14,14 @@ use super::Stock;
 use crate::Instant;
 use crate::outside::Outside;
 
-/// A peer that differs for less than this is only being brought up to date.
+/// For this long after a plan is published, a peer that differs may only be being brought up to date.
 const LASTING: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Forks {
     /// The highest revision of the published slices.
     plan: Revision,
+    published_at: Option<Instant>,
     differing: BTreeMap<NodeId, Difference>,
     /// What the keeper is to be told once a fork has been found.
     seen: Revision,
@@ -28,7 +29,10 @@ pub struct Forks {
 
 struct Difference {
     digest: [u8; 4],
-    since: Instant,
+    /// From when it may be asked.
+    due: Instant,
+    /// The slice to ask for then, if it has polled since it was last asked.
+    wanted: Option<SiteId>,
     /// How many of its slices have been asked for. It is one at each poll, since the peer may only have a slow link.
     asked: usize,
 }
@@ -59,13 +63,14 @@ impl Stock {
         if self.is_of_a_fork(slice) {
             self.forks.seen = self.forks.seen.max(self.forks.plan.last_before_a_leap());
         }
-        if self.revision_seen() > before {
+        if self.revision_seen() > before || self.is_from_before_a_leap(slice) {
             self.newest = Some(slice.clone());
         }
     }
 
     /// For a plan that has just been published.
-    pub(super) fn look_for_forks_here(&mut self) {
+    pub(super) fn look_for_forks_here(&mut self, now: Instant) {
+        self.forks.published_at = Some(now);
         self.forks.plan = self.published.values().map(|slice| slice.label.revision).max().unwrap_or_default();
         if let Some(forked) = self.kept.values().find(|slice| self.is_of_a_fork(slice)).cloned() {
             self.note_seen(&forked);
@@ -78,7 +83,7 @@ impl Stock {
         peer: NodeId,
         digest: [u8; 4],
         newest: (SiteId, Revision),
-        out: &mut Outside,
+        out: &Outside,
     ) {
         let mut ours = Vec::from_iter(self.published_to(peer).map(|slice| (slice.label.revision, slice.label.site)));
         ours.sort_by_key(|&(revision, site)| std::cmp::Reverse((site == newest.0, revision)));
@@ -86,16 +91,22 @@ impl Stock {
         if !latest.is_some_and(|latest| (latest..=self.forks.plan).contains(&newest.1)) {
             return self.forks.forget(peer);
         }
-        let begun = || Difference { digest, since: out.now, asked: 0 };
+        let due = self.forks.published_at.unwrap_or(out.now) + LASTING;
+        let begun = || Difference { digest, due, wanted: None, asked: 0 };
         let difference = self.forks.differing.entry(peer).or_insert_with(begun);
         if difference.digest != digest {
             *difference = begun();
         }
-        if let Some(&(_, site)) =
-            ours.get(difference.asked % ours.len()).filter(|_| out.now - difference.since >= LASTING)
-        {
-            difference.asked += 1;
-            out.tell(peer, SliceTalk::Want(vec![site]));
+        difference.wanted = ours.get(difference.asked % ours.len()).map(|&(_, site)| site);
+    }
+
+    /// A pole polls each keeper seldom, so this does not wait for a second poll.
+    pub(super) fn ask_about_forks(&mut self, out: &mut Outside) {
+        for (&peer, difference) in &mut self.forks.differing {
+            if let Some(site) = difference.wanted.take_if(|_| out.now >= difference.due) {
+                difference.asked += 1;
+                out.tell(peer, SliceTalk::Want(vec![site]));
+            }
         }
     }
 }

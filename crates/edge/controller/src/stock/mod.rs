@@ -5,6 +5,7 @@
 
 mod awaited;
 mod canvass;
+mod forgotten;
 mod forks;
 mod sources;
 #[cfg(test)]
@@ -16,6 +17,7 @@ use std::time::Duration;
 use awaited::Awaited;
 pub use canvass::Canvass;
 use canvass::Witnesses;
+use forgotten::Forgotten;
 use forks::Forks;
 use poletop_plan::{Label, NodeId, Revision, Revocations, SealedSlice, SiteId, Slice};
 use poletop_protocol::edge::Post;
@@ -47,7 +49,7 @@ pub struct Stock {
     published_for: BTreeMap<NodeId, Vec<SiteId>>,
     is_pushing: bool,
     pub highest_revision: Revision,
-    /// The last slice to raise that, or to show a fork. It tells the keeper here what operators are revoked.
+    /// The last slice to raise that, or to show another history. It tells the keeper here who is revoked.
     pub newest: Option<SealedSlice>,
     pub revocations: Revocations,
     /// The newest revision that each peer has said it has, when it last polled.
@@ -57,6 +59,7 @@ pub struct Stock {
     pub sources: Sources,
     awaited: Awaited,
     forks: Forks,
+    forgotten: Option<Forgotten>,
     witnesses: Option<Witnesses>,
     /// What was said of each slice that was lately sent, to whom, and until when it is not sent again.
     granted: BTreeMap<(NodeId, (SiteId, Revision)), (Offer, Instant)>,
@@ -110,6 +113,7 @@ impl Stock {
             sources,
             awaited: Awaited::default(),
             forks: Forks::default(),
+            forgotten: None,
             witnesses: None,
             granted: BTreeMap::new(),
             offers: BTreeMap::new(),
@@ -178,7 +182,7 @@ impl Stock {
             }
             self.published.insert(label.site, slice);
         }
-        self.look_for_forks_here();
+        self.look_for_forks_here(out.now);
         self.published_to(out.me).cloned().collect()
     }
 
@@ -288,6 +292,8 @@ impl Stock {
 
     pub fn advance(&mut self, out: &mut Outside) {
         self.awaited.ask(out);
+        self.ask_about_forks(out);
+        self.show_forgotten_revocations(out);
         if out.round.is_some() {
             self.ask_witnesses(|_| true, out);
         }

@@ -301,8 +301,7 @@ fn a_slice_that_is_asked_for_as_proof_is_sent_but_not_offered() {
 
 /// A pole polls each keeper seldom, so the wait for a second poll is a long one.
 #[test]
-#[should_panic(expected = "it waits for another poll")]
-fn known_issue_a_keepers_board_looks_for_another_history_at_the_first_poll_that_differs() {
+fn a_keepers_board_looks_for_another_history_at_the_first_poll_that_differs() {
     let of_plan = |plan| SealedSlice { assignments: [plan; 32], ..sealed("keeper", 3, &[]) };
     let (mut board, theirs) = (Board::start("keeper", Vec::new()), of_plan(1));
     board.controller.publish(board.now, vec![of_plan(0)], true);
@@ -338,5 +337,28 @@ fn a_keepers_board_finds_a_slice_of_another_history_whose_revision_has_been_used
         });
         board.receive(theirs);
         assert_eq!((is_asked, board.controller.highest_revision_seen() > Revision(5)), (is_a_fork, is_a_fork));
+    }
+}
+
+#[test]
+fn a_pole_shows_restored_keepers_the_slice_that_has_a_revocation_which_theirs_lacks() {
+    let bob = poletop_plan::OperatorRevocation { operator: "bob".into(), request: "1".into(), signature: Vec::new() };
+    let of = |revision, operators: &[_]| {
+        Slice { keepers: vec![id("keeper")], ..slice(revision, &[]) }.seal_with(operators, |_| "keeper".into())
+    };
+    let old = of(7, &[&bob]);
+    for (new, is_shown) in [(of(1_000_000, &[]), true), (of(1_000_000, &[&bob]), false)] {
+        let mut pole = Board::start("pole", vec![old.clone()]);
+        pole.hear("keeper", &SliceTalk::Want(Vec::new()));
+        pole.receive(new.clone());
+        let shown = SliceTalk::Sent(encode(&vec![old.clone()]));
+        assert_eq!((0..100).any(|_| pole.step_sends("keeper", &shown)), is_shown);
+        pole.receive(of(1_000_002, &[&bob]));
+        assert!(!(0..100).any(|_| pole.step_sends("keeper", &shown)));
+
+        let mut board = Board::start("keeper", Vec::new());
+        board.controller.publish(board.now, vec![new], true);
+        board.receive(old.clone());
+        assert_eq!(board.controller.newest_slice_seen(), Some(&old));
     }
 }

@@ -1,0 +1,90 @@
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anstream::eprintln;
+use anyhow::{Context, anyhow};
+use poletop_operator::{Backup, Change, Client, printable};
+
+use crate::cluster::local_time;
+use crate::saving::{Consent, Saving};
+
+/// Of the records that are sent to the keepers, as JSON. A request may have twice as much.
+const ARCHIVE_BYTES: usize = 32 << 20;
+const MOST_LISTED: usize = 20;
+
+#[derive(clap::Args)]
+pub struct Restore {
+    /// A file from `poletop backup`
+    file: PathBuf,
+    #[command(flatten)]
+    consent: Consent,
+    #[command(flatten)]
+    saving: Saving,
+}
+
+impl Restore {
+    pub fn run(mut self) -> anyhow::Result<ExitCode> {
+        let client = self.saving.client()?;
+        let mut backup = match read(&self.file, &client.cluster()) {
+            Ok(backup) => backup,
+            Err(error) => return self.saving.give_up(error),
+        };
+        let left_out = backup.keep_newest_records(ARCHIVE_BYTES);
+        if left_out > 0 {
+            eprintln!(
+                "warning: the oldest {left_out} records of the history are too many to send, and stay only in the file"
+            );
+        }
+        let name = self.file.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let change = Change::Restore { name, text: backup.to_text(), leave: Default::default(), based_on: None };
+        let change = self.saving.confirm(change, self.consent, || undone(&client, &backup))?;
+        let (revision, taken) = (backup.revision, local_time(backup.unix_s as i64 * 1_000));
+        self.saving.save_and_show(
+            change,
+            |_| Some(Restored { restored: revision }),
+            |_| {
+                vec![format!("Restored the program, the grid model and the facts of revision {revision}, from {taken}")]
+            },
+        )
+    }
+}
+
+#[derive(serde::Serialize)]
+struct Restored {
+    restored: u64,
+}
+
+fn read(path: &Path, cluster: &str) -> anyhow::Result<Backup> {
+    let read = || {
+        let mut file = File::open(path)?;
+        let mut bytes = super::backup::beginning(&mut file)?;
+        // Any other file may be huge, or endless.
+        if bytes == Backup::HEADING.as_bytes() {
+            file.read_to_end(&mut bytes)?;
+        }
+        std::io::Result::Ok(bytes)
+    };
+    let bytes = read().with_context(|| format!("cannot read {}", path.display()))?;
+    let backup = Backup::parse(&String::from_utf8_lossy(&bytes));
+    backup.and_then(|it| it.check_cluster(cluster).map(|()| it)).map_err(|why| anyhow!("{} {why}", path.display()))
+}
+
+/// Why it must be confirmed: the keepers have changes that operators saved after the backup.
+fn undone(client: &Client, backup: &Backup) -> Option<String> {
+    let records = match client.history(Some(poletop_operator::HISTORY_RECORDS)) {
+        Ok(history) => history.records,
+        Err(error) => return Some(format!("What it would undo is not known: {error}")),
+    };
+    // Keepers that began again with empty disks use the backup's revisions for later changes.
+    let later = records.iter().filter(|it| it.revision > backup.revision || it.unix_s > backup.unix_s);
+    let later = Vec::from_iter(later.filter(|record| !record.operator.is_empty()));
+    let skipped = later.len().saturating_sub(MOST_LISTED);
+    let mut lines = vec!["It undoes what these changes did to the program, the grid model and the facts:".to_owned()];
+    lines.extend((skipped > 0).then(|| "  ...".to_owned()));
+    lines.extend(
+        later[skipped..].iter().map(|it| printable(&format!("  {}  {}  {}", it.revision, it.operator, it.what))),
+    );
+    (!later.is_empty()).then(|| lines.join("\n"))
+}

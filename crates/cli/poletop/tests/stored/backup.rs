@@ -1,0 +1,85 @@
+//! `poletop backup` and `poletop restore`, on a cluster with a long history, moved devices and a replaced keeper.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::equipment::Inverters;
+use crate::fixture::{Fixture, eventually};
+use crate::{has, has_first, list};
+
+fn refusal(fixture: &Fixture, line: &str) -> String {
+    let output = fixture.run(line);
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+fn revision(answer: &Value) -> u64 {
+    answer["revision"].as_u64().unwrap()
+}
+
+#[test]
+fn a_running_cluster_is_restored_only_from_a_sound_backup_of_its_own_and_if_that_is_confirmed() {
+    let mut fixture = Fixture::of("88b231a");
+    fixture.start(&["s1", "s2", "s4", "p1", "p2"]);
+    fixture.json("backup night.backup --profile cluster/operators/operate.toml");
+    let text = fs::read_to_string(fixture.path("night.backup")).unwrap();
+    fs::write(fixture.path("short.backup"), &text[..text.len() - 9]).unwrap();
+    assert!(fixture.run_alone("init grid --out other").status.success());
+    for (line, why) in [
+        ("backup first.rules", "first.rules is not a backup"),
+        ("backup nowhere/night.backup", "cannot write nowhere/night.backup"),
+        ("backup viewed.backup --profile cluster/operators/view.toml", "needs the role operate"),
+        ("restore nothing.backup", "cannot read nothing.backup"),
+        ("restore /dev/zero", "is not a file that `poletop backup` wrote"),
+        ("restore short.backup", "short.backup is damaged or cut short"),
+        ("restore night.backup --profile other/operators/administer.toml", "of another cluster"),
+        ("restore night.backup --profile cluster/operators/operate.toml", "needs the role administer"),
+    ] {
+        let said = refusal(&fixture, line);
+        assert!(said.contains(why), "{line}: {said}");
+    }
+
+    let later = revision(&fixture.json("put cap inverter=i6 kw=0"));
+    let said = refusal(&fixture, "restore night.backup");
+    assert!(said.contains("put cap inverter=i6 kw=0") && said.contains("--yes"), "{said}");
+    assert!(revision(&fixture.json("restore night.backup --yes")) > later);
+    assert!(!fixture.json("facts").to_string().contains("i6"));
+}
+
+#[test]
+fn keepers_that_are_all_gone_are_restored_while_the_poles_that_have_later_changes_are_off() {
+    let mut fixture = Fixture::of("88f3375");
+    fixture.start(&["s1", "s2", "s4", "p1", "p2", "bus/a"]);
+    let inverters = Inverters::default();
+    inverters.connect(&fixture, "a");
+    inverters.first_limit("i1");
+    fixture.json("backup night.backup");
+    let history = list(&fixture.json("history -n 1000")["records"]);
+
+    fixture.json("revoke --operator operate");
+    fixture.json("put cap inverter=i1 kw=2");
+    let last = inverters.await_limit("i1", 2.0);
+    eventually("the slice on the pole's disk", || fixture.has_stored("p1", "operate").then_some(()));
+    fixture.kill(&["s1", "s2", "s4", "p1", "p2", "bus/a"]);
+    for keeper in ["s1", "s2", "s3", "s4"] {
+        fs::remove_dir_all(fixture.path(&format!("cluster/controllers/{keeper}/data"))).unwrap();
+    }
+    fs::remove_file(fixture.path("cluster/gateways/bus/a/data/state")).unwrap();
+
+    // Keepers with empty disks begin with the first three.
+    fixture.start(&["s1", "s2", "s3"]);
+    fixture.json("restore night.backup");
+    fixture.json("put cap inverter=i2 kw=3");
+    assert!(has_first(&list(&fixture.json("history -n 1000")["records"]), &history));
+
+    fixture.start(&["s4", "p1", "p2", "bus/a"]);
+    let inverters = Inverters::default();
+    inverters.connect(&fixture, "a");
+    inverters.await_limit("i2", 3.0);
+    let first = inverters.first_limit("i1");
+    assert!(first["version"].as_u64() > last["version"].as_u64(), "{first} after {last}");
+    assert!(revision(&inverters.await_limit("i1", 6.0)) > revision(&last));
+    let revoked = json!({"revoked": ["p3"], "revoked_operators": ["ann", "bob", "operate"], "alarms": []});
+    eventually("the lost revocation", || has(&fixture.json("status"), &revoked).then_some(()));
+}

@@ -1,0 +1,117 @@
+//! The file that `poletop backup` writes: a line with its format and checksum, and then JSON.
+//!
+//! The ledger in it is one record of a keeper's disk. So a later release reads it as it reads that release's disks.
+
+use serde::{Deserialize, Serialize};
+
+use crate::clock::Mark;
+use crate::ledger::Ledger;
+use crate::{Keeper, Record, disk};
+
+const FORMAT: u32 = 1;
+const COMPRESSION_LEVEL: u8 = 6;
+const LARGEST_LEDGER: usize = 1 << 30;
+
+#[derive(Serialize, Deserialize)]
+pub struct Backup {
+    /// The fingerprint of the cluster's authority.
+    pub cluster: String,
+    /// It has every change up to this one.
+    pub revision: u64,
+    /// When it was taken, by the leader's calendar.
+    pub unix_s: u64,
+    /// The records before this revision are not in the ledger.
+    pub archived_before: u64,
+    /// Those of them that it has, oldest first.
+    pub archive: Vec<Record>,
+    #[serde(with = "hex::serde")]
+    ledger: Vec<u8>,
+}
+
+/// A ledger and the time, yet to be encoded. That is slow, so it is for another thread than the keeper's.
+pub struct BackupDraft(pub(crate) Ledger, pub(crate) Mark);
+
+impl Keeper {
+    /// Of all that this keeper has applied. After a [`Keeper::read`], that is all that was saved before it.
+    pub fn draft_backup(&self) -> Result<BackupDraft, String> {
+        let ledger = self.ledger();
+        // A backup that is taken each night must not be replaced by one of keepers that have lost everything.
+        if let Some(loss) = ledger.loss {
+            return Err(loss.to_string());
+        }
+        if ledger.content.deploys.is_empty() {
+            return Err("the keepers have no program yet, so there is nothing to back up".to_owned());
+        }
+        Ok(BackupDraft(ledger.clone(), Mark { time: self.clock.time, wall: self.clock.wall }))
+    }
+}
+
+impl BackupDraft {
+    pub fn finish(self, cluster: String) -> Backup {
+        let BackupDraft(ledger, mark) = self;
+        Backup {
+            cluster,
+            revision: ledger.revision.0,
+            unix_s: mark.wall.as_secs(),
+            archived_before: ledger.history_begins().0,
+            archive: Vec::new(),
+            ledger: miniz_oxide::deflate::compress_to_vec(&disk::record_of(&ledger, 0, Some(mark)), COMPRESSION_LEVEL),
+        }
+    }
+}
+
+impl Backup {
+    /// How every backup begins, whatever its format.
+    pub const HEADING: &str = "poletop backup ";
+
+    pub fn to_text(&self) -> String {
+        let json = serde_json::to_string(self).expect("a backup always encodes") + "\n";
+        format!("{}{FORMAT} {}\n{json}", Backup::HEADING, blake3::hash(json.as_bytes()))
+    }
+
+    /// An error says what is wrong with it, in a clause that follows the file's name.
+    pub fn parse(text: &str) -> Result<Backup, String> {
+        let rest = text.strip_prefix(Backup::HEADING).ok_or("is not a file that `poletop backup` wrote")?;
+        let (heading, json) = rest.split_once('\n').unwrap_or((rest, ""));
+        let (format, checksum) = heading.split_once(' ').unwrap_or((heading, ""));
+        match format.parse::<u32>() {
+            Ok(FORMAT) if blake3::hash(json.as_bytes()).to_hex().as_str() == checksum => {
+                serde_json::from_str(json).map_err(|error| format!("cannot be read: {error}"))
+            }
+            Ok(FORMAT) | Err(_) => Err("is damaged or cut short: its checksum is wrong".to_owned()),
+            Ok(other) => Err(format!("is a backup of format {other}, and this release reads only format {FORMAT}")),
+        }
+    }
+
+    /// Drops the oldest records of its archive until the rest take no more than so many bytes. Says how many it dropped.
+    pub fn keep_newest_records(&mut self, bytes: usize) -> usize {
+        let size = |record: &Record| serde_json::to_vec(record).expect("a record always encodes").len();
+        let totals = self.archive.iter().rev().scan(0, |total, record| {
+            *total += size(record);
+            Some(*total)
+        });
+        let dropped = self.archive.len() - totals.take_while(|&total| total <= bytes).count();
+        self.archive.drain(..dropped);
+        dropped
+    }
+
+    /// Its revocations and its slices' seals would mean nothing under another authority.
+    pub fn check_cluster(&self, cluster: &str) -> Result<(), String> {
+        if self.cluster == cluster {
+            Ok(())
+        } else {
+            Err("is a backup of another cluster, with another authority".into())
+        }
+    }
+
+    pub(crate) fn open(&self) -> Result<BackupDraft, String> {
+        let open = || {
+            let record = miniz_oxide::inflate::decompress_to_vec_with_limit(&self.ledger, LARGEST_LEDGER).ok()?;
+            let records = [record];
+            let migrated = crate::migrate(&records, "").map(|migrated| [migrated.record]);
+            let found = disk::load(&migrated.unwrap_or(records), Vec::new(), poletop_plan::NodeId(0));
+            Some(BackupDraft(found.remnant, found.mark?)).filter(|_| found.unreadable == 0)
+        };
+        open().ok_or_else(|| "has a ledger of a later release, which these keepers cannot read".to_owned())
+    }
+}

@@ -1,0 +1,137 @@
+//! Works out what restoring a backup does to keepers that may have all of its history, some of it or none.
+//!
+//! Controllers that are off may have revisions that neither the backup nor these keepers know of, and gateways such
+//! permits. So both leap: by a million, and by more for each second since the backup. Restoring one backup twice, with
+//! nobody to tell of the first time, then leaps further the second time.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_compiler::Planner;
+use poletop_language::leave::Leave;
+use poletop_language::{Diagnostic, Diagnostics, Gateways, counted};
+use poletop_plan::{NodeId, Revision};
+use serde::{Deserialize, Serialize};
+
+use super::{Job, Judge, Product, leaving, moving};
+use crate::backup::{Backup, BackupDraft};
+use crate::clock::Mark;
+use crate::ledger::{Content, Edit, Fact, Ledger, Past, Recovery};
+use crate::{Change, Request};
+
+const LEAP: u64 = 1_000_000;
+const LEAP_PER_S: u64 = 10;
+/// A calendar that is far out must not use the numbers up. This is about a fortieth of them.
+const LONGEST_LEAP: Duration = Duration::from_secs(30 * 86_400);
+
+/// Enough of a record to tell whether a backup is of the same history.
+#[derive(Serialize, Deserialize)]
+pub struct Landmark {
+    pub previous: u64,
+    pub revision: u64,
+    pub unix_s: u64,
+}
+
+impl Job {
+    pub(super) fn restore(&mut self, request: &Request, planner: &mut Planner) -> Result<Product, Diagnostics> {
+        let Change::Restore { name, text, leave, based_on } = &request.change else { unreachable!("it is a restore") };
+        if let Some(base) = based_on {
+            Judge { content: &self.content, revision: self.revision, time: self.time }.check_base(Revision(*base))?;
+        }
+        let (recovery, ended) = self.recovery(name, text, leave, &request.operator)?;
+        recovery.add_operator_revocations(&mut self.operator_revocations);
+        let mut product = self.produce(&[Edit::Recover(Arc::new(recovery))], planner)?;
+        if ended > 0 {
+            product.warnings += &format!("warning: {} with a lifetime ended since the backup\n", counted(ended, "row"));
+        }
+        Ok(product)
+    }
+
+    /// With how many of the backup's rows have ended.
+    fn recovery(
+        &self,
+        name: &str,
+        text: &str,
+        leave: &Leave,
+        operator: &str,
+    ) -> Result<(Recovery, usize), Diagnostics> {
+        let in_file = |why: String| Diagnostic::error(format!("{name} {why}"));
+        let backup = Backup::parse(text).map_err(in_file)?;
+        let BackupDraft(theirs, taken) = backup.open().map_err(in_file)?;
+        let (own, age) = (&*self.content, Duration::from_secs(self.unix_s).saturating_sub(taken.wall));
+        let Some((deploy, model)) = theirs.content.in_force() else {
+            return Err(in_file("has no program".into()).into());
+        };
+        if let Some(reason) = theirs.content.bars(operator) {
+            return Err(Diagnostic::error(format!("{reason}, as {name} shows")).into());
+        }
+
+        // Devices are where the later of the two deploys put them.
+        let is_ahead = own.deploys.last().is_some_and(|own| own.revision >= deploy.revision);
+        let before = if is_ahead { own } else { &*theirs.content };
+        let mut base = before.clone();
+        base.facts = self.still_standing(&theirs.content.facts, taken, age);
+        base.shadow = theirs.content.shadow.clone();
+        base.add_what_lasts_of(own);
+        base.add_what_lasts_of(&theirs.content);
+
+        let by_calendar = age.min(LONGEST_LEAP).as_secs() * LEAP_PER_S;
+        let revision = self.leap(&base, theirs.revision, by_calendar)?;
+        let deploy = Edit::Deploy { program: deploy.program.clone(), model: Some(model.clone()) };
+        let deploy = moving::note_moves(before, leaving::settle(before, deploy, revision, leave)?, revision)?;
+        let mut gateways = BTreeSet::new();
+        for model in before.model().into_iter().chain([&**model]) {
+            gateways.extend(Gateways::of_all_devices(&model.grid()?).values().map(|name| NodeId::of(name)));
+        }
+        base.revoked_names().for_each(|name| _ = gateways.remove(&NodeId::of(name)));
+
+        let past = (!self.has_the_history_of(&theirs)).then(|| Past {
+            records: backup.archive.into_iter().chain(theirs.records()).collect(),
+            custody: theirs.custody.clone(),
+            is_ahead: !is_ahead,
+        });
+        let ended = theirs.content.facts.len() - base.facts.len();
+        let recovery = Recovery {
+            revision,
+            backup_of: theirs.revision,
+            permit_number: theirs.permit_number(theirs.tip.index).saturating_add(LEAP + by_calendar),
+            base,
+            deploy,
+            gateways,
+            past,
+            operator_revocations: theirs.operator_revocations,
+        };
+        Ok((recovery, ended))
+    }
+
+    /// The keepers' clock may have begun again, so each lifetime is moved to today's.
+    fn still_standing(&self, facts: &[Arc<Fact>], taken: Mark, age: Duration) -> Vec<Arc<Fact>> {
+        let moved = |fact: &Arc<Fact>| {
+            let Some(ends) = fact.ends else { return Some(fact.clone()) };
+            let left = ends.checked_sub(taken.time.saturating_add(age))?;
+            Some(Arc::new(Fact { ends: Some(self.time.saturating_add(left)), ..Fact::clone(fact) }))
+        };
+        facts.iter().filter_map(moved).collect()
+    }
+
+    /// Controllers accept no revision beyond the generation of their revocations, so it leaps only as far as that allows.
+    fn leap(&self, base: &Content, theirs: Revision, by_calendar: u64) -> Result<Revision, Diagnostic> {
+        let (next, end) = (self.revision.max(Revision(theirs.0.saturating_add(1))), base.next_generation());
+        let leapt = Revision(next.last_before_a_leap().0.saturating_add(1 + by_calendar));
+        let room_to_go_on = Some(leapt).filter(|it| it.last_before_a_leap().0 + 1 < end.0);
+        room_to_go_on.or(Some(next).filter(|&next| next < end)).ok_or_else(|| {
+            Diagnostic::error(format!(
+                "controllers have seen revision {next}, after a revocation that the keepers lack"
+            ))
+            .help("`poletop revoke` that controller again. With no program in force, first deploy any with the grid")
+        })
+    }
+
+    /// If the keepers have archived that revision, it is taken to be the backup's.
+    fn has_the_history_of(&self, theirs: &Ledger) -> bool {
+        let Some(last) = theirs.records().next_back() else { return true };
+        let is_archived = self.history.first().is_some_and(|first| first.previous >= last.revision);
+        is_archived || self.history.iter().any(|own| (own.revision, own.unix_s) == (last.revision, last.unix_s))
+    }
+}

@@ -1,0 +1,144 @@
+//! What a restore does to the ledger. `job/restoring.rs` has decided it all.
+//!
+//! The program, the grid model, the facts and the shadow become the backup's. Nothing else goes back: not the keepers, a
+//! revocation, the history, or what is known of the gateways.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use poletop_plan::permit::number_at;
+use poletop_plan::{NodeId, OperatorRevocation, Revision};
+use serde::{Deserialize, Serialize};
+
+use super::content::Deploy;
+use super::{Content, Custody, Edit, GridModel, Ledger, Record};
+
+/// With the most that eras leap, this leaves a tenth of the permits' numbers.
+const GREATEST_OFFSET: u64 = 400_000_000;
+
+#[derive(Serialize, Deserialize)]
+pub struct Recovery {
+    /// What it is saved as.
+    pub revision: Revision,
+    /// No later permit has a lower one.
+    pub permit_number: u64,
+    pub backup_of: Revision,
+    /// Takes the place of the content, and then has the deploy made to it.
+    pub base: Content,
+    pub deploy: Edit,
+    /// All that could be writing to a device.
+    pub gateways: BTreeSet<NodeId>,
+    /// `None` if the keepers have it already.
+    pub past: Option<Past>,
+    pub operator_revocations: Vec<(Revision, OperatorRevocation)>,
+}
+
+/// What the backup knows of the time up to it.
+#[derive(Serialize, Deserialize)]
+pub struct Past {
+    /// Oldest first.
+    pub records: Vec<Record>,
+    pub custody: Arc<Custody>,
+    /// Whether it has a later deploy than any of the keepers' own.
+    pub is_ahead: bool,
+}
+
+impl Recovery {
+    /// Adds the backup's to those that the keepers have.
+    pub fn add_operator_revocations(&self, known: &mut Vec<(Revision, OperatorRevocation)>) {
+        for revocation in &self.operator_revocations {
+            if known.iter().all(|(_, it)| it.operator != revocation.1.operator) {
+                known.push(revocation.clone());
+            }
+        }
+    }
+}
+
+impl Ledger {
+    /// Of a permit that is granted by the entry with this index.
+    pub fn permit_number(&self, index: u64) -> u64 {
+        number_at(index.saturating_add(self.permit_offset))
+    }
+
+    /// Whether a backup has been restored in this era. Nothing that is saved can be lost within one, so a higher
+    /// revision at some controller must then be from before the restore, which has answered its loss in advance.
+    pub fn is_restored(&self) -> bool {
+        self.restored_in == Some(self.tip.era)
+    }
+
+    /// The records that have not been trimmed, oldest first.
+    pub fn records(&self) -> impl DoubleEndedIterator<Item = Record> {
+        self.history.iter().map(|line| line.whole(&self.certificates))
+    }
+
+    /// All but the edit of the content, which follows. `had_a_loss` is as of just before.
+    pub(super) fn recover(&mut self, recovery: &Recovery, had_a_loss: bool) {
+        let offset = recovery.permit_number.saturating_sub(number_at(self.tip.index));
+        self.permit_offset = self.permit_offset.max(offset.min(GREATEST_OFFSET));
+        self.restored_in = Some(self.tip.era);
+        recovery.add_operator_revocations(&mut self.operator_revocations);
+        if let Some(past) = &recovery.past {
+            self.take_history(&past.records);
+            Arc::make_mut(&mut self.custody).take_in(past);
+        }
+        // A gateway that is running asks for no new permit, so nothing else would show that it has had one.
+        if had_a_loss || recovery.past.is_some() {
+            let custody = Arc::make_mut(&mut self.custody);
+            custody.writers.extend(&recovery.gateways);
+            custody.unclaimed.clear();
+        }
+    }
+
+    /// These come first, and then those of the keepers' own that are later.
+    fn take_history(&mut self, theirs: &[Record]) {
+        let end = theirs.last().map_or(0, |last| last.revision);
+        let mut own = Vec::from_iter(self.records().filter(|record| record.revision > end));
+        if let Some(first) = own.first_mut() {
+            first.previous = end;
+        }
+        (self.history, self.certificates, self.saved) = Default::default();
+        for record in theirs.iter().cloned().chain(own) {
+            self.saved.extend(record.request_id().map(|id| (id, self.history.len())));
+            self.record(record);
+        }
+        self.revision = self.revision.max(Revision(end));
+    }
+}
+
+impl Content {
+    pub fn in_force(&self) -> Option<(&Deploy, &Arc<GridModel>)> {
+        self.deploys.last().and_then(|deploy| Some((deploy, self.models.get(&deploy.model)?)))
+    }
+
+    /// Adds what no restore takes back.
+    pub fn add_what_lasts_of(&mut self, other: &Content) {
+        for revocation in &other.revoked {
+            if !self.revoked_names().any(|name| name == revocation.name) {
+                self.revoked.push(revocation.clone());
+            }
+        }
+        let operators = Vec::from_iter(other.revoked_operators.iter().filter(|it| self.bars(it).is_none()).cloned());
+        self.revoked_operators.extend(operators);
+        for (name, output) in &other.dropped {
+            self.dropped.entry(name.clone()).or_insert(output.clone());
+        }
+    }
+
+    pub(super) fn recover(&mut self, recovery: &Recovery, revision: Revision) {
+        // With no lineage, every slice is of this revision, and so replaces whatever its site has.
+        let (keepers, lineage) = (std::mem::take(&mut self.keepers), Arc::default());
+        *self = Content { keepers, lineage, ..recovery.base.clone() };
+        self.edit(recovery.deploy.clone(), revision);
+    }
+}
+
+impl Custody {
+    fn take_in(&mut self, Past { custody: theirs, is_ahead, .. }: &Past) {
+        self.writers.extend(&theirs.writers);
+        if *is_ahead {
+            (self.holds, self.states) = (theirs.holds.clone(), theirs.states.clone());
+        }
+        let each = theirs.commands.values().flat_map(|(speaker, sent)| sent.iter().map(|it| (*speaker, it.clone())));
+        self.note_sent(each.collect());
+    }
+}

@@ -1,0 +1,32 @@
+//! Fetches a backup, with the whole history.
+
+use poletop_keeper::Backup;
+use serde::Deserialize;
+
+use super::http::Call;
+use super::{Client, Error};
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Reply {
+    Backup { text: String },
+    Refusal { reason: String },
+}
+
+impl Client {
+    /// Of every change that was saved before the call.
+    pub fn backup(&self) -> Result<Backup, Error> {
+        let failure = |reason| Error { reason, in_doubt: false };
+        let mut backup = match self.call(&Call::get("/v1/backup"))? {
+            Reply::Backup { text } => Backup::parse(&text).map_err(|why| failure(format!("the answer {why}")))?,
+            Reply::Refusal { reason } => return Err(failure(reason)),
+        };
+        backup.archive = self.history_before(backup.archived_before, None)?.records;
+        Ok(backup)
+    }
+
+    /// The fingerprint of the authority, as a backup has it.
+    pub fn cluster(&self) -> String {
+        self.profile.credentials.trust().fingerprint()
+    }
+}

@@ -1,0 +1,57 @@
+# After a restore, changes were called saved and did not take effect
+
+**How it showed.** There was no command, so a backup was a copy of the keepers' disks. Keepers cannot tell that from a power cut. If the
+poles with the later changes were off, they used those revisions again, and [the poles kept the lost ones](n-restored-keepers-reuse-a-revision.md).
+
+**Fix.** `poletop backup` and `poletop restore`. The keepers are now *told*, by an administrator's signed change.
+
+## Where a restore happens
+
+| | |
+| --- | --- |
+| Offline, by writing each keeper's disk | Needs a visit to every board, and a second way into the log. No signature is in the history. |
+| **As a change, through the log** | One path for a running cluster and an empty one, since keepers with empty disks already form a cluster. It is judged, compiled, saved, repeated by its id and rolled back as any deploy is. Moves make holders. |
+
+Its cost is the limit on a request, so at most 32 MiB of the archive goes back.
+
+## Being newer than what nobody has heard
+
+A pole that is off may have any later revision.
+
+| | |
+| --- | --- |
+| Begin a generation of a billion, as a revocation does | Nodes count signed revocations to admit one. A lost revocation and a restore would then both be generation 1, and the pole that knew the revocation would lose it in silence. |
+| Revisions from the calendar, under the administrator's signature | Sixteen digits, a new rule of admission at every node, and the same silent loss. Not built. |
+| **Leap within the generation, and answer any higher revision when it shows** | A lost revocation is always *higher*, so its slice comes to the keepers by the way that exists. |
+
+The leap is to the next million, and ten more for each second since the backup. Without the seconds, restoring one backup twice gives the same
+numbers twice. Permits leap alike, by an offset in the ledger, since Raft's index can leap only at a founding.
+
+When a higher revision does show, the keepers log the loss, take back the slice's revocations, and plan again above it, with no operator. That must
+not hide a *later* loss. No number tells the two apart, since either may be a revocation. But within one era nothing saved can be lost, so the rule is:
+a restore answers losses only in the era in which it was saved. A mark in every slice would last longer, and would have changed their form.
+
+## The revocation that the leap hid
+
+An operator's revocation does not begin a generation. So a pole that was off comes back with it in an *older* slice, which is replaced at once. The
+leap had made worse what it was to mend: before, that slice would have been newer. Now a controller whose slice is replaced across a leap, by one that lacks
+a revocation, shows the old one to the keepers (`stock/forgotten.rs`). The general rule is that only a signed order ends a signed order, and that nodes
+tell restored keepers of theirs. Overrides will need the same, and this should then merge with it. Making operators' revocations begin a generation would do too, and
+would change the documented revisions.
+
+It is shown twelve times in a minute, since keepers do not answer, and take back none whose signer has been revoked. So keepers that are away for that
+whole minute, or a pole that restarts in it, can still lose the revocation.
+
+## Gateways
+
+- A running gateway asks for no new permit. One that had its first after the backup would not have been made a holder at its next move. So restored keepers count
+  every gateway of the model as a writer.
+- Keepers that have lost their log cannot know of a move since the backup. They give the device back to its first gateway at once. Holding every device until every
+  gateway had spoken would stop the grid for one dead gateway. This is open, and `keepers.md` says what to do.
+
+## Copies of disks
+
+Those are still found out only by a poll. The wait of 5 s before a differing peer is asked now counts from the plan's publication, and not from a first poll
+that a second must follow. A pole that happens to poll a keeper's board in mid-deploy is now asked for one slice, after the busiest moment. That cost was not measured.
+
+**Tests.** `keeper/tests/cluster/restoring.rs`, and on real processes `poletop/tests/stored/backup.rs`.
