@@ -14,5 +14,5 @@ A sealed slice that the published plan rules out is reported to the keeper as a 
 
 **Test.** `a_keepers_board_finds_a_slice_of_another_history_whose_revision_has_been_used_again`.
 
-**Open.** The loss is reported 18 to 21 s after the poles return, as eleven runs showed. The outside check allows 20 s, and so fails in about one run of three. Until then the keepers go on saving, and what they saved
-under the lost numbers is not in force. No shorter wait has been tried. `known_issue_a_keepers_board_looks_for_another_history_at_the_first_poll_that_differs` shows the wait.
+**Since.** The loss was reported 18 to 21 s after the poles returned, as eleven runs showed, and until then the keepers went on saving. The board now asks at the first poll
+that differs, and [`poletop restore`](w24-changes-after-a-restore-did-not-take-effect.md) uses no revision again.
