@@ -30,6 +30,10 @@ That leaves two logs in a file, and either may be the later. Choosing by the tim
 with no calendar would lose saved changes. The file notes the id of the last change that was migrated. The earlier log is taken again
 only if it ends in another change, which today's log lacks. The second condition is for a keeper that merely caught up.
 
+The first version then only logged one line, and the other log's changes vanished from the history. A tester pointed out that those had been acknowledged, and
+might be revocations. Replaying them on top was rejected: they were judged against another program, and the operators have since worked without them. They are now listed
+in the history, with an alarm, and their revocations are kept.
+
 ## Not changing a file by looking at it
 
 redb writes to a file as it opens it, and repairs one that was in use. It can open read-only only a file that was closed. So its

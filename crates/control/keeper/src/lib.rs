@@ -42,7 +42,7 @@ use std::time::Duration;
 
 pub use backup::{Backup, BackupDraft};
 pub use change::{Change, ProgramText, Request, spell};
-pub use disk::{DISK_FORMAT, has_request};
+pub use disk::{DISK_FORMAT, has_request, setting_aside};
 pub use driver::{Action, Administrator, Answer, Config, Seal, Signer, Ticket, Unavailable};
 pub use drivers::cannot_write;
 pub use formats::{Migrated, migrate};

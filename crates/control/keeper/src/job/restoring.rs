@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::{Job, Judge, Product, leaving, moving};
 use crate::backup::{Backup, BackupDraft};
 use crate::clock::Mark;
-use crate::ledger::{Content, Edit, Fact, Ledger, Past, Recovery};
+use crate::ledger::{Content, Edit, Fact, Ledger, Past, Recovery, add_operator_revocations};
 use crate::{Change, Request};
 
 const LEAP: u64 = 1_000_000;
@@ -40,7 +40,7 @@ impl Job {
             Judge { content: &self.content, revision: self.revision, time: self.time }.check_base(Revision(*base))?;
         }
         let (recovery, ended) = self.recovery(name, text, leave, &request.operator)?;
-        recovery.add_operator_revocations(&mut self.operator_revocations);
+        add_operator_revocations(&mut self.operator_revocations, &recovery.operator_revocations);
         let mut product = self.produce(&[Edit::Recover(Arc::new(recovery))], planner)?;
         if ended > 0 {
             product.warnings += &format!("warning: {} with a lifetime ended since the backup\n", counted(ended, "row"));

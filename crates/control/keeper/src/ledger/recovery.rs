@@ -43,13 +43,14 @@ pub struct Past {
     pub is_ahead: bool,
 }
 
-impl Recovery {
-    /// Adds the backup's to those that the keepers have.
-    pub fn add_operator_revocations(&self, known: &mut Vec<(Revision, OperatorRevocation)>) {
-        for revocation in &self.operator_revocations {
-            if known.iter().all(|(_, it)| it.operator != revocation.1.operator) {
-                known.push(revocation.clone());
-            }
+/// Adds those that are of other operators than the `known` ones.
+pub fn add_operator_revocations(
+    known: &mut Vec<(Revision, OperatorRevocation)>,
+    more: &[(Revision, OperatorRevocation)],
+) {
+    for revocation in more {
+        if known.iter().all(|(_, it)| it.operator != revocation.1.operator) {
+            known.push(revocation.clone());
         }
     }
 }
@@ -58,6 +59,12 @@ impl Ledger {
     /// Of a permit that is granted by the entry with this index.
     pub fn permit_number(&self, index: u64) -> u64 {
         number_at(index.saturating_add(self.permit_offset))
+    }
+
+    /// Later permits have higher numbers than this.
+    pub(super) fn raise_permits_to(&mut self, number: u64) {
+        let offset = number.saturating_sub(number_at(self.tip.index));
+        self.permit_offset = self.permit_offset.max(offset.min(GREATEST_OFFSET));
     }
 
     /// Whether a backup has been restored in this era. Nothing that is saved can be lost within one, so a higher
@@ -73,10 +80,9 @@ impl Ledger {
 
     /// All but the edit of the content, which follows. `had_a_loss` is as of just before.
     pub(super) fn recover(&mut self, recovery: &Recovery, had_a_loss: bool) {
-        let offset = recovery.permit_number.saturating_sub(number_at(self.tip.index));
-        self.permit_offset = self.permit_offset.max(offset.min(GREATEST_OFFSET));
+        self.raise_permits_to(recovery.permit_number);
         self.restored_in = Some(self.tip.era);
-        recovery.add_operator_revocations(&mut self.operator_revocations);
+        add_operator_revocations(&mut self.operator_revocations, &recovery.operator_revocations);
         if let Some(past) = &recovery.past {
             self.take_history(&past.records);
             Arc::make_mut(&mut self.custody).take_in(past);

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use poletop_keeper::{Answer, Backup, Change, Role};
+use poletop_keeper::{Answer, Backup, Change, Role, setting_aside};
 use poletop_plan::{AnyRevocation, Memory, Revision};
 
-use crate::bench::{Cluster, seconds};
+use crate::bench::{Cluster, NAMES, seconds};
 use crate::operator::{CURTAIL, deploy, put, put_for};
 use crate::permits::{NEW, OLD, move_to};
 
@@ -201,4 +201,37 @@ fn a_bad_backup_is_refused_with_the_reason_and_so_is_an_administrator_whom_it_re
     let ticket = cluster.send_as("bob", cluster.with_role(Role::Leader)[0], restore(&backup));
     cluster.run_for(seconds(5));
     assert!(matches!(&cluster.answers[&ticket], Answer::Refused { reason } if reason.contains("bob is revoked")));
+}
+
+#[test]
+fn a_log_that_is_set_aside_leaves_its_revocations_and_a_record_of_each_change() {
+    let mut cluster = Cluster::of(3);
+    let disks = |cluster: &Cluster| Vec::from_iter(cluster.boards[..3].iter().map(|board| board.disk.clone()));
+    let start_with = |cluster: &mut Cluster, disks: Vec<Vec<Vec<u8>>>| {
+        cluster.crash(0..3);
+        cluster
+            .boards
+            .iter_mut()
+            .zip(disks)
+            .for_each(|(board, disk)| (board.disk, board.published) = (disk, Revision(0)));
+        cluster.plans.clear();
+        cluster.start(0..3);
+        cluster.settle(3);
+    };
+    let at_the_upgrade = disks(&cluster);
+    cluster.save(put(LATER));
+    let last = cluster.save(Change::Revoke { controller: POLE.into() });
+    let permit = Vec::from_iter((0..30).map(|_| cluster.permit(OLD).number))[29];
+    let set_aside = disks(&cluster);
+    start_with(&mut cluster, at_the_upgrade);
+    cluster.save(put(BEFORE));
+    let joined = disks(&cluster).into_iter().zip(set_aside).zip(NAMES);
+    let joined = joined.map(|((own, other), name)| vec![setting_aside(&own, &other, name)]).collect();
+    start_with(&mut cluster, joined);
+    assert!(cluster.run_until(seconds(10), |cluster| !cluster.plans.is_empty()));
+
+    assert!(cluster.has(BEFORE) && !cluster.has(LATER));
+    assert_eq!(cluster.revoked_by_slices_above(last), 1);
+    assert!(cluster.permit(OLD).number > permit);
+    assert!(cluster.history().iter().any(|what| what.starts_with("SET ASIDE") && what.ends_with(LATER)));
 }

@@ -30,6 +30,8 @@ use crate::api::{History, HistoryQuery};
 const RETRY: Duration = Duration::from_secs(2);
 /// How often the log repeats that a store cannot be opened.
 const REMINDER: Duration = Duration::from_secs(60);
+const SET_ASIDE: &str = "an earlier release has saved changes since this one last ran, and the keeper goes on from those. \
+    What this release had saved before is SET ASIDE: `poletop history` lists it, so that it can be saved again";
 
 pub enum Input {
     Message {
@@ -120,6 +122,9 @@ pub fn run(
     };
     let mut keeper = Keeper::new(Instant(0), wall(), keeper_config, disk);
     keeper.limit_memory(config.memory);
+    if store.has_set_aside {
+        keeper.alarm(SET_ASIDE.to_owned());
+    }
     let trust = config.credentials.trust().clone();
     keeper.trust_administrators(Box::new(move |statement, signature| {
         trust.administrator_who_signed(statement, signature)

@@ -9,7 +9,7 @@ mod tests;
 use std::io;
 use std::path::Path;
 
-use poletop_keeper::{DISK_FORMAT, Migrated, has_request, migrate};
+use poletop_keeper::{DISK_FORMAT, Migrated, has_request, migrate, setting_aside};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
 use super::{Store, of_another_format, rows};
@@ -25,7 +25,11 @@ const MIGRATED: TableDefinition<(), &str> = TableDefinition::new("migrated to 4"
 /// What [`RECORDS`] had before operators went back to an earlier release, and saved other changes there.
 const SET_ASIDE: Records = TableDefinition::new("records 4, set aside");
 
-pub struct RecordStore(Store);
+pub struct RecordStore {
+    file: Store,
+    /// Whether reading it has set today's records aside, in favour of an earlier release's.
+    pub has_set_aside: bool,
+}
 
 #[derive(Default)]
 struct Found {
@@ -37,7 +41,7 @@ struct Found {
 impl RecordStore {
     pub fn new(folder: &Path) -> RecordStore {
         let tables = super::names(&[&RECORDS, &EARLIER, &MIGRATED, &SET_ASIDE]);
-        RecordStore(Store::at(folder.join("keeper.redb"), tables))
+        RecordStore { file: Store::at(folder.join("keeper.redb"), tables), has_set_aside: false }
     }
 
     /// In today's format. `keeper` is the name of the controller whose store it is.
@@ -50,7 +54,7 @@ impl RecordStore {
             let unknown = || of_another_format("its records are of a format that this build does not know");
             Ok((records, Some(migrate(&earlier, keeper).ok_or_else(unknown)?), migrated))
         };
-        let (records, earlier, migrated) = self.0.first_read(read, &alarm)?;
+        let (records, earlier, migrated) = self.file.first_read(read, &alarm)?;
         let is_news = |earlier: &Migrated| earlier.last_request.is_some() && earlier.last_request != migrated;
         let Some(earlier) = earlier.filter(|earlier| records.is_empty() || is_news(earlier)) else {
             return Ok(records);
@@ -58,18 +62,13 @@ impl RecordStore {
         let Migrated { from_format, record, last_request, unreadable } = earlier;
         // Under the earlier release this keeper may only have caught up with changes that it has in both formats.
         let is_known = last_request.as_ref().is_some_and(|id| has_request(&records, keeper, id));
-        self.0.with_database(|database| adopt(database, (!is_known).then_some(&record), last_request.as_deref()))?;
+        self.has_set_aside = !is_known && !records.is_empty();
+        let record = if self.has_set_aside { setting_aside(&[record], &records, keeper) } else { record };
+        self.file.with_database(|database| adopt(database, (!is_known).then_some(&record), last_request.as_deref()))?;
         if is_known {
             return Ok(records);
         }
         tracing::info!("the keeper's store has been migrated from format {from_format} to format {DISK_FORMAT}");
-        if !records.is_empty() {
-            alarm(
-                "an earlier release has saved changes since this one last ran. The keeper goes on from those, and \
-                 what this release had saved before is set aside"
-                    .to_owned(),
-            );
-        }
         if unreadable > 0 {
             alarm(format!("the last {unreadable} records that an earlier release left on its disk could not be read"));
         }
@@ -79,10 +78,10 @@ impl RecordStore {
     /// Returns once it is synced.
     pub fn write(&mut self, record: &[u8], replace: bool, alarm: impl FnOnce(String)) -> io::Result<()> {
         // After an error the keeper writes all that it has, so nothing is lost with a file that has been damaged meanwhile.
-        if replace && self.0.database.is_none() {
-            self.0.first_read(|_| Ok(()), alarm)?;
+        if replace && self.file.database.is_none() {
+            self.file.first_read(|_| Ok(()), alarm)?;
         }
-        self.0.with_database(|database| {
+        self.file.with_database(|database| {
             let transaction = database.begin_write()?;
             if replace {
                 transaction.delete_table(RECORDS)?;

@@ -109,9 +109,10 @@ fn after_going_back_a_release_the_records_that_were_last_saved_to_count() {
     assert!(read(&folder).unwrap() == records, "it was migrated a second time");
 
     replace_table(&file, EARLIER, &later);
-    let alarms = std::cell::RefCell::new(Vec::new());
-    let now = RecordStore::new(folder.path()).read("s1", |alarm| alarms.borrow_mut().push(alarm)).unwrap();
-    assert!(now == [migrate(&later, "s1").unwrap().record] && alarms.borrow()[0].contains("set aside"));
+    let mut store = RecordStore::new(folder.path());
+    let now = store.read("s1", |alarm| panic!("{alarm}")).unwrap();
+    assert!(store.has_set_aside && now == [setting_aside(&[migrate(&later, "s1").unwrap().record], &records, "s1")]);
+    drop(store);
     let set_aside = rows(&Database::open(&file).unwrap().begin_read().unwrap(), SET_ASIDE, |_, it| it.to_vec());
     assert!(set_aside.unwrap() == records);
 }
