@@ -39,19 +39,29 @@ a revocation, shows the old one to the keepers (`stock/forgotten.rs`). The gener
 tell restored keepers of theirs. Overrides will need the same, and this should then merge with it. Making operators' revocations begin a generation would do too, and
 would change the documented revisions.
 
-It is shown twelve times in a minute, since keepers do not answer, and take back none whose signer has been revoked. So keepers that are away for that
-whole minute, or a pole that restarts in it, can still lose the revocation.
+Keepers take back no revocation whose signer has been revoked, and do not say so, so the showing needs an end. At first that was twelve times, which lost the revocation
+if the keepers were away for a minute. Now only showings count whose poll a keeper's board has answered. That keeper passes the revocation on until a leader logs it.
+
+**Open.** The old slice is then only in the pole's memory, so a restart before any keeper has heard loses it. Keeping it on disk was not tried:
+`known_issue_a_pole_that_restarts_before_restored_keepers_have_heard_still_shows_them_a_revocation`.
 
 ## Gateways
 
 - A running gateway asks for no new permit. One that had its first after the backup would not have been made a holder at its next move. So restored keepers count
   every gateway of the model as a writer.
 - Keepers that have lost their log cannot know of a move since the backup. They give the device back to its first gateway at once. Holding every device until every
-  gateway had spoken would stop the grid for one dead gateway. This is open, and `keepers.md` says what to do.
+  gateway had spoken would stop the grid for one dead gateway. This is open, and `keepers.md` says what to do:
+  `known_issue_keepers_that_have_lost_their_log_wait_for_the_gateway_of_a_move_after_the_backup`.
 
 ## Copies of disks
 
 Those are still found out only by a poll. The wait of 5 s before a differing peer is asked now counts from the plan's publication, and not from a first poll
 that a second must follow. A pole that happens to poll a keeper's board in mid-deploy is now asked for one slice, after the busiest moment. That cost was not measured.
+
+## On real processes
+
+The cluster of the ca7f9eb1 fixture, which has a replaced keeper, lost every keeper's disk after a revocation and a put that the backup lacked. It was restored
+with the poles running, with a former keeper's old disk left in place, with today's keepers listed in `node.toml`, with the poles off, and with the poles off and a
+gateway revoked too. In the last two the poles had the restored revision and every revocation about 1.4 s after they started.
 
 **Tests.** `keeper/tests/cluster/restoring.rs`, and on real processes `poletop/tests/stored/backup.rs`.

@@ -183,6 +183,17 @@ fn a_device_never_has_two_writers_for_a_restore() {
 }
 
 #[test]
+#[should_panic(expected = "both gateways have a permit")]
+fn known_issue_keepers_that_have_lost_their_log_wait_for_the_gateway_of_a_move_after_the_backup() {
+    let (mut cluster, backup) = backed_up();
+    cluster.save(move_to(NEW));
+    assert!(cluster.may_write(NEW));
+    cluster.lose_every_disk(seconds(1));
+    cluster.save(restore(&backup));
+    assert!(!cluster.may_write(OLD), "both gateways have a permit");
+}
+
+#[test]
 fn a_bad_backup_is_refused_with_the_reason_and_so_is_an_administrator_whom_it_revokes() {
     let (mut cluster, backup) = backed_up();
     let bad = [

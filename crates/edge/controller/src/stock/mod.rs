@@ -255,6 +255,9 @@ impl Stock {
 
     pub fn hear_stocked(&mut self, from: NodeId, is_empty: bool, newer: &[Offer], out: &mut Outside) {
         self.sources.hear_reply(out.now, !is_empty && newer.is_empty());
+        if !is_empty {
+            self.note_shown_to(from);
+        }
         self.hear_offers(from, newer, true, out);
     }
 

@@ -340,25 +340,59 @@ fn a_keepers_board_finds_a_slice_of_another_history_whose_revision_has_been_used
     }
 }
 
+/// The pole's slice, with or without the revocation of an operator.
+fn with_bob(revision: u64, is_revoked: bool) -> SealedSlice {
+    let bob = poletop_plan::OperatorRevocation { operator: "bob".into(), request: "1".into(), signature: Vec::new() };
+    let slice = Slice { keepers: vec![id("keeper")], ..slice(revision, &[]) };
+    slice.seal_with(is_revoked.then_some(&bob).as_slice(), |_| "keeper".into())
+}
+
+/// A pole that has been off since bob was revoked, and is now given this slice.
+fn pole_given(new: SealedSlice) -> Board {
+    let mut pole = Board::start("pole", vec![with_bob(7, true)]);
+    pole.hear("keeper", &SliceTalk::Want(Vec::new()));
+    pole.receive(new);
+    pole
+}
+
+fn shows_its_old_slice(pole: &mut Board) -> bool {
+    let shown = SliceTalk::Sent(encode(&vec![with_bob(7, true)]));
+    (0..100).any(|_| pole.step_sends("keeper", &shown))
+}
+
 #[test]
 fn a_pole_shows_restored_keepers_the_slice_that_has_a_revocation_which_theirs_lacks() {
-    let bob = poletop_plan::OperatorRevocation { operator: "bob".into(), request: "1".into(), signature: Vec::new() };
-    let of = |revision, operators: &[_]| {
-        Slice { keepers: vec![id("keeper")], ..slice(revision, &[]) }.seal_with(operators, |_| "keeper".into())
-    };
-    let old = of(7, &[&bob]);
-    for (new, is_shown) in [(of(1_000_000, &[]), true), (of(1_000_000, &[&bob]), false)] {
-        let mut pole = Board::start("pole", vec![old.clone()]);
+    assert!(!shows_its_old_slice(&mut pole_given(with_bob(1_000_000, true))));
+    let mut pole = pole_given(with_bob(1_000_000, false));
+    for time in 0..40 {
+        // This rig cannot be dialled, so the session is kept up. No poll is answered.
         pole.hear("keeper", &SliceTalk::Want(Vec::new()));
-        pole.receive(new.clone());
-        let shown = SliceTalk::Sent(encode(&vec![old.clone()]));
-        assert_eq!((0..100).any(|_| pole.step_sends("keeper", &shown)), is_shown);
-        pole.receive(of(1_000_002, &[&bob]));
-        assert!(!(0..100).any(|_| pole.step_sends("keeper", &shown)));
-
-        let mut board = Board::start("keeper", Vec::new());
-        board.controller.publish(board.now, vec![new], true);
-        board.receive(old.clone());
-        assert_eq!(board.controller.newest_slice_seen(), Some(&old));
+        assert!(shows_its_old_slice(&mut pole), "it gave up after {time} times");
     }
+    pole.receive(with_bob(1_000_002, true));
+    assert!(!shows_its_old_slice(&mut pole));
+
+    let mut board = Board::start("keeper", Vec::new());
+    board.controller.publish(board.now, vec![with_bob(1_000_000, false)], true);
+    board.receive(with_bob(7, true));
+    assert_eq!(board.controller.newest_slice_seen(), Some(&with_bob(7, true)));
+}
+
+#[test]
+fn a_pole_does_not_show_it_for_ever_to_keepers_that_answer_and_will_not_have_it() {
+    let mut pole = pole_given(with_bob(1_000_000, false));
+    assert!((0..40).any(|_| {
+        pole.hear("keeper", &SliceTalk::Stocked { is_empty: false, newer: Vec::new() });
+        !shows_its_old_slice(&mut pole)
+    }));
+}
+
+/// The old slice is then only in its memory.
+#[test]
+#[should_panic(expected = "the revocation is lost")]
+fn known_issue_a_pole_that_restarts_before_restored_keepers_have_heard_still_shows_them_a_revocation() {
+    let stored = pole_given(with_bob(1_000_000, false)).controller.stock.kept().cloned().collect();
+    let mut pole = Board::start("pole", stored);
+    pole.hear("keeper", &SliceTalk::Want(Vec::new()));
+    assert!(shows_its_old_slice(&mut pole), "the revocation is lost");
 }
