@@ -786,7 +786,7 @@ fn a_timer_that_has_ended_starts_again_if_its_new_atom_does_not_hold() {
 }
 
 #[test]
-fn a_command_is_not_given_again_when_a_raised_threshold_starts_its_timer_again() {
+fn a_command_is_not_given_again_when_its_timers_threshold_is_raised() {
     let mut stage = holding("", &TIMED_AT_F1B5.replace("V > 1.2", "V > 0.5"), 16.0);
     stage.0.events.clear();
     swell(&mut stage, 7.0, 30.0);

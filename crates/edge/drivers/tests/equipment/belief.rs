@@ -77,15 +77,18 @@ fn blank_controls_do_not_give_a_limit_another_scale() {
 #[test]
 fn no_glitch_of_a_meter_is_taken_for_a_reading() {
     let device = Device::over_tcp();
+    // One request reads them all, so that no poll has a part of a glitch.
+    let [volts, power, state] = [1, 2, 3].map(|offset| HERTZ + offset);
+    device.state().registers.extend([(volts, 230), (power, 3)]);
     device.set_map(&format!(
         "signs_of_life = [{{ address = {HERTZ} }}]
-         health = [{{ address = 5, max = 1 }}]
-         input.voltage.pu = {{ address = {VOLTS}, scale = 0.005 }}
-         input.power.kw = {{ address = {POWER} }}"
+         health = [{{ address = {state}, max = 1 }}]
+         input.voltage.pu = {{ address = {volts}, scale = 0.005 }}
+         input.power.kw = {{ address = {power} }}"
     ));
     let mut gateway = Gateway::start(&device.mapped("a", PATIENT));
-    glitch(&device, &mut gateway, &[(HERTZ, 0), (VOLTS, 0), (POWER, 0)], "blank");
-    glitch(&device, &mut gateway, &[(5, 7), (VOLTS, 200), (POWER, 1)], "`health`");
-    glitch(&device, &mut gateway, &[(VOLTS, 0)], "one of its values");
+    glitch(&device, &mut gateway, &[(HERTZ, 0), (volts, 0), (power, 0)], "blank");
+    glitch(&device, &mut gateway, &[(state, 7), (volts, 200), (power, 1)], "`health`");
+    glitch(&device, &mut gateway, &[(volts, 0)], "one of its values");
     assert_eq!([values(&gateway, "voltage"), values(&gateway, "power")], [[1.15], [3.0]]);
 }
