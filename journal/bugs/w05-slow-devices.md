@@ -26,6 +26,19 @@ Measuring and asking something else by turns was worked out, and not built. It g
 Dating it by that would have made it missing for every program that declares it. It is a setting with one writer, like the maximum power that it is a share of, so the last acknowledged value stands in between.
 A map whose sign of life and value are too far apart for one request needs 6*T* at the least, so at 300 ms no order of requests can serve it.
 
+**Whole feeders of them.** One slow device was steady, but a grid of 60 controllers whose 2,280 inverters were all slow was not. The plant was changed for the trial to drop samples and date the rest early. The oldest reading of a feeder is then always about
+1.2 s old, and advances in small steps, and each hop kept back any gain under 300 ms. These are inverter-seconds in fail-safe, of 68,400, on standard links with `curtail.rules`, mostly from one run each:
+
+| change | once a second | 300 ms | packets a second at the median controller, with quick devices |
+| --- | --- | --- | --- |
+| none | 10.8 | 80.6 | 38.8 |
+| a gateway sends each slow sample at once | 0.8 | 37.2 | not measured |
+| the same, twice after a calm | 0.4 | 28.2 | not measured |
+| any frame over 1 s old passes on gains of 100 ms | 0 | 0 | 43.0 |
+| the same, only once all of an edge's frames have been over 900 ms old for a lease | 0 | 0.2, and 0 with another seed | 38.8 |
+
+The first guess, that gateways held their samples back, explained little. The fourth is the more general rule, but every ordinary grid would pay 11 to 14% for it, so the last was chosen. With all devices slow the median controller has 116 to 154 packets a second.
+
 **`steady_ms`.** Up to 2,000 it now does nothing, since such a device needs no help and the setting could only hide a freeze. Above that it is the user's word that still registers are alive, which simulators need. It stays, and the device is named.
 
 **Naming.** The gateway names a sensor that has twice lately been over 1.5 s old when it was replaced, with no quick sample since. So it covers the socket too, and two outages of a quick sensor do not count.

@@ -20,6 +20,7 @@ That does not cure the known issue, in which the real answer comes 3 s after the
 | Distrust a poll in which a pair is equal for the first time | Chosen. It costs one poll when two values meet. |
 
 A poll can still be misread if a unit ignores wider reads, two of its registers have been equal, and one of those changes in the very poll in which the other's answer is repeated and a later one is slow.
+`known_issue_a_repeated_answer_and_then_a_slow_one_mislead_no_meter_whose_registers_have_been_equal` is expected to fail. What is left to try is to order the reads so that no two equal ones are neighbours, which a map of only two cannot.
 
 A tester's lines, which spoil 8% of answers, still had two values misread: once where an answer came three times, and once where a late one was overtaken by later ones. In both, the driver had just been surprised and had gone back to trusting at once.
 So for 2 s after any lost or unasked answer it listens for 400 ms, and distrusts a newly equal pair even from a unit that takes wider reads.
@@ -27,5 +28,6 @@ So for 2 s after any lost or unasked answer it listens for 400 ms, and distrusts
 **A wrong guess.** The test then passed, and took over two minutes. Each poll listened for twice the slowest recent answer, so one answer of 3 s made the next dozens of polls too old. It now listens for twice the slowest of that poll.
 
 **Left.** An inverter on a serial line that has not been heard since its gateway started must still be discovered first, and its first answer may be doubted for up to 2 s.
+`known_issue_an_inverter_on_a_serial_line_gets_its_failsafe_as_soon_as_it_first_answers` is expected to fail. What is left to try is to skip that wait during discovery, where a late answer can only be SunSpec's marker.
 
 **Test.** The three tests that were expected to fail are plain, with their limits unchanged. `an_answer_is_found_after_any_stray_byte_and_after_another_units_answer` tries all 256.

@@ -131,6 +131,26 @@ fn a_repeated_answer_and_then_a_slow_one_mislead_no_meter_that_ignores_wider_rea
     assert!(gateway.samples.iter().all(is_right), "it is taken for another reading");
 }
 
+/// The two registers have been equal, so the repeat looks like no change between them.
+#[test]
+#[should_panic(expected = "it is taken for another reading")]
+fn known_issue_a_repeated_answer_and_then_a_slow_one_mislead_no_meter_whose_registers_have_been_equal() {
+    for _trial in 0..5 {
+        let device = Device::over_rtu();
+        device.set(POWER, 230);
+        device.state().silent.extend([VOLTS + 1, POWER + 1]);
+        let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 2000"));
+        gateway.await_more("a", 4);
+        let mut state = device.state();
+        state.changes_before = Some((VOLTS, vec![(VOLTS, 240), (POWER, 3)]));
+        (state.repeats_next, state.late) = (true, Some((POWER, Duration::from_millis(1_500))));
+        drop(state);
+        gateway.await_sample("a voltage v=240");
+        let is_misread = |it: &poletop_drivers::Sample| &*it.input == "power" && it.values[0].to_f64() == 240.0;
+        assert!(!gateway.samples.iter().any(is_misread), "it is taken for another reading");
+    }
+}
+
 #[test]
 fn reads_that_are_alike_cost_no_further_request() {
     let device = Device::over_rtu();

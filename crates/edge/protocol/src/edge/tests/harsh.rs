@@ -5,7 +5,7 @@ use std::sync::Arc;
 use poletop_plan::NodeId;
 
 use super::{CHANNEL, HOSTS, Rig, frame, ms, wanted};
-use crate::edge::{Edge, Facing, Speed, Urgency};
+use crate::edge::{Edge, Facing, Post, Speed, Urgency};
 use crate::message::Flags;
 use crate::timing::{HURRIED, LEASE, MOST_PATIENCE, TICK};
 
@@ -89,4 +89,23 @@ fn a_brisk_gateway_that_has_just_asked_leaves_its_reply_to_its_next_note() {
     rig.deliver(0, 1, ask);
     assert_eq!(rig.out.sent.len(), 1);
     assert_eq!(rig.run(TICK)[0].note.echo, number);
+}
+
+#[test]
+fn a_small_gain_in_freshness_is_passed_on_once_all_frames_have_long_been_old() {
+    for (age, lasting, is_passed_on) in
+        [(ms(1_200), LEASE * 2, true), (ms(1_200), LEASE / 2, false), (ms(300), LEASE * 2, false)]
+    {
+        let mut rig = Rig::settled();
+        let ends = rig.out.now + lasting;
+        while rig.out.now < ends {
+            rig.run(ms(100));
+            let id = rig.out.next_number();
+            rig.edge.offer(rig.out.now, Arc::new(frame(id, rig.out.now - age, 0, 0)));
+            rig.turn();
+        }
+        let a_little_fresher = frame(0, rig.edge.sent.back().unwrap().oldest + ms(150), 0, 0);
+        let urgency = rig.edge.urgency_of(&a_little_fresher, rig.out.now);
+        assert_eq!(urgency > Urgency::None, is_passed_on, "{age:?} for {lasting:?}");
+    }
 }
