@@ -11,7 +11,7 @@ use std::{io, thread};
 use poletop_controller::inspect::{Errand, Letter};
 use poletop_controller::{Canvass, Instant};
 use poletop_keeper::{
-    Action, Answer, Compiled, Config, Job, Keeper, Record, Request, Snapshot, Status, Ticket, Unavailable,
+    Action, Answer, BackupDraft, Compiled, Config, Job, Keeper, Record, Request, Snapshot, Status, Ticket, Unavailable,
 };
 use poletop_plan::permit::PermitRequests;
 use poletop_plan::{NodeId, Revision, SealedSlice};
@@ -30,6 +30,8 @@ use crate::api::{History, HistoryQuery};
 const RETRY: Duration = Duration::from_secs(2);
 /// How often the log repeats that a store cannot be opened.
 const REMINDER: Duration = Duration::from_secs(60);
+const SET_ASIDE: &str = "an earlier release has saved changes since this one last ran, and the keeper goes on from those. \
+    What this release had saved before is SET ASIDE: `poletop history` lists it, so that it can be saved again";
 
 pub enum Input {
     Message {
@@ -54,6 +56,7 @@ pub enum Input {
     Bars(String, oneshot::Sender<Option<String>>),
     Status(oneshot::Sender<Status>),
     Snapshot(oneshot::Sender<Snapshot>),
+    Backup(oneshot::Sender<Result<BackupDraft, String>>),
     Errands(Vec<Errand>),
     Replies {
         relay: NodeId,
@@ -119,6 +122,9 @@ pub fn run(
     };
     let mut keeper = Keeper::new(Instant(0), wall(), keeper_config, disk);
     keeper.limit_memory(config.memory);
+    if store.has_set_aside {
+        keeper.alarm(SET_ASIDE.to_owned());
+    }
     let trust = config.credentials.trust().clone();
     keeper.trust_administrators(Box::new(move |statement, signature| {
         trust.administrator_who_signed(statement, signature)
@@ -222,6 +228,7 @@ impl Worker {
             Input::Bars(operator, reply) => drop(reply.send(self.keeper.bars(&operator))),
             Input::Status(reply) => drop(reply.send(self.keeper.status())),
             Input::Snapshot(reply) => drop(reply.send(self.keeper.snapshot())),
+            Input::Backup(reply) => drop(reply.send(self.keeper.draft_backup())),
             Input::Errands(errands) => errands.into_iter().map(Output::Inquire).for_each(&self.output),
             Input::Replies { relay, replies } => self.inspectors.deliver(relay, &replies),
             Input::PermitRequests { relay, requests } => self.keeper.handle_permit_requests(relay, requests),
