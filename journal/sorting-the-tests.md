@@ -3,7 +3,7 @@
 The next edge has [twins](twins-model.md) in place of standbys that sleep. Gateways will run their own rules, trees will be flat, and a plan will be
 delivered before it is activated. Many tests will then fail, and whoever is holding a failing test is the worst judge of whether it still matters. So they are sorted now, before any of that is built.
 
-The sorting is **model-labelled**, and has yet to be checked by a second reader. It comes of reading the body and helpers of each test in `testbed/sim/tests/sim` and
+The sorting is **model-labelled**, and a second model has [checked part of it](#the-second-reading). It comes of reading the body and helpers of each test in `testbed/sim/tests/sim` and
 `testbed/search/tests`. Nothing was run, so what it says that a new edge will do to a test is a forecast. A script checked that each name here exists. A test that is added later is P until it is sorted.
 
 ## The rule
@@ -28,10 +28,9 @@ A known issue is sorted by what it would demand if it passed. If the new edge cu
 | `field.rs` | 17 | 0 | 7 |
 | `half_delivered.rs` | 6 | 0 | 14 |
 | `splits.rs` | 15 | 1 | 0 |
-| `still.rs` | 23 | 1 | 0 |
-| the simulator's other files | 159 | 0 | 0 |
+| the simulator's other files | 183 | 0 | 0 |
 | `seeds.rs` | 53 | 0 | 0 |
-| all 304 | 279 | 4 | 21 |
+| all 304 | 280 | 3 | 21 |
 
 So few are M because these tests ask what the devices saw. The mechanisms are tested in the edge's own crates, which are [sorted last](#the-edges-own-tests).
 The greater danger is a P test that goes on passing because its fault no longer hits anything. [Those are flagged](#p-tests-that-lean-on-todays-edge).
@@ -41,9 +40,8 @@ The greater danger is a P test that goes on passing because its fault no longer 
 | file and test | mechanism | the promise that hides in it |
 | --- | --- | --- |
 | `crowded.rs`: `a_crowded_parent_gets_fewer_frames_unless_the_links_are_slow` | The pace of a parent with forty children: under 4.7 frames a second from each, and at least 5 on slow links. | The busiest board of this grid gets no more than `explain` says, on both kinds of link. |
-| `false_alarms.rs`: `a_root_that_comes_back_after_a_long_absence_soon_has_its_children_back` | Stuck sites, and standbys that go back to sleep within 2 s. | Control returns when one host of a root does, and the other three stay dead. Keep the scenario and its eight seeds under the judge. |
-| `splits.rs`: `hosts_that_can_do_no_better_do_not_take_turns` | Waking, which it counts in the log. With no such line it would pass and test nothing. | A split into three to seven parts, for 40 s, keeps every promise and stays under the traffic ceiling. No output flaps between hosts. |
-| `still.rs`: `poles_with_many_gateways_do_not_keep_their_harsh_links_full` | Crowded poles that poll and shed work: under 5,500 packets a second. | One full link does not fill the next. On these links traffic stays under the ceiling, and that fits each link. |
+| `false_alarms.rs`: `a_root_that_comes_back_after_a_long_absence_soon_has_its_children_back` | Stuck sites, and standbys that go back to sleep within 2 s. | Control returns when one host of a root does. Keep the scenario and its eight seeds, and demand computed values before second 9. The other hosts return then, and promise 1 waits for them. |
+| `splits.rs`: `hosts_that_can_do_no_better_do_not_take_turns` | Waking, which it counts in the log. With no such line it would pass and test nothing. | A split into three to seven parts, for 40 s, keeps every promise and stays under the traffic ceiling. No output flaps between hosts. Keep its three seeds. |
 
 All others in these files are P.
 
@@ -55,10 +53,11 @@ Today a gateway that may only be slow sends its neighbours to fail-safe. In the 
 Each replacement keeps its scenario and draws, and uses the **new judge**: a value may lack a gateway only where the record shows that none of its frames reached a host in time, and no fail-safe is excused on that account.
 
 As worded, that judge would excuse an edge that never sent a frame, or sent only to a dead host. To be as strict as today, it must also find the cause in the record: a fault of that gateway, or packets that its links lost or delayed.
+"In time" is as [language.md](../docs/language.md) has it: a reading may count as missing no sooner than 1 s after it was taken, and must by 2 s. A new edge may not choose its own figure.
 
 | test | today it demands | its replacement must demand |
 | --- | --- | --- |
-| `no_value_is_computed_without_a_living_gateway_on_harsh_links` | No wrong computed value in 40 still minutes. It ignores fail-safes. | Each value is the reference's, on all readings but those that the new judge excuses. Excuses are counted and bounded. |
+| `no_value_is_computed_without_a_living_gateway_on_harsh_links` | No wrong computed value in 40 still minutes. It ignores fail-safes. | Each value is the reference's, on all readings but those that the new judge excuses. Excuses are counted. The time that they cover, with any in fail-safe, is no more than today's edge spends in fail-safe on the same draws, so measure that first. |
 | `no_value_is_computed_without_a_living_gateway_on_quick_links_that_lose_runs_of_packets` | The same, with 10% loss in runs. | The same. |
 | `a_gateway_that_is_heard_but_late_is_done_without_only_after_ten_seconds` | No value without it until 9 s after its link turns slow, but for a first one on standard links. | The others have the reference's value without it, from when its last timely frame is too old. They do not flap, and have no fail-safe on its account. |
 | `known_issue_no_value_is_computed_without_a_gateway_that_is_heard_but_late` | A fail-safe for as long as it is late. | The opposite, as in the row above. No late frame is ever used. It stops being a limit in `promises.md`. |
@@ -74,10 +73,13 @@ Three P tests in other files forbid a short total while every gateway that it co
 ### Half-delivered revisions, in `half_delivered.rs`
 
 Today a scope stays on the old plan until there is a leader. In the design a change has either not begun, or completes with no keeper. So each replacement demands **one or the other**:
-with no seal in the record, no output has the new revision; with one, the whole scope has it within a stated time. It must meet both cases, by moving the keepers' death across the seal. With a leader back, the change is in force within 5 s.
+with no seal in the record, no output has the new revision; with one, the whole scope has it within 5 s. It must meet both cases, by moving the keepers' death across the seal. With a leader back, the change is in force within 5 s.
 
 The design completes a change only "so long as one copy of each part survives". In these scenarios the poles miss the save, so the two copies that allow a seal may both be on keepers, which then die.
 Today that costs no fail-safe. A replacement that excused one there would be weaker, so the seal should wait for a copy that is not on a keeper.
+But the design also seals after 2 s regardless. Where poles are down for longer, as in the first known issue below, waiting cures nothing: some other living pole must be given their part.
+
+The last three known issues each begin with a demand that is met today: a restart at second 8, with the disk kept, stops no control. It must stand even if the issue stays.
 
 | test | today it demands | its replacement must demand one or the other, and |
 | --- | --- | --- |
@@ -93,7 +95,7 @@ Today that costs no fail-safe. A replacement that excused one there would be wea
 | `feeders_stay_on_their_plans_while_an_area_lacks_the_one_that_is_to_span_them_all` | No switch until the keepers return. | It is saved by 2.8 s, and no area has a fail-safe. |
 | `known_issue_control_goes_on_when_poles_that_were_down_at_the_save_return_with_no_keeper` | No fail-safe at second 21. | The same, as a plain test, with the whole count. |
 | `known_issue_a_half_delivered_revision_stops_no_control_when_a_gateway_loses_its_disk` | No other gateway's inverter is in fail-safe at second 17. | The same, as a plain test. |
-| `known_issue_a_half_delivered_revision_stops_no_control_when_a_sites_hosts_lose_their_disks` | The same. | The same, as a plain test. Only here may a part's last copy be wiped. The record must show that, and a second case must leave one. |
+| `known_issue_a_half_delivered_revision_stops_no_control_when_a_sites_hosts_lose_their_disks` | The same. | The same, as a plain test, where a copy of the part is left. If the last is wiped and control stops, that case stays a known issue or becomes a limit. It is not excused. |
 | `known_issue_a_half_delivered_revision_stops_no_control_when_a_sites_hosts_restart_at_once` | The same. | The same, as a plain test. |
 
 All others are P, since they accept either plan. So is `control_goes_on_when_every_keeper_dies_with_a_revision_half_delivered`, in `keepers.rs`.
@@ -169,29 +171,56 @@ These are P, so the new edge must meet them.
 
 - `links_that_are_too_slow_do_not_multiply_traffic` allows 2.5 times the usual packets at 400 ms. The first model of twins rose 1.5 to 5 times at 700 ms, and from a lower base.
   `a_link_that_has_been_filled_empties_again` and `wrong_bands_cost_traffic_or_time_and_no_promise` also compare counts of packets, but only with their own.
+- `poles_with_many_gateways_do_not_keep_their_harsh_links_full` allows 5,500 packets a second. That model sends 33 a second for a gateway on harsh links, against 2 on standard ones.
 - `a_feeder_of_small_poles_hardly_ever_ends_a_lease_on_harsh_links` passes today by brisk edges. But `promises.md` gives users such figures, so its limits outlive that mechanism.
 - Every `assert_no_failsafe` after a failure, and the search's gentle seeds, allow no fail-safe at all. That model had one in up to 3% of failures on standard links.
 
 ## The edge's own tests
 
-These are sorted by file, and less surely: from each file's heading and its tests' names, with only `doubts.rs` and `overload.rs` read whole. Read a file's bodies before deleting any of it. Paths are in `crates/edge`.
+These are sorted by file. Every test that is M or C here has been read, but for three in `link/tests.rs`. The P files were sorted from their headings and their tests' names.
+Any file that is not listed is P, as are those of the daemon, the drivers and the engine. An M file goes only when each successor that its row asks for is there. Paths are in `crates/edge`.
 
 | file | | |
 | --- | --- | --- |
-| `protocol/src/edge/tests/hedging.rs` | M | Reach, loudness, stuck hosts and strain. New tests must show that endless news has a ceiling, that lost news arrives, that a deaf or dead host is left, and that a stranger is not heard. `promises.md` cites the first. |
-| `protocol/src/edge/tests/believing.rs` | M | Belief. New tests must show that an overtaken frame is dropped, that none looks younger than it is, that a restarted child gets no answer to its last start, and that hosts do not take turns. |
-| `protocol/src/edge/tests/model.rs` | M | The model check of belief. The new choice of frame needs one, with planted flaws. |
-| `protocol/src/edge/tests/harsh.rs` | M | Brisk, crowded and polling edges. `still.rs` has their promise. |
-| `protocol/src/link/load.rs` | M | Strain. A node that falls behind must still make less work, and catch up. |
+| `protocol/src/edge/tests/hedging.rs` | M, and P | Reach, loudness, stuck hosts and strain are M. The test of endless news is P, since `promises.md` cites it: three packets a tick to each host, whoever is dead, and the last news is sent. New tests must show that a calm edge is cheap and never stale, even as three of its four hosts die; that lost news arrives; that a deaf, dead or slow host is left, even in a stream of news or under load; that stale or partial replies raise no traffic; that a neighbour which is given up costs little and is soon found again; that a gateway tries once more before its leases end; and that a stranger is not heard. |
+| `protocol/src/edge/tests/believing.rs` | M | Belief. New tests must show that an overtaken frame is dropped, unless its sender has restarted; that none looks younger than it is; that a restarted child gets no answer to its last start, and its old frame does not return; that a fuller frame is used until it is stale; that a host which leaves the plan takes its frame with it; that every host of a child can use an answer; and that hosts do not take turns. |
+| `protocol/src/edge/tests/model.rs` | M | The model check of belief. `promises.md` cites it. The new choice of frame needs one, with planted flaws and the same three properties: it never goes back before news, it settles, and a stale frame gives way. |
+| `protocol/src/edge/tests/harsh.rs` | M | Brisk, crowded and polling edges. `still.rs` has their promise, so none of its tests may go with them. |
+| `protocol/src/link/load.rs` | M | Strain. A node that falls behind must still make less work, and catch up. One slow peer, or one pause, must not slow its other edges for long. |
 | `protocol/src/link/loss.rs` | M | The estimate of loss behind the doubt of a silent gateway. |
-| `protocol/src/link/tests.rs`, `protocol/src/link/clock.rs`, `protocol/src/link/fragments.rs` | P | Sessions, dates and pieces. Their few tests of overload, long links and second copies follow those mechanisms. |
+| `protocol/src/link/tests.rs`, `protocol/src/link/clock.rs`, `protocol/src/link/fragments.rs` | P | Sessions, dates and pieces. Only three may follow a mechanism: `messages_share_a_datagram_and_second_copies_share_another`, `a_round_trip_that_was_held_up_is_soon_forgotten_and_a_link_that_has_slowed_is_waited_for` and `a_node_is_overloaded_only_while_it_is_late_for_its_own_timer`. |
 | `protocol/src/edge/bands.rs`, `protocol/src/budget.rs`, `protocol/src/past.rs` | P | Bands, tokens and timers stay. Sizes in bytes follow the wire. |
 | `controller/src/running/routes.rs` | M | Routes, which lineages replace. No output may return to a value on older readings. |
 | `controller/src/tests.rs` | P | Who may say what. Its two tests of waking are M, but a gateway must still be unable to make a host run every old plan. Mirrors need such tests too. |
 | `controller/src/tests/memory.rs`, `controller/src/inspect/tests.rs`, `controller/src/stock/tests.rs` | P | Thieves and delivery. Activation changes whom a pole asks for a slice. |
-| `gateway/tests/rules/doubts.rs` | C | The fail-safe for a gateway in doubt, which the new judge replaces. Its last two tests are P, and so is the one in which a fail-safe waits for the lease's end. |
-| `gateway/tests/rules/leases.rs` | P, and C | Leases and reversals are P. The tests of when an output moves to a new plan are C, and keep their 5 s and their lack of fail-safes. |
-| `gateway/tests/rules/overload.rs` | M | Wanted plans, and the pace of check-ins. Its known issue hides a promise: a permit comes soon after an overload. |
+| `gateway/tests/rules/doubts.rs` | P, and C | The five tests that expect a fail-safe for a gateway in doubt are C. The other seven forbid one, or forbid a short total or a short lease, and are P. `no_value_lacks_a_living_gateway_however_long_its_scope_takes_to_be_whole` is C, but its successor must still refuse a value that lacks a gateway whose frames reach a host in time. |
+| `gateway/tests/rules/leases.rs` | P, and C | Only [four tests](#the-second-reading) are C. The other tests of a new plan are P: no revision goes back, no value returns on older readings, later changes put off no plan's end, and a plan from before a revocation is not kept. |
+| `gateway/tests/rules/overload.rs` | M, and P | Wanted plans and the pace of check-ins are M, but a gateway that is behind must still keep its leases through a deploy. The known issue is P: a permit comes within a second of an overload's end. |
 | `gateway/tests/rules/` `assignments.rs`, `clocks.rs`, `holds.rs`, `moves.rs`, `questions.rs`, `restarts.rs`, `sensors.rs`, `states.rs`, `write_only.rs` | P | Their stub hosts, in `rig.rs` and `host.rs`, speak today's notes and give finished commands, so both must be rewritten. `clocks.rs` and `assignments.rs` also call on standbys. |
 | `gateway/src/models/answers.rs`, `gateway/src/models/permits.rs` | P | Promises 2 and 4. The first must follow the new answers. |
 | `gateway/src/doubt.rs`, `gateway/src/recent.rs`, `gateway/src/history.rs`, `gateway/src/formats/mod.rs` | P | This doubt is of a state that has started afresh, which `hold` needs. It is not the doubt that goes. |
+
+## The second reading
+
+Another model, which had written none of the above, read the body of every M and C test of the simulator, with the rest of `field.rs`, `half_delivered.rs`, `false_alarms.rs` and `crowded.rs`.
+It read each edge file that had been marked M or C, and the controller's two tests of waking, and compared them all with `promises.md`, `failover.md` and the design.
+It ran nothing, and did not check the other P tests or the lists of what they lean on.
+
+| it found | it changed |
+| --- | --- |
+| The test of poles with many gateways asserts only a rate of packets. A ceiling that the new edge declares for itself could be any higher. `harsh.rs` also relies on it. | It is P, with its limit. |
+| The successor for a root's return left its promise to the judge, which asks nothing of convergence until all hosts are back. | It demands computed values. |
+| Three replacements had no figure: "in time", "bounded" and "a stated time". | Each has one, or a way to measure it. |
+| One replacement could have passed by excusing a wiped copy, and three known issues hide a demand that is met today. | Neither can be lost. |
+| The rows for `hedging.rs` and `believing.rs` named about half of the promises in them. They lacked failover before a frame is stale, and that a fuller frame wins. | The rows list them. |
+| Four tests of `doubts.rs` already demand what the design wants, and a known issue of `overload.rs` is in the README. | They are P. |
+| "The tests of when an output moves to a new plan" could have taken in those of order, reversals and revocation. | They are named below. |
+
+These are the C tests of `leases.rs`. Each rests on an output deciding for itself when to move.
+
+| test | its replacement must demand |
+| --- | --- |
+| `a_new_plan_that_covers_less_takes_over_in_the_end_or_as_soon_as_the_old_one_stops` | One write, and no fail-safe between the plans. |
+| `a_plan_that_is_half_delivered_or_gives_no_answer_is_waited_for_only_while_there_is_no_leader` | An active plan that gives no answer brings its own fail-safe, as soon as today. One that is not active changes nothing. |
+| `no_output_moves_to_a_plan_that_a_living_site_lacks_even_when_its_lease_ends` | No output moves to a plan that is not active, however long that lasts, even after a lapse. |
+| `an_output_whose_old_plan_fails_early_in_a_rollout_takes_no_value_that_lacks_more_optional_readings` | No value lacks a gateway only because that is on the other plan, until the old plan's time is over. |
