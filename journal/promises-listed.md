@@ -161,3 +161,4 @@ The documents for drivers, SCADA, the console and inspecting were not read again
 | P80 | A rolling restart or upgrade costs no setpoint. `init` run again keeps keys, ports and first keepers. One process at a time has a data folder. A stuck control thread aborts in 15 s (operations.md). | P19 in `run` power; `a_second_run_adds_controllers_and_disturbs_nothing`, `two_nodes_cannot_share_a_data_folder`, `it_gives_up_only_once_the_turns_stop`. None of these changes the binary. |
 | P81 | A lease that only a revoked host granted ends as soon as the gateway learns of the revocation (threat-model.md). | `what_a_revoked_host_asked_for_lapses_at_once_and_its_standby_takes_over` |
 | P82 | Control and saves go on if the historian is slow, full or dead (history.md). | `control-room`, for one that is dead or paused |
+| P83 | While there is a leader, a saved change is in force within 5 s at every device that it can reach, if only as its fail-safe (gateway.md). | `run`, every schedule, and above all absent; `bad-luck` saved |

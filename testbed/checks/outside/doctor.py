@@ -4,7 +4,7 @@ import os
 from dataclasses import replace
 
 import judge
-from judge import lulls, reference, saves, service, setpoints, shapes, states, strict
+from judge import changes, lulls, reference, saves, service, setpoints, shapes, states, strict
 from judge.spans import last_before
 
 
@@ -180,12 +180,22 @@ def _a_value_comes_back(r):
     writes[i + 1:i + 1] = [replace(writes[i], value=writes[i].value + 10**7), writes[i]]
 
 
+def _a_cut_is_lifted(r):
+    for (device, output), writes in r.writes.items():
+        if output == "limit":
+            rated = r.setup["model"]["inverter"][device.split("/")[1]]["rated_kw"]
+            writes[:] = [it for w in writes for it in (w, replace(w, value=rated), w)]
+
+
 def _a_wrong_value_in_a_lull(r):
     _last_of_a_lull(r, "limit").value += 0.5
 
 
 # A row of the table, by its promise and the first words of its text -> the check, and the lie.
 LIES = {
+    ("P83", "a saved"): (changes.saves_take_effect, _later("probe", 6)),
+    ("P4", "no value returns"): (changes.stamps_return, _a_value_comes_back),
+    ("P4", "no cut is lifted"): (changes.releases_return, _a_cut_is_lifted),
     ("P1", "no wrong"): (strict.wrong_values, _a_wrong_value_in_a_lull),
     ("P2", "no lease"): (strict.unheard_voltages, _unnoticed_silence),
     ("P4", "a replaced"): (strict.returns, _a_value_comes_back),

@@ -3,7 +3,7 @@ from bisect import bisect
 from collections import Counter
 from itertools import pairwise
 
-from . import lulls, saves, service, setpoints, shapes, states, strict
+from . import changes, lulls, saves, service, setpoints, shapes, states, strict
 from .revisions import Revisions
 from .spans import overlaps
 from .verdict import Verdict
@@ -15,7 +15,7 @@ CHECKS = [lulls.convergence, lulls.watching,
           setpoints.starts_and_stops, setpoints.restarts, setpoints.revoked_nodes,
           service.reactions, service.steadiness, service.completeness, service.processes, service.wrong_lines,
           states.counts, states.timers, states.holds, states.commands, shapes.writes, shapes.at_rest,
-          saves.outcomes, saves.turns, saves.reads, saves.required_outcomes, saves.lifetimes, saves.keepers_rejoin, *strict.CHECKS]
+          saves.outcomes, saves.turns, saves.reads, saves.required_outcomes, saves.lifetimes, saves.keepers_rejoin, *strict.CHECKS, *changes.CHECKS]
 
 
 def judge(record, checks=CHECKS):

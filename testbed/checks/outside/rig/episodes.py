@@ -1166,6 +1166,42 @@ def all_feeders_churn(s):
         sleep(20)
 
 
+def saves_while_gateways_stay_away(s):
+    """Buses leave the grid. Their gateways die, hang or are cut off, and stay so while a deploy brings them back and saves go on."""
+    before = s.model
+    smaller = grid.without_devices(s.model, s.operators.exemptible, s.rng, buses=max(3, len(s.gateways) // 10))
+    absent = [f"bus/{bus}" for bus in before["bus"] if bus not in smaller["bus"]]
+    s.deploy_grid(smaller)
+    sleep(4)
+    s.crash(absent[::3])
+    s.cluster.pause(absent[1::3])
+    s.network.isolate(absent[2::3])
+    with s.operators.busy(pause=s.rng.choice([0.3, 3])):
+        s.deploy_grid(before)
+        sleep(8)
+        s.operators.deploy(s.whole_grid)
+        sleep(8)
+    s.cluster.resume(absent)
+
+
+def saves_while_poles_hear_no_keeper(s):
+    """Some poles, and their standbys, go on computing. All the others have the new revisions."""
+    area = grid.area_of(s.model, s.rng.choice(list(s.model["bus"])))
+    s.network.cut(grid.poles_of(s.model, area)[1:], [name for name in s.controllers if name not in s.poles])
+    with s.operators.busy():
+        s.operators.deploy(s.whole_grid)
+        sleep(14)
+
+
+def poles_blink(s):
+    """A third of the poles at a time lose their links for about a second, so that hosts take over each other's sites."""
+    for _ in range(15):
+        s.network.isolate(s.some(s.poles, 0.3))
+        sleep(s.rng.choice([0.6, 1, 1.4]))
+        s.network.heal()
+        sleep(s.rng.uniform(0.5, 2))
+
+
 def moves_in_chaos(s):
     """As `chaos`, but inverters move, buses go abroad, outputs change their kind, and gateways are stopped or lose their disks."""
     def deploy(rng):
@@ -1234,6 +1270,7 @@ SCHEDULES |= {
     "power": [polite_restarts, power_cuts],
     "wild": [moves_in_chaos] * 5,
     "returns": [all_feeders_churn, cuts_heal_together],
+    "absent": [saves_while_gateways_stay_away, poles_blink, saves_while_poles_hear_no_keeper, saves_while_gateways_stay_away],
     "seats": [keepers_die_amid_saves, keeper_revoked],
     "three": [leaders_crash, leaders_cut_off, quorums_of_three, keepers_die_amid_saves, lifetimes, keeper_revoked],
 }
