@@ -1,0 +1,31 @@
+# Changes to tests in the third round, reviewed
+
+A fault test that fails is not loosened. One that is wrong is replaced by one as strict, and someone who did not write the change checks it.
+This is that check, by reading `git diff ca7f9eb1 1887cc2f` of the tests and of `verify`. The tests were not run for it. [An earlier review](test-changes.md) has those before.
+
+None was loosened to let a fault through. Those that ask something else follow a meaning that was changed on purpose.
+
+| change | why | is it as strict? |
+| --- | --- | --- |
+| `a_new_plan_that_lacks_a_dead_gateway…unless_others_are_still_joining` is replaced. | It demanded the old value at 4.7 s, which W1 forbids. | Stricter: every kind of answer, with and without a leader, by 3.6 s. |
+| The tests of half-delivered plans say that there is no leader. | With one, the plan must now move. | Yes, and the other side has a test of its own. |
+| Two tests of leases wait 3 rounds for 4, and 16 + 2 ticks for 18 + 5. | The deadline went from 4.3 to 3.5 s. | Yes. The old value is promised for less long, and the new one sooner. |
+| `control_goes_on_when_an_areas_depots_die_in_mid_delivery` wants a switch after 3.3 s, not 6.5. | That line only proves that the fault was felt. | Yes. It still allows no fail-safe, and now has an upper bound. |
+| `a_permit_is_asked_for_again_once_its_sealer_is_revoked` has one more answer. | A silent plan now asks for a permit itself. | Yes. Without it the test could pass for the wrong reason. |
+| Stub hosts all give the same route number. | Numbers are each host's own. | Stricter. |
+| `verify_passes_a_saved_record…` expects no case of the two new checks. | Its run is still. | Yes, for the old rows. |
+| Three tests of timers no longer want an ended timer to start again. | W23 says that it stays true. | Yes. A running timer must now count from the deploy, which is later than before. |
+| After a lost disk, a standing command that differs from the keepers' record is withheld, not sent. So is one after a revocation, or at a new address after a move. | W21 and W22 choose at most once. | Yes. Each also demands the alarm, or the record that causes it. |
+| `convergence` excuses a command that was not sent. | The same. | It is a new excuse, and narrow: that very value, with an alarm throughout. It does not ask whether the alarm was called for. Other tests do. |
+| `duplicate` allows an equal write after another value was withheld with an alarm. | The rules gave A, B and A. | Yes. |
+| The driver's first word of a command is `Pending`, not `Unknown`. | It is recorded before it is sent. | Yes. |
+| Keepers' tests confirm that facts lose their effect, and some deletes say `--all`. | W8 and W10. | Yes. One now also asserts that the plain delete is refused. |
+| The plain model of facts has layers. | W10. | Stricter: it counts the rows that are shown. |
+| One row of `second-floor-mod`, and the SQLite oracle's fail-safes. | W7. The row is the one that the language's own cases give. | Yes. |
+| Two refusals of CSV headers are replaced by two others. | W16 accepts the old ones. | Yes. |
+| The test of removed equipment restarts on the same disk, and waits on the register. | The old one lost the disk, and nothing could then reach the device. | It asks less of an empty disk, which W19 does not cover, and more of the rest. |
+| `a_lost_revocation_can_be_repeated…` begins with a signature that cannot be recalled. | A sound one now comes back by itself. | Yes, with the same assertions. |
+| `a_ledger_from_before_there_were_permits_is_read` is removed, and two tests of old disks use the new reader. | The stores that old builds really wrote are now fixtures. | Yes. |
+| `a_gateway_that_is_restarted_does_not_send_a_command_again` gives its second command by a fact, not a deploy. | It shares its rig with new tests. | Its assertion is the same. |
+
+The `known_issue_` tests of W18, W20 and of late polls only lost their `should_panic`. The rest is renaming, visibility and new fields.
