@@ -17,7 +17,8 @@ when it is polled every 200 ms. A reading lived 1.05 s, and on standard links a 
 | 1.5 s if the last was over 450 ms old when it was replaced | Chosen. It needs no memory, and a sensor at 5 Hz is as before. |
 
 **The polls.** `modbus/cadence.rs` has one rule, and no mode: another request goes if the next measurement can still replace the sample within 1.2 s, or if two measurements have just gone in a row. A quick
-device always has room. Fail-safes, and timers about to end, do not ask. Outputs that have not been read back for 2 s go before writes, so that a moving setpoint cannot hide a device that ignores it.
+device always has room. Fail-safes, and timers about to end, do not ask. Outputs that have not been read back for 2 s go before a timer's restart. At first they went before new values too, and a tester saw a cut take 3.2 s, over a second past the old value's lease.
+A new value now takes the next free request, unless it has kept the outputs from being read back for 10 s. To let it jump the queue like a fail-safe was turned down by the sums: a value that keeps moving would do so every time, which gives 5*T*. The worst of 56 steps then took 1.5 s.
 A reversion timer is set for the time that a write then takes, which gives 9 s at 300 ms, and not 3. A device that has shown no change for 650 ms is polled every 50 ms, which by the sums takes its worst age from 1.4 s to 1.1.
 
 Measuring and asking something else by turns was worked out, and not built. It gives 5*T*, which is 1.5 s with nothing to spare. One read for all of an inverter's models would need over 125 registers.

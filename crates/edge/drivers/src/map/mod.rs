@@ -263,7 +263,7 @@ impl Equipment for MappedDevice {
     /// A read that is refused costs only what needs those registers.
     async fn poll(&mut self, turn: &mut Turn<'_>, _: &Ledger, is_watching: bool) -> Result<Poll> {
         let (refusing_since, last) = (self.refusing_since.take(), self.registers.clone());
-        let room = if is_watching && !self.needs_room() { 0 } else { turn.room() };
+        let room = if is_watching && self.unchecked_for() < READ_BACK_PERIOD { 0 } else { turn.room() };
         let outcome = self.read_all(turn, room).await;
         let has_read_back = self.checked == self.checks.len();
         if has_read_back {
@@ -305,8 +305,8 @@ impl Equipment for MappedDevice {
         Ok(Poll { signs_of_life: (!signs.words.is_empty()).then_some(signs), ..poll })
     }
 
-    fn needs_room(&self) -> bool {
-        !self.checks.is_empty() && now() >= self.read_back + READ_BACK_PERIOD
+    fn unchecked_for(&self) -> Duration {
+        if self.checks.is_empty() { Duration::ZERO } else { now() - self.read_back }
     }
 
     fn note_lost_contact(&mut self) {

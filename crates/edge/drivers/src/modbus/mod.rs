@@ -34,7 +34,7 @@ use crate::{Sample, Source, Write, now};
 /// A device that is nearer to its value than this share may only have rounded it.
 pub const ROUNDING: f64 = 0.01;
 
-/// Outputs that have not been read back for this long are, before a slow device is written again.
+/// Outputs that have not been read back for this long are, before a slow device's timer is started again.
 pub const READ_BACK_PERIOD: Duration = Duration::from_secs(2);
 
 /// A kind of Modbus device.
@@ -52,8 +52,8 @@ pub trait Equipment {
     /// [began](Turn::begin_measurement). It `is_watching` if the poll is out of turn, to catch a measurement as it is made.
     async fn poll(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, is_watching: bool) -> Result<Poll>;
 
-    /// Whether the next poll needs room, since something has gone unread for long.
-    fn needs_room(&self) -> bool;
+    /// For how long its outputs have not been read back, if that takes requests of their own.
+    fn unchecked_for(&self) -> Duration;
 
     /// It has not answered, and so may have restarted.
     fn note_lost_contact(&mut self) {}

@@ -9,7 +9,7 @@ use poletop_plan::write::{Delivery, Sending};
 use tokio_modbus::ExceptionCode;
 
 use super::output::{Output, PATIENCE, lapse_of};
-use super::{Equipment, Seat, Turn, may_have_acted, refusal};
+use super::{Equipment, READ_BACK_PERIOD, Seat, Turn, may_have_acted, refusal};
 use crate::interface::OutputName;
 use crate::{Status, Write, now};
 
@@ -23,6 +23,8 @@ const MOST_BUSY_ANSWERS: u32 = 25;
 const LATELY: Duration = Duration::from_millis(500);
 /// How long a device may take to show a command that it has said will take long.
 const LONG_PATIENCE: Duration = Duration::from_secs(30);
+/// A value that keeps moving must not hide for longer than this that a slow device ignores it.
+const LONGEST_UNCHECKED: Duration = Duration::from_secs(10);
 const UNRECORDED: &str = "its command cannot be sent until the gateway's disk or the keepers have recorded it";
 
 pub struct Writer {
@@ -46,7 +48,7 @@ impl Writer {
     /// Writes until the device must be given a rest, or no output needs more. Returns true in that last case.
     pub async fn write(&mut self, equipment: &mut impl Equipment, turn: &mut Turn<'_>) -> Result<bool> {
         for _ in 0..MOST_WRITES_IN_A_TURN {
-            let has_room = turn.room() > equipment.needs_room().into();
+            let has_room = turn.room() > self.yields_to_a_check(equipment).into();
             if now() < self.next_write || !has_room && !self.seat.is_urgent() {
                 break;
             }
@@ -55,6 +57,14 @@ impl Writer {
             }
         }
         Ok(false)
+    }
+
+    /// Whether room must be left to read the outputs back. A new value goes first, since the lease of the one that it replaces is ending.
+    fn yields_to_a_check(&self, equipment: &impl Equipment) -> bool {
+        let Seat { ledger, unit, .. } = &*self.seat;
+        let is_new = |name| !ledger.has_arrived(name) && !ledger.is_resting(name);
+        let has_a_new_value = ledger.outputs_of(&unit.device).iter().any(is_new);
+        equipment.unchecked_for() >= if has_a_new_value { LONGEST_UNCHECKED } else { READ_BACK_PERIOD }
     }
 
     /// Returns false if no output needed a request.

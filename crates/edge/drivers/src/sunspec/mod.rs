@@ -222,7 +222,8 @@ impl Equipment for Inverter {
 
     /// The controls come first, so that they are known even if the measurements fail.
     async fn poll(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, is_watching: bool) -> Result<Poll> {
-        let checked = if is_watching && !self.needs_room() { Ok(false) } else { self.check(turn).await };
+        let checked =
+            if is_watching && self.unchecked_for() < READ_BACK_PERIOD { Ok(false) } else { self.check(turn).await };
         let poll = match checked {
             Ok(has_read_back) => self.measure(turn, ledger, is_watching).await.map(|it| Poll { has_read_back, ..it }),
             Err(error) => Err(error),
@@ -231,8 +232,8 @@ impl Equipment for Inverter {
         poll.inspect_err(|_| self.ratings_due = Duration::ZERO)
     }
 
-    fn needs_room(&self) -> bool {
-        now() >= self.controls_read + READ_BACK_PERIOD
+    fn unchecked_for(&self) -> Duration {
+        now() - self.controls_read
     }
 
     fn lacks(&self, output: &str) -> Option<String> {

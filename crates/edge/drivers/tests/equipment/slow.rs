@@ -38,6 +38,26 @@ fn a_slow_inverter_is_written_and_read_back_but_only_once_in_three_requests() {
 }
 
 #[test]
+fn a_new_value_for_a_slow_inverter_does_not_wait_for_the_last_to_be_read_back() {
+    let device = slow_device();
+    let mut gateway = Gateway::start(&device.sunspec("a", PATIENT));
+    gateway.await_more("a", 3);
+    let move_for = |requests| {
+        let wanted = device.state().begun.len() + requests;
+        until(|| {
+            // It is never the value that the inverter holds.
+            let requests = device.state().begun.len();
+            gateway.drivers.write(rule("a", "limit", (31 + requests % 60) as f64 / 20.0, LONG));
+            requests >= wanted
+        });
+    };
+    move_for(2);
+    device.state().reads.clear();
+    move_for(24);
+    assert!(device.state().reads.iter().filter(|&&first| first == PERCENT).count() <= 1);
+}
+
+#[test]
 fn a_slow_meter_is_read_in_one_request_unless_it_refuses_that() {
     for refuses_gaps in [false, true] {
         let device = slow_device();
