@@ -28,3 +28,6 @@ A timed command with a new value deletes the point's own earlier row, as a secon
 
 **Tests.** `layers.rs` of the keepers; the random comparison with a plain model in `facts.rs`, which now also counts the rows shown; four tests of the outstation;
 `a_delete_ends_one_row_and_says_which_is_back`; and "a timed row covers a lasting one" in Chromium.
+
+**Found by a second reader.** After a deploy had narrowed a key, two lasting rows could share it, and `delete --revision` of the covered one ended both. It now ends only the one that it names
+(`a_delete_that_names_one_of_two_lasting_rows_with_one_key_leaves_the_other`).

@@ -133,7 +133,10 @@ impl Judge<'_> {
         };
         let stacks = puts(&relation, declared, &self.content.facts);
         let layers = stacks.iter().flat_map(Stack::layers).filter_map(|layer| layer.put);
-        let mut layers = layers.filter(|put| put.has_one_of(&[&key].into()));
+        let layers = Vec::from_iter(layers.filter(|put| put.has_one_of(&[&key].into())));
+        // A deploy that narrows the key can leave several lasting rows with it.
+        let would_take_another = of.is_some() && layers.iter().filter(|put| !put.is_timed()).count() > 1;
+        let mut layers = layers.into_iter();
         let is_gone = || refuse(format!("that row of `{}` has ended, or has been replaced", spell(&relation, &key)));
         let meant = match of {
             None => layers.max_by_key(|put| put.revision),
@@ -143,8 +146,8 @@ impl Judge<'_> {
                 found => found,
             },
         };
-        Ok(match meant.filter(|put| put.is_timed() && !all) {
-            Some(timed) => Edit::Lift { relation, key: timed.key.clone(), revision: timed.revision },
+        Ok(match meant.filter(|put| (put.is_timed() || would_take_another) && !all) {
+            Some(put) => Edit::Lift { relation, key: put.key.clone(), revision: put.revision },
             None => {
                 let delete = Arc::new(Fact { revision: self.revision, relation, key, row: None, ends: None, operator });
                 Edit::Delete { delete, all }

@@ -82,6 +82,17 @@ fn a_narrower_key_must_not_hide_a_row_unasked() {
 }
 
 #[test]
+fn a_delete_that_names_one_of_two_lasting_rows_with_one_key_leaves_the_other() {
+    for (named, left) in [(0, "cap feeder=f1 kw=5"), (1, "cap feeder=f1 kw=0")] {
+        let mut cluster = running(&format!("{} {READ}", CAP.replace(';', ",")));
+        let puts = ["cap feeder=f1 kw=0", "cap feeder=f1 kw=5"].map(|row| cluster.save(put(row)));
+        cluster.save(with(&format!("{CAP} {READ}")).shelving_all());
+        cluster.save(crate::operator::delete_of("cap feeder=f1", Some(puts[named]), false));
+        assert!(cluster.has(left), "{left}");
+    }
+}
+
+#[test]
 fn a_grid_model_may_change_its_own_row_but_not_drop_it_unasked() {
     let mut cluster = running(&format!("{CAP} {READ}"));
     let model = |rows: &str| grid_with("cap", |_| format!("feeder,kw\n{rows}"));
