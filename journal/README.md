@@ -3,7 +3,17 @@
 One file for each key decision: the problem, what was tried, the numbers, and the wrong guesses. An entry describes the code as it was
 that day, and [docs/](../docs) says what is true now.
 
-# The last round
+# The third round
+
+- [The wrong answers that it began with](bugs/README.md#wrong-answers-of-ca7f9eb1)
+- [Measuring a bad day](measuring-a-bad-day.md)
+- [Finishing the model of twins](twins-model.md)
+- [Sorting the tests before the edge is replaced](sorting-the-tests.md)
+- [Stored formats: numbers, frozen readers and fixtures](stored-formats.md)
+- [Breaking the fixes of W1 to W25](breaking-the-fixes.md)
+- [Changes to tests in the third round, reviewed](test-changes-third-round.md)
+
+# The round of repairs
 
 - [Each bug: how it showed, its cause, its fix and what that cost](bugs/README.md)
 - [The promises, as an outsider listed them](promises-listed.md), and [their check before and after the fixes](outside-check.md)

@@ -1,7 +1,35 @@
 # Bugs
 
-One file for each. A letter and a number name a row of the list that was made of commit `88f3375`. [The README](../../README.md#known-issues) says what a user would see
+One file for each. A letter and a number name a row of the list that was made of commit `88f3375`, or for W, of `ca7f9eb1`. [The README](../../README.md#known-issues) says what a user would see
 of those that are open. Where a first case is named as a script, it is the finder's own, and the project has the test that is named beside it.
+
+## Wrong answers of `ca7f9eb1`
+
+- [W1: a saved emergency stop was ignored for good](w01-saved-stop-is-ignored.md)
+- [W2: a setpoint went A, B, A when two hosts swapped sites](w02-setpoint-came-back-when-hosts-swapped.md)
+- [W3: a frame of zeros was read as 0 pu, and lifted a curtailment](w03-frame-of-zeros.md)
+- [W4: a high phase was never seen](w04-highest-phase.md)
+- [W5: slow devices kept failing safe](w05-slow-devices.md)
+- [W6: a write-only limit was not sent again after its device rebooted](w06-write-only-limit-is-lost-at-a-reboot.md)
+- [W7: one silent sensor raised an inverter that a fact held at zero](w07-silent-sensor-lifts-a-tag.md)
+- [W8: a rollback lifted an operator's tag](w08-a-rollback-lifted-a-tag.md)
+- [W9: one administrator's deploy undid another's](w09-one-deploy-undid-another.md)
+- [W10: a delete took a row that was not shown](w10-rows-lie-in-layers.md)
+- [W11: `for 2 s` was true after 1.3 s](w11-timer-ends-early.md)
+- [W12: a latch that was reset came back tripped](w12-a-hand-over-was-taken-twice.md)
+- [W13: a float with its words swapped was confirmed, and saved as 0](w13-a-swapped-float-was-saved-as-zero.md)
+- [W14: a held inverter was reported as unlimited, and leftover delays were kept](w14-a-switch-that-reads-zero-and-leftover-delays.md)
+- [W15 and D8: an import put rooftops on the 115 kV bus, or had wrong impedances, and exited with 0](w15-imports-with-wrong-impedances.md)
+- [W16 and D7: a column or a file was ignored for its spelling, and spreadsheets' files were refused](w16-a-column-or-file-was-ignored.md)
+- [W17: notes that were dropped, and figures that were not known](w17-the-console-showed-what-it-did-not-know.md)
+- [W18: a slow inverter was at full power while its limit was switched on](w18-slow-inverter-at-full-power.md)
+- [W19: equipment that was removed while its gateway was down kept its setpoint](w19-removed-while-its-gateway-was-down.md)
+- [W20: a fail-safe waited for a device that answered again, and a serial line could mislead](w20-surprises-on-a-serial-line.md) **Partly open.**
+- [W21: a `hold` command to a write-only device was sent twice after a crash or a lost disk](w21-hold-command-sent-twice.md) **Partly open.**
+- [W22: a switch that was moved and then replaced missed its command](w22-moved-and-replaced-switch.md)
+- [W23: a timer counted time over a threshold that had since been raised](w23-timer-counts-time-over-an-old-threshold.md)
+- [W24: after a restore, changes were called saved and did not take effect](w24-changes-after-a-restore-did-not-take-effect.md) **Partly open.**
+- [W25: a store of another format was taken for a damaged one, and destroyed](w25-a-store-of-another-format-was-destroyed.md)
 
 ## The tests
 
@@ -28,11 +56,11 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [E9: a device whose measurement failed was never written its fail-safe](e09-bad-reading-blocks-the-failsafe.md)
 - [E10: a gateway that restarted with no host never wrote the fail-safe](e10-restart-with-no-host.md) **Partly open.**
 - [E11: on SIGTERM a gateway exited before it had written the fail-safe](e11-sigterm-before-the-failsafe.md)
-- [E12: a late Modbus RTU answer was taken for the next](e12-late-serial-answer.md) **Partly open.**
+- [E12: a late Modbus RTU answer was taken for the next](e12-late-serial-answer.md)
 - [E13: a full disk froze a `kept` state, which was still reported as good](e13-full-disk-freezes-a-kept-state.md)
 - [E14: a second, equal `hold` command was never sent](e14-hold-command-never-sent.md)
 - [E15: a device that refused a value kept the one before for ever](e15-refused-value.md)
-- [E16: equipment that was taken out of the file kept its setpoint](e16-removed-equipment.md) **Partly open.**
+- [E16: equipment that was taken out of the file kept its setpoint](e16-removed-equipment.md)
 - [E17: silent units on a line held up a healthy one's fail-safe](e17-silent-neighbours.md)
 - [E18: the reversion timer did not follow the lease](e18-reversion-timer.md) **Partly open.**
 - [E19: an inverter that answered before it was ready was never written again](e19-rating-read-once.md)
@@ -143,7 +171,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Editing a device's entry just after a command sent a write-only switch that command again](n-edit-repeats-a-command.md)
 - [Keepers whose disks were all empty called a deploy saved before they heard of the loss](n-empty-keepers-save-a-deploy-at-once.md)
 - [A timer that had ended came true again just after a dip](n-ended-timer-outlives-a-dip.md)
-- [After a silence, an inverter on a serial line waits 4 s for its fail-safe](n-failsafe-waits-after-a-silence.md) **Open.**
+- [After a silence, an inverter on a serial line waits 4 s for its fail-safe](n-failsafe-waits-after-a-silence.md) **Partly open.**
 - [Fail-safes that were left out at a stop or a removal, and one that was out of order at a move](n-failsafes-at-a-stop-or-a-move.md)
 - [A voltage beyond the program's declared range raised no alarm](n-far-out-voltage-raises-no-alarm.md)
 - [The SCADA tests failed now and then on a busy machine](n-flaky-iec-104-master.md)
@@ -221,8 +249,8 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A gateway that was down during a deploy never wrote the fail-safe to what that took from it](n-restarted-holder-writes-no-failsafe.md)
 - [Restoring every keeper can silently undo an operator's revocation](n-restore-undoes-a-revocation.md)
 - [Restored keepers used a lost revision again, and missed the loss](n-restored-keepers-miss-the-loss.md)
-- [Restored keepers used a revision again, and never noticed](n-restored-keepers-reuse-a-revision.md) **Partly open.**
-- [A switch that was put back behind another gateway never got its command](n-returned-id-gets-no-command.md) **Partly open.**
+- [Restored keepers used a revision again, and never noticed](n-restored-keepers-reuse-a-revision.md)
+- [A switch that was put back behind another gateway never got its command](n-returned-id-gets-no-command.md)
 - [A site seemed lost for a moment when its controller came back](n-returning-host-seems-lost.md)
 - [Revoking a name that no gateway has passed in silence](n-revoking-a-row-behind-another-gateway.md)
 - [Revoking an area's last controller passed in silence](n-revoking-the-last-host.md)
@@ -235,7 +263,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A waiting row with a number in its key could not be deleted](n-shelved-row-cannot-be-deleted.md)
 - [When a cut area came back, a total lacked a gateway that was never out of touch](n-short-total-after-a-heal.md)
 - [One silent inverter behind a bridge sent its healthy neighbour to fail-safe every 3 s](n-silent-unit-starves-its-neighbours.md) **Partly open.**
-- [Some inverters stayed at full power, with no limit and no fail-safe](n-slow-inverter-never-switched-on.md) **Partly open.**
+- [Some inverters stayed at full power, with no limit and no fail-safe](n-slow-inverter-never-switched-on.md)
 - [Links that were too slow for any lease carried three times their usual packets](n-slow-links-triple-traffic.md)
 - [A Modbus master that scanned less than once a minute got only invalid values](n-slow-modbus-master.md)
 - [On links that are too slow, a standby stayed awake for good](n-standby-kept-awake-on-slow-links.md)
