@@ -6,7 +6,7 @@
 //!
 //! - The keepers have no record, or one that its last gateway has closed. Nothing else has been sent.
 //! - The disk's record is at least as new as theirs. It has all that was sent, unless a host remembers a newer.
-//! - Theirs is open, and newer. Later commands may be [lost](Later::Lost), so the one that stands is withheld, unless it is the last that is known.
+//! - Theirs is open, and newer. Later commands may be [lost](Later::Lost), so the one that stands is withheld, even if it is the last that is known.
 //!
 //! A command that is withheld, or unanswered, has an [unknown](Delivery::Unknown) outcome until it ends or an operator settles it.
 
@@ -48,7 +48,9 @@ impl Recalled {
     /// What has become of the command with this value, which the rules give.
     pub fn outcome_of(&self, value: Number) -> Earlier {
         let unknown = Earlier { sending: Sending { delivery: Delivery::Unknown, place: None }, is_moved: false };
-        self.last.filter(|&(last, _)| last == value).map_or(unknown, |(_, earlier)| earlier)
+        // A lost command may have undone the last that is known. Only an operator's order to send it is newer than the loss.
+        let is_newest = |earlier: Earlier| !self.is_lost || earlier.sending.delivery == Delivery::Failed;
+        self.last.filter(|&(last, earlier)| last == value && is_newest(earlier)).map_or(unknown, |(_, earlier)| earlier)
     }
 }
 
@@ -106,8 +108,7 @@ pub fn overwrite(device: &DeviceName, output: &Arc<str>, out: &mut Outside) {
 
 /// Whether a gateway that found this record, and had none on its disk, would withhold whatever may have been sent since.
 fn warns_of_later_commands(record: &SentCommand, sender: NodeId) -> bool {
-    let is_to_be_sent = record.delivery() == Some(Delivery::Failed);
-    record.later == Later::OnDiskOf(sender) || record.later == Later::Lost && !is_to_be_sent
+    [Later::OnDiskOf(sender), Later::Lost].contains(&record.later)
 }
 
 /// What the keepers have been told, and are being told.
@@ -155,9 +156,11 @@ impl Witness {
         let mut changed = Vec::new();
         for theirs in commands.iter().filter(|theirs| theirs.is_news_to(&merged)).cloned().collect::<Vec<_>>() {
             let own = find(&merged, &theirs.device, &theirs.output);
+            let amends_own = own.is_some_and(|own| theirs.is_an_amendment_of(own));
             let is_whole = match theirs.later {
-                Later::None | Later::Lost => true,
-                Later::OnDiskOf(gateway) => gateway == me && own.is_some_and(|own| theirs.is_an_amendment_of(own)),
+                Later::None => true,
+                Later::OnDiskOf(gateway) => gateway == me && amends_own,
+                Later::Lost => amends_own,
             };
             let record = if is_whole {
                 theirs
@@ -183,8 +186,7 @@ impl Witness {
             return Vec::new();
         };
         self.lacks_a_record = true;
-        let is_own = |it: &&SentCommand| it.later == Later::OnDiskOf(NodeId::of(&out.name));
-        let own = Vec::from_iter(out.disk.saved().commands.iter().filter(is_own).cloned());
+        let own = out.disk.saved().commands.clone();
         own.iter().for_each(|record| save(record.clone().with_later_ones_lost(), out));
         own.into_iter().map(|record| (record.device, record.output)).collect()
     }

@@ -320,9 +320,9 @@ fn the_keepers_make_up_for_a_disk_that_is_old_or_empty() {
         rig.written();
         answer(&mut rig, [set(value)]);
         rig.wait(LEASE);
-        // A 3 may have followed the 4, with only the lost disk to show it.
+        // Other commands may have followed the 4, with only the lost disk to show it.
         let in_doubt = rig.keepers.commands[0].in_doubt().map(|it| it.to_f64());
-        assert_eq!((rig.written(), in_doubt), (vec![], Some(value).filter(|&it| it == 3.0)));
+        assert_eq!((rig.written(), in_doubt), (vec![], Some(value)));
         // Once they know, they are left alone.
         let index = rig.keepers.index;
         rig.wait(LEASE * 5);
@@ -359,7 +359,7 @@ fn no_stamp_of_a_stolen_keeper_makes_a_command_lose_after_its_revocation() {
             answer(&mut rig, [set(value)]);
             rig.wait(LEASE);
             let outcome = (rig.written().len(), rig.keepers.commands[0].in_doubt().is_some());
-            assert_eq!(outcome, (0, value == 4.0), "{stamp}, {index}, {is_empty}, {value}");
+            assert_eq!(outcome, (0, true), "{stamp}, {index}, {is_empty}, {value}");
             let ceiling = (number_at(rig.keepers.index) + 1) * VERSIONS_IN_A_PERMIT;
             assert!(rig.keepers.commands[0].stamp < ceiling, "real keepers would not have taken it");
         }

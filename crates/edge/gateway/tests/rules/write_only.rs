@@ -125,6 +125,21 @@ fn known_issue_a_command_that_only_a_disk_knew_of_is_not_given_again_when_that_i
 }
 
 #[test]
+fn a_command_that_the_keepers_have_as_acknowledged_has_an_alarm_if_a_lost_one_may_have_undone_it() {
+    for is_empty in [true, false] {
+        let mut rig = asked_blindly(Delivery::Acknowledged, true);
+        rig.wait(LEASE);
+        let earlier = rig.disk.clone();
+        rig.keepers.has_leader = false;
+        assert_eq!(give(&mut rig, set(4.0)).0, [4.0]);
+        restart(&mut rig, if is_empty { Saved::default() } else { earlier });
+        assert_eq!(give(&mut rig, set(3.0)), (vec![], Some(3.0)));
+        settle(&mut rig, Delivery::Failed);
+        assert_eq!(give(&mut rig, set(3.0)), (vec![3.0], None));
+    }
+}
+
+#[test]
 fn a_lost_disk_withholds_no_command_that_begins_after_the_start() {
     let mut rig = asked_blindly(Delivery::Acknowledged, false);
     restart(&mut rig, Saved::default());
@@ -166,6 +181,22 @@ fn an_order_waits_for_a_gateway_that_is_down_and_is_not_obeyed_again_after_a_los
     assert_eq!(give(&mut rig, set(3.0)).0, [3.0]);
     restart(&mut rig, Saved::default());
     assert_eq!(give(&mut rig, set(3.0)), (vec![], Some(3.0)));
+}
+
+#[test]
+fn an_order_that_comes_between_two_lost_disks_is_obeyed_once() {
+    for is_empty in [true, false] {
+        let mut rig = in_doubt();
+        restart(&mut rig, Saved::default());
+        assert_eq!(rig.keepers.commands[0].later, Later::Lost);
+        settle(&mut rig, Delivery::Failed);
+        rig.wait(LEASE);
+        let earlier = rig.disk.clone();
+        rig.keepers.has_leader = false;
+        assert_eq!(give(&mut rig, set(3.0)).0, [3.0]);
+        restart(&mut rig, if is_empty { Saved::default() } else { earlier });
+        assert_eq!(give(&mut rig, set(3.0)), (vec![], Some(3.0)), "{is_empty}");
+    }
 }
 
 #[test]
