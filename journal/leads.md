@@ -12,3 +12,8 @@ Testers left these at the end of the last round. None has been shown to be a bug
 | A `lapse` is often followed by the same fail-safe under a new version. The outside check judges only computed values as repeats. | Often. |
 | A second alarm that a keeper cannot compile may hide behind a first that has been acknowledged. | By reading only. |
 | The historian may lose a period if its calendar is set back between two pages of a round, and it then crashes. | By reading only. |
+
+## A controller that stopped by itself in a test
+
+`the_promises_hold_while_controllers_fail` failed once, on a machine that was running many other jobs. Its `s1` logged a clean `stopped`, as it does only on a signal or when its parent's pipe closes, and the
+other nodes ran on. The test sends `s1` neither. Process ids were being reused within minutes there, so a signal that was meant for another process is the likeliest cause. That was not shown.
