@@ -32,4 +32,18 @@ To rule that out, an answer by a new route would need readings from after the la
 `reversal` finds each computed setpoint that its output has left in the last 2 s, and compares its cut, reading by reading, with the cut that replaced it. It knows nothing of routes. On the old code it failed three of four
 runs of the case above, with 2 to 5 reversals in each. It needs traces, and it does not judge the sibling, since the cut behind a fail-safe is not traced.
 
+**The first test could not fail on the old digest.** It ran the case above once, for 200 s, and that draw happened to have no collision. So we put the digest back beside the
+planted bug `routes-are-taken-for-one`, and counted reversals in draws of 20 s and 30 feeders.
+
+| links, and cuts | planted bug, in each draw | old digest |
+| --- | --- | --- |
+| standard, every 3.1 s | 11 to 19 | not tried |
+| 60 ms and 60 of jitter, every 3.1 s | 51 to 67 | none in 4 draws |
+| 100 ms, 100 of jitter and 10% loss, every 3.1 s | 80 to 122 | 1 in 4 draws |
+| 30 ms and 150 of jitter, every 2 s | not tried | 2 in 4 draws |
+| six other rhythms, three of which also cut the second pole | not tried | 2 in 20 draws |
+
+The test now has the fourth row's links, with 10 feeders and four draws. The planted bug gives 27 reversals in its first. No rhythm made the digest's own collision common enough for a quick test, so that is
+left to `a_route_goes_on_only_through_the_same_hosts_in_the_same_places_and_no_earlier_frame`, which swaps two hosts directly.
+
 **Tests.** `no_setpoint_comes_back_when_two_hosts_swap_sites` in the simulator, and `a_failsafe_that_the_rules_gave_is_neither_undone_nor_repeated_on_older_readings` at a gateway.

@@ -23,4 +23,4 @@ We also tried a second guard at the gateway, which counted a state that the prog
 A moved state whose gateway loses its disk begins from its starts, as every other does, where it used to begin from the row of its move.
 
 **Tests.** `kept_states_are_handed_over_until_the_next_gateway_has_said_that_it_has_them` in the keeper. In the gateway's `rules/moves.rs`, `a_start_with_an_empty_disk_is_handed_a_row_again_only_if_no_disk_has_ever_had_it`
-and `a_state_that_was_dropped_does_not_come_back_from_an_old_move_after_a_start_with_no_work`.
+and `a_state_that_was_dropped_does_not_come_back_from_an_old_move_after_a_start_with_no_work`. All three fail if the word is neither given nor logged.

@@ -1,12 +1,12 @@
 //! Two poles that stand by for each other end up computing each other's sites.
 
 use poletop_language::Grid;
-use poletop_scenario::{Happening, PlantEvent, ProgramText, Quantity};
+use poletop_scenario::{Conditions, Happening, PlantEvent, ProgramText, Quantity};
 
 use crate::stage::{SILENCE, Stage, named, seconds};
 
-const AREAS: u32 = 30;
-const LENGTH: f64 = 200.0;
+const AREAS: u32 = 10;
+const LENGTH: f64 = 20.0;
 const PROGRAM: &str = "table feeder(id; controller) at controller.
     table bus(id; feeder, controller) at controller.
     table inverter(id; bus) at bus.
@@ -32,18 +32,23 @@ fn grid() -> Grid {
     Grid::parse(sheets).unwrap()
 }
 
-/// The readings only rise, and the first pole of each area loses its links for about a second, again and again.
+/// The readings only rise, and the first pole of each area loses its links for a moment, again and again. Delays vary by
+/// more than half a tick, so that a host is often behind the one that it follows. A gateway that took all routes for one
+/// goes back over twenty times in the first draw alone.
 #[test]
 fn no_setpoint_comes_back_when_two_hosts_swap_sites() {
     let mut stage = Stage::on(grid(), ProgramText { name: "least.rules".into(), text: PROGRAM.into() }, LENGTH);
-    (stage.0.sun, stage.0.devices.noise_kw) = (0.1, 0.0);
+    let uneven = Conditions { delay_ms: 30.0, jitter_ms: 150.0, ..Conditions::STANDARD };
+    (stage.0.links, stage.0.device_links, stage.0.sun, stage.0.devices.noise_kw) = (uneven, uneven, 0.1, 0.0);
     let sunrise = PlantEvent::Ramp { quantity: Quantity::Sun, feeders: None, to: 1.0, over: seconds(LENGTH) };
     stage.0.add(seconds(0.0), Happening::Plant(sunrise));
     let poles = named(&Vec::from_iter((0..AREAS).map(|area| format!("a{area}"))));
-    for (turn, lasting) in (0..62).zip([1.4, 0.6, 1.0].into_iter().cycle()) {
-        stage = stage.fault(3.0 + 3.1 * f64::from(turn), SILENCE, poles.clone(), lasting);
+    for (turn, lasting) in (0..9).zip([1.4, 0.6, 1.0].into_iter().cycle()) {
+        stage = stage.fault(1.0 + 2.0 * f64::from(turn), SILENCE, poles.clone(), lasting);
     }
-    let verdict = stage.play().verdict;
-    assert_eq!((verdict.violations.reversal, verdict.unchecked.reversal), (0, 0));
-    assert!(verdict.checked.order > 10_000, "{verdict}");
+    for stage in stage.draws(4) {
+        let verdict = stage.play().verdict;
+        assert_eq!((verdict.violations.reversal, verdict.unchecked.reversal), (0, 0));
+        assert!(verdict.checked.order > 2_000, "{verdict}");
+    }
 }
