@@ -24,8 +24,8 @@ use poletop_scenario::Scenario;
 pub struct Options {
     /// Whether to note the host's time in each controller's code. Those figures differ from one run to the next.
     pub time_controllers: bool,
-    /// Two controllers that never hear each other, though both hear everyone else. No scenario can say that.
-    pub dead_link: Option<[NodeId; 2]>,
+    /// Pairs of controllers that never hear each other, though both hear everyone else. No scenario can say that.
+    pub dead_links: &'static [[NodeId; 2]],
     /// At most how many parts of the grid run side by side. Left out, its size decides. Each count draws other chances.
     pub regions: Option<usize>,
     /// Whether keepers are spared the time that permits and compression take, which can stop a large grid from starting.

@@ -46,8 +46,8 @@ impl World {
         let plants = Plant::divided(scenario, regions_for(scenario, members.0.len(), options))?;
         let directory = Arc::new(Directory::new(&members, &plants));
         let areas = Arc::new(Areas::of(membership));
-        let dead_link = options.dead_link.into_iter().flatten().filter_map(|end| directory.row_of(end));
-        let dead_link: Vec<_> = dead_link.collect();
+        let rows = |&[one, other]: &[_; 2]| Some([directory.row_of(one)?, directory.row_of(other)?]);
+        let dead_links = Vec::from_iter(options.dead_links.iter().filter_map(rows));
         let mut seeds = fastrand::Rng::with_seed(scenario.seed);
         let randoms = Vec::from_iter(std::iter::once(seeds.clone()).chain((1..plants.len()).map(|_| seeds.fork())));
         let region = |(index, (mut plant, mut random)): (_, (Plant, fastrand::Rng))| {
@@ -57,7 +57,7 @@ impl World {
             let network = Network::new(&members, scenario.links, random.u64(..));
             let around = Surroundings {
                 agenda: Agenda::default(),
-                transport: Transport::new(network, directory.clone(), index, dead_link.clone()),
+                transport: Transport::new(network, directory.clone(), index, dead_links.clone()),
                 random,
                 plant: Some(plant),
                 jobs: Jobs::new(scenario),

@@ -249,6 +249,7 @@ impl Leaf {
         let mut obeyed = Vec::new();
         for (place, ((output, &port), command)) in self.duty.outputs.iter().zip(&self.ports).zip(commands).enumerate() {
             let spell = output.kind.is_timer().then(|| *spells.next()?).flatten();
+            devices.outputs.reach(port).hear(grant.revision, frame, out.now);
             // It rests on a timer that is about to start again, so it may confirm the last command and change nothing.
             let Port { obeyed: last, basis, .. } = devices.outputs.port(port);
             let has_lapsed = matches!(output.kind, OutputKind::Leased { .. }) && basis.expires <= out.now;
@@ -257,7 +258,8 @@ impl Leaf {
                 self.awaits_all = self.awaits_all.or(Some(out.now));
                 continue;
             }
-            let (command, whole) = self.wholes[place].vet(frame, place, command, out.now);
+            let lacks_a_living_site = devices.outputs.port(port).reach.exceeds(grant.revision, frame);
+            let (command, whole) = self.wholes[place].vet(frame, place, command, lacks_a_living_site, out.now);
             whole.into_iter().for_each(|cover| devices.outputs.note_whole(port, cover));
             let grant = Grant { rests_on_a_ramp: frame.ramping.has(place), ..grant };
             let evidence = Evidence {

@@ -4,9 +4,10 @@
 //! that happens to living gateways. So until its site has found its [`Silence`] to be longer than loss can explain, a
 //! [partial](Frame::partial) command can only confirm the last whole one. Any other counts as a fail-safe. A command is
 //! *whole* if it lacks only gateways whose silence has outlasted that.
-//! Gateways that are missing only because they or their site lack the plan are doubted for as long as that lasts.
+//! Gateways that are missing only because they or their site lack the plan are doubted for as long as that lasts. So are those
+//! behind a site that an older plan still hears, since the site may be unable to say what it lacks.
 
-use poletop_plan::Command;
+use poletop_plan::{Command, Revision};
 use poletop_protocol::timing::{DOUBT, LEASE};
 use poletop_protocol::{Frame, Instant, Silence};
 
@@ -16,6 +17,30 @@ pub struct Cover {
     /// How many gateways its answer lacked, or 0 if it could depend on none of them.
     pub missing: u32,
     pub oldest: Instant,
+}
+
+/// The fresh answer to an output that has heard the most sites, under any plan.
+#[derive(Clone, Copy, Debug)]
+pub struct Reach {
+    revision: Revision,
+    unreached: u32,
+    oldest: Instant,
+}
+
+impl Reach {
+    pub const UNKNOWN: Reach = Reach { revision: Revision(0), unreached: 0, oldest: Instant::LONG_AGO };
+
+    pub fn hear(&mut self, revision: Revision, answer: &Frame, now: Instant) {
+        let is_as_good = answer.unreached == self.unreached && answer.oldest >= self.oldest;
+        if is_as_good || answer.unreached < self.unreached || now - self.oldest >= LEASE {
+            *self = Reach { revision, unreached: answer.unreached, oldest: answer.oldest };
+        }
+    }
+
+    /// Whether an older plan hears sites that this answer, which has been [heard](Reach::hear), does not.
+    pub fn exceeds(&self, revision: Revision, answer: &Frame) -> bool {
+        self.revision < revision && self.unreached < answer.unreached
+    }
 }
 
 /// What one plan has said to one output.
@@ -35,7 +60,15 @@ impl Whole {
     }
 
     /// What to make of the answer's command to this output. The cover is given if it is whole.
-    pub fn vet(&mut self, answer: &Frame, output: usize, command: Command, now: Instant) -> (Command, Option<Cover>) {
+    /// `lacks_a_living_site` is the word of an older plan.
+    pub fn vet(
+        &mut self,
+        answer: &Frame,
+        output: usize,
+        command: Command,
+        lacks_a_living_site: bool,
+        now: Instant,
+    ) -> (Command, Option<Cover>) {
         let missing = if answer.partial.has(output) { answer.missing } else { 0 };
         if answer.is_frail {
             self.frail = self.frail.max(answer.oldest);
@@ -51,7 +84,7 @@ impl Whole {
             Silence::Long => lacks_more && now - whole_cover.oldest < LEASE + DOUBT,
         };
         let may_be_unlucky = may_be_alive && (answer.silence == Silence::Early || now - self.frail < LEASE + DOUBT);
-        let is_undelivered = missing > 0 && answer.is_half_delivered;
+        let is_undelivered = missing > 0 && (answer.is_half_delivered || lacks_a_living_site);
         if may_be_unlucky || is_undelivered {
             let is_harmless = command == *whole && lacks_more;
             return (if is_harmless { command } else { Command::Failsafe }, None);

@@ -8,6 +8,7 @@ use poletop_record::Source;
 use poletop_scenario::{Disk, Fault, Happening, PlantEvent, ProgramText, Request, Who, cells};
 
 use crate::areas::{grid, suite};
+use crate::dead_link::with_dead_links;
 use crate::field::with_fault;
 use crate::outcome::Outcome;
 use crate::stage::{CUT, KILL, SILENCE, Stage, named, second_probe, seconds};
@@ -291,4 +292,26 @@ fn feeders_stay_on_their_plans_while_an_area_lacks_the_one_that_is_to_span_them_
     let writes = outcome.record.plant.writes["limit"].values().flatten();
     assert!(outcome.seconds(outcome.record.operator[1].answered) < 2.8);
     assert!(writes.filter(|write| write.revision.0 == 2).all(|write| outcome.seconds(write.at) > 12.8));
+}
+
+/// The poles p5 and p6 are an area with no depot. They hear every pole and gateway, but only one keeper, which dies.
+/// The old plan goes on hearing them, and no new one does.
+#[test]
+fn no_value_of_a_new_plan_lacks_a_site_that_the_old_plan_still_hears() {
+    let mut stage = counting_village(14.0);
+    let controllers = stage.0.grid.sheets["controller"].text().replace("p5,s1", "p5,far").replace("p6,s1", "p6,far");
+    let inverters = "id,bus,rated_kw\nnear,f1b1,5\nnext,f1b5,5\n".to_owned();
+    let sheets = [("controller".to_owned(), controllers), ("inverter".to_owned(), inverters)];
+    stage.0.grid.sheets.extend(Grid::parse(sheets).unwrap().sheets);
+    let keepers = stage.keepers();
+    let (last, others) = keepers.split_last().unwrap();
+    let options = with_dead_links(others.iter().flat_map(|keeper| [["p5", keeper], ["p6", keeper]]));
+    let stage = stage.fault(0.5, KILL, named(&[last]), 12.0);
+    for stage in (1..=8).fold(stage, |stage, n| stage.deploy(2.0 + f64::from(n), counting(1_000 * n))).draws(3) {
+        let outcome = stage.play_with(options);
+        outcome.assert_all_saved();
+        let writes = outcome.record.plant.writes["edition"].values().flatten().filter(|write| write.revision.0 > 1);
+        let values = writes.map(|write| write.value.to_f64() as i64 % 1_000);
+        assert_eq!(BTreeSet::from_iter(values), [-1, BUSES_OF_F1].into());
+    }
 }

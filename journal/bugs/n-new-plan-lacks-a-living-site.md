@@ -1,0 +1,25 @@
+# A new plan's value lacked a site that the old plan still heard
+
+**How it showed.** A feeder's far poles were cut off from the keepers, but not from their neighbours, and facts were saved every second. The program counted `optional` readings. From 3.5 s on, the other inverters were told 2 buses of 3,
+for as long as the cut lasted, while the old plan went on computing 3. In the simulator it was 17 of 24.
+
+**It is a wrong answer.** The language counts a reading as missing once it is 1 to 2 s old, and these were fresh and arriving. `docs/gateway.md` said that such an output fails safe. No check saw it, since a value that lacks an
+optional reading is the reference's on some cut.
+
+**Cause.** A gateway told a lagging site from a dead one only by the site's own word, `NoSuchPart`. In the simulator that word never came. The new plan's host above the site could not reach it, and the site, having no such plan,
+never called a standby as it did under the old one. So the answers were not marked as half delivered, and at the deadline the outputs took them.
+
+## Options
+
+1. **Carry the mark over from one plan to the next,** for a lease. The guess was that each plan of a stream answers once before the site's word comes. That was built, and changed nothing, since no answer had the mark.
+2. **Have the parent's standbys ask too.** That costs traffic whenever a site is really dead, and some link can still be the wrong one.
+3. **Believe the old plan.** A lagging site keeps its own plan awake, so the gateway still has fresh answers that cover it. This was chosen.
+
+Each output keeps the fresh answer that has the fewest gateways behind unheard sites. While that is of an older plan, a newer plan's command that could depend on what it lacks counts as half delivered, and so as a fail-safe.
+The deadline is untouched: the output is on the new revision, with the new fail-safe. No frame field or duration was added. Silent gateways are not counted, or a deploy that adds one which is not yet installed would cost a fail-safe.
+
+**Cost.** Plans can have different sites. If a change makes an output read a site that is dead, and that it did not read before, it fails safe from the deadline until the old plan's last answer is 2 s old. That is by reading, and was not measured.
+
+**Not cured.** If the old plan loses the site too, for a lease, nothing shows that it lives, and the rules go on without it.
+
+**Test.** `no_value_of_a_new_plan_lacks_a_site_that_the_old_plan_still_hears`, which gives 17 without the rule. It judges only the new plans: in one draw the old plan itself gave 17 for 0.5 s, which is among [the leads](../leads.md).
