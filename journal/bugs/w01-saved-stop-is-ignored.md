@@ -58,6 +58,7 @@ These are single simulated runs of 22 s, with 200 controllers, 2,000 gateways an
 The last row's rise looked like a cost of the shorter deadline, but seems to be luck. Eight draws of a grid of 30 controllers on the same links had means of 1,302 before and 1,288 after, with a range of 850 to 1,940.
 
 While a scope lacks a gateway, each plan of a stream of facts runs for its 3.5 s, so several run at once. With a fact every 0.45 s on an overloaded machine, a tester saw that cost a healthy feeder of the same scope one fail-safe in three runs.
+[That is open](n-stream-of-facts-on-busy-boards.md). The same tester found [a value that lacked a living site](n-new-plan-lacks-a-living-site.md), which is fixed.
 
 If the leader dies just after a save, the change is in force in 3.5 s wherever it was delivered whole. Where it was half delivered, or not at all, it waits for the next leader, and then for up to 3.5 s more. With no quorum that has no bound.
 
@@ -75,6 +76,7 @@ Its first 1,500 seeds had four false alarms, of two kinds. A keeper that was bac
 Seeds from 30,000,000 keep gateways away through a run of changes. With the old gateway the check failed 6 of the first 40, three of them for as long as the gateway was away.
 
 **Tests.** `sim/in_force.rs` has the promise. In the gateway's `rules/leases.rs`, `a_new_plan_that_lacks_gateways_is_in_force_within_five_seconds_whatever_it_says` and the three after it have the rows above.
+With the planted bug `old-plan-renews-the-lease-that-the-new-awaits`, that test fails, and so do both of the simulator's.
 
 ## The search afterwards
 

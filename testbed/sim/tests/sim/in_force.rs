@@ -6,7 +6,7 @@ use poletop_scenario::{Fault, ProgramText, Request};
 
 use crate::field::with_fault;
 use crate::outcome::Outcome;
-use crate::stage::{CUT, KILL, Stage, named};
+use crate::stage::{CUT, KILL, Stage, named, seconds};
 
 /// Each value is 1 more than the highest `mark`, and each fail-safe is minus that. Only `limit` reads beyond its own bus, and
 /// it reads the buses that `read` allows.
@@ -76,4 +76,22 @@ fn a_site_that_lacks_a_change_and_then_dies_holds_up_no_other() {
         assert_eq!(in_force(&outcome, 1, "limit", inverter).0, -2.0, "{inverter}");
         assert_eq!(in_force(&outcome, 1, "flag", inverter), (2.0, Source::Rule), "{inverter}");
     }
+}
+
+/// Each fact is a plan, which runs beside the last for a while. The boards have time to spare for one, but not for a stream of them.
+#[test]
+#[should_panic(expected = "the stream caused a fail-safe")]
+fn known_issue_a_stream_of_facts_costs_no_failsafe_on_boards_with_little_time_to_spare() {
+    let fails_safe = |facts: u32| {
+        let mut stage = village("");
+        (stage.0.length, stage.0.board_cores) = (seconds(20.0), 0.004);
+        let stage = (1..=facts).fold(stage, |stage, mark| put_mark(stage, 3.0 + 0.45 * f64::from(mark), mark));
+        stage.draws(3).any(|stage| {
+            let record = poletop_sim::simulate(&stage.0, Default::default()).unwrap();
+            let mut writes = record.plant.writes["limit"].values().flatten();
+            writes.any(|write| write.at.seconds() > record.run.zero.seconds() + 3.0 && write.source != Source::Rule)
+        })
+    };
+    assert!(!fails_safe(1), "even one fact is too much");
+    assert!(!fails_safe(31), "the stream caused a fail-safe");
 }

@@ -1,0 +1,20 @@
+# A stream of facts costs a fail-safe on boards with little time to spare
+
+**Open.** With a fact every 0.45 s on an overloaded machine, a tester saw a healthy feeder fail safe for 1.8 s, in one run of three. Other feeders of its scope had dead gateways.
+
+The simulator shows it on the village, with 31 facts in 14 s. Each cell counts the draws, of three, in which a healthy feeder failed safe.
+
+| share of a core | a stream, and a dead gateway | two facts, and a dead gateway | a stream alone |
+| --- | --- | --- | --- |
+| 0.01 | 0 | 0 | 0 |
+| 0.006 | 0 | 0 | 0 |
+| 0.004 | 3 | 0 | 3 |
+
+So our guess was wrong that it takes a dead gateway, which keeps each plan running for its 3.5 s. The stream is enough, on boards so slow that a cold start takes 3.7 s and not 2. A fail-safe is no wrong answer, but
+`docs/promises.md` says that a deploy causes none.
+
+The likely cause is that each fact is a plan, which must be fetched, woken and run beside the last. That was not profiled, and no fix was tried.
+
+**Left to try.** Keepers could publish no more often than their slowest site takes plans up, within the 5 s of a change. Or a fact could change a running plan, and not replace it.
+
+**Test.** `known_issue_a_stream_of_facts_costs_no_failsafe_on_boards_with_little_time_to_spare`.
