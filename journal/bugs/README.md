@@ -286,3 +286,5 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [On harsh links a value was computed without a living gateway's readings](n-value-without-a-living-gateway.md) **Partly open.**
 - [A large gateway's history was never recorded while anyone watched it](n-watched-gateway-has-no-history.md)
 - [A dead gateway sometimes sent its whole scope to its fail-safe, on good links](n-woken-standby-doubts-a-death.md)
+- [A new plan's value lacked a site that the old plan still heard](n-new-plan-lacks-a-living-site.md)
+- [A stream of facts costs a fail-safe on boards with little time to spare](n-stream-of-facts-on-busy-boards.md) **Open.**

@@ -23,3 +23,5 @@ The deadline is untouched: the output is on the new revision, with the new fail-
 **Not cured.** If the old plan loses the site too, for a lease, nothing shows that it lives, and the rules go on without it.
 
 **Test.** `no_value_of_a_new_plan_lacks_a_site_that_the_old_plan_still_hears`, which gives 17 without the rule. It judges only the new plans: in one draw the old plan itself gave 17 for 0.5 s, which is among [the leads](../leads.md).
+
+A second engineer read the rule, and saw none more general short of sealed activation. Under that a plan is inert until it has been delivered, and this rule can go.
