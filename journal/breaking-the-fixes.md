@@ -13,7 +13,7 @@ The commit is the one that was attacked. Every case was run once there, unless i
 
 | row | commit | what was tried | what happened |
 | --- | --- | --- | --- |
-| W1 | d55e13b1 | The need came by a grid, a program, a rollback, a timer and the end of a timed fact. The gateway was never started, dead, paused, cut off each way, without equipment, restarting, blinking or without hosts. Facts came every 0.4 to 7 s. A site computed but heard no keeper. Fourteen troubles on the device's own path. Leased outputs, `hold` outputs and states. | Fails before. Held: 4.3 s at worst. See "Left open" for two lesser things. |
+| W1 | d55e13b1 | The need came by a grid, a program, a rollback, a timer and the end of a timed fact. The gateway was never started, dead, paused, cut off each way, without equipment, restarting, blinking or without hosts. Facts came every 0.4 to 7 s. A site computed but heard no keeper. Fourteen troubles on the device's own path. Leased outputs, `hold` outputs and states. | Fails before. Held: 4.3 s at worst. **Finds 7 and 8.** |
 | W1, `status` | d56a53a0 | A site whose link drops long packets. | It is `OVERDUE`. Its gateway was not heard either, so the count in `BEHIND` was **not reached**. |
 | W2 | d3b606e6 | Rising readings under a least, a greatest, a sum and a `hold` output, with poles cut off amid saves. In simulation, four other shapes and aggregates with cuts, pauses and kills, 2 seeds of 20 areas each. | Nothing came back. But real processes never showed the bug before either, in over 160,000 changes of value, and the simulated variations showed it once. **This is weak evidence.** |
 | W3 | d56a53a0 | Eighteen glitches of models 101, 102, 103 and 701: zeros, ones, scale factors, sleep, and the highest phase alone. `nominal_v` of 400, 460 and 480 for 230. And 22 sound inverters that must still be read, such as those with no state, with a ghost phase, or in standby at a limit of 0. | Fails before. Held. |
@@ -38,7 +38,7 @@ The commit is the one that was attacked. Every case was run once there, unless i
 | W22 | d56a53a0 | A move by letting go, by release and after a full disk, to the same switch or another. | Held. |
 | W23 | d56a53a0 | A threshold raised by a put, a deploy, an expiry and across a cut. A bus set apart. Lowered, put again, and beside other facts. | Fails before. Held, and no timer was starved. |
 | W24 | 7270bc68 | Keepers that run, are lost, or are lost twice, with the field on or off, and after a revocation. Damaged backups. | Held. |
-| W25 | 40f24c71, d3b606e6, 7270bc68 | From ca7f9eb1: at once, rolling both ways, with a disk lost, killed 25 times, with 1,108 records, and back and forth. From 88f3375: three of those. | **Finds 3 and 5.** Held after them. The stores of 88b231a were **not reached**. |
+| W25 | 40f24c71, d3b606e6, 7270bc68 | From ca7f9eb1: at once, rolling both ways, with a disk lost, killed 25 times, with 1,108 records, and back and forth. From 88f3375: three of those. | **Finds 3 and 5.** Held after them. From 88f3375 a standing `hold` command was sent once more, as the upgrade steps say. The stores of 88b231a were **not reached**. |
 
 ## The finds
 
@@ -49,13 +49,16 @@ The commit is the one that was attacked. Every case was run once there, unless i
 | 3 | Going back to ca7f9eb1 wrote over a gateway's state, and lifted a tripped latch. | Yes | Fixed |
 | 4 | A station service transformer on the 115 kV bus still got a rooftop there. | No | No rooftop goes there, and it warns. |
 | 5 | Going back, saving there and upgrading again dropped an acknowledged change with one line in a log, and used its revision again. | Yes | It is set aside, with an alarm and a line in `history`. |
-| 6 | An inverter that answers in 300 ms stayed at full power for up to 3.2 s into an over-voltage, which is 1.2 s past its lease. The cut waited behind measurements and a read-back. | Yes | Open. `reading_sensors` shows it. |
+| 6 | An inverter that answers in 300 ms stayed at full power for up to 3.2 s into an over-voltage, which is 1.2 s past its lease. The cut waited behind measurements and a read-back. | Yes | Fixed: 1.5 s at worst in 42 steps. |
+| 7 | With a fact every 0.45 s, and dead gateways on other feeders of its poles, a healthy feeder failed safe for about 1.7 s. That was in 4 runs of 8, against none of 5 on ca7f9eb1, which was 5.2 s behind instead. | Yes | Open, and a known issue. `saved_stream` shows it. |
+| 8 | With optional inputs, a site that heard no keeper was done without after 3.5 s, though the old plan still heard its gateway. | No | Fixed |
+
+On 10b81612, after the last fixes, these were played again and held: five cases of W1, the slow devices of W5, W11 on SunSpec, W12 with a lost disk, the noisy lines of W20, and all of W21 and W22.
+So did W10 across a blackout, a new case that deletes rows which have come to share a key, and W2 amid partial cuts and restarts.
 
 ## Left open
 
 - At a change of plan a limit went 7.43, 10, 7.65 and 10 within 140 ms, on ca7f9eb1. The third was on older readings, but is no value that the device had had. [W2's entry](bugs/w02-setpoint-came-back-when-hosts-swapped.md) says why the fix does not cover that.
-- With optional inputs, a site that hears no keeper is done without after 3.5 s, though its gateway is well. That is so on ca7f9eb1 too. `saved_site_lags_stream` reports it.
-- With a fact every 0.45 s, and dead gateways on other feeders of its scope, a healthy feeder failed safe for 1.8 s. That was in one run of three on a busy machine, and in neither of two on ca7f9eb1.
 - An inverter that measures once a second *and* is on a line of 9,600 baud failed safe about once a minute. W5 promises each of those alone.
 
 ## Three judges for the outside check

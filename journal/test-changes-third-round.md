@@ -1,7 +1,7 @@
 # Changes to tests in the third round, reviewed
 
 A fault test that fails is not loosened. One that is wrong is replaced by one as strict, and someone who did not write the change checks it.
-This is that check, by reading `git diff ca7f9eb1 1887cc2f` of the tests and of `verify`. The tests were not run for it. [An earlier review](test-changes.md) has those before.
+This is that check, by reading `git diff ca7f9eb1 d31c2463` of the tests and of `verify`. The tests were not run for it. [An earlier review](test-changes.md) has those before.
 
 None was loosened to let a fault through. Those that ask something else follow a meaning that was changed on purpose.
 
@@ -27,5 +27,7 @@ None was loosened to let a fault through. Those that ask something else follow a
 | `a_lost_revocation_can_be_repeated…` begins with a signature that cannot be recalled. | A sound one now comes back by itself. | Yes, with the same assertions. |
 | `a_ledger_from_before_there_were_permits_is_read` is removed, and two tests of old disks use the new reader. | The stores that old builds really wrote are now fixtures. | Yes. |
 | `a_gateway_that_is_restarted_does_not_send_a_command_again` gives its second command by a fact, not a deploy. | It shares its rig with new tests. | Its assertion is the same. |
+| After a lost disk, two tests of `hold` commands want an alarm even for the command that the keepers have as acknowledged. | A later command may have undone it, with only the lost disk to show that. | Yes. Nothing is sent, as before. They no longer show that such an alarm is spared, which was unsafe. |
+| `no_setpoint_comes_back_when_two_hosts_swap_sites` has other links, and four draws of 20 s for one of 200. | It passed on the old code, so it was wrong. | Stricter, by its author's counts on a planted bug. It seldom meets the old digest's own collision, which a unit test has. |
 
 The `known_issue_` tests of W18, W20 and of late polls only lost their `should_panic`. The rest is renaming, visibility and new fields.

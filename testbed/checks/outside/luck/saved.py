@@ -82,6 +82,13 @@ class Feeders:
         self.bench.must("put mark --from marks.csv")
         self.note()
 
+    def put_marks_for_a_while(self, gap_s: float) -> None:
+        began = now()
+        while now() < began + 14:
+            self.put_marks()
+            sleep(gap_s)
+        sleep(max(0, 7 - gap_s))
+
     def has(self, output: str, spared: tuple[str, ...] = ()) -> bool:
         return all(client.held(device, output) == self.edition * 1000 + self.mark for device, client in self.clients.items() if not device.startswith(spared))
 
@@ -156,11 +163,7 @@ def gateway_is_needed(poletop: str, by: str, links: str = "direct", gap_s: float
         grid.edition = 1
     elif by != "lifetime":
         bench.deploy(grid.program(far=by == "program", timer=" for 1 s" * (by == "timer")), "--yes")
-    began = now()
-    while now() < began + 14:
-        grid.put_marks()
-        sleep(gap_s)
-    sleep(max(0, 7 - gap_s))
+    grid.put_marks_for_a_while(gap_s)
     yield from grid.judge()
     yield "what needs no other gateway is computed", grid.has("own"), ""
     grid.heal()
@@ -186,11 +189,7 @@ def site_lags(poletop: str, links: str = "direct", gap_s: float = 7, optional: b
     bench.network.cut(list(ABROAD), list(KEEPERS))
     cut = now()
     sleep(3)
-    began = now()
-    while now() < began + 14:
-        grid.put_marks()
-        sleep(gap_s)
-    sleep(max(0, 7 - gap_s))
+    grid.put_marks_for_a_while(gap_s)
     yield from grid.judge()
     yield "other feeders are computed", grid.has("limit", spared=("inverter/hostless",)), ""
     bench.network.heal()

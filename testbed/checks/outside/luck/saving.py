@@ -99,6 +99,18 @@ def layers(poletop: str, blackout: bool = False) -> Findings:
     yield "and nothing of it is left", street.settles(12, 100), street.limit(12)
 
 
+def narrowed_key(poletop: str) -> Findings:
+    """Three lasting rows and a timed one come to share a key. They are then deleted one at a time, by revision."""
+    street = Street(poletop, CAPPED.replace("cap(inverter; kw", "cap(inverter, kw"))
+    revisions = {kw: street.ask(f"put cap inverter=i1 kw={kw}{' --for 1h' * (kw == 30)}")["revision"] for kw in (10, 20, 30, 40)}
+    street.deploy(CAPPED, "--yes")
+    for gone, left in (20, 40), (40, 30), (30, 10):
+        street.must(f"delete cap inverter=i1 --revision {revisions[gone]}")
+        yield f"deleting the row of {gone} leaves {left}", street.settles(1, left), street.limit(1)
+    street.must("rollback --yes")
+    yield "and the old key brings none back", street.settles(1, 10) and street.must("facts").count("i1") == 1, street.must("facts")
+
+
 POINTS = """modbus = { listen = "127.0.0.1:5020" }
 command = [{ name = "cap", fact = "cap", row = { inverter = "i1" }, column = "kw", range = [0, 100000], modbus = 0 },
            { name = "brief", fact = "cap", row = { inverter = "i2" }, column = "kw", range = [0, 100], modbus = 2, for_s = 4 }]
@@ -208,5 +220,6 @@ def notes(poletop: str) -> Findings:
     yield "every confirmed note is in the log once", len(confirmed) >= 240 and all(log.count(note) == 1 for note in confirmed), f"{sum(note in log for note in confirmed)} of {len(confirmed)}"
 
 
-CASES: dict[str, Case] = {"saving_notes": notes, "saving_layers": layers, "saving_layers_blackout": partial(layers, blackout=True), "saving_scada": scada,
+CASES: dict[str, Case] = {"saving_notes": notes, "saving_narrowed_key": narrowed_key,
+                          "saving_layers": layers, "saving_layers_blackout": partial(layers, blackout=True), "saving_scada": scada,
                           "saving_lifted_facts": lifted_facts, "saving_rival_deploys": rival_deploys}
