@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use poletop_scenario::{Roster, Scenario};
+use poletop_scenario::{Roster, Scenario, cells};
 
 /// All ports are fixed, and below those that the kernel hands out, so a killed controller gets its own back.
 const FIRST_PORT: u16 = 11_000;
@@ -13,6 +13,8 @@ const MOST_CONTROLLERS: usize = 2_000;
 const MOST_ON_A_MACHINE: usize = 1_000;
 /// A shard is one thread. With a gateway for each bus this is some 300 sockets, and keeps it well under a core.
 const CONTROLLERS_IN_A_SHARD: usize = 32;
+/// Each gateway takes a free port, and Linux hands out only some 28,000 for an address.
+const BUSES_ON_AN_ADDRESS: usize = 16_000;
 
 #[derive(Clone, Debug)]
 pub struct Placement {
@@ -28,6 +30,8 @@ pub struct Placement {
 pub struct ShardPlace {
     pub name: String,
     pub machine: IpAddr,
+    /// Where its gateways have their sockets.
+    pub address: IpAddr,
     pub areas: Vec<String>,
 }
 
@@ -54,6 +58,7 @@ impl Placement {
         let plant_machines = if plants == 0 { used } else { plants };
         let count = members.len().div_ceil(CONTROLLERS_IN_A_SHARD).next_multiple_of(plant_machines);
         let (mut hosts, mut shards, mut dealt) = (vec![0; members.len()], Vec::new(), 0);
+        let buses = cells(&scenario.grid, "bus", ["id"]).len();
         for (shard, areas) in poletop_plant::shards(scenario, count)?.into_iter().enumerate() {
             let machine = shard % plant_machines;
             for controller in areas.iter().flat_map(|area| members.iter().positions(move |member| member.area == *area))
@@ -61,7 +66,8 @@ impl Placement {
                 hosts[controller] = if plants == 0 { machine } else { plants + dealt % (used - plants) };
                 dealt += 1;
             }
-            shards.push(ShardPlace { name: format!("plant-{shard}"), machine: machines[machine], areas });
+            let address = gateways_address(machines[machine], shard, buses / plant_machines);
+            shards.push(ShardPlace { name: format!("plant-{shard}"), machine: machines[machine], address, areas });
         }
         let fits = hosts.len() <= MOST_CONTROLLERS && hosts.iter().counts().values().all(|n| *n <= MOST_ON_A_MACHINE);
         ensure!(
@@ -111,6 +117,17 @@ impl Placement {
     }
 }
 
+/// A machine on loopback has any number of addresses, so the shards of a large grid share out several.
+fn gateways_address(machine: IpAddr, shard: usize, buses: usize) -> IpAddr {
+    match machine {
+        IpAddr::V4(own) if own.is_loopback() => {
+            let [a, b, c, d] = own.octets();
+            Ipv4Addr::new(a, b, c.wrapping_add((shard % (1 + buses / BUSES_ON_AN_ADDRESS)) as u8), d).into()
+        }
+        _ => machine,
+    }
+}
+
 /// Holds an address for one run, so that no other takes its ports.
 pub struct Claim {
     pub address: IpAddr,
@@ -128,5 +145,20 @@ impl Claim {
         let claim =
             || Claim::of(Ipv4Addr::new(127, fastrand::u8(1..255), fastrand::u8(..), fastrand::u8(1..255)).into());
         claim().or_else(|_| claim())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_large_grid_on_loopback_has_its_gateways_on_several_addresses() {
+        let addresses = |machine: &str, buses| {
+            (0..32).map(|shard| gateways_address(machine.parse().unwrap(), shard, buses).to_string()).unique().join(" ")
+        };
+        assert_eq!(addresses("127.1.255.3", 10_000), "127.1.255.3");
+        assert_eq!(addresses("127.1.255.3", 31_500), "127.1.255.3 127.1.0.3");
+        assert_eq!(addresses("10.0.0.1", 31_500), "10.0.0.1");
     }
 }

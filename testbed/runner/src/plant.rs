@@ -29,7 +29,7 @@ impl Plant {
                 seed: Some(scenario.seed),
                 cluster: cluster.layout.0.clone(),
                 areas: place.areas.clone(),
-                host: place.machine,
+                host: place.address,
                 controllers: controllers.to_vec(),
                 record: (!options.live).then(|| cluster.scratch().join(&place.name)),
             };
