@@ -38,8 +38,8 @@ pub struct Load {
     late: Run,
     /// Of round trips to controllers, and to gateways. Either link may be full while the other is not.
     slow: [Run; 2],
-    /// By how much each of the latest round trips to gateways was longer than usual.
-    excess: [Duration; 4],
+    /// The latest round trips to gateways: with which, and by how much each was longer than usual.
+    excess: [(NodeId, Duration); 4],
 }
 
 /// An unbroken run of signs of a queue.
@@ -76,7 +76,7 @@ impl Load {
         drained: Instant::LONG_AGO,
         late: Run::NONE,
         slow: [Run::NONE; 2],
-        excess: [Duration::ZERO; 4],
+        excess: [(NodeId(0), Duration::ZERO); 4],
     };
 
     /// `due` is when the node had asked to be woken.
@@ -109,10 +109,13 @@ impl Load {
             self.strain(now, sample.took.saturating_sub(sample.timeout));
         }
         // A site writes to all its gateways at once. If each reply in turn is late, the rest are in the same queue.
+        // Those of one gateway say nothing of the rest. It may have been paused, and be answering all that has waited.
         if is_gateway {
             self.excess.rotate_left(1);
-            self.excess[0] = sample.took.saturating_sub(sample.mean);
-            self.note_delay(now, self.excess.into_iter().min().unwrap_or_default());
+            self.excess[0] = (from, sample.took.saturating_sub(sample.mean));
+            if self.excess.iter().any(|&(gateway, _)| gateway != from) {
+                self.note_delay(now, self.excess.iter().map(|&(_, excess)| excess).min().unwrap_or_default());
+            }
         }
     }
 
@@ -177,6 +180,16 @@ mod tests {
             (0..10).for_each(|from| load.note_datagram(now, NodeId(from), now - LEASE, LATE));
             assert_eq!([now, now + BACKLOG].map(|time| load.is_strained(time)), [true, is_strained]);
         }
+    }
+
+    #[test]
+    fn late_replies_from_one_gateway_stretch_no_timeout_until_another_is_late_too() {
+        let late = Sample { took: LEASE, mean: LATE / 8, timeout: LATE / 4, late: LATE };
+        let mut load = Load::NONE;
+        (0..10).for_each(|_| load.note_round_trip(NOW, NodeId(1), true, late));
+        assert_eq!(load.queueing(NOW), Duration::ZERO);
+        load.note_round_trip(NOW, NodeId(2), true, late);
+        assert_eq!(load.queueing(NOW), LEASE);
     }
 
     #[test]
