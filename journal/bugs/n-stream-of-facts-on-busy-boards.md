@@ -1,6 +1,6 @@
 # A stream of facts costs a fail-safe on boards with little time to spare
 
-**Open.** With a fact every 0.45 s on an overloaded machine, a tester saw a healthy feeder fail safe for 1.8 s, in one run of three. Other feeders of its scope had dead gateways.
+**Open.** With a fact every 0.45 s, a tester saw a healthy feeder fail safe. That had [another cause](n-one-stalled-gateway-slows-its-pole.md), which is fixed, but the search for it found this one.
 
 The simulator shows it on the village, with 31 facts in 14 s. Each cell counts the draws, of three, in which a healthy feeder failed safe.
 
@@ -10,7 +10,7 @@ The simulator shows it on the village, with 31 facts in 14 s. Each cell counts t
 | 0.006 | 0 | 0 | 0 |
 | 0.004 | 3 | 0 | 3 |
 
-So our guess was wrong that it takes a dead gateway, which keeps each plan running for its 3.5 s. The stream is enough, on boards so slow that a cold start takes 3.7 s and not 2. A fail-safe is no wrong answer, but
+It takes no dead gateway. The stream is enough, on boards so slow that a cold start takes 3.7 s and not 2. A fail-safe is no wrong answer, but
 `docs/promises.md` says that a deploy causes none.
 
 The likely cause is that each fact is a plan, which must be fetched, woken and run beside the last. That was not profiled, and no fix was tried.

@@ -57,8 +57,8 @@ These are single simulated runs of 22 s, with 200 controllers, 2,000 gateways an
 
 The last row's rise looked like a cost of the shorter deadline, but seems to be luck. Eight draws of a grid of 30 controllers on the same links had means of 1,302 before and 1,288 after, with a range of 850 to 1,940.
 
-While a scope lacks a gateway, each plan of a stream of facts runs for its 3.5 s, so several run at once. With a fact every 0.45 s on an overloaded machine, a tester saw that cost a healthy feeder of the same scope one fail-safe in three runs.
-[That is open](n-stream-of-facts-on-busy-boards.md). The same tester found [a value that lacked a living site](n-new-plan-lacks-a-living-site.md), which is fixed.
+While a scope lacks a gateway, each plan of a stream of facts runs for its 3.5 s, so several run at once. With a fact every 0.45 s, a tester saw a healthy feeder of the same scope fail safe. The cause was [a stalled gateway](n-one-stalled-gateway-slows-its-pole.md).
+On very slow boards [the stream alone does it](n-stream-of-facts-on-busy-boards.md), which is open. The same tester found [a value that lacked a living site](n-new-plan-lacks-a-living-site.md), which is fixed.
 
 If the leader dies just after a save, the change is in force in 3.5 s wherever it was delivered whole. Where it was half delivered, or not at all, it waits for the next leader, and then for up to 3.5 s more. With no quorum that has no bound.
 

@@ -20,6 +20,8 @@ pub struct Trail {
     last_value: Option<Step>,
     /// Oldest first.
     left: Vec<Left>,
+    /// Whether an earlier start may have given it a value, and this one has given none.
+    may_have_had_any: bool,
 }
 
 /// Where readings have taken an output.
@@ -32,7 +34,8 @@ pub enum Step {
 
 #[derive(Clone, Copy, Debug)]
 struct Left {
-    step: Step,
+    /// `None` for an earlier start's value, which may have been any.
+    step: Option<Step>,
     /// When it was replaced, and by what way the answer came that did so.
     at: Instant,
     route: Route,
@@ -66,11 +69,16 @@ impl Route {
 }
 
 impl Trail {
+    pub fn after_a_restart() -> Trail {
+        Trail { may_have_had_any: true, ..Trail::default() }
+    }
+
     /// When the output last left this, if some of the answer's readings were taken before then, and another route made that
     /// change or any since.
     pub fn goes_back(&self, step: Step, plan: Revision, answer: &Heard) -> Option<Instant> {
         self.last.filter(|&last| last != step)?;
-        let since = &self.left[self.left.iter().rposition(|left| left.step == step)?..];
+        let may_be_it = |left: &Left| left.step.map_or(step != Step::Failsafe, |left| left == step);
+        let since = &self.left[self.left.iter().rposition(may_be_it)?..];
         let route = Route::of(plan, answer);
         let may_be_older = answer.frame.oldest <= since[0].at && since.iter().any(|left| left.route != route);
         may_be_older.then_some(since[0].at)
@@ -83,6 +91,7 @@ impl Trail {
         }
         let ended_failsafe = self.last.filter(|&last| last == Step::Failsafe);
         let left = ended_failsafe.into_iter().chain(self.last_value).filter(|&left| left != step);
+        let left = left.map(Some).chain(std::mem::take(&mut self.may_have_had_any).then_some(None));
         self.left.retain(|left| now - left.at < LEASE);
         self.left.extend(left.map(|step| Left { step, at: now, route: Route::of(plan, answer) }));
         self.last = Some(step);

@@ -6,7 +6,7 @@ use poletop_protocol::timing::{LEASE, TICK};
 
 use crate::assignments::after_revoking;
 use crate::host::{GATEWAY, Plan, leased, output};
-use crate::rig::{Answer, Rig, ms, set};
+use crate::rig::{Answer, Rig, START, ms, set};
 
 pub fn limited() -> Rig {
     Rig::new(Plan::new(1, [leased("limit", 1.5)]))
@@ -155,6 +155,23 @@ fn a_value_from_before_a_failsafe_does_not_replace_the_next_on_older_readings() 
     rig.answer(0, Answer { age: TICK, ..[set(8.0)].into() });
     rig.answer(0, Answer { route: 1, age: TICK * 2, ..[set(9.0)].into() });
     assert_eq!(rig.written(), [(9.0, Rule), (1.5, Failsafe), (8.0, Rule)]);
+}
+
+#[test]
+fn a_value_from_before_a_restart_does_not_replace_the_next_on_older_readings() {
+    let mut rig = limited();
+    rig.answer(0, [set(9.0)]);
+    let disk = rig.disk.clone();
+    rig.restart(disk);
+    rig.keepers.has_leader = true;
+    rig.wait(START + ms(1_000));
+    rig.written();
+    rig.answer(0, Answer { age: TICK, ..[set(8.0)].into() });
+    rig.answer(0, Answer { route: 1, age: TICK * 2, ..[set(9.0)].into() });
+    assert_eq!(rig.written(), [(8.0, Rule)]);
+    rig.wait(TICK);
+    rig.answer(0, Answer { route: 1, ..[set(9.0)].into() });
+    assert_eq!(rig.written(), [(9.0, Rule)]);
 }
 
 #[test]
