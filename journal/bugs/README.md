@@ -288,3 +288,4 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A dead gateway sometimes sent its whole scope to its fail-safe, on good links](n-woken-standby-doubts-a-death.md)
 - [A new plan's value lacked a site that the old plan still heard](n-new-plan-lacks-a-living-site.md)
 - [A stream of facts costs a fail-safe on boards with little time to spare](n-stream-of-facts-on-busy-boards.md) **Open.**
+- [One stalled gateway was taken for a queue, and a healthy feeder failed safe](n-one-stalled-gateway-slows-its-pole.md)

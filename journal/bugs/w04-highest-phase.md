@@ -14,3 +14,7 @@ when the device's models change or the gateway restarts. Forgetting after a minu
 fall-back. A single-phase unit across two lines could be on 120/240 or on 120/208, and no divisor suits both, so its voltage is taken as it is.
 
 **Test.** `an_inverter_gives_its_highest_phase_and_its_lowest`, `no_glitch_of_an_inverter_is_taken_for_a_reading`, and twelve forms in `measurements.rs`.
+
+**What the fix broke.** A tester saw that the low-voltage alarm, the history's least voltage and the console still read only `pu`. That is now the highest phase, so a low phase A, which used to be seen, was not.
+The alarm and the history now take `lowest_pu` too, whether or not the program declares it. The console's live views show only what the program reads, so they need it declared.
+And a terminal that is not wired, but shows a volt or so, had made `lowest_pu` almost 0.

@@ -1,5 +1,5 @@
 import { useMemo, useState } from "preact/hooks";
-import { FLOOR_PU, INVERTER_STATES, inverterState, type Live } from "../grid/live";
+import { FLOOR_PU, lowestAt, INVERTER_STATES, inverterState, type Live } from "../grid/live";
 import type { Feeder } from "../grid/topology";
 import { Panel } from "../parts/basics";
 import { number } from "../parts/format";
@@ -95,7 +95,10 @@ function Legend({ hasVoltage }: { hasVoltage: boolean }) {
 function StretchMark({ place, live, ceilingPu, selected, select }: Omit<Props, "feeder"> & { place: Place }) {
   const { stretch, upstream } = place;
   const heard = stretch.buses.flatMap((bus) => live.pu?.get(bus.id) ?? []);
-  const [lowest, highest] = [Math.min(...heard), Math.max(...heard)];
+  const [lowest, highest] = [
+    Math.min(...stretch.buses.flatMap((bus) => lowestAt(live, bus.id) ?? [])),
+    Math.max(...heard),
+  ];
   const isUnder = highest <= ceilingPu && lowest < FLOOR_PU;
   const pu = heard.length === 0 ? undefined : isUnder ? lowest : highest;
   const isWhole = !live.pu || heard.length === stretch.buses.length;

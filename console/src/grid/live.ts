@@ -11,7 +11,9 @@ export const FLOOR_PU = 0.95;
 
 export type Output = { name: string; unit: string; values: Map<string, number>; sources: Map<string, Source> };
 export type Live = {
+  /** Of several phases this is the highest, and the next is the lowest. */
   pu?: Map<string, number>;
+  lowestPu?: Map<string, number>;
   kw?: Map<string, number>;
   limitKw?: Map<string, number>;
   outputs: Output[];
@@ -60,6 +62,7 @@ export function liveOf({ readings, setpoints, freshness }: Devices): Live {
   });
   return {
     pu: known(readings, "voltage", "pu"),
+    lowestPu: known(readings, "voltage", "lowest_pu"),
     kw: known(readings, "power", "kw"),
     limitKw: known(setpoints.map(heard), "limit", "kw"),
     outputs,
@@ -94,6 +97,9 @@ export function inverterState({ id, ratedKw }: Inverter, live: Live): keyof type
   return (live.limitKw?.get(id) ?? Infinity) < (ratedKw ?? 0) - ROUNDING_KW ? "curtailed" : "normal";
 }
 
+/** A bus's lowest phase, or its only voltage. */
+export const lowestAt = (live: Live, bus: string) => live.lowestPu?.get(bus) ?? live.pu?.get(bus);
+
 export function voltageBand(pu: number | undefined, ceilingPu: number) {
   if (pu === undefined) return "unheard";
   return pu > ceilingPu ? "over" : pu < FLOOR_PU ? "under" : "normal";
@@ -107,7 +113,8 @@ export function summarize(feeder: Feeder, topology: Topology, live: Live): Summa
   const isInDoubt = ({ id }: Inverter, at: number) =>
     UNKNOWN.includes(states[at]) || [live.kw, live.limitKw].some((known) => known && !known.has(id));
   const highestPu = volts.length > 0 ? Math.max(...volts) : undefined;
-  const lowestPu = volts.length > 0 ? Math.min(...volts) : undefined;
+  const lows = feeder.buses.flatMap((bus) => lowestAt(live, bus.id) ?? []);
+  const lowestPu = lows.length > 0 ? Math.min(...lows) : undefined;
   const ratedKw = sum(({ ratedKw }) => ratedKw);
   const withheldKw = sum(({ id, ratedKw = 0 }) => Math.max(0, ratedKw - (live.limitKw?.get(id) ?? ratedKw)));
   return {
@@ -116,7 +123,7 @@ export function summarize(feeder: Feeder, topology: Topology, live: Live): Summa
     highestPu,
     highestBus: feeder.buses.find((bus) => live.pu?.get(bus.id) === highestPu)?.id,
     lowestPu,
-    lowestBus: feeder.buses.find((bus) => live.pu?.get(bus.id) === lowestPu)?.id,
+    lowestBus: feeder.buses.find((bus) => lowestAt(live, bus.id) === lowestPu)?.id,
     outputKw: sum(({ id }) => live.kw?.get(id)),
     allowedKw: sum(({ id }) => live.limitKw?.get(id)),
     ratedKw,

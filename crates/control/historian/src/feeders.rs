@@ -40,7 +40,9 @@ pub struct Figures {
 pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Figures> {
     let mut feeders: BTreeMap<Arc<str>, Figures> = BTreeMap::new();
     let feeder = |place: &Place| place.feeder.clone().unwrap_or_default();
-    for (id, place, pu) in numbers(deployed, &devices.readings, "voltage", "pu") {
+    let voltages = |column| numbers(deployed, &devices.readings, "voltage", column);
+    // Of several phases, `pu` is the highest.
+    for (id, place, pu) in voltages("pu").chain(voltages("lowest_pu")) {
         let (figures, bus) = (feeders.entry(feeder(place)).or_default(), || place.bus.clone().unwrap_or(id.to_owned()));
         if figures.lowest_pu.as_ref().is_none_or(|(lowest, _)| pu < *lowest) {
             figures.lowest_pu = Some((pu, bus()));

@@ -91,7 +91,8 @@ impl Device<'_> {
 
     /// The lowest and the highest.
     fn voltages(&self) -> Option<(f64, f64)> {
-        let parts = self.spreads("voltage", ["pu"]).into_iter().map(|([it], _)| (it.least.to_f64(), it.most.to_f64()));
+        let parts = ["pu", "lowest_pu"].into_iter().flat_map(|column| self.spreads("voltage", [column]));
+        let parts = parts.map(|([it], _)| (it.least.to_f64(), it.most.to_f64()));
         parts.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)))
     }
 

@@ -72,7 +72,7 @@ impl Inspector {
     }
 
     /// `of` is `TABLE:ID`. With `undeclared`, the readings have the usual inputs even if the program does not. If it
-    /// gives one a range, a second table has the readings whatever their values.
+    /// gives one a range, a second table has the readings whatever their values. A last one has `lowest_pu`, if any sensor gives that.
     pub fn devices(&self, snapshot: &Snapshot, of: Option<&str>, undeclared: bool) -> Result<Devices, Error> {
         let world = self.world(snapshot)?;
         let (prepared, program) = (&world.in_force, world.in_force.program());
@@ -87,14 +87,17 @@ impl Inspector {
         let dropped = world.dropped.iter();
         let dropped =
             dropped.map(|it| dropped_table(&world, it, |id| is_wanted(program.relation_named(&it.table), id)));
-        let usual = undeclared.then(|| world.usual()).flatten();
-        let extra = usual.map_or(Vec::new(), |usual| undeclared_devices(program, usual, is_wanted));
-        let picture = self.survey(&world, devices.iter().chain(&extra).map(|device| device.site));
-        let extra_tables = usual.into_iter().flat_map(|usual| {
+        let usual = if undeclared { world.usual() } else { [None; 2] };
+        let extra = usual.map(|usual| usual.map(|usual| (usual, undeclared_devices(program, usual, is_wanted))));
+        let all_extra = extra.iter().flatten().flat_map(|(_, devices)| devices);
+        let picture = self.survey(&world, devices.iter().chain(all_extra).map(|device| device.site));
+        let [usual_tables, lowest_phases] = extra.map(|extra| {
+            let Some((usual, extra)) = extra else { return Vec::new() };
             let live = self.read(&picture, usual, &extra);
             let inputs = extra.iter().map(|device| device.relation).dedup();
-            inputs.map(|id| readings_table(usual.program(), id, &picture, &extra, &live)).collect::<Vec<_>>()
+            inputs.map(|id| readings_table(usual.program(), id, &picture, &extra, &live)).collect()
         });
+        let extra_tables = usual_tables.into_iter().chain(lowest_phases.into_iter().filter(|it| !it.rows.is_empty()));
         let live: Live = self.read(&picture, prepared, &devices);
         let of_kind = |is: fn(Kind) -> bool| program.relations.iter().enumerate().filter(move |(_, it)| is(it.kind));
         Ok(Devices {

@@ -13,11 +13,16 @@ use crate::api::{Setpoint, Source};
 use crate::scope::{Position, Scope};
 use crate::{Error, outgrown};
 
-/// The readings that the control room watches, whatever the program in force reads.
-const USUAL_INPUTS: &str = "table bus(id; controller) at controller.
-table inverter(id; bus) at bus.
-input voltage(bus; pu: number) at bus optional.
-input power(inverter; kw: number) at inverter optional.";
+/// The readings that the control room watches, whatever the program in force reads. A reading must have every column of its
+/// input, and few sensors tell their lowest phase, so that has a program to itself.
+const USUAL_INPUTS: [&str; 2] = [
+    "table bus(id; controller) at controller.
+    table inverter(id; bus) at bus.
+    input voltage(bus; pu: number) at bus optional.
+    input power(inverter; kw: number) at inverter optional.",
+    "table bus(id; controller) at controller.
+    input voltage(bus; lowest_pu: number) at bus optional.",
+];
 
 /// In inputs and outputs.
 const LARGE_GATEWAY: usize = 50;
@@ -34,7 +39,7 @@ pub struct World {
     pub grid: Grid,
     pub in_force: Prepared,
     shadow: OnceLock<Result<Prepared, Error>>,
-    usual: OnceLock<Option<Prepared>>,
+    usual: OnceLock<[Option<Prepared>; 2]>,
     pub sites: Vec<Site>,
     by_id: FxHashMap<SiteId, SiteIndex>,
     /// The hosts of gateways whose replies are long enough to need a rest.
@@ -256,10 +261,11 @@ impl World {
         self.shadow.get_or_init(prepare).as_ref().map_err(Error::clone)
     }
 
-    /// A program of just the usual inputs. `None` on a grid that lacks their tables.
-    pub fn usual(&self) -> Option<&Prepared> {
-        let program = || poletop_language::check("usual.rules", USUAL_INPUTS).expect("it is well formed");
-        self.usual.get_or_init(|| Prepared::on(program(), &self.grid).ok()).as_ref()
+    /// The programs of just the usual inputs, and of the lowest phases. Each is `None` on a grid that lacks its tables.
+    pub fn usual(&self) -> [Option<&Prepared>; 2] {
+        let program = |text| poletop_language::check("usual.rules", text).expect("it is well formed");
+        let prepare = || USUAL_INPUTS.map(|text| Prepared::on(program(text), &self.grid).ok());
+        self.usual.get_or_init(prepare).each_ref().map(Option::as_ref)
     }
 
     /// Hubs are the sites that have no controller of their own. They come last.

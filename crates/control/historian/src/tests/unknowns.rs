@@ -209,6 +209,19 @@ fn a_voltage_that_is_out_of_the_programs_range_is_still_the_feeders_lowest() {
 }
 
 #[test]
+fn one_low_phase_is_the_feeders_lowest() {
+    let readings =
+        vec![table("voltage", "bus,pu", &["f1b1,1", "f1b2,0.99"]), table("voltage", "bus,lowest_pu", &["f1b1,0.88"])];
+    let devices =
+        Devices { not_current: None, revision: 1, readings, setpoints: Vec::new(), freshness: <_>::default() };
+    let figures = &feeders::figures(&village(), &devices)["f1"];
+    assert_eq!(
+        [&figures.lowest_pu, &figures.highest_pu],
+        [&Some((0.88, "f1b1".to_owned())), &Some((1.0, "f1b1".to_owned()))]
+    );
+}
+
+#[test]
 fn a_rank_that_is_too_large_to_run_is_an_alarm_and_stops_no_other() {
     let rank = "digit(0) if feeder(\"f1\", _). digit(N + 1) if digit(N), N < 109.
         queued(110 * A + B) if digit(A), digit(B). rank(P, count) if queued(P), queued(Q), Q <= P.

@@ -293,6 +293,20 @@ fn voltages_that_the_program_does_not_declare_are_given_to_those_who_ask() {
 }
 
 #[test]
+fn lowest_phases_are_given_though_the_program_reads_only_the_highest() {
+    let village = Village::start(&format!(
+        "{LIMIT} input voltage(bus; pu: number) at bus. limit(I, V) if inverter(I, B, _), voltage(B, V)."
+    ));
+    village.network().has_phases = true;
+    let lowest = || {
+        let tables = village.inspector.devices(&village.snapshot, Some("feeder:f1"), true).unwrap().readings;
+        let rows = tables.into_iter().filter(|table| table.columns[1] == "lowest_pu").flat_map(|table| table.rows);
+        Vec::from_iter(rows.map(|row| row[1].to_string()))
+    };
+    until(lowest, |found| *found == ["0.88"; 20]);
+}
+
+#[test]
 fn a_key_that_names_nothing_is_reported_among_others_too() {
     let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
     let rows = village.inspector.rows(&village.snapshot, "total", Some("F2\n_")).unwrap();

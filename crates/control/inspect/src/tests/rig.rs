@@ -35,6 +35,8 @@ pub struct Village {
 }
 
 pub struct Network {
+    /// Whether each sensor also gives a lowest phase, of 0.88.
+    pub has_phases: bool,
     pub now: Instant,
     random: fastrand::Rng,
     nodes: Vec<Node>,
@@ -120,6 +122,7 @@ impl Village {
             starved,
             unasked,
             questions,
+            has_phases: false,
             mailbox,
             errands,
         };
@@ -242,8 +245,11 @@ impl Network {
                 }
             }
             Machine::Gateway(gateway, bus) if (now.0 / 1_000 + at as i64) % 200 == 0 => {
-                let sensor = gateway.played_sensor(bus, &"voltage".into(), &["pu".into()].into());
-                gateway.handle_sample(sensor, now, &[Number::try_from(self.random.i64(990_000..1_010_000)).unwrap()]);
+                let values = [self.random.i64(990_000..1_010_000), 880_000].map(|it| Number::try_from(it).unwrap());
+                let count = 1 + usize::from(self.has_phases);
+                let columns = ["pu", "lowest_pu"][..count].iter().map(|&it| it.into()).collect();
+                let sensor = gateway.played_sensor(bus, &"voltage".into(), &columns);
+                gateway.handle_sample(sensor, now, &values[..count]);
                 *due = now;
             }
             _ => {}

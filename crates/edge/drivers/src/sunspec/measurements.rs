@@ -12,6 +12,8 @@ use sunspec::models::model701::Model701 as Newer;
 use super::models::{kilo, scaled};
 use crate::grid::{POSSIBLE_PU, is_blank};
 
+/// A terminal that has never shown a sound voltage, and shows less than this, is not wired.
+const STRAY_PU: f64 = 0.1;
 const BLANK: &str = "its measurements are blank";
 const OFF: &str = "it says that it is off";
 const ASLEEP: &str = "it says that it is asleep";
@@ -208,7 +210,11 @@ impl Frame {
         let sound = points.iter().zip(&each).filter(|(point, pu)| is_a_phase(point) && POSSIBLE_PU.contains(pu));
         let new = Vec::from_iter(sound.map(|(&point, _)| point).filter(|point| !known.0.contains(point)));
         known.0.extend(new);
-        Ok(Voltage { highest, lowest: each.into_iter().fold(highest, f64::min) })
+        let is_wired = |&(point, &pu): &(&u16, &f64)| pu >= STRAY_PU || known.0.contains(point);
+        Ok(Voltage {
+            highest,
+            lowest: points.iter().zip(&each).filter(is_wired).map(|(_, &pu)| pu).fold(highest, f64::min),
+        })
     }
 }
 
@@ -234,7 +240,8 @@ mod tests {
 
     #[test]
     fn the_voltage_is_that_of_the_highest_phase_however_the_device_gives_it() {
-        let cases: [(u16, &[_], _); 12] = [
+        let cases: [(u16, &[_], _); 13] = [
+            (103, &[(8, 210), (9, 1), (10, 0)], [105.0, 105.0]),
             (103, &[(8, 196), (9, 200), (10, 222)], [111.0, 98.0]),
             (103, &[(8, 200), (9, 100), (10, 202)], [101.0, 50.0]),
             (103, &[(8, 210), (9, 0), (10, 0)], [105.0, 105.0]),
