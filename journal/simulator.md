@@ -17,6 +17,7 @@ for them to intercept. One test saves the record of a faulty run twice and compa
 | device link | An ordered stream, 1 ms each way. A kill closes it, a cut stalls it, a pause queues it. Lazy links wait to be read. |
 | clocks | A new origin at each start, and drift. Half the boards drift by the very most, since that is where a bound fails. |
 | disk | A keeper's sync takes 1 to 30 ms. A crash loses, tears or keeps each unsynced write. Also empty, old, corrupt and full. |
+| a keeper's thread | [Charged](simulator-at-scale.md#charging-the-keepers) for permits and compression. While it is behind, its queue can fill. |
 | compiling | Done at once, and handed back after 20 ms + 10 µs a row. Followers share one result. |
 
 ## What it cannot show
