@@ -72,7 +72,7 @@ These were found by reading the code for what grows with the square of the grid.
 | Contacts are found within an area. | Each start of 100,000 gateways went through 24,000 controllers. |
 | Regions are built, finished and dropped on every core, and the busiest begins each step first. | Not measured by itself. |
 | One compiler serves all the keepers, between steps. | Up to four more compiles of each plan, and their planners' memory. |
-| The checker leaves choices encoded until it follows them. | Its index of them was 60% of the heap while checking. What it is now was not measured by itself. |
+| The checker leaves choices encoded until it follows them. | Its index of choices and answers was 60% of the heap while checking. What it is now was not measured by itself. |
 | Lists in the record grow by a quarter, and renewals share their commands. | About a quarter of a bad day's peak, by arithmetic. |
 
 **Records are unchanged.** Writes, readings, traces and verdicts were the same as ca7f9eb1's for 61 seeds of the search, six example scenarios, and 2 s of Lakeshore with `--free-keepers`. They were the same as the
@@ -81,7 +81,7 @@ commit before this work for a bad day and a wired grid on 60 controllers. Bursts
 Not built:
 
 - **Skipping a wake for a timer that has moved.** A node notes how late it is at each turn, so a turn with nothing due is not known to be harmless.
-- **A heap for each node, fetched whole before its turn.** A gateway has 60 kB and touches a small part of it, so fetching it all would take as long as the misses.
+- **A heap for each node, fetched whole before its turn.** A gateway has 60 kB, and we guess that a turn touches little of it, so fetching it all would take about as long as the misses.
 - **Another build profile.** The release profile is the product's too, and better code does little for a program that waits for memory. We did not measure it.
 
 ## What is left
@@ -95,7 +95,7 @@ These are shares of the simulation itself, by the outermost crate on each sample
 | plant, link model, queues and record | 18% | 12% |
 | not attributed | 3% | 4% |
 
-The checks come on top. They spend a fixed number of reference runs, which is 100 to 150 CPU-seconds on Lakeshore however long the run, and 60% of that is in the reference itself. So in a short run they are half of
+The checks come on top. They spend a fixed number of reference runs, which is 100 to 150 CPU-seconds on Lakeshore however long the run, and 60% of that is in the reference itself. So in a short run they are a third or more of
 all the CPU, and in a bad day a tenth.
 
 Gateways and controllers held 150 MB of that grid's 235 MB. **That is 1.0 GB for Lakeshore, which is over the aim by itself:** 60 kB for each gateway, and 330 kB for each controller.
