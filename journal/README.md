@@ -8,6 +8,8 @@ that day, and [docs/](../docs) says what is true now.
 - [The wrong answers that it began with](bugs/README.md#wrong-answers-of-ca7f9eb1)
 - [Measuring a bad day](measuring-a-bad-day.md)
 - [The baseline of the third round](baseline-of-the-third-round.md)
+- [The keepers' baseline](baseline-of-the-keepers.md)
+- [The simulator at scale](simulator-at-scale.md)
 - [Finishing the model of twins](twins-model.md)
 - [Sorting the tests before the edge is replaced](sorting-the-tests.md)
 - [Stored formats: numbers, frozen readers and fixtures](stored-formats.md)
