@@ -151,3 +151,16 @@ To see the tail without thousands of runs we shortened the lease by 300 ms, and 
 
 Age alone would double the answers of every deep tree on sound links. As kept, `backstop.rules` costs the same on standard links, and 28% more at the
 busiest board under reordering. The four seeds now fail in none of 400 draws.
+
+## After the fixes of the third round's wrong answers
+
+These were run on `3f570fe6`. The first two ranges were also run on `ca7f9eb1`, which lacks the checks `reversal` and `in_force`. Neither of those failed any seed.
+
+| seeds | failed | relapses on harsh links | late otherwise | promise 2 | on `ca7f9eb1` |
+| --- | --- | --- | --- | --- | --- |
+| 3,910,000 to 3,911,200 | 6 | 4 | 3911047, by 0.6 s; and a needless fail-safe in 3911175 | | 3, with 3911175 |
+| 20,910,000 to 20,910,800 | 6 | 3 | 20910303, by 0.2 s | 20910237 by 35 ms, and 20910725 by 523 | 6, with both breaches of promise 2 |
+| 30,910,000 to 30,910,400 | 4 | 3 | 30910350, by 0.3 s | | |
+| 40,910,000 to 40,910,400 | 6 | 5 | | 40910204, by 522 ms | |
+
+Each breach of promise 2 shrinks to a pause in which clocks stand still, with links that then hold packets up. That fits [the known limit](bugs/n-clock-that-stands-still.md), and they were not traced further. Nor were the late seeds.
