@@ -332,6 +332,14 @@ test("a draft is refused if another deploy has come since it was begun, in this 
   await seeInForce("mine.rules");
 });
 
+test("undo does not bring back a program that another deploy has replaced", async () => {
+  const editor = page.getByRole("textbox", { name: "Program" });
+  await deployElsewhere("later.rules", `// Later.\n${example("curtail.rules")}`);
+  await see("// Later.", editor);
+  await editor.press("ControlOrMeta+z");
+  assert.ok((await editor.innerText()).startsWith("// Later."));
+});
+
 test("a rollback that lifts one tag must be accepted", async () => {
   const dialog = page.getByRole("dialog");
   await deployElsewhere(

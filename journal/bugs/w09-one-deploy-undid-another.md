@@ -25,3 +25,6 @@ program in force needs confirming.
 **What is left.** A file on disk does not say what it was made from. Without `--based-on`, the command line shows the diff against the program in force, and that is all.
 
 **Tests.** `stale.rs` of the keepers, `a_change_of_program_names_the_revision_that_its_preview_showed`, and "a draft is refused if another deploy has come" in Chromium.
+
+**Found by a tester.** When another deploy replaced the text in an open editor, Ctrl+Z undid that. The older program then stood as a draft of the new revision, and was saved. The editor now forgets its history
+whenever its text is replaced.

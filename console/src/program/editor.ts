@@ -3,7 +3,7 @@
 import { defaultKeymap, history, historyKeymap } from "@codemirror/commands";
 import { bracketMatching, HighlightStyle, StreamLanguage, syntaxHighlighting } from "@codemirror/language";
 import { type Diagnostic as Mark, lintGutter, setDiagnostics } from "@codemirror/lint";
-import { EditorState, type Text } from "@codemirror/state";
+import { Compartment, EditorState, type Text } from "@codemirror/state";
 import { drawSelection, EditorView, keymap, lineNumbers } from "@codemirror/view";
 import { tags } from "@lezer/highlight";
 import type { Diagnostic, Location } from "../api/types";
@@ -37,13 +37,14 @@ const colours = HighlightStyle.define([
 
 export class Editor {
   private view: EditorView;
+  private history = new Compartment();
 
   /** With no `onEdit`, it is only for reading. */
   constructor(parent: HTMLElement, label: string, onEdit?: (text: string) => void) {
     const editing = [
       lineNumbers(),
       lintGutter(),
-      history(),
+      this.history.of(history()),
       keymap.of([...defaultKeymap, ...historyKeymap]),
       EditorView.updateListener.of((update) => update.docChanged && onEdit?.(update.state.doc.toString())),
     ];
@@ -55,9 +56,12 @@ export class Editor {
     this.view = new EditorView({ parent, extensions });
   }
 
+  /** Nothing can be undone past this, or an older program would come back as a draft of the present one. */
   setText(text: string) {
     const { doc } = this.view.state;
-    if (text !== doc.toString()) this.view.dispatch({ changes: { from: 0, to: doc.length, insert: text } });
+    if (text === doc.toString()) return;
+    this.view.dispatch({ changes: { from: 0, to: doc.length, insert: text }, effects: this.history.reconfigure([]) });
+    this.view.dispatch({ effects: this.history.reconfigure(history()) });
   }
 
   /** Only labels in `file`, or in a file that it uses, can be marked. The others are in the grid model. */
