@@ -24,7 +24,7 @@ they hear no depot. The limits on compiling are raised from 25 s and 4 GB to 250
 ## Figures
 
 The keepers and depots are those of ca7f9eb1. The machine was otherwise idle, with 32 cores of an AMD EPYC and 128 GB, and each keeper had four cores.
-**Each figure is from one run.**
+**Each figure is from one run,** unless it says otherwise.
 
     cargo build --release --workspace
     python3 benches/keepers 1 --seed 101
@@ -32,11 +32,14 @@ The keepers and depots are those of ca7f9eb1. The machine was otherwise idle, wi
     python3 benches/keepers 10 --seed 110
     python3 benches/keepers 26 --seed 126
 
-The larger sizes were run in pieces, with `--only`. Times are in seconds. Where there are two, the first is until the change is saved, and the second until it is at the depots.
+The larger sizes were run in pieces, with `--only`. A million was tried twice, on seeds 126 and 127. The first try ran out of machine time after five steps, and the second never saved
+its first deploy, so **most of that column is still to be measured**. The second also had not exited after 490 s, though its steps were over. We did not find out why, but it makes and deletes 300,000 folders.
+
+Times are in seconds. Where there are two, the first is until the change is saved, and the second until it is at the depots.
 
 | step | target | 38,000 | 114,000 | 380,000 | 988,000 |
 | --- | --- | --- | --- | --- | --- |
-| the first deploy | 30 | 2.3; 3.0 | 3.7; 5.3 | 14; 22 | **80; 111** |
+| the first deploy | 30 | 2.3; 3.0 | 3.7; 5.3 | 14; 22 | **80; 111**, and once not saved in 150 |
 | a new program | 15 | 2.6; 2.8 | 7.4; 7.9 | 14; 22 | not run |
 | a fact | 0.2; 1 | 0.12 | 0.27 | 0.92 | **11** |
 | one more inverter | 0.2; 1 | 0.52 | 1.5 | 5.5 | not run |
@@ -51,8 +54,8 @@ The larger sizes were run in pieces, with `--only`. Times are in seconds. Where 
 | `status` again | 1 | 0.14 | 0.94 | 1.5 | 13 |
 | the console's grid | 1 | 0.33 | 1.1 | 2.4 | 7.0 |
 | a round of the historian | 10 | 1.0 | 6.5 | 27 | not run |
-| changes of leader | 0 | 0 | 0 | 6 | 3 in the first deploy |
-| most memory of a keeper with its compilers, GB | 8 | 1.2 | 3.5 | **8.5** | not shown |
+| changes of leader | 0 | 0 | 0 | 6 | 3 and 4, in the first deploys |
+| most memory of a keeper with its compilers, GB | 8 | 1.2 | 3.5 | **8.5** | 5.1 in a first deploy |
 
 ## What it shows
 
@@ -61,6 +64,6 @@ The larger sizes were run in pieces, with `--only`. Times are in seconds. Where 
 - **A stop waits its turn.** It takes about as long as the envelopes that were sent a second before it. It misses its target from 114,000 inverters on.
 - **Permits fall off a cliff.** Three times the gateways take twice as long, and ten times take 13 to 33 times as long.
 - **Leaders are lost to large changes.** At 380,000 that was once for a program, once for envelopes, and four times when those came together with a stop.
-- **Cores matter more than we guessed.** The first experiment never saved the first deploy of a million, and with four cores each the keepers do. With all of them and the stand-in
+- **Cores matter more than we guessed.** The first experiment never saved the first deploy of a million, and with four cores each the keepers did in one try of two. With all of them and the stand-in
   on five busy cores, 304,000 inverters had only 10% of their first permits after 45 s.
 - A day's envelopes are out of reach at any size. Even a tenth of them, 1.1 million rows on 3,800 inverters, were not saved in 60 s, and took a keeper 7.3 GB (on shared cores).
