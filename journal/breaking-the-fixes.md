@@ -74,7 +74,7 @@ repository. None was run on a build from before the fixes, so a case that held i
 | --- | --- | --- | --- |
 | 9 | The alarm for low voltage, the history and the console read only `pu`, which had become the highest phase. So one low phase was not seen. This was found by reading, and never played before its fix. | Yes | Fixed |
 | 10 | An unwired terminal that shows 0.3 V would have made `lowest_pu` 0.001. This too was found by reading. | Yes | Fixed |
-| 11 | When another deploy replaces the text in the console's editor, Ctrl+Z undoes that. The older text is then a draft that is based on the *new* revision, so it is saved with no notice, and undoes the other deploy. Only the preview's diff shows it. It also happens after "Discard draft". | No | Open on b6705465. The replacement should not be in the editor's history. |
+| 11 | When another deploy replaces the text in the console's editor, Ctrl+Z undoes that. The older text is then a draft that is based on the *new* revision, so it is saved with no notice, and undoes the other deploy. Only the preview's diff shows it. It also happens after "Discard draft". | No | Fixed, with a test in the browser. The tester did not play it again. |
 
 `saved_stream` was played once more there, on a quiet machine, and held. Find 7 showed in half of the runs, so one run says little.
 
