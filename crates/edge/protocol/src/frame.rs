@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::past::{Past, Since};
-use crate::timing::Patience;
 use crate::{Instant, Places, Unread};
 
 /// Going up, a frame is a *choice*: one reading, or none, from each device below. Going down it is an *answer*.
@@ -33,12 +32,6 @@ pub struct Frame {
     /// What it lacks that could make a `hold` output seem to have no value. A gateway names only states, since it does not
     /// know what is optional.
     pub unread: Unread,
-    /// Whether any readings come over links so poor that a living gateway may be given up.
-    pub is_frail: bool,
-    /// Some gateways have [just](crate::timing::RECOVERY) come back, so those that it still lacks may be about to.
-    pub is_recovering: bool,
-    /// The most that speaks against any gateway that it lacks being dead.
-    pub silence: Silence,
     /// Its fields, or for a gateway its outputs, that could depend on an optional reading of a gateway that it lacks.
     pub partial: Places,
     /// Its fields, or a gateway's inputs or outputs, that could depend on an [`Absence::Ramp`](crate::Absence::Ramp).
@@ -55,9 +48,8 @@ pub struct Frame {
     /// Of two frames from one start of one sender that have the same route, the later has no older reading. It changes with a
     /// failover at any level.
     pub route: u64,
-    /// Going up, the round trips from the sender to its farthest gateway. Going down, the sender's
-    /// [`Patience`]. In milliseconds.
-    pub timing_ms: u16,
+    /// Going up, the sum of the hops from the sender to its farthest gateway.
+    pub descent_ms: u16,
     /// Going up, by lane: what has happened to the readings that the receiver needs. Going down, the same counts as
     /// they stood in the choices that are answered, so that an answer is pushed to the child that is waiting for it.
     pub stirs: SmallVec<[Stir; 1]>,
@@ -71,7 +63,7 @@ impl Frame {
     /// Counted as missing by an answer that was made without the parent, so that any other answer beats it.
     pub const ORPHANED: u32 = 1 << 27;
 
-    /// For [`Frame::timing_ms`].
+    /// For [`Frame::descent_ms`].
     pub fn timing(time: Duration) -> u16 {
         time.as_millis().try_into().unwrap_or(u16::MAX)
     }
@@ -108,34 +100,19 @@ impl Frame {
             + self.past.size()
     }
 
-    /// For a frame that goes up, the sum of the round trips from its sender to the farthest gateway.
-    pub fn depth(&self) -> Duration {
-        Duration::from_millis(self.timing_ms.into())
+    pub fn descent(&self) -> Duration {
+        Duration::from_millis(self.descent_ms.into())
     }
 
-    /// For a frame that comes down, how long its sender waits for its children.
-    pub fn patience(&self) -> Patience {
-        Patience(Duration::from_millis(self.timing_ms.into()))
+    /// Whether it says more than `old`, and not only the same on fresher readings. Its values are judged by their bands.
+    pub fn has_moved_from(&self, old: &Frame) -> bool {
+        (&self.stirs, self.missing, &self.unread, &self.premature)
+            != (&old.stirs, old.missing, &old.unread, &old.premature)
     }
 }
 
 fn long_ago() -> Instant {
     Instant::LONG_AGO
-}
-
-/// What is known of a gateway that has been given up, or of a site that stands for some.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Silence {
-    /// It has been called for [longer than loss can explain](crate::timing::LONG_SILENCE), and has said nothing, or
-    /// [for longer still](crate::timing::LONG_LATENESS) nothing fresh.
-    #[default]
-    Long,
-    /// It has said nothing of use, but the part that calls it has only lately woken.
-    Short,
-    /// The same, and so lately that a gateway on a long link could not yet have replied. That is no death on any links.
-    Early,
-    /// It has been heard lately.
-    Broken,
 }
 
 /// How often the readings of one lane have left their bands. Only changes in these counts matter, so they wrap.

@@ -1,12 +1,10 @@
 //! Everything that nodes say to each other in datagrams. A datagram holds any number of messages.
 
-use std::sync::Arc;
-
 use poletop_plan::permit::{PermitRequest, PermitRequests, SealedPermits};
-use poletop_plan::{NodeId, PlanName, Revision, SealedAssignment, SignedRevocation, SiteId};
+use poletop_plan::{NodeId, Revision, SealedAssignment, SignedRevocation, SiteId};
 use serde::{Deserialize, Serialize};
 
-use crate::Frame;
+pub use crate::edge::{Channel, Note};
 use crate::link::{Fragment, Lacking};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,77 +49,10 @@ pub enum Message {
     },
     /// To the other hosts of a site: this part of an old plan is still being computed, so they are to keep it.
     InUse(Channel),
-    /// From a gateway, in reply to a note that asks: it has no leaf for it, and its assignment is of this revision.
+    /// From a gateway, in reply to a call: it has no leaf for it, and its assignment is of this revision.
     NoSuchDuty(Channel, Revision),
     /// With the receipt to a gateway that has no permit: the newest stamp in the last word of its commands that the sender has seen.
     LastStamp(u64),
-}
-
-/// An edge of a scope's tree, named by its lower end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Channel {
-    pub plan: PlanName,
-    pub child: u32,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Note {
-    pub channel: Channel,
-    pub flags: Flags,
-    /// Rises throughout one start of the sender. A note that a later one has overtaken is dropped.
-    pub number: u64,
-    /// The newest number that the sender has had from the receiver on this edge.
-    pub echo: u64,
-    /// The age of the sender's frame in milliseconds, and the frame. It is left out once the receiver has echoed it.
-    pub frame: Option<(u16, Arc<Frame>)>,
-    /// The id of one of the receiver's frames, and the sender's bands around its words. Left out in the same way.
-    #[serde(with = "shortened")]
-    pub bands: Option<(u64, Arc<[u8]>)>,
-    /// The sender is waiting for a frame whose readings were all taken after this many milliseconds from now.
-    pub awaits_ms: Option<i16>,
-}
-
-/// Neighbouring words mostly have the same kind of band.
-mod shortened {
-    use poletop_plan::repeats::{lengthen, shorten};
-    use serde::{Deserializer, Serializer, de};
-
-    use super::{Arc, Deserialize, Serialize};
-
-    type Bands = Option<(u64, Arc<[u8]>)>;
-
-    pub fn serialize<S: Serializer>(bands: &Bands, serializer: S) -> Result<S::Ok, S::Error> {
-        bands.as_ref().map(|(id, bytes)| (id, shorten::<Vec<u8>>(bytes))).serialize(serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bands, D::Error> {
-        let Some((id, short)) = Option::<(u64, Vec<u8>)>::deserialize(deserializer)? else { return Ok(None) };
-        let bytes: Vec<u8> = lengthen(&short).ok_or_else(|| de::Error::custom("damaged bands"))?;
-        Ok(Some((id, bytes.into())))
-    }
-}
-
-bitflags::bitflags! {
-    #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-    pub struct Flags: u8 {
-        /// It goes from a child to its parent.
-        const UP = 1;
-        /// Reply at once.
-        const ASK = 2;
-        /// Wake this part, and keep it awake.
-        const WANT = 4;
-        /// The sender cannot hear another of its neighbours, and the fault may be its own. So ask its standby as well.
-        /// From a gateway it means that none of its hosts replies.
-        const STUCK = 8;
-        /// The sender has been overloaded lately, so its silence is slowness, and repeats would only add to that.
-        const STRAINED = 16;
-        /// The sender has few neighbours below it, so its link has room for more packets to and from each.
-        const ROOMY = 32;
-        /// The sender serves so many gateways that a narrow link has room for little more than a packet a tick from each.
-        const CROWDED = 64;
-        /// The sender is one of those, and is never calm. It asks with each sample, so it need not be asked, or told between.
-        const POLLING = 128;
-    }
 }
 
 /// How slices spread. See the controller's `stock`.
@@ -195,7 +126,7 @@ pub struct Receipt {
     pub is_depot: bool,
     /// Whether it has already passed on the keepers' answer to the search in this check-in. That is longer, and may be lost.
     pub is_answered: bool,
-    /// As [`Flags::STRAINED`]. The gateway then asks it seldom.
+    /// Whether the controller has lately been overloaded. The gateway then asks it seldom.
     pub is_strained: bool,
     /// The last [`CheckIn::claim`] that it has had from any start of the gateway.
     pub claim: Option<Claim>,

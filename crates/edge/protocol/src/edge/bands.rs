@@ -1,40 +1,181 @@
 //! Bands on the wire, and when a neighbour must be told new ones.
 //!
-//! They travel as distances from the words of one of the neighbour's own frames. Each word has a byte that says, for
-//! each of its four sides, whether it is closed, open, the same as the firm band's, or given in two more bytes.
+//! Each word has a byte that says, for each of its four ends, whether it is open, the same as the firm band's, the same as the
+//! last that was given, or given as a difference from that. They refer to no frame, so any host of the neighbour can use them.
 
+use std::sync::Arc;
+
+use poletop_plan::repeats::{lengthen, shorten};
 use poletop_plan::{Band, Interval, Rows, Word};
-use smallvec::SmallVec;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-const CLOSED: u8 = 0;
+use super::Note;
+
+const AS_LAST: u8 = 0;
 const OPEN: u8 = 1;
 const GIVEN: u8 = 2;
 const AS_FIRM: u8 = 3;
 /// No firm band, and no room in the calm one. Words at the end that are like this are left out.
-const BUSY: u8 = OPEN | OPEN << 2;
+const BUSY: u8 = u8::MAX;
+/// The firm band's low and high, and then the calm one's.
+const OPEN_ENDS: [Word; 4] = [Word::MIN, Word::MAX, Word::MIN, Word::MAX];
 
-/// The bands around the words of rows of one shape.
+/// The bands that each end of an edge has put on the other's rows.
 #[derive(Clone, Debug, Default)]
-pub struct Banded {
-    shape: SmallVec<[u8; 8]>,
-    bands: Vec<Band>,
+pub struct Banding {
+    ours: Option<Bands>,
+    /// The digest of those that the neighbour last said it works to.
+    acknowledged: u8,
+    theirs: Option<Bands>,
 }
 
-impl Banded {
-    /// One for each word, or none at all if the rows have another shape.
-    pub fn of(&self, rows: &Rows) -> &[Band] {
-        if self.shape == rows.shape && self.bands.len() == rows.words.len() { &self.bands } else { &[] }
+impl Banding {
+    /// Puts these bands on the neighbour's rows. Says whether it should be told soon, and not merely with the next note.
+    pub fn wish(&mut self, rows: &Rows, bands: &[Band]) -> bool {
+        let told = self.ours.as_ref().map(|ours| ours.of(rows)).unwrap_or_default();
+        let fit = fit(&told, rows, bands);
+        if fit != Fit::Good || told.len() < bands.len() {
+            self.ours = Some(Bands::new(rows, bands));
+        }
+        fit == Fit::Wrong
     }
 
-    /// What is left out, or damaged, is busy.
-    pub fn decode(rows: &Rows, mut bytes: &[u8]) -> Banded {
-        let bands = rows.words.iter().map(|&word| take_band(word, &mut bytes).unwrap_or(Band::busy(word))).collect();
-        Banded { shape: rows.shape.clone(), bands }
+    /// Whether we have put any on rows of this shape.
+    pub fn has_wished_for(&self, rows: &Rows) -> bool {
+        rows.words.is_empty() || self.ours.as_ref().is_some_and(|ours| ours.ends_for(rows).is_some())
+    }
+
+    /// The neighbour's band on each of these words of ours. There are none if they were for another shape.
+    pub fn allowed(&self, rows: &Rows) -> Vec<Band> {
+        self.theirs.as_ref().map(|theirs| theirs.of(rows)).unwrap_or_default()
+    }
+
+    /// Whether any word has moved, and is outside one `kind` of band. A word with none has the one that it would `otherwise`.
+    pub fn has_left(&self, old: &Rows, new: &Rows, kind: fn(Band) -> Interval, otherwise: fn(Word) -> Band) -> bool {
+        if old.shape != new.shape || old.words.len() != new.words.len() {
+            return true;
+        }
+        let allowed = if old.words == new.words { Vec::new() } else { self.allowed(new) };
+        let has_left = |(at, (&was, &is)): (usize, (&Word, &Word))| {
+            is != was && !kind(allowed.get(at).copied().unwrap_or(otherwise(was))).contains(is)
+        };
+        old.words.iter().zip(&new.words).enumerate().any(has_left)
+    }
+
+    pub fn hear(&mut self, note: &Note) {
+        self.acknowledged = note.banded;
+        if note.bands.is_some() {
+            self.theirs.clone_from(&note.bands);
+        }
+    }
+
+    pub fn write(&self, note: &mut Note) {
+        note.banded = self.theirs.as_ref().map_or(0, |theirs| theirs.digest);
+        note.bands = self.ours.clone().filter(|ours| ours.digest != self.acknowledged);
     }
 }
 
-/// Firm below and above, then calm below and above. A word outside its band is busy until it is given another.
-fn sides(band: Band, word: Word) -> [u64; 4] {
+/// The bands on rows of one shape.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Bands {
+    /// They begin with a digest of the shape.
+    bytes: Arc<[u8]>,
+    /// Never 0.
+    digest: u8,
+}
+
+fn digest_of_shape(rows: &Rows) -> [u8; 2] {
+    let digest = rows.shape.iter().fold(rows.words.len() as u16, |sum, &byte| sum.wrapping_mul(257) ^ u16::from(byte));
+    digest.to_le_bytes()
+}
+
+impl Bands {
+    /// A word that is outside a band is as if it had none.
+    pub fn new(rows: &Rows, bands: &[Band]) -> Bands {
+        let mut bytes = Vec::from(digest_of_shape(rows));
+        let (mut needed, mut last): (_, Word) = (bytes.len(), 0);
+        for (&word, &band) in rows.words.iter().zip(bands) {
+            let [firm_below, firm_above, below, above] = room(band, word);
+            let (firm, calm) = (Interval::around(word, firm_below, firm_above), Interval::around(word, below, above));
+            if (Band { firm, calm }) == Band::busy(word) {
+                bytes.push(BUSY);
+                continue;
+            }
+            let (ends, at) = ([firm.low, firm.high, calm.low, calm.high], bytes.len());
+            bytes.push(0);
+            for (index, &end) in ends.iter().enumerate() {
+                let kind = match end {
+                    _ if end == OPEN_ENDS[index] => OPEN,
+                    _ if index >= 2 && end == ends[index - 2] => AS_FIRM,
+                    _ if end == last => AS_LAST,
+                    _ => GIVEN,
+                };
+                bytes[at] |= kind << (index * 2);
+                if kind == GIVEN {
+                    bytes.extend(crate::message::encode(&end.wrapping_sub(last)));
+                    last = end;
+                }
+            }
+            needed = bytes.len();
+        }
+        Bands::from_bytes(&bytes[..needed])
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Bands {
+        let sum = bytes.iter().fold(0, |sum: u32, &byte| (sum * 6 + u32::from(byte) + 1) % 251);
+        Bands { bytes: bytes.into(), digest: sum as u8 + 1 }
+    }
+
+    /// In bytes, unpacked.
+    pub fn size(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn ends_for(&self, rows: &Rows) -> Option<&[u8]> {
+        self.bytes.strip_prefix(&digest_of_shape(rows))
+    }
+
+    /// One for each word, or none at all if the rows have another shape. What is left out, or damaged, is busy.
+    pub fn of(&self, rows: &Rows) -> Vec<Band> {
+        let Some(mut bytes) = self.ends_for(rows) else { return Vec::new() };
+        let mut last = 0;
+        rows.words.iter().map(|&word| take_band(&mut bytes, &mut last).unwrap_or(Band::busy(word))).collect()
+    }
+}
+
+/// Neighbouring words mostly have the same kind of band.
+impl Serialize for Bands {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        shorten::<Vec<u8>>(&self.bytes).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Bands {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Bands, D::Error> {
+        let bytes: Option<Vec<u8>> = lengthen(&Vec::deserialize(deserializer)?);
+        Ok(Bands::from_bytes(&bytes.ok_or_else(|| de::Error::custom("damaged bands"))?))
+    }
+}
+
+fn take_band(bytes: &mut &[u8], last: &mut Word) -> Option<Band> {
+    let (kinds, mut ends) = (*bytes.split_off_first().filter(|&&kinds| kinds != BUSY)?, OPEN_ENDS);
+    for index in 0..4 {
+        ends[index] = match kinds >> (index * 2) & 3 {
+            OPEN => OPEN_ENDS[index],
+            AS_FIRM => ends[index % 2],
+            AS_LAST => *last,
+            _ => {
+                let (difference, rest) = postcard::take_from_bytes(bytes).ok()?;
+                (*last, *bytes) = (last.wrapping_add(difference), rest);
+                *last
+            }
+        };
+    }
+    Some(Band { firm: Interval { low: ends[0], high: ends[1] }, calm: Interval { low: ends[2], high: ends[3] } })
+}
+
+/// From a word to each end of its band. One that is outside its band is busy until it is given another.
+fn room(band: Band, word: Word) -> [u64; 4] {
     let room = |interval: Interval, otherwise: u64| {
         let side = |end: Word, open: Word| if end == open { u64::MAX } else { end.abs_diff(word) };
         if interval.contains(word) {
@@ -47,53 +188,9 @@ fn sides(band: Band, word: Word) -> [u64; 4] {
     [firm_below, firm_above, below, above]
 }
 
-pub fn encode(rows: &Rows, bands: &[Band]) -> Vec<u8> {
-    let (mut bytes, mut needed) = (Vec::new(), 0);
-    for (&word, &band) in rows.words.iter().zip(bands) {
-        let (sides, at) = (sides(band, word), bytes.len());
-        bytes.push(0);
-        for (index, &side) in sides.iter().enumerate() {
-            let kind = match side {
-                0 => CLOSED,
-                u64::MAX => OPEN,
-                _ if index >= 2 && side == sides[index - 2] => AS_FIRM,
-                _ => GIVEN,
-            };
-            bytes[at] |= kind << (index * 2);
-            bytes.extend((kind == GIVEN).then(|| shorten(side).to_le_bytes()).into_iter().flatten());
-        }
-        needed = if bytes[at] == BUSY { needed } else { bytes.len() };
-    }
-    bytes.truncate(needed);
-    bytes
-}
-
-fn take_band(word: Word, bytes: &mut &[u8]) -> Option<Band> {
-    let (kinds, mut sides) = (*bytes.split_off_first()?, [0; 4]);
-    for index in 0..4 {
-        sides[index] = match kinds >> (index * 2) & 3 {
-            CLOSED => 0,
-            OPEN => u64::MAX,
-            GIVEN => lengthen(u16::from_le_bytes(bytes.split_off(..2)?.try_into().ok()?)),
-            _ => sides[index % 2],
-        };
-    }
-    Some(Band { firm: Interval::around(word, sides[0], sides[1]), calm: Interval::around(word, sides[2], sides[3]) })
-}
-
-/// Six bits of exponent and the ten leading bits, rounded toward zero.
-fn shorten(distance: u64) -> u16 {
-    let shift = (u64::BITS - distance.leading_zeros()).saturating_sub(10);
-    (shift << 10) as u16 | (distance >> shift) as u16
-}
-
-fn lengthen(short: u16) -> u64 {
-    u64::from(short & 1_023).saturating_mul(1 << (short >> 10))
-}
-
 /// How the bands that a neighbour was told compare with those that would be worked out for it now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Fit {
+enum Fit {
     Good,
     /// It could be given much more room. That can ride on the next frame.
     Cramped,
@@ -101,11 +198,10 @@ pub enum Fit {
     Wrong,
 }
 
-pub fn fit(told: &Banded, rows: &Rows, bands: &[Band]) -> Fit {
-    let told = told.of(rows);
+fn fit(told: &[Band], rows: &Rows, bands: &[Band]) -> Fit {
     let of_word = |(at, (&word, &band)): (usize, (&Word, &Band))| {
         let told = told.get(at).copied().unwrap_or(Band::busy(word));
-        let (had, should) = (sides(told, word), sides(band, word));
+        let (had, should) = (room(told, word), room(band, word));
         let is_too_wide = |(had, should): (u64, u64)| should != u64::MAX && had / Band::TOLERANCE > should;
         let is_cramped = |(had, should): (u64, u64)| had != u64::MAX && had < should / 4;
         let has_no_room = had[2..] == [0, 0] || !told.calm.contains(word);
@@ -132,22 +228,22 @@ mod tests {
     }
 
     #[test]
-    fn a_threshold_takes_three_bytes_and_is_rounded_inward() {
-        let (rows, bands) = under(1_020_001, 1_050_000);
-        let bytes = encode(&rows, &bands);
-        let decoded = Banded::decode(&rows, &bytes);
-        assert_eq!(bytes.len(), 3);
-        assert!((1_049_950..=1_050_000).contains(&decoded.of(&rows)[0].firm.high));
-        assert_eq!((decoded.of(&rows)[0].calm.low, decoded.of(&rows)[1]), (Word::MIN, Band::busy(7)));
+    fn a_threshold_takes_five_bytes_and_holds_only_for_its_own_shape() {
+        let (mut rows, bands) = under(1_020_001, 1_050_000);
+        let told = Bands::new(&rows, &bands);
+        assert_eq!(told.ends_for(&rows).map(<[_]>::len), Some(5));
+        assert_eq!(told.of(&rows), bands);
+        rows.shape.push(1);
+        assert_eq!(told.of(&rows), []);
     }
 
     #[test]
     fn bands_are_told_again_only_when_they_are_left_or_much_too_wide() {
         let (rows, bands) = under(1_020_000, 1_050_000);
-        let told = Banded::decode(&rows, &encode(&rows, &bands));
+        let told = Bands::new(&rows, &bands);
         let fits = |(word, limit)| {
             let (rows, bands) = under(word, limit);
-            fit(&told, &rows, &bands)
+            fit(&told.of(&rows), &rows, &bands)
         };
         let cases = [(1_040_000, 1_050_000), (1_040_000, 1_042_000), (1_060_000, 1_090_000), (1_040_000, 1_200_000)];
         assert_eq!(cases.map(fits), [Fit::Good, Fit::Wrong, Fit::Wrong, Fit::Cramped]);

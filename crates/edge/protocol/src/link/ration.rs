@@ -9,6 +9,7 @@ use poletop_plan::{NodeId, Rows};
 
 use super::Links;
 use crate::budget::Budget;
+use crate::edge::Bands;
 use crate::message::SliceTalk;
 use crate::{Instant, Message};
 
@@ -102,8 +103,8 @@ impl Ration {
             self.reading.charge(now, self.time_for(MESSAGE_WEIGHT));
             return cost_of_request(message).is_none_or(|cost| self.requests.take(now, cost));
         };
-        let words = note.frame.as_ref().map_or(0, |(_, frame)| frame.size());
-        let bands = note.bands.as_ref().map_or(0, |(_, bands)| bands.len());
+        let words = note.frame.as_ref().map_or(0, |dated| dated.frame.size());
+        let bands = note.bands.as_ref().map_or(0, Bands::size);
         self.reading.charge(now, self.time_for(MESSAGE_WEIGHT + words + bands));
         // An edge keeps several frames of each host, so none may be larger than the plan allows.
         words <= self.expected.most_words + SPARE_WORDS

@@ -1,0 +1,482 @@
+//! The lower end of an edge: when a frame goes up, and to which hosts. Gateways and aggregators use it alike.
+//!
+//! The owner hands over each note with [`Child::hear`], and gives any answer that it can use to [`Child::take`]. It gives
+//! each frame that it makes to [`Child::offer`], and calls [`Child::send`]. It does so again at [`Child::next_timer`].
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_plan::{Band, NodeId, Rows};
+use smallvec::SmallVec;
+
+use super::{
+    Awaiting, Banding, Channel, Dated, Header, Heard, Kind, NewsTokens, Note, Post, RepairTokens, Rhythm, Schedule, Up,
+};
+use crate::link::Sender;
+use crate::timing::{LACK_LIFE, LEASE, PACE, TICK};
+use crate::{Frame, Instant};
+
+type Ranks = SmallVec<[usize; 4]>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It always has fresher readings, and sends them on the beat.
+    Gateway,
+    /// Its frames get fresher when its children's do.
+    Aggregator,
+}
+
+/// The sender of a note is no host of the parent.
+#[derive(Debug)]
+pub struct Stranger;
+
+/// How the frame on offer differs from the last that was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Change {
+    None,
+    Move,
+    News,
+}
+
+/// Every reason to send. Of those that are due, the first counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Timer {
+    News,
+    /// No host has echoed a frame in time.
+    Echo,
+    /// The answer is about to lapse.
+    Alarm,
+    /// The beat, for a gateway. For an aggregator or a slow meter, a frame that is fresher or fuller.
+    Renewal,
+    Move,
+    /// Younger readings are to be asked for, or have come.
+    Awaited,
+    Call,
+}
+
+impl Timer {
+    const ALL: [Timer; 7] =
+        [Timer::News, Timer::Echo, Timer::Alarm, Timer::Renewal, Timer::Move, Timer::Awaited, Timer::Call];
+}
+
+/// Frames that no host has echoed.
+#[derive(Clone, Copy)]
+struct Unechoed {
+    /// When the first of them was sent.
+    since: Instant,
+    next_try: Instant,
+}
+
+pub struct Child {
+    channel: Channel,
+    role: Role,
+    /// The parent's hosts, best first. A host's place here is its *rank*.
+    hosts: Vec<NodeId>,
+    /// The rank of the best host that has echoed its latest frames.
+    chosen: usize,
+    /// As that host last told it.
+    rhythm: Option<Rhythm>,
+    answer: Option<Heard>,
+    /// When its answer last got fresher, or it first asked for one.
+    answered: Instant,
+    /// When any host last spoke, and when one last said that it does not have the plan.
+    heard: Instant,
+    lacked_plan: Instant,
+    is_retiring: bool,
+
+    offered: Option<Arc<Frame>>,
+    change: Change,
+    /// See [`Child::expect_measurement`].
+    measurement: Option<Instant>,
+    /// The last frame that went other than in reply to a call.
+    sent: Option<Arc<Frame>>,
+    /// The number of that note, and when each was sent for a lease before it, newest first.
+    number: u8,
+    sent_times: VecDeque<Instant>,
+    /// When that note said that the next would be sent.
+    due: Instant,
+    unechoed: Option<Unechoed>,
+    callers: Ranks,
+
+    banding: Banding,
+    owes_bands: bool,
+    awaiting: Awaiting,
+    news: NewsTokens,
+    repairs: RepairTokens,
+    /// Which of the other hosts is next to get a frame, when tokens are short.
+    turn: usize,
+}
+
+impl Child {
+    pub fn new(channel: Channel, hosts: Vec<NodeId>, role: Role) -> Child {
+        Child {
+            channel,
+            role,
+            hosts,
+            chosen: 0,
+            rhythm: None,
+            answer: None,
+            answered: Instant::NEVER,
+            heard: Instant::LONG_AGO,
+            lacked_plan: Instant::LONG_AGO,
+            is_retiring: false,
+            offered: None,
+            change: Change::None,
+            measurement: None,
+            sent: None,
+            number: 0,
+            sent_times: VecDeque::new(),
+            due: Instant::LONG_AGO,
+            unechoed: None,
+            callers: Ranks::new(),
+            banding: Banding::default(),
+            owes_bands: false,
+            awaiting: Awaiting::NOTHING,
+            news: NewsTokens::FULL,
+            repairs: RepairTokens::FULL,
+            turn: 0,
+        }
+    }
+
+    /// If the hosts have changed, it asks them all. It keeps the answer of a host that stays.
+    pub fn set_hosts(&mut self, hosts: Vec<NodeId>) {
+        if hosts != self.hosts {
+            let keep = |heard: Heard| Some(Heard { rank: hosts.iter().position(|&id| id == heard.host)?, ..heard });
+            self.answer = self.answer.take().and_then(keep);
+            (self.hosts, self.chosen, self.callers) = (hosts, 0, Ranks::new());
+            self.ask_all();
+        }
+    }
+
+    /// Drops the answer of a revoked host.
+    pub fn forget(&mut self, revoked: NodeId) {
+        self.answer.take_if(|answer| answer.host == revoked);
+        self.handle_connected(revoked);
+    }
+
+    /// A session with this node has just begun, so it has nothing that it was sent. Says whether that matters.
+    pub fn handle_connected(&mut self, peer: NodeId) -> bool {
+        let is_chosen = self.host() == Some(peer);
+        if is_chosen {
+            self.ask_all();
+        }
+        is_chosen
+    }
+
+    fn ask_all(&mut self) {
+        self.unechoed = self.sent.as_ref().map(|_| Unechoed { since: self.sent_at(), next_try: Instant::LONG_AGO });
+    }
+
+    /// This host is alive, and does not have the plan.
+    pub fn hear_no_such_part(&mut self, from: NodeId, now: Instant) {
+        if self.hosts.contains(&from) {
+            self.lacked_plan = now;
+        }
+    }
+
+    /// Whether some host has lately said so.
+    pub fn lacks_plan(&self, now: Instant) -> bool {
+        now - self.lacked_plan < LACK_LIFE
+    }
+
+    /// See [`Up::is_retiring`].
+    pub fn set_retiring(&mut self, is_retiring: bool) {
+        self.is_retiring = is_retiring;
+    }
+
+    /// Whether it is retiring, and no host has had any use for it for a lease. It then sends nothing until one speaks.
+    pub fn has_retired(&self, now: Instant) -> bool {
+        self.is_retiring && now - self.heard >= LEASE
+    }
+
+    /// Takes a note. Gives its answer, if that should replace the one that is held.
+    pub fn hear(&mut self, sender: Sender, mut note: Note, post: &impl Post) -> Result<Option<Heard>, Stranger> {
+        let rank = self.hosts.iter().position(|&host| host == sender.id).ok_or(Stranger)?;
+        let Header::Down(down) = note.header else { return Err(Stranger) };
+        let (now, schedule) = (post.now(), self.schedule(post));
+        let late = now - schedule.late;
+        let heard = |frame| Heard { host: sender.id, rank, boot: sender.boot, frame, came: now };
+        let new = note.frame.take().map(|dated| heard(dated.arrive(sender)));
+
+        // A host that has less to give than another is no better for being heard.
+        let held = self.answer.as_ref().filter(|held| held.frame.oldest >= late && held.host != sender.id);
+        let is_as_full = held.is_none_or(|held| new.as_ref().is_some_and(|it| it.frame.missing <= held.frame.missing));
+        if let Some(echo) = down.echo.filter(|_| is_as_full) {
+            self.hear_echo(rank, echo, &schedule);
+        }
+        if let Some(terms) = down.terms.filter(|_| rank == self.chosen || self.rhythm.is_none()) {
+            self.rhythm = Some(Rhythm::from_terms(terms, sender.sent));
+        }
+        if rank == self.chosen {
+            self.banding.hear(&note);
+            self.change = if note.bands.is_some() { self.compare() } else { self.change };
+        }
+        if down.is_call && !self.callers.contains(&rank) {
+            self.callers.push(rank);
+        }
+        self.awaiting.hear(&note, sender);
+        self.heard = now;
+        Ok(new.filter(|new| self.answer.as_ref().is_none_or(|held| held.yields_to(new, late))))
+    }
+
+    fn hear_echo(&mut self, rank: usize, echo: u8, schedule: &Schedule) {
+        let Some(&sent) = self.sent_times.get(usize::from(self.number.wrapping_sub(echo))) else { return };
+        if self.unechoed.take_if(|unechoed| sent >= unechoed.since).is_some() {
+            self.chosen = rank;
+        } else if sent + schedule.patience >= self.sent_at() {
+            self.chosen = self.chosen.min(rank);
+        }
+    }
+
+    /// Holds an answer that [`Child::hear`] has given.
+    pub fn take(&mut self, answer: Heard) {
+        if answer.frame.oldest >= self.answers_oldest() + TICK / 4 {
+            self.answered = answer.came;
+        }
+        self.answer = Some(answer);
+    }
+
+    /// The answer that is held, however old it is.
+    pub fn answer(&self) -> Option<&Heard> {
+        self.answer.as_ref()
+    }
+
+    fn answers_oldest(&self) -> Instant {
+        self.answer.as_ref().map_or(Instant::LONG_AGO, |answer| answer.frame.oldest)
+    }
+
+    /// The host that it counts on.
+    pub fn host(&self) -> Option<NodeId> {
+        self.hosts.get(self.chosen).copied()
+    }
+
+    /// Since when no host has echoed it.
+    pub fn unechoed_since(&self) -> Option<Instant> {
+        self.unechoed.map(|unechoed| unechoed.since)
+    }
+
+    /// The hop to its host, and the sum of those to its own farthest gateway.
+    fn way(&self, post: &impl Post) -> (Duration, Duration) {
+        let descent = self.offered.as_ref().map(|frame| frame.descent());
+        (self.host().map(|host| post.hop(host)).unwrap_or_default(), descent.unwrap_or_default())
+    }
+
+    /// Its hosts'. Until one has told it, it takes them for the root.
+    pub fn rhythm(&self, post: &impl Post) -> Rhythm {
+        self.rhythm.unwrap_or_else(|| Rhythm::at_root([self.way(post)].into_iter(), None, post.now()))
+    }
+
+    /// What an aggregator works to, as a host of its own children.
+    pub fn rhythm_below(&self, post: &impl Post) -> Rhythm {
+        let (hop, descent) = self.way(post);
+        self.rhythm(post).below(hop, descent)
+    }
+
+    pub fn schedule(&self, post: &impl Post) -> Schedule {
+        let (hop, descent) = self.way(post);
+        self.rhythm(post).of_child(hop, descent)
+    }
+
+    /// The bands that its host has put on these rows of its own. There are none if they were for another shape.
+    pub fn allowed_for(&self, rows: &Rows) -> Vec<Band> {
+        self.banding.allowed(rows)
+    }
+
+    /// Those on the frame on offer.
+    pub fn allowed(&self) -> Vec<Band> {
+        self.offered.as_ref().map(|frame| self.allowed_for(&frame.rows)).unwrap_or_default()
+    }
+
+    /// Puts these bands on the words of the answer. A parent takes no bands to mean that nothing is needed, so it must be
+    /// told even those that are all busy.
+    pub fn wish(&mut self, bands: &[Band]) {
+        if let Some(Heard { frame, .. }) = &self.answer {
+            self.owes_bands |= !self.banding.has_wished_for(&frame.rows);
+            self.owes_bands |= self.banding.wish(&frame.rows, bands);
+        }
+    }
+
+    /// Asks for an answer whose readings were all taken after this.
+    pub fn await_readings(&mut self, after: Instant, post: &impl Post) {
+        self.awaiting.ask(after, self.answers_oldest(), self.way(post).0);
+    }
+
+    /// Some host is waiting for readings from after this.
+    pub fn awaited(&self) -> Instant {
+        self.awaiting.theirs()
+    }
+
+    pub fn offer(&mut self, frame: Arc<Frame>) {
+        self.offered = Some(frame);
+        self.change = self.compare();
+    }
+
+    /// It has nothing to send for now. What it was told meanwhile would be out of date when it next has.
+    pub fn withdraw(&mut self) {
+        (self.offered, self.sent, self.unechoed) = (None, None, None);
+        (self.banding, self.answered) = (Banding::default(), Instant::NEVER);
+    }
+
+    /// Its newest frame, sent or not.
+    pub fn offered(&self) -> Option<&Arc<Frame>> {
+        self.offered.as_ref()
+    }
+
+    /// The gateways have judged already whether their readings moved. But one that leaves its share of a sum's slack is
+    /// news to its own part, and often goes no further.
+    fn compare(&self) -> Change {
+        let Some((old, new)) = self.sent.as_ref().zip(self.offered.as_ref()) else {
+            // A twin begins to send because news has come to it, or another has failed.
+            return if self.role == Role::Aggregator { Change::News } else { Change::Move };
+        };
+        let has_counted_news = old.stirs.iter().zip(&new.stirs).any(|(old, new)| old.news != new.news);
+        let is_news = has_counted_news && (self.role == Role::Gateway || self.allowed().is_empty());
+        if is_news || self.banding.has_left(&old.rows, &new.rows, |band| band.firm, Band::busy) {
+            Change::News
+        } else if new.has_moved_from(old) {
+            Change::Move
+        } else {
+            Change::None
+        }
+    }
+
+    fn sent_at(&self) -> Instant {
+        self.sent_times.front().copied().unwrap_or(Instant::LONG_AGO)
+    }
+
+    /// When a timer rings, which may be in the past. One packet a tick is free, and any other waits for a token.
+    fn time_of(&self, timer: Timer, frame: &Frame, schedule: &Schedule) -> Option<Instant> {
+        let free = self.sent_at() + PACE;
+        let affordable = free.min(self.repairs.ready_at());
+        match timer {
+            Timer::News => (self.change == Change::News).then(|| self.news.ready_at()),
+            Timer::Echo => self.unechoed.map(|unechoed| unechoed.next_try.max(affordable)),
+            Timer::Alarm => (!self.is_retiring).then(|| {
+                let alarm = (self.answers_oldest() + schedule.alarm).max(self.answered + TICK);
+                alarm.max(self.sent_at() + schedule.retry()).max(affordable)
+            }),
+            Timer::Renewal => self.renewal(frame, self.sent.as_ref()?, schedule),
+            Timer::Move => (self.change != Change::None || self.owes_bands).then_some(free),
+            Timer::Awaited => {
+                let has_come = self.sent.as_ref()?.oldest < self.awaited() && self.awaited() <= frame.oldest;
+                (has_come || self.awaiting.is_untold()).then_some(affordable)
+            }
+            Timer::Call => (!self.callers.is_empty()).then_some(Instant::LONG_AGO),
+        }
+    }
+
+    fn renewal(&self, frame: &Frame, sent: &Frame, schedule: &Schedule) -> Option<Instant> {
+        let worth_from = match self.role {
+            Role::Gateway if self.measurement.is_none() => return Some(self.due),
+            Role::Gateway => return (frame.oldest > sent.oldest).then(|| self.sent_at() + PACE),
+            Role::Aggregator if frame.missing < sent.missing => Instant::LONG_AGO,
+            Role::Aggregator => sent.oldest + schedule.worth_from(frame.oldest - sent.oldest)? - schedule.trip * 2,
+        };
+        Some(worth_from.max(self.sent_at() + TICK / 4))
+    }
+
+    /// When to call [`Child::send`] again, if nothing is heard or offered first.
+    pub fn next_timer(&self, post: &impl Post) -> Instant {
+        let Some(frame) = self.sendable(post.now()) else { return Instant::NEVER };
+        let schedule = self.schedule(post);
+        Timer::ALL.into_iter().filter_map(|timer| self.time_of(timer, frame, &schedule)).min().unwrap_or(Instant::NEVER)
+    }
+
+    fn sendable(&self, now: Instant) -> Option<&Arc<Frame>> {
+        self.offered.as_ref().filter(|_| !self.hosts.is_empty() && !self.has_retired(now))
+    }
+
+    /// Sends the frame on offer, if that is due. Says whether it went to anyone.
+    pub fn send(&mut self, post: &mut impl Post) -> bool {
+        let (now, schedule) = (post.now(), self.schedule(post));
+        let Some(frame) = self.sendable(now).cloned() else { return false };
+        let is_due = |&timer: &Timer| self.time_of(timer, &frame, &schedule).is_some_and(|time| time <= now);
+        let Some(timer) = Timer::ALL.into_iter().find(is_due) else { return false };
+
+        let kind = match timer {
+            Timer::News => Kind::News,
+            Timer::Echo | Timer::Alarm => Kind::Urgent,
+            Timer::Renewal | Timer::Move | Timer::Awaited => Kind::Plain,
+            Timer::Call => Kind::Reply,
+        };
+        let mut ranks = Ranks::new();
+        if kind != Kind::Reply {
+            match timer {
+                Timer::News => _ = self.news.take(now),
+                Timer::Echo | Timer::Alarm | Timer::Awaited if now < self.sent_at() + PACE => {
+                    _ = self.repairs.take(now)
+                }
+                _ => {}
+            }
+            ranks = self.choose_hosts(kind, &schedule, now);
+            self.note_sent(&frame, kind, &schedule, now);
+            ranks.iter().for_each(|&rank| self.write(rank, &frame, kind, post));
+        }
+        for rank in std::mem::take(&mut self.callers) {
+            if !ranks.contains(&rank) && self.repairs.take(now) {
+                self.write(rank, &frame, Kind::Reply, post);
+                ranks.push(rank);
+            }
+        }
+        !ranks.is_empty()
+    }
+
+    /// Pays for those that are not free.
+    fn choose_hosts(&mut self, kind: Kind, schedule: &Schedule, now: Instant) -> Ranks {
+        let (all, second_try) = (self.hosts.len(), now + schedule.patience + schedule.retry());
+        let last = self.sent.as_ref().filter(|_| self.role == Role::Gateway);
+        let has_no_second_try = last.is_some_and(|last| second_try > last.oldest + schedule.deadline);
+        let reach = if schedule.renewal < schedule.patience { 3 } else { 1 + usize::from(has_no_second_try) };
+        let mut ranks = Ranks::from_iter((self.chosen..self.chosen + reach.min(all)).map(|rank| rank % all));
+        // Those before its host are tried too, so that it goes back to the first when that returns.
+        let wanted = 0..if kind == Kind::Plain { self.chosen } else { all };
+        let others = Ranks::from_iter(wanted.filter(|rank| !ranks.contains(rank)));
+        for _ in 0..others.len() {
+            if kind == Kind::News || self.repairs.take(now) {
+                ranks.push(others[self.turn % others.len()]);
+                self.turn = self.turn.wrapping_add(1);
+            }
+        }
+        ranks
+    }
+
+    fn note_sent(&mut self, frame: &Arc<Frame>, kind: Kind, schedule: &Schedule, now: Instant) {
+        self.unechoed = Some(match (self.unechoed, kind) {
+            (Some(unechoed), Kind::Plain) => unechoed,
+            (Some(unechoed), _) => Unechoed { next_try: now + schedule.retry(), ..unechoed },
+            (None, Kind::Plain) => Unechoed { since: now, next_try: now + schedule.patience },
+            (None, _) => Unechoed { since: now, next_try: now + schedule.trip },
+        });
+        // The next beat that is a tick away, unless that is too late for this frame or would bring no fresher one.
+        let beat = self.rhythm.map_or(Instant::NEVER, |rhythm| rhythm.beat_after(now + PACE));
+        let renewal = beat.min(frame.oldest + schedule.renewal);
+        self.due = match self.role {
+            Role::Aggregator if self.rhythm.is_some() => beat + frame.descent() + schedule.trip,
+            _ => self.measurement.unwrap_or(renewal).max(now + TICK),
+        };
+        self.sent_times.retain(|&sent| now - sent < LEASE);
+        self.sent_times.push_front(now);
+        (self.sent, self.number) = (Some(frame.clone()), self.number.wrapping_add(1));
+        (self.change, self.owes_bands, self.answered) = (Change::None, false, self.answered.min(now));
+    }
+
+    /// For a gateway whose oldest reading is from a meter that is slower than a tick: when that will measure again.
+    /// It then sends each measurement, and not on the beat.
+    pub fn expect_measurement(&mut self, at: Option<Instant>) {
+        self.measurement = at;
+    }
+
+    fn write(&mut self, rank: usize, frame: &Arc<Frame>, kind: Kind, post: &mut impl Post) {
+        let (now, host) = (post.now(), self.hosts[rank]);
+        let frame = Dated::new(frame, host, post);
+        // An echo would be taken to mean that the host has the frame.
+        let kind = if frame.is_some() { kind } else { Kind::Reply };
+        let (is_chosen, due_in) = (kind == Kind::Plain || rank == self.chosen, (self.due - now).into());
+        let up = Up { number: self.number, kind, is_chosen, due_in, is_retiring: self.is_retiring };
+        let mut note = Note::new(self.channel, Header::Up(up), frame);
+        self.banding.write(&mut note);
+        self.awaiting.write(&mut note, self.answers_oldest(), now);
+        post.post(host, note);
+    }
+}

@@ -1,0 +1,51 @@
+//! Which of two frames from one neighbour a node keeps. Hosts, aggregators and gateways all use this one rule.
+//!
+//! Every frame is right for some cut of real readings, so the choice is a matter of time. Another host's cut may have
+//! some older readings, and the gateway sees to it that this takes no output back.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use poletop_plan::NodeId;
+
+use crate::timing::TICK;
+use crate::{Frame, Instant, Remote};
+
+/// A frame, and the start of the host that made it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Heard {
+    pub host: NodeId,
+    /// The host's place among those of its part.
+    pub rank: usize,
+    pub boot: u64,
+    pub frame: Arc<Frame>,
+    /// Its news had happened by then.
+    pub came: Instant,
+}
+
+impl Heard {
+    /// Whether `new` should be held in its place. A frame is *late* if it has a reading from before `late`.
+    pub fn yields_to(&self, new: &Heard, late: Instant) -> bool {
+        let (held, frame) = (&*self.frame, &*new.frame);
+        if new.is_from_same_start(self) {
+            return frame.id > held.id && (held.oldest < late || frame.missing <= held.missing);
+        }
+        if held.oldest.min(frame.oldest) < late {
+            return frame.oldest > held.oldest;
+        }
+        // Counts of news fall when a node restarts. But readings that were all taken after the news cannot have missed it.
+        let news = match frame.news.cmp(&held.news) {
+            Ordering::Less if frame.oldest > self.came => Ordering::Equal,
+            news => news,
+        };
+        held.missing.cmp(&frame.missing).then(news).then(frame.oldest.cmp(&(held.oldest + TICK))).is_gt()
+    }
+
+    pub fn remote(&self) -> Remote {
+        Remote { controller: self.host, boot: self.boot, number: self.frame.id }
+    }
+
+    pub fn is_from_same_start(&self, other: &Heard) -> bool {
+        (self.host, self.boot) == (other.host, other.boot)
+    }
+}

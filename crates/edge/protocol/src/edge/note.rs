@@ -1,0 +1,109 @@
+//! The one message of an edge.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_plan::{NodeId, PlanName};
+use serde::{Deserialize, Serialize};
+
+use super::{Bands, Post, Span, Terms};
+use crate::Frame;
+use crate::link::Sender;
+use crate::timing::LEASE;
+
+/// An edge of a scope's tree, named by its lower end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Channel {
+    pub plan: PlanName,
+    pub child: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Note {
+    pub channel: Channel,
+    pub header: Header,
+    /// `None` if the sender has no frame that it can date for the receiver.
+    pub frame: Option<Dated>,
+    /// The sender's bands on the receiver's rows, until the receiver shows that it has them.
+    pub bands: Option<Bands>,
+    /// A digest of the receiver's bands that the sender works to, or 0.
+    pub banded: u8,
+    /// The sender is waiting for a frame whose readings were all taken after this many milliseconds from now.
+    pub awaits_ms: Option<i16>,
+}
+
+impl Note {
+    /// With no bands, and awaiting nothing.
+    pub fn new(channel: Channel, header: Header, frame: Option<Dated>) -> Note {
+        Note { channel, header, frame, bands: None, banded: 0, awaits_ms: None }
+    }
+
+    pub fn is_up(&self) -> bool {
+        matches!(self.header, Header::Up(_))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Header {
+    Up(Up),
+    Down(Down),
+}
+
+/// From a child to a host of its parent.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Up {
+    /// For the host to echo. It wraps, but not within a lease.
+    pub number: u8,
+    pub kind: Kind,
+    /// Whether the child counts on this host for its answers.
+    pub is_chosen: bool,
+    /// The child will send again by then.
+    pub due_in: Span,
+    /// The child has moved to a newer plan, and sends only for the sake of those that have not.
+    pub is_retiring: bool,
+}
+
+/// What a frame asks of the host that gets it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// An echo within [`Rhythm::linger`](super::Rhythm::linger), and each answer that moves.
+    Plain,
+    /// An echo at once.
+    Urgent,
+    /// An echo at once from the chosen host. The others need give none, since they will tell the news to all.
+    News,
+    /// Nothing. Two hosts would otherwise keep each other busy with calls.
+    Reply,
+}
+
+/// From a host to a child.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Down {
+    /// The number of the child's last note that asked for an echo, if that came within a lease.
+    pub echo: Option<u8>,
+    /// The child's frame is overdue.
+    pub is_call: bool,
+    pub terms: Option<Terms>,
+}
+
+/// A frame as it travels. Clocks differ, so it has an age in place of a date.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Dated {
+    pub age_ms: u16,
+    pub frame: Arc<Frame>,
+}
+
+impl Dated {
+    /// `None` if it is too old to be of use, or cannot be dated for that node.
+    pub fn new(frame: &Arc<Frame>, to: NodeId, post: &impl Post) -> Option<Dated> {
+        let age = post.age_for(to, frame.oldest).filter(|&age| age < LEASE)?;
+        Some(Dated { age_ms: age.as_micros().div_ceil(1_000) as u16, frame: frame.clone() })
+    }
+
+    /// Dates it on the receiver's clock. The sender's may run a little slow.
+    pub fn arrive(self, sender: Sender) -> Arc<Frame> {
+        let mut frame = self.frame;
+        Arc::make_mut(&mut frame).oldest = sender.sent - Duration::from_micros(u64::from(self.age_ms) * 1_001);
+        frame
+    }
+}

@@ -1,0 +1,158 @@
+//! Every time and budget of an edge. All follow from the lease, the tick and the measured round trips.
+//!
+//! The root works out a [`Rhythm`], and its answers tell that to its children. Each has its own [`Schedule`] from that and its
+//! link. On a flat tree with standard links the beat is 1.1 s, and a gateway is given up when its readings are 1.75 s old.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Instant;
+use crate::budget::Budget;
+use crate::timing::{LEASE, LEAST_LIMIT, SHORTEST_TIMEOUT, TICK};
+
+/// Each sends news to every host, or to every child.
+pub type NewsTokens = Budget<4, 3_000>;
+/// Each is one of a child's packets, beyond the one in each tick that is free.
+pub type RepairTokens = Budget<9, 200>;
+/// Each is one call to a child.
+pub type CallTokens = Budget<4, 400>;
+
+/// The times that the hosts of one part work to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rhythm {
+    /// The age at which they give a child's frame up.
+    pub limit: Duration,
+    /// The least `limit` in the scope. A frame is *late* from this age, since one of its readings could have been given up.
+    pub late: Duration,
+    /// The longest that they keep a child waiting for an echo.
+    pub linger: Duration,
+    /// The sum of the hops from the root to its farthest gateway.
+    pub depth: Duration,
+    /// The time between the waves in which a calm scope's gateways send, and the time of one wave.
+    pub beat: Duration,
+    pub beat_at: Instant,
+}
+
+/// The times of one child.
+#[derive(Clone, Copy, Debug)]
+pub struct Schedule {
+    /// The longest round trip to its host.
+    pub trip: Duration,
+    /// How long it waits for the echo of a frame that is not urgent.
+    pub patience: Duration,
+    /// The age at which its frame should be replaced.
+    pub renewal: Duration,
+    /// The age by which it must have been, lest its hosts give it up.
+    pub deadline: Duration,
+    /// The age of its answer at which it asks every host.
+    pub alarm: Duration,
+    /// [`Rhythm::late`], for a frame that has crossed its link in either direction.
+    pub late: Duration,
+}
+
+/// The longest round trip of a link, from the mean.
+fn trip_of(hop: Duration) -> Duration {
+    (hop * 13 / 10).max(SHORTEST_TIMEOUT)
+}
+
+impl Rhythm {
+    /// Each child is the hop to it, and the sum of those from it to its farthest gateway. The `last` beat is kept in phase.
+    pub fn at_root(
+        children: impl Iterator<Item = (Duration, Duration)> + Clone,
+        last: Option<Rhythm>,
+        now: Instant,
+    ) -> Rhythm {
+        let (hop, descent) = children.clone().max_by_key(|&(hop, descent)| hop + descent).unwrap_or_default();
+        let (depth, last_hop) = (hop + descent, if descent.is_zero() { hop } else { descent });
+        let limit = (LEASE - TICK).saturating_sub(depth).max(LEAST_LIMIT + depth - last_hop).min(LEASE);
+        let linger = (trip_of(last_hop) * 2).clamp(TICK, TICK * 3 / 2);
+        let beat_at = last.map_or(now, |last| last.beat_after(now));
+        let root = Rhythm { limit, late: limit, linger, depth, beat: TICK, beat_at };
+
+        // Of the part that each child's gateways send to, with their link.
+        let lowest = children.map(|(hop, descent)| match descent.is_zero() {
+            true => (root, hop),
+            false => (root.below(hop, descent), descent),
+        });
+        let late = lowest.clone().map(|(rhythm, _)| rhythm.limit).fold(limit, Duration::min);
+        // A gateway on a worse link than the best sends between the beats too.
+        let renewal = lowest.map(|(rhythm, hop)| rhythm.of_child(hop, Duration::ZERO).renewal).max();
+        Rhythm { late, beat: renewal.unwrap_or_default().saturating_sub(TICK + depth / 2).max(TICK), ..root }
+    }
+
+    /// For a child that is `hop` away, and `descent` from its own farthest gateway.
+    pub fn of_child(&self, hop: Duration, descent: Duration) -> Schedule {
+        let trip = trip_of(hop);
+        let patience = self.linger + trip + TICK / 20;
+        let (alarm, deadline) = ((LEASE - TICK).saturating_sub(descent + trip), self.limit.saturating_sub(hop));
+        // If its host has died, there is time to try them all twice.
+        let renewal = alarm.min(deadline.saturating_sub(trip.min(TICK))).saturating_sub(patience + TICK / 4);
+        Schedule { trip, patience, renewal, deadline, alarm, late: self.late + hop * 2 / 3 }
+    }
+
+    /// That of such a child's own hosts. They give a gateway up before their parent would give them up for it.
+    pub fn below(&self, hop: Duration, descent: Duration) -> Rhythm {
+        let schedule = self.of_child(hop, descent);
+        let limit = schedule.deadline.saturating_sub(schedule.retry()).max(LEAST_LIMIT);
+        Rhythm { limit, late: self.late.min(limit), linger: self.linger + schedule.trip, ..*self }
+    }
+
+    pub fn beat_after(&self, time: Instant) -> Instant {
+        let beat = self.beat.as_micros() as i64;
+        Instant(self.beat_at.0 + ((time.0 - self.beat_at.0).div_euclid(beat) + 1).max(0) * beat)
+    }
+
+    pub fn terms(&self, now: Instant) -> Terms {
+        let times = [self.limit, self.late, self.linger, self.depth, self.beat, self.beat_after(now) - now];
+        let [limit, late, linger, depth, beat, beat_in] = times.map(Span::from);
+        Terms { limit, late, linger, depth, beat, beat_in }
+    }
+
+    /// `sent` is earlier than the truth by the link's delay, so frames that are sent on this beat arrive on the host's.
+    pub fn from_terms(Terms { limit, late, linger, depth, beat, beat_in }: Terms, sent: Instant) -> Rhythm {
+        let [limit, late] = [limit, late].map(|age| Duration::from(age).clamp(LEAST_LIMIT, LEASE));
+        let (beat, beat_at) = (Duration::from(beat).max(TICK), sent + beat_in.into());
+        Rhythm { limit, late, linger: linger.into(), depth: depth.into(), beat, beat_at }
+    }
+}
+
+impl Schedule {
+    /// The time between tries, once one has failed.
+    pub fn retry(&self) -> Duration {
+        self.trip.min(TICK)
+    }
+
+    /// How old the receiver's frame must be, for one that is fresher by `gain` to be worth a packet. `None` if it never is.
+    pub fn worth_from(&self, gain: Duration) -> Option<Duration> {
+        let age = if gain >= TICK * 3 / 2 { Duration::ZERO } else { self.alarm.saturating_sub(gain * 2) };
+        (gain >= TICK / 2).then_some(age)
+    }
+}
+
+/// A [`Rhythm`] as it travels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    limit: Span,
+    late: Span,
+    linger: Span,
+    depth: Span,
+    beat: Span,
+    beat_in: Span,
+}
+
+/// A duration in one byte, to the nearest hundredth of a second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span(u8);
+
+impl From<Duration> for Span {
+    fn from(duration: Duration) -> Span {
+        Span(((duration.as_millis() + 5) / 10).try_into().unwrap_or(u8::MAX))
+    }
+}
+
+impl From<Span> for Duration {
+    fn from(span: Span) -> Duration {
+        Duration::from_millis(u64::from(span.0) * 10)
+    }
+}
