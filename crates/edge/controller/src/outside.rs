@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
+use poletop_part::Node;
 use poletop_plan::{Band, Memory, NodeId, Word};
+use poletop_protocol::edge::Post;
 use poletop_protocol::link::Links;
 use poletop_protocol::message::{Message, SliceTalk};
 
@@ -63,8 +65,22 @@ impl Outside {
     pub fn notice(&mut self, text: String) {
         self.actions.push_back(Action::Notice(text));
     }
+}
 
-    pub fn trace(&mut self, event: impl FnOnce() -> Trace) {
+impl Node for Outside {
+    fn now(&self) -> Instant {
+        self.now
+    }
+
+    fn next_number(&mut self) -> u64 {
+        self.links.next_number()
+    }
+
+    fn note_malformed(&mut self) {
+        self.counters.malformed += 1;
+    }
+
+    fn trace(&mut self, event: impl FnOnce() -> Trace) {
         if self.is_tracing {
             self.actions.push_back(Action::Trace(event()));
         }

@@ -71,6 +71,35 @@ impl Frame {
     /// Counted as missing by an answer that was made without the parent, so that any other answer beats it.
     pub const ORPHANED: u32 = 1 << 27;
 
+    /// One that has no rows, and lacks nothing.
+    pub fn empty(id: u64, oldest: Instant) -> Frame {
+        Frame {
+            id,
+            oldest,
+            younger_ms: SmallVec::new(),
+            missing: 0,
+            unreached: 0,
+            is_half_delivered: false,
+            has_a_straggler: false,
+            unread: Unread::default(),
+            is_frail: false,
+            is_recovering: false,
+            silence: Silence::default(),
+            partial: Places::default(),
+            ramping: Places::default(),
+            premature: Places::default(),
+            watched: None,
+            restarted: None,
+            news: 0,
+            route: 0,
+            timing_ms: 0,
+            stirs: SmallVec::new(),
+            answers: SmallVec::new(),
+            rows: Rows::default(),
+            past: Past::Untimed,
+        }
+    }
+
     /// For [`Frame::timing_ms`].
     pub fn timing(time: Duration) -> u16 {
         time.as_millis().try_into().unwrap_or(u16::MAX)

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use poletop_part::Received;
 use poletop_plan::{Part, PlanName};
-use poletop_protocol::edge::Heard;
 
 use super::Step;
 use crate::{Instant, Remote};
@@ -30,7 +30,7 @@ struct Kept {
     plan: PlanName,
     position: u32,
     children: usize,
-    frames: Vec<Option<Heard>>,
+    frames: Vec<Option<Received>>,
     parent: Option<Remote>,
 }
 
@@ -40,7 +40,7 @@ impl Capture {
     }
 
     /// A part has sent the choice or answer with this number, made from these frames of its children and gateways.
-    pub fn note(&mut self, at: Instant, part: &Part, number: u64, frames: &[Option<Heard>], parent: Option<Remote>) {
+    pub fn note(&mut self, at: Instant, part: &Part, number: u64, frames: &[Option<Received>], parent: Option<Remote>) {
         if self.until.contains_key(&part.plan) {
             let (plan, position, children) = (part.plan, part.position, part.children.len());
             let replaced =
@@ -52,11 +52,11 @@ impl Capture {
     pub fn recall(&self, plan: PlanName, number: u64) -> Option<Step> {
         let kept = self.steps.get(&number).filter(|kept| kept.plan == plan)?;
         let (children, gateways) = kept.frames.split_at(kept.children);
-        let readings = |heard: &Heard| ((kept.at - heard.frame.oldest).as_millis() as u32, heard.frame.rows.clone());
+        let readings = |heard: &Received| ((kept.at - heard.frame.oldest).as_millis() as u32, heard.frame.rows.clone());
         Some(Step {
             position: kept.position,
             parent: kept.parent,
-            children: children.iter().map(|heard| heard.as_ref().map(Heard::remote)).collect(),
+            children: children.iter().map(|heard| heard.as_ref().map(Received::remote)).collect(),
             gateways: gateways.iter().map(|heard| heard.as_ref().map(readings)).collect(),
         })
     }

@@ -12,8 +12,8 @@ use poletop_protocol::timing::{DATING_ERROR, TICK};
 use poletop_protocol::{Frame, Instant};
 use smallvec::SmallVec;
 
-use super::circuit::set_readings;
-use super::view::{Said, View};
+use crate::circuit::set_readings;
+use crate::view::{Said, View};
 
 pub struct Replay {
     part: Arc<Part>,

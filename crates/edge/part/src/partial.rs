@@ -3,10 +3,9 @@
 
 use poletop_engine::dependents;
 use poletop_plan::{Cell, CellId, Field, Lane, Part};
-use poletop_protocol::edge::Heard;
 use poletop_protocol::{Frame, Places};
 
-use super::view::View;
+use crate::{Received, View};
 
 /// What is given up seldom changes, so this is kept from one pass to the next.
 #[derive(Default)]
@@ -23,7 +22,7 @@ impl Partial {
     }
 
     /// For a pass down, with a view for each lane.
-    pub fn follow_answer<'a>(&mut self, part: &Part, view_of: impl Fn(Lane) -> &'a View, parent: Option<&Heard>) {
+    pub fn follow_answer<'a>(&mut self, part: &Part, view_of: impl Fn(Lane) -> &'a View, parent: Option<&Received>) {
         let mut sources = below(part, view_of);
         add_fields(&part.circuit.from_parent, |_| parent, &mut sources);
         self.follow(part, sources, &[]);
@@ -36,9 +35,9 @@ impl Partial {
         (places, mut sources): (fn(&Frame) -> &Places, Vec<CellId>),
         (part, known): (&Part, &[Cell]),
         view_of: impl Fn(Lane) -> &'a View,
-        parent: Option<&Heard>,
+        parent: Option<&Received>,
     ) {
-        let has = |heard: Option<&Heard>, at| heard.is_some_and(|heard| places(&heard.frame).has(at));
+        let has = |heard: Option<&Received>, at| heard.is_some_and(|heard| places(&heard.frame).has(at));
         let is_below = |place: usize, lane, at| has(view_of(lane).frames[place].as_ref(), at);
         for (place, child) in part.circuit.children.iter().enumerate() {
             let fields = child.up.iter().enumerate().filter(|&(at, field)| is_below(place, field.lane, at));
@@ -93,7 +92,7 @@ fn below<'a>(part: &Part, view_of: impl Fn(Lane) -> &'a View) -> Vec<CellId> {
 }
 
 /// All that a silent neighbour would have sent counts as partial.
-fn add_fields<'a>(fields: &[Field], heard_in: impl Fn(Lane) -> Option<&'a Heard>, sources: &mut Vec<CellId>) {
+fn add_fields<'a>(fields: &[Field], heard_in: impl Fn(Lane) -> Option<&'a Received>, sources: &mut Vec<CellId>) {
     let is_partial = |(at, field): &(usize, &Field)| heard_in(field.lane).is_none_or(|it| it.frame.partial.has(*at));
     sources.extend(fields.iter().enumerate().filter(is_partial).map(|(_, field)| field.cell));
 }

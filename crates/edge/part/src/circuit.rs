@@ -6,10 +6,8 @@ use poletop_engine::{Evaluator, self_contained_states};
 use poletop_plan::{CellId, Lane, Leaf, Memory, Part, Rows, TimerTest};
 use poletop_protocol::{Frame, Instant, leaf};
 
-use super::Below;
-use super::replay::Replay;
-use super::view::View;
-use crate::Counters;
+use crate::replay::Replay;
+use crate::{Below, Node, View};
 
 pub struct Circuit {
     part: Arc<Part>,
@@ -35,7 +33,7 @@ impl Circuit {
     }
 
     /// Gives the evaluator each lane from the view that `view_of` picks for it. A malformed frame counts as silence.
-    pub fn load<'a>(&mut self, below: &[Below], view_of: impl Fn(Lane) -> &'a View, counters: &mut Counters) {
+    pub fn load<'a>(&mut self, below: &[Below], view_of: impl Fn(Lane) -> &'a View, node: &mut impl Node) {
         let (part, evaluator) = (&self.part, &mut self.evaluator);
         for ((place, below), loaded) in
             below.iter().enumerate().zip(self.loaded.chunks_mut(usize::from(part.depth) + 1))
@@ -50,7 +48,7 @@ impl Circuit {
                 if let Some(gateway) = place.checked_sub(part.children.len()) {
                     set_readings(evaluator, part, &part.gateways[gateway], lane, rows.unwrap_or(&Rows::default()));
                 } else if evaluator.set_child(place, lane, rows).is_err() {
-                    counters.malformed += 1;
+                    node.note_malformed();
                     evaluator.set_child(place, lane, None).expect("the compiler encoded these rows");
                 }
             }

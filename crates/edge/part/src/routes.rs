@@ -3,9 +3,10 @@
 //! A frame keeps the route of an earlier one only if it is made from the same starts of the same hosts, by their same routes, and from no
 //! frame with a lower id. So by induction down to the gateways, none of its readings is older. Any other gets a number that is new.
 
-use poletop_protocol::edge::{Heard, Post};
 use poletop_protocol::timing::LEASE;
 use poletop_protocol::{Instant, Remote};
+
+use crate::{Node, Received};
 
 /// Hosts take turns, so a route may come back. One that has been forgotten costs a returning value some time, and nothing else.
 const MOST_REMEMBERED: usize = 8;
@@ -26,9 +27,9 @@ type Source = Option<(Remote, u64)>;
 
 impl Routes {
     /// For a frame that is made from these.
-    pub fn number<'a>(&mut self, frames: impl Iterator<Item = Option<&'a Heard>>, post: &mut impl Post) -> u64 {
+    pub fn number<'a>(&mut self, frames: impl Iterator<Item = Option<&'a Received>>, node: &mut impl Node) -> u64 {
         let sources = Vec::from_iter(frames.map(|heard| heard.map(|it| (it.remote(), it.frame.route))));
-        self.number_of(sources, post.now(), || post.next_number())
+        self.number_of(sources, node.now(), || node.next_number())
     }
 
     fn number_of(&mut self, sources: Vec<Source>, now: Instant, new: impl FnOnce() -> u64) -> u64 {

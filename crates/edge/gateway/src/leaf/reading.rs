@@ -1,0 +1,158 @@
+//! Makes frames of a duty's newest readings, and judges by their bands whether any is news.
+
+use std::sync::Arc;
+
+use poletop_plan::{Band, Duty, Input, Lane, Rows};
+use poletop_protocol::edge::Post;
+use poletop_protocol::leaf::{encode_readings, split_readings};
+use poletop_protocol::past::{Cut, Moment, Moments, Past, Since, line_up};
+use poletop_protocol::timing::{LEASE, REMEMBERED, REPEAT, TICK};
+use poletop_protocol::{Absence, Frame, Reading, Stir};
+use smallvec::{SmallVec, smallvec};
+
+use super::Charge;
+use crate::devices::Devices;
+use crate::outside::Outside;
+use crate::sensors::SensorId;
+use crate::{Instant, Trace};
+
+pub struct Reader {
+    /// The sensor of each input, once the equipment has offered it.
+    sensors: Vec<Option<SensorId>>,
+    last: Option<Arc<Frame>>,
+    /// Where each reading of the last frame came from. This is given up when it is traced.
+    taken: Option<Vec<Option<Reading>>>,
+    /// The editions of the sensors and of the states when it was made.
+    editions: (u64, u64),
+    /// When it must be made again even if they have not changed.
+    expires: Option<Instant>,
+}
+
+impl Reader {
+    pub fn new(duty: &Duty) -> Reader {
+        Reader { sensors: vec![None; duty.inputs.len()], last: None, taken: None, editions: (0, 0), expires: None }
+    }
+
+    pub fn last(&self) -> Option<&Arc<Frame>> {
+        self.last.as_ref()
+    }
+
+    /// Whether the last frame is out of date.
+    pub fn is_due(&self, devices: &Devices, now: Instant) -> bool {
+        self.editions != editions(devices) || self.expires.is_none_or(|expires| expires <= now)
+    }
+
+    pub fn next_timer(&self) -> Instant {
+        self.expires.unwrap_or(Instant::NEVER)
+    }
+
+    /// No frames are wanted for now.
+    pub fn rest(&mut self) {
+        self.expires = None;
+    }
+
+    /// Traces the last frame, unless that has been done.
+    pub fn trace(&mut self, charge: &Charge, out: &mut Outside) {
+        if let Some((frame, readings)) = self.last.as_ref().zip(self.taken.take()) {
+            out.trace(|| Trace::Read { part: charge.number, choice: frame.id, readings });
+        }
+    }
+
+    /// A frame of the newest readings, with counts of what has happened since the last one, whose words have these `bands`.
+    /// An output may have `awaited` readings from some time on.
+    pub fn read(
+        &mut self,
+        charge: &Charge,
+        bands: &[Band],
+        awaited: Option<Instant>,
+        devices: &Devices,
+        out: &mut Outside,
+    ) -> Arc<Frame> {
+        let now = out.now;
+        let inputs = charge.duty.inputs.iter().zip(&mut self.sensors);
+        let readings: SmallVec<[_; 8]> =
+            inputs.map(|(input, sensor)| devices.read(input, sensor, charge.as_of, now)).collect();
+        let rows = encode_readings(readings.iter().map(|reading| reading.as_ref().map(|(_, values)| &values[..])));
+        let taken: Vec<Option<Reading>> = readings.into_iter().map(|reading| Some(reading?.0)).collect();
+        let oldest = taken.iter().flatten().map(|reading| reading.taken).fold(now, Instant::min);
+
+        let lanes = charge.duty.inputs.iter().map(|input| usize::from(input.lane) + 1).max().unwrap_or(0);
+        let (mut news, mut stirs) = (0, smallvec![Stir::default(); lanes]);
+        if let Some(last) = &self.last {
+            stirs.clone_from(&last.stirs);
+            news =
+                last.news.wrapping_add(count_stirs(&charge.duty.inputs, &last.rows, &rows, bands, &mut stirs).into());
+        }
+        // Readings that an output of this gateway is waiting for are hurried along like any that have moved.
+        if awaited.is_some_and(|after| (after..after + LEASE).contains(&oldest)) {
+            stirs.iter_mut().for_each(|stir| *stir = stir.plus(Stir { news: 0, moves: 1 }));
+        }
+        let absence = |input: &Input| input.is_held.then(|| devices.states.absence(input, charge.as_of)).flatten();
+        let unread = charge.duty.inputs.iter().filter_map(|input| Some((input.lane, absence(input)?))).collect();
+        let ended = |input| devices.states.ended_as_of(input, charge.as_of, charge.started);
+        let watched = charge.duty.inputs.iter().filter_map(ended).min();
+        let ramping = charge.duty.inputs.iter().map(|input| matches!(absence(input), Some(Absence::Ramp(_)))).collect();
+        let past = self.past(charge, devices, oldest, now);
+        let restarted = Some(devices.watching_since).filter(|&at| now - at < REMEMBERED && past != Past::Untimed);
+        let frame = Frame {
+            unread,
+            has_a_straggler: out.is_straggling,
+            ramping,
+            watched: watched.map(|until| Since::new(until, oldest)),
+            restarted: restarted.map(|at| Since::new(at, oldest)),
+            news,
+            stirs,
+            rows,
+            past,
+            ..Frame::empty(out.links.next_number(), oldest)
+        };
+        // Samples come each tick, so this timer runs only when there are none: for states, clocks and silent equipment.
+        let lives = self.sensors.iter().flatten().filter_map(|&sensor| devices.sensors.expires(sensor, now));
+        self.expires = Some(lives.fold(now + TICK + REPEAT, Instant::min));
+        (self.taken, self.editions) = (Some(taken), editions(devices));
+        self.last.insert(Arc::new(frame)).clone()
+    }
+
+    /// The last few seconds of each reading that a timer could depend on, for a frame with this `oldest`.
+    fn past(&self, charge: &Charge, devices: &Devices, oldest: Instant, now: Instant) -> Past {
+        let inputs = &charge.duty.inputs;
+        let of_lane = |lane: Lane| {
+            let read = |(input, &sensor): (&Input, _)| match input.is_timed && input.lane == lane {
+                true => devices.read_recent(input, sensor, charge.as_of, now),
+                false => Vec::new(),
+            };
+            let stays: Vec<_> = inputs.iter().zip(&self.sensors).map(read).collect();
+            let times: Vec<_> = stays.iter().map(|stays| stays.iter().map(|stay| stay.0).collect()).collect();
+            let moment = |Cut { since, picks }| {
+                let readings = stays.iter().zip(picks).map(|(stays, pick)| stays.get(usize::from(pick))?.1.as_deref());
+                Moment { since: Since::new(since, oldest), rows: encode_readings(readings) }
+            };
+            Moments(line_up(&times, now).into_iter().map(moment).collect())
+        };
+        let last_lane = inputs.iter().filter(|input| input.is_timed).map(|input| input.lane).max();
+        last_lane.map_or(Past::Untimed, |last| Past::Choices((0..=last).map(of_lane).collect()))
+    }
+}
+
+fn editions(devices: &Devices) -> (u64, u64) {
+    (devices.sensors.edition, devices.states.edition)
+}
+
+/// Counts, by lane, each reading that has come, gone or left its bands since the last frame. Says if there is any news.
+fn count_stirs(inputs: &[Input], last: &Rows, new: &Rows, mut bands: &[Band], stirs: &mut [Stir]) -> bool {
+    let widths = || inputs.iter().map(|input| input.columns.len());
+    let mut has_news = false;
+    for (input, (was, is)) in inputs.iter().zip(split_readings(last, widths()).zip(split_readings(new, widths()))) {
+        let own = bands.split_off(..was.map_or(0, <[_]>::len)).unwrap_or_default();
+        let (mut is_news, mut has_moved) = (was.is_some() != is.is_some(), false);
+        for (at, (&was, &is)) in was.into_iter().flatten().zip(is.into_iter().flatten()).enumerate() {
+            let band = own.get(at).copied().unwrap_or(Band::busy(was));
+            is_news |= band.firm.contains(was) != band.firm.contains(is);
+            has_moved |= is != was && !(band.calm.contains(is) && band.calm.contains(was));
+        }
+        let stir = &mut stirs[usize::from(input.lane)];
+        *stir = stir.plus(Stir { news: is_news.into(), moves: has_moved.into() });
+        has_news |= is_news;
+    }
+    has_news
+}
