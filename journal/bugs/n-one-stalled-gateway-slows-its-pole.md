@@ -30,7 +30,9 @@ The fault was older than the deadline, which only turned a delay into a fail-saf
 The fix changed the luck of seed 3016165, and its second draw failed `reversal`. An output had 10, lapsed, and its gateway restarted. It then got 5, and 54 ms later 10 again, from a newer plan on older readings.
 [A value from before a fail-safe](w02-setpoint-came-back-when-hosts-swapped.md) may not come back like that, but a restart forgot which value it had been.
 
-After a restart, an output's first value is now taken to replace any other. So the next must come by the same route, or on readings from after the first. A failover at just that moment waits for a trip round the tree, and on slow links may lapse.
-A gateway with an empty disk, or one to which a device has moved, still takes the output to have had no value.
+An output's first value at a gateway is now taken to replace any other. So the next must come by the same route, or on readings from after the first. A failover at just that moment waits for a trip round the tree, and on slow links may lapse.
+At first that held only for outputs that the gateway's disk knew of. It missed an empty disk, and a device that had moved to the gateway or been given back. The rule now has no such condition, and is shorter for it.
+Four of the gateway's tests changed host just after an output's very first value. They now let that value stand for 0.7 s beforehand, and assert what they did.
 
-**Test.** `a_value_from_before_a_restart_does_not_replace_the_next_on_older_readings`.
+**Tests.** `a_value_from_before_a_restart_does_not_replace_the_next_on_older_readings`, `a_value_from_another_gateway_does_not_replace_this_ones_first_on_older_readings` and
+`a_device_that_is_given_back_does_not_return_to_the_other_gateways_value_on_older_readings`.

@@ -20,8 +20,6 @@ pub struct Trail {
     last_value: Option<Step>,
     /// Oldest first.
     left: Vec<Left>,
-    /// Whether an earlier start may have given it a value, and this one has given none.
-    may_have_had_any: bool,
 }
 
 /// Where readings have taken an output.
@@ -34,7 +32,7 @@ pub enum Step {
 
 #[derive(Clone, Copy, Debug)]
 struct Left {
-    /// `None` for an earlier start's value, which may have been any.
+    /// `None` for the value that an earlier start or another gateway gave it, which may have been any.
     step: Option<Step>,
     /// When it was replaced, and by what way the answer came that did so.
     at: Instant,
@@ -69,10 +67,6 @@ impl Route {
 }
 
 impl Trail {
-    pub fn after_a_restart() -> Trail {
-        Trail { may_have_had_any: true, ..Trail::default() }
-    }
-
     /// When the output last left this, if some of the answer's readings were taken before then, and another route made that
     /// change or any since.
     pub fn goes_back(&self, step: Step, plan: Revision, answer: &Heard) -> Option<Instant> {
@@ -91,7 +85,7 @@ impl Trail {
         }
         let ended_failsafe = self.last.filter(|&last| last == Step::Failsafe);
         let left = ended_failsafe.into_iter().chain(self.last_value).filter(|&left| left != step);
-        let left = left.map(Some).chain(std::mem::take(&mut self.may_have_had_any).then_some(None));
+        let left = left.map(Some).chain(self.last.is_none().then_some(None));
         self.left.retain(|left| now - left.at < LEASE);
         self.left.extend(left.map(|step| Left { step, at: now, route: Route::of(plan, answer) }));
         self.last = Some(step);

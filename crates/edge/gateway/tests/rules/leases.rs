@@ -12,6 +12,14 @@ pub fn limited() -> Rig {
     Rig::new(Plan::new(1, [leased("limit", 1.5)]))
 }
 
+/// A first value replaces one that is not known, and so yields only to later readings. This one is past that.
+pub fn long_limited_to(value: f64) -> Rig {
+    let mut rig = limited();
+    rig.answer(0, [set(value)]);
+    rig.wait(ms(700));
+    rig
+}
+
 fn under(revision: u64, value: f64, missing: u32) -> Answer {
     Answer { revision: Some(revision), missing, ..[set(value)].into() }
 }
@@ -79,7 +87,7 @@ fn a_failover_and_a_failback_write_nothing() {
 #[test]
 fn another_host_takes_an_output_back_to_its_last_value_only_on_readings_from_after_the_change() {
     for (host, age, goes_back) in [(0, 300, false), (0, 0, true), (1, 300, true)] {
-        let mut rig = limited();
+        let mut rig = long_limited_to(9.0);
         rig.answer(0, [set(9.0)]);
         rig.answer(1, [set(8.0)]);
         rig.wait(TICK);
@@ -119,7 +127,7 @@ fn a_value_does_not_come_back_after_one_from_an_answer_that_lacked_a_gateway() {
 /// The third host is behind the other two, and passes through a value that the device has never had.
 #[test]
 fn a_host_that_is_catching_up_does_not_take_an_output_through_its_old_values() {
-    let mut rig = limited();
+    let mut rig = long_limited_to(9.0);
     rig.answer(0, [set(9.0)]);
     rig.answer(1, [set(8.0)]);
     rig.wait(TICK);
@@ -159,13 +167,24 @@ fn a_value_from_before_a_failsafe_does_not_replace_the_next_on_older_readings() 
 
 #[test]
 fn a_value_from_before_a_restart_does_not_replace_the_next_on_older_readings() {
-    let mut rig = limited();
-    rig.answer(0, [set(9.0)]);
-    let disk = rig.disk.clone();
-    rig.restart(disk);
-    rig.keepers.has_leader = true;
-    rig.wait(START + ms(1_000));
-    rig.written();
+    for keeps_its_disk in [true, false] {
+        let mut rig = limited();
+        rig.answer(0, [set(9.0)]);
+        let disk = if keeps_its_disk { rig.disk.clone() } else { Default::default() };
+        rig.restart(disk);
+        rig.keepers.has_leader = true;
+        rig.wait(START + ms(1_000));
+        rig.written();
+        assert_the_first_value_yields_only_to_later_readings(rig);
+    }
+}
+
+#[test]
+fn a_value_from_another_gateway_does_not_replace_this_ones_first_on_older_readings() {
+    assert_the_first_value_yields_only_to_later_readings(limited());
+}
+
+pub fn assert_the_first_value_yields_only_to_later_readings(mut rig: Rig) {
     rig.answer(0, Answer { age: TICK, ..[set(8.0)].into() });
     rig.answer(0, Answer { route: 1, age: TICK * 2, ..[set(9.0)].into() });
     assert_eq!(rig.written(), [(8.0, Rule)]);
@@ -207,7 +226,7 @@ fn known_issue_a_value_that_returns_just_as_a_new_plan_comes_costs_no_failsafe_o
 
 #[test]
 fn a_value_that_was_replaced_does_not_come_back_as_the_lease_ends() {
-    let mut rig = limited();
+    let mut rig = long_limited_to(9.0);
     rig.answer(0, Answer { age: ms(600), ..[set(9.0)].into() });
     rig.answer(1, Answer { age: ms(200), ..[set(8.0)].into() });
     rig.wait(TICK);

@@ -108,6 +108,20 @@ fn a_device_that_is_given_back_takes_no_answer_from_before_it_left() {
 }
 
 #[test]
+fn a_device_that_is_given_back_does_not_return_to_the_other_gateways_value_on_older_readings() {
+    let mut rig = limited();
+    rig.answer(0, [set(7.0)]);
+    take_the_device(&mut rig);
+    rig.gateway.handle_let_go(&device());
+    (rig.keepers.terms, rig.keepers.revision) = (Terms { devices: vec![device()], ..Terms::default() }, 3);
+    summon(&mut rig);
+    rig.deploy(Plan::new(3, [leased("limit", 1.5)]));
+    rig.wait(ms(1_000));
+    rig.written();
+    crate::leases::assert_the_first_value_yields_only_to_later_readings(rig);
+}
+
+#[test]
 fn an_assignment_is_no_leave_to_write_to_a_device_that_another_gateway_holds() {
     let mut rig = limited();
     rig.keepers.terms.devices.clear();
