@@ -503,3 +503,21 @@ fn a_command_that_rests_on_a_timer_in_doubt_renews_a_lease_but_begins_none() {
     rig.answer(0, in_doubt());
     assert_eq!(rig.written(), [(1.5, Lapse)]);
 }
+
+/// The fail-safe at the second plan's deadline is the third's, and revisions may not fall.
+#[test]
+#[should_panic(expected = "it stayed at its fail-safe")]
+fn known_issue_a_plan_that_answers_just_after_its_deadline_ends_the_failsafe_though_another_has_come() {
+    let mut rig = limited();
+    rig.answer(0, [set(9.0)]);
+    for revision in [2, 3] {
+        rig.deploy(Plan::new(revision, [leased("limit", 1.5)]));
+        for _ in 0..10 {
+            rig.answer(0, Answer { revision: Some(1), ..[set(9.0)].into() });
+            rig.wait(TICK);
+        }
+    }
+    assert_eq!(rig.last().value.to_f64(), 1.5);
+    rig.answer(0, Answer { revision: Some(2), ..[set(8.0)].into() });
+    assert_eq!(rig.last().value.to_f64(), 8.0, "it stayed at its fail-safe");
+}
