@@ -21,6 +21,7 @@ That does not cure the known issue, in which the real answer comes 3 s after the
 
 A poll can still be misread if a unit ignores wider reads, two of its registers have been equal, and one of those changes in the very poll in which the other's answer is repeated and a later one is slow.
 `known_issue_a_repeated_answer_and_then_a_slow_one_mislead_no_meter_whose_registers_have_been_equal` is expected to fail. What is left to try is to order the reads so that no two equal ones are neighbours, which a map of only two cannot.
+It was [fixed later](a-repeat-between-equal-registers.md).
 
 A tester's lines, which spoil 8% of answers, still had two values misread: once where an answer came three times, and once where a late one was overtaken by later ones. In both, the driver had just been surprised and had gone back to trusting at once.
 So for 2 s after any lost or unasked answer it listens for 400 ms, and distrusts a newly equal pair even from a unit that takes wider reads.

@@ -9,12 +9,15 @@
 //! then shift all the rest, for good. So in both cases the next read is preceded by a *marker*: a read of another length.
 //! A link may also repeat an answer, so the second of two reads that are alike is made wider. If the unit refuses or ignores
 //! such reads, its answers are believed only once it is shown that no answer is left over. Where only listening can show that, it
-//! is not sure. But a repeat is the same as the answer before it, so a poll is also distrusted if that is so of one for the first time.
+//! is not sure. But a repeat is the same as the answer before it, so a poll is also distrusted if that is so of one for the first time,
+//! and [`Repeats`] says what more it takes after that.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio_modbus::Request;
+
+use super::repeats::Repeats;
 
 /// However quick a unit has been, its answer is not overdue before this.
 const LEAST_PATIENCE: Duration = Duration::from_millis(100);
@@ -77,6 +80,7 @@ pub struct Answers {
     wary_until: Duration,
     /// The addresses whose last reading was the same as the one before it.
     alike: BTreeSet<u16>,
+    pub repeats: Repeats,
 }
 
 /// What the next read is good for.
@@ -126,7 +130,7 @@ impl Answers {
     /// On a serial line, where `spoke_last` if no other unit has answered since this one. Call [`Answers::note_read`] if
     /// anything but a reading is answered.
     pub fn next_read(&mut self, shape: Shape, address: u16, spoke_last: bool) -> Next {
-        let is_alike = spoke_last && shape == self.question.0;
+        let is_alike = (spoke_last || self.repeats.may_be_behind()) && shape == self.question.0;
         if self.ignored_markers >= MOST_IGNORED_MARKERS {
             return if is_alike { Next::Unproven } else { Next::Reading };
         }

@@ -165,6 +165,7 @@ impl Line {
             slowest_in_turn: Duration::ZERO,
             is_a_probe: false,
             closing_marker: Default::default(),
+            last_count: 0,
             is_firm: false,
             was_deferred: false,
         }
@@ -232,6 +233,8 @@ pub struct Turn<'a> {
     pub is_a_probe: bool,
     /// A read that is wider than the last, by table, address and count.
     closing_marker: (Table, u16, u16),
+    /// The count of that last read itself.
+    last_count: u16,
     /// While this is set no request is given up early, because one that is sent again may actuate twice.
     pub is_firm: bool,
     /// Whether the device said of the last write that it would take long.
@@ -288,7 +291,7 @@ impl Turn<'_> {
         let shape = Shape::of(&request_to_read(table, address, count));
         // Many devices refuse a read that splits a value of two registers.
         let wider = count + 2 * step;
-        self.closing_marker = (table, address, wider);
+        (self.closing_marker, self.last_count) = ((table, address, wider), count);
         while let Medium::Serial { .. } = self.line.link {
             self.check_doubt()?;
             let spoke_last = self.line.last_heard.get() == Some(self.seat.unit.id);
@@ -314,7 +317,9 @@ impl Turn<'_> {
         let answer = self.ask(table, address, count).await;
         self.check_doubt()?;
         if !answer.as_ref().is_err_and(is_unanswered) && matches!(self.line.link, Medium::Serial { .. }) {
-            self.note_reading(address, answer.as_ref().ok().cloned());
+            let words = answer.as_ref().ok().cloned();
+            self.with_answers(|it| it.repeats.note_answer((table, address), words.clone(), self.is_unproven));
+            self.note_reading(address, words);
         }
         answer.with_context(|| format!("cannot read address {address}"))
     }
@@ -342,16 +347,43 @@ impl Turn<'_> {
             self.with_answers(|it| it.note_read(Next::Wider, answer.is_none()));
             self.check_doubt()?;
         } else {
-            let connection = self.connection.take().ok_or(LOST)?;
             let least = if may_have_a_repeat || is_wary { HURRIED_PATIENCE } else { Duration::ZERO };
-            let is_silent = connection.stays_silent(overdue_after(self.slowest_in_turn).max(least)).await;
-            if !is_silent {
-                self.with_answers(|it| it.note_surprise(now()));
-            }
-            ensure!(is_silent, NoAnswer::Other("one question got two answers"));
-            self.connection = Some(connection);
+            self.expect_silence(overdue_after(self.slowest_in_turn).max(least)).await?;
             ensure!(!may_have_a_repeat, NoAnswer::Distrusted);
+            if self.with_answers(|it| it.repeats.may_be_behind()) {
+                return self.rule_out_a_slow_answer().await;
+            }
         }
+        self.with_answers(|it| it.repeats.note_in_step());
+        Ok(())
+    }
+
+    /// A unit answers in order, so the last read is asked again. If its first answer is still to come, however late, then this
+    /// question is either not answered or followed by one answer too many.
+    async fn rule_out_a_slow_answer(&mut self) -> Result<()> {
+        let (table, address, _) = self.closing_marker;
+        let words = if_given(self.ask(table, address, self.last_count).await)?;
+        self.check_doubt()?;
+        self.with_answers(|it| it.repeats.note_answer((table, address), words, true));
+        let timed_out = now() + self.seat.unit.timeout;
+        self.expect_silence(overdue_after(self.slowest_in_turn)).await?;
+        if self.with_answers(|it| it.repeats.has_unproven_news()) {
+            while now() < timed_out {
+                ensure!(!self.must_give_way(), NoAnswer::Distrusted);
+                self.expect_silence(GLANCE).await?;
+            }
+            self.with_answers(|it| it.repeats.note_in_step());
+        }
+        Ok(())
+    }
+
+    async fn expect_silence(&mut self, span: Duration) -> Result<()> {
+        let connection = self.connection.take().ok_or(LOST)?;
+        if !connection.stays_silent(span).await {
+            self.with_answers(|it| it.note_surprise(now()));
+            bail!(NoAnswer::Other("one question got two answers"));
+        }
+        self.connection = Some(connection);
         Ok(())
     }
 

@@ -9,6 +9,7 @@ mod freshness;
 mod line;
 mod medium;
 mod output;
+mod repeats;
 mod session;
 mod troubles;
 mod writer;

@@ -133,9 +133,8 @@ fn a_repeated_answer_and_then_a_slow_one_mislead_no_meter_that_ignores_wider_rea
 
 /// The two registers have been equal, so the repeat looks like no change between them.
 #[test]
-#[should_panic(expected = "it is taken for another reading")]
-fn known_issue_a_repeated_answer_and_then_a_slow_one_mislead_no_meter_whose_registers_have_been_equal() {
-    for _trial in 0..5 {
+fn a_repeated_answer_and_then_a_slow_one_mislead_no_meter_whose_registers_have_been_equal() {
+    let trial = || {
         let device = Device::over_rtu();
         device.set(POWER, 230);
         device.state().silent.extend([VOLTS + 1, POWER + 1]);
@@ -148,7 +147,45 @@ fn known_issue_a_repeated_answer_and_then_a_slow_one_mislead_no_meter_whose_regi
         gateway.await_sample("a voltage v=240");
         let is_misread = |it: &poletop_drivers::Sample| &*it.input == "power" && it.values[0].to_f64() == 240.0;
         assert!(!gateway.samples.iter().any(is_misread), "it is taken for another reading");
+    };
+    std::thread::scope(|scope| (0..5).for_each(|_| _ = scope.spawn(trial)));
+}
+
+/// Both registers have held 230. In one poll they change, the voltage's answer is repeated, and the power's next answers are late.
+fn assert_equal_registers_are_told_apart(timeout_ms: u64, volts: u16, late_ms: &[u64]) {
+    let device = Device::over_rtu();
+    device.set(POWER, 230);
+    device.state().silent.extend(ONLY_WIDER_READS);
+    let mut gateway = Gateway::start(&device.mapped("a", &format!("timeout_ms = {timeout_ms}")));
+    gateway.await_more("a", 8);
+    let mut lateness = late_ms.iter().map(|&ms| (POWER, Duration::from_millis(ms)));
+    let mut state = device.state();
+    state.changes_before = Some((VOLTS, vec![(VOLTS, volts), (POWER, 3)]));
+    (state.repeats_next, state.late) = (true, lateness.next());
+    state.late_again = lateness.next();
+    // The poll that is under way may have begun its measurement, and any later one meets the change.
+    let changed = poletop_drivers::now();
+    drop(state);
+    gateway.await_sample("a power kw=3");
+    for sample in gateway.samples.iter().filter(|it| it.taken > changed) {
+        let right = if &*sample.input == "voltage" { volts.into() } else { 3.0 };
+        assert_eq!(sample.values[0].to_f64(), right, "{sample:?}");
     }
+}
+
+#[test]
+fn registers_that_have_been_equal_are_told_apart_though_an_answer_comes_after_the_timeout() {
+    assert_equal_registers_are_told_apart(300, 240, &[1_500]);
+}
+
+#[test]
+fn a_repeated_answer_does_not_pass_for_a_register_that_has_kept_its_value() {
+    assert_equal_registers_are_told_apart(2_000, 230, &[1_500]);
+}
+
+#[test]
+fn registers_that_have_been_equal_are_told_apart_though_each_answer_is_slower_than_the_last() {
+    assert_equal_registers_are_told_apart(2_000, 240, &[500, 1_700]);
 }
 
 #[test]

@@ -112,6 +112,8 @@ pub struct State {
     pub slowest_after_a_repeat: Duration,
     /// The next read of this register is answered so late.
     pub late: Option<(u16, Duration)>,
+    /// This then takes its place.
+    pub late_again: Option<(u16, Duration)>,
 }
 
 impl State {
@@ -321,6 +323,10 @@ fn serve_rtu(mut port: File, state: &Mutex<State>) -> io::Result<()> {
         // If an answer is to be repeated, nothing before it is late.
         let is_early = state.lock().unwrap().repeats_next && request[2..4] != VOLTS.to_be_bytes();
         let late = state.lock().unwrap().late.take_if(|(at, _)| !is_early && request[2..4] == at.to_be_bytes());
+        if late.is_some() {
+            let mut state = state.lock().unwrap();
+            state.late = state.late_again.take().or(state.late);
+        }
         let lag = state.lock().unwrap().lag;
         std::thread::sleep(late.map_or(lag, |(_, by)| by));
         let Some(answer) = state.lock().unwrap().answer(&request[..request.len() - 2]) else { continue };
