@@ -7,7 +7,6 @@ use poletop_plan::{
     Assignments, Memory, NodeId, Revision, SealedAssignment, SealedSlice, SignedRevocation, SiteId, Slice,
 };
 use poletop_protocol::budget::Budget;
-use poletop_protocol::edge::Post;
 use poletop_protocol::message::{CheckIn, Claim, Message, Receipt};
 
 use crate::Instant;

@@ -9,7 +9,7 @@ use poletop_protocol::link::Links;
 use poletop_protocol::message::{Message, SliceTalk};
 
 use crate::inspect::Capture;
-use crate::{Action, Counters, Instant, Trace};
+use crate::{Action, Counters, Instant, Remote, Trace};
 
 pub struct Outside {
     pub me: NodeId,
@@ -74,6 +74,10 @@ impl Node for Outside {
 
     fn next_number(&mut self) -> u64 {
         self.links.next_number()
+    }
+
+    fn name_of(&self, id: u64) -> u64 {
+        Remote { controller: self.me, boot: self.links.boot(), number: id }.name()
     }
 
     fn note_malformed(&mut self) {

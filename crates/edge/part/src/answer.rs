@@ -12,7 +12,7 @@ use poletop_protocol::{Frame, Instant, Remote, Stir, Trace, Unread};
 use smallvec::{SmallVec, smallvec};
 
 use crate::replay::{Replay, restarted_at, watched_until};
-use crate::{Computation, Coverage, Node, Received, Sight, View};
+use crate::{Computation, Coverage, Node, Received, View};
 
 /// An answer of the parent, or none, with the views that make one cut with it.
 #[derive(Clone)]
@@ -93,15 +93,6 @@ impl Computation {
         Ok(Joined { views, parent })
     }
 
-    /// The same cut, but for the readings that stop here, which are taken from other frames.
-    pub fn vary(&self, joined: &Joined, sight: Sight, now: Instant) -> Joined {
-        let mut view = View::new(sight, Some(joined.own_view()), &self.part, &self.below, now);
-        view.coverage.is_recovering |= joined.own_view().coverage.is_recovering;
-        let mut varied = joined.clone();
-        varied.views[usize::from(self.part.depth)] = Arc::new(view);
-        varied
-    }
-
     /// Gives the circuit the views of the last [join](Computation::join), and works out how old and how complete an answer
     /// from them is.
     pub fn pass_down(&mut self, joined: Joined, node: &mut impl Node) -> Basis {
@@ -142,11 +133,6 @@ impl Computation {
         let pasts = self.circuit.replay.as_mut().map(replay).unwrap_or_default();
         let (watched, restarted) = (watched_until(views, above), restarted_at(views, above));
         Basis { id, joined, oldest, coverage, unread, watched, restarted, news, route, pasts }
-    }
-
-    /// The frames of a child that are in this cut, one for each lane in which it has any.
-    pub fn chosen<'a>(&self, child: usize, joined: &'a Joined) -> impl Iterator<Item = &'a Received> + use<'a> {
-        self.below[child].lanes().filter_map(move |lane| joined.views[usize::from(lane)].frames[child].as_ref())
     }
 
     /// The answer of the last pass down for one child or gateway. It is `None` for a child that is not in the cut, since that

@@ -62,7 +62,7 @@ impl Computation {
             restarted: view.restarted_at().map(|at| Since::new(at, view.oldest)),
             news: view.news,
             route: self.up.routes.number(view.frames.iter().map(Option::as_ref), node),
-            timing_ms: Frame::timing(view.depth),
+            descent_ms: Frame::timing(view.depth),
             stirs,
             rows: self.circuit.evaluator.rows_up(),
             past: self.circuit.replay.as_mut().map(|replay| replay.up(view)).unwrap_or_default(),
@@ -80,10 +80,13 @@ impl Computation {
 
     /// The last choice has been sent, so it may be answered. The first time, this traces it and gives its id and its view.
     pub fn keep_choice(&mut self, node: &mut impl Node) -> Option<(u64, Arc<View>)> {
-        let is_new = |offered: &&Choice| self.choices.iter().rev().all(|kept| kept.name != offered.name);
-        let Choice { name, view } = self.offered.as_ref().filter(is_new)?.clone();
-        node.trace(|| Trace::Chose { part: self.number, choice: name, children: view.remotes() });
+        let Choice { name: id, view } = self.offered.clone()?;
+        let name = node.name_of(id);
+        if self.choices.iter().rev().any(|kept| kept.name == name) {
+            return None;
+        }
+        node.trace(|| Trace::Chose { part: self.number, choice: id, children: view.remotes() });
         self.remember(name, view.clone(), node.now());
-        Some((name, view))
+        Some((id, view))
     }
 }

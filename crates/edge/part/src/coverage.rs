@@ -1,6 +1,6 @@
 //! Which gateways a frame lacks, and what is known of why.
 
-use poletop_protocol::{Frame, Instant, Silence};
+use poletop_protocol::{Frame, Instant};
 
 /// The fields of a [`Frame`] that say so. Each is documented there.
 #[derive(Clone, Copy, Debug, Default)]
@@ -9,16 +9,12 @@ pub struct Coverage {
     pub unreached: u32,
     pub is_half_delivered: bool,
     pub has_a_straggler: bool,
-    pub is_frail: bool,
-    pub is_recovering: bool,
-    pub silence: Silence,
 }
 
 impl Coverage {
     pub(crate) fn of(frame: &Frame) -> Coverage {
-        let Frame { missing, unreached, is_half_delivered, has_a_straggler, is_frail, is_recovering, silence, .. } =
-            *frame;
-        Coverage { missing, unreached, is_half_delivered, has_a_straggler, is_frail, is_recovering, silence }
+        let Frame { missing, unreached, is_half_delivered, has_a_straggler, .. } = *frame;
+        Coverage { missing, unreached, is_half_delivered, has_a_straggler }
     }
 
     /// That of a frame which is made from both.
@@ -28,25 +24,12 @@ impl Coverage {
             unreached: self.unreached.saturating_add(other.unreached),
             is_half_delivered: self.is_half_delivered || other.is_half_delivered,
             has_a_straggler: self.has_a_straggler || other.has_a_straggler,
-            is_frail: self.is_frail || other.is_frail,
-            is_recovering: self.is_recovering || other.is_recovering,
-            silence: self.silence.max(other.silence),
         }
     }
 
     /// A frame that says this, and nothing else.
     pub(crate) fn frame(self, id: u64, oldest: Instant) -> Frame {
-        let Coverage { missing, unreached, is_half_delivered, has_a_straggler, is_frail, is_recovering, silence } =
-            self;
-        Frame {
-            missing,
-            unreached,
-            is_half_delivered,
-            has_a_straggler,
-            is_frail,
-            is_recovering,
-            silence,
-            ..Frame::empty(id, oldest)
-        }
+        let Coverage { missing, unreached, is_half_delivered, has_a_straggler } = self;
+        Frame { missing, unreached, is_half_delivered, has_a_straggler, ..Frame::empty(id, oldest) }
     }
 }

@@ -42,6 +42,8 @@ pub trait Node {
     fn now(&self) -> Instant;
     /// Rises throughout one start of the node.
     fn next_number(&mut self) -> u64;
+    /// What answers will call the choice that this node has made with this id. See [`Received::name`].
+    fn name_of(&self, id: u64) -> u64;
     fn trace(&mut self, event: impl FnOnce() -> Trace);
     /// A child's frame did not fit the plan, and has counted as silence.
     fn note_malformed(&mut self);
@@ -58,7 +60,7 @@ pub struct Received {
 impl Received {
     /// What an answer calls it by, and so what its sender must [remember](Computation::remember) it as.
     pub fn name(&self) -> u64 {
-        self.frame.id
+        self.remote().name()
     }
 
     pub fn remote(&self) -> Remote {
@@ -80,8 +82,6 @@ pub struct Computation {
     below: Vec<Below>,
 
     view: Option<Arc<View>>,
-    /// When a view last lacked fewer gateways than the one before.
-    regained: Instant,
     /// The views that have been sent up, oldest first.
     choices: VecDeque<Choice>,
     /// That of the last pass up, sent or not.
@@ -132,7 +132,6 @@ impl Computation {
             number,
             below,
             view: None,
-            regained: Instant::LONG_AGO,
             choices: VecDeque::new(),
             offered: None,
             sender_changes: 0,

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_engine::is_unread;
-use poletop_plan::{NodeId, Part, Rows};
-use poletop_protocol::past::{Cut, Moment, line_up};
-use poletop_protocol::timing::{FRESHER, RECOVERY, REMEMBERED};
+use poletop_plan::{Lane, Part, Rows};
+use poletop_protocol::host::Lineup;
+use poletop_protocol::past::{Cut, MOST_MOMENTS, Moment, Since, line_up};
+use poletop_protocol::timing::{LEASE, REMEMBERED};
 use poletop_protocol::{Absence, Frame, Instant, Remote, Unread};
 
 use crate::circuit::readings;
@@ -74,8 +75,8 @@ impl View {
             let is_child = place < part.children.len();
             let said = match heard.as_ref().map(|heard| Coverage::of(&heard.frame)) {
                 Some(said) if is_child => said,
-                Some(Coverage { missing, unreached, has_a_straggler, is_frail, .. }) => {
-                    Coverage { missing, unreached, has_a_straggler, is_frail, ..Coverage::default() }
+                Some(Coverage { missing, unreached, has_a_straggler, .. }) => {
+                    Coverage { missing, unreached, has_a_straggler, ..Coverage::default() }
                 }
                 None => Coverage {
                     missing: gateways,
@@ -89,6 +90,14 @@ impl View {
         let oldest = frames.iter().flatten().map(|heard| heard.frame.oldest).fold(now, Instant::min);
         let news = frames.iter().flatten().map(|heard| heard.frame.news).fold(0, u32::wrapping_add);
         View { frames, oldest, coverage, unread, news, depth, departed, cuts }
+    }
+
+    /// For a twin to [adopt](Computation::adopt) it, with the lanes above this depth. `None` if a twin could not, since its
+    /// pasts rest on frames that only this host remembers.
+    pub fn lineup(&self, depth: Lane) -> Option<Lineup> {
+        let of_cut = |cut: &Cut| (Since::new(cut.since, self.oldest), cut.picks.clone());
+        let lanes = self.cuts.iter().take(depth.into()).map(|cuts| cuts.iter().map(of_cut).collect());
+        self.departed.iter().all(Option::is_none).then(|| lanes.collect())
     }
 
     /// Each picks one moment from each frame. The present comes first.
@@ -112,7 +121,11 @@ impl View {
 
     /// For a later view, which has no frame at this place, or a `new` one from a gateway that has just started.
     fn departure(&self, place: usize, new: Option<&Received>, now: Instant) -> Option<Departed> {
-        let just_now = self.frames[place].clone().map(|last| Departed { last, at: now });
+        // A twin looks at its table seldom, so the frame may have had successors that it never saw.
+        let just_now = self.frames[place]
+            .clone()
+            .filter(|last| now - last.frame.oldest < LEASE)
+            .map(|last| Departed { last, at: now });
         let is_over = |it: &Departed| new.is_none_or(|new| !new.is_from_same_start(&it.last));
         just_now.into_iter().chain(self.departed[place].clone()).find(is_over).filter(|it| now - it.at < REMEMBERED)
     }
@@ -215,39 +228,20 @@ impl Computation {
         self.view.as_ref()
     }
 
-    /// A view that could follow the newest, and does not take its place.
-    pub fn view_of(&self, sight: Sight, now: Instant) -> View {
-        View::new(sight, self.view.as_deref(), &self.part, &self.below, now)
-    }
-
-    /// Whether the newest view is of just these frames.
-    pub fn has_seen<'a>(&self, frames: impl Iterator<Item = Option<&'a Arc<Frame>>>, now: Instant) -> bool {
-        self.view.as_ref().is_some_and(|view| {
-            let seen = view.frames.iter().map(|heard| heard.as_ref().map(|it| Arc::as_ptr(&it.frame)));
-            // With no frames at all, only the date of their absence can change.
-            frames.map(|frame| frame.map(Arc::as_ptr)).eq(seen)
-                && (now - view.oldest < FRESHER || view.frames.iter().any(Option::is_some))
-        })
+    /// Lets answers that give this name be joined with a choice that a twin has made of these frames.
+    pub fn adopt(&mut self, name: u64, frames: Vec<Option<Received>>, lineup: &Lineup, now: Instant) {
+        let sight = Sight { frames, coverage: Coverage::default(), depth: Duration::ZERO };
+        let mut view = View::new(sight, None, &self.part, &self.below, now);
+        for (cuts, theirs) in view.cuts.iter_mut().zip(lineup) {
+            let whole = theirs.iter().take(MOST_MOMENTS).take_while(|(_, picks)| picks.len() == view.frames.len());
+            *cuts = whole.map(|(since, picks)| Cut { since: since.time(view.oldest), picks: picks.clone() }).collect();
+        }
+        self.remember(name, Arc::new(view), now);
     }
 
     /// Makes the newest view.
     pub fn see(&mut self, sight: Sight, now: Instant) -> &View {
-        let mut view = self.view_of(sight, now);
-        if self.view().is_some_and(|old| view.coverage.missing < old.coverage.missing) {
-            self.regained = now;
-        }
-        view.coverage.is_recovering |= view.coverage.missing > 0 && now - self.regained < RECOVERY;
+        let view = View::new(sight, self.view.as_deref(), &self.part, &self.below, now);
         self.view.insert(Arc::new(view))
-    }
-
-    /// Drops each view that has a frame of a revoked node, the newest included.
-    pub fn forget(&mut self, revoked: NodeId) {
-        let is_tainted = |view: &Arc<View>| {
-            let departed = view.departed.iter().flatten().map(|it| &it.last);
-            view.frames.iter().flatten().chain(departed).any(|heard| heard.sender == revoked)
-        };
-        self.view.take_if(|view| is_tainted(view));
-        self.offered.take_if(|choice| is_tainted(&choice.view));
-        self.choices.retain(|choice| !is_tainted(&choice.view));
     }
 }

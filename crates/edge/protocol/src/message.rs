@@ -5,12 +5,15 @@ use poletop_plan::{NodeId, Revision, SealedAssignment, SignedRevocation, SiteId}
 use serde::{Deserialize, Serialize};
 
 pub use crate::edge::{Channel, Note};
+use crate::host::Mirror;
 use crate::link::{Fragment, Lacking};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     /// Along an edge of a tree. All control is in these.
     Note(Note),
+    /// Between the hosts of one part.
+    Mirror(Mirror),
     /// Between controllers.
     Slices(SliceTalk),
 

@@ -41,3 +41,11 @@ pub struct Remote {
     pub boot: u64,
     pub number: u64,
 }
+
+impl Remote {
+    /// The same in one word, for where the receiver has only to recognise it. It is never 0.
+    pub fn name(&self) -> u64 {
+        let mix = |name: u64, word: u64| (name ^ word).wrapping_mul(0x9E37_79B9_7F4A_7C15).rotate_left(29);
+        [self.controller.0, self.boot, self.number].into_iter().fold(0, mix).max(1)
+    }
+}

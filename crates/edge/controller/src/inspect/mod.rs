@@ -164,8 +164,8 @@ impl Controller {
     fn survey_sites(&self) -> (Vec<SiteSurvey>, BTreeSet<NodeId>) {
         let (mut sites, mut gateways) = (Vec::new(), BTreeSet::new());
         for (&site, slice) in &self.slices {
-            let is_computing = self.parts.awake_at(site).next().is_some();
-            let current = self.parts.awake_at(site).filter(|&(_, is_current)| is_current);
+            let is_computing = self.parts.in_use_at(site, self.out.now).next().is_some();
+            let current = self.parts.in_use_at(site, self.out.now).filter(|&(_, is_current)| is_current);
             let silent = current.flat_map(|(running, _)| running.silent_neighbours(self.out.now)).collect();
             sites.push(SiteSurvey { site, revision: slice.label.revision, is_computing, silent });
             if is_computing || slice.label.hosts.first() == Some(&self.out.me) {

@@ -20,7 +20,6 @@ use canvass::Witnesses;
 use forgotten::Forgotten;
 use forks::Forks;
 use poletop_plan::{Label, NodeId, Revision, Revocations, SealedSlice, SiteId, Slice};
-use poletop_protocol::edge::Post;
 use poletop_protocol::message::{Message, Offer, SliceTalk, encode};
 use sources::Poll;
 pub use sources::Sources;

@@ -99,6 +99,11 @@ impl Ration {
 
     /// Whether to act on a message that has been decoded.
     pub fn admits(&mut self, now: Instant, message: &Message) -> bool {
+        if let Message::Mirror(mirror) = message {
+            let sizes = || mirror.sizes();
+            self.reading.charge(now, self.time_for(sizes().map(|words| MESSAGE_WEIGHT + words).sum()));
+            return sizes().all(|words| words <= self.expected.most_words + SPARE_WORDS);
+        }
         let Message::Note(note) = message else {
             self.reading.charge(now, self.time_for(MESSAGE_WEIGHT));
             return cost_of_request(message).is_none_or(|cost| self.requests.take(now, cost));

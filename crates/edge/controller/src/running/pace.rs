@@ -1,0 +1,163 @@
+//! When a part computes. A pass costs time in proportion to the children, so it is not made for each frame that comes.
+
+use std::time::Duration;
+
+use poletop_protocol::Stir;
+use poletop_protocol::edge::Schedule;
+use poletop_protocol::host::Gist;
+use poletop_protocol::timing::{PACE, TICK};
+
+use super::Running;
+use crate::Instant;
+use crate::outside::Outside;
+
+/// After computing, a part rests this long for each cell that it read, and frames that come meanwhile share one pass.
+/// A cell takes about 50 ns, so a heavy circuit uses a twentieth of a core.
+const REST_FOR_EACH_CELL: Duration = Duration::from_nanos(1_000);
+/// News waits for only this share of the rest.
+const NEWS_HASTE: u32 = 4;
+/// No rest is longer, whatever it costs: leases must be renewed.
+const LONGEST_REST: Duration = Duration::from_millis(150);
+
+/// The table as it was at the last pass in one direction, or as it is now.
+#[derive(Clone, Copy)]
+pub struct Pass {
+    pub at: Instant,
+    oldest: Instant,
+    missing: u32,
+    stir: Stir,
+}
+
+impl Pass {
+    pub const NONE: Pass =
+        Pass { at: Instant::LONG_AGO, oldest: Instant::LONG_AGO, missing: 0, stir: Stir { news: 0, moves: 0 } };
+
+    fn of(gist: Gist, stir: Stir, now: Instant) -> Pass {
+        Pass { at: now, oldest: gist.oldest, missing: gist.missing, stir }
+    }
+
+    fn has_news_since(&self, last: &Pass) -> bool {
+        self.stir.news != last.stir.news
+    }
+
+    /// When an edge with this schedule could have a use for it, news aside. Readings from after `awaited` are asked for.
+    fn due_after(&self, last: &Pass, schedule: &Schedule, awaited: Instant) -> Instant {
+        let has_come = self.missing != last.missing || last.oldest < awaited && awaited <= self.oldest;
+        let fresher = schedule.worth_from(self.oldest - last.oldest).map(|age| last.oldest + age - schedule.trip * 2);
+        let times = [has_come.then_some(last.at), fresher, (self.stir != last.stir).then_some(last.at + PACE)];
+        times.into_iter().flatten().min().map_or(Instant::NEVER, |time| time.max(last.at + TICK / 4))
+    }
+}
+
+/// When the part may next compute.
+pub struct Rest {
+    for_news: Instant,
+    fully: Instant,
+}
+
+impl Rest {
+    pub const NONE: Rest = Rest { for_news: Instant::LONG_AGO, fully: Instant::LONG_AGO };
+}
+
+/// When each pass is due.
+struct Due {
+    up: Instant,
+    down: Instant,
+    bands: Instant,
+}
+
+impl Running {
+    /// From when no host of the parent can be reached, and its last answer is about to lapse. Setpoints that need nothing
+    /// from above are then still served, and the rest go to their fail-safes.
+    fn orphaned_from(&self, out: &Outside) -> Instant {
+        let Some(parent) = self.parent.as_ref().filter(|_| self.host.is_wanted(out.now)) else { return Instant::NEVER };
+        let (schedule, oldest) = (parent.schedule(&out.links), parent.answer().map(|answer| answer.frame.oldest));
+        let lapsing = oldest.unwrap_or(Instant::LONG_AGO) + schedule.alarm + schedule.trip + TICK / 2;
+        lapsing.max(self.asking_since + schedule.patience)
+    }
+
+    /// The table as a pass down would use it, and whether that would have news.
+    fn next_down(&self, gist: Gist, is_alone: bool, now: Instant) -> (Pass, bool) {
+        let next = Pass::of(gist, if is_alone { gist.here.plus(gist.above) } else { gist.here }, now);
+        let new_answer = self.new_answer().filter(|_| !is_alone);
+        let has_news_from_above =
+            new_answer.is_some_and(|new| self.answered.as_ref().is_none_or(|it| it.news != new.news));
+        (next, has_news_from_above || next.has_news_since(&self.down))
+    }
+
+    fn due(&self, gist: Gist, out: &Outside) -> Due {
+        let (now, is_in_use, orphaned_from) = (out.now, self.is_in_use(out.now), self.orphaned_from(out));
+        let (up, (down, has_news)) = (Pass::of(gist, gist.above, now), self.next_down(gist, now >= orphaned_from, now));
+        let for_news = |has_news: bool| if has_news { self.rest.for_news } else { Instant::NEVER };
+        let passes_news_up = self.parent.is_some() && (is_in_use || self.host.has_news_to_pass_up(now));
+        let mut due = Due {
+            up: for_news(passes_news_up && up.has_news_since(&self.up)),
+            down: for_news(has_news),
+            bands: Instant::NEVER,
+        };
+        if !is_in_use {
+            return due;
+        }
+
+        let rhythm = self.host.rhythm();
+        let for_children =
+            down.due_after(&self.down, &rhythm.of_child(rhythm.depth, Duration::ZERO), self.host.awaited());
+        let has_own_lane = self.computation.as_ref().is_some_and(|computation| computation.has_own_lane());
+        let down = match &self.parent {
+            None => for_children,
+            Some(_) if now >= orphaned_from && self.answered.is_none() => for_children,
+            Some(_) if self.new_answer().is_some() => now,
+            Some(_) if has_own_lane && self.answered.is_some() => for_children.min(orphaned_from),
+            Some(_) => orphaned_from,
+        };
+        let up = match &self.parent {
+            None => Instant::NEVER,
+            Some(parent) if parent.offered().is_none() => now,
+            Some(parent) => up.due_after(&self.up, &parent.schedule(&out.links), parent.awaited()),
+        };
+        due.up = due.up.min(up.max(self.rest.fully));
+        due.down = due.down.min(down.max(self.rest.fully));
+        due.bands = self.bands_due.max(self.rest.fully);
+        due
+    }
+
+    /// Has the bands worked out again, within a tick.
+    pub(super) fn review_bands(&mut self) {
+        self.bands_due = self.banded + PACE;
+    }
+
+    /// Makes each pass that is due, and says when the next is.
+    pub(super) fn compute(&mut self, out: &mut Outside) -> Instant {
+        let now = out.now;
+        let Some(gist) = self.host.gist(now) else { return Instant::NEVER };
+        let Due { up, down, bands } = self.due(gist, out);
+        if now < up.min(down).min(bands) {
+            return up.min(down).min(bands);
+        }
+        let Some(mut computation) = self.take_computation(out) else { return Instant::NEVER };
+        self.look(&mut computation, out);
+        if now >= up {
+            self.up = Pass::of(gist, gist.above, now);
+            self.report(&mut computation, out);
+        }
+        if now >= down {
+            let is_alone = now >= self.orphaned_from(out);
+            let has_news;
+            (self.down, has_news) = self.next_down(gist, is_alone, now);
+            self.answer(&mut computation, is_alone, has_news, out);
+            self.bands_due = if has_news { now } else { self.banded + PACE };
+        }
+        if now >= self.bands_due && self.is_in_use(now) {
+            (self.bands_due, self.banded) = (Instant::NEVER, now);
+            self.share_bands(&mut computation, out);
+        }
+
+        let work = u32::try_from(computation.take_work()).unwrap_or(u32::MAX);
+        out.counters.cells += u64::from(work);
+        let rest = REST_FOR_EACH_CELL.saturating_mul(work).min(LONGEST_REST);
+        (self.rest, self.computation) =
+            (Rest { for_news: now + rest / NEWS_HASTE, fully: now + rest }, Some(computation));
+        let Due { up, down, bands } = self.due(gist, out);
+        up.min(down).min(bands)
+    }
+}

@@ -1,0 +1,229 @@
+//! The upper end of an edge: when a host sends its answer to one node below it, and when it calls that node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_plan::{Band, NodeId};
+
+use crate::edge::{
+    Awaiting, Banding, CallTokens, Channel, Dated, Down, Header, Heard, Kind, Note, Post, Rhythm, Schedule, Up,
+};
+use crate::link::Sender;
+use crate::timing::{LEASE, PACE, TICK};
+use crate::{Frame, Instant};
+
+/// A gateway, or one host of a part below.
+pub struct Caller {
+    pub node: NodeId,
+    pub place: usize,
+    channel: Channel,
+    pub hop: Duration,
+    schedule: Schedule,
+    heard: Instant,
+    /// It counts on this host until then, unless it says so again.
+    chosen_until: Instant,
+    /// When its next frame should have come.
+    due: Instant,
+    /// The number of its last note that asked for an echo, and when that came.
+    asked: (u8, Instant),
+    /// When it must be sent the answer, whatever that says.
+    owed: Instant,
+    sent: Option<Arc<Frame>>,
+    sent_at: Instant,
+    /// When it was last told the host's rhythm.
+    told_terms: Instant,
+    /// Whether it was told the last news.
+    pub has_news: bool,
+    calls: CallTokens,
+    called: Instant,
+    pub banding: Banding,
+    pub awaiting: Awaiting,
+}
+
+/// What the host has for one child.
+#[derive(Clone, Copy)]
+pub struct Service<'a> {
+    /// The child's frame in its table.
+    pub held: Option<&'a Heard>,
+    pub answer: Option<&'a Arc<Frame>>,
+    pub rhythm: &'a Rhythm,
+    /// Whether anybody needs what it computes. If not, it calls no child.
+    pub is_needed: bool,
+}
+
+/// Every reason to send.
+#[derive(Clone, Copy)]
+enum Timer {
+    /// An echo, new bands, or an answer that has moved or is fuller.
+    Owed,
+    /// The answer is fresher, and the child is waiting for that.
+    Renewal,
+    /// The younger readings that the child asked for have come.
+    Awaited,
+    /// The child's frame is overdue, or younger readings are wanted of it.
+    Call,
+}
+
+impl Timer {
+    const ALL: [Timer; 4] = [Timer::Owed, Timer::Renewal, Timer::Awaited, Timer::Call];
+}
+
+impl Caller {
+    pub fn new(node: NodeId, place: usize, channel: Channel, rhythm: &Rhythm, post: &impl Post) -> Caller {
+        let hop = post.hop(node);
+        Caller {
+            node,
+            place,
+            channel,
+            hop,
+            schedule: rhythm.of_child(hop, Duration::ZERO),
+            heard: Instant::LONG_AGO,
+            chosen_until: Instant::LONG_AGO,
+            due: Instant::LONG_AGO,
+            asked: (0, Instant::LONG_AGO),
+            owed: Instant::NEVER,
+            sent: None,
+            sent_at: Instant::LONG_AGO,
+            told_terms: Instant::LONG_AGO,
+            has_news: false,
+            calls: CallTokens::FULL,
+            called: Instant::LONG_AGO,
+            banding: Banding::default(),
+            awaiting: Awaiting::NOTHING,
+        }
+    }
+
+    /// Gives the time until which the child has a use for this host's answers.
+    pub fn hear(&mut self, sender: Sender, note: &Note, up: Up, rhythm: &Rhythm, post: &impl Post) -> Instant {
+        let (now, descent) = (post.now(), note.frame.as_ref().map(|it| it.frame.descent()).unwrap_or_default());
+        self.hop = post.hop(self.node);
+        self.schedule = rhythm.of_child(self.hop, descent);
+        self.banding.hear(note);
+        self.awaiting.hear(note, sender);
+        (self.heard, self.due) = (now, now + Duration::from(up.due_in) + self.schedule.trip / 4);
+        self.chosen_until = if up.is_chosen { self.due + self.schedule.patience } else { Instant::LONG_AGO };
+        let by = match up.kind {
+            Kind::Plain => now + rhythm.linger,
+            Kind::Urgent => now,
+            Kind::News if up.is_chosen => now,
+            Kind::News | Kind::Reply => return Instant::LONG_AGO,
+        };
+        if up.kind == Kind::Urgent {
+            self.told_terms = Instant::LONG_AGO;
+        }
+        (self.owed, self.asked) = (self.owed.min(by), (up.number, now));
+        self.chosen_until.max(now + rhythm.linger + TICK)
+    }
+
+    pub fn has_chosen_us(&self, now: Instant) -> bool {
+        now < self.chosen_until
+    }
+
+    /// Whether all that it has to say comes directly, and none of that is overdue.
+    pub fn is_punctual(&self, now: Instant) -> bool {
+        now < self.chosen_until.min(self.due)
+    }
+
+    /// Until when it is listening for this host's answers.
+    fn listens_until(&self, rhythm: &Rhythm) -> Instant {
+        self.chosen_until.max(self.asked.1 + rhythm.linger + TICK)
+    }
+
+    /// Takes note of a new answer. `unbanded` gives the band of a word on which the child has put none.
+    pub fn offer(&mut self, answer: &Frame, is_news: bool, unbanded: fn(i64) -> Band, rhythm: &Rhythm, now: Instant) {
+        let is_listening = now < self.listens_until(rhythm);
+        let has_moved = |sent: &Arc<Frame>| {
+            answer.has_moved_from(sent) || self.banding.has_left(&sent.rows, &answer.rows, |band| band.calm, unbanded)
+        };
+        if (is_listening || is_news) && self.sent.as_ref().is_none_or(has_moved) {
+            self.has_news |= is_news;
+            self.owe(now);
+        }
+    }
+
+    /// Has the answer sent by this time.
+    pub fn owe(&mut self, by: Instant) {
+        self.owed = self.owed.min(by);
+    }
+
+    /// Puts these bands on its frame, and has it told if it must know.
+    pub fn wish(&mut self, frame: &Frame, bands: &[Band]) {
+        if self.banding.wish(&frame.rows, bands) {
+            self.owe(self.sent_at + PACE);
+        }
+    }
+
+    /// What it was last sent no longer shows what it has.
+    pub fn forget_what_was_sent(&mut self) {
+        self.sent = None;
+    }
+
+    /// When a timer rings, which is no earlier than now.
+    fn time_of(&self, timer: Timer, service: Service, now: Instant) -> Option<Instant> {
+        let answer = service.answer.filter(|answer| now - answer.oldest < LEASE);
+        let listens_until = self.listens_until(service.rhythm);
+        let (from, until) = match timer {
+            Timer::Owed => (answer.and(Some(self.owed))?, Instant::NEVER),
+            Timer::Renewal => {
+                let sent = self.sent.as_ref()?;
+                let waits_from = if self.owed < Instant::NEVER { Duration::ZERO } else { self.schedule.renewal };
+                let age = self.schedule.worth_from(answer?.oldest - sent.oldest)?.max(waits_from);
+                ((sent.oldest + age - self.schedule.trip).max(self.sent_at + TICK / 4), listens_until)
+            }
+            Timer::Awaited => {
+                let after = self.awaiting.theirs();
+                let has_come = self.sent.as_ref()?.oldest < after && after <= answer?.oldest;
+                (has_come.then_some(self.sent_at + TICK / 4)?, listens_until)
+            }
+            Timer::Call => {
+                let affordable = self.calls.ready_at().max(self.called + self.schedule.retry());
+                (service.is_needed.then(|| self.overdue_from(service, now).max(affordable))?, Instant::NEVER)
+            }
+        };
+        Some(from.max(now)).filter(|&time| time < until)
+    }
+
+    fn overdue_from(&self, Service { held, rhythm, .. }: Service, now: Instant) -> Instant {
+        let Some(held) = held.filter(|_| !self.awaiting.is_untold()) else { return Instant::LONG_AGO };
+        let is_expected = self.has_chosen_us(now) && held.came <= self.heard;
+        let awaited = self.awaiting.ours(held.frame.oldest, now).map(|told| told + TICK);
+        let about_to_be_given_up = held.frame.oldest + rhythm.limit - TICK;
+        [is_expected.then_some(self.due), awaited].into_iter().flatten().fold(about_to_be_given_up, Instant::min)
+    }
+
+    pub fn next_timer(&self, service: Service, now: Instant) -> Instant {
+        Timer::ALL.into_iter().filter_map(|timer| self.time_of(timer, service, now)).min().unwrap_or(Instant::NEVER)
+    }
+
+    /// Sends a note, if one is due. Says whether an answer went.
+    pub fn send(&mut self, service: Service, post: &mut impl Post) -> bool {
+        let now = post.now();
+        if self.next_timer(service, now) > now {
+            return false;
+        }
+        let is_call = self.time_of(Timer::Call, service, now) == Some(now);
+        if is_call {
+            self.calls.take(now);
+            self.called = now;
+        }
+        // A child that is called for its frame has its answers from another host.
+        let is_wanted = self.owed <= now || now < self.listens_until(service.rhythm);
+        let answer = service.answer.filter(|answer| is_wanted && now - answer.oldest < LEASE);
+        if let Some(answer) = answer {
+            (self.owed, self.sent, self.sent_at) = (Instant::NEVER, Some(answer.clone()), now);
+        }
+        // A host with nothing to give echoes nothing, so that its children turn to its twins.
+        let frame = answer.and_then(|answer| Dated::new(answer, self.node, post));
+        let has_frame = frame.is_some();
+        let echo = (has_frame && now - self.asked.1 < LEASE).then_some(self.asked.0);
+        let terms = (echo.is_some() && now - self.told_terms >= LEASE / 2).then(|| service.rhythm.terms(now));
+        if terms.is_some() {
+            self.told_terms = now;
+        }
+        let mut note = Note::new(self.channel, Header::Down(Down { echo, is_call, terms }), frame);
+        self.banding.write(&mut note);
+        self.awaiting.write(&mut note, service.held.map_or(Instant::LONG_AGO, |held| held.frame.oldest), now);
+        post.post(self.node, note);
+        has_frame
+    }
+}

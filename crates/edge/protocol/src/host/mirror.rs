@@ -1,0 +1,175 @@
+//! What the hosts of one part tell each other: the frames that they have heard, and the choices that they have made of them.
+
+use std::collections::VecDeque;
+
+use poletop_plan::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::table::Table;
+use crate::edge::{Channel, Dated, Heard, Terms};
+use crate::past::{Picks, Since};
+use crate::timing::{LEASE, TICK};
+use crate::{Frame, Instant};
+
+/// More of one child's frames, and of all its twins' choices, than a host gets while an answer is on its way.
+const FRAMES_KEPT: usize = 16;
+const CHOICES_KEPT: usize = 48;
+/// A mirror is closed at about this many bytes, so that it fits in a datagram.
+const FULL: usize = 900;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mirror {
+    /// The part's channel to its parent.
+    pub part: Channel,
+    /// Only those that the sender has heard directly.
+    pub frames: Vec<Mirrored>,
+    pub choice: Option<Choice>,
+    /// The sender has just told its children some news.
+    pub is_telling: bool,
+    pub terms: Option<Terms>,
+}
+
+impl Mirror {
+    /// In words, of each frame and then of the rest.
+    pub fn sizes(&self) -> impl Iterator<Item = usize> {
+        self.frames.iter().map(|it| it.frame.frame.size()).chain([self.choice.as_ref().map_or(0, Choice::size)])
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mirrored {
+    pub place: u32,
+    /// Which of the child's hosts made it. A gateway has only itself.
+    pub host: Option<NodeId>,
+    #[serde(with = "postcard::fixint::le")]
+    pub boot: u64,
+    pub frame: Dated,
+}
+
+/// The frames behind one that the sender has sent up. With them a twin can use the parent's answer to it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Choice {
+    /// Of the frame that was sent up.
+    pub id: u64,
+    /// Of each child's frame, or 0 for none.
+    ids: Vec<u64>,
+    /// Of their whole names, since two of a child's hosts may use one id.
+    #[serde(with = "postcard::fixint::le")]
+    digest: u64,
+    pub lineup: Lineup,
+}
+
+/// By lane, how the moments of some frames' pasts were lined up. That rests on their dates, which differ from host to host.
+pub type Lineup = Vec<Vec<(Since, Picks)>>;
+
+fn digest(names: impl Iterator<Item = u64>) -> u64 {
+    names.fold(0, |sum, name| sum.rotate_left(1) ^ name)
+}
+
+impl Choice {
+    pub fn new(id: u64, frames: impl Iterator<Item = Option<crate::Remote>> + Clone, lineup: Lineup) -> Choice {
+        let ids = frames.clone().map(|frame| frame.map_or(0, |it| it.number)).collect();
+        Choice { id, ids, digest: digest(frames.flatten().map(|it| it.name())), lineup }
+    }
+
+    /// In words, with any other item as one.
+    fn size(&self) -> usize {
+        self.ids.len() + self.lineup.len() + self.lineup.iter().flatten().map(|(_, it)| 1 + it.len()).sum::<usize>()
+    }
+}
+
+/// Which frames a host has yet to pass on, and when it will.
+pub struct Outbox {
+    places: Vec<usize>,
+    /// By place: whether it is among those, and the oldest reading of the frame that was last passed on.
+    rows: Vec<(bool, Instant)>,
+    pub due: Instant,
+}
+
+impl Outbox {
+    pub fn new(children: usize) -> Outbox {
+        Outbox { places: Vec::new(), rows: vec![(false, Instant::LONG_AGO); children], due: Instant::NEVER }
+    }
+
+    pub fn add(&mut self, place: usize, now: Instant) {
+        if !std::mem::replace(&mut self.rows[place].0, true) {
+            self.places.push(place);
+        }
+        self.due = self.due.min(now + TICK / 2);
+    }
+
+    /// Whether the twins could give this child up before its next frame, if they never got the one that is waiting.
+    pub fn is_ahead(&self, place: usize, frame: &Frame) -> bool {
+        let (is_waiting, mirrored) = self.rows[place];
+        is_waiting && frame.oldest - mirrored > 2 * TICK
+    }
+
+    /// Gives the frames that are waiting, in batches. Those that are ahead stay, to go once more.
+    pub fn take<'a>(&mut self, table: &'a Table, now: Instant) -> Vec<Vec<(usize, &'a Heard)>> {
+        let (mut batches, mut batch, mut bytes) = (Vec::new(), Vec::new(), 0);
+        self.due = Instant::NEVER;
+        for place in std::mem::take(&mut self.places) {
+            let Some(heard) = table.heard_directly(place) else {
+                self.rows[place].0 = false;
+                continue;
+            };
+            let is_ahead = self.is_ahead(place, &heard.frame);
+            self.rows[place] = (false, heard.frame.oldest);
+            if is_ahead {
+                self.add(place, now);
+            }
+            let size = 32 + 3 * heard.frame.size();
+            if bytes + size > FULL && !batch.is_empty() {
+                batches.push(std::mem::take(&mut batch));
+                bytes = 0;
+            }
+            batch.push((place, heard));
+            bytes += size;
+        }
+        batches.push(batch);
+        batches
+    }
+}
+
+/// The choices that a host's twins have lately made, and the frames that they may have made them of.
+pub struct Choices {
+    /// By name, oldest first.
+    choices: VecDeque<(u64, Choice)>,
+    /// By place, oldest first.
+    frames: Vec<VecDeque<Heard>>,
+}
+
+impl Choices {
+    pub fn new(children: usize) -> Choices {
+        Choices { choices: VecDeque::new(), frames: vec![VecDeque::new(); children] }
+    }
+
+    pub fn note_frame(&mut self, place: usize, heard: &Heard) {
+        let frames = &mut self.frames[place];
+        if frames.iter().rev().all(|kept| kept.remote() != heard.remote()) {
+            while frames.len() >= FRAMES_KEPT || frames.front().is_some_and(|it| heard.came - it.came > LEASE) {
+                frames.pop_front();
+            }
+            frames.push_back(heard.clone());
+        }
+    }
+
+    pub fn note_choice(&mut self, name: u64, choice: Choice) {
+        if self.choices.len() == CHOICES_KEPT {
+            self.choices.pop_front();
+        }
+        self.choices.push_back((name, choice));
+    }
+
+    /// `None` if the choice, or any frame of it, never came.
+    pub fn recall(&self, name: u64) -> Option<(Vec<Option<&Heard>>, &Lineup)> {
+        let (_, choice) =
+            self.choices.iter().rfind(|(it, choice)| *it == name && choice.ids.len() == self.frames.len())?;
+        let mut chosen = Vec::with_capacity(choice.ids.len());
+        for (&id, frames) in choice.ids.iter().zip(&self.frames) {
+            chosen.push(if id == 0 { None } else { Some(frames.iter().rfind(|it| it.frame.id == id)?) });
+        }
+        let names = chosen.iter().flatten().map(|heard| heard.remote().name());
+        (digest(names) == choice.digest).then_some((chosen, &choice.lineup))
+    }
+}

@@ -1,0 +1,462 @@
+//! One host of a part: a table of its children's newest frames, which it answers and mirrors. Nothing sleeps or wakes.
+//!
+//! The owner hands over each note and each [`Mirror`], and looks at the [`Host::gist`]. When that is worth it, the owner
+//! computes from the `table` and calls [`Host::offer`]. [`Host::send`] then answers each `caller` that is due, and passes
+//! frames on to the twins in a `mirror`. Only `offer` and the methods that say so look at every child.
+
+mod caller;
+mod earliest;
+mod mirror;
+mod table;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use caller::{Caller, Service};
+use earliest::Earliest;
+pub use mirror::{Choice, Lineup, Mirror, Mirrored};
+use mirror::{Choices, Outbox};
+use poletop_plan::{Band, Lane, NodeId};
+pub use table::Gist;
+use table::Table;
+
+use crate::edge::{Channel, Dated, Header, Heard, Kind, NewsTokens, Note, Rhythm, Stranger};
+use crate::link::Sender;
+use crate::timing::{LACK_LIFE, LEASE, TICK};
+use crate::{Frame, Instant, Remote};
+
+/// What a host needs of its node.
+pub trait Post: crate::edge::Post {
+    fn mirror(&mut self, to: NodeId, mirror: Mirror);
+}
+
+/// A part, as far as its hosts' traffic goes.
+#[derive(Clone, PartialEq)]
+pub struct Family {
+    /// The part's channel to its parent, and how far it is from the root.
+    pub part: Channel,
+    pub depth: Lane,
+    /// Its other hosts, best first, and how many of them are better than this one.
+    pub twins: Vec<NodeId>,
+    pub rank: usize,
+    /// By *place*: the parts below come first, and then the gateways.
+    pub children: Vec<Member>,
+}
+
+#[derive(Clone, PartialEq)]
+pub struct Member {
+    /// In the tree.
+    pub position: u32,
+    /// Who may speak for it.
+    pub hosts: Vec<NodeId>,
+    /// How many it stands for.
+    pub gateways: u32,
+    pub is_gateway: bool,
+}
+
+/// What is kept for one child, beside its row of the table.
+struct Place {
+    callers: Range<usize>,
+    is_gateway: bool,
+    answer: Option<Arc<Frame>>,
+    /// When it last said that it does not have the plan.
+    lacked_plan: Instant,
+}
+
+/// News that has just been told.
+struct Telling {
+    repeat_at: Instant,
+    /// A bit for each twin that has said that it is telling it too.
+    twins: u32,
+}
+
+pub struct Host {
+    part: Channel,
+    twins: Vec<NodeId>,
+    rank: usize,
+    rhythm: Rhythm,
+    table: Table,
+    places: Vec<Place>,
+    callers: Vec<Caller>,
+    /// By caller.
+    timers: Earliest,
+    outbox: Outbox,
+    /// `None` at the root, which makes none.
+    choices: Option<Choices>,
+    /// Its own that the twins have yet to be told of.
+    choice: Option<Choice>,
+    news: NewsTokens,
+    telling: Option<Telling>,
+    has_told: bool,
+
+    /// Until when some child counts on it, and some child that is not retiring.
+    used_until: Instant,
+    wanted_until: Instant,
+    /// When such a child last sent it news.
+    told_news: Instant,
+    /// Until when such a child, or the parent, needs what it computes.
+    needed_until: Instant,
+    /// Some child is waiting for readings from after this.
+    awaited: Instant,
+    /// Its children have been asked for readings from after this.
+    awaits: Instant,
+}
+
+impl Host {
+    pub fn new(family: Family, post: &impl Post) -> Host {
+        let (now, count) = (post.now(), family.children.len());
+        let ways = family.children.iter().filter_map(|child| Some((post.hop(*child.hosts.first()?), Duration::ZERO)));
+        let place = |child: &Member| Place {
+            callers: 0..0,
+            is_gateway: child.is_gateway,
+            answer: None,
+            lacked_plan: Instant::LONG_AGO,
+        };
+        let mut host = Host {
+            part: family.part,
+            twins: Vec::new(),
+            rank: family.rank,
+            rhythm: Rhythm::at_root(ways, None, now),
+            table: Table::new(family.children.iter().map(|child| child.gateways), family.depth, now),
+            places: family.children.iter().map(place).collect(),
+            callers: Vec::new(),
+            timers: Earliest::new(0),
+            outbox: Outbox::new(count),
+            choices: (family.depth > 0).then(|| Choices::new(count)),
+            choice: None,
+            news: NewsTokens::FULL,
+            telling: None,
+            has_told: false,
+            used_until: Instant::LONG_AGO,
+            wanted_until: Instant::LONG_AGO,
+            told_news: Instant::LONG_AGO,
+            needed_until: Instant::LONG_AGO,
+            awaited: Instant::LONG_AGO,
+            awaits: Instant::LONG_AGO,
+        };
+        host.set_hosts(family, post);
+        host
+    }
+
+    /// A new slice may give the part or its children other hosts, though the plan is the same. One that leaves takes its
+    /// frames with it.
+    pub fn set_hosts(&mut self, family: Family, post: &impl Post) {
+        let mut before = Vec::from_iter(std::mem::take(&mut self.callers).into_iter().map(Some));
+        for (at, (place, child)) in self.places.iter_mut().zip(&family.children).enumerate() {
+            let (first, channel) = (self.callers.len(), Channel { child: child.position, ..self.part });
+            for &node in &child.hosts {
+                let kept = before[place.callers.clone()].iter_mut().find_map(|it| it.take_if(|it| it.node == node));
+                self.callers.push(kept.unwrap_or_else(|| Caller::new(node, at, channel, &self.rhythm, post)));
+            }
+            place.callers = first..self.callers.len();
+        }
+        for gone in before.into_iter().flatten() {
+            if self.table.held(gone.place).is_some_and(|held| held.host == gone.node) {
+                self.table.forget(gone.node, post.now());
+            }
+        }
+        (self.twins, self.rank, self.timers) = (family.twins, family.rank, Earliest::new(self.callers.len()));
+        self.arm(0..self.callers.len(), post.now());
+    }
+
+    /// Drops all that a revoked node has made or carried, and every answer, since that may rest on it.
+    pub fn forget(&mut self, revoked: NodeId, now: Instant) {
+        self.table.forget(revoked, now);
+        self.choices = self.choices.take().map(|_| Choices::new(self.places.len()));
+        self.withdraw();
+        self.arm(0..self.callers.len(), now);
+    }
+
+    /// Whether this node is a twin, or may speak for a child.
+    pub fn knows(&self, node: NodeId) -> bool {
+        self.twins.contains(&node) || self.callers.iter().any(|caller| caller.node == node)
+    }
+
+    fn caller(&self, place: usize, node: NodeId) -> Option<usize> {
+        self.places.get(place)?.callers.clone().find(|&at| self.callers[at].node == node)
+    }
+
+    /// Takes a note from the child at this place.
+    pub fn hear(&mut self, place: usize, sender: Sender, note: Note, post: &impl Post) -> Result<(), Stranger> {
+        let (Some(at), Header::Up(up)) = (self.caller(place, sender.id), note.header) else { return Err(Stranger) };
+        let (now, until) = (post.now(), self.callers[at].hear(sender, &note, up, &self.rhythm, post));
+        self.awaited = self.awaited.max(self.callers[at].awaiting.theirs());
+        if let Some(dated) = note.frame
+            && self.merge(at, sender.boot, dated.arrive(sender), None, now)
+        {
+            self.outbox.add(place, now);
+        }
+        self.used_until = self.used_until.max(until);
+        if !up.is_retiring {
+            self.wanted_until = self.wanted_until.max(until);
+            self.told_news = if up.kind == Kind::News { now } else { self.told_news };
+            self.need_until(until, now);
+        }
+        self.arm(self.places[place].callers.clone(), now);
+        Ok(())
+    }
+
+    pub fn hear_mirror(&mut self, sender: Sender, mirror: Mirror, now: Instant) -> Result<(), Stranger> {
+        let twin = self.twins.iter().position(|&twin| twin == sender.id).ok_or(Stranger)?;
+        if let Some(terms) = mirror.terms.filter(|_| twin < self.rank || !self.is_used(now)) {
+            self.rhythm = Rhythm::from_terms(terms, now);
+        }
+        if let Some(telling) = self.telling.as_mut().filter(|_| mirror.is_telling) {
+            telling.twins |= 1u32.wrapping_shl(twin as u32);
+        }
+        for Mirrored { place, host, boot, frame } in mirror.frames {
+            let Some(Place { callers, is_gateway, .. }) = self.places.get(place as usize) else { return Err(Stranger) };
+            let (callers, gateway) = (callers.clone(), is_gateway.then_some(callers.start));
+            // The twin may have a newer slice, which gives the child another host.
+            if let Some(at) = gateway.or_else(|| self.caller(place as usize, host?)) {
+                self.merge(at, boot, frame.arrive(sender), Some(sender.id), now);
+                self.arm(callers, now);
+            }
+        }
+        if let Some((choices, choice)) = self.choices.as_mut().zip(mirror.choice) {
+            choices.note_choice(Remote { controller: sender.id, boot: sender.boot, number: choice.id }.name(), choice);
+        }
+        Ok(())
+    }
+
+    /// Takes a frame that this caller has made. Says whether it is now the one in the table.
+    fn merge(&mut self, at: usize, boot: u64, frame: Arc<Frame>, carrier: Option<NodeId>, now: Instant) -> bool {
+        let (Caller { node, place, hop, .. }, too_old) = (&self.callers[at], now - self.rhythm.limit);
+        let (place, callers) = (*place, self.places[*place].callers.clone());
+        let heard = Heard { host: *node, rank: at - callers.start, boot, frame, came: now };
+        if let Some(choices) = &mut self.choices {
+            choices.note_frame(place, &heard);
+        }
+        self.table.expire(too_old);
+        // No twin speaks for a child that speaks for itself.
+        let is_punctual =
+            |held: &Heard| self.callers[callers].iter().any(|it| it.node == held.host && it.is_punctual(now));
+        let is_hearsay = carrier.is_some() && self.table.heard_directly(place).is_some_and(is_punctual);
+        let late = now - self.rhythm.of_child(*hop, Duration::ZERO).late;
+        heard.frame.oldest > too_old && !is_hearsay && self.table.merge(place, heard, carrier, late)
+    }
+
+    /// This node is alive, and does not have the plan.
+    pub fn hear_no_such_part(&mut self, place: usize, from: NodeId, now: Instant) {
+        if self.caller(place, from).is_some() {
+            self.places[place].lacked_plan = now;
+        }
+    }
+
+    /// Whether any child is missing that has lately said so. It looks at every child.
+    pub fn is_half_delivered(&self, now: Instant) -> bool {
+        self.places.iter().zip(self.frames()).any(|(place, held)| held.is_none() && now - place.lacked_plan < LACK_LIFE)
+    }
+
+    /// Somebody needs what this host computes, so it calls each child whose frame is overdue.
+    pub fn need_until(&mut self, until: Instant, now: Instant) {
+        let was_needed = now < self.needed_until;
+        self.needed_until = self.needed_until.max(until);
+        if !was_needed && now < until {
+            self.arm(0..self.callers.len(), now);
+        }
+    }
+
+    /// Whether some child counts on it.
+    pub fn is_used(&self, now: Instant) -> bool {
+        now < self.used_until
+    }
+
+    /// Whether one does that is not [retiring](crate::edge::Up::is_retiring).
+    pub fn is_wanted(&self, now: Instant) -> bool {
+        now < self.wanted_until
+    }
+
+    /// Whether such a child has just sent it news, which it is to pass up though nobody counts on it.
+    pub fn has_news_to_pass_up(&self, now: Instant) -> bool {
+        now - self.told_news < TICK
+    }
+
+    pub fn is_needed(&self, now: Instant) -> bool {
+        now < self.needed_until
+    }
+
+    /// Gives up each child whose frame is too old.
+    pub fn expire(&mut self, now: Instant) {
+        self.table.expire(now - self.rhythm.limit);
+    }
+
+    /// `None` while it has listened too briefly to know whether a child that it has not heard is missing.
+    pub fn gist(&self, now: Instant) -> Option<Gist> {
+        (now >= self.table.complete_at(self.rhythm.limit)).then(|| self.table.gist(now))
+    }
+
+    /// By place.
+    pub fn frames(&self) -> impl Iterator<Item = Option<&Heard>> + Clone {
+        self.table.frames()
+    }
+
+    /// For each child that is not missing: the hop to it, and the sum of those from it to its farthest gateway.
+    pub fn ways(&self) -> impl Iterator<Item = (Duration, Duration)> + Clone {
+        let way = |(place, held): (usize, Option<&Heard>)| {
+            Some((self.callers[self.caller(place, held?.host)?].hop, held?.frame.descent()))
+        };
+        self.frames().enumerate().filter_map(way)
+    }
+
+    pub fn rhythm(&self) -> Rhythm {
+        self.rhythm
+    }
+
+    pub fn set_rhythm(&mut self, rhythm: Rhythm) {
+        self.rhythm = rhythm;
+    }
+
+    /// The frames behind a twin's choice.
+    pub fn recall(&self, name: u64) -> Option<(Vec<Option<&Heard>>, &Lineup)> {
+        self.choices.as_ref()?.recall(name)
+    }
+
+    /// It has sent this choice up, and the answer may go to a twin.
+    pub fn share(&mut self, choice: Choice, now: Instant) {
+        (self.choice, self.outbox.due) = (Some(choice), now);
+    }
+
+    /// Takes an answer for each child. News goes to all whose answer it has moved, if there is a token for that.
+    pub fn offer(&mut self, answers: impl Iterator<Item = Option<Arc<Frame>>>, has_news: bool, now: Instant) {
+        let is_news = has_news && self.news.ready_at() <= now;
+        let mut is_telling = false;
+        for (place, answer) in self.places.iter_mut().zip(answers) {
+            place.answer = answer;
+            let unbanded = if place.is_gateway { Band::of_setpoint } else { Band::busy };
+            for caller in &mut self.callers[place.callers.clone()] {
+                caller.has_news &= !is_news;
+                if let Some(answer) = &place.answer {
+                    caller.offer(answer, is_news, unbanded, &self.rhythm, now);
+                }
+                if has_news && !is_news && !caller.has_chosen_us(now) {
+                    caller.forget_what_was_sent();
+                }
+                is_telling |= is_news && caller.has_news;
+            }
+        }
+        if is_telling {
+            self.news.take(now);
+            self.telling = Some(Telling { repeat_at: now + TICK / 2, twins: 0 });
+            (self.has_told, self.outbox.due) = (true, now);
+        }
+        self.arm(0..self.callers.len(), now);
+    }
+
+    /// It has no answer to give.
+    pub fn withdraw(&mut self) {
+        self.places.iter_mut().for_each(|place| place.answer = None);
+    }
+
+    /// The bands that the part at this place has put on its answer.
+    pub fn allowed(&self, place: usize) -> Vec<Band> {
+        let Place { callers, answer: Some(answer), .. } = &self.places[place] else { return Vec::new() };
+        let author = self.table.held(place).and_then(|held| self.caller(place, held.host));
+        let all = author.into_iter().chain(callers.clone()).map(|at| self.callers[at].banding.allowed(&answer.rows));
+        all.into_iter().find(|bands| !bands.is_empty()).unwrap_or_default()
+    }
+
+    /// Puts these bands on the frame of the child at this place.
+    pub fn wish(&mut self, place: usize, bands: &[Band], now: Instant) {
+        let (Some(held), callers) = (self.table.held(place), self.places[place].callers.clone()) else { return };
+        for caller in self.callers[callers.clone()].iter_mut().filter(|caller| caller.has_chosen_us(now)) {
+            caller.wish(&held.frame, bands);
+        }
+        self.arm(callers, now);
+    }
+
+    /// Some child is waiting for readings from after this.
+    pub fn awaited(&self) -> Instant {
+        self.awaited
+    }
+
+    /// Asks every child for readings that were all taken after this. It looks at each only if that is a new time.
+    pub fn await_readings(&mut self, after: Instant, now: Instant) {
+        if after <= self.awaits + TICK / 20 || now - after >= LEASE {
+            return;
+        }
+        self.awaits = after;
+        for caller in &mut self.callers {
+            if let Some(held) = self.table.held(caller.place).filter(|held| held.host == caller.node) {
+                caller.awaiting.ask(after, held.frame.oldest, caller.hop);
+            }
+        }
+        self.arm(0..self.callers.len(), now);
+    }
+
+    fn arm(&mut self, callers: Range<usize>, now: Instant) {
+        for at in callers {
+            let service = service(&self.table, &self.places, self.callers[at].place, &self.rhythm, self.is_needed(now));
+            self.timers.set(at, self.callers[at].next_timer(service, now));
+        }
+    }
+
+    /// When to look at the gist and call [`Host::send`] again, if nothing is heard first.
+    pub fn next_timer(&self, now: Instant) -> Instant {
+        let complete_at = Some(self.table.complete_at(self.rhythm.limit)).filter(|&time| time > now);
+        // A table that nobody uses is brought up to date when somebody does.
+        let changes_at = complete_at.unwrap_or(self.table.expires_at(self.rhythm.limit));
+        let changes_at = if self.is_used(now) || self.is_needed(now) { changes_at } else { Instant::NEVER };
+        let repeat_at = self.telling.as_ref().map_or(Instant::NEVER, |telling| telling.repeat_at);
+        self.timers.time().min(self.outbox.due).min(changes_at).min(repeat_at)
+    }
+
+    /// Sends all that is due. Says whether any answer went.
+    pub fn send(&mut self, post: &mut impl Post) -> bool {
+        let (now, mut has_answered) = (post.now(), false);
+        if self.telling.take_if(|it| now >= it.repeat_at).is_some_and(|it| it.twins.count_ones() < 2) {
+            self.callers.iter_mut().filter(|caller| caller.has_news).for_each(|caller| caller.owe(now));
+            self.arm(0..self.callers.len(), now);
+        }
+        while let Some(at) = self.timers.by(now) {
+            let place = self.callers[at].place;
+            let service = service(&self.table, &self.places, place, &self.rhythm, now < self.needed_until);
+            if self.callers[at].send(service, post) {
+                has_answered = true;
+                // A child that has its echo will not send that frame to a twin.
+                if service.held.is_some_and(|held| self.outbox.is_ahead(place, &held.frame)) {
+                    self.outbox.due = now;
+                }
+            }
+            let next = self.callers[at].next_timer(service, now);
+            assert!(next > now, "a note settles all that is due");
+            self.timers.set(at, next);
+        }
+        if now >= self.outbox.due {
+            self.mirror(post);
+        }
+        has_answered
+    }
+
+    fn mirror(&mut self, post: &mut impl Post) {
+        let (now, mut is_telling) = (post.now(), std::mem::take(&mut self.has_told));
+        let mut terms = self.is_used(now).then(|| self.rhythm.terms(now));
+        for batch in self.outbox.take(&self.table, now) {
+            let (choice, terms, is_telling) = (self.choice.take(), terms.take(), std::mem::take(&mut is_telling));
+            for &twin in self.twins.iter().filter(|_| !batch.is_empty() || choice.is_some() || is_telling) {
+                let mirrored = |&(place, heard): &(usize, &Heard)| {
+                    let host = Some(heard.host).filter(|_| !self.places[place].is_gateway);
+                    Some(Mirrored {
+                        place: place as u32,
+                        host,
+                        boot: heard.boot,
+                        frame: Dated::new(&heard.frame, twin, post)?,
+                    })
+                };
+                let frames = batch.iter().filter_map(mirrored).collect();
+                post.mirror(twin, Mirror { part: self.part, frames, choice: choice.clone(), is_telling, terms });
+            }
+        }
+    }
+}
+
+fn service<'a>(
+    table: &'a Table,
+    places: &'a [Place],
+    place: usize,
+    rhythm: &'a Rhythm,
+    is_needed: bool,
+) -> Service<'a> {
+    Service { held: table.held(place), answer: places[place].answer.as_ref(), rhythm, is_needed }
+}

@@ -1,0 +1,156 @@
+//! The newest frame of each child, whether it came directly or from a twin.
+
+use std::time::Duration;
+
+use poletop_plan::{Lane, NodeId};
+
+use super::earliest::Earliest;
+use crate::edge::Heard;
+use crate::{Frame, Instant, Stir};
+
+/// What can be told of a table without computing anything from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Gist {
+    /// When its oldest reading was taken.
+    pub oldest: Instant,
+    /// How many gateways it lacks.
+    pub missing: u32,
+    /// What has happened to the readings that go on to the parent, and to those that stop here.
+    pub above: Stir,
+    pub here: Stir,
+}
+
+pub struct Table {
+    /// By *place*: the parts below come first, and then the gateways.
+    rows: Vec<Row>,
+    /// Of each frame that has not been given up.
+    oldest: Earliest,
+    /// The lane of the readings that stop here.
+    lane: Lane,
+    missing: u32,
+    above: Stir,
+    here: Stir,
+    /// Since when it has been listening, and how many children it has not heard in that time.
+    started: Instant,
+    unheard: usize,
+}
+
+struct Row {
+    /// How many the child stands for.
+    gateways: u32,
+    held: Option<Heard>,
+    /// The twin that it came from, if any.
+    carrier: Option<NodeId>,
+    was_heard: bool,
+}
+
+impl Row {
+    fn missing(&self) -> u32 {
+        self.held.as_ref().map_or(self.gateways, |held| held.frame.missing.min(self.gateways))
+    }
+}
+
+/// One count for each kind that differs, in any of these lanes.
+fn stirred(old: &Frame, new: &Frame, is_counted: impl Fn(usize) -> bool) -> Stir {
+    let pairs = old.stirs.iter().zip(&new.stirs).enumerate().filter(|&(lane, _)| is_counted(lane));
+    let differ = |(_, (old, new)): (_, (&Stir, &Stir))| Stir {
+        news: (old.news != new.news).into(),
+        moves: (old.moves != new.moves).into(),
+    };
+    pairs.map(differ).fold(Stir::default(), Stir::plus)
+}
+
+impl Table {
+    pub fn new(gateways: impl Iterator<Item = u32>, lane: Lane, now: Instant) -> Table {
+        let rows =
+            Vec::from_iter(gateways.map(|gateways| Row { gateways, held: None, carrier: None, was_heard: false }));
+        let missing = rows.iter().map(Row::missing).fold(0, u32::wrapping_add);
+        let (above, here) = (Stir::default(), Stir::default());
+        Table { oldest: Earliest::new(rows.len()), unheard: rows.len(), rows, lane, missing, above, here, started: now }
+    }
+
+    pub fn held(&self, place: usize) -> Option<&Heard> {
+        self.rows[place].held.as_ref()
+    }
+
+    /// The same, unless it came from a twin.
+    pub fn heard_directly(&self, place: usize) -> Option<&Heard> {
+        self.held(place).filter(|_| self.rows[place].carrier.is_none())
+    }
+
+    pub fn frames(&self) -> impl Iterator<Item = Option<&Heard>> + Clone {
+        self.rows.iter().map(|row| row.held.as_ref())
+    }
+
+    /// From when a child that it has not heard counts as missing. Nothing is computed before then.
+    pub fn complete_at(&self, limit: Duration) -> Instant {
+        if self.unheard == 0 { Instant::LONG_AGO } else { self.started + limit }
+    }
+
+    /// When the next child will be given up.
+    pub fn expires_at(&self, limit: Duration) -> Instant {
+        self.oldest.time() + limit
+    }
+
+    /// Absence is dated like a reading.
+    pub fn gist(&self, now: Instant) -> Gist {
+        Gist { oldest: self.oldest.time().min(now), missing: self.missing, above: self.above, here: self.here }
+    }
+
+    /// Gives up each frame with a reading that was taken by this time.
+    pub fn expire(&mut self, too_old: Instant) {
+        while let Some(place) = self.oldest.by(too_old) {
+            self.put(place, None, None);
+        }
+    }
+
+    /// Says whether the frame was kept. A frame is late if it has a reading from before `late`.
+    pub fn merge(&mut self, place: usize, new: Heard, carrier: Option<NodeId>, late: Instant) -> bool {
+        // A host that has lost every child has more likely been cut off, and is about to hear them all again.
+        if self.oldest.time() == Instant::NEVER {
+            self.wait_again(new.came, |_| true);
+        }
+        let (row, own) = (&mut self.rows[place], usize::from(self.lane));
+        if let Some(held) = &row.held {
+            let (old, frame) = (&*held.frame, &*new.frame);
+            // A twin could claim any id or count of news.
+            let is_first_hand = row.carrier.is_some() && carrier.is_none();
+            if !(is_first_hand && frame.oldest >= old.oldest && frame.missing <= old.missing
+                || held.yields_to(&new, late))
+            {
+                return false;
+            }
+            let has_moved = frame.stirs == old.stirs && frame.has_moved_from(old);
+            let otherwise = Stir { news: 0, moves: (has_moved || !new.is_from_same_start(held)).into() };
+            self.above = self.above.plus(stirred(old, frame, |lane| lane < own)).plus(otherwise);
+            self.here = self.here.plus(stirred(old, frame, |lane| lane >= own)).plus(otherwise);
+        }
+        self.unheard -= usize::from(!std::mem::replace(&mut row.was_heard, true));
+        self.put(place, Some(new), carrier);
+        true
+    }
+
+    /// Drops each frame that this node made or carried. To count those children as missing at once would send the rest of
+    /// the scope to its fail-safe, so they are waited for as at a start.
+    pub fn forget(&mut self, node: NodeId, now: Instant) {
+        self.wait_again(now, |row| row.carrier == Some(node) || row.held.as_ref().is_some_and(|it| it.host == node));
+    }
+
+    fn wait_again(&mut self, now: Instant, is_awaited: impl Fn(&Row) -> bool) {
+        for place in 0..self.rows.len() {
+            if is_awaited(&self.rows[place]) {
+                self.unheard += usize::from(std::mem::take(&mut self.rows[place].was_heard));
+                self.started = now;
+                self.put(place, None, None);
+            }
+        }
+    }
+
+    fn put(&mut self, place: usize, held: Option<Heard>, carrier: Option<NodeId>) {
+        self.oldest.set(place, held.as_ref().map_or(Instant::NEVER, |held| held.frame.oldest));
+        let row = &mut self.rows[place];
+        self.missing = self.missing.wrapping_sub(row.missing());
+        (row.held, row.carrier) = (held, carrier);
+        self.missing = self.missing.wrapping_add(row.missing());
+    }
+}
