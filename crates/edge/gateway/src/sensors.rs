@@ -55,6 +55,8 @@ struct Sensor {
     sampled: Instant,
     /// The latest that it can have been taken.
     arrived: Instant,
+    /// How long that was after the one before.
+    period: Duration,
     /// For how long that counts as a reading.
     life: Duration,
     /// The last two times that a sample came after the one before had run out, with that one's age. A quick sample clears them.
@@ -93,6 +95,7 @@ impl Sensors {
                     sample: None,
                     sampled: Instant::LONG_AGO,
                     arrived: Instant::LONG_AGO,
+                    period: Duration::ZERO,
                     life: READING_LIFE,
                     lapses: [None; 2],
                     recent: Recent::default(),
@@ -133,6 +136,7 @@ impl Sensors {
         if age > SLOW_READING_LIFE {
             sensor.lapses = [sensor.lapses[1], Some((arrived, age))];
         }
+        sensor.period = if is_first { Duration::ZERO } else { arrived - sensor.arrived };
         (sensor.sampled, sensor.arrived, sensor.life) = (taken, arrived, reading_life(age));
         if sensor.life == READING_LIFE {
             sensor.lapses = [None; 2];
@@ -170,6 +174,13 @@ impl Sensors {
     /// When its reading will be missing, if it has one.
     pub fn expires(&self, id: SensorId, now: Instant) -> Option<Instant> {
         self.sensors[id.0].fresh(now).map(|_| self.sensors[id.0].expires())
+    }
+
+    /// When the one of these with the oldest reading is likely to measure again, unless it is quick.
+    pub fn next_slow_measurement(&self, ids: impl Iterator<Item = SensorId>, now: Instant) -> Option<Instant> {
+        let read = ids.map(|id| &self.sensors[id.0]).filter(|sensor| sensor.fresh(now).is_some());
+        let oldest = read.min_by_key(|sensor| sensor.sampled).filter(|sensor| sensor.life == SLOW_READING_LIFE)?;
+        Some((oldest.arrived + oldest.period).min(oldest.expires()))
     }
 
     /// Each device whose readings keep running out before the next come, and how old they then are.

@@ -1,7 +1,7 @@
 //! The gateway as a leaf of one scope's tree: readings go up, and commands come down.
 //!
 //! When the plan changes, the old leaf and the new run side by side. Each output moves to the new plan, for good, once
-//! that covers as many gateways as the old. The old leaf then only answers calls, for the gateways that have not moved.
+//! that covers as many gateways as the old. The old leaf then sends only while a host answers it, for the gateways that have not moved.
 //! [`Rollout`](crate::rollout::Rollout) says how long that may take.
 //!
 //! This file has the leaf's life and its edge. `reading` makes frames of readings, and `obeying` carries commands out.
@@ -15,10 +15,10 @@ use std::time::Duration;
 use obeying::{Answer, Moved, Obedience, Outcome};
 use poletop_plan::{Assignment, Contact, Duty, NodeId, Revision};
 use poletop_protocol::Remote;
-use poletop_protocol::edge::{Edge, Facing, Heard, Post, Stance};
+use poletop_protocol::edge::{Child, Heard, Post, Role, Stranger};
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Note};
-use poletop_protocol::timing::{HANDOVER, LEASE, answer_life};
+use poletop_protocol::timing::{HANDOVER, LEASE};
 use reading::Reader;
 
 use crate::devices::Devices;
@@ -32,16 +32,17 @@ const DOUBTED_OVERLAP: Duration = Duration::from_secs(10);
 const PERMIT_WAIT: Duration = Duration::from_secs(1);
 /// How long before the readings that will end a timer the scope is asked for them, so that every gateway has heard.
 const WARNING: Duration = Duration::from_millis(300);
-/// How long the leaf of an old plan is kept after it was last awake. It is wanted beyond this only by outputs that are on it.
+/// How long the leaf of an old plan is kept after it was last used. It is wanted beyond this only by outputs that are on it.
 pub const OVERLAP: Duration = Duration::from_secs(30);
 
 /// One duty of the gateway's assignment: the inputs and outputs that it has in one scope, under one plan.
 pub struct Leaf {
     charge: Charge,
     hosts: Vec<Contact>,
-    /// `None` while it is asleep.
-    edge: Option<Edge>,
-    /// When it was last awake.
+    edge: Child,
+    /// The answers that have come since it was last served, in order.
+    arrived: Vec<Heard>,
+    /// When it or any host last had a use for it.
     used: Instant,
     /// When an assignment came that does not have it.
     superseded: Option<Instant>,
@@ -66,14 +67,15 @@ struct Charge {
 impl Leaf {
     pub fn new(duty: Duty, assignment: &Assignment, devices: &mut Devices, out: &mut Outside) -> Leaf {
         let (number, Duty { plan, revision, inputs, outputs, .. }) = (out.links.next_number(), &duty);
-        let (plan, revision) = (*plan, *revision);
+        let (plan, revision, channel) = (*plan, *revision, Channel { plan: *plan, child: duty.position });
         out.trace(|| Trace::Started { part: number, plan, revision, inputs: inputs.clone(), outputs: outputs.clone() });
         Leaf {
             reader: Reader::new(&duty),
             obedience: Obedience::new(&duty, &mut devices.outputs, out.now),
             charge: Charge { duty, number, started: out.now, as_of: assignment.revision },
             hosts: assignment.hosts.clone(),
-            edge: None,
+            edge: Child::new(channel, assignment.hosts.iter().map(Contact::id).collect(), Role::Gateway),
+            arrived: Vec::new(),
             used: out.now,
             superseded: None,
             doubted: None,
@@ -93,9 +95,9 @@ impl Leaf {
         self.charge.as_of
     }
 
-    /// The host whose answer is believed, unless that is too old to hold a lease.
+    /// The host whose answer is held, unless that is too old to hold a lease.
     pub fn served_by(&self, now: Instant) -> Option<NodeId> {
-        self.edge.as_ref()?.believed().filter(|answer| now - answer.frame.oldest < LEASE).map(|answer| answer.host)
+        self.edge.answer().filter(|answer| now - answer.frame.oldest < LEASE).map(|answer| answer.host)
     }
 
     /// Adds what its hosts have reason to send.
@@ -111,7 +113,7 @@ impl Leaf {
     /// Whether it is of an old plan that may be the only whole one: it has outlasted the usual handover, or still could.
     pub fn is_lasting(&self, now: Instant) -> bool {
         self.superseded
-            .is_some_and(|since| self.used - since >= HANDOVER || now - since < HANDOVER || self.edge.is_some())
+            .is_some_and(|since| self.used - since >= HANDOVER || now - since < HANDOVER || !self.edge.has_retired(now))
     }
 
     /// For one that was lasting when the gateway last ran.
@@ -132,38 +134,32 @@ impl Leaf {
         if is_current {
             self.charge.as_of = assignment.revision;
             self.hosts.clone_from(&assignment.hosts);
-            self.edge.iter_mut().for_each(|edge| edge.set_hosts(self.hosts.iter().map(Contact::id).collect()));
+            self.edge.set_hosts(self.hosts.iter().map(Contact::id).collect());
         }
-    }
-
-    /// The edge to the site, which is opened if the leaf was asleep.
-    fn wake(&mut self) -> &mut Edge {
-        let (channel, hosts) = (self.channel(), self.hosts.iter().map(Contact::id));
-        self.edge.get_or_insert_with(|| {
-            let mut edge = Edge::new(channel, Facing::Site, hosts);
-            edge.allow_for_rollout(self.charge.started);
-            edge
-        })
     }
 
     /// Stops asking any host that is not among these, unless that would leave none.
     pub fn keep_only(&mut self, hosts: &[Contact]) {
         if self.hosts.iter().any(|host| hosts.contains(host)) {
             self.hosts.retain(|host| hosts.contains(host));
-            self.edge.iter_mut().for_each(|edge| edge.set_hosts(self.hosts.iter().map(Contact::id).collect()));
+            self.edge.set_hosts(self.hosts.iter().map(Contact::id).collect());
         }
     }
 
     pub fn forget(&mut self, revoked: NodeId) {
-        self.edge.iter_mut().for_each(|edge| edge.forget(revoked));
+        self.arrived.retain(|answer| answer.host != revoked);
+        self.edge.forget(revoked);
     }
 
     pub fn handle_connected(&mut self, peer: NodeId) {
-        self.edge.iter_mut().for_each(|edge| _ = edge.handle_connected(peer));
+        self.edge.handle_connected(peer);
     }
 
     pub fn hear(&mut self, sender: Sender, note: Note, out: &mut Outside) {
-        out.counters.forged += u64::from(!self.wake().hear(sender, note, &mut out.links));
+        match self.edge.hear(sender, note, &out.links) {
+            Ok(answer) => self.arrived.extend(answer),
+            Err(Stranger) => out.counters.forged += 1,
+        }
     }
 
     /// An output may have entered service since the last answer came, and need not wait for the next.
@@ -178,28 +174,39 @@ impl Leaf {
         }
     }
 
-    /// Hands the answer that is believed to each output.
+    /// Hands each answer that has come to the outputs. One that would take an output back is not held, so that another
+    /// host's answer with the same news may still replace the last.
     pub fn serve(&mut self, devices: &mut Devices, out: &mut Outside) {
-        let Some(edge) = &mut self.edge else { return };
-        edge.review(&mut out.links);
-        let Some(answer) = edge.believed().filter(|it| Some(it.remote()) != self.served) else { return };
-        let Heard { frame, rank, host, .. } = answer;
-        if out.time.doubts(frame.oldest) && out.links.shares_our_clock(*host) == Some(true) {
-            return;
+        for answer in std::mem::take(&mut self.arrived) {
+            if self.edge.prefers(&answer, &out.links) && self.obey(&answer, devices, out) != Outcome::GoesBack {
+                self.edge.take(answer);
+            }
         }
-        self.served = Some(answer.remote());
-        if frame.oldest < out.time.lost_before {
-            return out.counters.late_answers += 1;
+        if let Some(answer) = self.edge.answer().filter(|it| Some(it.remote()) != self.served).cloned() {
+            self.served = Some(answer.remote());
+            self.obey(&answer, devices, out);
         }
-        let answer = Answer { heard: answer, host: &self.hosts[*rank].name, round_trip: out.links.round_trip(*host) };
-        match self.obedience.obey(&self.charge, &answer, devices, out) {
-            Outcome::Done => {}
+    }
+
+    fn obey(&mut self, heard: &Heard, devices: &mut Devices, out: &mut Outside) -> Outcome {
+        let Some(host) = self.hosts.iter().find(|host| host.id() == heard.host) else { return Outcome::GoesBack };
+        let outcome = if out.time.doubts(heard.frame.oldest) && out.links.shares_our_clock(heard.host) == Some(true) {
+            Outcome::PutOff
+        } else if heard.frame.oldest < out.time.lost_before {
+            out.counters.late_answers += 1;
+            Outcome::Done
+        } else {
+            // A reading looks older by each hop to the root, and by each from there to here.
+            let depth = self.edge.rhythm(&out.links).depth;
+            let answer = Answer { heard, host: &host.name, dating_error: depth + depth.max(out.links.hop(heard.host)) };
+            self.obedience.obey(&self.charge, &answer, devices, out)
+        };
+        match outcome {
+            Outcome::Done => self.served = Some(heard.remote()),
             Outcome::PutOff => self.served = None,
-            Outcome::Malformed => return out.counters.malformed += 1,
+            Outcome::GoesBack => {}
         }
-        let (renewal, life) =
-            (frame.patience().below(out.links.round_trip(*host)).renewal(), answer_life(Duration::ZERO));
-        edge.set_ages(out.now, renewal, life);
+        outcome
     }
 
     /// Sends the newest readings up, if they are worth sending.
@@ -208,28 +215,26 @@ impl Leaf {
         if out.now < self.charge.started + PERMIT_WAIT && self.charge.duty.inputs.iter().any(awaits_a_permit) {
             return out.wake_by(self.charge.started + PERMIT_WAIT);
         }
-        let (now, wants) = (out.now, self.is_wanted(devices, out));
-        if !wants && self.edge.as_ref().is_none_or(|edge| edge.wanted_until() <= now) {
-            self.edge.take().into_iter().for_each(|mut edge| edge.close(&mut out.links));
-            self.reader.rest();
-            return;
+        let (now, is_wanted) = (out.now, self.is_wanted(devices, out));
+        let edge = &mut self.edge;
+        edge.set_retiring(!is_wanted);
+        if edge.has_retired(now) {
+            edge.withdraw();
+            return self.reader.rest();
         }
         self.used = now;
-        self.wake();
-        let Some(edge) = &mut self.edge else { return };
-        if self.reader.is_due(devices, now) || edge.offered().is_none() {
-            let bands = self.reader.last().map_or(&[][..], |last| edge.allowed_for(&last.rows));
-            let frame = self.reader.read(&self.charge, bands, self.obedience.awaits_own, devices, out);
-            edge.offer(now, frame);
+        if self.reader.is_due(devices, now) {
+            let bands = self.reader.last().map(|last| edge.allowed_for(&last.rows)).unwrap_or_default();
+            edge.offer(self.reader.read(&self.charge, &bands, self.obedience.awaits_own, devices, out));
+            edge.expect_measurement(self.reader.next_measurement(devices, now));
         }
         if let Some(after) = self.obedience.awaits_all.filter(|&after| out.has_come(after - WARNING)) {
             edge.await_readings(after, &out.links);
         }
-        edge.send(Stance { wants, is_stuck: false }, &mut out.links);
-        out.wake_by(edge.next_timer(now));
-        if edge.has_sent_offer() {
+        if edge.send(&mut out.links) {
             self.reader.trace(&self.charge, out);
         }
+        out.wake_by(edge.next_timer(&out.links));
         out.wake_by(self.reader.next_timer());
     }
 

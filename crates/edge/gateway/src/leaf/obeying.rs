@@ -38,16 +38,19 @@ pub struct Obedience {
 
 pub struct Answer<'a> {
     pub heard: &'a Heard,
-    /// The name of the host that sent it, and how far away that is.
+    /// The name of the host that sent it.
     pub host: &'a Arc<str>,
-    pub round_trip: Duration,
+    /// The most that its way through the tree can have added to the age of a reading.
+    pub dating_error: Duration,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Outcome {
     Done,
     /// Some output may take the same answer later.
     PutOff,
-    Malformed,
+    /// It would take some output back to a value that it has left, on readings that may be older.
+    GoesBack,
 }
 
 /// Whether outputs have been taken off older plans.
@@ -60,7 +63,7 @@ pub enum Moved {
 impl Obedience {
     pub fn new(duty: &Duty, outputs: &mut Outputs, now: Instant) -> Obedience {
         let ports = Vec::from_iter(duty.outputs.iter().map(|output| outputs.find_or_add(output, now)));
-        let wholes = ports.iter().map(|&port| Whole::after(outputs.port(port).whole, now)).collect();
+        let wholes = vec![Whole::NONE; ports.len()];
         Obedience { ports, awaits_own: None, awaits_all: None, wholes, rollout: Rollout::new(now) }
     }
 
@@ -78,12 +81,15 @@ impl Obedience {
 
     /// Hands the answer to each output.
     pub fn obey(&mut self, charge: &Charge, answer: &Answer, devices: &mut Devices, out: &mut Outside) -> Outcome {
-        let Answer { heard: answer @ Heard { frame, .. }, host, round_trip } = *answer;
+        let Answer { heard: answer @ Heard { frame, .. }, host, dating_error } = *answer;
         let widths = charge.duty.outputs.iter().map(|output| match &output.kind {
             OutputKind::State(state) => state.columns.len(),
             _ => 1,
         });
-        let Some(commands) = decode_commands(&frame.rows, widths) else { return Outcome::Malformed };
+        let Some(commands) = decode_commands(&frame.rows, widths) else {
+            out.counters.malformed += 1;
+            return Outcome::Done;
+        };
         let expires = frame.oldest + LEASE;
         out.counters.late_answers += u64::from(expires <= out.now);
         let grant = Grant {
@@ -113,15 +119,14 @@ impl Obedience {
                 continue;
             }
             let lacks_a_living_site = devices.outputs.port(port).reach.exceeds(grant.revision, frame);
-            let (command, whole) = self.wholes[place].vet(frame, place, command, lacks_a_living_site, out.now);
-            whole.into_iter().for_each(|cover| devices.outputs.note_whole(port, cover));
+            let (command, is_whole) = self.wholes[place].vet(frame, place, command, lacks_a_living_site);
             let grant = Grant { rests_on_a_ramp: frame.ramping.has(place), ..grant };
             let evidence = Evidence {
                 oldest: frame.oldest_behind(place).min(out.now),
                 expires,
                 held_since: spell.map(|spell| spell.since.time(frame.oldest)),
                 follows_a_dip: spell.is_some_and(|spell| spell.follows_a_dip),
-                dating_error: frame.patience().dating_error() + round_trip,
+                dating_error,
                 planned: charge.started,
                 restarted: frame.restarted_at().filter(|_| !frame.is_self_contained(place)),
                 missing: if frame.is_self_contained(place) { 0 } else { frame.missing % Frame::ORPHANED },
@@ -137,22 +142,23 @@ impl Obedience {
                 continue;
             }
             let last_moment = basis.expires - REPEAT;
-            let is_for_want_of_a_gateway = basis.missing < frame.missing || whole.is_none();
+            let is_for_want_of_a_gateway = basis.missing < frame.missing || !is_whole;
             let step = Step::of(&command, devices.outputs.port(port), is_for_want_of_a_gateway)
                 .filter(|_| matches!(output.kind, OutputKind::Leased { .. }));
             // An output stays with an older plan that covers more gateways, for as long as its lease allows. If the new
             // command lacks their readings it waits even beyond that, since they may only be on another plan.
             let wait_until = if frame.partial.has(place) { Instant::NEVER } else { last_moment };
             if floor < grant.revision && basis.missing < frame.missing && out.now < wait_until {
-                outcome = Outcome::PutOff;
+                outcome = outcome.max(Outcome::PutOff);
                 out.wake_by(wait_until);
             } else if let Some(replaced) =
                 step.and_then(|it| devices.outputs.port(port).trail.goes_back(it, grant.revision, answer))
             {
                 self.awaits_all = self.awaits_all.into_iter().chain([replaced]).min();
+                outcome = Outcome::GoesBack;
             } else if command == Command::Failsafe && is_for_want_of_a_gateway && out.now < basis.expires - BLINK {
                 // The missing gateway may yet be heard before the lease ends.
-                outcome = Outcome::PutOff;
+                outcome = outcome.max(Outcome::PutOff);
                 out.wake_by(basis.expires - BLINK);
             } else if devices.outputs.admit(port, &grant, out.now) {
                 if frame.has_a_straggler {

@@ -46,6 +46,11 @@ impl Reader {
         self.expires.unwrap_or(Instant::NEVER)
     }
 
+    /// When the oldest reading will be replaced, if its meter is slower than a tick.
+    pub fn next_measurement(&self, devices: &Devices, now: Instant) -> Option<Instant> {
+        devices.sensors.next_slow_measurement(self.sensors.iter().flatten().copied(), now)
+    }
+
     /// No frames are wanted for now.
     pub fn rest(&mut self) {
         self.expires = None;

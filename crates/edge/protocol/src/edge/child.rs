@@ -217,7 +217,12 @@ impl Child {
         }
         self.awaiting.hear(&note, sender);
         self.heard = now;
-        Ok(new.filter(|new| self.answer.as_ref().is_none_or(|held| held.yields_to(new, late))))
+        Ok(new.filter(|new| self.prefers(new, post)))
+    }
+
+    /// Whether this answer should replace the one that is held.
+    pub fn prefers(&self, new: &Heard, post: &impl Post) -> bool {
+        self.answer.as_ref().is_none_or(|held| held.yields_to(new, post.now() - self.schedule(post).late))
     }
 
     fn hear_echo(&mut self, rank: usize, echo: u8, schedule: &Schedule) {

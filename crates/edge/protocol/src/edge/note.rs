@@ -38,6 +38,10 @@ impl Note {
         Note { channel, header, frame, bands: None, banded: 0, awaits_ms: None }
     }
 
+    pub fn is_call(&self) -> bool {
+        matches!(self.header, Header::Down(Down { is_call: true, .. }))
+    }
+
     pub fn is_up(&self) -> bool {
         matches!(self.header, Header::Up(_))
     }
