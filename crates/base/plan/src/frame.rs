@@ -12,6 +12,9 @@ use crate::repeats::{lengthen, shorten};
 
 type Bytes = SmallVec<[u8; 64]>;
 
+/// Begins rows on the wire whose shape and tables have their lengths.
+const LONG_HEADING: u8 = u8::MAX;
+
 /// The whole present content of one edge, in one direction. Both ends know the plan, so no keys travel.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Rows {
@@ -57,7 +60,33 @@ impl Rows {
         self.words.len().saturating_mul(1 + unread).saturating_add(fields.len().saturating_mul(unread))
     }
 
-    fn read(shape: &[u8], loose: &[u8], mut tables: &[u8]) -> Option<Rows> {
+    /// The shape comes first, and then each table, with its place and its length. A shape of one small byte with no tables
+    /// is only that byte. The words that are in no table take up the rest, as variable-length integers.
+    pub fn write(&self, bytes: &mut impl Extend<u8>) {
+        let (mut loose, mut tables, mut done) = (Bytes::new(), Bytes::new(), 0);
+        for table in &self.tables {
+            self.words[done..table.start].iter().for_each(|&word| put(&mut loose, word));
+            [table.start - done, table.len()].into_iter().for_each(|count| put(&mut tables, count as Word));
+            pack(&self.words[table.clone()], &mut tables);
+            done = table.end;
+        }
+        self.words[done..].iter().for_each(|&word| put(&mut loose, word));
+        match self.shape[..] {
+            [small @ ..LONG_HEADING] if tables.is_empty() => bytes.extend([small]),
+            _ => {
+                let heading = (LONG_HEADING, shorten::<Bytes>(&self.shape), tables);
+                bytes.extend(postcard::to_extend(&heading, Bytes::new()).expect("bytes always encode"));
+            }
+        }
+        bytes.extend(shorten::<Bytes>(&loose));
+    }
+
+    /// Takes all of what [`Rows::write`] gave. `None` if that is damaged.
+    pub fn read(bytes: &[u8]) -> Option<Rows> {
+        let ((shape, mut tables), loose): ((&[u8], &[u8]), _) = match bytes.split_at_checked(1)? {
+            ([LONG_HEADING], rest) => postcard::take_from_bytes(rest).ok()?,
+            (small, rest) => ((small, &[]), rest),
+        };
         let (mut rows, loose) = (Rows { shape: lengthen(shape)?, ..Rows::default() }, lengthen::<Bytes>(loose)?);
         let mut loose = &loose[..];
         while !tables.is_empty() {
@@ -85,26 +114,17 @@ impl Rows {
     }
 }
 
-/// On the wire, the words that are in no table come first, as variable-length integers. Each table follows, with its place
-/// and its length.
 impl Serialize for Rows {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (mut loose, mut tables, mut done) = (Bytes::new(), Bytes::new(), 0);
-        for table in &self.tables {
-            self.words[done..table.start].iter().for_each(|&word| put(&mut loose, word));
-            [table.start - done, table.len()].into_iter().for_each(|count| put(&mut tables, count as Word));
-            pack(&self.words[table.clone()], &mut tables);
-            done = table.end;
-        }
-        self.words[done..].iter().for_each(|&word| put(&mut loose, word));
-        (shorten::<Bytes>(&self.shape), shorten::<Bytes>(&loose), tables).serialize(serializer)
+        let mut bytes = Bytes::new();
+        self.write(&mut bytes);
+        bytes.serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Rows {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Rows, D::Error> {
-        let (shape, loose, tables): (Bytes, Bytes, Bytes) = Deserialize::deserialize(deserializer)?;
-        Rows::read(&shape, &loose, &tables).ok_or_else(|| D::Error::custom("damaged rows"))
+        Rows::read(&Bytes::deserialize(deserializer)?).ok_or_else(|| D::Error::custom("damaged rows"))
     }
 }
 

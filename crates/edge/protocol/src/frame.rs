@@ -10,13 +10,12 @@ use crate::past::{Past, Since};
 use crate::{Instant, Places, Unread};
 
 /// Going up, a frame is a *choice*: one reading, or none, from each device below. Going down it is an *answer*.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Frame {
     /// Rises throughout one start of the sender.
     pub id: u64,
     /// No reading behind it was taken before this. That a reading is missing is dated in the same way. Clocks differ,
     /// so this travels as an age, in the note.
-    #[serde(skip, default = "long_ago")]
     pub oldest: Instant,
     /// Going down to a gateway, by output: how many milliseconds later than `oldest` the readings that it could depend on
     /// were taken, at the least, if they are all that gateway's own. It may stop short.
@@ -135,10 +134,6 @@ impl Frame {
         (&self.stirs, self.missing, &self.unread, &self.premature)
             != (&old.stirs, old.missing, &old.unread, &old.premature)
     }
-}
-
-fn long_ago() -> Instant {
-    Instant::LONG_AGO
 }
 
 /// How often the readings of one lane have left their bands. Only changes in these counts matter, so they wrap.

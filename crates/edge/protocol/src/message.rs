@@ -4,6 +4,7 @@ use poletop_plan::permit::{PermitRequest, PermitRequests, SealedPermits};
 use poletop_plan::{NodeId, Revision, SealedAssignment, SignedRevocation, SiteId};
 use serde::{Deserialize, Serialize};
 
+use crate::edge::Unaddressed;
 pub use crate::edge::{Channel, Note};
 use crate::host::Mirror;
 use crate::link::{Fragment, Lacking};
@@ -14,6 +15,8 @@ pub enum Message {
     Note(Note),
     /// Between the hosts of one part.
     Mirror(Mirror),
+    /// The same, with an alias for its channel. Only [`link`](crate::link) sees this.
+    Aliased(u8, Unaddressed),
     /// Between controllers.
     Slices(SliceTalk),
 

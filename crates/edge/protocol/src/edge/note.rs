@@ -18,7 +18,7 @@ pub struct Channel {
     pub child: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Note {
     pub channel: Channel,
     pub header: Header,
@@ -47,14 +47,14 @@ impl Note {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Header {
     Up(Up),
     Down(Down),
 }
 
 /// From a child to a host of its parent.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Up {
     /// For the host to echo. It wraps, but not within a lease.
     pub number: u8,
@@ -68,9 +68,10 @@ pub struct Up {
 }
 
 /// What a frame asks of the host that gets it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     /// An echo within [`Rhythm::linger`](super::Rhythm::linger), and each answer that moves.
+    #[default]
     Plain,
     /// An echo at once.
     Urgent,
@@ -81,7 +82,7 @@ pub enum Kind {
 }
 
 /// From a host to a child.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Down {
     /// The number of the child's last note that asked for an echo, if that came within a lease.
     pub echo: Option<u8>,
@@ -91,7 +92,7 @@ pub struct Down {
 }
 
 /// A frame as it travels. Clocks differ, so it has an age in place of a date.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Dated {
     pub age_ms: u16,
     pub frame: Arc<Frame>,

@@ -1,0 +1,354 @@
+//! Notes and frames as bytes. A busy gateway has ten a second, so a field that is empty costs one bit.
+//!
+//! Each form begins with a variable-length integer that has a bit for each field, the commonest first. The fields that are
+//! present follow in that order. A build that adds a field puts it at the end of the block that is called *later*, which has a
+//! length, so that earlier builds skip it.
+
+use std::sync::Arc;
+
+use poletop_plan::{PlanName, Rows};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use smallvec::SmallVec;
+
+use super::{Channel, Dated, Down, Header, Note, Up};
+use crate::{Frame, Instant};
+
+type Bytes = SmallVec<[u8; 96]>;
+
+#[derive(Default)]
+struct Writer {
+    present: u32,
+    next: u32,
+    fields: Bytes,
+}
+
+fn append(bytes: &mut Bytes, value: &(impl Serialize + ?Sized)) {
+    struct Onto<'a>(&'a mut Bytes);
+    impl Extend<u8> for Onto<'_> {
+        fn extend<I: IntoIterator<Item = u8>>(&mut self, bytes: I) {
+            self.0.extend(bytes);
+        }
+    }
+    postcard::to_extend(value, Onto(bytes)).expect("a field always encodes");
+}
+
+impl Writer {
+    fn always(&mut self, value: &impl Serialize) {
+        append(&mut self.fields, value);
+    }
+
+    fn flag(&mut self, is_set: bool) {
+        self.present |= u32::from(is_set) << self.next;
+        self.next += 1;
+    }
+
+    fn option<T: Serialize + ?Sized>(&mut self, value: Option<&T>) {
+        self.flag(value.is_some());
+        if let Some(value) = value {
+            append(&mut self.fields, value);
+        }
+    }
+
+    fn field<T: Serialize + Default + PartialEq>(&mut self, value: &T) {
+        self.option(Some(value).filter(|&value| *value != T::default()));
+    }
+
+    /// A list of one item needs no length.
+    fn list<T: Serialize>(&mut self, items: &[T]) {
+        self.option(items.first().filter(|_| items.len() == 1));
+        self.option(Some(items).filter(|items| items.len() > 1));
+    }
+
+    fn finish(self, bytes: &mut Bytes) {
+        append(bytes, &self.present);
+        bytes.extend_from_slice(&self.fields);
+    }
+}
+
+/// Each method reads what that of a [`Writer`] wrote, and gives `None` if the bytes are damaged.
+struct Reader<'a> {
+    present: u32,
+    bytes: &'a [u8],
+}
+
+impl Reader<'_> {
+    fn new(bytes: &[u8]) -> Option<Reader<'_>> {
+        postcard::take_from_bytes(bytes).ok().map(|(present, bytes)| Reader { present, bytes })
+    }
+
+    fn always<T: DeserializeOwned>(&mut self) -> Option<T> {
+        let value;
+        (value, self.bytes) = postcard::take_from_bytes(self.bytes).ok()?;
+        Some(value)
+    }
+
+    fn flag(&mut self) -> bool {
+        let is_set = self.present & 1 == 1;
+        self.present >>= 1;
+        is_set
+    }
+
+    fn option<T: DeserializeOwned>(&mut self) -> Option<Option<T>> {
+        if self.flag() { self.always().map(Some) } else { Some(None) }
+    }
+
+    fn field<T: DeserializeOwned + Default>(&mut self) -> Option<T> {
+        self.option().map(Option::unwrap_or_default)
+    }
+
+    fn list<T: DeserializeOwned>(&mut self) -> Option<SmallVec<[T; 1]>> {
+        Some(self.option()?.into_iter().chain(self.field::<Vec<T>>()?).collect())
+    }
+
+    fn skip_later(&mut self) -> Option<()> {
+        self.field::<Vec<u8>>().map(drop)
+    }
+}
+
+fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mut Bytes) {
+    let mut writer = Writer::default();
+    writer.always(&(age_ms, frame.id));
+    writer.field(&frame.news);
+    writer.field(&frame.route);
+    writer.list(&frame.stirs);
+    writer.list(&frame.answers);
+    writer.field(&frame.missing);
+    writer.field(&frame.descent_ms);
+    writer.field(&frame.past);
+    writer.field(&frame.partial);
+    writer.field(&frame.unread);
+    writer.field(&frame.younger_ms);
+    writer.option(frame.watched.as_ref());
+    writer.option(frame.restarted.as_ref());
+    writer.field(&frame.ramping);
+    writer.field(&frame.premature);
+    writer.field(&frame.unreached);
+    writer.flag(frame.is_half_delivered);
+    writer.flag(frame.has_a_straggler);
+    writer.option(later);
+    writer.finish(bytes);
+    frame.rows.write(bytes);
+}
+
+fn read_frame(bytes: &[u8]) -> Option<Dated> {
+    let mut reader = Reader::new(bytes)?;
+    let (age_ms, id) = reader.always()?;
+    let frame = Frame {
+        id,
+        oldest: Instant::LONG_AGO,
+        news: reader.field()?,
+        route: reader.field()?,
+        stirs: reader.list()?,
+        answers: reader.list()?,
+        missing: reader.field()?,
+        descent_ms: reader.field()?,
+        past: reader.field()?,
+        partial: reader.field()?,
+        unread: reader.field()?,
+        younger_ms: reader.field()?,
+        watched: reader.option()?,
+        restarted: reader.option()?,
+        ramping: reader.field()?,
+        premature: reader.field()?,
+        unreached: reader.field()?,
+        is_half_delivered: reader.flag(),
+        has_a_straggler: reader.flag(),
+        rows: reader.skip_later().and_then(|()| Rows::read(reader.bytes))?,
+    };
+    Some(Dated { age_ms, frame: Arc::new(frame) })
+}
+
+/// All but its channel.
+fn write_note(note: &Note, later: Option<&[u8]>) -> Bytes {
+    let (mut writer, mut bytes) = (Writer::default(), Bytes::new());
+    writer.flag(note.is_up());
+    match &note.header {
+        Header::Up(up) => {
+            writer.always(&up.number);
+            writer.always(&up.due_in);
+            writer.field(&up.kind);
+            writer.flag(up.is_chosen);
+            writer.flag(up.is_retiring);
+        }
+        Header::Down(down) => {
+            writer.option(down.echo.as_ref());
+            writer.flag(down.is_call);
+            writer.option(down.terms.as_ref());
+        }
+    }
+    writer.field(&note.banded);
+    writer.option(note.bands.as_ref());
+    writer.option(note.awaits_ms.as_ref());
+    writer.option(later);
+    writer.finish(&mut bytes);
+    if let Some(frame) = &note.frame {
+        write_frame(frame, later, &mut bytes);
+    }
+    bytes
+}
+
+fn read_note(bytes: &[u8]) -> Option<Note> {
+    let mut reader = Reader::new(bytes)?;
+    let header = match reader.flag() {
+        true => Header::Up(Up {
+            number: reader.always()?,
+            due_in: reader.always()?,
+            kind: reader.field()?,
+            is_chosen: reader.flag(),
+            is_retiring: reader.flag(),
+        }),
+        false => Header::Down(Down { echo: reader.option()?, is_call: reader.flag(), terms: reader.option()? }),
+    };
+    Some(Note {
+        channel: Channel { plan: PlanName(0), child: 0 },
+        header,
+        banded: reader.field()?,
+        bands: reader.option()?,
+        awaits_ms: reader.option()?,
+        frame: match reader.skip_later().map(|()| reader.bytes)? {
+            [] => None,
+            rest => Some(read_frame(rest)?),
+        },
+    })
+}
+
+/// A note that travels without its channel.
+#[derive(Clone, Debug)]
+pub struct Unaddressed(Note);
+
+impl Unaddressed {
+    pub fn new(note: Note) -> Unaddressed {
+        Unaddressed(note)
+    }
+
+    pub fn on(self, channel: Channel) -> Note {
+        Note { channel, ..self.0 }
+    }
+}
+
+impl Serialize for Unaddressed {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&write_note(&self.0, None))
+    }
+}
+
+impl<'de> Deserialize<'de> for Unaddressed {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Unaddressed, D::Error> {
+        read_note(Deserialize::deserialize(deserializer)?)
+            .map(Unaddressed)
+            .ok_or_else(|| de::Error::custom("damaged note"))
+    }
+}
+
+impl Serialize for Note {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.channel, write_note(self, None)).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Note {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Note, D::Error> {
+        <(Channel, Unaddressed)>::deserialize(deserializer).map(|(channel, note)| note.on(channel))
+    }
+}
+
+impl Serialize for Dated {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut bytes = Bytes::new();
+        write_frame(self, None, &mut bytes);
+        serializer.serialize_bytes(&bytes)
+    }
+}
+
+impl<'de> Deserialize<'de> for Dated {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Dated, D::Error> {
+        read_frame(Deserialize::deserialize(deserializer)?).ok_or_else(|| de::Error::custom("damaged frame"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use poletop_plan::Band;
+    use smallvec::smallvec;
+
+    use super::*;
+    use crate::edge::{Bands, Kind, Rhythm};
+    use crate::message::encode;
+    use crate::past::{Past, Since};
+    use crate::timing::TICK;
+    use crate::{Absence, Stir};
+
+    /// With a sum and a maximum, an hour after its gateway started.
+    fn busy() -> Note {
+        let (stirs, mut rows) = (smallvec![Stir { news: 3, moves: 200 }], Rows::of_shape(1));
+        rows.push([23_456_789, 1_051_234]);
+        let frame = Arc::new(Frame { news: 3, stirs, rows, ..Frame::empty(16_000, Instant::LONG_AGO) });
+        let up = Up { number: 200, kind: Kind::Plain, is_chosen: true, due_in: TICK.into(), is_retiring: false };
+        let channel = Channel { plan: PlanName(u64::MAX), child: 150 };
+        Note { banded: 9, ..Note::new(channel, Header::Up(up), Some(Dated { age_ms: 5, frame })) }
+    }
+
+    /// No two fields of one type are equal.
+    fn full(header: Header) -> Note {
+        let (note, only) = (busy(), |place| (0..8).map(|at| at == place).collect());
+        let since = |micros| Some(Since::new(Instant(micros), Instant(0)));
+        let frame = Frame {
+            id: 1,
+            oldest: Instant::LONG_AGO,
+            younger_ms: smallvec![Some(2)],
+            missing: 3,
+            unreached: 4,
+            is_half_delivered: true,
+            has_a_straggler: false,
+            unread: [(0, Absence::Timer(5))].into_iter().collect(),
+            partial: only(1),
+            ramping: only(2),
+            premature: only(3),
+            watched: since(6_000),
+            restarted: since(7_000),
+            news: 8,
+            route: 9,
+            descent_ms: 10,
+            stirs: smallvec![Stir::default(); 2],
+            answers: smallvec![11],
+            rows: note.frame.as_ref().unwrap().frame.rows.clone(),
+            past: Past::Choices(Vec::new()),
+        };
+        let bands = Some(Bands::new(&frame.rows, &[Band::of_setpoint(23_456_789)]));
+        Note {
+            header,
+            bands,
+            awaits_ms: Some(-12),
+            frame: Some(Dated { age_ms: 1_300, frame: Arc::new(frame) }),
+            ..note
+        }
+    }
+
+    fn samples() -> [Note; 4] {
+        let terms = Some(Rhythm::at_root([].into_iter(), None, Instant(0)).terms(Instant(0)));
+        let up = Up { number: 1, kind: Kind::News, is_chosen: false, due_in: TICK.into(), is_retiring: true };
+        let down = Header::Down(Down { echo: Some(0), is_call: true, terms });
+        [busy(), full(Header::Up(up)), full(down), Note::new(busy().channel, Header::Down(Down::default()), None)]
+    }
+
+    #[test]
+    fn every_field_comes_back_as_it_went() {
+        for note in samples() {
+            assert_eq!(postcard::from_bytes(&encode(&note)), Ok(note));
+        }
+    }
+
+    #[test]
+    fn fields_that_a_later_build_adds_are_skipped() {
+        for note in samples() {
+            let read = read_note(&write_note(&note, Some(&[255, 0, 7]))).map(|read| Unaddressed(read).on(note.channel));
+            assert_eq!(read, Some(note));
+        }
+    }
+
+    #[test]
+    fn a_busy_gateways_note_has_twelve_bytes_beside_its_values() {
+        assert_eq!(write_note(&busy(), None).len(), 12 + 8);
+    }
+}
