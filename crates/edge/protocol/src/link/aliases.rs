@@ -42,6 +42,11 @@ impl Aliases {
         self.note(channel, now).heard = now;
     }
 
+    /// The peer may have forgotten them all.
+    pub fn doubt(&mut self) {
+        self.0.iter_mut().for_each(|used| used.heard = Instant::LONG_AGO);
+    }
+
     pub fn channel_of(&self, alias: u8, now: Instant) -> Option<Channel> {
         let used = &self.0[self.0.binary_search_by_key(&alias, |used| used.alias).ok()?];
         (now - used.shared >= MEMORY).then_some(used.channel)

@@ -166,6 +166,7 @@ impl Links {
         let connection =
             peer.connection.get_or_insert_with(|| Box::new(Connection::new(clock, origin, is_gateway, self.now)));
         connection.sessions.insert(0, session);
+        connection.aliases.doubt();
         (connection.origin, connection.unanswered) = (origin, 0);
         let surplus = connection.sessions.drain(MOST_SESSIONS.min(connection.sessions.len())..);
         for session in ended.into_iter().flat_map(|ended| ended.sessions).chain(surplus) {

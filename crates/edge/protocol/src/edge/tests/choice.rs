@@ -1,0 +1,177 @@
+//! The whole choice of frame, in every state within small bounds. `--nocapture` shows how many states there are.
+//!
+//! News happens, and gateways restart, at any step of time. Each host may at any moment make a frame of any past step that is
+//! no earlier than its last, whole or not. Any frame may be lost, overtaken, or heard again.
+
+use std::sync::Arc;
+
+use poletop_plan::NodeId;
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use crate::edge::Heard;
+use crate::timing::TICK;
+use crate::{Frame, Instant};
+
+const NO_GOING_BACK: &str = "it never goes back to a frame from before news that it has held";
+const NO_LOSS: &str = "it gives up no gateway before its frame is late";
+const SETTLES: &str = "with no new frames it settles";
+const FRESHER_WINS: &str = "a late frame gives way to the freshest";
+/// A frame is late at this many steps.
+const LATE: u8 = 3;
+
+type Rule = fn(&Heard, &Heard, Instant) -> bool;
+
+struct Choosing {
+    hosts: usize,
+    steps: usize,
+    frames: usize,
+    rule: Rule,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Made {
+    rank: usize,
+    id: u8,
+    taken: u8,
+    missing: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct State {
+    /// The count of news at each step so far.
+    counts: Vec<u8>,
+    made: Vec<Made>,
+    /// With the step at which it came.
+    held: Option<(Made, u8)>,
+    has_gone_back: bool,
+    has_lost: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Step {
+    Tick { count: u8 },
+    Make(Made),
+    Hear(Made),
+}
+
+/// One step is a little fresher, and two are much fresher.
+fn time(step: u8) -> Instant {
+    Instant(0) + TICK * step.into()
+}
+
+impl State {
+    fn now(&self) -> u8 {
+        self.counts.len() as u8 - 1
+    }
+
+    fn heard(&self, Made { rank, id, taken, missing }: Made, came: u8) -> Heard {
+        let (news, missing) = (self.counts[usize::from(taken)].into(), missing.into());
+        let frame = Arc::new(Frame { news, missing, ..Frame::empty(id.into(), time(taken)) });
+        Heard { host: NodeId(rank as u64), rank, boot: 1, frame, came: time(came) }
+    }
+
+    /// Says whether it now holds the frame in place of another.
+    fn hear(&mut self, new: Made, now: u8, rule: Rule) -> bool {
+        let late = time(now + 1) - TICK * LATE.into();
+        let is_taken = self.held.is_none_or(|(held, came)| rule(&self.heard(held, came), &self.heard(new, now), late));
+        if let Some((old, _)) = self.held.filter(|_| is_taken) {
+            // Only a frame that covers more may be from before the news, or one whose count a restart has made meaningless.
+            let between = self.counts.get(usize::from(new.taken)..=usize::from(old.taken)).unwrap_or_default();
+            self.has_gone_back |=
+                between.first() != between.last() && between.is_sorted() && new.missing >= old.missing;
+            self.has_lost |= new.missing > old.missing && now - old.taken < LATE;
+        }
+        self.held = if is_taken { Some((new, now)) } else { self.held };
+        is_taken
+    }
+
+    /// Hears every frame again, and says how often that changed the one that is held.
+    fn hear_all(&mut self, now: u8, rule: Rule) -> usize {
+        self.made.clone().into_iter().map(|made| usize::from(self.hear(made, now, rule))).sum()
+    }
+}
+
+impl Model for Choosing {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State { counts: vec![1], made: Vec::new(), held: None, has_gone_back: false, has_lost: false }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        let count = state.counts[usize::from(state.now())];
+        if state.counts.len() < self.steps {
+            steps.extend([count, count + 1, 0].map(|count| Step::Tick { count }));
+        }
+        for rank in (0..self.hosts).filter(|_| state.made.len() < self.frames) {
+            let last = state.made.iter().rfind(|made| made.rank == rank);
+            let (id, earliest) = last.map_or((1, 0), |last| (last.id + 1, last.taken));
+            for taken in earliest..=state.now() {
+                steps.extend([0, 1].map(|missing| Step::Make(Made { rank, id, taken, missing })));
+            }
+        }
+        steps.extend(state.made.iter().copied().map(Step::Hear));
+    }
+
+    fn next_state(&self, last: &State, step: Step) -> Option<State> {
+        let mut state = last.clone();
+        match step {
+            Step::Tick { count } => state.counts.push(count),
+            Step::Make(made) => state.made.insert(state.made.partition_point(|&other| other < made), made),
+            Step::Hear(made) => _ = state.hear(made, last.now(), self.rule),
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::<Self>::always(NO_GOING_BACK, |_, state| !state.has_gone_back),
+            Property::<Self>::always(NO_LOSS, |_, state| !state.has_lost),
+            Property::<Self>::always(SETTLES, |model, state| {
+                // Just after a gateway's restart, a frame from before it seems to have more news. That ends when it is late.
+                let fall = state.counts.windows(2).rposition(|pair| pair[0] > pair[1]);
+                let (mut state, now) = (state.clone(), fall.map_or(0, |before| before as u8 + LATE).max(state.now()));
+                (0..=model.hosts).any(|_| state.hear_all(now, model.rule) == 0)
+            }),
+            Property::<Self>::always(FRESHER_WINS, |model, state| {
+                let mut state = state.clone();
+                state.hear_all(state.now() + LATE, model.rule);
+                state.held.map(|(held, _)| held.taken) == state.made.iter().map(|made| made.taken).max()
+            }),
+        ]
+    }
+}
+
+#[test]
+fn the_choice_holds_among_three_hosts() {
+    let checker =
+        Choosing { hosts: 3, steps: 4, frames: 3, rule: Heard::yields_to }.checker().threads(2).spawn_bfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn each_flaw_breaks_its_property() {
+    let flaws: [(Rule, _); 5] = [
+        // Whoever spoke last wins.
+        (|held, new, _| new.frame != held.frame, NO_GOING_BACK),
+        // A host's frames are never overtaken.
+        (
+            |held, new, late| new.host == held.host && new.frame != held.frame || held.yields_to(new, late),
+            NO_GOING_BACK,
+        ),
+        // More news always wins.
+        (|held, new, late| new.frame.news > held.frame.news || held.yields_to(new, late), NO_LOSS),
+        // Any other host wins a tie.
+        (|held, new, late| new.host != held.host && new.frame == held.frame || held.yields_to(new, late), SETTLES),
+        // Nothing is ever late.
+        (|held, new, _| held.yields_to(new, Instant::LONG_AGO), FRESHER_WINS),
+    ];
+    for (rule, property) in flaws {
+        let checker = Choosing { hosts: 2, steps: 3, frames: 2, rule }
+            .checker()
+            .finish_when(HasDiscoveries::AllOf([property].into()));
+        println!("{property}: {:?}", checker.spawn_bfs().join().assert_any_discovery(property).into_actions());
+    }
+}

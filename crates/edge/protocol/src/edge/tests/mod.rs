@@ -1,0 +1,2 @@
+mod child;
+mod choice;
