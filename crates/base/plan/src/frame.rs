@@ -72,7 +72,7 @@ impl Rows {
         }
         self.words[done..].iter().for_each(|&word| put(&mut loose, word));
         match self.shape[..] {
-            [small @ ..LONG_HEADING] if tables.is_empty() => bytes.extend([small]),
+            [small] if small != LONG_HEADING && tables.is_empty() => bytes.extend([small]),
             _ => {
                 let heading = (LONG_HEADING, shorten::<Bytes>(&self.shape), tables);
                 bytes.extend(postcard::to_extend(&heading, Bytes::new()).expect("bytes always encode"));

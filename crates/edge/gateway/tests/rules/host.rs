@@ -1,5 +1,6 @@
 //! A stub host, and a stub keeper's plans and seals.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use poletop_number::Number;
@@ -8,8 +9,9 @@ use poletop_plan::{
     Assignments, Contact, DeviceName, Input, Label, Leaf, NodeId, Output, OutputKind, Part, PlanName, Revision,
     SealedAssignment, Signatures, SignedRevocation, Slice,
 };
+use poletop_protocol::edge::Header;
 use poletop_protocol::link::{Event, Links, Unsecured};
-use poletop_protocol::message::{Claim, Flags, Message, Note, Receipt};
+use poletop_protocol::message::{Claim, Message, Note, Receipt};
 use poletop_protocol::{Frame, Instant};
 
 pub const GATEWAY: &str = "bus/b";
@@ -195,6 +197,8 @@ pub struct Host {
     pub plan: Plan,
     /// The newest that the gateway has sent.
     pub note: Option<Note>,
+    /// That of the newest under each plan.
+    pub numbers: BTreeMap<PlanName, u8>,
     /// Whether the last check-in asked it to pass a request on, even if it were no depot.
     pub must_relay: bool,
     pub readings: Option<Arc<Frame>>,
@@ -221,6 +225,7 @@ impl Host {
             is_reachable: true,
             plan,
             note: None,
+            numbers: BTreeMap::new(),
             must_relay: false,
             readings: None,
             old_plans_readings: None,
@@ -268,11 +273,13 @@ impl Host {
                 }
                 Event::Message(_, Message::Reply(_)) => self.replies += 1,
                 Event::Message(_, Message::Note(note)) => {
-                    self.readings = note.frame.clone().map(|(_, frame)| frame).or(self.readings.take());
+                    self.readings = note.frame.clone().map(|dated| dated.frame).or(self.readings.take());
                     if note.frame.is_some() && note.channel.plan != PlanName(self.plan.revision) {
                         self.old_plans_readings.clone_from(&self.readings);
                     }
-                    self.wanted.extend(note.flags.contains(Flags::WANT).then_some(note.channel.plan));
+                    let Header::Up(up) = note.header else { panic!("a gateway has no children") };
+                    self.wanted.extend((!up.is_retiring).then_some(note.channel.plan));
+                    self.numbers.insert(note.channel.plan, up.number);
                     self.note = Some(note);
                 }
                 _ => {}

@@ -4,8 +4,8 @@ use poletop_gateway::Source::{Lapse, Rule};
 use poletop_number::Number;
 use poletop_plan::permit::{SavedState, Terms, number_at};
 use poletop_plan::{Command, OutputKind, Revision, StateColumn, StateKind, StateSpec};
-use poletop_protocol::edge::Post;
-use poletop_protocol::message::{Flags, Message, Note, Receipt};
+use poletop_protocol::edge::{Down, Header};
+use poletop_protocol::message::{Message, Note, Receipt};
 
 use crate::host::{GATEWAY, Plan, contact, device, id, input, leased, output};
 use crate::leases::limited;
@@ -353,8 +353,8 @@ fn is_straggling(rig: &mut Rig, revision: u64) -> bool {
     rig.say(0, Message::Reminder(Revision(revision)));
     for _ in 0..2 {
         rig.wait(ms(500));
-        let (last, number) = (rig.hosts[0].note.clone().unwrap(), rig.hosts[0].links.next_number());
-        rig.say(0, Message::Note(Note { flags: Flags::ASK | Flags::WANT, number, echo: 0, frame: None, ..last }));
+        let (channel, call) = (rig.hosts[0].note.as_ref().unwrap().channel, Down { is_call: true, ..Down::default() });
+        rig.say(0, Message::Note(Note::new(channel, Header::Down(call), None)));
     }
     rig.hosts[0].readings.as_ref().unwrap().has_a_straggler
 }

@@ -8,13 +8,13 @@ use poletop_gateway::{Action, Config, Gateway, Instant, Saved, Source, Write};
 use poletop_number::Number;
 use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{Command, Contact, PlanName};
-use poletop_protocol::edge::Post;
+use poletop_protocol::edge::{Dated, Down, Header, Post};
 use poletop_protocol::leaf::encode_commands;
 use poletop_protocol::link::{Route, Unsecured};
-use poletop_protocol::message::{Channel, Flags, Message, Note};
+use poletop_protocol::message::{Channel, Message, Note};
 use poletop_protocol::past::{Past, Since, Spell};
 use poletop_protocol::timing::{LEASE, REMEMBERED, TICK};
-use poletop_protocol::{Absence, Frame, Silence};
+use poletop_protocol::{Absence, Frame};
 
 use crate::host::{GATEWAY, HOSTS, Host, Keepers, Plan, Seals, contact, id};
 
@@ -43,9 +43,6 @@ pub struct Answer {
     /// It lacks the first so many optional readings, and the `absences`.
     pub unread: u32,
     pub absences: Vec<Absence>,
-    pub is_frail: bool,
-    pub is_recovering: bool,
-    pub silence: Silence,
     /// Whether each command could depend on an optional reading of a missing gateway.
     pub is_partial: bool,
     /// Whether each could depend on a timer that shows its end though its atom has dipped since.
@@ -280,9 +277,6 @@ impl Rig {
                 is_half_delivered,
                 unread: count,
                 absences,
-                is_frail,
-                is_recovering,
-                silence,
                 is_partial,
                 is_premature,
                 news,
@@ -303,9 +297,6 @@ impl Rig {
             younger_ms: Default::default(),
             missing,
             unread,
-            is_frail,
-            is_recovering,
-            silence,
             partial,
             ramping: Default::default(),
             premature,
@@ -316,7 +307,7 @@ impl Rig {
             is_half_delivered,
             has_a_straggler: false,
             unreached: missing,
-            timing_ms: 1_700,
+            descent_ms: 0,
             stirs,
             answers,
             rows,
@@ -325,15 +316,13 @@ impl Rig {
                 follows_a_dip: held.is_some_and(|held| held < REMEMBERED),
             })]),
         };
-        let note = Note {
-            channel: Channel { plan: PlanName(revision.unwrap_or(stub.plan.revision)), child: 1 },
-            flags: Flags::empty(),
-            number,
-            echo: stub.note.as_ref().map_or(0, |note| note.number),
-            frame: Some((age.as_millis() as u16, Arc::new(frame))),
-            bands: None,
-            awaits_ms: None,
-        };
+        let channel = Channel { plan: PlanName(revision.unwrap_or(stub.plan.revision)), child: 1 };
+        let down = Down { echo: stub.numbers.get(&channel.plan).copied(), ..Down::default() };
+        let note = Note::new(
+            channel,
+            Header::Down(down),
+            Some(Dated { age_ms: age.as_millis() as u16, frame: Arc::new(frame) }),
+        );
         self.say(host, Message::Note(note));
     }
 

@@ -78,15 +78,16 @@ mod tests {
     fn no_alias_is_taken_for_another_channel() {
         let (mut dice, mut ends, mut resolved) =
             (fastrand::Rng::with_seed(1), [Aliases::default(), Aliases::default()], 0);
-        let (mut now, mut plans, mut flying) = (Instant(0), [0; 2], Vec::new());
+        let (mut now, mut plans, mut flying) =
+            (Instant(0), [0; 2], Vec::<(Instant, usize, Channel, Option<u8>)>::new());
         for _ in 0..200_000 {
             let (from, longest) = (dice.usize(..2), if dice.u8(..50) == 0 { 9_000 } else { 300 });
             now = now + Duration::from_millis(dice.u64(..longest));
             for (_, to, channel, alias) in
                 flying.extract_if(.., |&mut (due, ..)| due <= now).filter(|it| now - it.0 < LEASE / 2)
             {
-                let end: &mut Aliases = &mut ends[to];
-                let Some(taken) = Option::map_or(alias, Some(channel), |alias| end.channel_of(alias, now)) else {
+                let end = &mut ends[to];
+                let Some(taken) = alias.map_or(Some(channel), |alias| end.channel_of(alias, now)) else {
                     continue;
                 };
                 assert_eq!(taken, channel);

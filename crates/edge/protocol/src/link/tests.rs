@@ -10,7 +10,7 @@ use super::session::{LONGEST_SESSION, RESET, WELCOME};
 use super::upkeep::FORGET;
 use super::*;
 use crate::Frame;
-use crate::message::{Channel, Flags};
+use crate::edge::{Channel, Dated, Down, Header};
 use crate::timing::{LEASE, OVERLOADED, TICK};
 
 const A: NodeId = NodeId(1);
@@ -360,35 +360,9 @@ fn a_message_that_is_too_long_is_counted() {
 }
 
 fn note(words: impl IntoIterator<Item = i64>) -> Message {
-    let (mut rows, stirs, answers) = <(Rows, _, _)>::default();
-    rows.push(words);
-    let frame = Frame {
-        id: 1,
-        oldest: Instant(0),
-        younger_ms: Default::default(),
-        past: Default::default(),
-        missing: 0,
-        unread: Default::default(),
-        is_half_delivered: false,
-        has_a_straggler: false,
-        unreached: 0,
-        is_frail: false,
-        is_recovering: false,
-        silence: Default::default(),
-        partial: Default::default(),
-        ramping: Default::default(),
-        premature: Default::default(),
-        watched: None,
-        restarted: None,
-        news: 0,
-        route: 0,
-        timing_ms: 0,
-        stirs,
-        answers,
-        rows,
-    };
-    let (channel, frame) = (Channel { plan: PlanName(1), child: 1 }, Some((0, frame.into())));
-    Message::Note(Note { channel, flags: Flags::UP, number: 1, echo: 0, frame, bands: None, awaits_ms: None })
+    let (channel, mut frame) = (Channel { plan: PlanName(1), child: 1 }, Frame::empty(1, Instant(0)));
+    frame.rows.push(words);
+    Message::Note(Note::new(channel, Header::Down(Down::default()), Some(Dated { age_ms: 0, frame: frame.into() })))
 }
 
 fn expect(links: &mut Links, edges: usize, words: usize) {

@@ -1,1 +1,224 @@
+//! A gateway's end of an edge, with four stub hosts that each answer a frame with itself.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_plan::{NodeId, PlanName};
+use smallvec::smallvec;
+
+use crate::edge::{Channel, Child, Dated, Down, Header, Kind, Note, Post, Rhythm, Role};
+use crate::link::Sender;
+use crate::timing::{LEASE, TICK};
+use crate::{Frame, Instant, Stir};
+
+const HOP: Duration = Duration::from_millis(50);
+const STEP: Duration = Duration::from_millis(5);
+const SECOND: Duration = Duration::from_secs(1);
+const CHANNEL: Channel = Channel { plan: PlanName(1), child: 1 };
+
+#[derive(Clone, Copy, PartialEq)]
+enum Host {
+    Well,
+    Dead,
+    /// Its replies take this long.
+    Slow(Duration),
+    /// Its answers lack a gateway.
+    Partial,
+    /// It echoes, and has no answer.
+    Blank,
+}
+
+struct Wire {
+    now: Instant,
+    sent: Vec<(Instant, usize, Note)>,
+}
+
+impl Post for Wire {
+    fn now(&self) -> Instant {
+        self.now
+    }
+
+    fn next_number(&mut self) -> u64 {
+        self.now.0 as u64
+    }
+
+    fn hop(&self, _: NodeId) -> Duration {
+        HOP
+    }
+
+    fn age_for(&self, _: NodeId, then: Instant) -> Option<Duration> {
+        Some(self.now - then)
+    }
+
+    fn post(&mut self, to: NodeId, note: Note) {
+        self.sent.push((self.now, to.0 as usize, note));
+    }
+}
+
+struct Rig {
+    child: Child,
+    wire: Wire,
+    hosts: [Host; 4],
+    /// What is added to its counts at each tick.
+    change: Stir,
+    stir: Stir,
+    rhythm: Rhythm,
+    /// Each with when it arrives.
+    replies: Vec<(Instant, Sender, Note)>,
+    oldest_answer: Duration,
+}
+
+impl Rig {
+    /// It has been calm for some seconds.
+    fn new() -> Rig {
+        let mut rig = Rig {
+            child: Child::new(CHANNEL, (0..4).map(NodeId).collect(), Role::Gateway),
+            wire: Wire { now: Instant(0), sent: Vec::new() },
+            hosts: [Host::Well; 4],
+            change: Stir::default(),
+            stir: Stir::default(),
+            rhythm: Rhythm::at_root([(HOP, Duration::ZERO)].into_iter(), None, Instant(0)),
+            replies: Vec::new(),
+            oldest_answer: Duration::ZERO,
+        };
+        rig.run(SECOND * 5);
+        rig
+    }
+
+    /// Gives how many notes each host was sent.
+    fn run(&mut self, time: Duration) -> [usize; 4] {
+        (self.wire.sent, self.oldest_answer) = (Vec::new(), Duration::ZERO);
+        (0..time.as_millis() / STEP.as_millis()).for_each(|_| self.step());
+        [0, 1, 2, 3].map(|rank| self.wire.sent.iter().filter(|(_, to, _)| *to == rank).count())
+    }
+
+    fn step(&mut self) {
+        let (now, before) = (self.wire.now + STEP, self.wire.sent.len());
+        self.wire.now = now;
+        for (_, sender, note) in self.replies.extract_if(.., |(arrives, ..)| *arrives <= now) {
+            if let Some(answer) = self.child.hear(sender, note, &self.wire).unwrap() {
+                self.child.take(answer);
+            }
+        }
+        if now.0 % TICK.as_micros() as i64 == 0 {
+            self.stir = self.stir.plus(self.change);
+            self.child
+                .offer(Arc::new(Frame { stirs: smallvec![self.stir], ..Frame::empty(self.wire.next_number(), now) }));
+        }
+        self.child.send(&mut self.wire);
+        assert!(self.child.next_timer(&self.wire) > now, "it would spin");
+        for at in before..self.wire.sent.len() {
+            self.reply(at);
+        }
+        let oldest = self.child.answer().map_or(Instant::LONG_AGO, |answer| answer.frame.oldest);
+        self.oldest_answer = self.oldest_answer.max(now - oldest);
+    }
+
+    fn reply(&mut self, at: usize) {
+        let (now, rank, Note { header: Header::Up(up), frame: Some(Dated { age_ms, frame }), .. }) =
+            self.wire.sent[at].clone()
+        else {
+            panic!("a child sends frames up")
+        };
+        let (host, missing) = (self.hosts[rank], (self.hosts[rank] == Host::Partial).into());
+        let answer = Dated { age_ms, frame: Arc::new(Frame { missing, ..Frame::clone(&frame) }) };
+        let down = Header::Down(Down { echo: Some(up.number), is_call: false, terms: Some(self.rhythm.terms(now)) });
+        let sender = Sender { id: NodeId(rank as u64), is_gateway: false, boot: 1, sent: now };
+        let arrives = now + if let Host::Slow(delay) = host { delay } else { HOP };
+        if host != Host::Dead && (up.is_chosen || up.kind == Kind::Urgent) {
+            self.replies.push((arrives, sender, Note::new(CHANNEL, down, (host != Host::Blank).then_some(answer))));
+        }
+    }
+}
+
+#[test]
+fn a_calm_gateway_sends_once_a_beat_and_a_busy_one_once_a_tick_to_one_host() {
+    let mut rig = Rig::new();
+    assert!(matches!(rig.run(SECOND * 11), [10..=11, 0, 0, 0]));
+    rig.change.moves = 1;
+    assert!(matches!(rig.run(SECOND * 10), [50..=51, 0, 0, 0]));
+    let (_, _, last) = rig.wire.sent.last().unwrap();
+    assert_eq!(last.frame.as_ref().unwrap().age_ms, 0, "it has fallen into step with its samples");
+}
+
+#[test]
+fn no_lease_ends_whenever_three_hosts_die_and_the_first_is_soon_found_again() {
+    for (phase, change) in (0..220).zip([0, 1].into_iter().cycle()) {
+        let mut rig = Rig::new();
+        rig.change = Stir { news: change, moves: change };
+        rig.run(STEP * phase);
+        rig.hosts[..3].fill(Host::Dead);
+        rig.run(SECOND * 5);
+        assert!(rig.oldest_answer < LEASE, "in phase {phase}");
+        rig.hosts.fill(Host::Well);
+        rig.run(LEASE);
+        assert_eq!(rig.child.host(), Some(NodeId(0)));
+    }
+}
+
+#[test]
+fn a_host_that_is_slow_or_has_no_answer_costs_no_lease() {
+    for (phase, host) in (0..220).zip([Host::Slow(LEASE), Host::Blank].into_iter().cycle()) {
+        let mut rig = Rig::new();
+        rig.run(STEP * phase);
+        rig.hosts[0] = host;
+        rig.run(SECOND * 10);
+        assert!(rig.oldest_answer < LEASE, "in phase {phase}");
+        assert_eq!(rig.child.host(), Some(NodeId(1)));
+    }
+}
+
+#[test]
+fn a_first_host_that_comes_back_with_less_is_not_gone_back_to_and_raises_no_traffic() {
+    let mut rig = Rig::new();
+    rig.hosts[0] = Host::Dead;
+    rig.run(SECOND * 5);
+    rig.hosts[0] = Host::Partial;
+    assert!(matches!(rig.run(SECOND * 11), [10..=11, 10..=11, 0, 0]));
+    assert_eq!((rig.child.host(), rig.child.answer().unwrap().frame.missing), (Some(NodeId(1)), 0));
+}
+
+#[test]
+fn news_goes_at_once_to_every_host_and_again_if_all_of_it_is_lost() {
+    let mut rig = Rig::new();
+    (rig.change.news, rig.hosts) = (1, [Host::Dead; 4]);
+    assert!(rig.run(TICK).iter().all(|&notes| notes > 0));
+    (rig.change.news, rig.hosts) = (0, [Host::Well; 4]);
+    assert_eq!(rig.run(TICK / 2), [1; 4]);
+}
+
+#[test]
+fn endless_news_stays_under_the_ceiling_whoever_is_dead_and_the_last_is_sent() {
+    for dead in 0..16 {
+        let mut rig = Rig::new();
+        rig.hosts = [1, 2, 4, 8].map(|bit| if dead & bit == 0 { Host::Well } else { Host::Dead });
+        rig.change = Stir { news: 1, moves: 1 };
+        let notes = rig.run(SECOND * 60);
+        // One a tick is free, one a tick is a repair, and news goes to all once in three seconds.
+        assert!(notes.iter().sum::<usize>() <= 60 * 12 + 25, "{notes:?}");
+        rig.change = Stir::default();
+        let last = rig.wire.sent.pop();
+        rig.run(TICK);
+        let (_, _, last) = rig.wire.sent.pop().or(last).unwrap();
+        assert_eq!(last.frame.unwrap().frame.stirs[0], rig.stir);
+    }
+}
+
+#[test]
+fn a_retiring_child_falls_silent_with_its_hosts_and_a_call_revives_it() {
+    let mut rig = Rig::new();
+    rig.child.set_retiring(true);
+    assert!(matches!(rig.run(SECOND * 11), [10..=11, 0, 0, 0]));
+    rig.hosts.fill(Host::Dead);
+    rig.run(LEASE + HOP);
+    assert_eq!(rig.run(SECOND * 5), [0; 4]);
+    let sender = Sender { id: NodeId(2), is_gateway: false, boot: 1, sent: rig.wire.now };
+    let call = Note::new(CHANNEL, Header::Down(Down { is_call: true, ..Down::default() }), None);
+    assert!(
+        rig.child.hear(Sender { id: NodeId(4), ..sender }, call.clone(), &rig.wire).is_err(),
+        "a stranger was heard"
+    );
+    assert_eq!(rig.run(TICK), [0; 4]);
+    rig.replies.push((rig.wire.now, sender, call));
+    assert_eq!(rig.run(STEP)[2], 1);
+}
