@@ -82,11 +82,11 @@ pub enum Action {
 /// Totals since the start, but for the last two.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Counters {
-    /// Every copy of every note from another controller, whether or not it has a frame in it.
+    /// Every note from another controller, whether or not it has a frame in it.
     pub frames_in: u64,
     /// The same, from gateways.
     pub gateway_frames_in: u64,
-    /// How often a part has woken here that is another controller's when all is well.
+    /// How often children have turned to a part here that is another controller's when all is well.
     pub failovers: u64,
     /// Answers that were too old to act on when they arrived: the links are too slow for the plan.
     pub late_answers: u64,

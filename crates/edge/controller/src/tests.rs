@@ -12,11 +12,12 @@ use poletop_plan::{
     Circuit, Derivation, Fold, Formula, NodeId, Pattern, Revision, SealedSlice, Signatures, Step, Template,
 };
 use poletop_protocol::Frame;
-use poletop_protocol::edge::Post;
+use poletop_protocol::edge::{Dated, Down, Header, Kind, Post, Up};
+use poletop_protocol::host::{Mirror, Mirrored};
 use poletop_protocol::link::{Event, Route, Unsecured};
-use poletop_protocol::message::{Channel, CheckIn, Flags, Message, Note, SliceTalk, encode};
+use poletop_protocol::message::{Channel, CheckIn, Message, Note, SliceTalk, encode};
 use poletop_protocol::report::{OutputReports, Query, Report};
-use poletop_protocol::timing::{AWAKE, OVERLOADED, TICK};
+use poletop_protocol::timing::{LEASE, TICK};
 
 use super::*;
 use crate::inspect::{Letter, Question};
@@ -29,6 +30,13 @@ const PROGRAM: &str = "table bus(id; controller) at controller.
     highest(max V) if voltage(_, V).
     peak(B, V) if bus(B, _), highest(V).";
 
+/// A child's ask, and a parent's call.
+const UP: fn() -> Header =
+    || Header::Up(Up { number: 1, kind: Kind::Urgent, is_chosen: true, due_in: (TICK * 5).into(), is_retiring: false });
+const DOWN: fn() -> Header = || Header::Down(Down { is_call: true, ..Down::default() });
+/// A part that has heard only some of its neighbours waits for the rest, but not for this many ticks.
+const TRIES: u64 = 12;
+
 /// A host of one site, with nobody else running.
 struct Victim {
     controller: Controller,
@@ -38,6 +46,8 @@ struct Victim {
     peers: Vec<(NodeId, Links)>,
     /// All that it has asked for but datagrams.
     actions: Vec<Action>,
+    /// The id of the last frame that it was seen to send up.
+    last_choice: Option<u64>,
 }
 
 fn thief() -> NodeId {
@@ -87,7 +97,7 @@ impl Victim {
         let slice = slices.into_iter().find(is_wanted).unwrap();
 
         let (controller, (peers, actions)) = (start(slice.label.hosts[rank], sealed(&slice)), Default::default());
-        Victim { controller, slice, now: Instant(0), peers, actions }
+        Victim { controller, slice, now: Instant(0), peers, actions, last_choice: None }
     }
 
     fn gateway(&self) -> NodeId {
@@ -113,8 +123,18 @@ impl Victim {
         while self.peers[place].1.poll_event().is_some() {}
         self.peers[place].1.send(self.controller.out.me, message);
         self.exchange();
+        self.told(place)
+    }
+
+    fn told(&mut self, place: usize) -> Vec<Message> {
         let message = |event| if let Event::Message(_, message) = event { Some(message) } else { None };
-        std::iter::from_fn(|| self.peers[place].1.poll_event()).filter_map(message).collect()
+        let told = Vec::from_iter(std::iter::from_fn(|| self.peers[place].1.poll_event()).filter_map(message));
+        for message in &told {
+            if let Message::Note(Note { header: Header::Up(_), frame: Some(dated), .. }) = message {
+                self.last_choice = Some(dated.frame.id);
+            }
+        }
+        told
     }
 
     fn exchange(&mut self) {
@@ -146,28 +166,40 @@ impl Victim {
         }
     }
 
-    /// Asks on the edge above this position, and says whether there was a reply.
-    fn is_answered(&mut self, from: NodeId, child: u32, direction: Flags) -> bool {
-        let (place, channel) = (self.meet(from), Channel { plan: self.slice.parts[0].plan, child });
-        let (flags, number) = (direction | Flags::WANT | Flags::ASK, self.peers[place].1.next_number());
-        let told = self.say(
-            from,
-            Message::Note(Note { channel, flags, number, echo: 0, frame: None, bands: None, awaits_ms: None }),
-        );
-        told.iter().any(|it| matches!(it, Message::Note(note) if note.channel == channel && note.echo == number))
+    /// Sends a note with an empty frame, and gives what the node is told in return.
+    fn note(&mut self, from: NodeId, channel: Channel, header: Header) -> Vec<Message> {
+        let place = self.meet(from);
+        let answers =
+            self.last_choice.map(|number| Remote { controller: self.controller.out.me, boot: 7, number }.name());
+        let empty = Frame::empty(self.peers[place].1.next_number(), self.now);
+        let frame = Arc::new(Frame { answers: answers.into_iter().collect(), ..empty });
+        self.say(from, Message::Note(Note::new(channel, header, Some(Dated { age_ms: 0, frame }))))
     }
 
-    /// Whether the part is asleep or awake, only the rightful node is heard.
+    /// Asks once a tick on the edge above this position, and says whether any reply had a frame.
+    fn is_answered(&mut self, from: NodeId, child: u32, header: Header) -> bool {
+        let (place, channel) = (self.meet(from), Channel { plan: self.slice.parts[0].plan, child });
+        (0..TRIES).any(|_| {
+            let mut told = self.note(from, channel, header);
+            self.wait(TICK);
+            told.extend(self.told(place));
+            told.iter().any(|it| matches!(it, Message::Note(note) if note.channel == channel && note.frame.is_some()))
+        })
+    }
+
+    /// Whether the part is in use or not, only the rightful node is heard.
     #[track_caller]
-    fn assert_only_one_speaks(mut self, rightful: NodeId, impostors: &[NodeId], child: u32, direction: Flags) {
+    fn assert_only_one_speaks(mut self, rightful: NodeId, impostors: &[NodeId], child: u32, header: Header) {
         for parts_awake in [0, 1] {
             for &impostor in impostors {
                 let forged = self.controller.counters().forged;
-                assert!(!self.is_answered(impostor, child, direction));
-                let counters = self.controller.counters();
-                assert_eq!((counters.forged, counters.parts_awake), (forged + 1, parts_awake));
+                self.note(impostor, Channel { plan: self.slice.parts[0].plan, child }, header);
+                assert_eq!(self.controller.counters().parts_awake, parts_awake);
+                assert!(!self.is_answered(impostor, child, header));
+                assert_eq!(self.controller.counters().forged, forged + 1 + TRIES);
+                assert!(parts_awake == 0 || self.is_answered(rightful, child, header));
             }
-            assert!(self.is_answered(rightful, child, direction));
+            assert!(self.is_answered(rightful, child, header));
         }
     }
 
@@ -191,7 +223,7 @@ fn a_frame_for_anothers_child_is_refused_and_counted() {
     let victim = Victim::new(true, 0);
     let child = victim.slice.parts[0].children[0];
     let (host, impostors) = (victim.other_host_of(child.site), [thief(), victim.gateway()]);
-    victim.assert_only_one_speaks(host, &impostors, child.position, Flags::UP);
+    victim.assert_only_one_speaks(host, &impostors, child.position, UP());
 }
 
 #[test]
@@ -199,7 +231,7 @@ fn an_answer_for_anothers_parent_is_refused_and_counted() {
     let victim = Victim::new(false, 0);
     let part = victim.slice.parts[0].clone();
     let (host, impostors) = (victim.other_host_of(part.parent.unwrap().site), [thief(), victim.gateway()]);
-    victim.assert_only_one_speaks(host, &impostors, part.position, Flags::empty());
+    victim.assert_only_one_speaks(host, &impostors, part.position, DOWN());
 }
 
 #[test]
@@ -208,26 +240,39 @@ fn readings_for_another_gateway_are_refused_and_counted() {
     let (gateway, position) = (victim.gateway(), victim.slice.parts[0].gateways[0].position);
     let other = ["bus/b1", "bus/b2"].map(NodeId::of).into_iter().find(|&other| other != gateway).unwrap();
     let impostors = [other, victim.other_host_of(victim.slice.label.site)];
-    victim.assert_only_one_speaks(gateway, &impostors, position, Flags::UP);
+    victim.assert_only_one_speaks(gateway, &impostors, position, UP());
 }
 
 #[test]
-fn an_overloaded_board_wakes_for_its_own_site_but_not_as_a_standby_and_sleeps_when_it_is_not_wanted() {
+fn any_host_serves_a_child_that_turns_to_it_and_only_for_as_long_as_it_does() {
     for rank in [0, 1] {
         let mut victim = Victim::new(false, rank);
-        let (gateway, position) = (victim.gateway(), victim.slice.parts[0].gateways[0].position);
-        victim.meet(gateway);
-        victim.now = victim.controller.due + OVERLOADED * 2;
-        assert_eq!(victim.is_answered(gateway, position, Flags::UP), rank == 0);
-        assert!(victim.is_answered(gateway, position, Flags::UP), "it has caught up");
+        assert!(victim.is_answered(victim.gateway(), victim.slice.parts[0].gateways[0].position, UP()));
         assert_eq!(victim.controller.counters().failovers, rank as u64);
-        victim.wait(AWAKE + TICK);
+        victim.wait(LEASE);
         assert_eq!(victim.controller.counters().parts_awake, 0);
     }
 }
 
 #[test]
-fn a_gateway_that_wants_every_old_plan_for_ever_keeps_only_a_few_awake() {
+fn only_a_twin_may_mirror_and_nothing_is_computed_from_mirrors_alone() {
+    let mut victim = Victim::new(false, 1);
+    let (part, twin) = (victim.slice.parts[0].clone(), victim.slice.label.hosts[0]);
+    for (from, forged) in [(twin, 0), (thief(), TRIES), (victim.gateway(), 2 * TRIES)] {
+        for id in 1..=TRIES {
+            let frame = Dated { age_ms: 0, frame: Arc::new(Frame::empty(id, victim.now)) };
+            let frames = vec![Mirrored { place: 0, host: None, boot: 1, frame }];
+            let part = Channel { plan: part.plan, child: part.position };
+            victim.say(from, Message::Mirror(Mirror { part, frames, choice: None, is_telling: false, terms: None }));
+            victim.wait(TICK);
+        }
+        let counters = victim.controller.counters();
+        assert_eq!((counters.forged, counters.cells, counters.parts_awake), (forged, 0, 0));
+    }
+}
+
+#[test]
+fn a_gateway_that_wants_every_old_plan_for_ever_keeps_only_a_few_in_use() {
     let mut victim = Victim::new(false, 0);
     let (gateway, child) = (victim.gateway(), victim.slice.parts[0].gateways[0].position);
     let mut plans = vec![victim.slice.parts[0].plan];
@@ -240,9 +285,7 @@ fn a_gateway_that_wants_every_old_plan_for_ever_keeps_only_a_few_awake() {
             plans.push(plan);
         }
         for &plan in &plans {
-            let (channel, flags) = (Channel { plan, child }, Flags::UP | Flags::WANT);
-            let note = Note { channel, flags, number: second, echo: 0, frame: None, bands: None, awaits_ms: None };
-            victim.say(gateway, Message::Note(note));
+            victim.note(gateway, Channel { plan, child }, UP());
         }
         victim.wait(TICK * 5);
     }
@@ -288,8 +331,8 @@ fn assert_it_outlives(sabotage: impl FnOnce(&mut Circuit) + Send) {
     let with_a_deep_stack = std::thread::Builder::new().stack_size(256 << 20);
     let forged = std::thread::scope(|scope| with_a_deep_stack.spawn_scoped(scope, forge).unwrap().join().unwrap());
     victim.controller = start(victim.controller.out.me, forged);
-    victim.is_answered(victim.gateway(), victim.slice.parts[0].gateways[0].position, Flags::UP);
-    victim.wait(AWAKE);
+    victim.is_answered(victim.gateway(), victim.slice.parts[0].gateways[0].position, UP());
+    victim.wait(LEASE);
     victim.receive(sealed(&later));
     assert_eq!(victim.hosted().label.revision, Revision(10));
 }
@@ -590,45 +633,16 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
         let mut victim = Victim::new(is_root, 0);
         let part = victim.slice.parts[0].clone();
         let (site, child, direction) = match part.parent {
-            None => (part.children[0].site, part.children[0].position, Flags::UP),
-            Some(parent) => (parent.site, part.position, Flags::empty()),
+            None => (part.children[0].site, part.children[0].position, UP()),
+            Some(parent) => (parent.site, part.position, DOWN()),
         };
-        // A gateway keeps the part awake, since one that has fallen asleep hears nobody, whatever it has dropped.
-        assert!(victim.is_answered(victim.gateway(), part.gateways[0].position, Flags::UP));
+        // A gateway keeps the part in use.
+        assert!(victim.is_answered(victim.gateway(), part.gateways[0].position, UP()));
         let host = victim.other_host_of(site);
-        let (place, (stirs, answers, rows)) = (victim.meet(host), Default::default());
-        let number = victim.peers[place].1.next_number();
-        let frame = Frame {
-            id: number,
-            oldest: victim.now,
-            younger_ms: Default::default(),
-            past: Default::default(),
-            missing: 0,
-            unread: Default::default(),
-            is_half_delivered: false,
-            has_a_straggler: false,
-            unreached: 0,
-            is_frail: false,
-            is_recovering: false,
-            silence: Default::default(),
-            partial: Default::default(),
-            ramping: Default::default(),
-            premature: Default::default(),
-            watched: None,
-            restarted: None,
-            news: 0,
-            route: 0,
-            timing_ms: 0,
-            stirs,
-            answers,
-            rows,
-        };
-        let (channel, frame) = (Channel { plan: part.plan, child }, Some((0, Arc::new(frame))));
-        let note =
-            Note { channel, flags: direction | Flags::WANT, number, echo: 0, frame, bands: None, awaits_ms: None };
-        victim.say(host, Message::Note(note));
+        assert!(victim.is_answered(host, child, direction));
+        victim.note(host, Channel { plan: part.plan, child }, direction);
         let is_silent = |it: &Victim| {
-            let part = it.controller.parts.awake().next().expect("the part is awake");
+            let part = it.controller.parts.in_use(it.now).next().expect("the part is in use");
             part.silent_neighbours(it.now).any(|silent| silent == site)
         };
         assert!(!is_silent(&victim));

@@ -72,7 +72,7 @@ impl Page for Totals {
         let own = [
             ("frames_in", "Copies of notes received from other controllers", controller.frames_in),
             ("gateway_frames_in", "Copies of notes received from gateways", controller.gateway_frames_in),
-            ("failovers", "Parts woken here that are another controller's when all is well", controller.failovers),
+            ("failovers", "Parts taken over here that are another controller's when all is well", controller.failovers),
             ("streams_dials", "Attempts at a QUIC connection, for long messages", transport.dials),
             ("streams_connected", "QUIC connections made", transport.connected),
             ("bulk_dropped", "Long messages dropped for want of room or a connection", transport.bulk_dropped),

@@ -64,7 +64,7 @@ pub struct Survey {
 pub struct SiteSurvey {
     pub site: SiteId,
     pub revision: Revision,
-    /// Whether any of the site's parts is awake here.
+    /// Whether any of the site's parts is in use here.
     pub is_computing: bool,
     /// The parents and children that those parts do not hear.
     pub silent: Vec<SiteId>,

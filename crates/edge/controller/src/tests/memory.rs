@@ -68,7 +68,7 @@ fn assert_it_stays_within_its_memory(count: u64, forge: impl Fn(u64, &mut Slice)
     for (slice, nth) in forged.iter().zip(0..) {
         victim.receive(slice.clone());
         Arc::make_mut(&mut victim.slice.parts[0]).plan.0 = honest.parts[0].plan.0 ^ (1 + nth);
-        victim.is_answered(victim.gateway(), honest.parts[0].gateways[0].position, Flags::UP);
+        victim.is_answered(victim.gateway(), honest.parts[0].gateways[0].position, UP());
         victim.actions.clear();
     }
     victim.slice = Slice { revocations: vec![signed("thief's keeper")], ..honest };
@@ -78,7 +78,7 @@ fn assert_it_stays_within_its_memory(count: u64, forge: impl Fn(u64, &mut Slice)
     assert!(most < BOARD.cast_signed(), "it took {most} bytes");
     assert_eq!(victim.hosted().label.revision, Revision::first_of(1));
     victim.wait(Duration::from_secs(35));
-    assert!(victim.is_answered(victim.gateway(), victim.slice.parts[0].gateways[0].position, Flags::UP));
+    assert!(victim.is_answered(victim.gateway(), victim.slice.parts[0].gateways[0].position, UP()));
     assert!(!victim.controller.out.memory.is_short());
 }
 
