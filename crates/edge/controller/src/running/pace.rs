@@ -16,7 +16,8 @@ use crate::outside::Outside;
 const REST_FOR_EACH_CELL: Duration = Duration::from_nanos(1_000);
 /// News waits for only this share of the rest.
 const NEWS_HASTE: u32 = 4;
-/// No rest is longer, whatever it costs: leases must be renewed.
+/// Every pass costs something. No rest is longer than the longest, whatever it costs: leases must be renewed.
+const SHORTEST_REST: Duration = Duration::from_micros(200);
 const LONGEST_REST: Duration = Duration::from_millis(150);
 
 /// The table as it was at the last pass in one direction, or as it is now.
@@ -154,7 +155,7 @@ impl Running {
 
         let work = u32::try_from(computation.take_work()).unwrap_or(u32::MAX);
         out.counters.cells += u64::from(work);
-        let rest = REST_FOR_EACH_CELL.saturating_mul(work).min(LONGEST_REST);
+        let rest = REST_FOR_EACH_CELL.saturating_mul(work).clamp(SHORTEST_REST, LONGEST_REST);
         (self.rest, self.computation) =
             (Rest { for_news: now + rest / NEWS_HASTE, fully: now + rest }, Some(computation));
         let Due { up, down, bands } = self.due(gist, out);

@@ -396,7 +396,7 @@ impl Host {
     pub fn next_timer(&self, now: Instant) -> Instant {
         let complete_at = Some(self.table.complete_at(self.rhythm.limit)).filter(|&time| time > now);
         // A table that nobody uses is brought up to date when somebody does.
-        let changes_at = complete_at.unwrap_or(self.table.expires_at(self.rhythm.limit));
+        let changes_at = complete_at.unwrap_or(self.table.expires_at(self.rhythm.limit).max(now + TICK / 200));
         let changes_at = if self.is_used(now) || self.is_needed(now) { changes_at } else { Instant::NEVER };
         let repeat_at = self.telling.as_ref().map_or(Instant::NEVER, |telling| telling.repeat_at);
         self.timers.time().min(self.outbox.due).min(changes_at).min(repeat_at)
