@@ -8,7 +8,7 @@ use poletop_gateway::{Action, Config, Gateway, Instant, Saved, Source, Write};
 use poletop_number::Number;
 use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{Command, Contact, PlanName};
-use poletop_protocol::edge::{Dated, Down, Header, Post};
+use poletop_protocol::edge::{Dated, Down, Header, Post, Rhythm};
 use poletop_protocol::leaf::encode_commands;
 use poletop_protocol::link::{Route, Unsecured};
 use poletop_protocol::message::{Channel, Message, Note};
@@ -317,7 +317,9 @@ impl Rig {
             })]),
         };
         let channel = Channel { plan: PlanName(revision.unwrap_or(stub.plan.revision)), child: 1 };
-        let down = Down { echo: stub.numbers.get(&channel.plan).copied(), ..Down::default() };
+        // The tree is flat, and its farthest gateway has a standard link.
+        let terms = Some(Rhythm::at_root([(ms(50), Duration::ZERO)].into_iter(), None, self.now).terms(self.now));
+        let down = Down { echo: stub.numbers.get(&channel.plan).copied(), is_call: false, terms };
         let note = Note::new(
             channel,
             Header::Down(down),

@@ -38,7 +38,9 @@ impl Heard {
             Ordering::Less if frame.oldest > self.came => Ordering::Equal,
             news => news,
         };
-        held.missing.cmp(&frame.missing).then(news).then(frame.oldest.cmp(&(held.oldest + TICK))).is_gt()
+        // Any twin may be the first with news, but only the best host follows that with the moves.
+        let date = |it: &Heard| it.frame.oldest - TICK / 2 * it.rank as u32;
+        held.missing.cmp(&frame.missing).then(news).then(date(new).cmp(&date(self))).is_gt()
     }
 
     pub fn remote(&self) -> Remote {

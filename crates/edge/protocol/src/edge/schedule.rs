@@ -125,7 +125,10 @@ impl Schedule {
 
     /// How old the receiver's frame must be, for one that is fresher by `gain` to be worth a packet. `None` if it never is.
     pub fn worth_from(&self, gain: Duration) -> Option<Duration> {
-        let age = if gain >= TICK * 3 / 2 { Duration::ZERO } else { self.alarm.saturating_sub(gain * 2) };
+        // A small gain may only be the start of a wave.
+        let after_the_wave = self.renewal + self.trip * 2;
+        let age =
+            if gain >= TICK * 3 / 2 { Duration::ZERO } else { self.alarm.saturating_sub(gain * 2).max(after_the_wave) };
         (gain >= TICK / 2).then_some(age)
     }
 }
