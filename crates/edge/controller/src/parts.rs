@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_plan::{NodeId, Part, Revision, SealedSlice, SiteId, Slice};
-use poletop_protocol::edge::Header;
+use poletop_protocol::edge::{Header, Kind};
 use poletop_protocol::host::Mirror;
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Message, Note};
@@ -300,8 +300,10 @@ impl Parts {
         }
         let mut is_chosen = false;
         if let Header::Up(up) = &mut note.header {
-            up.is_retiring |= slot.turns_away(port, out.now);
-            is_chosen = up.is_chosen && !up.is_retiring;
+            if slot.turns_away(port, out.now) {
+                (up.kind, up.is_chosen) = (Kind::Reply, false);
+            }
+            is_chosen = up.is_chosen;
         }
         match slot.run(out).map(|running| running.hear(port, sender, note, out)) {
             Some(Ok(())) if is_chosen => slot.note_chosen(out),
@@ -314,7 +316,7 @@ impl Parts {
     /// The plan may not have come yet. The sender's scope must not take this site for dead.
     fn hear_of_unknown_plan(&mut self, sender: Sender, note: &Note, out: &mut Outside) {
         let is_waiting = match note.header {
-            Header::Up(up) => !up.is_retiring,
+            Header::Up(up) => up.kind != Kind::Reply || up.is_chosen,
             Header::Down(down) => down.is_call,
         };
         if is_waiting && !sender.is_gateway && self.told.insert((sender.id, note.channel)) {
@@ -334,9 +336,9 @@ impl Parts {
     }
 
     /// A session with this controller has just begun.
-    pub fn handle_connected(&mut self, peer: NodeId) {
+    pub fn handle_connected(&mut self, peer: NodeId, now: Instant) {
         for (&key, slot) in &mut self.slots {
-            if slot.running.as_mut().is_some_and(|running| running.handle_connected(peer)) {
+            if slot.running.as_mut().is_some_and(|running| running.handle_connected(peer, now)) {
                 self.stirred.push(key);
             }
         }

@@ -28,6 +28,11 @@ impl<const DEPTH: u32, const REFILL_MS: u64> Budget<DEPTH, REFILL_MS> {
         is_ready
     }
 
+    /// Takes one for what can do without, unless that would leave under half.
+    pub fn take_spare(&mut self, now: Instant) -> bool {
+        self.full_at - now <= Self::REFILL * (DEPTH / 2) && self.take(now)
+    }
+
     /// Pays for something that has gone whether there was a token or not, and that costs this long. No token is then
     /// put off by much more than that.
     pub fn spend(&mut self, now: Instant, cost: Duration) {

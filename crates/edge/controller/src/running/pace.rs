@@ -17,7 +17,7 @@ const REST_FOR_EACH_CELL: Duration = Duration::from_nanos(1_000);
 /// News waits for only this share of the rest.
 const NEWS_HASTE: u32 = 4;
 /// Every pass costs something. No rest is longer than the longest, whatever it costs: leases must be renewed.
-const SHORTEST_REST: Duration = Duration::from_micros(200);
+pub const SHORTEST_REST: Duration = Duration::from_micros(200);
 const LONGEST_REST: Duration = Duration::from_millis(150);
 
 /// The table as it was at the last pass in one direction, or as it is now.
@@ -71,7 +71,7 @@ impl Running {
     /// From when no host of the parent can be reached, and its last answer is about to lapse. Setpoints that need nothing
     /// from above are then still served, and the rest go to their fail-safes.
     fn orphaned_from(&self, out: &Outside) -> Instant {
-        let Some(parent) = self.parent.as_ref().filter(|_| self.host.is_wanted(out.now)) else { return Instant::NEVER };
+        let Some(parent) = self.parent.as_ref().filter(|_| self.host.is_used(out.now)) else { return Instant::NEVER };
         let (schedule, oldest) = (parent.schedule(&out.links), parent.answer().map(|answer| answer.frame.oldest));
         let lapsing = oldest.unwrap_or(Instant::LONG_AGO) + schedule.alarm + schedule.trip + TICK / 2;
         lapsing.max(self.asking_since + schedule.patience)
@@ -97,7 +97,7 @@ impl Running {
             bands: Instant::NEVER,
         };
         if !is_in_use {
-            return due;
+            return Due { up: due.up.max(self.up.at + TICK / 4), ..due };
         }
 
         let rhythm = self.host.rhythm();
@@ -131,6 +131,10 @@ impl Running {
     pub(super) fn compute(&mut self, out: &mut Outside) -> Instant {
         let now = out.now;
         let Some(gist) = self.host.gist(now) else { return Instant::NEVER };
+        if gist.here.news != self.down.stir.news && !self.is_in_use(now) && !self.host.has_news_to_tell(now) {
+            self.down.stir = gist.here;
+            self.host.skip_news();
+        }
         let Due { up, down, bands } = self.due(gist, out);
         if now < up.min(down).min(bands) {
             return up.min(down).min(bands);

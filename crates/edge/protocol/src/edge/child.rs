@@ -80,8 +80,7 @@ pub struct Child {
     answer: Option<Heard>,
     /// When its answer last got fresher, or it first asked for one.
     answered: Instant,
-    /// When any host last spoke, and when one last said that it does not have the plan.
-    heard: Instant,
+    /// When a host last said that it does not have the plan.
     lacked_plan: Instant,
     is_retiring: bool,
 
@@ -97,7 +96,12 @@ pub struct Child {
     /// When that note said that the next would be sent.
     due: Instant,
     unechoed: Option<Unechoed>,
+    /// The hosts whose calls have yet to be replied to.
     callers: Ranks,
+    /// By rank: when each host last called. It is sent a copy of each frame for a lease.
+    called: Vec<Instant>,
+    /// When a frame last went that had moved.
+    moved: Instant,
 
     banding: Banding,
     owes_bands: bool,
@@ -113,12 +117,13 @@ impl Child {
         Child {
             channel,
             role,
+            called: vec![Instant::LONG_AGO; hosts.len()],
+            moved: Instant::LONG_AGO,
             hosts,
             chosen: 0,
             rhythm: None,
             answer: None,
             answered: Instant::NEVER,
-            heard: Instant::LONG_AGO,
             lacked_plan: Instant::LONG_AGO,
             is_retiring: false,
             offered: None,
@@ -144,6 +149,7 @@ impl Child {
         if hosts != self.hosts {
             let keep = |heard: Heard| Some(Heard { rank: hosts.iter().position(|&id| id == heard.host)?, ..heard });
             self.answer = self.answer.take().and_then(keep);
+            (self.called, self.repairs) = (vec![Instant::LONG_AGO; hosts.len()], RepairTokens::FULL);
             (self.hosts, self.chosen, self.callers) = (hosts, 0, Ranks::new());
             self.ask_all();
         }
@@ -180,14 +186,20 @@ impl Child {
         now - self.lacked_plan < LACK_LIFE
     }
 
-    /// See [`Up::is_retiring`].
+    /// A child is *retiring* if it needs no answers: it has moved to a newer plan, or is a twin that nobody counts on. It sends
+    /// only to hosts that call it. Its own host counts as having just done so.
     pub fn set_retiring(&mut self, is_retiring: bool) {
+        if is_retiring && !self.is_retiring && self.sent.is_some() {
+            let sent_at = self.sent_at();
+            self.called.iter_mut().skip(self.chosen).take(1).for_each(|called| *called = sent_at.max(*called));
+            self.unechoed = None;
+        }
         self.is_retiring = is_retiring;
     }
 
-    /// Whether it is retiring, and no host has had any use for it for a lease. It then sends nothing until one speaks.
+    /// Whether it is retiring, and no host has called it for a lease.
     pub fn has_retired(&self, now: Instant) -> bool {
-        self.is_retiring && now - self.heard >= LEASE
+        self.is_retiring && self.called.iter().all(|&called| now - called >= LEASE)
     }
 
     /// Takes a note. Gives its answer, if that should replace the one that is held.
@@ -207,16 +219,19 @@ impl Child {
         }
         if let Some(terms) = down.terms.filter(|_| rank == self.chosen || self.rhythm.is_none()) {
             self.rhythm = Some(Rhythm::from_terms(terms, sender.sent));
+            if let Some(sent) = self.sent.as_ref().filter(|_| self.role == Role::Gateway) {
+                self.due = self.due.min((sent.oldest + self.schedule(post).renewal).max(self.sent_at() + TICK));
+            }
         }
         if rank == self.chosen {
             self.banding.hear(&note);
             self.change = if note.bands.is_some() { self.compare() } else { self.change };
         }
         if down.is_call && !self.callers.contains(&rank) {
+            self.called[rank] = now;
             self.callers.push(rank);
         }
         self.awaiting.hear(&note, sender);
-        self.heard = now;
         Ok(new.filter(|new| self.prefers(new, post)))
     }
 
@@ -376,7 +391,10 @@ impl Child {
             Role::Gateway if self.measurement.is_none() => return Some(self.due),
             Role::Gateway => return (frame.oldest > sent.oldest).then(|| self.sent_at() + PACE),
             Role::Aggregator if frame.missing < sent.missing => Instant::LONG_AGO,
-            Role::Aggregator => sent.oldest + schedule.worth_from(frame.oldest - sent.oldest)? - schedule.trip * 2,
+            Role::Aggregator => {
+                let age = schedule.worth_from(frame.oldest - sent.oldest);
+                age.map_or(self.due, |age| self.due.min(sent.oldest + age - schedule.trip * 2))
+            }
         };
         Some(worth_from.max(self.sent_at() + TICK / 4))
     }
@@ -414,9 +432,20 @@ impl Child {
                 }
                 _ => {}
             }
-            ranks = self.choose_hosts(kind, &schedule, now);
+            if !self.is_retiring {
+                ranks = self.choose_hosts(kind, &schedule, now);
+            }
             self.note_sent(&frame, kind, &schedule, now);
             ranks.iter().for_each(|&rank| self.write(rank, &frame, kind, post));
+            // Those before its host are tried too, so that it goes back to the first when that returns.
+            let (all, before) = (0..self.hosts.len(), if self.is_retiring { 0..0 } else { 0..self.chosen });
+            let has_called = Ranks::from_iter(all.filter(|&rank| now - self.called[rank] < LEASE));
+            for rank in has_called.into_iter().chain(before.clone()) {
+                if !ranks.contains(&rank) && (ranks.is_empty() || self.repairs.take_spare(now)) {
+                    self.write(rank, &frame, if before.contains(&rank) { kind } else { Kind::Reply }, post);
+                    ranks.push(rank);
+                }
+            }
         }
         for rank in std::mem::take(&mut self.callers) {
             if !ranks.contains(&rank) && self.repairs.take(now) {
@@ -434,9 +463,7 @@ impl Child {
         let has_no_second_try = last.is_some_and(|last| second_try > last.oldest + schedule.deadline);
         let reach = if schedule.renewal < schedule.patience { 3 } else { 1 + usize::from(has_no_second_try) };
         let mut ranks = Ranks::from_iter((self.chosen..self.chosen + reach.min(all)).map(|rank| rank % all));
-        // Those before its host are tried too, so that it goes back to the first when that returns.
-        let wanted = 0..if kind == Kind::Plain { self.chosen } else { all };
-        let others = Ranks::from_iter(wanted.filter(|rank| !ranks.contains(rank)));
+        let others = Ranks::from_iter((0..all).filter(|rank| kind != Kind::Plain && !ranks.contains(rank)));
         for _ in 0..others.len() {
             if kind == Kind::News || self.repairs.take(now) {
                 ranks.push(others[self.turn % others.len()]);
@@ -453,6 +480,7 @@ impl Child {
             (None, Kind::Plain) => Unechoed { since: now, next_try: now + schedule.patience },
             (None, _) => Unechoed { since: now, next_try: now + schedule.trip },
         });
+        self.unechoed.take_if(|_| self.is_retiring);
         // The next beat that is a tick away, unless that is too late for this frame or would bring no fresher one.
         let beat = self.rhythm.map_or(Instant::NEVER, |rhythm| rhythm.beat_after(now + PACE));
         let renewal = beat.min(frame.oldest + schedule.renewal);
@@ -460,6 +488,10 @@ impl Child {
             Role::Aggregator if self.rhythm.is_some() => beat + frame.descent() + schedule.trip,
             _ => self.measurement.unwrap_or(renewal).max(now + TICK),
         };
+        // While values keep moving, a host must soon see that it has lost sight of them.
+        if self.change != Change::None && now - std::mem::replace(&mut self.moved, now) < 2 * TICK {
+            self.due = self.due.min(now + TICK * 3 / 2);
+        }
         self.sent_times.retain(|&sent| now - sent < LEASE);
         self.sent_times.push_front(now);
         (self.sent, self.number) = (Some(frame.clone()), self.number.wrapping_add(1));
@@ -477,8 +509,9 @@ impl Child {
         let frame = Dated::new(frame, host, post);
         // An echo would be taken to mean that the host has the frame.
         let kind = if frame.is_some() { kind } else { Kind::Reply };
-        let (is_chosen, due_in) = (kind == Kind::Plain || rank == self.chosen, (self.due - now).into());
-        let up = Up { number: self.number, kind, is_chosen, due_in, is_retiring: self.is_retiring };
+        let (is_chosen, due_in) =
+            (kind == Kind::Plain || rank == self.chosen && !self.is_retiring, (self.due - now).into());
+        let up = Up { number: self.number, kind, is_chosen, due_in };
         let mut note = Note::new(self.channel, Header::Up(up), frame);
         self.banding.write(&mut note);
         self.awaiting.write(&mut note, self.answers_oldest(), now);

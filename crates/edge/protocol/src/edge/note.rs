@@ -63,8 +63,6 @@ pub struct Up {
     pub is_chosen: bool,
     /// The child will send again by then.
     pub due_in: Span,
-    /// The child has moved to a newer plan, and sends only for the sake of those that have not.
-    pub is_retiring: bool,
 }
 
 /// What a frame asks of the host that gets it.

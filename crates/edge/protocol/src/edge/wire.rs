@@ -169,7 +169,6 @@ fn write_note(note: &Note, later: Option<&[u8]>) -> Bytes {
             writer.always(&up.due_in);
             writer.field(&up.kind);
             writer.flag(up.is_chosen);
-            writer.flag(up.is_retiring);
         }
         Header::Down(down) => {
             writer.option(down.echo.as_ref());
@@ -196,7 +195,6 @@ fn read_note(bytes: &[u8]) -> Option<Note> {
             due_in: reader.always()?,
             kind: reader.field()?,
             is_chosen: reader.flag(),
-            is_retiring: reader.flag(),
         }),
         false => Header::Down(Down { echo: reader.option()?, is_call: reader.flag(), terms: reader.option()? }),
     };
@@ -284,7 +282,7 @@ mod tests {
         let (stirs, mut rows) = (smallvec![Stir { news: 3, moves: 200 }], Rows::of_shape(1));
         rows.push([23_456_789, 1_051_234]);
         let frame = Arc::new(Frame { news: 3, stirs, rows, ..Frame::empty(16_000, Instant::LONG_AGO) });
-        let up = Up { number: 200, kind: Kind::Plain, is_chosen: true, due_in: TICK.into(), is_retiring: false };
+        let up = Up { number: 200, kind: Kind::Plain, is_chosen: true, due_in: TICK.into() };
         let channel = Channel { plan: PlanName(u64::MAX), child: 150 };
         Note { banded: 9, ..Note::new(channel, Header::Up(up), Some(Dated { age_ms: 5, frame })) }
     }
@@ -327,7 +325,7 @@ mod tests {
 
     fn samples() -> [Note; 4] {
         let terms = Some(Rhythm::at_root([].into_iter(), None, Instant(0)).terms(Instant(0)));
-        let up = Up { number: 1, kind: Kind::News, is_chosen: false, due_in: TICK.into(), is_retiring: true };
+        let up = Up { number: 1, kind: Kind::News, is_chosen: false, due_in: TICK.into() };
         let down = Header::Down(Down { echo: Some(0), is_call: true, terms });
         [busy(), full(Header::Up(up)), full(down), Note::new(busy().channel, Header::Down(Down::default()), None)]
     }

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use poletop_plan::{Band, NodeId};
 
+use crate::budget::Budget;
 use crate::edge::{
-    Awaiting, Banding, CallTokens, Channel, Dated, Down, Header, Heard, Kind, Note, Post, Rhythm, Schedule, Up,
+    Awaiting, Banding, CallTokens, Channel, Dated, Down, Header, Heard, Kind, NewsTokens, Note, Post, Rhythm, Schedule,
+    Up,
 };
 use crate::link::Sender;
 use crate::timing::{LEASE, PACE, TICK};
@@ -23,7 +25,7 @@ pub struct Caller {
     /// It counts on this host until then, unless it says so again.
     chosen_until: Instant,
     /// When its next frame should have come.
-    due: Instant,
+    pub due: Instant,
     /// The number of its last note that asked for an echo, and when that came.
     asked: (u8, Instant),
     /// When it must be sent the answer, whatever that says.
@@ -32,8 +34,11 @@ pub struct Caller {
     sent_at: Instant,
     /// When it was last told the host's rhythm.
     told_terms: Instant,
-    /// Whether it was told the last news.
-    pub has_news: bool,
+    /// When it was last to be told news.
+    pub told_news: Instant,
+    news: NewsTokens,
+    /// Each is one answer that has moved.
+    moves: Budget<2, { PACE.as_millis() as u64 }>,
     calls: CallTokens,
     called: Instant,
     pub banding: Banding,
@@ -46,6 +51,9 @@ pub struct Service<'a> {
     /// The child's frame in its table.
     pub held: Option<&'a Heard>,
     pub answer: Option<&'a Arc<Frame>>,
+    /// When the child's next frame should have come, and when one last came that this host had not called for.
+    pub due: Instant,
+    pub came_uncalled: Instant,
     pub rhythm: &'a Rhythm,
     /// Whether anybody needs what it computes. If not, it calls no child.
     pub is_needed: bool,
@@ -85,7 +93,9 @@ impl Caller {
             sent: None,
             sent_at: Instant::LONG_AGO,
             told_terms: Instant::LONG_AGO,
-            has_news: false,
+            told_news: Instant::LONG_AGO,
+            news: NewsTokens::FULL,
+            moves: Budget::FULL,
             calls: CallTokens::FULL,
             called: Instant::LONG_AGO,
             banding: Banding::default(),
@@ -119,25 +129,31 @@ impl Caller {
         now < self.chosen_until
     }
 
-    /// Whether all that it has to say comes directly, and none of that is overdue.
-    pub fn is_punctual(&self, now: Instant) -> bool {
-        now < self.chosen_until.min(self.due)
-    }
-
     /// Until when it is listening for this host's answers.
     fn listens_until(&self, rhythm: &Rhythm) -> Instant {
         self.chosen_until.max(self.asked.1 + rhythm.linger + TICK)
     }
 
     /// Takes note of a new answer. `unbanded` gives the band of a word on which the child has put none.
-    pub fn offer(&mut self, answer: &Frame, is_news: bool, unbanded: fn(i64) -> Band, rhythm: &Rhythm, now: Instant) {
-        let is_listening = now < self.listens_until(rhythm);
+    pub fn offer(&mut self, answer: &Frame, has_news: bool, unbanded: fn(i64) -> Band, rhythm: &Rhythm, now: Instant) {
         let has_moved = |sent: &Arc<Frame>| {
             answer.has_moved_from(sent) || self.banding.has_left(&sent.rows, &answer.rows, |band| band.calm, unbanded)
         };
-        if (is_listening || is_news) && self.sent.as_ref().is_none_or(has_moved) {
-            self.has_news |= is_news;
-            self.owe(now);
+        let is_fuller =
+            now < self.listens_until(rhythm) && self.sent.as_ref().is_some_and(|it| answer.missing < it.missing);
+        if !(has_news || is_fuller || self.has_chosen_us(now)) || !self.sent.as_ref().is_none_or(has_moved) {
+            return;
+        }
+        if now < self.told_news {
+            // It goes with the news that is about to be told.
+        } else if has_news && self.news.take(now) {
+            // Many gateways see one event within a tick.
+            self.told_news = now.max(self.told_news + TICK / 4);
+            self.owe(self.told_news);
+        } else if is_fuller || self.has_chosen_us(now) {
+            self.owe(self.moves.ready_at());
+        } else {
+            self.forget_what_was_sent();
         }
     }
 
@@ -183,16 +199,23 @@ impl Caller {
         Some(from.max(now)).filter(|&time| time < until)
     }
 
-    fn overdue_from(&self, Service { held, rhythm, .. }: Service, now: Instant) -> Instant {
-        let Some(held) = held.filter(|_| !self.awaiting.is_untold()) else { return Instant::LONG_AGO };
-        let is_expected = self.has_chosen_us(now) && held.came <= self.heard;
+    fn overdue_from(&self, service: Service, now: Instant) -> Instant {
+        let Some(held) = service.held.filter(|_| !self.awaiting.is_untold()) else { return Instant::LONG_AGO };
+        let by_way_of_a_twin = if self.has_chosen_us(now) { Duration::ZERO } else { TICK / 2 + self.schedule.trip };
         let awaited = self.awaiting.ours(held.frame.oldest, now).map(|told| told + TICK);
-        let about_to_be_given_up = held.frame.oldest + rhythm.limit - TICK;
-        [is_expected.then_some(self.due), awaited].into_iter().flatten().fold(about_to_be_given_up, Instant::min)
+        // A call holds for a lease. It is renewed while the child's frames come by no other way.
+        let is_only_way = self.heard > self.called && service.came_uncalled < self.called;
+        let renewed = is_only_way.then_some(self.called + LEASE * 3 / 4);
+        [awaited, renewed].into_iter().flatten().fold(service.due + by_way_of_a_twin, Instant::min)
     }
 
     pub fn next_timer(&self, service: Service, now: Instant) -> Instant {
         Timer::ALL.into_iter().filter_map(|timer| self.time_of(timer, service, now)).min().unwrap_or(Instant::NEVER)
+    }
+
+    /// Whether it is waiting for an answer that cannot be dated for it, being from before their session began.
+    pub fn needs_younger_readings(&self, answer: &Frame, post: &impl Post) -> bool {
+        self.has_chosen_us(post.now()) && post.age_for(self.node, answer.oldest).is_none()
     }
 
     /// Sends a note, if one is due. Says whether an answer went.
@@ -210,11 +233,15 @@ impl Caller {
         let is_wanted = self.owed <= now || now < self.listens_until(service.rhythm);
         let answer = service.answer.filter(|answer| is_wanted && now - answer.oldest < LEASE);
         if let Some(answer) = answer {
+            self.moves.take(now);
             (self.owed, self.sent, self.sent_at) = (Instant::NEVER, Some(answer.clone()), now);
         }
         // A host with nothing to give echoes nothing, so that its children turn to its twins.
         let frame = answer.and_then(|answer| Dated::new(answer, self.node, post));
         let has_frame = frame.is_some();
+        if !has_frame && !is_call {
+            return false;
+        }
         let echo = (has_frame && now - self.asked.1 < LEASE).then_some(self.asked.0);
         let terms = (echo.is_some() && now - self.told_terms >= LEASE / 2).then(|| service.rhythm.terms(now));
         if terms.is_some() {

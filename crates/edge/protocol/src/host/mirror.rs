@@ -6,7 +6,7 @@ use poletop_plan::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::table::Table;
-use crate::edge::{Channel, Dated, Heard, Terms};
+use crate::edge::{Channel, Dated, Heard, Span, Terms};
 use crate::past::{Picks, Since};
 use crate::timing::{LEASE, TICK};
 use crate::{Frame, Instant};
@@ -44,6 +44,8 @@ pub struct Mirrored {
     #[serde(with = "postcard::fixint::le")]
     pub boot: u64,
     pub frame: Dated,
+    /// The child's next frame should have come by then.
+    pub due_in: Span,
 }
 
 /// The frames behind one that the sender has sent up. With them a twin can use the parent's answer to it.

@@ -21,7 +21,7 @@ use poletop_plan::{Band, Lane, NodeId};
 pub use table::Gist;
 use table::Table;
 
-use crate::edge::{Channel, Dated, Header, Heard, Kind, NewsTokens, Note, Rhythm, Stranger};
+use crate::edge::{Channel, Dated, Header, Heard, Kind, Note, Rhythm, Stranger};
 use crate::link::Sender;
 use crate::timing::{LACK_LIFE, LEASE, TICK};
 use crate::{Frame, Instant, Remote};
@@ -60,6 +60,9 @@ struct Place {
     callers: Range<usize>,
     is_gateway: bool,
     answer: Option<Arc<Frame>>,
+    /// As in [`Service`].
+    due: Instant,
+    came_uncalled: Instant,
     /// When it last said that it does not have the plan.
     lacked_plan: Instant,
 }
@@ -86,16 +89,17 @@ pub struct Host {
     choices: Option<Choices>,
     /// Its own that the twins have yet to be told of.
     choice: Option<Choice>,
-    news: NewsTokens,
+    /// Whether there has been news that it has not worked out the answers to.
+    has_skipped_news: bool,
     telling: Option<Telling>,
     has_told: bool,
 
-    /// Until when some child counts on it, and some child that is not retiring.
+    /// Until when some child counts on it.
     used_until: Instant,
-    wanted_until: Instant,
-    /// When such a child last sent it news.
-    told_news: Instant,
-    /// Until when such a child, or the parent, needs what it computes.
+    /// When a child last sent it news, and when a twin last said that it was telling any.
+    heard_news: Instant,
+    twin_told_news: Instant,
+    /// Until when a child, or the parent, needs what it computes.
     needed_until: Instant,
     /// Some child is waiting for readings from after this.
     awaited: Instant,
@@ -111,6 +115,8 @@ impl Host {
             callers: 0..0,
             is_gateway: child.is_gateway,
             answer: None,
+            due: Instant::LONG_AGO,
+            came_uncalled: Instant::LONG_AGO,
             lacked_plan: Instant::LONG_AGO,
         };
         let mut host = Host {
@@ -125,12 +131,12 @@ impl Host {
             outbox: Outbox::new(count),
             choices: (family.depth > 0).then(|| Choices::new(count)),
             choice: None,
-            news: NewsTokens::FULL,
+            has_skipped_news: false,
             telling: None,
             has_told: false,
             used_until: Instant::LONG_AGO,
-            wanted_until: Instant::LONG_AGO,
-            told_news: Instant::LONG_AGO,
+            heard_news: Instant::LONG_AGO,
+            twin_told_news: Instant::LONG_AGO,
             needed_until: Instant::LONG_AGO,
             awaited: Instant::LONG_AGO,
             awaits: Instant::LONG_AGO,
@@ -182,16 +188,23 @@ impl Host {
         let (Some(at), Header::Up(up)) = (self.caller(place, sender.id), note.header) else { return Err(Stranger) };
         let (now, until) = (post.now(), self.callers[at].hear(sender, &note, up, &self.rhythm, post));
         self.awaited = self.awaited.max(self.callers[at].awaiting.theirs());
+        // One of a child's hosts can use the answer to another's frame only if no mirror was lost, so it is better to have its own.
+        let author = self.table.held(place).and_then(|held| self.caller(place, held.host)).filter(|&it| it != at);
+        let wins_a_tie =
+            up.is_chosen && author.is_some_and(|it| up.kind == Kind::Urgent || !self.callers[it].has_chosen_us(now));
         if let Some(dated) = note.frame
-            && self.merge(at, sender.boot, dated.arrive(sender), None, now)
+            && self.merge(at, sender.boot, dated.arrive(sender), None, wins_a_tie, now)
         {
             self.outbox.add(place, now);
         }
         self.used_until = self.used_until.max(until);
-        if !up.is_retiring {
-            self.wanted_until = self.wanted_until.max(until);
-            self.told_news = if up.kind == Kind::News { now } else { self.told_news };
-            self.need_until(until, now);
+        self.need_until(until, now);
+        self.places[place].due = self.callers[at].due;
+        if up.kind != Kind::Reply || up.is_chosen {
+            self.places[place].came_uncalled = now;
+        }
+        if up.kind == Kind::News {
+            self.heard_news = now;
         }
         self.arm(self.places[place].callers.clone(), now);
         Ok(())
@@ -205,12 +218,18 @@ impl Host {
         if let Some(telling) = self.telling.as_mut().filter(|_| mirror.is_telling) {
             telling.twins |= 1u32.wrapping_shl(twin as u32);
         }
-        for Mirrored { place, host, boot, frame } in mirror.frames {
+        if mirror.is_telling {
+            self.twin_told_news = now;
+        }
+        for Mirrored { place, host, boot, frame, due_in } in mirror.frames {
             let Some(Place { callers, is_gateway, .. }) = self.places.get(place as usize) else { return Err(Stranger) };
             let (callers, gateway) = (callers.clone(), is_gateway.then_some(callers.start));
             // The twin may have a newer slice, which gives the child another host.
             if let Some(at) = gateway.or_else(|| self.caller(place as usize, host?)) {
-                self.merge(at, boot, frame.arrive(sender), Some(sender.id), now);
+                if self.merge(at, boot, frame.arrive(sender), Some(sender.id), false, now) {
+                    self.places[place as usize].due = now + due_in.into();
+                }
+                self.places[place as usize].came_uncalled = now;
                 self.arm(callers, now);
             }
         }
@@ -221,7 +240,15 @@ impl Host {
     }
 
     /// Takes a frame that this caller has made. Says whether it is now the one in the table.
-    fn merge(&mut self, at: usize, boot: u64, frame: Arc<Frame>, carrier: Option<NodeId>, now: Instant) -> bool {
+    fn merge(
+        &mut self,
+        at: usize,
+        boot: u64,
+        frame: Arc<Frame>,
+        carrier: Option<NodeId>,
+        wins_a_tie: bool,
+        now: Instant,
+    ) -> bool {
         let (Caller { node, place, hop, .. }, too_old) = (&self.callers[at], now - self.rhythm.limit);
         let (place, callers) = (*place, self.places[*place].callers.clone());
         let heard = Heard { host: *node, rank: at - callers.start, boot, frame, came: now };
@@ -229,12 +256,8 @@ impl Host {
             choices.note_frame(place, &heard);
         }
         self.table.expire(too_old);
-        // No twin speaks for a child that speaks for itself.
-        let is_punctual =
-            |held: &Heard| self.callers[callers].iter().any(|it| it.node == held.host && it.is_punctual(now));
-        let is_hearsay = carrier.is_some() && self.table.heard_directly(place).is_some_and(is_punctual);
         let late = now - self.rhythm.of_child(*hop, Duration::ZERO).late;
-        heard.frame.oldest > too_old && !is_hearsay && self.table.merge(place, heard, carrier, late)
+        heard.frame.oldest > too_old && self.table.merge(place, heard, carrier, wins_a_tie, late)
     }
 
     /// This node is alive, and does not have the plan.
@@ -263,14 +286,14 @@ impl Host {
         now < self.used_until
     }
 
-    /// Whether one does that is not [retiring](crate::edge::Up::is_retiring).
-    pub fn is_wanted(&self, now: Instant) -> bool {
-        now < self.wanted_until
+    /// Whether a child has just sent it news, which it is to pass up though nobody counts on it.
+    pub fn has_news_to_pass_up(&self, now: Instant) -> bool {
+        now - self.heard_news < TICK
     }
 
-    /// Whether such a child has just sent it news, which it is to pass up though nobody counts on it.
-    pub fn has_news_to_pass_up(&self, now: Instant) -> bool {
-        now - self.told_news < TICK
+    /// Whether it is to tell news in that case. News that had no token comes only in mirrors, and is left to the first host.
+    pub fn has_news_to_tell(&self, now: Instant) -> bool {
+        now - self.heard_news.max(self.twin_told_news) < TICK
     }
 
     pub fn is_needed(&self, now: Instant) -> bool {
@@ -320,28 +343,30 @@ impl Host {
 
     /// Takes an answer for each child. News goes to all whose answer it has moved, if there is a token for that.
     pub fn offer(&mut self, answers: impl Iterator<Item = Option<Arc<Frame>>>, has_news: bool, now: Instant) {
-        let is_news = has_news && self.news.ready_at() <= now;
-        let mut is_telling = false;
+        let (has_skipped_news, mut is_telling) = (std::mem::take(&mut self.has_skipped_news), false);
         for (place, answer) in self.places.iter_mut().zip(answers) {
             place.answer = answer;
             let unbanded = if place.is_gateway { Band::of_setpoint } else { Band::busy };
             for caller in &mut self.callers[place.callers.clone()] {
-                caller.has_news &= !is_news;
-                if let Some(answer) = &place.answer {
-                    caller.offer(answer, is_news, unbanded, &self.rhythm, now);
-                }
-                if has_news && !is_news && !caller.has_chosen_us(now) {
+                if has_skipped_news {
                     caller.forget_what_was_sent();
                 }
-                is_telling |= is_news && caller.has_news;
+                if let Some(answer) = &place.answer {
+                    caller.offer(answer, has_news, unbanded, &self.rhythm, now);
+                }
+                is_telling |= caller.told_news >= now;
             }
         }
-        if is_telling {
-            self.news.take(now);
+        if is_telling && self.telling.is_none() {
             self.telling = Some(Telling { repeat_at: now + TICK / 2, twins: 0 });
             (self.has_told, self.outbox.due) = (true, now);
         }
         self.arm(0..self.callers.len(), now);
+    }
+
+    /// There is news that it has not been asked to tell. What it last sent each child then says little of what that has.
+    pub fn skip_news(&mut self) {
+        self.has_skipped_news = true;
     }
 
     /// It has no answer to give.
@@ -396,7 +421,7 @@ impl Host {
     pub fn next_timer(&self, now: Instant) -> Instant {
         let complete_at = Some(self.table.complete_at(self.rhythm.limit)).filter(|&time| time > now);
         // A table that nobody uses is brought up to date when somebody does.
-        let changes_at = complete_at.unwrap_or(self.table.expires_at(self.rhythm.limit).max(now + TICK / 200));
+        let changes_at = complete_at.unwrap_or(self.table.expires_at(self.rhythm.limit));
         let changes_at = if self.is_used(now) || self.is_needed(now) { changes_at } else { Instant::NEVER };
         let repeat_at = self.telling.as_ref().map_or(Instant::NEVER, |telling| telling.repeat_at);
         self.timers.time().min(self.outbox.due).min(changes_at).min(repeat_at)
@@ -406,7 +431,7 @@ impl Host {
     pub fn send(&mut self, post: &mut impl Post) -> bool {
         let (now, mut has_answered) = (post.now(), false);
         if self.telling.take_if(|it| now >= it.repeat_at).is_some_and(|it| it.twins.count_ones() < 2) {
-            self.callers.iter_mut().filter(|caller| caller.has_news).for_each(|caller| caller.owe(now));
+            self.callers.iter_mut().filter(|caller| caller.told_news >= now - TICK).for_each(|caller| caller.owe(now));
             self.arm(0..self.callers.len(), now);
         }
         while let Some(at) = self.timers.by(now) {
@@ -418,6 +443,11 @@ impl Host {
                 if service.held.is_some_and(|held| self.outbox.is_ahead(place, &held.frame)) {
                     self.outbox.due = now;
                 }
+            } else if service
+                .answer
+                .is_some_and(|it| self.awaited <= it.oldest && self.callers[at].needs_younger_readings(it, post))
+            {
+                self.awaited = now;
             }
             let next = self.callers[at].next_timer(service, now);
             assert!(next > now, "a note settles all that is due");
@@ -442,6 +472,7 @@ impl Host {
                         host,
                         boot: heard.boot,
                         frame: Dated::new(&heard.frame, twin, post)?,
+                        due_in: (self.places[place].due - now).into(),
                     })
                 };
                 let frames = batch.iter().filter_map(mirrored).collect();
@@ -458,5 +489,13 @@ fn service<'a>(
     rhythm: &'a Rhythm,
     is_needed: bool,
 ) -> Service<'a> {
-    Service { held: table.held(place), answer: places[place].answer.as_ref(), rhythm, is_needed }
+    let Place { answer, due, came_uncalled, .. } = &places[place];
+    Service {
+        held: table.held(place),
+        answer: answer.as_ref(),
+        due: *due,
+        came_uncalled: *came_uncalled,
+        rhythm,
+        is_needed,
+    }
 }

@@ -6,6 +6,7 @@ use poletop_plan::{Lane, NodeId};
 
 use super::earliest::Earliest;
 use crate::edge::Heard;
+use crate::timing::TICK;
 use crate::{Frame, Instant, Stir};
 
 /// What can be told of a table without computing anything from it.
@@ -105,7 +106,14 @@ impl Table {
     }
 
     /// Says whether the frame was kept. A frame is late if it has a reading from before `late`.
-    pub fn merge(&mut self, place: usize, new: Heard, carrier: Option<NodeId>, late: Instant) -> bool {
+    pub fn merge(
+        &mut self,
+        place: usize,
+        new: Heard,
+        carrier: Option<NodeId>,
+        wins_a_tie: bool,
+        late: Instant,
+    ) -> bool {
         // A host that has lost every child has more likely been cut off, and is about to hear them all again.
         if self.oldest.time() == Instant::NEVER {
             self.wait_again(new.came, |_| true);
@@ -115,9 +123,10 @@ impl Table {
             let (old, frame) = (&*held.frame, &*new.frame);
             // A twin could claim any id or count of news.
             let is_first_hand = row.carrier.is_some() && carrier.is_none();
-            if !(is_first_hand && frame.oldest >= old.oldest && frame.missing <= old.missing
-                || held.yields_to(&new, late))
-            {
+            let is_as_good = frame.missing <= old.missing
+                && (is_first_hand && frame.oldest >= old.oldest
+                    || wins_a_tie && frame.oldest + TICK / 2 >= old.oldest && frame.news >= old.news);
+            if !is_as_good && !held.yields_to(&new, late) {
                 return false;
             }
             let has_moved = frame.stirs == old.stirs && frame.has_moved_from(old);
