@@ -62,6 +62,10 @@ impl Banding {
         old.words.iter().zip(&new.words).enumerate().any(has_left)
     }
 
+    pub fn forget_theirs(&mut self) {
+        self.theirs = None;
+    }
+
     pub fn hear(&mut self, note: &Note) {
         self.acknowledged = note.banded;
         if note.bands.is_some() {

@@ -215,7 +215,13 @@ impl Child {
         let held = self.answer.as_ref().filter(|held| held.frame.oldest >= late && held.host != sender.id);
         let is_as_full = held.is_none_or(|held| new.as_ref().is_some_and(|it| it.frame.missing <= held.frame.missing));
         if let Some(echo) = down.echo.filter(|_| is_as_full) {
+            let chosen = self.chosen;
             self.hear_echo(rank, echo, &schedule);
+            if self.chosen != chosen {
+                // The new host must be told so, and the last one's bands were around other readings.
+                self.banding.forget_theirs();
+                self.owes_bands = true;
+            }
         }
         if let Some(terms) = down.terms.filter(|_| rank == self.chosen || self.rhythm.is_none()) {
             self.rhythm = Some(Rhythm::from_terms(terms, sender.sent));

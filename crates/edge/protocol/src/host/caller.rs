@@ -125,6 +125,19 @@ impl Caller {
         self.chosen_until.max(now + rhythm.linger + TICK)
     }
 
+    /// Whether its frames come only because this host calls for them. Its own host is then out of touch with this one, and may
+    /// have less to give.
+    fn is_only_way(&self, came_uncalled: Instant) -> bool {
+        came_uncalled < self.called && (self.called..self.called + LEASE).contains(&self.heard)
+    }
+
+    /// It has just replied to a call. If nothing else brings its frames, it is answered as if it had chosen this host.
+    pub fn note_reply(&mut self, came_uncalled: Instant) {
+        if self.is_only_way(came_uncalled) {
+            self.chosen_until = self.due + self.schedule.patience;
+        }
+    }
+
     pub fn has_chosen_us(&self, now: Instant) -> bool {
         now < self.chosen_until
     }
@@ -204,8 +217,7 @@ impl Caller {
         let by_way_of_a_twin = if self.has_chosen_us(now) { Duration::ZERO } else { TICK / 2 + self.schedule.trip };
         let awaited = self.awaiting.ours(held.frame.oldest, now).map(|told| told + TICK);
         // A call holds for a lease. It is renewed while the child's frames come by no other way.
-        let is_only_way = self.heard > self.called && service.came_uncalled < self.called;
-        let renewed = is_only_way.then_some(self.called + LEASE * 3 / 4);
+        let renewed = self.is_only_way(service.came_uncalled).then_some(self.called + LEASE * 3 / 4);
         [awaited, renewed].into_iter().flatten().fold(service.due + by_way_of_a_twin, Instant::min)
     }
 

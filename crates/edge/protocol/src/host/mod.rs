@@ -202,6 +202,8 @@ impl Host {
         self.places[place].due = self.callers[at].due;
         if up.kind != Kind::Reply || up.is_chosen {
             self.places[place].came_uncalled = now;
+        } else {
+            self.callers[at].note_reply(self.places[place].came_uncalled);
         }
         if up.kind == Kind::News {
             self.heard_news = now;
