@@ -14,7 +14,7 @@ use super::{
     Awaiting, Banding, Channel, Dated, Header, Heard, Kind, NewsTokens, Note, Post, RepairTokens, Rhythm, Schedule, Up,
 };
 use crate::link::Sender;
-use crate::timing::{LACK_LIFE, LEASE, PACE, TICK};
+use crate::timing::{CALL_LIFE, LACK_LIFE, LEASE, PACE, TICK};
 use crate::{Frame, Instant};
 
 type Ranks = SmallVec<[usize; 4]>;
@@ -98,7 +98,7 @@ pub struct Child {
     unechoed: Option<Unechoed>,
     /// The hosts whose calls have yet to be replied to.
     callers: Ranks,
-    /// By rank: when each host last called. It is sent a copy of each frame for a lease.
+    /// By rank: when each host last called. It is sent a copy of each frame for a while.
     called: Vec<Instant>,
     /// When a frame last went that had moved.
     moved: Instant,
@@ -197,9 +197,9 @@ impl Child {
         self.is_retiring = is_retiring;
     }
 
-    /// Whether it is retiring, and no host has called it for a lease.
+    /// Whether it is retiring, and no host has called it lately.
     pub fn has_retired(&self, now: Instant) -> bool {
-        self.is_retiring && self.called.iter().all(|&called| now - called >= LEASE)
+        self.is_retiring && self.called.iter().all(|&called| now - called >= CALL_LIFE)
     }
 
     /// Takes a note. Gives its answer, if that should replace the one that is held.
@@ -445,7 +445,8 @@ impl Child {
             ranks.iter().for_each(|&rank| self.write(rank, &frame, kind, post));
             // Those before its host are tried too, so that it goes back to the first when that returns.
             let (all, before) = (0..self.hosts.len(), if self.is_retiring { 0..0 } else { 0..self.chosen });
-            let has_called = Ranks::from_iter(all.filter(|&rank| now - self.called[rank] < LEASE));
+            let mut has_called = Ranks::from_iter(all.filter(|&rank| now - self.called[rank] < CALL_LIFE));
+            has_called.sort_by_key(|&rank| now - self.called[rank]);
             for rank in has_called.into_iter().chain(before.clone()) {
                 if !ranks.contains(&rank) && (ranks.is_empty() || self.repairs.take_spare(now)) {
                     self.write(rank, &frame, if before.contains(&rank) { kind } else { Kind::Reply }, post);

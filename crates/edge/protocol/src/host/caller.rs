@@ -11,7 +11,7 @@ use crate::edge::{
     Up,
 };
 use crate::link::Sender;
-use crate::timing::{LEASE, PACE, TICK};
+use crate::timing::{CALL_LIFE, LEASE, PACE, TICK};
 use crate::{Frame, Instant};
 
 /// A gateway, or one host of a part below.
@@ -24,6 +24,8 @@ pub struct Caller {
     heard: Instant,
     /// It counts on this host until then, unless it says so again.
     chosen_until: Instant,
+    /// See [`Caller::stand_in_for_its_host`].
+    is_out_of_touch: bool,
     /// When its next frame should have come.
     pub due: Instant,
     /// The number of its last note that asked for an echo, and when that came.
@@ -51,9 +53,8 @@ pub struct Service<'a> {
     /// The child's frame in its table.
     pub held: Option<&'a Heard>,
     pub answer: Option<&'a Arc<Frame>>,
-    /// When the child's next frame should have come, and when one last came that this host had not called for.
+    /// When the child's next frame should have come.
     pub due: Instant,
-    pub came_uncalled: Instant,
     pub rhythm: &'a Rhythm,
     /// Whether anybody needs what it computes. If not, it calls no child.
     pub is_needed: bool,
@@ -87,6 +88,7 @@ impl Caller {
             schedule: rhythm.of_child(hop, Duration::ZERO),
             heard: Instant::LONG_AGO,
             chosen_until: Instant::LONG_AGO,
+            is_out_of_touch: false,
             due: Instant::LONG_AGO,
             asked: (0, Instant::LONG_AGO),
             owed: Instant::NEVER,
@@ -108,6 +110,7 @@ impl Caller {
         let (now, descent) = (post.now(), note.frame.as_ref().map(|it| it.frame.descent()).unwrap_or_default());
         self.hop = post.hop(self.node);
         self.schedule = rhythm.of_child(self.hop, descent);
+        self.is_out_of_touch = false;
         self.banding.hear(note);
         self.awaiting.hear(note, sender);
         (self.heard, self.due) = (now, now + Duration::from(up.due_in) + self.schedule.trip / 4);
@@ -125,17 +128,10 @@ impl Caller {
         self.chosen_until.max(now + rhythm.linger + TICK)
     }
 
-    /// Whether its frames come only because this host calls for them. Its own host is then out of touch with this one, and may
-    /// have less to give.
-    fn is_only_way(&self, came_uncalled: Instant) -> bool {
-        came_uncalled < self.called && (self.called..self.called + LEASE).contains(&self.heard)
-    }
-
-    /// It has just replied to a call. If nothing else brings its frames, it is answered as if it had chosen this host.
-    pub fn note_reply(&mut self, came_uncalled: Instant) {
-        if self.is_only_way(came_uncalled) {
-            self.chosen_until = self.due + self.schedule.patience;
-        }
+    /// It has just replied to a call, and nothing else has brought its frames lately. So its own host is out of touch with this
+    /// one, and may have less to give.
+    pub fn stand_in_for_its_host(&mut self) {
+        (self.is_out_of_touch, self.chosen_until) = (true, self.due + self.schedule.patience);
     }
 
     pub fn has_chosen_us(&self, now: Instant) -> bool {
@@ -217,7 +213,7 @@ impl Caller {
         let by_way_of_a_twin = if self.has_chosen_us(now) { Duration::ZERO } else { TICK / 2 + self.schedule.trip };
         let awaited = self.awaiting.ours(held.frame.oldest, now).map(|told| told + TICK);
         // A call holds for a lease. It is renewed while the child's frames come by no other way.
-        let renewed = self.is_only_way(service.came_uncalled).then_some(self.called + LEASE * 3 / 4);
+        let renewed = (self.is_out_of_touch && self.heard > self.called).then_some(self.called + CALL_LIFE - TICK);
         [awaited, renewed].into_iter().flatten().fold(service.due + by_way_of_a_twin, Instant::min)
     }
 

@@ -23,7 +23,7 @@ use table::Table;
 
 use crate::edge::{Channel, Dated, Header, Heard, Kind, Note, Rhythm, Stranger};
 use crate::link::Sender;
-use crate::timing::{LACK_LIFE, LEASE, TICK};
+use crate::timing::{LACK_LIFE, LEASE, LEAST_LIMIT, TICK};
 use crate::{Frame, Instant, Remote};
 
 /// What a host needs of its node.
@@ -60,9 +60,9 @@ struct Place {
     callers: Range<usize>,
     is_gateway: bool,
     answer: Option<Arc<Frame>>,
-    /// As in [`Service`].
+    /// When its next frame should have come, and the next that this host has not called for.
     due: Instant,
-    came_uncalled: Instant,
+    uncalled_due: Instant,
     /// When it last said that it does not have the plan.
     lacked_plan: Instant,
 }
@@ -77,6 +77,8 @@ struct Telling {
 pub struct Host {
     part: Channel,
     twins: Vec<NodeId>,
+    /// When each of them last sent a mirror.
+    twins_heard: Vec<Instant>,
     rank: usize,
     rhythm: Rhythm,
     table: Table,
@@ -111,20 +113,22 @@ impl Host {
     pub fn new(family: Family, post: &impl Post) -> Host {
         let (now, count) = (post.now(), family.children.len());
         let ways = family.children.iter().filter_map(|child| Some((post.hop(*child.hosts.first()?), Duration::ZERO)));
+        let rhythm = Rhythm::at_root(ways, None, now);
         let place = |child: &Member| Place {
             callers: 0..0,
             is_gateway: child.is_gateway,
             answer: None,
             due: Instant::LONG_AGO,
-            came_uncalled: Instant::LONG_AGO,
+            uncalled_due: Instant::LONG_AGO,
             lacked_plan: Instant::LONG_AGO,
         };
         let mut host = Host {
             part: family.part,
             twins: Vec::new(),
+            twins_heard: Vec::new(),
             rank: family.rank,
-            rhythm: Rhythm::at_root(ways, None, now),
-            table: Table::new(family.children.iter().map(|child| child.gateways), family.depth, now),
+            rhythm,
+            table: Table::new(family.children.iter().map(|child| child.gateways), family.depth, now + rhythm.limit),
             places: family.children.iter().map(place).collect(),
             callers: Vec::new(),
             timers: Earliest::new(0),
@@ -159,16 +163,17 @@ impl Host {
         }
         for gone in before.into_iter().flatten() {
             if self.table.held(gone.place).is_some_and(|held| held.host == gone.node) {
-                self.table.forget(gone.node, post.now());
+                self.table.forget(gone.node, post.now() + self.rhythm.limit);
             }
         }
+        self.twins_heard = vec![Instant::LONG_AGO; family.twins.len()];
         (self.twins, self.rank, self.timers) = (family.twins, family.rank, Earliest::new(self.callers.len()));
         self.arm(0..self.callers.len(), post.now());
     }
 
     /// Drops all that a revoked node has made or carried, and every answer, since that may rest on it.
     pub fn forget(&mut self, revoked: NodeId, now: Instant) {
-        self.table.forget(revoked, now);
+        self.table.forget(revoked, now + self.rhythm.limit);
         self.choices = self.choices.take().map(|_| Choices::new(self.places.len()));
         self.withdraw();
         self.arm(0..self.callers.len(), now);
@@ -188,22 +193,24 @@ impl Host {
         let (Some(at), Header::Up(up)) = (self.caller(place, sender.id), note.header) else { return Err(Stranger) };
         let (now, until) = (post.now(), self.callers[at].hear(sender, &note, up, &self.rhythm, post));
         self.awaited = self.awaited.max(self.callers[at].awaiting.theirs());
+        let was_called_for = up.kind == Kind::Reply && !up.is_chosen;
         // One of a child's hosts can use the answer to another's frame only if no mirror was lost, so it is better to have its own.
         let author = self.table.held(place).and_then(|held| self.caller(place, held.host)).filter(|&it| it != at);
         let wins_a_tie =
             up.is_chosen && author.is_some_and(|it| up.kind == Kind::Urgent || !self.callers[it].has_chosen_us(now));
         if let Some(dated) = note.frame
             && self.merge(at, sender.boot, dated.arrive(sender), None, wins_a_tie, now)
+            && !was_called_for
         {
             self.outbox.add(place, now);
         }
         self.used_until = self.used_until.max(until);
         self.need_until(until, now);
         self.places[place].due = self.callers[at].due;
-        if up.kind != Kind::Reply || up.is_chosen {
-            self.places[place].came_uncalled = now;
-        } else {
-            self.callers[at].note_reply(self.places[place].came_uncalled);
+        if !was_called_for {
+            self.places[place].uncalled_due = self.callers[at].due;
+        } else if now > self.places[place].uncalled_due + TICK / 2 {
+            self.callers[at].stand_in_for_its_host();
         }
         if up.kind == Kind::News {
             self.heard_news = now;
@@ -214,6 +221,7 @@ impl Host {
 
     pub fn hear_mirror(&mut self, sender: Sender, mirror: Mirror, now: Instant) -> Result<(), Stranger> {
         let twin = self.twins.iter().position(|&twin| twin == sender.id).ok_or(Stranger)?;
+        self.twins_heard[twin] = now;
         if let Some(terms) = mirror.terms.filter(|_| twin < self.rank || !self.is_used(now)) {
             self.rhythm = Rhythm::from_terms(terms, now);
         }
@@ -231,7 +239,7 @@ impl Host {
                 if self.merge(at, boot, frame.arrive(sender), Some(sender.id), false, now) {
                     self.places[place as usize].due = now + due_in.into();
                 }
-                self.places[place as usize].came_uncalled = now;
+                self.places[place as usize].uncalled_due = now + due_in.into();
                 self.arm(callers, now);
             }
         }
@@ -257,9 +265,13 @@ impl Host {
         if let Some(choices) = &mut self.choices {
             choices.note_frame(place, &heard);
         }
-        self.table.expire(too_old);
         let late = now - self.rhythm.of_child(*hop, Duration::ZERO).late;
-        heard.frame.oldest > too_old && self.table.merge(place, heard, carrier, wins_a_tie, late)
+        if heard.frame.oldest <= too_old {
+            return false;
+        }
+        self.expire(now);
+        self.table.wait_if_empty(now + self.rhythm.limit);
+        self.table.merge(place, heard, carrier, wins_a_tie, late)
     }
 
     /// This node is alive, and does not have the plan.
@@ -304,12 +316,17 @@ impl Host {
 
     /// Gives up each child whose frame is too old.
     pub fn expire(&mut self, now: Instant) {
-        self.table.expire(now - self.rhythm.limit);
+        // If the twin that carried it has fallen silent too, the child may be sound, and is given time to reply to a call.
+        let excuse = |place: usize, carrier| {
+            let (due, twin) = (self.places[place].due, self.twins.iter().position(|&twin| twin == carrier)?);
+            (self.twins_heard[twin] < due).then_some(due + LEAST_LIMIT)
+        };
+        self.table.expire(now - self.rhythm.limit, excuse);
     }
 
     /// `None` while it has listened too briefly to know whether a child that it has not heard is missing.
     pub fn gist(&self, now: Instant) -> Option<Gist> {
-        (now >= self.table.complete_at(self.rhythm.limit)).then(|| self.table.gist(now))
+        (now >= self.table.complete_at()).then(|| self.table.gist(now))
     }
 
     /// By place.
@@ -421,7 +438,7 @@ impl Host {
 
     /// When to look at the gist and call [`Host::send`] again, if nothing is heard first.
     pub fn next_timer(&self, now: Instant) -> Instant {
-        let complete_at = Some(self.table.complete_at(self.rhythm.limit)).filter(|&time| time > now);
+        let complete_at = Some(self.table.complete_at()).filter(|&time| time > now);
         // A table that nobody uses is brought up to date when somebody does.
         let changes_at = complete_at.unwrap_or(self.table.expires_at(self.rhythm.limit));
         let changes_at = if self.is_used(now) || self.is_needed(now) { changes_at } else { Instant::NEVER };
@@ -491,13 +508,6 @@ fn service<'a>(
     rhythm: &'a Rhythm,
     is_needed: bool,
 ) -> Service<'a> {
-    let Place { answer, due, came_uncalled, .. } = &places[place];
-    Service {
-        held: table.held(place),
-        answer: answer.as_ref(),
-        due: *due,
-        came_uncalled: *came_uncalled,
-        rhythm,
-        is_needed,
-    }
+    let Place { answer, due, .. } = &places[place];
+    Service { held: table.held(place), answer: answer.as_ref(), due: *due, rhythm, is_needed }
 }

@@ -31,8 +31,8 @@ pub struct Table {
     missing: u32,
     above: Stir,
     here: Stir,
-    /// Since when it has been listening, and how many children it has not heard in that time.
-    started: Instant,
+    /// Until when it waits for children that it has not heard, and how many those are.
+    waits_until: Instant,
     unheard: usize,
 }
 
@@ -62,12 +62,12 @@ fn stirred(old: &Frame, new: &Frame, is_counted: impl Fn(usize) -> bool) -> Stir
 }
 
 impl Table {
-    pub fn new(gateways: impl Iterator<Item = u32>, lane: Lane, now: Instant) -> Table {
+    pub fn new(gateways: impl Iterator<Item = u32>, lane: Lane, waits_until: Instant) -> Table {
         let rows =
             Vec::from_iter(gateways.map(|gateways| Row { gateways, held: None, carrier: None, was_heard: false }));
         let missing = rows.iter().map(Row::missing).fold(0, u32::wrapping_add);
         let (above, here) = (Stir::default(), Stir::default());
-        Table { oldest: Earliest::new(rows.len()), unheard: rows.len(), rows, lane, missing, above, here, started: now }
+        Table { oldest: Earliest::new(rows.len()), unheard: rows.len(), rows, lane, missing, above, here, waits_until }
     }
 
     pub fn held(&self, place: usize) -> Option<&Heard> {
@@ -84,8 +84,8 @@ impl Table {
     }
 
     /// From when a child that it has not heard counts as missing. Nothing is computed before then.
-    pub fn complete_at(&self, limit: Duration) -> Instant {
-        if self.unheard == 0 { Instant::LONG_AGO } else { self.started + limit }
+    pub fn complete_at(&self) -> Instant {
+        if self.unheard == 0 { Instant::LONG_AGO } else { self.waits_until }
     }
 
     /// When the next child will be given up.
@@ -98,10 +98,21 @@ impl Table {
         Gist { oldest: self.oldest.time().min(now), missing: self.missing, above: self.above, here: self.here }
     }
 
-    /// Gives up each frame with a reading that was taken by this time.
-    pub fn expire(&mut self, too_old: Instant) {
+    /// Gives up each frame with a reading that was taken by this time. Given its place and its carrier, `excuse` says until
+    /// when the child is to be waited for instead.
+    pub fn expire(&mut self, too_old: Instant, excuse: impl Fn(usize, NodeId) -> Option<Instant>) {
         while let Some(place) = self.oldest.by(too_old) {
-            self.put(place, None, None);
+            match self.rows[place].carrier.and_then(|carrier| excuse(place, carrier)) {
+                Some(until) => self.wait_for(place, until),
+                None => self.put(place, None, None),
+            }
+        }
+    }
+
+    /// A host that has lost every child has more likely been cut off. So when one is heard again, it waits for the rest.
+    pub fn wait_if_empty(&mut self, until: Instant) {
+        if self.oldest.time() == Instant::NEVER {
+            (0..self.rows.len()).for_each(|place| self.wait_for(place, until));
         }
     }
 
@@ -114,10 +125,6 @@ impl Table {
         wins_a_tie: bool,
         late: Instant,
     ) -> bool {
-        // A host that has lost every child has more likely been cut off, and is about to hear them all again.
-        if self.oldest.time() == Instant::NEVER {
-            self.wait_again(new.came, |_| true);
-        }
         let (row, own) = (&mut self.rows[place], usize::from(self.lane));
         if let Some(held) = &row.held {
             let (old, frame) = (&*held.frame, &*new.frame);
@@ -141,18 +148,18 @@ impl Table {
 
     /// Drops each frame that this node made or carried. To count those children as missing at once would send the rest of
     /// the scope to its fail-safe, so they are waited for as at a start.
-    pub fn forget(&mut self, node: NodeId, now: Instant) {
-        self.wait_again(now, |row| row.carrier == Some(node) || row.held.as_ref().is_some_and(|it| it.host == node));
-    }
-
-    fn wait_again(&mut self, now: Instant, is_awaited: impl Fn(&Row) -> bool) {
+    pub fn forget(&mut self, node: NodeId, until: Instant) {
         for place in 0..self.rows.len() {
-            if is_awaited(&self.rows[place]) {
-                self.unheard += usize::from(std::mem::take(&mut self.rows[place].was_heard));
-                self.started = now;
-                self.put(place, None, None);
+            if self.rows[place].carrier == Some(node) || self.held(place).is_some_and(|held| held.host == node) {
+                self.wait_for(place, until);
             }
         }
+    }
+
+    fn wait_for(&mut self, place: usize, until: Instant) {
+        self.unheard += usize::from(std::mem::take(&mut self.rows[place].was_heard));
+        self.waits_until = self.waits_until.max(until);
+        self.put(place, None, None);
     }
 
     fn put(&mut self, place: usize, held: Option<Heard>, carrier: Option<NodeId>) {
