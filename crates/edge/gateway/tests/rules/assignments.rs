@@ -101,7 +101,7 @@ fn the_highest_claims_of_a_stolen_host_end_with_its_revocation() {
     rig.hosts[1].note = None;
     rig.deploy(after_revoking(&["first"]));
     assert!(rig.hosts[1].note.is_some(), "the twin was not asked");
-    rig.answer(1, [set(9.0)]);
+    rig.answer(1, Answer { revision: Some(1), ..[set(9.0)].into() });
     assert_eq!(rig.written(), [(1.5, Lapse), (9.0, Rule)]);
     for round in 0..30 {
         if round == 10 {
