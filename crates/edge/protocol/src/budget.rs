@@ -16,7 +16,12 @@ impl<const DEPTH: u32, const REFILL_MS: u64> Budget<DEPTH, REFILL_MS> {
 
     /// When there will be a token. That may be in the past.
     pub fn ready_at(self) -> Instant {
-        self.full_at - Self::REFILL * (DEPTH - 1)
+        self.ready_for(1)
+    }
+
+    /// The same, for this many.
+    pub fn ready_for(self, tokens: u32) -> Instant {
+        self.full_at - Self::REFILL * (DEPTH - tokens)
     }
 
     /// Takes a token, if there is one.

@@ -11,11 +11,15 @@ use poletop_plan::{Band, NodeId, Rows};
 use smallvec::SmallVec;
 
 use super::{
-    Awaiting, Banding, Channel, Dated, Header, Heard, Kind, NewsTokens, Note, Post, RepairTokens, Rhythm, Schedule, Up,
+    Awaiting, Banding, Channel, Dated, Header, Heard, Kind, NewsTokens, Note, Post, RepairTokens, Rhythm, Schedule,
+    TickTokens, Up,
 };
 use crate::link::Sender;
 use crate::timing::{CALL_LIFE, LACK_LIFE, LEASE, PACE, TICK};
 use crate::{Frame, Instant};
+
+/// No copy of a plain frame is sent while this many packets have yet to make their round trip.
+const WINDOW: usize = 6;
 
 type Ranks = SmallVec<[usize; 4]>;
 
@@ -107,7 +111,10 @@ pub struct Child {
     owes_bands: bool,
     awaiting: Awaiting,
     news: NewsTokens,
+    ticks: TickTokens,
     repairs: RepairTokens,
+    /// When each packet of the last round trip was sent.
+    flying: Vec<Instant>,
     /// Which of the other hosts is next to get a frame, when tokens are short.
     turn: usize,
 }
@@ -139,7 +146,9 @@ impl Child {
             owes_bands: false,
             awaiting: Awaiting::NOTHING,
             news: NewsTokens::FULL,
+            ticks: TickTokens::FULL,
             repairs: RepairTokens::FULL,
+            flying: Vec::new(),
             turn: 0,
         }
     }
@@ -373,8 +382,9 @@ impl Child {
 
     /// When a timer rings, which may be in the past. One packet a tick is free, and any other waits for a token.
     fn time_of(&self, timer: Timer, frame: &Frame, schedule: &Schedule) -> Option<Instant> {
-        let free = self.sent_at() + PACE;
-        let affordable = free.min(self.repairs.ready_at());
+        let free = self.ticks.ready_at();
+        // A try that reached only the same host again would gain little.
+        let affordable = free.min(self.repairs.ready_for(2));
         match timer {
             Timer::News => (self.change == Change::News).then(|| self.news.ready_at()),
             Timer::Echo => self.unechoed.map(|unechoed| unechoed.next_try.max(affordable)),
@@ -429,15 +439,10 @@ impl Child {
             Timer::Renewal | Timer::Move | Timer::Awaited => Kind::Plain,
             Timer::Call => Kind::Reply,
         };
+        self.flying.retain(|&sent| now - sent < schedule.hop);
         let mut ranks = Ranks::new();
         if kind != Kind::Reply {
-            match timer {
-                Timer::News => _ = self.news.take(now),
-                Timer::Echo | Timer::Alarm | Timer::Awaited if now < self.sent_at() + PACE => {
-                    _ = self.repairs.take(now)
-                }
-                _ => {}
-            }
+            self.pay(timer, now);
             if !self.is_retiring {
                 ranks = self.choose_hosts(kind, &schedule, now);
             }
@@ -463,16 +468,29 @@ impl Child {
         !ranks.is_empty()
     }
 
-    /// Pays for those that are not free.
+    /// For the first packet. A renewal needs no token, since readings age only so fast.
+    fn pay(&mut self, timer: Timer, now: Instant) {
+        match timer {
+            Timer::News => self.news.take(now),
+            Timer::Echo | Timer::Alarm | Timer::Awaited if now < self.ticks.ready_at() => self.repairs.take(now),
+            _ => self.ticks.take(now),
+        };
+    }
+
+    /// Pays for those that are not free. A link that is filling grows longer, and so has room for fewer copies.
     fn choose_hosts(&mut self, kind: Kind, schedule: &Schedule, now: Instant) -> Ranks {
         let (all, second_try) = (self.hosts.len(), now + schedule.patience + schedule.retry());
         let last = self.sent.as_ref().filter(|_| self.role == Role::Gateway);
         let has_no_second_try = last.is_some_and(|last| second_try > last.oldest + schedule.deadline);
-        let reach = if schedule.renewal < schedule.patience { 3 } else { 1 + usize::from(has_no_second_try) };
-        let mut ranks = Ranks::from_iter((self.chosen..self.chosen + reach.min(all)).map(|rank| rank % all));
-        let others = Ranks::from_iter((0..all).filter(|rank| kind != Kind::Plain && !ranks.contains(rank)));
+        let reach = match kind {
+            Kind::News => all,
+            _ => schedule.reach().max(1 + usize::from(has_no_second_try)).min(all),
+        };
+        let room = if kind == Kind::Plain { WINDOW } else { 2 * WINDOW }.saturating_sub(self.flying.len()).max(1);
+        let mut ranks = Ranks::from_iter((self.chosen..self.chosen + reach.min(room)).map(|rank| rank % all));
+        let others = Ranks::from_iter((0..all).filter(|rank| kind == Kind::Urgent && !ranks.contains(rank)));
         for _ in 0..others.len() {
-            if kind == Kind::News || self.repairs.take(now) {
+            if ranks.len() < room.max(2) && self.repairs.take(now) {
                 ranks.push(others[self.turn % others.len()]);
                 self.turn = self.turn.wrapping_add(1);
             }
@@ -522,6 +540,7 @@ impl Child {
         let mut note = Note::new(self.channel, Header::Up(up), frame);
         self.banding.write(&mut note);
         self.awaiting.write(&mut note, self.answers_oldest(), now);
+        self.flying.push(now);
         post.post(host, note);
     }
 }

@@ -9,11 +9,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::Instant;
 use crate::budget::Budget;
-use crate::timing::{LEASE, LEAST_LIMIT, SHORTEST_TIMEOUT, TICK};
+use crate::timing::{LEASE, LEAST_LIMIT, PACE, SHORTEST_TIMEOUT, TICK};
 
 /// Each sends news to every host, or to every child.
 pub type NewsTokens = Budget<4, 3_000>;
-/// Each is one of a child's packets, beyond the one in each tick that is free.
+/// Each is one frame. They come about once a tick.
+pub type TickTokens = Budget<2, { PACE.as_millis() as u64 }>;
+/// Each is any other packet of a child's.
 pub type RepairTokens = Budget<9, 200>;
 /// Each is one call to a child.
 pub type CallTokens = Budget<4, 400>;
@@ -37,7 +39,8 @@ pub struct Rhythm {
 /// The times of one child.
 #[derive(Clone, Copy, Debug)]
 pub struct Schedule {
-    /// The longest round trip to its host.
+    /// The mean round trip to its host, and the longest.
+    pub hop: Duration,
     pub trip: Duration,
     /// How long it waits for the echo of a frame that is not urgent.
     pub patience: Duration,
@@ -88,13 +91,13 @@ impl Rhythm {
         let (alarm, deadline) = ((LEASE - TICK).saturating_sub(descent + trip), self.limit.saturating_sub(hop));
         // If its host has died, there is time to try them all twice.
         let renewal = alarm.min(deadline.saturating_sub(trip.min(TICK))).saturating_sub(patience + TICK / 4);
-        Schedule { trip, patience, renewal, deadline, alarm, late: self.late + hop * 2 / 3 }
+        Schedule { hop, trip, patience, renewal, deadline, alarm, late: self.late + hop * 2 / 3 }
     }
 
     /// That of such a child's own hosts. They give a gateway up before their parent would give them up for it.
     pub fn below(&self, hop: Duration, descent: Duration) -> Rhythm {
         let schedule = self.of_child(hop, descent);
-        let limit = schedule.deadline.saturating_sub(schedule.retry()).max(LEAST_LIMIT);
+        let limit = schedule.deadline.saturating_sub(schedule.trip.min(TICK)).max(LEAST_LIMIT);
         Rhythm { limit, late: self.late.min(limit), linger: self.linger + schedule.trip, ..*self }
     }
 
@@ -120,7 +123,12 @@ impl Rhythm {
 impl Schedule {
     /// The time between tries, once one has failed.
     pub fn retry(&self) -> Duration {
-        self.trip.min(TICK)
+        self.trip.min(TICK).max(self.hop / 2)
+    }
+
+    /// How many hosts get every frame. It is two if none has time for a second try, and three if the link is slow as well.
+    pub fn reach(&self) -> usize {
+        if self.renewal < self.patience { 2 + usize::from(self.trip > TICK) } else { 1 }
     }
 
     /// How old the receiver's frame must be, for one that is fresher by `gain` to be worth a packet. `None` if it never is.

@@ -87,6 +87,8 @@ pub struct Host {
     /// By caller.
     timers: Earliest,
     outbox: Outbox,
+    /// Mirrors to twins that are over a tick away go no sooner. Children then send to several hosts themselves.
+    mirror_from: Instant,
     /// `None` at the root, which makes none.
     choices: Option<Choices>,
     /// Its own that the twins have yet to be told of.
@@ -133,6 +135,7 @@ impl Host {
             callers: Vec::new(),
             timers: Earliest::new(0),
             outbox: Outbox::new(count),
+            mirror_from: now,
             choices: (family.depth > 0).then(|| Choices::new(count)),
             choice: None,
             has_skipped_news: false,
@@ -443,7 +446,7 @@ impl Host {
         let changes_at = complete_at.unwrap_or(self.table.expires_at(self.rhythm.limit));
         let changes_at = if self.is_used(now) || self.is_needed(now) { changes_at } else { Instant::NEVER };
         let repeat_at = self.telling.as_ref().map_or(Instant::NEVER, |telling| telling.repeat_at);
-        self.timers.time().min(self.outbox.due).min(changes_at).min(repeat_at)
+        self.timers.time().min(self.mirror_due()).min(changes_at).min(repeat_at)
     }
 
     /// Sends all that is due. Says whether any answer went.
@@ -472,13 +475,18 @@ impl Host {
             assert!(next > now, "a note settles all that is due");
             self.timers.set(at, next);
         }
-        if now >= self.outbox.due {
+        if now >= self.mirror_due() {
             self.mirror(post);
         }
         has_answered
     }
 
+    fn mirror_due(&self) -> Instant {
+        self.outbox.due.max(self.mirror_from)
+    }
+
     fn mirror(&mut self, post: &mut impl Post) {
+        self.mirror_from = post.now() + self.twins.iter().map(|&twin| post.hop(twin)).min().unwrap_or_default() - TICK;
         let (now, mut is_telling) = (post.now(), std::mem::take(&mut self.has_told));
         let mut terms = self.is_used(now).then(|| self.rhythm.terms(now));
         for batch in self.outbox.take(&self.table, now) {
