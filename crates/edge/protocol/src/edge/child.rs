@@ -385,7 +385,7 @@ impl Child {
         let free = self.ticks.ready_at();
         // A try that reached only the same host again would gain little.
         let affordable = free.min(self.repairs.ready_for(2));
-        match timer {
+        let time = match timer {
             Timer::News => (self.change == Change::News).then(|| self.news.ready_at()),
             Timer::Echo => self.unechoed.map(|unechoed| unechoed.next_try.max(affordable)),
             Timer::Alarm => (!self.is_retiring).then(|| {
@@ -399,7 +399,8 @@ impl Child {
                 (has_come || self.awaiting.is_untold()).then_some(affordable)
             }
             Timer::Call => (!self.callers.is_empty()).then_some(Instant::LONG_AGO),
-        }
+        };
+        Some(time?.max(self.sent_at() + schedule.hold_off()))
     }
 
     fn renewal(&self, frame: &Frame, sent: &Frame, schedule: &Schedule) -> Option<Instant> {

@@ -123,7 +123,13 @@ impl Rhythm {
 impl Schedule {
     /// The time between tries, once one has failed.
     pub fn retry(&self) -> Duration {
-        self.trip.min(TICK).max(self.hop / 2)
+        self.trip.min(TICK)
+    }
+
+    /// The least gap between notes, whatever they are for. There is none unless the link is all but too slow for any lease,
+    /// and then it may be so because it is full.
+    pub fn hold_off(&self) -> Duration {
+        self.hop.saturating_sub(TICK * 3)
     }
 
     /// How many hosts get every frame. It is two if none has time for a second try, and three if the link is slow as well.

@@ -205,7 +205,7 @@ impl Caller {
                 (service.is_needed.then(|| self.overdue_from(service, now).max(affordable))?, Instant::NEVER)
             }
         };
-        Some(from.max(now)).filter(|&time| time < until)
+        Some(from.max(now).max(self.sent_at.max(self.called) + self.schedule.hold_off())).filter(|&time| time < until)
     }
 
     fn overdue_from(&self, service: Service, now: Instant) -> Instant {

@@ -87,7 +87,7 @@ pub struct Host {
     /// By caller.
     timers: Earliest,
     outbox: Outbox,
-    /// Mirrors to twins that are over a tick away go no sooner. Children then send to several hosts themselves.
+    /// No mirror goes sooner.
     mirror_from: Instant,
     /// `None` at the root, which makes none.
     choices: Option<Choices>,
@@ -486,7 +486,10 @@ impl Host {
     }
 
     fn mirror(&mut self, post: &mut impl Post) {
-        self.mirror_from = post.now() + self.twins.iter().map(|&twin| post.hop(twin)).min().unwrap_or_default() - TICK;
+        // The round trip to a silent twin is not measured, and one slow twin must not hold the others up.
+        let farthest = self.twins.iter().map(|&twin| post.hop(twin)).max().unwrap_or_default();
+        self.mirror_from =
+            post.now() + self.rhythm.of_child(farthest.min(self.rhythm.depth), Duration::ZERO).hold_off();
         let (now, mut is_telling) = (post.now(), std::mem::take(&mut self.has_told));
         let mut terms = self.is_used(now).then(|| self.rhythm.terms(now));
         for batch in self.outbox.take(&self.table, now) {
