@@ -64,6 +64,12 @@ impl Outcome {
         spells
     }
 
+    /// From the host's last before this time. Any earlier ones are of twins that answered first when a packet was lost.
+    pub fn spells_around(&self, device: &str, host: &str, time: f64) -> Vec<(&str, f64)> {
+        let mut spells = self.spells(device);
+        spells.split_off(spells.iter().rposition(|&(writer, at)| writer == host && at < time).expect("it has served"))
+    }
+
     pub fn writers(&self, device: &str) -> Vec<&str> {
         self.spells(device).into_iter().map(|(writer, _)| writer).collect()
     }

@@ -222,8 +222,10 @@ impl Child {
 
         // A host that has less to give than another is no better for being heard.
         let held = self.answer.as_ref().filter(|held| held.frame.oldest >= late && held.host != sender.id);
-        let is_as_full = held.is_none_or(|held| new.as_ref().is_some_and(|it| it.frame.missing <= held.frame.missing));
-        if let Some(echo) = down.echo.filter(|_| is_as_full) {
+        let is_no_worse =
+            |new: &Frame, held: &Frame| new.missing <= held.missing && new.oldest + 2 * TICK >= held.oldest;
+        let is_as_good = held.is_none_or(|held| new.as_ref().is_some_and(|new| is_no_worse(&new.frame, &held.frame)));
+        if let Some(echo) = down.echo.filter(|_| is_as_good) {
             let chosen = self.chosen;
             self.hear_echo(rank, echo, &schedule);
             if self.chosen != chosen {
@@ -452,16 +454,18 @@ impl Child {
             // Those before its host are tried too, so that it goes back to the first when that returns.
             let (all, before) = (0..self.hosts.len(), if self.is_retiring { 0..0 } else { 0..self.chosen });
             let mut has_called = Ranks::from_iter(all.filter(|&rank| now - self.called[rank] < CALL_LIFE));
-            has_called.sort_by_key(|&rank| now - self.called[rank]);
+            has_called.sort_by_key(|&rank| self.answer.as_ref().is_none_or(|answer| answer.rank != rank));
+            let free = has_called.iter().copied().find(|rank| !ranks.contains(rank));
             for rank in has_called.into_iter().chain(before.clone()) {
-                if !ranks.contains(&rank) && (ranks.is_empty() || self.repairs.take_spare(now)) {
+                if !ranks.contains(&rank) && (free == Some(rank) || self.repairs.take_spare(now)) {
                     self.write(rank, &frame, if before.contains(&rank) { kind } else { Kind::Reply }, post);
                     ranks.push(rank);
                 }
             }
         }
+        // The caller has paid for the reply.
         for rank in std::mem::take(&mut self.callers) {
-            if !ranks.contains(&rank) && self.repairs.take(now) {
+            if !ranks.contains(&rank) {
                 self.write(rank, &frame, Kind::Reply, post);
                 ranks.push(rank);
             }
