@@ -42,8 +42,18 @@ would change the documented revisions.
 Keepers take back no revocation whose signer has been revoked, and do not say so, so the showing needs an end. At first that was twelve times, which lost the revocation
 if the keepers were away for a minute. Now only showings count whose poll a keeper's board has answered. That keeper passes the revocation on until a leader logs it.
 
-**Open.** The old slice is then only in the pole's memory, so a restart before any keeper has heard loses it. Keeping it on disk was not tried:
-`known_issue_a_pole_that_restarts_before_restored_keepers_have_heard_still_shows_them_a_revocation`.
+At first the old slice was then only in the pole's memory, so a restart before any keeper had heard lost it. Looking for siblings found three more:
+only the pole's *own* site was looked at, though a standby's copy may be newer; a site that the restored plan drops was forgotten unread; and a second
+restore's loss was ignored while the first was being shown. One rule now covers all four: **no slice from before a leap is thrown away until a newer one
+has all its revocations.**
+
+| where it waits | |
+| --- | --- |
+| In its own file, by not storing the new slice | No new file. But the pole would restart on a lost plan, for ever if the keepers will not have the revocation. |
+| Among the old plans that are still in use | That list is written up to half a second after the slice that replaces it. |
+| **In `slices/evidence`, synced before any other write** | If that write fails, the others wait, so the disk is merely old. |
+
+After twelve answered showings the slice stays on the disk, and is shown again at each start, since an answer does not prove that a leader has logged it.
 
 ## Gateways
 

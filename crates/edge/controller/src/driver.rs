@@ -31,6 +31,7 @@ pub type SealCheck = Box<dyn Signatures + Send>;
 /// What the disk held at the start. Any of it may be old or gone.
 #[derive(Default)]
 pub struct Stored {
+    /// With those of [`Action::StoreEvidence`], in any order.
     pub slices: Vec<SealedSlice>,
     /// As in [`Action::StoreEarlier`].
     pub earlier: Vec<SealedSlice>,
@@ -69,6 +70,9 @@ pub enum Action {
     Forget(SiteId),
     /// The older slices whose plans are still in use. Keep them in the same way, in place of the last such list.
     StoreEarlier(Vec<SealedSlice>),
+    /// Older slices that may have the last copy of a revocation, in place of the last such list. No later `Store` or `Forget`
+    /// may take effect unless this has.
+    StoreEvidence(Vec<SealedSlice>),
     /// For the keeper on this board, if it has one. `relay` is the controller that the gateways asked.
     PermitRequests {
         relay: NodeId,

@@ -108,7 +108,7 @@ impl Gateways {
     ) {
         let has_asked_before = self.reported.insert(gateway, check_in.revision) == Some(check_in.revision);
         let current =
-            stock.kept().filter(|sealed| sealed.gateways.contains(&gateway)).max_by_key(|it| it.label.revision);
+            stock.current().filter(|sealed| sealed.gateways.contains(&gateway)).max_by_key(|it| it.label.revision);
         if let Some(sealed) = current.filter(|sealed| sealed.label.revision > check_in.revision) {
             let cached = self.cache.entry((sealed.label.site, sealed.label.revision));
             let excerpts = cached.or_insert_with(|| Excerpts::of(sealed, out.now, out.memory));
@@ -117,7 +117,7 @@ impl Gateways {
                 out.links.send_copies(gateway, assignment, has_asked_before && !out.links.is_strained());
             }
         }
-        let former = stock.kept().find(|sealed| Some(sealed.label.site) == check_in.site);
+        let former = stock.current().find(|sealed| Some(sealed.label.site) == check_in.site);
         // A revocation makes every slice new. Saying so frees a gateway that a thief has assigned to a site elsewhere.
         let elsewhere = || {
             let revoked = Revision::first_of(stock.highest_revision.generation());

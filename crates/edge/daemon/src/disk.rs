@@ -1,5 +1,5 @@
-//! The data folder: a file for each site's newest slice, and one for the older slices that are still in use. They are
-//! written by a thread of their own, so that control never waits for a disk.
+//! The data folder: a file for each site's newest slice, one for the older slices that are still in use, and one for those
+//! that are evidence of a revocation. They are written by a thread of their own, so that control never waits for a disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -19,6 +19,7 @@ use crate::stored;
 /// Begins each file, so that another build's is taken as absent.
 const SLICE_FORMAT: &[u8] = b"poletop slice 6\n";
 const EARLIER: &str = "slices/earlier";
+const EVIDENCE: &str = "slices/evidence";
 const RETRY: Duration = Duration::from_secs(5);
 /// A copy of another site's slice is replaced at a random time in this, which is after the busiest moment of a deploy.
 /// Until then the disk is merely old, and that site's home has the new slice on its own.
@@ -43,7 +44,7 @@ struct Shared {
 #[derive(Default)]
 struct State {
     /// Only the newest for each file, which bounds it however slow the disk is.
-    pending: BTreeMap<Option<SiteId>, Pending>,
+    pending: BTreeMap<Target, Pending>,
     errors: u64,
     stopping: bool,
 }
@@ -57,15 +58,24 @@ enum Change {
     Store(SealedSlice),
     Forget(SiteId),
     StoreEarlier(Vec<SealedSlice>),
+    StoreEvidence(Vec<SealedSlice>),
+}
+
+/// The file that a change is to.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Target {
+    Evidence,
+    Earlier,
+    Site(SiteId),
 }
 
 impl Change {
-    /// Whose file it is to, if it is to one site's.
-    fn site(&self) -> Option<SiteId> {
+    fn target(&self) -> Target {
         match self {
-            Change::Store(slice) => Some(slice.label.site),
-            Change::Forget(site) => Some(*site),
-            Change::StoreEarlier(_) => None,
+            Change::Store(slice) => Target::Site(slice.label.site),
+            Change::Forget(site) => Target::Site(*site),
+            Change::StoreEarlier(_) => Target::Earlier,
+            Change::StoreEvidence(_) => Target::Evidence,
         }
     }
 
@@ -75,6 +85,7 @@ impl Change {
             Change::Forget(site) if path(data, *site).try_exists()? => fs::remove_file(path(data, *site)),
             Change::Forget(_) => Ok(()),
             Change::StoreEarlier(slices) => stored::replace(&data.join(EARLIER), SLICE_FORMAT, slices),
+            Change::StoreEvidence(slices) => stored::commit(&data.join(EVIDENCE), SLICE_FORMAT, slices),
         }
     }
 }
@@ -83,11 +94,13 @@ impl Disk {
     /// With all that is stored there whole.
     pub fn open(data: &Path, own: SiteId) -> Result<(Disk, Stored)> {
         let lock = stored::lock(data, "controller")?;
-        let (slices, earlier) = (load(data), stored::read(&data.join(EARLIER), SLICE_FORMAT).unwrap_or_default());
+        let (mut slices, earlier) = (load(data), stored::read(&data.join(EARLIER), SLICE_FORMAT).unwrap_or_default());
+        let evidence = data.join(EVIDENCE);
         let shared = Arc::new(Shared::default());
         let (theirs, data) = (shared.clone(), data.to_owned());
         let writer = std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&data))?;
         let filed = slices.iter().map(|slice| slice.label.site).collect();
+        slices.extend(stored::read::<Vec<_>>(&evidence, SLICE_FORMAT).unwrap_or_default());
         Ok((Disk { own, filed, shared, writer: Some(writer), _lock: lock }, Stored { slices, earlier }))
     }
 
@@ -102,6 +115,10 @@ impl Disk {
         self.queue(Change::StoreEarlier(slices), Duration::ZERO);
     }
 
+    pub fn store_evidence(&self, slices: Vec<SealedSlice>) {
+        self.queue(Change::StoreEvidence(slices), Duration::ZERO);
+    }
+
     pub fn forget(&mut self, site: SiteId) {
         self.filed.remove(&site);
         self.queue(Change::Forget(site), Duration::ZERO);
@@ -111,8 +128,8 @@ impl Disk {
     fn queue(&self, change: Change, wait: Duration) {
         let due = Instant::now() + wait;
         self.shared.change(|state| {
-            let due = state.pending.get(&change.site()).map_or(due, |replaced| replaced.due.min(due));
-            state.pending.insert(change.site(), Pending { due, change });
+            let due = state.pending.get(&change.target()).map_or(due, |replaced| replaced.due.min(due));
+            state.pending.insert(change.target(), Pending { due, change });
         });
     }
 
@@ -146,7 +163,9 @@ impl Shared {
             state.errors += 1;
             if !state.stopping {
                 // Where there is a newer one, it takes the place of the one that failed.
-                state.pending.entry(change.site()).or_insert(Pending { due: Instant::now() + RETRY, change });
+                state.pending.entry(change.target()).or_insert(Pending { due: Instant::now() + RETRY, change });
+            } else if change.target() == Target::Evidence {
+                return;
             }
         }
     }
@@ -155,11 +174,13 @@ impl Shared {
     fn next_due(&self) -> Option<Change> {
         let mut state = self.lock();
         loop {
-            let first = state.pending.iter().map(|(&site, pending)| (pending.due, site)).min();
+            // Until the evidence is written, its only copy is in a file that another change would replace.
+            let evidence = state.pending.get(&Target::Evidence).map(|pending| (pending.due, Target::Evidence));
+            let first = evidence.or_else(|| state.pending.iter().map(|(&file, pending)| (pending.due, file)).min());
             let now = Instant::now();
             state = match first {
-                Some((due, site)) if due <= now || state.stopping => {
-                    return state.pending.remove(&site).map(|pending| pending.change);
+                Some((due, file)) if due <= now || state.stopping => {
+                    return state.pending.remove(&file).map(|pending| pending.change);
                 }
                 Some((due, _)) => self.changed.wait_timeout(state, due - now).expect("no holder panics").0,
                 None if state.stopping => return None,
@@ -230,6 +251,22 @@ mod tests {
     }
 
     #[test]
+    fn no_slice_is_replaced_until_the_evidence_is_written() {
+        for is_blocked in [false, true] {
+            let data = tempfile::tempdir().unwrap();
+            open(data.path()).unwrap().0.store(slice(1, 1));
+            if is_blocked {
+                fs::create_dir(data.path().join(EVIDENCE)).unwrap();
+            }
+            let (mut disk, _) = open(data.path()).unwrap();
+            disk.store_evidence(vec![slice(1, 1)]);
+            disk.store(slice(1, 2));
+            drop(disk);
+            assert_eq!(stored(data.path()), [slice(1, 2), slice(1, 1)][usize::from(is_blocked)..]);
+        }
+    }
+
+    #[test]
     fn only_the_replacing_of_another_sites_slice_is_put_off() {
         let data = tempfile::tempdir().unwrap();
         let (mut disk, _) = open(data.path()).unwrap();
@@ -240,7 +277,11 @@ mod tests {
         [slice(2, 2), slice(1, 2), slice(3, 2)].into_iter().for_each(|slice| disk.store(slice));
         let (after, put_off) = (Instant::now(), slice(2, 2).label.site);
         for (&site, pending) in &disk.shared.lock().pending {
-            assert!(if site == Some(put_off) { pending.due >= before + LEISURE.start } else { pending.due <= after });
+            assert!(if site == Target::Site(put_off) {
+                pending.due >= before + LEISURE.start
+            } else {
+                pending.due <= after
+            });
         }
         drop(disk);
         assert!(stored(data.path()).contains(&slice(2, 2)));

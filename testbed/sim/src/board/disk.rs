@@ -34,6 +34,7 @@ pub struct Files {
     pub slices: BTreeMap<SiteId, SealedSlice>,
     /// Those of old plans, in one file.
     pub earlier: Vec<SealedSlice>,
+    pub evidence: Vec<SealedSlice>,
     pub records: Vec<Vec<u8>>,
 }
 
@@ -59,6 +60,13 @@ impl Disk {
     pub fn write_earlier(&mut self, now: Time, slices: Vec<SealedSlice>) {
         self.sync_slices(now - SLICE_SYNC);
         self.cached_earlier = (!self.is_full).then_some((now, slices));
+    }
+
+    /// It is synced before any later write.
+    pub fn write_evidence(&mut self, slices: Vec<SealedSlice>) {
+        if !self.is_full {
+            self.synced.evidence = slices;
+        }
     }
 
     fn sync_slices(&mut self, written_by: Time) {

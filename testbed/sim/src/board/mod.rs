@@ -144,6 +144,7 @@ impl Board {
             memory: poletop_plan::Memory::UNLIMITED,
         };
         let slices = self.disk.synced.slices.values().cloned().collect();
+        let slices = [slices, self.disk.synced.evidence.clone()].concat();
         let mut controller = Controller::new(now, config, Stored { slices, earlier: self.disk.synced.earlier.clone() });
         wrong_bands.iter().for_each(|&kind| controller.distort_bands(wrong_bands::distortion(kind)));
         let is_charged = !around.options.keepers_work_for_free;

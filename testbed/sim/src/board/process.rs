@@ -187,6 +187,7 @@ impl Board {
             }
             Action::Store(slice) => self.disk.write_slice(now, slice.label.site, Some(slice)),
             Action::StoreEarlier(slices) => self.disk.write_earlier(now, slices),
+            Action::StoreEvidence(slices) => self.disk.write_evidence(slices),
             Action::Forget(site) => self.disk.write_slice(now, site, None),
             Action::PermitRequests { relay, requests } if self.settings.may_keep => {
                 self.tell_keeper(BETWEEN_THREADS, KeeperInput::PermitRequests(relay, requests), around);

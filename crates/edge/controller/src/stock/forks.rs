@@ -20,7 +20,7 @@ const LASTING: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct Forks {
     /// The highest revision of the published slices.
-    plan: Revision,
+    pub plan: Revision,
     published_at: Option<Instant>,
     differing: BTreeMap<NodeId, Difference>,
     /// What the keeper is to be told once a fork has been found.

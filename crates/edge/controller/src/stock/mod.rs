@@ -17,7 +17,7 @@ use std::time::Duration;
 use awaited::Awaited;
 pub use canvass::Canvass;
 use canvass::Witnesses;
-use forgotten::Forgotten;
+use forgotten::Evidence;
 use forks::Forks;
 use poletop_plan::{Label, NodeId, Revision, Revocations, SealedSlice, SiteId, Slice};
 use poletop_protocol::edge::Post;
@@ -59,7 +59,9 @@ pub struct Stock {
     pub sources: Sources,
     awaited: Awaited,
     forks: Forks,
-    forgotten: Option<Forgotten>,
+    /// Those that have just been replaced or dropped, and those of them that must not be thrown away.
+    superseded: Vec<SealedSlice>,
+    evidence: Vec<Evidence>,
     witnesses: Option<Witnesses>,
     /// What was said of each slice that was lately sent, to whom, and until when it is not sent again.
     granted: BTreeMap<(NodeId, (SiteId, Revision)), (Offer, Instant)>,
@@ -113,7 +115,8 @@ impl Stock {
             sources,
             awaited: Awaited::default(),
             forks: Forks::default(),
-            forgotten: None,
+            superseded: Vec::new(),
+            evidence: Vec::new(),
             witnesses: None,
             granted: BTreeMap::new(),
             offers: BTreeMap::new(),
@@ -121,8 +124,15 @@ impl Stock {
         }
     }
 
-    pub fn kept(&self) -> impl Iterator<Item = &SealedSlice> {
+    /// The newest slice of each site.
+    pub fn current(&self) -> impl Iterator<Item = &SealedSlice> {
         self.kept.values()
+    }
+
+    /// All that should be on the disk.
+    #[cfg(test)]
+    fn kept(&self) -> impl Iterator<Item = &SealedSlice> {
+        self.current().chain(self.evidence.iter().map(|evidence| &evidence.slice))
     }
 
     fn lacks(&self, site: SiteId, revision: Revision) -> bool {
@@ -144,7 +154,7 @@ impl Stock {
             }
         }
         self.awaited.arrived(out.now, label.site, label.revision);
-        self.kept.insert(label.site, slice);
+        self.superseded.extend(self.kept.insert(label.site, slice));
     }
 
     /// Follows this controller's own slice, and gives back the sites that it is no longer to keep.
@@ -153,7 +163,8 @@ impl Stock {
         let is_stale = |site: &SiteId, kept: &mut SealedSlice| {
             *site != own.label.site && kept.label.revision <= own.label.revision && !own.keeps.contains(site)
         };
-        let dropped: Vec<_> = self.kept.extract_if(.., is_stale).map(|(site, _)| site).collect();
+        let (dropped, slices): (Vec<_>, Vec<_>) = self.kept.extract_if(.., is_stale).unzip();
+        self.superseded.extend(slices);
         out.actions.extend(dropped.iter().copied().map(Action::Forget));
         dropped
     }
@@ -296,7 +307,7 @@ impl Stock {
     pub fn advance(&mut self, out: &mut Outside) {
         self.awaited.ask(out);
         self.ask_about_forks(out);
-        self.show_forgotten_revocations(out);
+        self.show_evidence(out);
         if out.round.is_some() {
             self.ask_witnesses(|_| true, out);
         }

@@ -387,12 +387,62 @@ fn a_pole_does_not_show_it_for_ever_to_keepers_that_answer_and_will_not_have_it(
     }));
 }
 
-/// The old slice is then only in its memory.
 #[test]
-#[should_panic(expected = "the revocation is lost")]
-fn known_issue_a_pole_that_restarts_before_restored_keepers_have_heard_still_shows_them_a_revocation() {
+fn a_pole_that_restarts_before_restored_keepers_have_heard_still_shows_them_a_revocation() {
     let stored = pole_given(with_bob(1_000_000, false)).controller.stock.kept().cloned().collect();
     let mut pole = Board::start("pole", stored);
     pole.hear("keeper", &SliceTalk::Want(Vec::new()));
     assert!(shows_its_old_slice(&mut pole), "the revocation is lost");
+}
+
+/// What the disk holds after each of the writes that the board has asked for.
+fn disks(board: &Board, start: &[SealedSlice]) -> Vec<Vec<SealedSlice>> {
+    let mut files = BTreeMap::from_iter(start.iter().map(|it| (it.label.site, it.clone())));
+    let (mut evidence, mut disks) = (Vec::new(), Vec::new());
+    for action in &board.controller.out.actions {
+        match action {
+            Action::Store(slice) => drop(files.insert(slice.label.site, slice.clone())),
+            Action::Forget(site) => drop(files.remove(site)),
+            Action::StoreEvidence(slices) => evidence.clone_from(slices),
+            _ => continue,
+        }
+        disks.push(files.values().chain(&evidence).cloned().collect());
+    }
+    disks
+}
+
+fn revoking(operator: &str, site: &str, revision: u64) -> SealedSlice {
+    let revoked =
+        poletop_plan::OperatorRevocation { operator: operator.into(), request: "1".into(), signature: Vec::new() };
+    let mut slice = Slice { keepers: vec![id("keeper")], ..slice(revision, &[]) };
+    slice.label.site = id(site).home_site();
+    slice.seal_with(&[&revoked], |_| "keeper".into())
+}
+
+#[test]
+fn no_write_takes_the_last_copy_of_a_revocation_off_the_disk() {
+    // One is in the slice of a site that the restored plan drops, and one is lost by a second restore.
+    let lost = [with_bob(7, true), revoking("carol", "neighbour", 8), revoking("dave", "pole", 1_000_001)];
+    let mut pole = Board::start("pole", lost[..2].to_vec());
+    for new in [lost[2].clone(), with_bob(2_000_000, false)] {
+        pole.receive(new);
+    }
+    let mut disks = disks(&pole, &lost[..2]);
+    assert!(disks.iter().all(|disk| disk.contains(&lost[0]) && disk.contains(&lost[1])));
+    let mut pole = Board::start("pole", disks.pop().unwrap());
+    assert_eq!(pole.revision(), 2_000_000);
+    for slice in lost {
+        let shown = SliceTalk::Sent(encode(&vec![slice]));
+        assert!((0..400).any(|_| {
+            pole.hear("keeper", &SliceTalk::Want(Vec::new()));
+            pole.step_sends("keeper", &shown)
+        }));
+    }
+}
+
+#[test]
+fn evidence_leaves_the_disk_once_the_keepers_have_its_revocations() {
+    let mut pole = Board::start("pole", vec![with_bob(7, true), with_bob(1_000_000, false)]);
+    pole.receive(with_bob(1_000_001, true));
+    assert_eq!(disks(&pole, &[]).pop(), Some(vec![with_bob(1_000_001, true)]));
 }
