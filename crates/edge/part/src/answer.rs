@@ -36,7 +36,8 @@ pub struct Basis {
     pub id: u64,
     pub joined: Joined,
     oldest: Instant,
-    coverage: Coverage,
+    /// The owner may add what it knows of a parent that gave no answer.
+    pub coverage: Coverage,
     unread: Unread,
     watched: Option<Instant>,
     restarted: Option<Instant>,

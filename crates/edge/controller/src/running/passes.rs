@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_part::{Basis, Coverage, Received, Sight, Unusable};
+use poletop_part::{Basis, Coverage, Joined, Received, Sight, Unusable};
 use poletop_plan::{Band, NodeId};
 use poletop_protocol::edge::{Edge, Heard, Post, Urgency};
 use poletop_protocol::timing::{LONG_WAY, TICK};
@@ -125,20 +125,27 @@ impl Running {
                 let mut frames = joined.own_view().frames.clone();
                 frames[place] = Some(received(&rival));
                 let varied = self.computation.vary(&joined, self.sight(frames, out), out.now);
-                let basis = self.computation.pass_down(varied, out);
+                let basis = self.pass_down(varied, out);
                 if let Some(frame) = self.answer_to(place, Some(received(&rival)), &basis, out) {
                     self.below[place].edge.offer_to_rival(rival.rank, frame);
                     self.trace(&basis, out);
                 }
             }
         }
-        let basis = self.computation.pass_down(joined, out);
+        let basis = self.pass_down(joined, out);
         for place in 0..self.below.len() {
             if let Some(frame) = self.answer_to(place, self.below[place].edge.believed().map(received), &basis, out) {
                 self.below[place].edge.offer(out.now, frame);
             }
         }
         (self.answered.untraced, self.stale.bands) = (Some(basis), true);
+    }
+
+    fn pass_down(&mut self, joined: Joined, out: &mut Outside) -> Basis {
+        let lacks_plan = joined.parent().is_none() && self.parent.as_ref().is_some_and(|it| it.lacks_plan(out.now));
+        let mut basis = self.computation.pass_down(joined, out);
+        basis.coverage.is_half_delivered |= lacks_plan;
+        basis
     }
 
     fn answer_to(&mut self, place: usize, to: Option<Received>, basis: &Basis, out: &Outside) -> Option<Arc<Frame>> {
