@@ -55,6 +55,9 @@ pub struct FieldRecord {
     /// The long runs of packets that they lost.
     #[serde(default)]
     pub bursts: Vec<Burst>,
+    /// The long runs of packets that a node lost on all of them together.
+    #[serde(default)]
+    pub silences: Vec<Burst>,
     /// By controller, from second 0.
     pub traffic: BTreeMap<String, Traffic>,
     /// By controller: packets in and out, for each second since the plant started.
@@ -78,6 +81,7 @@ impl FieldRecord {
         let worst = |time| Some((time, at(time).into_iter().flatten().reduce(Conditions::worst)?));
         self.links = times.into_iter().filter_map(worst).collect();
         self.bursts.extend(other.bursts);
+        self.silences.extend(other.silences);
         self.forwarded.extend(other.forwarded);
         self.gateways.extend(other.gateways);
         self.out_of_service.extend(other.out_of_service);

@@ -129,3 +129,14 @@ fn each_long_run_of_lost_packets_is_noted() {
     assert!(!runs.is_empty());
     assert_eq!(Vec::from_iter(network.bursts().into_iter().map(|burst| burst.lost)), runs);
 }
+
+#[test]
+fn a_silence_is_a_run_of_losses_on_all_of_a_senders_links() {
+    let mut network = network(Conditions { loss: 0.5, burst: 5.0, ..Conditions::default() });
+    let send = |ms| (ms, network.send(Duration::from_millis(ms), 0, 1 + ms as usize % 2, 100).count() == 0);
+    let fates = Vec::from_iter((0..2_000).map(send));
+    let runs = fates.chunk_by(|a, b| a.1 == b.1).filter(|run| run[0].1 && run.len() >= 8);
+    let runs = Vec::from_iter(runs.map(|run| (Duration::from_millis(run[0].0), run.len())));
+    assert!(!runs.is_empty());
+    assert_eq!(Vec::from_iter(network.silences().iter().map(|it| (it.lost[0], it.lost.len()))), runs);
+}

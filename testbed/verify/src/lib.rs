@@ -86,9 +86,8 @@ fn check_against_reference(record: &Record, cuts: &Cuts, effort: Effort) -> Tall
         let mut tallies = Tallies::default();
         lulls.check(revision, &mut tallies.convergence);
         failsafes.check(revision, &mut tallies.stale);
-        served.check(revision, &mut tallies.phantom);
         changes.note(revision);
-        tallies
+        tallies.merged(served.check(revision))
     });
     changes.check(&mut tallies.in_force);
     tallies.phantom.unchecked += served.count() - tallies.phantom.checked;

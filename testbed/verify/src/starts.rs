@@ -24,6 +24,7 @@ pub struct Start<'a> {
 
 /// A controller's part, or a gateway's duty. Only a duty has inputs, outputs and servings.
 pub struct Part<'a> {
+    pub node: NodeId,
     pub plan: PlanName,
     pub revision: Revision,
     /// Each with the plant's record of it.
@@ -122,7 +123,7 @@ impl<'a> Start<'a> {
                     let series = |input: &Input| record.plant.readings.get(&*input.name)?.devices.get(&input.device.id);
                     let inputs = inputs.into_iter().map(|input| (series(&input), input)).map(|(a, b)| (b, a)).collect();
                     numbers.insert(part, start.parts.len());
-                    start.parts.push(Part { plan, revision, inputs, outputs, servings: Vec::new() });
+                    start.parts.push(Part { node: start.node, plan, revision, inputs, outputs, servings: Vec::new() });
                 }
                 Trace::Read { part, choice, .. } | Trace::Chose { part, choice, .. } => {
                     let Some(&part) = numbers.get(&part) else { continue };

@@ -94,14 +94,25 @@ pub struct Tallies {
     pub duplicate: Tally,
     pub reversal: Tally,
     pub in_force: Tally,
+    pub omission: Tally,
 }
 
 impl Tallies {
     /// In the order of `Promises::named`.
-    pub fn each(&mut self) -> [&mut Tally; 9] {
-        let Tallies { convergence, stale, mixed_revision, phantom, lost_save, order, duplicate, reversal, in_force } =
-            self;
-        [convergence, stale, mixed_revision, phantom, lost_save, order, duplicate, reversal, in_force]
+    pub fn each(&mut self) -> [&mut Tally; 10] {
+        let Tallies {
+            convergence,
+            stale,
+            mixed_revision,
+            phantom,
+            lost_save,
+            order,
+            duplicate,
+            reversal,
+            in_force,
+            omission,
+        } = self;
+        [convergence, stale, mixed_revision, phantom, lost_save, order, duplicate, reversal, in_force, omission]
     }
 
     pub fn merged(mut self, mut other: Tallies) -> Tallies {

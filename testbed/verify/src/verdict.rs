@@ -21,7 +21,7 @@ pub struct Verdict {
     pub unchecked: Promises,
     /// The earliest few of each check.
     pub examples: Vec<Violation>,
-    /// Each fail-safe in a lull that is not held against promise 1, with the burst of lost packets that caused it.
+    /// Each fail-safe or short value in a lull that is not held against promise 1, with the burst of lost packets that caused it.
     /// And each command that was withheld with an alarm.
     pub excused: Vec<String>,
     /// As in [`poletop_record::Totals`]. They are not held against promise 4, but equipment that took them would break it.
@@ -44,9 +44,30 @@ pub struct Violation {
 impl Verdict {
     pub(crate) fn new(record: &Record, mut tallies: Tallies) -> Verdict {
         let mut count = |of: fn(&Tally) -> u64| {
-            let [convergence, stale, mixed_revision, phantom, lost_save, order, duplicate, reversal, in_force] =
-                tallies.each().map(|it| of(it));
-            Promises { convergence, stale, mixed_revision, phantom, lost_save, order, duplicate, reversal, in_force }
+            let [
+                convergence,
+                stale,
+                mixed_revision,
+                phantom,
+                lost_save,
+                order,
+                duplicate,
+                reversal,
+                in_force,
+                omission,
+            ] = tallies.each().map(|it| of(it));
+            Promises {
+                convergence,
+                stale,
+                mixed_revision,
+                phantom,
+                lost_save,
+                order,
+                duplicate,
+                reversal,
+                in_force,
+                omission,
+            }
         };
         let (violations, checked, unchecked) =
             (count(|it| it.violations), count(|it| it.checked), count(|it| it.unchecked));
@@ -123,11 +144,7 @@ impl fmt::Display for Verdict {
             writeln!(f, "{check:<15}{violations:>12}{checked:>12}{unchecked:>12}")?;
         }
         if !self.excused.is_empty() {
-            writeln!(
-                f,
-                "\nExcused, as fail-safes after lost packets or as commands with an alarm: {}",
-                self.excused.len()
-            )?;
+            writeln!(f, "\nExcused, by lost packets or by an alarm: {}", self.excused.len())?;
         }
         self.excused.iter().try_for_each(|line| writeln!(f, "  {line}"))?;
         if self.late_failsafes > 0 {

@@ -80,10 +80,11 @@ pub struct Promises {
     pub duplicate: u64,
     pub reversal: u64,
     pub in_force: u64,
+    pub omission: u64,
 }
 
 impl Promises {
-    pub fn named(&self) -> [(&'static str, u64); 9] {
+    pub fn named(&self) -> [(&'static str, u64); 10] {
         [
             ("convergence", self.convergence),
             ("stale", self.stale),
@@ -94,6 +95,7 @@ impl Promises {
             ("duplicate", self.duplicate),
             ("reversal", self.reversal),
             ("in_force", self.in_force),
+            ("omission", self.omission),
         ]
     }
 

@@ -134,8 +134,8 @@ impl Report {
             row(f, &format!("  {}", name.replace('_', " ")), [checked, broken])?;
         }
         writeln!(f)?;
-        // A run in which no value returns, or nothing is changed, has no case for these.
-        let is_always_due = |name| !matches!(name, "reversal" | "in_force");
+        // A run in which no value returns, nothing is changed or no reading is optional has no case for these.
+        let is_always_due = |name| !matches!(name, "reversal" | "in_force" | "omission");
         let untested = self.checked.named().into_iter().filter(|&(name, checked)| checked == 0 && is_always_due(name));
         let untested: Vec<_> = untested.map(|(name, _)| name.replace('_', " ")).collect();
         match (self.violations.total(), &untested[..]) {

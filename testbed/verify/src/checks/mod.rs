@@ -9,6 +9,7 @@ pub mod failsafe;
 pub mod in_force;
 pub mod lost_save;
 pub mod mixed_revision;
+pub mod omission;
 pub mod order;
 pub mod phantom;
 pub mod probe;

@@ -14,12 +14,14 @@ use poletop_reference::Run;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::MAX_AGE;
+use super::omission::Causes;
 use crate::cuts::{Cuts, Gap};
 use crate::grants::Computed;
 use crate::history::History;
 use crate::revisions::{Prepared, thinned};
 use crate::starts::{Part, Reading, Serving};
-use crate::tally::{Finding, Tally};
+use crate::tally::{Finding, Tallies, Tally};
 
 /// Readings of a cut to show with a violation.
 const SHOWN: usize = 40;
@@ -44,6 +46,7 @@ pub fn check_traced(history: &History, computed: &Computed, tally: &mut Tally) {
 /// All that gateways say they served, cut by cut.
 pub struct Served<'c, 'a> {
     cuts: &'c Cuts<'a>,
+    causes: Causes<'a>,
     plans: BTreeMap<Revision, BTreeMap<PlanName, Plan<'c, 'a>>>,
 }
 
@@ -76,7 +79,7 @@ impl<'c, 'a> Served<'c, 'a> {
                 plan.cuts[place].servings.push((part, serving));
             }
         }
-        Served { cuts, plans }
+        Served { cuts, causes: Causes::new(cuts.record), plans }
     }
 
     pub fn count(&self) -> u64 {
@@ -89,13 +92,14 @@ impl<'c, 'a> Served<'c, 'a> {
         self.plans.iter().map(|(&revision, plans)| (revision, most(plans))).collect()
     }
 
-    pub fn check(&self, prepared: &Prepared, tally: &mut Tally) {
-        let Some(plans) = self.plans.get(&prepared.revision) else { return };
-        let judged: Vec<Tally> = batches(plans, prepared).par_iter().map(|batch| self.judge(batch, prepared)).collect();
-        judged.into_iter().for_each(|batch| tally.add(batch));
+    /// Judges `omission` too, on the same cuts.
+    pub fn check(&self, prepared: &Prepared) -> Tallies {
+        let Some(plans) = self.plans.get(&prepared.revision) else { return Tallies::default() };
+        let judged: Vec<_> = batches(plans, prepared).par_iter().map(|batch| self.judge(batch, prepared)).collect();
+        judged.into_iter().fold(Tallies::default(), Tallies::merged)
     }
 
-    fn judge(&self, batch: &[&Cut], prepared: &Prepared) -> Tally {
+    fn judge(&self, batch: &[&Cut], prepared: &Prepared) -> Tallies {
         let mut readings = Readings::default();
         batch.iter().for_each(|cut| self.read(cut.top, prepared, &mut readings));
         let run = prepared.reference.evaluate(&readings);
@@ -109,6 +113,45 @@ impl<'c, 'a> Served<'c, 'a> {
                     if expected.as_ref() != Some(command) {
                         let at = self.landing(output, *version).unwrap_or(serving.expires);
                         tally.violated(at, || self.describe(at, cut.top, output, (*version, command), &run));
+                    }
+                }
+            }
+        }
+        let has_optional = prepared.inputs.iter().any(|input| input.is_optional);
+        let omission = if has_optional { self.omissions(batch, prepared, readings, &run) } else { Tally::default() };
+        Tallies { phantom: tally, omission, ..Tallies::default() }
+    }
+
+    /// `run` is the reference's on the `readings` of the batch.
+    fn omissions(&self, batch: &[&Cut], prepared: &Prepared, mut readings: Readings, run: &Run) -> Tally {
+        let (mut tally, mut lacking) = (Tally::default(), Vec::new());
+        for cut in batch {
+            let (duty, Serving { expires, .. }) = cut.servings[0];
+            let cases: u64 = cut.servings.iter().map(|(_, serving)| serving.outputs.len() as u64).sum();
+            if self.causes.can_judge(*expires) {
+                let duties = &self.plans[&duty.revision][&duty.plan].parts;
+                let added = self.causes.fill(&mut readings, *expires, duties, prepared);
+                lacking.extend((!added.is_empty()).then_some((cut, added)));
+                tally.checked += cases;
+            } else {
+                tally.unchecked += cases;
+            }
+        }
+        if lacking.is_empty() {
+            return tally;
+        }
+        let whole = prepared.reference.evaluate(&readings);
+        for (cut, added) in lacking {
+            for (duty, serving) in &cut.servings {
+                for (index, _, command) in serving.outputs.iter() {
+                    let Output { name, device, .. } = &duty.outputs[*index as usize];
+                    let [short, full] = [run, &whole].map(|run| run.command(name, &device.id).map(as_planned));
+                    if let Some(full) = full.filter(|full| short.as_ref() != Some(full)) {
+                        let (at, got, full) = (serving.expires - MAX_AGE, in_words(command), in_words(&full));
+                        let what = format!("was served {got}, and with these readings it would have had {full}");
+                        let evidence = added.iter().take(SHOWN).map(|it| format!("{}({})", it.name, it.device.id));
+                        let finding = Finding::new(at, what).about(name, &device.id);
+                        tally.violated(at, || Finding { evidence: evidence.collect(), ..finding });
                     }
                 }
             }

@@ -2,6 +2,7 @@
 
 mod changes;
 mod honest;
+mod omissions;
 mod reversals;
 mod second_edition;
 

@@ -1,0 +1,89 @@
+//! The check `omission`, and the one excuse that `convergence` has for a wrong computed value.
+
+use poletop_plan::Command;
+use poletop_protocol::Trace;
+use poletop_record::{FaultKind, Source};
+use poletop_scenario::{Burst, Conditions};
+
+use crate::honest::{Story, ms, number};
+use crate::{breaks, burst, fault, override_last};
+
+/// Levels are optional. From the round at second 9 the head's choices lack the gateway `b`, and the lamp gets this.
+fn without_b(story: &mut Story, value: u64) {
+    const FROM: u64 = 2 * 45 + 1;
+    let program = &mut story.record.revisions.values_mut().next().unwrap().program;
+    program.text = program.text.replace("number) at bus.", "number) at bus optional.");
+    story.record.run.links = vec![(ms(0), Conditions::HARSH)];
+    for round in 51..65 {
+        for (bus, level) in [("a", 5), ("b", 10)] {
+            story.series(bus).push(ms(200 * round), &[number(0), number(level)]);
+        }
+    }
+    for trace in story.head.iter_mut().chain(&mut story.a) {
+        match trace {
+            Trace::Chose { choice: FROM.., children, .. } => children.truncate(1),
+            Trace::Served { answer, outputs, .. } if answer.number >= FROM => {
+                outputs[0] = (0, 6, Command::Set(number(value)));
+            }
+            _ => {}
+        }
+    }
+    override_last(story, 9060, Source::Rule, number(value));
+    story.writes()[4].expires = ms(8800 + 1990);
+}
+
+fn silence(gateway: &str, packets: u64, from: u64, until: u64) -> Burst {
+    Burst { from: gateway.into(), to: Burst::ANYONE.into(), ..burst(packets, from, until) }
+}
+
+#[test]
+fn a_value_may_not_lack_a_gateway_that_nothing_has_befallen() {
+    let verdict = breaks(&["convergence", "omission"], |story| without_b(story, 5));
+    assert!(verdict.to_string().contains("glow(l) was served 5.000000, and with these readings"), "{verdict}");
+}
+
+#[test]
+fn a_value_may_lack_a_gateway_all_of_whose_packets_were_lost() {
+    let verdict = breaks(&[], |story| {
+        without_b(story, 5);
+        story.record.plant.field.silences = vec![silence("bus/b", 12, 8000, 9500)];
+    });
+    assert!(verdict.checked.omission > 0 && verdict.excused.len() == 1, "{verdict}");
+}
+
+#[test]
+fn no_other_loss_excuses_it() {
+    for silence in [
+        silence("bus/b", 7, 8000, 9500),
+        silence("bus/b", 20, 8700, 9100),
+        silence("bus/b", 20, 6000, 7000),
+        silence("bus/a", 12, 8000, 9500),
+    ] {
+        breaks(&["convergence", "omission"], |story| {
+            without_b(story, 5);
+            story.record.plant.field.silences = vec![silence];
+        });
+    }
+    breaks(&["convergence", "omission"], |story| {
+        without_b(story, 5);
+        story.record.plant.field.bursts = vec![Burst { to: "head".into(), ..silence("bus/b", 20, 8000, 9500) }];
+    });
+}
+
+#[test]
+fn a_silence_excuses_only_the_value_that_lacks_its_gateway() {
+    breaks(&["convergence", "phantom"], |story| {
+        without_b(story, 6);
+        story.record.plant.field.silences = vec![silence("bus/b", 12, 8000, 9500)];
+    });
+}
+
+#[test]
+fn an_outage_excuses_the_lack_of_its_own_gateway_alone() {
+    for (gateway, broken) in [("bus/b", &[][..]), ("bus/c", &["omission"])] {
+        breaks(broken, |story| {
+            without_b(story, 5);
+            fault(story, 7500, FaultKind::Dark, gateway);
+        });
+    }
+}
