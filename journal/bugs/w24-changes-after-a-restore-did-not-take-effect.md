@@ -59,9 +59,7 @@ After twelve answered showings the slice stays on the disk, and is shown again a
 
 - A running gateway asks for no new permit. One that had its first after the backup would not have been made a holder at its next move. So restored keepers count
   every gateway of the model as a writer.
-- Keepers that have lost their log cannot know of a move since the backup. They give the device back to its first gateway at once. Holding every device until every
-  gateway had spoken would stop the grid for one dead gateway. This is open, and `keepers.md` says what to do:
-  `known_issue_keepers_that_have_lost_their_log_wait_for_the_gateway_of_a_move_after_the_backup`.
+- Keepers that have lost their log cannot know of a move since the backup. [A roll call](n-two-writers-after-a-restore.md) answers that.
 
 ## Copies of disks
 

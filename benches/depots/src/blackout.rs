@@ -66,8 +66,15 @@ impl Relay {
     fn ask(&mut self) {
         let (waiting, turn) = (self.waiting.lock().expect("no thread panics"), self.batches % BATCHES_TO_A_REPEAT);
         let asking = waiting.iter().filter(|&(_, nonce)| nonce % BATCHES_TO_A_REPEAT == turn);
-        let request =
-            |nonce| PermitRequest { nonce, terms: None, let_go: None, sent: None, search: None, rows_taken: None };
+        let request = |nonce| PermitRequest {
+            nonce,
+            terms: None,
+            let_go: None,
+            sent: None,
+            search: None,
+            rows_taken: None,
+            inventory: None,
+        };
         for batch in in_batches(asking.map(|(&gateway, &nonce)| (gateway, request(nonce))), BATCH_BYTES) {
             self.keepers.iter().for_each(|&keeper| self.links.send(keeper, Message::PermitRequests(batch.clone())));
         }

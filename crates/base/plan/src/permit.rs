@@ -97,6 +97,8 @@ pub struct PermitRequest {
     pub sent: Option<SentCommands>,
     pub rows_taken: Option<Box<RowsTaken>>,
     pub search: Option<Search>,
+    /// In answer to a summons.
+    pub inventory: Option<Box<Inventory>>,
 }
 
 impl PermitRequest {
@@ -141,6 +143,18 @@ pub struct RowsTaken {
     pub signature: Vec<u8>,
 }
 
+/// A gateway's word of what its last permit gave it, by its disk. Keepers that have lost part of their log need this.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    /// The keepers' grid model may not have it.
+    pub gateway: Arc<str>,
+    /// That permit's, or 0 if it knows of none.
+    pub number: u64,
+    pub devices: Vec<DeviceName>,
+    /// Over [`Inventory::text`].
+    pub signature: Vec<u8>,
+}
+
 /// Requests, each with its gateway, as a controller passes them on.
 pub type PermitRequests = Vec<(NodeId, PermitRequest)>;
 
@@ -156,8 +170,10 @@ pub struct SealedPermits {
 pub enum ForGateways {
     /// By way of the controller that passed their requests on.
     Permits { relay: NodeId, sealed: SealedPermits },
-    /// These are holders, and must ask for a permit. They may be in any area.
+    /// These are holders or are missed in a roll call, and must ask for a permit. They may be in any area.
     Summons(Vec<NodeId>),
+    /// These have asked by way of this controller, and must ask again with their [`Inventory`].
+    RollCall { relay: NodeId, gateways: Vec<NodeId> },
 }
 
 /// A version is a permit's number times this, plus a count of writes. That is sixty years at five a second.
@@ -226,6 +242,13 @@ impl LetGo {
     /// What a gateway signs.
     pub fn text(&self) -> Vec<u8> {
         encode(&(self.number, &self.states))
+    }
+}
+
+impl Inventory {
+    /// What a gateway signs.
+    pub fn text(&self) -> Vec<u8> {
+        encode(&("inventory", self.number, &self.devices))
     }
 }
 

@@ -67,7 +67,7 @@ impl std::fmt::Display for CommandInDoubt {
 pub struct Held {
     /// As `table/id`.
     pub device: String,
-    /// The gateway that a deploy took it from.
+    /// The gateway that a deploy took it from, or `(unknown)` if the keepers have lost the record of that.
     pub holder: String,
 }
 
@@ -153,6 +153,8 @@ impl Keeper {
             device: device.to_string(),
             holder: hold.gateway.to_string(),
         };
+        let missing = ledger.custody.roll_call.missing().filter(|device| !ledger.custody.is_held(device));
+        let missing = missing.map(|device| Held { device: device.to_string(), holder: "(unknown)".to_owned() });
         let in_doubt = ledger.custody.commands_in_doubt().map(|(command, value)| CommandInDoubt {
             device: command.device.to_string(),
             output: command.output.to_string(),
@@ -167,7 +169,7 @@ impl Keeper {
             shadow: content.shadow.as_ref().map(|(revision, program)| deployed(*revision, program)),
             keepers: ledger.everyone().filter(|keeper| listed.insert(&keeper.name)).map(seat).collect(),
             compiling: self.desk.compiling(self.now),
-            held: ledger.custody.holds().map(held).collect(),
+            held: ledger.custody.holds().map(held).chain(missing).collect(),
             commands_in_doubt: in_doubt.collect(),
             revoked: content.revoked_names().map(str::to_owned).collect(),
             revoked_operators: content.revoked_operators.clone(),
@@ -252,7 +254,10 @@ impl Keeper {
         let told = told.filter(|(at, _)| self.now - *at < 4 * TELL_ALARMS_EVERY).flat_map(|(_, alarms)| alarms);
         let overdue = self.alarms_of_overdue_facts().map(|what| self.as_an_alarm(what));
         let (all, mut listed) = (self.alarms.iter().chain(told).cloned().chain(overdue), BTreeSet::new());
-        all.chain(self.ledger().alarms()).filter(|alarm| listed.insert(alarm.clone())).collect()
+        all.chain(self.ledger().alarms())
+            .chain(self.alarm_of_missing_devices())
+            .filter(|alarm| listed.insert(alarm.clone()))
+            .collect()
     }
 
     /// Operators and the historian see only the leader's status.

@@ -125,6 +125,7 @@ impl Controller {
         let links = &mut self.out.links;
         match message {
             ForGateways::Permits { relay, sealed } => links.send(relay, Message::Permits(sealed)),
+            ForGateways::RollCall { relay, gateways } => links.send(relay, Message::Summons(gateways)),
             ForGateways::Summons(holders) => {
                 self.stock.all_depots().into_iter().for_each(|to| links.send(to, Message::Summons(holders.clone())));
             }

@@ -560,7 +560,15 @@ fn a_gateway_of_no_site_here_is_told_that_a_revocation_has_replaced_its_assignme
 fn a_gateway_is_sent_no_more_permits_than_it_has_asked_for() {
     let mut victim = Victim::new(false, 1);
     let (gateway, relay) = (victim.gateway(), victim.controller.out.me);
-    let request = PermitRequest { nonce: 1, terms: None, let_go: None, sent: None, rows_taken: None, search: None };
+    let request = PermitRequest {
+        nonce: 1,
+        terms: None,
+        let_go: None,
+        sent: None,
+        rows_taken: None,
+        inventory: None,
+        search: None,
+    };
     let asking = CheckIn { request: Some(request.clone()), lacks_a_depot: true, ..check_in(0) };
     victim.say(gateway, Message::CheckIn(asking));
     let permits = grant_as_planned(std::slice::from_ref(&victim.slice), 1, &vec![(gateway, request)]);
@@ -573,7 +581,15 @@ fn a_gateway_is_sent_no_more_permits_than_it_has_asked_for() {
 fn a_pole_cannot_flood_a_keeper_with_requests_for_permits() {
     for (batch, most) in [(1, 4_000), (50, 40_000), (1_000, 0)] {
         let mut victim = Victim::new(false, 1);
-        let request = PermitRequest { nonce: 1, terms: None, let_go: None, sent: None, rows_taken: None, search: None };
+        let request = PermitRequest {
+            nonce: 1,
+            terms: None,
+            let_go: None,
+            sent: None,
+            rows_taken: None,
+            inventory: None,
+            search: None,
+        };
         let (place, me, requests) = (victim.meet(thief()), victim.controller.out.me, vec![(thief(), request); batch]);
         for _ in 0..1_000 {
             (0..10).for_each(|_| victim.peers[place].1.send(me, Message::PermitRequests(requests.clone())));
@@ -645,8 +661,15 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
 
 #[test]
 fn a_request_for_a_permit_is_passed_on_by_a_depot_or_for_a_gateway_that_hears_none() {
-    let request =
-        Some(PermitRequest { nonce: 7, terms: None, let_go: None, sent: None, rows_taken: None, search: None });
+    let request = Some(PermitRequest {
+        nonce: 7,
+        terms: None,
+        let_go: None,
+        sent: None,
+        rows_taken: None,
+        inventory: None,
+        search: None,
+    });
     for (is_depot, lacks_a_depot) in [(true, false), (false, true), (false, false)] {
         let mut victim = Victim::new(false, 1);
         let depots = Vec::from_iter((!is_depot).then(|| NodeId::of("depot")));
@@ -675,8 +698,10 @@ fn a_holder_hands_over_thousands_of_kept_states() {
     };
     let let_go = Some(LetGo { number: 1, states: (0..4_000).map(state).collect(), signature: Vec::new() });
     let mut victim = Victim::new(false, 1);
-    let (gateway, request) =
-        (victim.gateway(), PermitRequest { nonce: 1, terms: None, let_go, sent: None, rows_taken: None, search: None });
+    let (gateway, request) = (
+        victim.gateway(),
+        PermitRequest { nonce: 1, terms: None, let_go, sent: None, rows_taken: None, inventory: None, search: None },
+    );
     let check_in = CheckIn {
         site: None,
         revision: Revision(0),

@@ -99,7 +99,15 @@ mod tests {
         let (seal, signer) = (Arc::new(super::super::seal), Box::new(crate::gateways::signer));
         let config = poletop_keeper::Config { name: "k".into(), boot: 1, keepers, seal, signer };
         let mut thread = KeeperThread::new(Keeper::new(Instant(0), Duration::ZERO, config, Vec::new()), true);
-        let request = PermitRequest { nonce: 1, terms: None, let_go: None, sent: None, search: None, rows_taken: None };
+        let request = PermitRequest {
+            nonce: 1,
+            terms: None,
+            let_go: None,
+            sent: None,
+            search: None,
+            rows_taken: None,
+            inventory: None,
+        };
         let batch = Vec::from_iter((0..50).map(|gateway| (NodeId(gateway), request.clone())));
         for _ in 0..20_000 {
             if thread.offer(Time(0), KeeperInput::PermitRequests(NodeId(1), batch.clone())).is_some() {

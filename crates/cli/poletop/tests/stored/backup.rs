@@ -76,6 +76,10 @@ fn keepers_that_are_all_gone_are_restored_while_the_poles_that_have_later_change
     fixture.start(&["s4", "p1", "p2", "bus/a"]);
     let inverters = Inverters::default();
     inverters.connect(&fixture, "a");
+    // Its gateway has lost its disk, and those that are off could have been given its devices since the backup.
+    let held = eventually("held devices", || Some(list(&fixture.json("status")["held"])).filter(|it| !it.is_empty()));
+    fixture
+        .json(&format!("release {}", Vec::from_iter(held.iter().map(|it| it["device"].as_str().unwrap())).join(" ")));
     inverters.await_limit("i2", 3.0);
     let first = inverters.first_limit("i1");
     assert!(first["version"].as_u64() > last["version"].as_u64(), "{first} after {last}");

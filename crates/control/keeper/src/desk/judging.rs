@@ -81,7 +81,9 @@ impl Keeper {
                  If the successor cannot be started, `poletop keeper replace` that too"
             )),
             Change::Release { devices } => {
-                let held: BTreeSet<String> = ahead.custody.holds().map(|(device, _)| device.to_string()).collect();
+                let held = ahead.custody.holds().map(|(device, _)| device).chain(ahead.custody.roll_call.missing());
+                let absent = self.absentees().map(|(_, name)| name.to_owned());
+                let held = BTreeSet::from_iter(held.map(ToString::to_string).chain(absent));
                 let free = devices.iter().find(|device| !held.contains(*device))?;
                 Some(format!("no gateway holds {free}. `poletop status` lists the devices that wait to be let go"))
             }

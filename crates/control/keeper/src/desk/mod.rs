@@ -16,6 +16,7 @@ mod publishing;
 mod reads;
 mod requests;
 mod retry;
+mod roll_call;
 mod shadows;
 
 use std::time::Duration;

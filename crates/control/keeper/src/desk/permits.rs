@@ -55,8 +55,12 @@ struct Office {
     /// The relay at which the last entry was full. The next begins after it, so that none can keep the others waiting.
     served_up_to: Option<NodeId>,
     directory: Option<Directory>,
+    /// The gateways that were in a slice when the requests were last gone through.
+    working: BTreeSet<NodeId>,
     /// The holders that were last summoned, since when it has been those, and when to summon them again.
     summoned: Option<(Vec<NodeId>, Instant, Instant)>,
+    /// The last gateway that was summoned for a roll call, and when.
+    called: Option<(NodeId, Instant)>,
 }
 
 struct Asked {
@@ -91,6 +95,14 @@ impl Permits {
         self.requests.values_mut().flat_map(BTreeMap::values_mut).for_each(|it| it.progress = Progress::Waiting);
     }
 
+    pub(super) fn directory(&self) -> Option<&Directory> {
+        self.office.directory.as_ref()
+    }
+
+    pub(super) fn has_work(&self, gateway: NodeId) -> bool {
+        self.office.working.contains(&gateway)
+    }
+
     pub fn note_new_entry(&mut self) {
         self.must_review = true;
     }
@@ -103,7 +115,7 @@ impl Permits {
     }
 
     /// Each with its relay and its gateway, in the order of their turns.
-    fn waiting(&self) -> impl Iterator<Item = (NodeId, NodeId, &PermitRequest)> {
+    pub(super) fn waiting(&self) -> impl Iterator<Item = (NodeId, NodeId, &PermitRequest)> {
         let has_had_its_turn = |(relay, _): &(&NodeId, _)| Some(**relay) <= self.office.served_up_to;
         let first = self.requests.iter().skip_while(has_had_its_turn);
         first.chain(self.requests.iter().take_while(has_had_its_turn)).flat_map(|(&relay, requests)| {
@@ -136,6 +148,14 @@ impl Keeper {
         if self.is_dormant() {
             return;
         }
+        if self.is_in_office() {
+            let roll_call = &self.ahead().custody.roll_call;
+            let unheard = requests.iter().filter(|(gateway, it)| it.inventory.is_none() && roll_call.awaits(*gateway));
+            let gateways = Vec::from_iter(unheard.map(|&(gateway, _)| gateway));
+            if !gateways.is_empty() {
+                self.send_to_gateways(ForGateways::RollCall { relay, gateways });
+            }
+        }
         let (now, permits) = (self.now, &mut self.desk.permits);
         permits.effort.requests_heard += requests.len() as u64;
         let (known, mut again) = (permits.requests.entry(relay).or_default(), Vec::new());
@@ -160,7 +180,16 @@ impl Keeper {
 
     /// Does one thing, if there is one to do.
     pub(super) fn serve_gateways(&mut self) -> bool {
-        self.is_in_office() && (self.seal_committed_permits() || self.review_requests() || self.summon_holders())
+        self.is_in_office()
+            && (self.seal_committed_permits()
+                || self.review_requests()
+                || self.summon_holders()
+                || self.summon_absentees())
+    }
+
+    /// Those that wait, less any whose gateways have yet to answer a roll call.
+    fn requests_to_answer(&self) -> impl Iterator<Item = (NodeId, NodeId, &PermitRequest)> {
+        self.desk.permits.waiting().filter(|&(_, gateway, _)| !self.ahead().custody.roll_call.awaits(gateway))
     }
 
     fn review_requests(&mut self) -> bool {
@@ -170,13 +199,13 @@ impl Keeper {
             return false;
         }
         self.desk.permits.must_review = false;
-        if self.desk.permits.waiting().next().is_none() {
+        if self.desk.permits.waiting().next().is_none() && !self.ahead().custody.roll_call.is_calling() {
             return false;
         }
-        if self.forget_removed_devices() {
+        self.note_who_has_work();
+        if self.forget_removed_devices() || self.log_roll_call() {
             return true;
         }
-        self.note_who_has_work();
         // What a holder has sent must be logged before its device is freed.
         let sent = self.news_of_commands();
         let has_logged = !sent.is_empty();
@@ -204,6 +233,7 @@ impl Keeper {
         for (gateway, asked) in requests.values_mut().flatten() {
             asked.has_work = working.contains(gateway);
         }
+        self.desk.permits.office.working = working;
     }
 
     /// Only a device's writer may speak of it, and only in a request that will draw a permit, since those are paced.
@@ -212,8 +242,7 @@ impl Keeper {
         let (custody, mut news) = (&self.ahead().custody, Vec::new());
         let Some(directory) = &self.desk.permits.office.directory else { return news };
         let highest_number = self.ahead().permit_number(self.raft.raft.raft_log.last_index());
-        for (_, gateway, request) in self.desk.permits.waiting().filter(|(_, gateway, _)| custody.is_a_writer(*gateway))
-        {
+        for (_, gateway, request) in self.requests_to_answer().filter(|(_, gateway, _)| custody.is_a_writer(*gateway)) {
             let Some(word) = request.sent.as_ref().filter(|_| request.terms.is_none()) else { continue };
             let is_its_own = |device| match custody.holder_of(device) {
                 Some(holder) => holder == gateway,
@@ -243,7 +272,7 @@ impl Keeper {
         self.update_directory();
         let (custody, mut devices) = (&self.ahead().custody, BTreeSet::new());
         let Some(directory) = &self.desk.permits.office.directory else { return false };
-        for (_, gateway, request) in self.desk.permits.waiting() {
+        for (_, gateway, request) in self.requests_to_answer() {
             let Some(word) = &request.rows_taken else { continue };
             let own = BTreeSet::from_iter(directory.devices_of(gateway));
             let is_taken = |device: &&_| {
@@ -262,7 +291,7 @@ impl Keeper {
         let holders = self.ahead().custody.holders();
         let is_its_own =
             |gateway, let_go: &LetGo| (self.desk.signer)(&let_go.text(), &let_go.signature) == Some(gateway);
-        let said = self.desk.permits.waiting().filter_map(|(_, gateway, it)| Some((gateway, it.let_go.as_ref()?)));
+        let said = self.requests_to_answer().filter_map(|(_, gateway, it)| Some((gateway, it.let_go.as_ref()?)));
         let obeyed: BTreeMap<_, _> = said
             .filter(|(gateway, let_go)| holders.get(gateway).is_some_and(|&(since, _)| since < let_go.number))
             .filter(|&(gateway, let_go)| is_its_own(gateway, let_go))
@@ -315,8 +344,8 @@ impl Keeper {
             slices.iter().flat_map(|slice| slice.gateways.iter().map(|&gateway| (gateway, &slice.label))).collect();
         let revoked: BTreeSet<NodeId> = ledger.content.revoked_names().map(NodeId::of).collect();
         let (holders, planned) = (ledger.custody.holders(), ledger.content.planned);
-        for (relay, gateway, request) in self.desk.permits.waiting().filter(|(_, it, _)| !revoked.contains(it)) {
-            let devices = directory.devices_of(gateway).filter(|device| !ledger.custody.is_held(device));
+        for (relay, gateway, request) in self.requests_to_answer().filter(|(_, it, _)| !revoked.contains(it)) {
+            let devices = directory.devices_of(gateway).filter(|device| !ledger.custody.withholds(device));
             let (holder_since, held) = holders.get(&gateway).cloned().unzip();
             let terms = Terms { devices: devices.cloned().collect(), held: held.unwrap_or_default(), holder_since };
             let label = labels.get(&gateway);
@@ -375,6 +404,20 @@ impl Keeper {
         let gap = if self.now - *since < HOPEFUL { SUMMONS_GAP } else { SLOW_SUMMONS_GAP };
         *due = self.now + gap * batches.len() as u32;
         batches.into_iter().for_each(|holders| self.send_to_gateways(ForGateways::Summons(holders)));
+        true
+    }
+
+    /// A running gateway asks for nothing. Those that a roll call waits for are summoned in turn, a datagram at a time.
+    fn summon_absentees(&mut self) -> bool {
+        let (last, at) = self.desk.permits.office.called.unzip();
+        if self.is_within(at, SUMMONS_GAP) || self.absentees().next().is_none() {
+            return false;
+        }
+        let absent = || self.absentees().map(|(gateway, _)| gateway);
+        let in_turn = absent().filter(|&it| Some(it) > last).chain(absent().take_while(|&it| Some(it) <= last));
+        let gateways = Vec::from_iter(in_turn.take(SUMMONS_BYTES / size_of::<NodeId>()));
+        self.desk.permits.office.called = gateways.last().map(|&last| (last, self.now));
+        self.send_to_gateways(ForGateways::Summons(gateways));
         true
     }
 

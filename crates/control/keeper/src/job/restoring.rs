@@ -92,10 +92,12 @@ impl Job {
             is_ahead: !is_ahead,
         });
         let ended = theirs.content.facts.len() - base.facts.len();
+        let known_to = theirs.permit_number(theirs.tip.index);
         let recovery = Recovery {
             revision,
             backup_of: theirs.revision,
-            permit_number: theirs.permit_number(theirs.tip.index).saturating_add(LEAP + by_calendar),
+            known_to,
+            permit_number: known_to.saturating_add(LEAP + by_calendar),
             base,
             deploy,
             gateways,

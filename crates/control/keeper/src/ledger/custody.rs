@@ -13,6 +13,7 @@ use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{DeviceName, NodeId};
 use serde::{Deserialize, Serialize};
 
+use super::roll_call::RollCall;
 use super::{Content, Edit};
 
 /// A stolen gateway could name any number of outputs, so only a device's latest commands are kept, and none with a longer name.
@@ -32,6 +33,7 @@ pub struct Custody {
     pub(super) unclaimed: BTreeSet<DeviceName>,
     /// What each device that cannot be read back was last sent, and the gateway that last spoke of it.
     pub(super) commands: BTreeMap<DeviceName, (NodeId, Vec<SentCommand>)>,
+    pub roll_call: RollCall,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,6 +50,11 @@ impl Custody {
 
     pub fn is_held(&self, device: &DeviceName) -> bool {
         self.holds.contains_key(device)
+    }
+
+    /// Whether some gateway other than its own in the grid model may be writing to it, so that no permit may name it.
+    pub fn withholds(&self, device: &DeviceName) -> bool {
+        self.is_held(device) || self.roll_call.withholds(device)
     }
 
     pub fn holds(&self) -> impl Iterator<Item = (&DeviceName, &Hold)> {
@@ -166,7 +173,10 @@ impl Custody {
                 self.hold(taken, number, content);
                 taken.iter().for_each(|(device, _)| self.note_removal(device));
             }
-            Edit::Release(devices) => self.free_by_force(|device, _| devices.contains(&device.to_string())),
+            Edit::Release(devices) => {
+                self.free_by_force(|device, _| devices.contains(&device.to_string()));
+                self.roll_call.release(devices);
+            }
             Edit::Settle { device, output, delivery } => self.settle(device, output, *delivery),
             Edit::Revoke(revocation) => {
                 self.writers.remove(&NodeId::of(&revocation.name));

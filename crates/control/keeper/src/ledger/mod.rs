@@ -6,6 +6,7 @@ mod dropped;
 pub mod facts;
 mod model;
 mod recovery;
+mod roll_call;
 mod seats;
 mod set_aside;
 mod snapshot;
@@ -23,6 +24,7 @@ pub use model::{GridModel, ModelHash, ModelPatch};
 use poletop_plan::permit::{LetGo, SentCommand};
 use poletop_plan::{AnyRevocation, Contact, DeviceName, NodeId, OperatorRevocation, Revision};
 pub use recovery::{Past, Recovery, add_operator_revocations};
+pub use roll_call::{Account, RollCallNews};
 pub use seats::{Incarnation, Seat, Seats};
 use serde::{Deserialize, Serialize};
 pub use snapshot::{FactRow, Record, Snapshot};
@@ -119,6 +121,7 @@ pub enum Step {
     Forget(Vec<DeviceName>),
     /// Drops the states that were handed over for these devices, whose gateways now have them.
     RowsTaken(Vec<DeviceName>),
+    RollCall(RollCallNews),
 }
 
 /// Changes that were compiled together. Being one step, they are only ever planned together.
@@ -259,6 +262,10 @@ impl Ledger {
             Step::Sent(sent) => Arc::make_mut(&mut self.custody).note_sent(sent),
             Step::Forget(devices) => Arc::make_mut(&mut self.custody).forget(&devices),
             Step::RowsTaken(devices) => Arc::make_mut(&mut self.custody).note_rows_taken(&devices),
+            Step::RollCall(news) => {
+                let number = self.permit_number(index);
+                Arc::make_mut(&mut self.custody).hear_roll_call(news, number);
+            }
             Step::Recall { revocation, unix_s } => self.recall(revocation, unix_s),
         }
     }
@@ -294,6 +301,7 @@ impl Ledger {
         let previous = self.revision.0;
         let kept = self.kept();
         self.loss = Some(Loss { kept, seen });
+        self.call_the_roll(0);
         // Some controller may have seen more than we know.
         self.revision = Revision(seen.last_before_a_leap().0 + 1);
         // With no lineage, every slice of the next plan is newer than any that is out there.

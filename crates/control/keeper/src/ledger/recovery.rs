@@ -23,6 +23,8 @@ pub struct Recovery {
     /// No later permit has a lower one.
     pub permit_number: u64,
     pub backup_of: Revision,
+    /// The backup knows of the permits up to this number.
+    pub known_to: u64,
     /// Takes the place of the content, and then has the deploy made to it.
     pub base: Content,
     pub deploy: Edit,
@@ -92,6 +94,7 @@ impl Ledger {
             let custody = Arc::make_mut(&mut self.custody);
             custody.writers.extend(&recovery.gateways);
             custody.unclaimed.clear();
+            self.call_the_roll_afresh(recovery.known_to);
         }
     }
 

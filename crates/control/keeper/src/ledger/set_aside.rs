@@ -27,6 +27,7 @@ impl Ledger {
         content.add_what_lasts_of(&other.content);
         (content.planned, content.lineage) = (self.revision, Arc::default());
         super::recovery::add_operator_revocations(&mut self.operator_revocations, &other.operator_revocations);
+        self.call_the_roll_afresh(0);
         self.raise_permits_to(other.permit_number(other.tip.index));
     }
 }

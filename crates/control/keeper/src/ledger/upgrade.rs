@@ -81,6 +81,7 @@ fn custody(old: old::Custody) -> Option<Custody> {
     let hold = |(name, (gateway, since)): (_, (String, _))| (device(name), Hold { gateway: gateway.into(), since });
     let handed_over = |(number, row)| Some((number, state(row)?));
     Some(Custody {
+        roll_call: Default::default(),
         writers: old.writers.into_iter().map(node).collect(),
         holds: old.holds.into_iter().map(hold).collect(),
         states: all(old.states, |(name, states)| Some((device(name), all(states, handed_over)?)))?,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use poletop_controller::{Canvass, Instant};
 use poletop_keeper::{Action, Answer, Config, Job, Keeper, Role, Snapshot, Ticket, Unavailable};
-use poletop_plan::permit::ForGateways;
+use poletop_plan::permit::{ForGateways, Permit};
 use poletop_plan::{Contact, NodeId, Revision, SealedSlice};
 
 pub const NAMES: [&str; 6] = ["s1a", "s1b", "s2a", "s2b", "s3a", "s3b"];
@@ -102,6 +102,8 @@ pub struct Cluster {
     pub requests: Vec<String>,
     pub alarms: Vec<String>,
     pub for_gateways: Vec<ForGateways>,
+    /// The last permit that each gateway was given.
+    pub permits: BTreeMap<String, Permit>,
     pub messages: u64,
     pub bytes: u64,
     /// For a board in one of its boots, or with no boot, for whichever is running then.
@@ -120,7 +122,7 @@ impl Cluster {
         let mut cluster = Cluster {
             now, random, boards, links, cuts, first_keepers: keepers, plans, pushes, answers, reads, requests, alarms,
             messages, bytes, events, scheduled, link_free_at, compile_time, planner: Default::default(), for_gateways: Vec::new(),
-            unheard_until: Duration::ZERO, canvass: Canvass::Silent,
+            unheard_until: Duration::ZERO, canvass: Canvass::Silent, permits: BTreeMap::new(),
         };
         cluster.start(0..NAMES.len());
         cluster

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use poletop_keeper::{Change, Role};
 use poletop_language::Number;
 use poletop_plan::permit::{
-    ForGateways, Later, LetGo, Permit, PermitRequest, RowsTaken, SavedState, Search, SentCommand, SentCommands,
-    VERSIONS_IN_A_PERMIT,
+    ForGateways, Inventory, Later, LetGo, Permit, PermitRequest, RowsTaken, SavedState, Search, SentCommand,
+    SentCommands, VERSIONS_IN_A_PERMIT,
 };
 use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{DeviceName, NodeId, Revision};
@@ -20,8 +20,25 @@ pub const OLD: &str = GATEWAYS[0];
 pub const NEW: &str = GATEWAYS[1];
 
 impl Cluster {
+    /// As a gateway would, it asks again if the answer is a roll call.
+    fn ask(&mut self, gateway: &str, request: PermitRequest) -> Option<Permit> {
+        let sent_before = self.for_gateways.len();
+        let mut permit = self.ask_once(gateway, request.clone());
+        if self.for_gateways[sent_before..].iter().any(|it| matches!(it, ForGateways::RollCall { .. })) {
+            permit = self.ask_once(gateway, PermitRequest { inventory: self.inventory(gateway, gateway), ..request });
+        }
+        self.permits.extend(permit.clone().map(|permit| (gateway.to_owned(), permit)));
+        permit
+    }
+
+    pub fn inventory(&self, gateway: &str, signer: &str) -> Option<Box<Inventory>> {
+        let (number, devices) =
+            self.permits.get(gateway).map(|it| (it.number, it.terms.devices.clone())).unwrap_or_default();
+        Some(Box::new(Inventory { gateway: gateway.into(), number, devices, signature: signer.into() }))
+    }
+
     /// Asks every keeper, and gives any permit that comes within a second.
-    fn ask(&mut self, gateway: &str, mut request: PermitRequest) -> Option<Permit> {
+    pub fn ask_once(&mut self, gateway: &str, mut request: PermitRequest) -> Option<Permit> {
         request.nonce = self.random.u64(..);
         for at in 0..NAMES.len() {
             if let Some(keeper) = &mut self.boards[at].keeper {
@@ -32,7 +49,7 @@ impl Cluster {
         self.run_for(seconds(1));
         self.for_gateways.iter().find_map(|message| match message {
             ForGateways::Permits { sealed, .. } => sealed.permits.iter().find(|it| it.nonce == request.nonce).cloned(),
-            ForGateways::Summons(_) => None,
+            ForGateways::Summons(_) | ForGateways::RollCall { .. } => None,
         })
     }
 
@@ -44,7 +61,7 @@ impl Cluster {
         self.permit(gateway).terms.devices.iter().any(|device| &*device.id == "f1i1")
     }
 
-    fn say_let_go(&mut self, gateway: &str, signer: &str, number: u64) {
+    pub fn say_let_go(&mut self, gateway: &str, signer: &str, number: u64) {
         self.ask(
             gateway,
             PermitRequest {
@@ -54,14 +71,14 @@ impl Cluster {
         );
     }
 
-    fn holders(&self) -> Vec<String> {
+    pub fn holders(&self) -> Vec<String> {
         let leader = self.boards[self.with_role(Role::Leader)[0]].keeper.as_ref().unwrap();
         leader.status().held.into_iter().map(|held| format!("{} {}", held.holder, held.device)).collect()
     }
 }
 
-fn at_a_start() -> PermitRequest {
-    PermitRequest { nonce: 0, terms: None, let_go: None, sent: None, rows_taken: None, search: None }
+pub fn at_a_start() -> PermitRequest {
+    PermitRequest { nonce: 0, terms: None, let_go: None, sent: None, rows_taken: None, inventory: None, search: None }
 }
 
 pub fn move_to(gateway: &str) -> Change {

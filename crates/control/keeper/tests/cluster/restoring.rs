@@ -13,18 +13,18 @@ const BEFORE: &str = "ceiling feeder=f1 pu=1.04";
 const LATER: &str = "exempt inverter=f1i0";
 const POLE: &str = "p1";
 
-fn restore(text: &str) -> Change {
+pub fn restore(text: &str) -> Change {
     Change::Restore { name: "night.backup".into(), text: text.into(), leave: Default::default(), based_on: None }
 }
 
 impl Cluster {
-    fn backup(&mut self) -> String {
+    pub fn backup(&mut self) -> String {
         let leader = self.settle(3);
         self.boards[leader].keeper.as_ref().unwrap().draft_backup().unwrap().finish(String::new()).to_text()
     }
 
     /// No controller is heard from then on.
-    fn lose_every_disk(&mut self, off: Duration) {
+    pub fn lose_every_disk(&mut self, off: Duration) {
         self.crash(0..3);
         self.boards.iter_mut().for_each(|board| (board.disk, board.published) = Default::default());
         self.unheard_until = Duration::MAX;
@@ -47,7 +47,7 @@ impl Cluster {
     }
 }
 
-fn backed_up() -> (Cluster, String) {
+pub fn backed_up() -> (Cluster, String) {
     let mut cluster = Cluster::of(3);
     cluster.save(put(BEFORE));
     let backup = cluster.backup();
@@ -183,8 +183,7 @@ fn a_device_never_has_two_writers_for_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "both gateways have a permit")]
-fn known_issue_keepers_that_have_lost_their_log_wait_for_the_gateway_of_a_move_after_the_backup() {
+fn keepers_that_have_lost_their_log_wait_for_the_gateway_of_a_move_after_the_backup() {
     let (mut cluster, backup) = backed_up();
     cluster.save(move_to(NEW));
     assert!(cluster.may_write(NEW));

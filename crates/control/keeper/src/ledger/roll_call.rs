@@ -1,0 +1,167 @@
+//! Who has each device, as far as keepers that have lost part of their log have found out.
+//!
+//! The lost part may have given any device to any gateway. Only the gateways still know, so each must say what it has before
+//! it gets another permit. A device is *accounted for* once some gateway has said that it has it, and no permit names it
+//! before then. If none has it, it is free when every gateway with work has answered.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use poletop_plan::{DeviceName, NodeId};
+use serde::{Deserialize, Serialize};
+
+use super::{Custody, Hold, Ledger};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct RollCall {
+    /// The era in which the last one began.
+    era: Option<u64>,
+    stage: Stage,
+    /// The log accounts for the permits up to this number.
+    known_to: u64,
+    answered: BTreeSet<NodeId>,
+    /// The gateways that an administrator has said are gone.
+    released: BTreeSet<NodeId>,
+    accounted_for: BTreeSet<DeviceName>,
+    /// The devices that are not accounted for, though their gateways in the grid model have answered.
+    missing: BTreeMap<DeviceName, Missing>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+enum Stage {
+    Calling,
+    /// Every gateway with work has answered.
+    #[default]
+    Over,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Missing {
+    /// Its gateway has had no permit that the log lacks, or has lost its disk.
+    Unknown,
+    /// A permit that the log lacks took it from its gateway. It may be at one that the grid model does not have.
+    Taken,
+}
+
+/// A gateway's answer, set against the devices that the ledger gives it or says that it holds.
+#[derive(Serialize, Deserialize)]
+pub struct Account {
+    pub gateway: Arc<str>,
+    /// Of its last permit.
+    pub number: u64,
+    pub expected: Vec<DeviceName>,
+    pub unexpected: Vec<DeviceName>,
+    pub lacking: Vec<DeviceName>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct RollCallNews {
+    /// Their signatures have been checked.
+    pub accounts: Vec<Account>,
+    /// Devices that have been given to gateways since those answered, and are not accounted for.
+    pub added: Vec<DeviceName>,
+    pub is_over: bool,
+}
+
+impl RollCall {
+    pub fn is_calling(&self) -> bool {
+        self.stage == Stage::Calling
+    }
+
+    /// Whether it must say what it has before it is given a permit, which would make it forget.
+    pub fn awaits(&self, gateway: NodeId) -> bool {
+        (self.is_calling() || !self.missing.is_empty()) && !self.answered.contains(&gateway)
+    }
+
+    pub fn is_held_up_by(&self, gateway: NodeId) -> bool {
+        self.is_calling() && !self.answered.contains(&gateway) && !self.released.contains(&gateway)
+    }
+
+    pub fn withholds(&self, device: &DeviceName) -> bool {
+        if self.is_calling() { !self.accounted_for.contains(device) } else { self.misses(device) }
+    }
+
+    pub fn misses(&self, device: &DeviceName) -> bool {
+        self.missing.contains_key(device)
+    }
+
+    pub fn missing(&self) -> impl ExactSizeIterator<Item = &DeviceName> {
+        self.missing.keys()
+    }
+
+    /// Each name is of a device, as `table/id`, or of a gateway.
+    pub(super) fn release(&mut self, names: &[String]) {
+        let freed = self.missing.extract_if(.., |device, _| names.contains(&device.to_string()));
+        self.accounted_for.extend(freed.map(|(device, _)| device));
+        if self.is_calling() {
+            self.released.extend(names.iter().map(|name| NodeId::of(name)));
+        }
+    }
+
+    fn account_for(&mut self, device: DeviceName) {
+        self.missing.remove(&device);
+        self.accounted_for.insert(device);
+    }
+
+    fn miss(&mut self, devices: Vec<DeviceName>, why: Missing) {
+        for device in devices {
+            if self.withholds(&device) {
+                self.missing.entry(device).or_insert(why);
+            }
+        }
+    }
+
+    fn end(&mut self) {
+        self.missing.retain(|_, why| *why == Missing::Taken);
+        (self.stage, self.accounted_for, self.released) = (Stage::Over, BTreeSet::new(), BTreeSet::new());
+        if self.missing.is_empty() {
+            self.answered.clear();
+        }
+    }
+}
+
+impl Ledger {
+    /// Nothing is lost within an era, so one roll call does for every loss that comes to light in it.
+    pub(super) fn call_the_roll(&mut self, known_to: u64) {
+        if self.custody.roll_call.era != Some(self.tip.era) {
+            self.call_the_roll_afresh(known_to);
+        }
+    }
+
+    pub(super) fn call_the_roll_afresh(&mut self, known_to: u64) {
+        let roll_call = RollCall { era: Some(self.tip.era), stage: Stage::Calling, known_to, ..RollCall::default() };
+        Arc::make_mut(&mut self.custody).roll_call = roll_call;
+    }
+}
+
+impl Custody {
+    /// `number` is that of a permit at this entry.
+    pub(super) fn hear_roll_call(&mut self, news: RollCallNews, number: u64) {
+        for account in news.accounts {
+            self.hear_account(account, number);
+        }
+        self.roll_call.miss(news.added, Missing::Unknown);
+        if news.is_over {
+            self.roll_call.end();
+        }
+    }
+
+    fn hear_account(&mut self, Account { gateway, number, expected, unexpected, lacking }: Account, since: u64) {
+        let (id, is_news) = (NodeId::of(&gateway), number > self.roll_call.known_to);
+        self.roll_call.answered.insert(id);
+        if !expected.is_empty() {
+            self.writers.insert(id);
+        }
+        for device in expected {
+            self.unclaimed.remove(&device);
+            self.roll_call.account_for(device);
+        }
+        for device in unexpected {
+            if is_news && self.roll_call.withholds(&device) {
+                self.holds.insert(device.clone(), Hold { gateway: gateway.clone(), since });
+                self.roll_call.account_for(device);
+            }
+        }
+        self.roll_call.miss(lacking, if is_news { Missing::Taken } else { Missing::Unknown });
+    }
+}

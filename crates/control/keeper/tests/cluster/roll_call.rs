@@ -1,0 +1,137 @@
+//! Keepers that have lost part of their log find out from the gateways who has each device.
+
+use std::collections::BTreeSet;
+
+use poletop_keeper::Change;
+use poletop_language::Gateways;
+use poletop_plan::NodeId;
+use poletop_plan::permit::{ForGateways, PermitRequest};
+
+use crate::bench::{Cluster, seconds};
+use crate::operator::{grid, grid_with};
+use crate::permits::{NEW, OLD, at_a_start, move_to};
+use crate::restoring::{backed_up, restore};
+
+impl Cluster {
+    fn obey(&mut self, gateway: &str) {
+        let number = self.permit(gateway).number;
+        self.say_let_go(gateway, gateway, number);
+    }
+
+    fn move_the_inverter(&mut self) {
+        assert!(self.may_write(OLD));
+        self.save(move_to(NEW));
+        self.obey(OLD);
+        assert!(self.may_write(NEW));
+    }
+
+    fn lose_all_and_restore(&mut self, backup: &str) {
+        self.lose_every_disk(seconds(1));
+        self.save(restore(backup));
+    }
+
+    fn answer_for_all_but(&mut self, absent: &str) {
+        let gateways = BTreeSet::from_iter(Gateways::of_all_devices(&grid()).values().map(ToString::to_string));
+        for gateway in gateways.iter().filter(|&it| it != absent) {
+            self.permit(gateway);
+        }
+    }
+
+    fn assert_waits_for(&mut self, holder: &str) {
+        assert!(!self.may_write(OLD));
+        assert_eq!(self.holders(), ["(unknown) inverter/f1i1"]);
+        assert!(!self.may_write(holder) && !self.may_write(OLD));
+        assert!(self.holders().contains(&format!("{holder} inverter/f1i1")));
+        self.obey(holder);
+        assert!(self.may_write(OLD));
+    }
+}
+
+fn release(name: &str) -> Change {
+    Change::Release { devices: vec![name.to_owned()] }
+}
+
+#[test]
+fn a_device_that_moved_after_the_backup_goes_back_once_its_later_gateway_has_let_go() {
+    let (mut cluster, backup) = backed_up();
+    cluster.move_the_inverter();
+    cluster.lose_all_and_restore(&backup);
+    cluster.assert_waits_for(NEW);
+}
+
+#[test]
+fn so_does_one_whose_move_was_lost_with_old_disks() {
+    let mut cluster = Cluster::of(3);
+    let disks = Vec::from_iter(cluster.boards.iter().map(|board| board.disk.clone()));
+    cluster.move_the_inverter();
+    cluster.crash(0..3);
+    cluster.boards.iter_mut().zip(disks).for_each(|(board, disk)| board.disk = disk);
+    cluster.start(0..3);
+    cluster.settle(3);
+    cluster.run_for(seconds(3));
+    cluster.save(move_to(OLD));
+    cluster.assert_waits_for(NEW);
+}
+
+#[test]
+fn a_device_at_a_gateway_that_the_backup_lacks_waits_though_all_the_others_have_answered() {
+    let (mut cluster, backup) = backed_up();
+    cluster.move_the_inverter();
+    let permit = cluster.permits.remove(NEW).unwrap();
+    cluster.permits.insert("annex".into(), permit);
+    cluster.lose_all_and_restore(&backup);
+    cluster.answer_for_all_but("annex");
+    cluster.assert_waits_for("annex");
+}
+
+#[test]
+fn a_gateway_that_has_its_devices_waits_for_no_other_and_no_other_can_then_claim_them() {
+    let (mut cluster, backup) = backed_up();
+    let permit = cluster.permit(OLD);
+    cluster.permits.insert(NEW.into(), permit);
+    cluster.lose_all_and_restore(&backup);
+    let forged = PermitRequest { inventory: cluster.inventory(NEW, "p1"), ..at_a_start() };
+    assert_eq!(cluster.ask_once(NEW, forged), None);
+    assert!(cluster.may_write(OLD) && !cluster.may_write(NEW) && cluster.may_write(OLD));
+}
+
+#[test]
+fn a_gateway_with_an_empty_disk_waits_until_each_other_has_answered_or_is_said_to_be_gone() {
+    for is_gone in [false, true] {
+        let (mut cluster, backup) = backed_up();
+        cluster.lose_all_and_restore(&backup);
+        cluster.answer_for_all_but(NEW);
+        assert!(!cluster.may_write(OLD));
+        assert!(matches!(cluster.for_gateways.last(), Some(ForGateways::Summons(all)) if *all == [NodeId::of(NEW)]));
+        match is_gone {
+            true => _ = cluster.save(release(NEW)),
+            false => _ = cluster.permit(NEW),
+        }
+        assert!(cluster.may_write(OLD) && cluster.holders().is_empty());
+    }
+}
+
+#[test]
+fn a_device_that_was_removed_after_the_backup_waits_for_a_release() {
+    let (mut cluster, backup) = backed_up();
+    cluster.save(grid_with("inverter", |text| text.replace("f1i1,", "renamed,")));
+    assert!(!cluster.may_write(OLD));
+    cluster.lose_all_and_restore(&backup);
+    assert!(!cluster.may_write(OLD));
+    cluster.save(release("inverter/f1i1"));
+    assert!(cluster.may_write(OLD));
+}
+
+#[test]
+fn a_device_that_was_added_after_the_backup_and_is_added_again_elsewhere_waits_too() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(grid_with("inverter", |text| text.replace("f1i1,f1b5,", "spare,f1b7,")));
+    let backup = cluster.backup();
+    cluster.save(move_to(NEW));
+    assert!(cluster.may_write(NEW) && !cluster.may_write(OLD));
+    cluster.lose_all_and_restore(&backup);
+    cluster.permit(OLD);
+    cluster.save(move_to(OLD));
+    cluster.save(release("inverter/spare"));
+    cluster.assert_waits_for(NEW);
+}
