@@ -43,6 +43,8 @@ ROWS = [
     Row("program", "15 s", Steps.program),
     Row("first-permits", "10 s", Steps.permits),
     Row("permits", "10 s", Steps.permits),
+    Row("failover", "10 s", Steps.failover),
+    Row("blackout", "10 s", Steps.blackout),
     Row("envelopes", "30 s", Steps.envelopes),
     Row("stop", "2 s", Steps.stop),
     Row("day", "60 s", Steps.day),
@@ -68,7 +70,8 @@ def run(site: Site, rows: list[Row], limit_s: float) -> Iterator[tuple[str, str,
             changes = cluster.elections - before
             yield row.name, row.target, result + (f"; {changes} new leaders" if changes else "")
         if SWITCHING not in rows:
-            yield "new leaders", "0", str(max(0, cluster.elections - 1))
+            killings = sum(row.step in (Steps.failover, Steps.blackout) for row in rows)
+            yield "new leaders", "0", str(max(0, cluster.elections - 1 - killings))
             yield "a keeper's memory", "8 GB", f"{cluster.most_resident_bytes / 1e9:.1f} GB"
     finally:
         cluster.stop()
@@ -81,7 +84,7 @@ def measure(args: argparse.Namespace, times: float) -> list[str]:
     clusters += [[SWITCHING]] if SWITCHING in wanted else []
     lines = [f"{times:g} times Lakeshore, seed {args.seed}: step, target, result"]
     with tempfile.TemporaryDirectory(prefix="keepers-") as folder:
-        site = Site(args.binaries.resolve(), Path(folder))
+        site = Site(args.binaries.resolve(), (args.keep or Path(folder)).resolve() / f"{times:g}-{args.seed}")
         site.set_up(times, args.seed)
         for rows in clusters:
             for name, target, result in run(site, rows, args.limit):
@@ -96,6 +99,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--limit", type=float, default=60, help="seconds for a step; a first deploy has 2.5 times that")
     parser.add_argument("--only", nargs="+", choices=[row.name for row in [*ROWS, SWITCHING]], metavar="STEP")
+    parser.add_argument("--keep", type=Path, metavar="FOLDER", help="for grids, keys and logs, to be used again")
     parser.add_argument(
         "--binaries",
         type=Path,

@@ -28,6 +28,19 @@ class Site:
     folder: Path
 
     def set_up(self, times: float, seed: int) -> None:
+        """A folder that an earlier run has made is used again, without what that run did to its grid."""
+        pristine = self.folder / "pristine"
+        if not pristine.exists():
+            shutil.rmtree(self.folder, ignore_errors=True)
+            self.folder.mkdir(parents=True)
+            self._make(times, seed)
+            shutil.copytree(self.grid, pristine)
+        shutil.rmtree(self.grid)
+        shutil.copytree(pristine, self.grid)
+        for log in self.folder.glob("*.log"):
+            log.unlink()
+
+    def _make(self, times: float, seed: int) -> None:
         """The keepers get boards of their own, in areas with no feeder, so that no real process waits for a pole."""
         poletop, controllers = self.binaries / "poletop", str(round(CONTROLLERS_IN_LAKESHORE * times))
         generate = ["generate", "lakeshore", "--controllers", controllers, "--seed", str(seed), "--out", "grid"]
@@ -37,6 +50,7 @@ class Site:
         sheet.write_text("".join([header, *(f"{name},{name},substation\n" for name in KEEPERS), *rows]))
         init = ["init", "grid", "--first-port", "1100"]
         subprocess.run([poletop, *init], cwd=self.folder, check=True, stdout=subprocess.DEVNULL)
+        shutil.rmtree(self.folder / "cluster/gateways")
         for name in KEEPERS:
             self.config(name).write_text(LIMITS + self.config(name).read_text())
 
@@ -68,15 +82,31 @@ class Cluster:
         self._tls = ssl.create_default_context(cafile=site.folder / "cluster/authority.pem")
         self._tls.load_cert_chain(site.profile)
         self._stopping = threading.Event()
-        self._keepers: list[subprocess.Popen[bytes]] = []
+        self._keepers: dict[str, subprocess.Popen[bytes]] = {}
         own_cores, self._other_cores = share_cores()
-        for name, cores in zip(KEEPERS, own_cores, strict=True):
+        self._cores = dict(zip(KEEPERS, own_cores, strict=True))
+        for name in KEEPERS:
             shutil.rmtree(site.config(name).parent / "data", ignore_errors=True)
-            node = on_cores(cores, site.binaries / "poletop", "node", site.config(name), "--exit-with-parent")
-            with open(site.folder / f"{name}.log", "ab") as log:
-                self._keepers.append(subprocess.Popen(node, stdin=subprocess.PIPE, stderr=log))
-            threading.Thread(target=self._watch, args=(name, self._keepers[-1].pid), daemon=True).start()
+            self.start([name])
+            threading.Thread(target=self._watch, args=(name,), daemon=True).start()
         self.depots = self.start_depots("serve")
+
+    def start(self, keepers: list[str]) -> None:
+        for name in keepers:
+            words = [self.site.binaries / "poletop", "node", self.site.config(name), "--exit-with-parent"]
+            node = on_cores(self._cores[name], *map(str, words))
+            with open(self.site.folder / f"{name}.log", "ab") as log:
+                self._keepers[name] = subprocess.Popen(node, stdin=subprocess.PIPE, stderr=log)
+
+    def kill(self, keepers: list[str]) -> None:
+        for name in keepers:
+            self._keepers[name].kill()
+        for name in keepers:
+            self._keepers[name].wait()
+            self._statuses.pop(name, None)
+
+    def has_leader(self) -> bool:
+        return any(status["role"] == "leader" for _, status in list(self._statuses.values()))
 
     def start_depots(self, mode: str) -> Depots:
         return Depots(on_cores(self._other_cores, self.site.binaries / "poletop-depots", mode, self.site.grid.parent))
@@ -97,11 +127,11 @@ class Cluster:
         finally:
             connection.close()
 
-    def _watch(self, keeper: str, pid: int) -> None:
+    def _watch(self, keeper: str) -> None:
         """A keeper that loses the lead and wins it back between two answers is missed."""
         was_leader = False
         while not self._stopping.wait(WATCH_EVERY_S):
-            self.most_resident_bytes = max(self.most_resident_bytes, resident_bytes(pid))
+            self.most_resident_bytes = max(self.most_resident_bytes, resident_bytes(self._keepers[keeper].pid))
             asked = time.monotonic()
             if answer := self.get(keeper, "/v1/status", patience_s=5):
                 status = json.loads(answer)
@@ -131,6 +161,4 @@ class Cluster:
     def stop(self) -> None:
         self._stopping.set()
         self.depots.stop()
-        for keeper in self._keepers:
-            keeper.kill()
-            keeper.wait()
+        self.kill(KEEPERS)

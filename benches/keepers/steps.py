@@ -5,13 +5,13 @@ import subprocess
 import tempfile
 import time
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import Cluster
-from processes import wait_until
+from cluster import KEEPERS, Cluster
+from processes import Depots, wait_until
 
 PROGRAM = Path(__file__).parent / "program.rules"
 SWITCHING = Path(__file__).resolve().parents[2] / "examples/programs/switching.rules"
@@ -149,15 +149,51 @@ class Steps:
         )
         return f"saved {answer.seconds:.2f} s" if answer.code == 0 else answer.failure()
 
-    def permits(self) -> str:
+    def _permits(self, mishap: Callable[[Depots], None]) -> str:
+        """Timed from the end of the mishap."""
         self.cluster.depots.pause()
         relays = self.cluster.start_depots("blackout")
+        mishap(relays)
         began = time.monotonic()
         is_done = wait_until(lambda: relays.totals.get("permitted", 0) == len(self.buses), began + self.limit_s)
         seconds, share = time.monotonic() - began, relays.totals.get("permitted", 0) / len(self.buses)
         relays.stop()
         self.cluster.depots.resume()
         return f"{seconds:.2f} s" if is_done else f"{share:.0%} in {seconds:.0f} s"
+
+    def _await_leader(self) -> None:
+        wait_until(self.cluster.has_leader, time.monotonic() + self.limit_s)
+
+    def permits(self) -> str:
+        return self._permits(lambda _: None)
+
+    def blackout(self) -> str:
+        """The keepers start too, while every gateway is asking."""
+        self.cluster.kill(KEEPERS)
+        leaderless_s = 0.0
+
+        def start_keepers(_: Depots) -> None:
+            nonlocal leaderless_s
+            began = time.monotonic()
+            self.cluster.start(KEEPERS)
+            self._await_leader()
+            leaderless_s = time.monotonic() - began
+
+        return f"{self._permits(start_keepers)}, after {leaderless_s:.1f} s with no leader"
+
+    def failover(self) -> str:
+        """The leader is killed once a tenth of the gateways have their permits. It is timed from the next leader."""
+        leader = self.cluster.leader()
+
+        def kill_leader(relays: Depots) -> None:
+            deadline = time.monotonic() + self.limit_s
+            wait_until(lambda: 10 * relays.totals.get("permitted", 0) >= len(self.buses), deadline)
+            self.cluster.kill([leader])
+            self._await_leader()
+
+        result = self._permits(kill_leader)
+        self.cluster.start([leader])
+        return result
 
     def status(self) -> str:
         answer = self._run("status", limit_s=self.limit_s)
