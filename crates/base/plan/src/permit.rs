@@ -94,7 +94,7 @@ pub struct PermitRequest {
     pub terms: Option<u64>,
     pub let_go: Option<LetGo>,
     /// Those that its last permit lacked.
-    pub sent: Option<SentCommands>,
+    pub sent: Option<Box<SentCommands>>,
     pub rows_taken: Option<Box<RowsTaken>>,
     pub search: Option<Search>,
     /// In answer to a summons.

@@ -327,7 +327,8 @@ fn what_a_device_was_sent_is_taken_from_its_writer_alone_and_goes_with_it() {
         in_force: Some((Number::ONE, Sending { delivery: Delivery::Acknowledged, place: None }, NodeId::of(OLD))),
         later: Later::None,
     };
-    let word = |signer: &str, stamp| Some(SentCommands { commands: vec![command(stamp)], signature: signer.into() });
+    let word =
+        |signer: &str, stamp| Some(Box::new(SentCommands { commands: vec![command(stamp)], signature: signer.into() }));
     let (mut cluster, _) = moved();
     cluster.permit(NEW);
     for (gateway, signer) in [(NEW, NEW), (OLD, NEW)] {
@@ -359,7 +360,7 @@ fn no_stamp_of_a_stolen_gateway_makes_its_successors_commands_lose() {
             in_force,
             later: Later::None,
         }];
-        PermitRequest { sent: Some(SentCommands { commands, signature: signer.into() }), ..at_a_start() }
+        PermitRequest { sent: Some(Box::new(SentCommands { commands, signature: signer.into() })), ..at_a_start() }
     };
     let mut cluster = Cluster::of(5);
     let number = cluster.permit(OLD).number;
@@ -387,7 +388,7 @@ fn the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_a
         in_force: Some((Number::ONE, sending, gateway)),
         later: Later::None,
     };
-    let sent = Some(SentCommands { commands: vec![command(1, NodeId::of(OLD))], signature: OLD.into() });
+    let sent = Some(Box::new(SentCommands { commands: vec![command(1, NodeId::of(OLD))], signature: OLD.into() }));
     let mut cluster = Cluster::of(5);
     cluster.permit(OLD);
     cluster.ask(OLD, PermitRequest { sent: sent.clone(), ..at_a_start() });
@@ -402,7 +403,7 @@ fn the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_a
     assert_eq!(cluster.permit(NEW).commands, [command(2, SentCommand::BEFORE_A_REMOVAL)]);
 
     // Once a gateway has found the same place, the next takes it for the same equipment, whatever its place.
-    let sent = Some(SentCommands { commands: vec![command(3, NodeId::of(NEW))], signature: NEW.into() });
+    let sent = Some(Box::new(SentCommands { commands: vec![command(3, NodeId::of(NEW))], signature: NEW.into() }));
     let number = cluster.ask(NEW, PermitRequest { sent, ..at_a_start() }).unwrap().number;
     cluster.say_let_go(NEW, NEW, number);
     assert_eq!(cluster.permit(GATEWAYS[2]).commands, [command(3, NodeId::of(NEW))]);
@@ -421,7 +422,7 @@ fn a_command_that_the_keepers_hear_of_after_its_device_was_removed_counts_only_a
     let mut cluster = Cluster::of(5);
     cluster.permit(OLD);
     cluster.save(grid_with("inverter", |text| text.replace("f1i1,f1b5,5\n", "")));
-    let sent = Some(SentCommands { commands, signature: OLD.into() });
+    let sent = Some(Box::new(SentCommands { commands, signature: OLD.into() }));
     let number = cluster.ask(OLD, PermitRequest { sent, ..at_a_start() }).unwrap().number;
     cluster.say_let_go(OLD, OLD, number);
     cluster.save(move_to(NEW));
@@ -433,7 +434,7 @@ fn with_a_command(delivery: Delivery) -> (Cluster, SentCommand) {
     let (in_force, later) =
         (Some((Number::ONE, Sending { delivery, place: None }, NodeId::of(OLD))), Later::OnDiskOf(NodeId::of(OLD)));
     let command = SentCommand { device: state("f1i1").device, output: "close".into(), stamp: 100, in_force, later };
-    let sent = Some(SentCommands { commands: vec![command.clone()], signature: OLD.into() });
+    let sent = Some(Box::new(SentCommands { commands: vec![command.clone()], signature: OLD.into() }));
     let mut cluster = Cluster::of(5);
     cluster.permit(OLD);
     assert_eq!(
@@ -515,7 +516,7 @@ fn the_commands_of_only_the_last_few_hundred_removed_devices_are_kept() {
         in_force: None,
         later: Later::None,
     };
-    let sent = Some(SentCommands { commands: (0..2_000).map(command).collect(), signature: OLD.into() });
+    let sent = Some(Box::new(SentCommands { commands: (0..2_000).map(command).collect(), signature: OLD.into() }));
     assert_eq!(cluster.ask(OLD, PermitRequest { sent, ..at_a_start() }).unwrap().commands.len(), 2_000);
 
     cluster.save(grid_with("inverter", str::to_owned));

@@ -147,7 +147,7 @@ impl Story {
     /// The gateway is summoned, and its request reaches the leader.
     fn ask(&self, state: &mut State, at: usize, out: &Outside) -> Option<()> {
         let mut permits = state.gateways[at].permits.clone();
-        permits.hear_summons(NOW);
+        permits.hear_summons(out);
         let request = permits.request(None, false, &|_| Vec::new(), out)?;
         let has_let_go =
             |&(holder, since): &(usize, u64)| holder == at && request.let_go.is_some_and(|it| it.number > since);
