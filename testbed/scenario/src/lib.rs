@@ -5,6 +5,7 @@ mod agenda;
 #[cfg(feature = "keeper")]
 mod change;
 mod conditions;
+mod declare;
 mod event;
 mod file;
 mod gateways;

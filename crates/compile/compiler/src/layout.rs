@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use poletop_language::{RelationId, RuleId};
 
-use crate::cost::boards::Board;
 use crate::cost::constants::STATUS_BYTES;
 use crate::cost::copies;
 use crate::cost::effort::Effort;
@@ -20,8 +19,6 @@ use crate::tree::Tree;
 #[derive(Debug)]
 pub struct Layout {
     pub site_list: Arc<SiteList>,
-    /// By site.
-    pub boards: Vec<Board>,
     pub scopes: Vec<ScopeLayout>,
 }
 

@@ -5,11 +5,11 @@
 //! 1. `skeleton` evaluates all that no reading can change, once `running` has turned aggregates over inequalities into
 //!    running totals.
 //! 2. `ground` turns the live rules into a graph of cells.
-//! 3. `split` divides that graph into scopes, and `clusters` finds what is local in each.
+//! 3. `split` divides that graph into scopes, at the sites that `seats` gives their gateways, and `clusters` finds what is local in each.
 //! 4. `tree` gives each scope a tree of sites.
 //! 5. `place` and `localize` give each node its work and its sends, guided by `cost`.
 //! 6. `lower` writes those as parts, with their `lanes` and `leaves`, and their timers' `atoms`.
-//! 7. `slices` gathers the parts by site, and gives each site the hosts that `standbys` chooses.
+//! 7. `slices` gathers the parts by site, and gives each site the hosts that `standbys` chooses and `ranks` orders.
 //!
 //! `planner` runs the passes on only the piece of the grid that a change touches. `explain` and `warnings` tell the user
 //! what came of them.
@@ -29,9 +29,11 @@ mod localize;
 mod lower;
 mod place;
 mod planner;
+mod ranks;
 mod residual;
 mod running;
 mod scope;
+mod seats;
 mod site_list;
 mod skeleton;
 mod slices;
@@ -45,11 +47,10 @@ mod witnesses;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use poletop_language::{Diagnostics, Gateways, Grid, Model, Program};
+use poletop_language::{Diagnostics, Gateways, Grid, Model, Program, RelationId};
 use poletop_plan::{Revision, Slice};
 use rayon::prelude::*;
 
-use cost::boards::Board;
 pub use cost::constants;
 use cost::sizes::Sizes;
 use ground::Ground;
@@ -64,8 +65,7 @@ use slices::{Custody, ScopePlan};
 use tree::{Forest, Tree};
 use warnings::Doubts;
 
-/// The most children that a node has, and that a controller should have over all its scopes. At 5 frames a second
-/// each, this leaves room for resends within a board's budget of 400.
+/// The most children that a node has, and that a controller should have over all its scopes. Gateways do not count.
 pub const FAN_IN: usize = 64;
 
 /// For the hash of each scope's plan and each slice, the revision since which it has been as it is.
@@ -123,6 +123,22 @@ pub fn feeds_a_sort(program: &Program, name: &str) -> bool {
     false
 }
 
+/// For each row of each of these tables, the site that would serve it in any plan, as a row of `controller.csv`.
+pub fn sites_of_rows(
+    program: &Program,
+    model: &Model,
+    grid: &Grid,
+    tables: impl IntoIterator<Item = RelationId>,
+) -> Result<BTreeMap<RelationId, Vec<Option<usize>>>, Diagnostics> {
+    let (seats, names) = (SiteList::read(grid)?.seats, Gateways::of(grid));
+    let site = |table, id: &str| {
+        let home = model.controller_row(program, table, id)?;
+        Some(seats.site_of((program, model, &names), table, id, home as u32) as usize)
+    };
+    let sites = |table: RelationId| model.rows[table].par_iter().map(|row| site(table, row[0].as_text()?)).collect();
+    Ok(tables.into_iter().map(|table| (table, sites(table))).collect())
+}
+
 /// Plans a program on a grid. The same arguments give the same bytes, on any machine. For one revision after another, a
 /// [`Planner`] is quicker.
 pub fn compile(program: &Program, grid: &Grid, options: &Options) -> Result<Plan, Diagnostics> {
@@ -137,10 +153,10 @@ pub fn compile_with_fan_in(
     fan_in: usize,
 ) -> Result<Plan, Diagnostics> {
     Gateways::check_names(grid)?;
-    let (site_list, boards) = (Arc::new(SiteList::read(grid)), Board::read_all(grid)?);
+    let site_list = Arc::new(SiteList::read(grid)?);
     let planned =
         Passes { program, whole: grid, site_list: &site_list, options, fan_in }.plan_scopes(grid, None, &[])?;
-    Plan::assemble(program, grid, site_list, boards, options, planned.scopes, None)
+    Plan::assemble(program, grid, site_list, options, planned.scopes, None)
 }
 
 /// What the passes need besides a grid.
@@ -195,7 +211,8 @@ impl Passes<'_> {
         let mut skeleton = Skeleton::evaluate(program, &model)?;
         let failsafes = skeleton::failsafes(&mut skeleton)?;
         let mut ground = Ground::new(skeleton)?;
-        let scopes = split::scopes(&mut ground, &model, site_list, fan_in);
+        let gateways = Gateways::of_piece(whole, grid);
+        let scopes = split::scopes(&mut ground, &model, &gateways, site_list, fan_in);
 
         let outline = |scope| {
             let sizes = Sizes::of(&ground, scope);
@@ -204,7 +221,6 @@ impl Passes<'_> {
         let (outlines, sizes): (Vec<Outline>, Vec<Sizes>) = scopes.par_iter().map(outline).unzip();
         let (trees, disturbed) = grow_trees(Forest::new(site_list, fan_in), &outlines, kept);
 
-        let gateways = Gateways::of_piece(whole, grid);
         let lowering = Lowering::new(&ground, site_list, &gateways, &failsafes);
         let plan = |(((scope, sizes), outline), tree)| {
             let locals = localize::localize(&ground, &scope, &sizes, &tree);
@@ -224,7 +240,6 @@ impl Plan {
         program: &Program,
         grid: &Grid,
         site_list: Arc<SiteList>,
-        boards: Vec<Board>,
         options: &Options,
         mut scopes: Vec<(PlannedScope, ScopeLayout)>,
         earlier: Option<(Plan, Vec<bool>)>,
@@ -243,7 +258,7 @@ impl Plan {
         let (mut scopes, layouts): (Vec<PlannedScope>, Vec<ScopeLayout>) = scopes.into_iter().unzip();
         scopes.iter_mut().for_each(|scope| scope.plan.date(options));
 
-        let layout = Layout { site_list, boards, scopes: layouts };
+        let layout = Layout { site_list, scopes: layouts };
         let hubs = layout.hubs();
         if hubs != earlier_hubs {
             earlier_slices.clear();

@@ -2,9 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use poletop_language::Grid;
+use poletop_language::{Diagnostic, Grid};
 use poletop_plan::{Contact, NodeId, SiteId};
 use rustc_hash::FxHashMap;
+
+use crate::cost::boards::{Board, LinkModel};
+use crate::cost::constants::{LINK_HEADROOM, PACKET_CPU_S, USUAL_PACKET_BYTES};
+use crate::seats::{Seats, has_gateways};
 
 /// A controller's row in `controller.csv`, and so its site.
 pub type Site = u32;
@@ -21,25 +25,39 @@ pub struct Controller {
     /// Of a pole: the head of the first feeder that it has a bus on.
     pub feeder_head: Option<Site>,
     pub buses: usize,
+    pub board: Board,
+}
+
+impl Controller {
+    /// The ordinary traffic, in and out, that leaves its link room for a failover, and half of its CPU for rules.
+    pub fn bearable_bytes_per_s(&self) -> f64 {
+        let kbit_s = self.board.kbit_s(LinkModel::STANDARD, !self.is_substation).unwrap_or(f64::INFINITY);
+        let by_link = 2.0 * kbit_s * 1000.0 / 8.0 / LINK_HEADROOM;
+        by_link.min(self.board.cores.min(1.0) / 2.0 / PACKET_CPU_S * USUAL_PACKET_BYTES)
+    }
 }
 
 #[derive(Debug, Default, PartialEq)]
 pub struct SiteList {
     pub controllers: Vec<Controller>,
     pub areas: Vec<Vec<Site>>,
+    pub seats: Seats,
 }
 
 impl SiteList {
     /// The only files that a site list is read from.
     pub fn files(grid: &Grid) -> Grid {
-        let file = |name: &str| Some((name.to_owned(), grid.sheets.get(name)?.clone()));
-        Grid { sheets: ["controller", "feeder", "bus"].into_iter().filter_map(file).collect() }
+        let mut files = grid.clone();
+        files
+            .sheets
+            .retain(|name, sheet| ["controller", "feeder", "bus"].contains(&name.as_str()) || has_gateways(sheet));
+        files
     }
 
     /// Without the columns `substation` and `kind`, all are poles of one area.
-    pub fn read(grid: &Grid) -> SiteList {
+    pub fn read(grid: &Grid) -> Result<SiteList, Diagnostic> {
         let (mut site_list, grid) = (SiteList::default(), &SiteList::files(grid));
-        let Some(sheet) = grid.sheets.get("controller") else { return site_list };
+        let Some(sheet) = grid.sheets.get("controller") else { return Ok(site_list) };
         let columns = ["id", "substation", "kind", "address"].map(|name| sheet.column(name));
         let mut areas = BTreeMap::new();
         for row in 0..sheet.row_count() {
@@ -55,6 +73,7 @@ impl SiteList {
                 is_substation: kind == "substation",
                 feeder_head: None,
                 buses: 0,
+                board: Board::read(sheet, row)?,
             });
         }
         for (site, feeder_head) in site_list.feeder_heads(grid).unwrap_or_default() {
@@ -62,7 +81,8 @@ impl SiteList {
             controller.buses += 1;
             controller.feeder_head = controller.feeder_head.or(Some(feeder_head).filter(|_| !controller.is_substation));
         }
-        site_list
+        site_list.seats = Seats::choose(grid, &site_list)?;
+        Ok(site_list)
     }
 
     /// For each bus, its controller and its feeder's. `None` if the grid does not say.

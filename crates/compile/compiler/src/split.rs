@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use petgraph::unionfind::UnionFind;
 use poletop_engine::Evaluator;
-use poletop_language::{CONTROLLER, Home, Model, Type};
+use poletop_language::{CONTROLLER, Gateways, Home, Model, Type};
 use poletop_plan::{CellId, Circuit, Derivation, Step};
 use rayon::prelude::*;
 
@@ -20,8 +20,8 @@ use crate::syntax::structural;
 /// Pieces with fewer readings and setpoints than this share one scope, and so one frame, if they have the same sites.
 const TINY: usize = 32;
 
-pub fn scopes(ground: &mut Ground, model: &Model, site_list: &SiteList, fan_in: usize) -> Vec<Scope> {
-    let (homes, live) = rayon::join(|| homes(ground, model, site_list), || live_cells(ground));
+pub fn scopes(ground: &mut Ground, model: &Model, names: &Gateways, site_list: &SiteList, fan_in: usize) -> Vec<Scope> {
+    let (homes, live) = rayon::join(|| homes(ground, model, names, site_list), || live_cells(ground));
     let cells = 0..homes.len() as CellId;
     let wanted = cells.clone().filter(|&cell| homes[cell as usize].is_some() && !is_input(ground, cell));
     let matters = reach(homes.len(), wanted, |cell| ground.derivations[cell].iter().flat_map(Derivation::reads));
@@ -53,7 +53,7 @@ fn is_input(ground: &Ground, cell: CellId) -> bool {
 }
 
 /// For each cell of an input, an output or a declared view, the site at which it lives.
-fn homes(ground: &Ground, model: &Model, site_list: &SiteList) -> Vec<Option<Site>> {
+fn homes(ground: &Ground, model: &Model, names: &Gateways, site_list: &SiteList) -> Vec<Option<Site>> {
     // The model may have only some of the site list's controllers.
     let by_name = site_list.sites_by_name();
     let site = |row: usize| by_name.get(&**model.rows[CONTROLLER][row][0].as_text()?).copied();
@@ -62,7 +62,9 @@ fn homes(ground: &Ground, model: &Model, site_list: &SiteList) -> Vec<Option<Sit
         let (Home::At(column), None) = (relation.home, &ground.constants[cell as usize]) else { return None };
         let Type::Id(table) = relation.columns[column].ty else { return None };
         let id = ground.key(cell)[structural(relation, &relation.columns[..column]).count()];
-        model.controller_row(ground.skeleton.program, table, ground.skeleton.texts.text(id)).and_then(site)
+        let (program, id) = (ground.skeleton.program, ground.skeleton.texts.text(id));
+        let home = site(model.controller_row(program, table, id)?)?;
+        Some(site_list.seats.site_of((program, model, names), table, id, home))
     };
     (0..ground.family_of.len() as CellId).into_par_iter().map(home).collect()
 }

@@ -8,9 +8,12 @@
 //! first standby of that feeder head, which is then computing the feeder head's site too. A substation controller's
 //! reserve is a third one, if its area has that many.
 
+use crate::ranks;
 use crate::site_list::{Site, SiteList};
 
-pub const STANDBYS: usize = 2;
+const STANDBYS: usize = 2;
+/// With the home and the reserve.
+pub const HOSTS: usize = STANDBYS + 2;
 /// A standby may have to compute all its sites at once. Past this many, the poles of one head have a second pole in its place.
 const MOST_DUTIES: usize = 64;
 
@@ -52,6 +55,7 @@ pub fn hosts(site_list: &SiteList) -> Vec<Vec<Site>> {
             let reserve = substations.iter().copied().find(|other| !own.contains(other));
             hosts[substation as usize].extend(reserve);
         }
+        ranks::order(site_list, area, &mut hosts);
     }
     hosts
 }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_plan::SiteId;
 
+use crate::FAN_IN;
 use crate::clusters::Weights;
 use crate::site_list::{Site, SiteList};
 
@@ -18,6 +19,9 @@ const WORTH_A_RELAY: usize = 8;
 /// So few sites are put under the one with most devices, even if it is a pole. What that one reads reaches its own
 /// setpoints with no hop at all, and the others' with one.
 const FEW: usize = 5;
+
+/// A scope of more sites than two levels of [`FAN_IN`] can hold has this many children to a node, if that saves a third level.
+pub const WIDE_FAN_IN: usize = 128;
 
 /// A position in a tree. The root is 0, and a parent comes before its children.
 pub type Position = usize;
@@ -80,6 +84,8 @@ impl Tree {
 /// Plans one tree after another, keeping count of the channels into each controller.
 pub struct Forest<'a> {
     site_list: &'a SiteList,
+    usual_fan_in: usize,
+    /// Of the tree that is being grown.
     fan_in: usize,
     children: Vec<usize>,
     /// How many poles each controller is the feeder head of, and so stands by for.
@@ -107,10 +113,13 @@ impl<'a> Forest<'a> {
     pub fn new(site_list: &'a SiteList, fan_in: usize) -> Self {
         let mut wards = vec![0; site_list.controllers.len()];
         site_list.controllers.iter().filter_map(|pole| pole.feeder_head).for_each(|it| wards[it as usize] += 1);
-        Forest { site_list, fan_in: fan_in.max(2), children: vec![0; wards.len()], wards }
+        Forest { site_list, usual_fan_in: fan_in.max(2), fan_in: fan_in.max(2), children: vec![0; wards.len()], wards }
     }
 
     pub fn grow(&mut self, needs: &Needs) -> Tree {
+        let is_wide =
+            self.usual_fan_in == FAN_IN && (FAN_IN.pow(2) + 1..=WIDE_FAN_IN.pow(2)).contains(&needs.sites.len());
+        self.fan_in = if is_wide { WIDE_FAN_IN } else { self.usual_fan_in };
         let (bundles, mut members) = self.bundle(needs);
         members.sort_by_key(|it| (self.site_list.at(it.site).area, it.bundle));
         let mut tree = Tree { bundles, ..Tree::default() };

@@ -191,10 +191,14 @@ fn after_one_step(reference: &Reference, run: &Run, mut readings: Readings) -> R
 /// be read where it is now. A new device is looked for where it would be, unless that controller is new too.
 fn devices_as_placed_now<'p>(world: &World, prepared: &'p Prepared) -> Vec<Device<'p>> {
     let (now, gateways) = (&world.in_force, Gateways::of(&world.grid));
+    let tables = (0..now.program().relations.len()).filter(|&table| now.program().is_type(table));
+    let sites = poletop_compiler::sites_of_rows(now.program(), now.model(), &world.grid, tables);
+    let sites = sites.expect("the grid in force has been planned");
     let present_place = |device: Device<'p>| {
         let relations = &prepared.program().relations;
         let table = &relations[relations[device.relation].device_table()?].name;
-        let site = now.model().controller_row(now.program(), now.program().relation_named(table)?, device.id)?;
+        let present = now.program().relation_named(table)?;
+        let site = sites.get(&present)?[now.model().row_of(present, device.id)?]?;
         Some(Device { site, gateway: NodeId::of(&gateways.name(table, device.id)), ..device })
     };
     let placed = |device| present_place(device).or_else(|| at_its_future_site(world, prepared, device));

@@ -26,8 +26,9 @@ impl Inspector {
 
 fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
     let (world, site, holder) = (picture.world, &picture.world.sites[index], picture.holder(index));
-    // A hub is at home on its first host.
-    let home = site.label.hosts.first().copied().filter(|_| world.is_hub(index)).unwrap_or(site.label.site.home());
+    // A site is at home on its first host, unless its own controller has been revoked.
+    let (hosts, namesake) = (&site.label.hosts, site.label.site.home());
+    let home = hosts.first().copied().filter(|_| world.is_hub(index) || hosts.contains(&namesake)).unwrap_or(namesake);
     let at_home = picture.surveys_by(home);
     let own = at_home.and_then(|surveys| surveys.iter().find(|survey| survey.site == site.label.site));
     let gateways = site.gateways.iter().map(|it| (it, picture.report(index, it.id).map(|told| told.report)));

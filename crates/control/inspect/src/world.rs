@@ -119,11 +119,13 @@ impl Output {
 
 /// For each table of devices, the gateway of each row.
 type GatewayIds = BTreeMap<RelationId, Vec<NodeId>>;
+/// The same for the site that serves it, which need not be its controller's.
+type SiteIndices = BTreeMap<RelationId, Vec<Option<SiteIndex>>>;
 
 self_cell::self_cell!(
     /// A program on a grid, ready for the reference to run.
     pub struct Prepared {
-        owner: (Program, Model, GatewayIds),
+        owner: (Program, Model, GatewayIds, SiteIndices),
         #[not_covariant]
         dependent: Reference,
     }
@@ -139,7 +141,8 @@ impl Prepared {
             let id = |device: &Arc<str>| NodeId::of(&names.name(&program.relations[table].name, device));
             ids.entry(table).or_insert_with(|| model.devices(&program, relation).map(id).collect());
         }
-        Prepared::try_new((program, model, ids), |(program, model, _)| outgrown::prepare(program, model))
+        let sites = poletop_compiler::sites_of_rows(&program, &model, grid, ids.keys().copied())?;
+        Prepared::try_new((program, model, ids, sites), |(program, model, ..)| outgrown::prepare(program, model))
     }
 
     pub fn program(&self) -> &Program {
@@ -170,10 +173,10 @@ impl Prepared {
 
     /// The devices of an input or output, each with its site and its gateway. Any other relation has none.
     pub fn devices(&self, relation: RelationId) -> impl Iterator<Item = (&Arc<str>, SiteIndex, NodeId)> {
-        let (program, model, gateways) = self.borrow_owner();
+        let (program, model, gateways, sites) = self.borrow_owner();
         program.relations[relation].device_table().into_iter().flat_map(move |table| {
-            let ids = model.devices(program, relation).zip(&gateways[&table]);
-            ids.filter_map(move |(id, &gateway)| Some((id, model.controller_row(program, table, id)?, gateway)))
+            let ids = model.devices(program, relation).zip(&gateways[&table]).zip(&sites[&table]);
+            ids.filter_map(|((id, &gateway), &site)| Some((id, site?, gateway)))
         })
     }
 }

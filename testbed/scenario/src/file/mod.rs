@@ -33,7 +33,9 @@ impl Scenario {
             }
         };
         let found = mistakes.found.into_inner();
-        scenario.filter(|_| found.is_empty()).ok_or(Diagnostics(found))
+        let mut scenario = scenario.filter(|_| found.is_empty()).ok_or(Diagnostics(found))?;
+        scenario.declare_network();
+        Ok(scenario)
     }
 }
 

@@ -3,6 +3,7 @@ use std::process::ExitCode;
 use anstream::println;
 use anyhow::Context;
 use poletop_lakeshore::Size;
+use poletop_language::Attachment;
 
 use crate::grid_folder::GridFolder;
 
@@ -26,6 +27,9 @@ pub struct Lakeshore {
     /// Inverters on the largest feeder, which is f1 [default: 800, or fewer on a small grid]
     #[arg(long)]
     largest: Option<usize>,
+    /// How gateways are attached: wired, local, standard, cellular or harsh [default: the grid does not say]
+    #[arg(long)]
+    gateway_link: Option<Attachment>,
     /// One seed gives one grid
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -35,10 +39,14 @@ pub struct Lakeshore {
 
 impl Generate {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let Generate::Lakeshore(Lakeshore { controllers, inverters, feeders, largest, seed, folder }) = self;
+        let Generate::Lakeshore(Lakeshore { controllers, inverters, feeders, largest, gateway_link, seed, folder }) =
+            self;
         folder.check_is_free()?;
         let out = folder.out;
-        let grid = poletop_lakeshore::generate(Size { controllers, inverters, feeders, largest }, seed)?;
+        let mut grid = poletop_lakeshore::generate(Size { controllers, inverters, feeders, largest }, seed)?;
+        if let Some(attachment) = gateway_link {
+            grid.describe_controllers(Attachment::COLUMN, |_| attachment.name());
+        }
         grid.save(&out).with_context(|| format!("cannot write {}", out.display()))?;
         let [feeders, buses, inverters] = ["feeder", "bus", "inverter"].map(|name| grid.sheets[name].row_count());
         println!(

@@ -1,9 +1,10 @@
-//! What each board can bear, from the optional columns `link`, `kbit_s`, `cores` and `memory_mb` of `controller.csv`.
+//! What each board can bear, from the optional columns `link`, `kbit_s`, `cores`, `memory_mb` and `gateway_link` of `controller.csv`.
 
-use poletop_language::{Diagnostic, Grid};
+use poletop_language::{Attachment, Diagnostic, Sheet};
 use serde::Serialize;
 
 use super::constants::{DEFAULT_CORES, DEFAULT_MEMORY_MB};
+use crate::seats::attachment_in;
 
 /// One way, between controllers.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -33,39 +34,43 @@ pub struct Board {
     kbit_s: Option<f64>,
     pub cores: f64,
     pub memory_mb: f64,
+    /// How its gateways are attached, unless their own rows say.
+    pub gateways: Attachment,
 }
 
 impl Board {
-    /// One for each controller. An empty cell, like a missing column, means the default.
-    pub fn read_all(grid: &Grid) -> Result<Vec<Board>, Diagnostic> {
-        let Some(sheet) = grid.sheets.get("controller") else { return Ok(Vec::new()) };
-        let board = |row: usize| {
-            let given = |name: &str| sheet.column(name).filter(|&column| !sheet.cell(row, column).is_empty());
-            let wrong = |name: &str, column: usize, wanted: &str| {
-                let title = format!("`{}` is no value for a controller's `{name}`", sheet.cell(row, column));
-                Diagnostic::error(title).at(sheet.source(), sheet.cell_span(row, column), wanted)
-            };
-            let amount = |name: &str| {
-                let parse = |column| {
-                    let amount = sheet.cell(row, column).parse().ok().filter(|it: &f64| it.is_finite() && *it > 0.0);
-                    amount.ok_or_else(|| wrong(name, column, "give a number above 0, or leave it empty"))
-                };
-                given(name).map(parse).transpose()
-            };
-            let link = |column| match sheet.cell(row, column) {
-                "standard" => Ok(LinkModel::STANDARD),
-                "harsh" => Ok(LinkModel::HARSH),
-                "mesh" => Ok(LinkModel::MESH),
-                _ => Err(wrong("link", column, "give `standard`, `harsh` or `mesh`, or leave it empty")),
-            };
-            Ok(Board {
-                link: given("link").map(link).transpose()?,
-                kbit_s: amount("kbit_s")?,
-                cores: amount("cores")?.unwrap_or(DEFAULT_CORES),
-                memory_mb: amount("memory_mb")?.unwrap_or(DEFAULT_MEMORY_MB),
-            })
+    /// An empty cell, like a missing column, means the default.
+    pub fn read(sheet: &Sheet, row: usize) -> Result<Board, Diagnostic> {
+        let given = |name: &str| sheet.column(name).filter(|&column| !sheet.cell(row, column).is_empty());
+        let wrong = |name: &str, column: usize, wanted: &str| {
+            let title = format!("`{}` is no value for a controller's `{name}`", sheet.cell(row, column));
+            Diagnostic::error(title).at(sheet.source(), sheet.cell_span(row, column), wanted)
         };
-        (0..sheet.row_count()).map(board).collect()
+        let amount = |name: &str| {
+            let parse = |column| {
+                let amount = sheet.cell(row, column).parse().ok().filter(|it: &f64| it.is_finite() && *it > 0.0);
+                amount.ok_or_else(|| wrong(name, column, "give a number above 0, or leave it empty"))
+            };
+            given(name).map(parse).transpose()
+        };
+        let link = |column| match sheet.cell(row, column) {
+            "standard" => Ok(LinkModel::STANDARD),
+            "harsh" => Ok(LinkModel::HARSH),
+            "mesh" => Ok(LinkModel::MESH),
+            _ => Err(wrong("link", column, "give `standard`, `harsh` or `mesh`, or leave it empty")),
+        };
+        let (link, kbit_s) = (given("link").map(link).transpose()?, amount("kbit_s")?);
+        // Its gateways may be behind it, and a guess must not put their traffic on a link that is known to be poor.
+        let is_poor = kbit_s.is_some() || link.is_some_and(|link| link != LinkModel::STANDARD);
+        let guess =
+            if is_poor || !Attachment::OWN_LINKS_ARE_ASSUMED { Attachment::Local } else { Attachment::Standard };
+        Ok(Board {
+            link,
+            kbit_s,
+            gateways: attachment_in(sheet, row, sheet.column(Attachment::COLUMN))?.unwrap_or(guess),
+            cores: amount("cores")?.unwrap_or(DEFAULT_CORES),
+            memory_mb: amount("memory_mb")?.unwrap_or(DEFAULT_MEMORY_MB),
+        })
     }
 
     /// `usual` is for the boards that declare no link.

@@ -68,7 +68,16 @@ pub const DEFAULT_CORES: f64 = 0.25;
 pub const DEFAULT_MEMORY_MB: f64 = 64.0;
 /// Traffic beyond these draws a warning. The planner weighs this many bytes like [`DEFAULT_CORES`].
 pub const BUDGET_BYTES_PER_S: f64 = 120_000.0;
-pub const MOST_FRAMES_IN_PER_S: f64 = 400.0;
+pub const MOST_FRAMES_IN_PER_S: f64 = 700.0;
+/// What any board should carry at most, in and out on all its links, over all that it hosts.
+pub const BOARD_BYTES_PER_S: f64 = 200_000.0;
+/// The most of that for one site, since its first host is a twin for others.
+pub const SITE_BYTES_PER_S: f64 = 190_000.0;
+/// A site that asks more than this of its first host goes to a substation if it can, and takes in no second feeder.
+pub const POLE_BYTES_PER_S: f64 = 60_000.0;
+/// Under an ordinary program: a packet to or from a gateway, and what one twin is sent of a busy gateway's frames.
+pub const USUAL_PACKET_BYTES: f64 = 66.0;
+pub const MIRRORED_BYTES_PER_S: f64 = 83.0;
 
 /// From a reading to its last setpoint.
 pub const DEADLINE_MS: f64 = 1_000.0;

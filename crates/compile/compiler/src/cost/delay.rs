@@ -2,11 +2,12 @@
 
 use serde::Serialize;
 
-use super::boards::{Board, LinkModel};
+use super::boards::LinkModel;
 use super::constants::{DEADLINE_MS, FRAME_PERIOD_MS, OLDEST_INPUT_MS, RESEND_MS};
 use super::load::{Load, packets};
 use crate::layout::ScopeLayout;
 use crate::place::Pass;
+use crate::site_list::SiteList;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -31,16 +32,17 @@ pub struct Delay {
 }
 
 impl Delay {
-    /// `loads` and `boards` are by site. The worst path from a leaf to the root is travelled both ways.
-    pub fn of(scope: &ScopeLayout, loads: &[Load], boards: &[Board], usual: LinkModel) -> Delay {
+    /// `loads` are by site. The worst path from a leaf to the root is travelled both ways.
+    pub fn of(scope: &ScopeLayout, loads: &[Load], site_list: &SiteList, usual: LinkModel) -> Delay {
         let tree = &scope.tree;
-        let pass_ms =
-            |node: usize| 1000.0 * scope.nodes[node].effort.pass_s() / boards[tree.sites[node] as usize].cores.min(1.0);
+        let pass_ms = |node: usize| {
+            1000.0 * scope.nodes[node].effort.pass_s() / site_list.at(tree.sites[node]).board.cores.min(1.0)
+        };
         // By node, between it and the root: the time there and back, and how much of that is the links' least delay.
         let mut paths = vec![(pass_ms(0), 0.0); tree.sites.len()];
         let mut burst: f64 = 0.0;
         for (node, child, parent) in tree.links() {
-            let [below, above] = [child, parent].map(|site| boards[site as usize].link(usual));
+            let [below, above] = [child, parent].map(|site| site_list.at(site).board.link(usual));
             let link = if below.delay_ms >= above.delay_ms { below } else { above };
             // A frame of many packets is often lost, and then the next one must be waited for.
             let waiting = |pass| {
@@ -55,7 +57,7 @@ impl Delay {
         }
         let link_share = |&site: &u32| {
             let load = &loads[site as usize];
-            boards[site as usize].kbit_s(usual, load.is_pole).map_or(0.0, |kbit_s| load.most_kbit_s / kbit_s)
+            site_list.at(site).board.kbit_s(usual, load.is_pole).map_or(0.0, |kbit_s| load.most_kbit_s / kbit_s)
         };
         let link_share = tree.sites.iter().map(link_share).fold(0.0, f64::max);
         // A frame may queue behind a whole period's worth, and on an overfull link the queue has no end.

@@ -7,6 +7,7 @@
 pub mod boards;
 pub mod constants;
 pub mod delay;
+pub mod duty;
 pub mod effort;
 pub mod load;
 pub mod sizes;

@@ -180,7 +180,8 @@ impl<'a> Outlook<'a> {
 
     pub fn slowest(&self) -> Option<Slowest> {
         let with_frames = self.scopes.par_iter().rev().filter(|scope| scope.nodes.len() > 1);
-        let delays = with_frames.map(|scope| (scope, Delay::of(scope, &self.loads, &self.layout.boards, self.links)));
+        let delays =
+            with_frames.map(|scope| (scope, Delay::of(scope, &self.loads, &self.layout.site_list, self.links)));
         let (scope, delay) = delays.max_by(|a, b| a.1.oldest_reading_ms().total_cmp(&b.1.oldest_reading_ms()))?;
         let sends = scope.nodes.iter().flat_map(|node| node.sends.values());
         let blame = Origin::of(self.program, overload::greatest(sends.map(overload::sent))?);

@@ -51,7 +51,7 @@ impl Outlook<'_> {
     pub fn overloaded(&self) -> Vec<Overload> {
         let mut found = Vec::new();
         for (site, load) in self.sites() {
-            let board = &self.layout.boards[site as usize];
+            let board = &self.layout.site_list.at(site).board;
             let demands = [
                 (Resource::Cpu, load.least_cpu_share, board.cores),
                 (Resource::Memory, load.least_memory_mb, board.memory_mb),

@@ -20,7 +20,6 @@ pub(crate) use self::links::LinkColumns;
 pub(crate) use self::outline::{Outline, grow_trees};
 pub(crate) use self::pieces::LinkId;
 use self::pieces::{LinkedGrid, Numbers, Region};
-use crate::cost::boards::Board;
 use crate::layout::ScopeLayout;
 use crate::site_list::SiteList;
 use crate::{FAN_IN, Options, Passes, Plan, PlannedScopes};
@@ -73,9 +72,12 @@ impl Planner {
         let Options { revision: _, lineage: _, keepers, revoked } = options;
         let controllers = grid.sheets.get("controller").map_or("", |sheet| sheet.text());
         let setting = format!("{program:?} {keepers:?} {revoked:?} {controllers} {:?}", Gateways::named_in(grid));
-        let (roster_files, boards) = (SiteList::files(grid), Board::read_all(grid)?);
+        let roster_files = SiteList::files(grid);
         let known = self.last.as_ref().filter(|last| texts(&last.roster_files).eq(texts(&roster_files)));
-        let site_list = known.map_or_else(|| Arc::new(SiteList::read(grid)), |last| last.plan.layout.site_list.clone());
+        let site_list = match known {
+            Some(last) => last.plan.layout.site_list.clone(),
+            None => Arc::new(SiteList::read(grid)?),
+        };
         let passes = Passes { program, whole: grid, site_list: &site_list, options, fan_in: self.fan_in };
 
         let similar = self.last.as_mut().filter(|last| last.setting == setting);
@@ -92,7 +94,7 @@ impl Planner {
             }
         };
         self.compiled_scopes = scopes.scopes.len();
-        let plan = Plan::assemble(program, grid, site_list, boards, options, scopes.scopes, earlier)?;
+        let plan = Plan::assemble(program, grid, site_list, options, scopes.scopes, earlier)?;
         Ok(&self.last.insert(Last { setting, roster_files, division, plan }).plan)
     }
 
@@ -125,8 +127,15 @@ impl Last {
         }
         let difference = last_grid.compare(passes.program, links, grid, numbers)?;
         let mut region = Region::around(&difference, links, numbers);
+        let earlier = &*self.plan.layout.site_list;
+        // A change to one feeder can move the gateways of another.
+        let is_same = std::ptr::eq(earlier, passes.site_list);
+        let left = if is_same { Default::default() } else { passes.site_list.seats.sites_left_since(&earlier.seats) };
         let old: Vec<(&Outline, &ScopeLayout)> =
             self.plan.scopes.iter().map(|scope| &scope.outline).zip(&self.plan.layout.scopes).collect();
+        for (outline, _) in old.iter().filter(|(_, layout)| layout.tree.sites.iter().any(|it| left.contains(it))) {
+            region.widen(&outline.anchors);
+        }
         for _ in 0..MOST_ROUNDS {
             let is_kept = take_in_whole_scopes(&mut region, &old);
             let kept = old.iter().zip(&is_kept).filter(|(_, is_kept)| **is_kept);

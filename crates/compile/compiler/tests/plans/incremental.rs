@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use poletop_compiler::explain::{LinkModel, Report};
 use poletop_compiler::{FAN_IN, Options, Plan, Planner, compile_with_fan_in};
-use poletop_language::{Grid, Program, Sheet, check};
+use poletop_language::{Attachment, Grid, Program, Sheet, check};
 use poletop_plan::Revision;
 use poletop_random::{Shape, World};
 use rayon::prelude::*;
 
-use crate::{example, lakeshore, with_sheet};
+use crate::{SHAPES, attached, example, lakeshore, with_sheet};
 
 const CHANGES: u64 = 12;
 
@@ -97,7 +97,8 @@ fn random_series(seed: u64) -> usize {
     // Ties between random buses would join all the feeders into one piece.
     let ties: Vec<&str> = world.grid().sheets["switch"].text().lines().take(3).collect();
     let grid = with_sheet(world.grid().clone(), "switch", &ties.join("\n"));
-    let mut series = Series::new(&program, &grid, if dice.bool() { 2 } else { FAN_IN });
+    let (fan_in, attachment) = dice.choice(SHAPES).unwrap();
+    let mut series = Series::new(&program, &attached(grid, attachment), fan_in);
     for change in 0..CHANGES {
         let fact = world.fact_change(dice.u64(..)).apply(&program, &series.grid).ok().filter(|_| dice.bool());
         let grid = fact.unwrap_or_else(|| edit(&series.grid, &mut dice));
@@ -119,6 +120,19 @@ fn the_examples_are_planned_as_if_afresh_on_a_grid_whose_trees_compete() {
         }
         assert!(series.partial > 0, "{name}");
     }
+}
+
+#[test]
+fn a_feeder_that_grows_and_crowds_another_out_of_its_site_replans_that_one_too() {
+    let (program, grid) = (example("voltvar"), attached(lakeshore(40), Attachment::Standard));
+    let buses = grid.sheets["bus"].clone();
+    let last = buses.row_count() - 1;
+    let mut series = Series::new(&program, &grid, FAN_IN);
+    for pole in [last - 20, last - 10, last].map(|row| buses.cell(row, 2)) {
+        let more = String::from_iter((0..100).map(|bus| format!("new{bus},f1,{pole},0,0,0,0\n")));
+        series.try_out(with_sheet(grid.clone(), "bus", &format!("{}{more}", buses.text())), true, pole);
+    }
+    assert!(series.partial > 0);
 }
 
 #[test]

@@ -10,14 +10,15 @@ mod explain;
 mod incremental;
 mod random;
 mod refusals;
+mod seats;
 mod shapes;
 mod trees;
 mod wired;
 
 use std::path::{Path, PathBuf};
 
-use poletop_compiler::{Options, Plan, compile};
-use poletop_language::{Grid, Program, check};
+use poletop_compiler::{FAN_IN, Options, Plan, compile};
+use poletop_language::{Attachment, Grid, Program, check};
 
 fn repository(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..").join(path)
@@ -39,6 +40,15 @@ fn case_grid(name: &str) -> Grid {
 fn lakeshore(controllers: usize) -> Grid {
     poletop_lakeshore::generate(poletop_lakeshore::Size::of(controllers), 1).unwrap()
 }
+
+fn attached(mut grid: Grid, attachment: Attachment) -> Grid {
+    grid.describe_controllers(Attachment::COLUMN, |_| attachment.name());
+    grid
+}
+
+/// Bounds on fan-in, with attachments, that give trees from the deepest to the flattest.
+const SHAPES: [(usize, Attachment); 4] =
+    [(2, Attachment::Local), (FAN_IN, Attachment::Wired), (3, Attachment::Standard), (FAN_IN, Attachment::Standard)];
 
 fn with_sheet(mut grid: Grid, name: &str, text: &str) -> Grid {
     grid.sheets.extend(Grid::parse([(name.to_owned(), text.to_owned())]).unwrap().sheets);

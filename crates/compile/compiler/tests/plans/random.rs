@@ -13,6 +13,7 @@ use poletop_reference::{Reference, Run};
 use rayon::prelude::*;
 
 use crate::wired::{Round, Wired};
+use crate::{SHAPES, attached};
 
 #[test]
 fn slices_agree_with_the_reference() {
@@ -66,9 +67,10 @@ fn compare(seed: u64, write: fn(&World, u64) -> String) -> (bool, bool) {
     let model = Model::bind(&program, world.grid()).unwrap();
     let reference = Reference::prepare(&program, &model).unwrap();
     let mut is_sorted = false;
-    for fan_in in [2, FAN_IN] {
-        let context = format!("seed {seed}, fan-in {fan_in}:\n{text}");
-        let plan = compile_with_fan_in(&program, world.grid(), &Options::default(), fan_in).expect(&context);
+    for (fan_in, attachment) in SHAPES {
+        let grid = attached(world.grid().clone(), attachment);
+        let context = format!("seed {seed}, fan-in {fan_in}, {attachment:?}:\n{text}");
+        let plan = compile_with_fan_in(&program, &grid, &Options::default(), fan_in).expect(&context);
         let mut parts = plan.slices.iter().flat_map(|slice| &slice.parts);
         is_sorted |= parts.any(|part| part.circuit.merges.iter().any(|folds| Fold::are_running(folds)));
         let (mut wired, mut earlier) = (Wired::new(&plan), None);

@@ -63,6 +63,11 @@ impl<'a> Gateways<'a> {
         rows.map(|(table, id)| ((table, id), gateways.name(table, id))).collect()
     }
 
+    /// Whether the row's own `gateway` cell is filled in.
+    pub fn is_named(&self, table: &str, id: &str) -> bool {
+        self.named.get(table).is_some_and(|rows| rows.contains_key(id))
+    }
+
     /// The name in the certificate of this device's gateway.
     pub fn name(&self, table: &str, id: &str) -> String {
         let find = |cells: &Cells<'a>| cells.get(table)?.get(id).copied();

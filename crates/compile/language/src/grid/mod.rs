@@ -8,6 +8,7 @@ use rayon::prelude::*;
 
 use crate::{Diagnostic, Diagnostics, Source, Value};
 
+mod attachment;
 mod cells;
 mod facts;
 mod gateways;
@@ -16,6 +17,7 @@ mod names;
 mod readings;
 mod sheet;
 
+pub use attachment::Attachment;
 pub use gateways::Gateways;
 pub use model::Model;
 pub use readings::Readings;
@@ -68,6 +70,21 @@ impl Grid {
             }
         }
         errors.or_accept(grid)
+    }
+
+    /// Gives the empty cells of a column of `controller.csv` the value for their row, and adds the column if it is missing.
+    pub fn describe_controllers<'a>(&mut self, column: &'a str, value: impl Fn(usize) -> &'a str) {
+        let Some(sheet) = self.sheets.get_mut("controller") else { return };
+        let mut records = vec![Vec::from_iter(sheet.header())];
+        records.extend((0..sheet.row_count()).map(|row| sheet.row(row).collect()));
+        let at = sheet.column(column).unwrap_or(records[0].len());
+        for (number, record) in records.iter_mut().enumerate() {
+            record.resize(record.len().max(at + 1), "");
+            if record[at].is_empty() {
+                record[at] = number.checked_sub(1).map_or(column, &value);
+            }
+        }
+        *sheet = Arc::new(Sheet::from_records(sheet.source().name.clone(), records).expect("it was well-formed"));
     }
 
     /// Writes each sheet as `NAME.csv`, making the folder if need be.

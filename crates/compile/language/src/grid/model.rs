@@ -63,13 +63,23 @@ impl Model {
 
     /// The controller that a row of `table` lives at, as an index in `rows[CONTROLLER]`; none if there is no such id,
     /// or the table is `everywhere`.
-    pub fn controller_row(&self, program: &Program, mut table: RelationId, id: &str) -> Option<usize> {
-        let mut row = self.row_of(table, id)?;
-        while table != CONTROLLER {
-            let (next, id) = host(&program.relations[table], &self.rows[table][row])?;
-            (table, row) = (next, self.row_of(next, id)?);
-        }
-        Some(row)
+    pub fn controller_row(&self, program: &Program, table: RelationId, id: &str) -> Option<usize> {
+        self.row_of(CONTROLLER, self.chain(program, table, id).find(|&(table, _)| table == CONTROLLER)?.1)
+    }
+
+    /// The table and id of a row, then of the row that it is `at`, and so on as far as a controller.
+    pub fn chain<'a>(
+        &'a self,
+        program: &'a Program,
+        table: RelationId,
+        id: &'a str,
+    ) -> impl Iterator<Item = (RelationId, &'a str)> {
+        std::iter::successors(Some((table, id)), |&(table, id)| {
+            if table == CONTROLLER {
+                return None;
+            }
+            host(&program.relations[table], &self.rows[table][self.row_of(table, id)?])
+        })
     }
 
     fn warn_of_unknown_ids(program: &Program, grid: &Grid, warnings: &mut Diagnostics) {
