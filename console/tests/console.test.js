@@ -340,6 +340,14 @@ test("undo does not bring back a program that another deploy has replaced", asyn
   assert.ok((await editor.innerText()).startsWith("// Later."));
 });
 
+test("a program with Windows line ends makes no draft, and the editor follows the next deploy", async () => {
+  const editor = page.getByRole("textbox", { name: "Program" });
+  await deployElsewhere("windows.rules", `// Windows.\n${example("curtail.rules")}`.replaceAll("\n", "\r\n"));
+  await see("// Windows.", editor);
+  await deployElsewhere("last.rules", `// Last.\n${example("curtail.rules")}`);
+  await see("// Last.", editor);
+});
+
 test("a rollback that lifts one tag must be accepted", async () => {
   const dialog = page.getByRole("dialog");
   await deployElsewhere(

@@ -3,7 +3,7 @@
 import { defaultKeymap, history, historyKeymap } from "@codemirror/commands";
 import { bracketMatching, HighlightStyle, StreamLanguage, syntaxHighlighting } from "@codemirror/language";
 import { type Diagnostic as Mark, lintGutter, setDiagnostics } from "@codemirror/lint";
-import { Compartment, EditorState, type Text } from "@codemirror/state";
+import { Compartment, EditorState, type Text, Transaction } from "@codemirror/state";
 import { drawSelection, EditorView, keymap, lineNumbers } from "@codemirror/view";
 import { tags } from "@lezer/highlight";
 import type { Diagnostic, Location } from "../api/types";
@@ -46,7 +46,10 @@ export class Editor {
       lintGutter(),
       this.history.of(history()),
       keymap.of([...defaultKeymap, ...historyKeymap]),
-      EditorView.updateListener.of((update) => update.docChanged && onEdit?.(update.state.doc.toString())),
+      EditorView.updateListener.of(({ transactions, state }) => {
+        if (transactions.some((it) => it.docChanged && !it.annotation(Transaction.remote)))
+          onEdit?.(state.doc.toString());
+      }),
     ];
     const extensions = [
       [rules, syntaxHighlighting(colours), bracketMatching(), drawSelection(), EditorView.lineWrapping],
@@ -56,11 +59,12 @@ export class Editor {
     this.view = new EditorView({ parent, extensions });
   }
 
-  /** Nothing can be undone past this, or an older program would come back as a draft of the present one. */
+  /** This is no edit. Nothing can be undone past it, or an older program would come back as a draft of the present one. */
   setText(text: string) {
-    const { doc } = this.view.state;
-    if (text === doc.toString()) return;
-    this.view.dispatch({ changes: { from: 0, to: doc.length, insert: text }, effects: this.history.reconfigure([]) });
+    const { state } = this.view;
+    if (state.toText(text).eq(state.doc)) return;
+    const changes = { from: 0, to: state.doc.length, insert: text };
+    this.view.dispatch({ changes, effects: this.history.reconfigure([]), annotations: Transaction.remote.of(true) });
     this.view.dispatch({ effects: this.history.reconfigure(history()) });
   }
 

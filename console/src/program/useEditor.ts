@@ -11,8 +11,6 @@ export function useEditor(label: string, text: string, onEdit?: (text: string) =
     const edited =
       onEdit &&
       ((text: string) => {
-        // An editor that has just been given its text reports that too.
-        if (text === latest.current.text) return;
         // The effect of an earlier keystroke can run before this one is rendered, and must not bring back the older text.
         latest.current.text = text;
         latest.current.onEdit?.(text);
