@@ -93,12 +93,6 @@ impl<'a> Ground<'a> {
         Ok(ground)
     }
 
-    /// The greatest share that it, or its skeleton, has used of any limit on size.
-    pub fn fullness(&self) -> f64 {
-        let size: usize = self.derivations.items.iter().map(|derivation| 1 + derivation.negated.len()).sum();
-        self.skeleton.fullness().max(size as f64 / crate::MAX_SKELETON_SIZE as f64)
-    }
-
     pub fn family(&self, cell: CellId) -> &Family {
         &self.families[self.family_of[cell as usize] as usize]
     }

@@ -1,10 +1,10 @@
 //! A summary of where a plan put each rule and what it sends, in the program's terms. Slices hold none of this.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use poletop_language::{RelationId, RuleId};
 
+use crate::by_site::BySite;
 use crate::cost::constants::STATUS_BYTES;
 use crate::cost::copies;
 use crate::cost::effort::Effort;
@@ -16,10 +16,11 @@ use crate::scope::Scope;
 use crate::site_list::{Site, SiteList};
 use crate::tree::Tree;
 
-#[derive(Debug)]
-pub struct Layout {
-    pub site_list: Arc<SiteList>,
-    pub scopes: Vec<ScopeLayout>,
+/// Of some areas that no scope leaves, or of all.
+pub struct Layout<'a> {
+    pub site_list: &'a SiteList,
+    pub areas: BTreeSet<usize>,
+    pub scopes: Vec<&'a ScopeLayout>,
 }
 
 #[derive(Debug)]
@@ -70,12 +71,9 @@ pub struct Send {
     pub unread: u64,
 }
 
-impl Layout {
-    /// The first host of each hub, in order.
-    pub fn hubs(&self) -> Vec<Site> {
-        let nodes = self.scopes.iter().flat_map(|scope| scope.tree.sites.iter().zip(&scope.tree.is_hub));
-        let hubs: BTreeSet<Site> = nodes.filter(|(_, is_hub)| **is_hub).map(|(&site, _)| site).collect();
-        hubs.into_iter().collect()
+impl Layout<'_> {
+    pub fn by_site<T>(&self, value: impl Fn(Site) -> T) -> BySite<T> {
+        BySite::new(self.site_list, &self.areas, value)
     }
 }
 

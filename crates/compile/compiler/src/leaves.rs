@@ -7,8 +7,8 @@ use poletop_plan::{Assignment, DeviceName, Leaf, Part};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use crate::layout::Layout;
-use crate::site_list::Site;
+use crate::layout::ScopeLayout;
+use crate::site_list::{Site, SiteList};
 use crate::slices::ScopePlan;
 
 /// A duty's plan, revision and position, and the lengths of its two lists.
@@ -53,16 +53,19 @@ fn encoded_bytes(value: &impl Serialize) -> usize {
 }
 
 /// A gateway has one assignment, from one site's slice, and it must fit in one message.
-pub fn check(layout: &Layout, plans: &[&ScopePlan]) -> Result<(), Diagnostics> {
+pub fn check<'a>(
+    site_list: &SiteList,
+    scopes: impl Iterator<Item = (&'a ScopePlan, &'a ScopeLayout)>,
+) -> Result<(), Diagnostics> {
     let mut gateways = FxHashMap::<&str, (Site, usize)>::default();
-    for (plan, scope) in plans.iter().zip(&layout.scopes) {
+    for (plan, scope) in scopes {
         let parts = plan.parts.iter().zip(&scope.tree.sites);
         let leaves = parts.flat_map(|(part, &site)| part.gateways.iter().map(move |leaf| (&*leaf.name, site)));
         for ((name, site), duty_bytes) in leaves.zip(&plan.duty_bytes) {
             let (other, bytes) = gateways.entry(name).or_insert((site, 0));
             *bytes += duty_bytes;
             if *other != site {
-                return Err(at_two_sites(name, [site, *other], layout).into());
+                return Err(at_two_sites(name, [site, *other], site_list).into());
             }
         }
     }
@@ -70,9 +73,9 @@ pub fn check(layout: &Layout, plans: &[&ScopePlan]) -> Result<(), Diagnostics> {
     largest.filter(|&(bytes, _)| bytes > Assignment::LONGEST).map_or(Ok(()), |it| Err(too_large(it).into()))
 }
 
-fn at_two_sites(gateway: &str, mut sites: [Site; 2], layout: &Layout) -> Diagnostic {
+fn at_two_sites(gateway: &str, mut sites: [Site; 2], site_list: &SiteList) -> Diagnostic {
     sites.sort_unstable();
-    let [one, other] = sites.map(|it| &layout.site_list.at(it).contact.name);
+    let [one, other] = sites.map(|it| &site_list.at(it).contact.name);
     Diagnostic::error(format!("gateway `{gateway}` has devices at both `{one}` and `{other}`")).help(
         "a gateway's devices must all live at one controller: put them there, or give some of them another gateway in a \
          `gateway` column",

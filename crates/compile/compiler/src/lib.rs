@@ -11,12 +11,13 @@
 //! 6. `lower` writes those as parts, with their `lanes` and `leaves`, and their timers' `atoms`.
 //! 7. `slices` gathers the parts by site, and gives each site the hosts that `standbys` chooses and `ranks` orders.
 //!
-//! `planner` runs the passes on only the piece of the grid that a change touches. `explain` and `warnings` tell the user
-//! what came of them.
+//! `planner` runs the passes on a few areas at a time, and only on what a change can reach. `explain` and `warnings` tell the
+//! user what came of them.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod atoms;
+mod by_site;
 mod clusters;
 mod cost;
 pub mod explain;
@@ -44,12 +45,14 @@ mod tree;
 mod warnings;
 mod witnesses;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use imbl::OrdMap;
 use poletop_language::{Diagnostics, Gateways, Grid, Model, Program, RelationId};
-use poletop_plan::{Revision, Slice};
+use poletop_plan::{NodeId, Revision, SiteId, Slice};
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 
 pub use cost::constants;
 use cost::sizes::Sizes;
@@ -57,19 +60,24 @@ use ground::Ground;
 use layout::{Layout, ScopeLayout};
 use lower::Lowering;
 pub use planner::Planner;
-use planner::{LinkColumns, LinkId, Outline, grow_trees};
-use site_list::SiteList;
+use planner::{LinkColumns, Outline, PlannedScope, Scopes, grow_trees};
+use site_list::{Site, SiteList};
 pub use skeleton::MAX_SKELETON_SIZE;
 use skeleton::Skeleton;
 use slices::{Custody, ScopePlan};
-use tree::{Forest, Tree};
-use warnings::Doubts;
+use tree::Forest;
+use warnings::{Doubts, Findings};
+use witnesses::Witnesses;
 
 /// The most children that a node has, and that a controller should have over all its scopes. Gateways do not count.
 pub const FAN_IN: usize = 64;
 
-/// For the hash of each scope's plan and each slice, the revision since which it has been as it is.
-pub type Lineage = BTreeMap<u64, Revision>;
+/// For the hash of each scope's plan and each slice, the revision since which it has been as it is. Copies share
+/// what they have in common, so one is made, and two are compared, in the time that their difference takes.
+pub type Lineage = OrdMap<u64, Revision>;
+
+/// A further test of the rows that are compiled together.
+pub type Check<'a> = &'a (dyn Fn(&Model) -> Result<(), Diagnostics> + Sync);
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -82,7 +90,7 @@ pub struct Options {
     pub revoked: Vec<String>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Plan {
     /// One for each controller, in the order of `controller.csv`, and then one for each hub.
     pub slices: Vec<Slice>,
@@ -92,10 +100,31 @@ pub struct Plan {
     /// Why the boards that the grid declares cannot keep the promises with this plan, as errors. Usually there are
     /// none. Each is among the warnings too, for an operator who insists.
     pub unfit: Diagnostics,
-    layout: Layout,
-    /// In the order of the layout's. With the hash of each slice, they let the next plan reuse what it can.
-    scopes: Vec<PlannedScope>,
-    slice_hashes: Vec<u64>,
+    /// By site. Comparing this with a copy from an earlier plan finds the slices that have changed, without reading the rest.
+    pub entries: OrdMap<SiteId, SliceEntry>,
+    /// These let the next plan reuse what it can.
+    scopes: Scopes,
+    custody: Custody,
+    site_by_hash: FxHashMap<u64, Site>,
+    witnesses: Witnesses,
+    /// By each district's first area.
+    findings: BTreeMap<usize, Findings>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct SliceEntry {
+    /// In [`Plan::slices`].
+    pub place: usize,
+    pub revision: Revision,
+    /// Its key in the lineage.
+    pub hash: u64,
+}
+
+impl Plan {
+    fn layout(&self) -> Layout<'_> {
+        let site_list = &self.custody.site_list;
+        self.scopes.layout(site_list, site_list.all_areas())
+    }
 }
 
 /// Whether any rule that pairs rows is planned as a sort.
@@ -152,11 +181,10 @@ pub fn compile_with_fan_in(
     options: &Options,
     fan_in: usize,
 ) -> Result<Plan, Diagnostics> {
-    Gateways::check_names(grid)?;
-    let site_list = Arc::new(SiteList::read(grid)?);
-    let planned =
-        Passes { program, whole: grid, site_list: &site_list, options, fan_in }.plan_scopes(grid, None, &[])?;
-    Plan::assemble(program, grid, site_list, options, planned.scopes, None)
+    let batch_rows = Some(planner::BATCH_ROWS).filter(|&rows| rows < grid.row_count());
+    let mut planner = Planner::with_fan_in(fan_in).in_batches_of(batch_rows);
+    planner.plan(program, grid, options)?;
+    Ok(planner.into_plan())
 }
 
 /// What the passes need besides a grid.
@@ -166,110 +194,71 @@ struct Passes<'a> {
     whole: &'a Grid,
     site_list: &'a SiteList,
     options: &'a Options,
+    check: Check<'a>,
     fan_in: usize,
 }
 
-#[derive(Debug)]
-struct PlannedScope {
-    outline: Outline,
-    plan: ScopePlan,
-    doubts: Doubts,
-}
-
-struct PlannedScopes {
-    scopes: Vec<(PlannedScope, ScopeLayout)>,
-    /// The anchors of the kept scopes that would come out differently beside these.
-    disturbed: Vec<LinkId>,
-    /// The greatest share of any limit on size that was used. Scopes that are too full are not kept.
-    fullness: f64,
-}
+/// Gives the outlines of the scopes that stay as they are, and that may compete for the controllers of these areas.
+type Neighbours<'a, 's> = &'a (dyn Fn(BTreeSet<usize>) -> Vec<&'s Outline> + Sync);
 
 impl Passes<'_> {
-    /// Plans every scope of `grid`. That may be only some pieces of the real grid, whose other scopes are `kept`. So
-    /// **a scope's plan may depend on other scopes only through their outlines**.
-    fn plan_scopes(
-        &self,
-        grid: &Grid,
-        links: Option<&LinkColumns>,
-        kept: &[(&Outline, &Tree)],
-    ) -> Result<PlannedScopes, Diagnostics> {
-        // Half of a rule may meet a fault on rows that the whole rule never pairs. The program as written decides that.
-        let Some(rewritten) = running::rewrite(self.program) else { return self.run(grid, links, kept) };
-        // Which of the two is planned is one choice for the whole grid, so no scope of the second may be kept.
-        let as_written = |_| Ok(PlannedScopes { fullness: f64::INFINITY, ..self.run(grid, links, kept)? });
-        Passes { program: &rewritten, ..*self }.run(grid, links, kept).or_else(as_written)
+    /// Adds every scope of the whole grid.
+    fn run_whole(&self, mut scopes: Scopes) -> Result<Scopes, Diagnostics> {
+        let model = Model::bind(self.program, self.whole)?;
+        let skeleton = Skeleton::evaluate(self.program, &model)?;
+        self.run(self.whole, &model, skeleton, None, &|_| Vec::new())?.into_iter().for_each(|it| scopes.insert(it));
+        Ok(scopes)
     }
 
+    /// Plans every scope of `grid`. That may be only some pieces of the whole, so **a scope's plan may depend on other
+    /// scopes only through their outlines**, and only on those in its own areas.
     fn run(
         &self,
         grid: &Grid,
+        model: &Model,
+        skeleton: Skeleton,
         links: Option<&LinkColumns>,
-        kept: &[(&Outline, &Tree)],
-    ) -> Result<PlannedScopes, Diagnostics> {
-        let Passes { program, whole, site_list, options, fan_in } = *self;
-        let model = Model::bind(program, grid)?;
-        let mut skeleton = Skeleton::evaluate(program, &model)?;
+        neighbours: Neighbours,
+    ) -> Result<Vec<PlannedScope>, Diagnostics> {
+        let (scopes, checked) =
+            rayon::join(|| self.plan(grid, model, skeleton, links, neighbours), || (self.check)(model));
+        scopes.and_then(|scopes| checked.map(|()| scopes))
+    }
+
+    fn plan(
+        &self,
+        grid: &Grid,
+        model: &Model,
+        mut skeleton: Skeleton,
+        links: Option<&LinkColumns>,
+        neighbours: Neighbours,
+    ) -> Result<Vec<PlannedScope>, Diagnostics> {
+        let Passes { whole, site_list, options, fan_in, .. } = *self;
         let failsafes = skeleton::failsafes(&mut skeleton)?;
         let mut ground = Ground::new(skeleton)?;
         let gateways = Gateways::of_piece(whole, grid);
-        let scopes = split::scopes(&mut ground, &model, &gateways, site_list, fan_in);
+        let scopes = split::scopes(&mut ground, model, &gateways, site_list, fan_in);
 
         let outline = |scope| {
             let sizes = Sizes::of(&ground, scope);
             (Outline::new(&ground, scope, sizes.is_heavy(&ground, scope), links), sizes)
         };
         let (outlines, sizes): (Vec<Outline>, Vec<Sizes>) = scopes.par_iter().map(outline).unzip();
-        let (trees, disturbed) = grow_trees(Forest::new(site_list, fan_in), &outlines, kept);
+        let areas =
+            |outline: &Outline| BTreeSet::from_iter(outline.needs.sites.keys().map(|&it| site_list.at(it).area));
+        let kept = neighbours(outlines.iter().flat_map(areas).collect());
+        let trees = grow_trees(Forest::new(site_list, fan_in), &outlines, kept);
 
         let lowering = Lowering::new(&ground, site_list, &gateways, &failsafes);
         let plan = |(((scope, sizes), outline), tree)| {
             let locals = localize::localize(&ground, &scope, &sizes, &tree);
             let plan = ScopePlan::new(lowering.parts(&scope, &tree, &locals), &tree, site_list, options);
             let doubts = Doubts::of(&ground, &scope);
-            (PlannedScope { outline, plan, doubts }, ScopeLayout::new(&ground, &scope, &sizes, tree, &locals))
+            let gateways =
+                plan.parts.iter().flat_map(|part| &part.gateways).map(|leaf| NodeId::of(&leaf.name)).collect();
+            let layout = Arc::new(ScopeLayout::new(&ground, &scope, &sizes, tree, &locals));
+            PlannedScope { areas: areas(&outline), outline: Arc::new(outline), layout, plan, doubts, gateways }
         };
-        let scopes = scopes.into_par_iter().zip(sizes).zip(outlines).zip(trees).map(plan).collect();
-        Ok(PlannedScopes { scopes, disturbed, fullness: ground.fullness() })
-    }
-}
-
-impl Plan {
-    /// The steps that look at the whole grid. They run for every change, so they must be quick. `earlier` is a plan for
-    /// the same program and controllers, and says which of its scopes are to join the new ones.
-    fn assemble(
-        program: &Program,
-        grid: &Grid,
-        site_list: Arc<SiteList>,
-        options: &Options,
-        mut scopes: Vec<(PlannedScope, ScopeLayout)>,
-        earlier: Option<(Plan, Vec<bool>)>,
-    ) -> Result<Plan, Diagnostics> {
-        let (mut earlier_slices, mut earlier_hubs) = (Vec::new(), Vec::new());
-        if let Some((plan, is_kept)) = earlier {
-            earlier_hubs = plan.layout.hubs();
-            let old = plan.scopes.into_iter().zip(plan.layout.scopes).zip(is_kept);
-            scopes.extend(old.filter_map(|(scope, is_kept)| is_kept.then_some(scope)));
-            // A bus that has moved can give a pole another head, and so other standbys.
-            if plan.layout.site_list == site_list {
-                earlier_slices = plan.slice_hashes.into_iter().zip(plan.slices).collect();
-            }
-        }
-        scopes.sort_by(|(a, _), (b, _)| a.outline.order().cmp(&b.outline.order()));
-        let (mut scopes, layouts): (Vec<PlannedScope>, Vec<ScopeLayout>) = scopes.into_iter().unzip();
-        scopes.iter_mut().for_each(|scope| scope.plan.date(options));
-
-        let layout = Layout { site_list, scopes: layouts };
-        let hubs = layout.hubs();
-        if hubs != earlier_hubs {
-            earlier_slices.clear();
-        }
-        let plans: Vec<&ScopePlan> = scopes.iter().map(|scope| &scope.plan).collect();
-        let mut warnings = Model::warnings_of(program, grid);
-        warnings.0.extend(warnings::doubts(program, grid, scopes.iter().map(|scope| &scope.doubts)));
-        let ((slice_hashes, slices, lineage), (unfit, checked)) = rayon::join(
-            || Custody::new(&layout.site_list, options, hubs).slices(&layout.scopes, &plans, earlier_slices),
-            || rayon::join(|| warnings::costs(program, &layout, &mut warnings), || leaves::check(&layout, &plans)),
-        );
-        checked.map(|()| Plan { slices, lineage, warnings, unfit, layout, scopes, slice_hashes })
+        Ok(scopes.into_par_iter().zip(sizes).zip(outlines).zip(trees).map(plan).collect())
     }
 }

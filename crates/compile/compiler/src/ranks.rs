@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use crate::by_site::BySite;
 use crate::cost::boards::LinkModel;
 use crate::cost::constants::{BOARD_BYTES_PER_S, POLE_BYTES_PER_S};
 use crate::cost::duty::Duty;
@@ -13,7 +14,7 @@ use crate::site_list::{Site, SiteList};
 use crate::standbys::HOSTS;
 
 /// `hosts` is by site, and has those that fail apart.
-pub fn order(site_list: &SiteList, area: &[Site], hosts: &mut [Vec<Site>]) {
+pub fn order(site_list: &SiteList, area: &[Site], hosts: &mut BySite<Vec<Site>>) {
     let duty = |site: Site| &site_list.seats.duties[site as usize];
     let is_free = |&site: &Site| duty(site).has_own_links() && !duty(site).is_tied_to_home();
     let mut ranking = Ranking { site_list, loads: area.iter().map(|&board| (board, 0.0)).collect() };

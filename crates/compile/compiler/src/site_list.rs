@@ -1,6 +1,7 @@
 //! The controllers, from `controller.csv`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use poletop_language::{Diagnostic, Grid};
 use poletop_plan::{Contact, NodeId, SiteId};
@@ -25,6 +26,8 @@ pub struct Controller {
     /// Of a pole: the head of the first feeder that it has a bus on.
     pub feeder_head: Option<Site>,
     pub buses: usize,
+    /// How many poles it is the feeder head of, and so stands by for.
+    pub wards: usize,
     pub board: Board,
 }
 
@@ -42,6 +45,7 @@ pub struct SiteList {
     pub controllers: Vec<Controller>,
     pub areas: Vec<Vec<Site>>,
     pub seats: Seats,
+    by_name: FxHashMap<Arc<str>, Site>,
 }
 
 impl SiteList {
@@ -66,6 +70,7 @@ impl SiteList {
             site_list.areas.resize(areas.len(), Vec::new());
             site_list.areas[area].push(row as Site);
             let contact = Contact { name: name.into(), address: address.into() };
+            site_list.by_name.insert(contact.name.clone(), row as Site);
             site_list.controllers.push(Controller {
                 id: contact.id(),
                 contact,
@@ -73,6 +78,7 @@ impl SiteList {
                 is_substation: kind == "substation",
                 feeder_head: None,
                 buses: 0,
+                wards: 0,
                 board: Board::read(sheet, row)?,
             });
         }
@@ -81,8 +87,44 @@ impl SiteList {
             controller.buses += 1;
             controller.feeder_head = controller.feeder_head.or(Some(feeder_head).filter(|_| !controller.is_substation));
         }
+        for head in Vec::from_iter(site_list.controllers.iter().filter_map(|pole| pole.feeder_head)) {
+            site_list.controllers[head as usize].wards += 1;
+        }
         site_list.seats = Seats::choose(grid, &site_list)?;
         Ok(site_list)
+    }
+
+    /// As [`SiteList::read`], given the list of an earlier grid.
+    pub fn read_again(earlier: &Arc<SiteList>, old: &Grid, new: &Grid) -> Result<Arc<SiteList>, Diagnostic> {
+        let [old_files, new_files] = [old, new].map(|grid| SiteList::files(grid).sheets);
+        let is_same = old_files.keys().eq(new_files.keys())
+            && old_files.values().zip(new_files.values()).all(|(old, new)| old.has_the_text_of(new));
+        Ok(if is_same { earlier.clone() } else { Arc::new(SiteList::read(new)?) })
+    }
+
+    /// Whether each site and area of an earlier list has the same number in this.
+    pub fn keeps_the_numbers_of(&self, earlier: &SiteList) -> bool {
+        let is_alike = |(new, old): (&Controller, &Controller)| (new.id, new.area) == (old.id, old.area);
+        std::ptr::eq(self, earlier)
+            || self.controllers.len() >= earlier.controllers.len()
+                && self.controllers.iter().zip(&earlier.controllers).all(is_alike)
+    }
+
+    /// Since an earlier list, whose numbers this keeps.
+    pub fn areas_changed_since(&self, earlier: &SiteList) -> BTreeSet<usize> {
+        if std::ptr::eq(self, earlier) {
+            return BTreeSet::new();
+        }
+        let sites = (0..self.controllers.len()).filter(|&it| {
+            earlier.controllers.get(it) != self.controllers.get(it)
+                || earlier.seats.duties.get(it) != self.seats.duties.get(it)
+        });
+        let sites = sites.map(|site| site as Site).chain(self.seats.sites_left_since(&earlier.seats));
+        sites.map(|site| self.at(site).area).collect()
+    }
+
+    pub fn all_areas(&self) -> BTreeSet<usize> {
+        (0..self.areas.len()).collect()
     }
 
     /// For each bus, its controller and its feeder's. `None` if the grid does not say.
@@ -130,7 +172,11 @@ impl SiteList {
         self.at(first_host).contact.hub().id().home_site()
     }
 
-    pub fn sites_by_name(&self) -> FxHashMap<&str, Site> {
-        self.controllers.iter().map(|controller| &*controller.contact.name).zip(0..).collect()
+    pub fn sites_by_name(&self) -> &FxHashMap<Arc<str>, Site> {
+        &self.by_name
+    }
+
+    pub fn site_named(&self, name: &str) -> Option<Site> {
+        self.by_name.get(name).copied()
     }
 }

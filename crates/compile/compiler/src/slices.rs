@@ -7,17 +7,18 @@ use poletop_plan::{Label, NodeId, Part, PlanName, Revision, SiteId, Slice};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::layout::ScopeLayout;
 use crate::site_list::{DEPOTS, Site, SiteList};
 use crate::tree::{Position, Tree};
-use crate::{Lineage, Options, leaves, standbys};
+use crate::{Options, leaves, standbys};
 
 /// The parts of one scope, by node.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ScopePlan {
-    hash: u64,
+    pub hash: u64,
     revision: Revision,
     pub parts: Vec<Arc<Part>>,
+    /// The nodes, in the order of their sites.
+    nodes: Vec<Position>,
     /// What each leaf of each part adds to its gateway's assignment, in order.
     pub duty_bytes: Vec<usize>,
 }
@@ -29,7 +30,9 @@ impl ScopePlan {
         let (plan, revision) = name(hash_of_all, options);
         let duty_bytes = parts.iter().flat_map(leaves::duty_bytes).collect();
         let parts = parts.into_iter().map(|part| Arc::new(Part { plan, revision, ..part })).collect();
-        ScopePlan { hash: hash_of_all, revision, parts, duty_bytes }
+        let mut nodes = Vec::from_iter(0..tree.sites.len());
+        nodes.sort_by_key(|&node| tree.sites[node]);
+        ScopePlan { hash: hash_of_all, revision, parts, nodes, duty_bytes }
     }
 
     /// Makes a plan that was kept bear the revision that the lineage gives it. It has another only if the lineage is not
@@ -54,15 +57,18 @@ pub fn hash(content: &impl Serialize) -> u64 {
 }
 
 /// The revision at which something with this hash appeared, if it has not changed since. Otherwise it is new now.
-fn since(hash: u64, options: &Options) -> Revision {
+pub fn since(hash: u64, options: &Options) -> Revision {
     options.lineage.get(&hash).copied().unwrap_or(options.revision)
 }
 
 /// Who keeps a copy of each site's slice: its hosts, and its area's depots. Here the hubs are sites too, numbered after
 /// the controllers'.
-pub struct Custody<'a> {
-    site_list: &'a SiteList,
-    options: &'a Options,
+#[derive(Debug, Default)]
+pub struct Custody {
+    pub site_list: Arc<SiteList>,
+    /// As in [`Options`].
+    keeper_names: Vec<String>,
+    revoked_names: Vec<String>,
     /// The first host of each hub that is in use, in order.
     hubs: Vec<Site>,
     /// By site.
@@ -74,13 +80,13 @@ pub struct Custody<'a> {
     keepers: Vec<Site>,
 }
 
-impl<'a> Custody<'a> {
-    pub fn new(site_list: &'a SiteList, options: &'a Options, hubs: Vec<Site>) -> Self {
+impl Custody {
+    pub fn new(site_list: &Arc<SiteList>, options: &Options, hubs: Vec<Site>) -> Self {
         let by_name = site_list.sites_by_name();
         let sites = |names: &[String]| names.iter().filter_map(|name| by_name.get(name.as_str()).copied()).collect();
         let revoked: Vec<Site> = sites(&options.revoked);
         let trusted = |site: &Site| !revoked.contains(site);
-        let mut hosts = standbys::hosts(site_list);
+        let mut hosts = standbys::hosts(site_list, &site_list.all_areas()).into_values();
         hosts.extend(hubs.iter().map(|&first| standbys::hub_hosts(site_list, first)));
         // A host's place is its rank of preference, so those after a revoked one move up. Nobody is added in its stead,
         // which would move standbys all over the area just when the operator wants the least change.
@@ -95,7 +101,9 @@ impl<'a> Custody<'a> {
         let depots = |area| site_list.substations(area).filter(trusted).take(DEPOTS).collect();
         let depots: Vec<Vec<Site>> = (0..site_list.areas.len()).map(depots).collect();
         let keeps = vec![Vec::new(); site_list.controllers.len()];
-        let mut custody = Custody { site_list, options, hubs, hosts, depots, keeps, keepers };
+        let (keeper_names, revoked_names) = (options.keepers.clone(), options.revoked.clone());
+        let mut custody =
+            Custody { site_list: site_list.clone(), keeper_names, revoked_names, hubs, hosts, depots, keeps, keepers };
         for site in 0..custody.hosts.len() as Site {
             for controller in [&custody.hosts[site as usize], custody.depots_of(site)].concat() {
                 let kept = &mut custody.keeps[controller as usize];
@@ -105,12 +113,31 @@ impl<'a> Custody<'a> {
         custody
     }
 
+    pub fn is_for(&self, site_list: &Arc<SiteList>, options: &Options, hubs: &[Site]) -> bool {
+        Arc::ptr_eq(&self.site_list, site_list)
+            && (&self.keeper_names, &self.revoked_names, &*self.hubs) == (&options.keepers, &options.revoked, hubs)
+    }
+
+    /// Whether a slice may differ even in an area whose controllers are as they were.
+    pub fn differs_everywhere_from(&self, other: &Custody) -> bool {
+        let [ours, theirs] = [self, other].map(|it| {
+            let keepers = Vec::from_iter(it.keepers.iter().map(|&site| &it.site_list.at(site).contact));
+            (keepers, &it.keeper_names, &it.revoked_names, &it.hubs)
+        });
+        ours != theirs || !self.hubs.is_empty()
+    }
+
+    /// The controller whose site or hub this is.
+    pub fn first_host(&self, site: Site) -> Site {
+        self.hub_at(site).unwrap_or(site)
+    }
+
     /// A hub has none: its hosts get its slice straight from the keepers.
     fn depots_of(&self, site: Site) -> &[Site] {
         self.site_list.controllers.get(site as usize).map_or(&[], |controller| &self.depots[controller.area])
     }
 
-    fn site_of(&self, tree: &Tree, node: Position) -> Site {
+    pub fn site_of(&self, tree: &Tree, node: Position) -> Site {
         let hub = || self.site_list.controllers.len() + self.hubs.partition_point(|&hub| hub < tree.sites[node]);
         if tree.is_hub[node] { hub() as Site } else { tree.sites[node] }
     }
@@ -124,44 +151,26 @@ impl<'a> Custody<'a> {
         self.hub_at(site).map_or_else(|| self.site_list.site_id(site), |first| self.site_list.hub_id(first))
     }
 
-    /// Each site's slice, with its hash. `earlier` has those of a plan with the same custody, or is empty. A slice may
-    /// depend on nothing but the custody and its own parts, so one whose parts were all kept is used again.
-    pub fn slices(
+    /// A site's slice, with its hash. It depends on nothing but the custody and these scopes, which are all that have a node there.
+    pub fn slice<'a>(
         &self,
-        layouts: &[ScopeLayout],
-        plans: &[&ScopePlan],
-        earlier: Vec<(u64, Slice)>,
-    ) -> (Vec<u64>, Vec<Slice>, Lineage) {
-        let mut parts = vec![Vec::new(); self.hosts.len()];
-        for (ScopeLayout { tree, .. }, plan) in layouts.iter().zip(plans) {
-            for (node, part) in plan.parts.iter().enumerate() {
-                parts[self.site_of(tree, node) as usize].push((plan.hash, part, tree));
-            }
+        site: Site,
+        scopes: impl Iterator<Item = (&'a ScopePlan, &'a Tree)>,
+        options: &Options,
+    ) -> (u64, Slice) {
+        let mut parts = Vec::new();
+        for (plan, tree) in scopes {
+            let first = plan.nodes.partition_point(|&node| tree.sites[node] < self.first_host(site));
+            let near = plan.nodes[first..].iter().take_while(|&&node| tree.sites[node] == self.first_host(site));
+            let own = near.filter(|&&node| self.site_of(tree, node) == site);
+            parts.extend(own.map(|&node| (plan.hash, &plan.parts[node], tree)));
         }
-        let mut earlier: Vec<Option<(u64, Slice)>> = earlier.into_iter().map(Some).collect();
-        earlier.resize(parts.len(), None);
-        let each = parts.into_par_iter().zip(earlier).enumerate();
-        let (hashes, slices): (Vec<u64>, Vec<Slice>) = each
-            .map(|(site, (parts, earlier))| {
-                let is_current = |(hash, slice): &(u64, Slice)| {
-                    slice.parts.iter().map(Arc::as_ptr).eq(parts.iter().map(|(_, part, _)| Arc::as_ptr(part)))
-                        && slice.label.revision == since(*hash, self.options)
-                };
-                earlier.filter(is_current).unwrap_or_else(|| self.slice(site as Site, parts))
-            })
-            .unzip();
-        let all = hashes.iter().copied().chain(plans.iter().map(|plan| plan.hash));
-        let lineage = all.map(|hash| (hash, since(hash, self.options))).collect();
-        (hashes, slices, lineage)
-    }
-
-    fn slice(&self, site: Site, parts: Vec<(u64, &Arc<Part>, &Tree)>) -> (u64, Slice) {
         let mut neighbours = BTreeSet::new();
         for (_, part, tree) in &parts {
             neighbours
                 .extend(part.parent.iter().chain(&part.children).map(|it| self.site_of(tree, it.position as Position)));
         }
-        let site_list = self.site_list;
+        let site_list = &self.site_list;
         let ids = |sites: &[Site]| sites.iter().map(|&site| site_list.at(site).id).collect();
         let named = |names: &[String]| names.iter().map(|name| NodeId::of(name)).collect();
         let hosts = |site: Site| &self.hosts[site as usize];
@@ -173,14 +182,14 @@ impl<'a> Custody<'a> {
             parts: Vec::new(),
             neighbours: BTreeMap::from_iter(neighbours.iter().map(|&it| (self.id(it), ids(hosts(it))))),
             keeps: self.keeps.get(site as usize).into_iter().flatten().map(|&kept| self.id(kept)).collect(),
-            keepers: named(&self.options.keepers),
+            keepers: named(&self.keeper_names),
             revocations: Vec::new(),
             contacts: known.into_iter().map(|&known| site_list.at(known).contact.clone()).collect(),
         };
         let plans: Vec<(u64, Revision)> = parts.iter().map(|(hash, part, _)| (*hash, part.revision)).collect();
         // The keeper adds the revocations themselves, and each must make every slice new.
-        let hash = hash(&(&slice, plans, &self.options.revoked));
-        slice.label.revision = since(hash, self.options);
+        let hash = hash(&(&slice, plans, &self.revoked_names));
+        slice.label.revision = since(hash, options);
         slice.parts = parts.into_iter().map(|(_, part, _)| part.clone()).collect();
         (hash, slice)
     }

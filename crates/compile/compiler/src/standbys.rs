@@ -8,6 +8,9 @@
 //! first standby of that feeder head, which is then computing the feeder head's site too. A substation controller's
 //! reserve is a third one, if its area has that many.
 
+use std::collections::BTreeSet;
+
+use crate::by_site::BySite;
 use crate::ranks;
 use crate::site_list::{Site, SiteList};
 
@@ -17,11 +20,11 @@ pub const HOSTS: usize = STANDBYS + 2;
 /// A standby may have to compute all its sites at once. Past this many, the poles of one head have a second pole in its place.
 const MOST_DUTIES: usize = 64;
 
-/// For each site: its home, then its standbys, then any reserve.
-pub fn hosts(site_list: &SiteList) -> Vec<Vec<Site>> {
-    let mut hosts: Vec<Vec<Site>> = (0..site_list.controllers.len() as Site).map(|site| vec![site]).collect();
-    let mut duties = vec![0; hosts.len()];
-    for area in &site_list.areas {
+/// For each site of these areas: its home, then its standbys, then any reserve.
+pub fn hosts(site_list: &SiteList, areas: &BTreeSet<usize>) -> BySite<Vec<Site>> {
+    let mut hosts = BySite::new(site_list, areas, |site| vec![site]);
+    let mut duties = BySite::new(site_list, areas, |_| 0);
+    for area in areas.iter().map(|&area| &site_list.areas[area]) {
         let (substations, poles): (Vec<Site>, Vec<Site>) =
             area.iter().partition(|&&site| site_list.at(site).is_substation);
         for (kind, other_kind) in [(&substations, &poles), (&poles, &substations)] {

@@ -87,9 +87,7 @@ pub struct Forest<'a> {
     usual_fan_in: usize,
     /// Of the tree that is being grown.
     fan_in: usize,
-    children: Vec<usize>,
-    /// How many poles each controller is the feeder head of, and so stands by for.
-    wards: Vec<usize>,
+    children: BTreeMap<Site, usize>,
 }
 
 /// A site's place in a tree, and how much of the scope lives there.
@@ -111,9 +109,7 @@ pub struct Needs {
 
 impl<'a> Forest<'a> {
     pub fn new(site_list: &'a SiteList, fan_in: usize) -> Self {
-        let mut wards = vec![0; site_list.controllers.len()];
-        site_list.controllers.iter().filter_map(|pole| pole.feeder_head).for_each(|it| wards[it as usize] += 1);
-        Forest { site_list, usual_fan_in: fan_in.max(2), fan_in: fan_in.max(2), children: vec![0; wards.len()], wards }
+        Forest { site_list, usual_fan_in: fan_in.max(2), fan_in: fan_in.max(2), children: BTreeMap::new() }
     }
 
     pub fn grow(&mut self, needs: &Needs) -> Tree {
@@ -183,7 +179,7 @@ impl<'a> Forest<'a> {
         let (own, rest): (Vec<Member>, Vec<Member>) = members.iter().partition(|it| it.site == top && !is_hub);
         tree.seats.extend(own.iter().map(|it| ((it.site, it.bundle), node)));
         let groups = if bundles.len() > 1 { runs(members, bundles, self.fan_in) } else { self.groups(&rest, is_heavy) };
-        self.children[top as usize] += groups.len();
+        *self.children.entry(top).or_default() += groups.len();
         groups.into_iter().for_each(|group| self.branch(tree, node, group, false, taken));
     }
 
@@ -193,14 +189,14 @@ impl<'a> Forest<'a> {
             self.by_area(members).flat_map(|area| self.site_list.hub_hosts(self.site_list.at(area[0].site).area));
         let rank = |&site: &Site| {
             let (controller, excess) = (self.site_list.at(site), self.excess(site, members.len()));
-            (!controller.is_substation, excess, controller.buses, self.wards[site as usize], site)
+            (!controller.is_substation, excess, controller.buses, controller.wards, site)
         };
         hosts.min_by_key(rank).expect("an area has a controller")
     }
 
     /// By how many a controller would pass the bound on fan-in, with this many more channels.
     fn excess(&self, site: Site, channels: usize) -> usize {
-        (self.children[site as usize] + channels.min(self.fan_in)).saturating_sub(self.fan_in)
+        (self.children.get(&site).unwrap_or(&0) + channels.min(self.fan_in)).saturating_sub(self.fan_in)
     }
 
     /// The best of those with room for the channels. Load only breaks a tie once none has room, so that a change to
@@ -214,7 +210,7 @@ impl<'a> Forest<'a> {
         let rank = |&(site, weight, channels): &(Site, usize, usize)| {
             let (excess, is_pole) = (self.excess(site, channels), !self.site_list.at(site).is_substation);
             let has_root = relayed && tree.sites.first() == Some(&site);
-            (excess, is_pole && count > FEW, has_root, Reverse(weight), is_pole, self.wards[site as usize], site)
+            (excess, is_pole && count > FEW, has_root, Reverse(weight), is_pole, self.site_list.at(site).wards, site)
         };
         let own = members.iter().map(|it| (it.site, it.weight, count - 1));
         own.chain(relays.map(|site| (site, 0, count))).min_by_key(rank).expect("a scope has a site").0

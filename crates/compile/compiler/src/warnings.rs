@@ -1,12 +1,14 @@
 //! What is legal, but probably not what the operator wants.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, Program, RelationId, Role, counted};
 use poletop_plan::{Derivation, Rows};
 
 use crate::cost::constants::OLDEST_INPUT_MS;
-use crate::explain::{DEADLINE_MS, LinkModel, Origin, Outlook, Resource, Verdict};
+use crate::explain::{DEADLINE_MS, LinkModel, Origin, Outlook, Overload, Resource, Slowest, Verdict};
 use crate::ground::Ground;
 use crate::layout::Layout;
 use crate::scope::Scope;
@@ -14,16 +16,27 @@ use crate::scope::Scope;
 /// The share of an output's devices that counts as the whole grid.
 const NEARLY_ALL: f64 = 0.9;
 
-/// What one scope adds to the warnings. Whether it is worth one depends on the rest of the grid.
-#[derive(Debug)]
+/// What some scopes add to the warnings. Whether it is worth one depends on the rest of the grid.
+#[derive(Clone, Debug, Default)]
 pub struct Doubts {
-    /// The setpoints to which no rule applies, whatever the readings: each one's output and device.
-    unruled: Vec<(RelationId, Arc<str>)>,
-    lone_sensor: Option<LoneSensor>,
+    /// By output, of the setpoints to which no rule applies, whatever the readings: the least device, and how many.
+    unruled: BTreeMap<RelationId, (Arc<str>, usize)>,
+    /// By output, the one with most setpoints.
+    lone_sensors: Vec<LoneSensor>,
+}
+
+/// What one district adds to the warnings.
+#[derive(Debug)]
+pub struct Findings {
+    doubts: Doubts,
+    /// For each resource, the board that lacks it most, and how many lack it.
+    overloaded: Vec<(Overload, usize)>,
+    overlong_frame: Option<(String, f64, Origin)>,
+    slowest: Option<Slowest>,
 }
 
 /// The required reading on which most of a scope's setpoints depend.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct LoneSensor {
     input: RelationId,
     device: Arc<str>,
@@ -35,31 +48,66 @@ impl Doubts {
     pub fn of(ground: &Ground, scope: &Scope) -> Doubts {
         let setpoints = scope.cells.iter().map(|cell| cell.id).filter(|&cell| ground.relation(cell).kind.is_output());
         let unruled = setpoints.filter(|&cell| ground.derivations[cell as usize].is_empty());
-        let unruled = unruled.map(|cell| (ground.family(cell).relation, ground.show_key(cell).remove(0))).collect();
-        Doubts { unruled, lone_sensor: lone_sensor(ground, scope) }
+        let mut doubts = Doubts { lone_sensors: Vec::from_iter(lone_sensor(ground, scope)), ..Doubts::default() };
+        unruled.for_each(|cell| doubts.add_unruled(ground.family(cell).relation, &ground.show_key(cell)[0], 1));
+        doubts
+    }
+
+    fn sum<'a>(all: impl Iterator<Item = &'a Doubts>) -> Doubts {
+        let mut sum = Doubts::default();
+        for doubts in all {
+            doubts.unruled.iter().for_each(|(&output, (device, count))| sum.add_unruled(output, device, *count));
+            for sensor in &doubts.lone_sensors {
+                match sum.lone_sensors.iter_mut().find(|it| it.output == sensor.output) {
+                    Some(known) if known.setpoints < sensor.setpoints => *known = sensor.clone(),
+                    Some(_) => {}
+                    None => sum.lone_sensors.push(sensor.clone()),
+                }
+            }
+        }
+        sum.lone_sensors.sort_by_key(|sensor| (Reverse(sensor.setpoints), sensor.output));
+        sum
+    }
+
+    fn add_unruled(&mut self, output: RelationId, device: &Arc<str>, count: usize) {
+        let (least, all) = self.unruled.entry(output).or_insert((device.clone(), 0));
+        (*least, *all) = (device.min(least).clone(), *all + count);
     }
 }
 
-/// The warnings that the doubts of all scopes add up to.
-pub fn doubts<'a>(program: &Program, grid: &Grid, all: impl Iterator<Item = &'a Doubts> + Clone) -> Vec<Diagnostic> {
-    let devices = |output| all.clone().flat_map(|it| &it.unruled).filter(move |it| it.0 == output).map(|it| &*it.1);
-    let unruled = (0..program.relations.len()).filter_map(|output| unruled(program, output, devices(output)));
-    unruled.chain(all.clone().filter_map(|it| it.lone_sensor.as_ref()?.warning(program, grid))).collect()
+impl Findings {
+    pub fn of<'a>(program: &Program, layout: &Layout, doubts: impl Iterator<Item = &'a Doubts>) -> Findings {
+        let outlook = Outlook::new(program, layout, None, LinkModel::STANDARD);
+        let overloaded = outlook.overloaded();
+        Findings {
+            doubts: Doubts::sum(doubts),
+            overloaded: overloaded
+                .chunk_by(|a, b| a.resource == b.resource)
+                .map(|it| (it[0].clone(), it.len()))
+                .collect(),
+            overlong_frame: outlook.overlong_frame().map(|(scope, bytes, blame)| (scope.to_owned(), bytes, blame)),
+            slowest: outlook.slowest(),
+        }
+    }
+
+    /// Adds the warnings that those of all districts come to. Returns those that break the promises again, as errors.
+    pub fn report(program: &Program, grid: &Grid, all: &[&Findings], warnings: &mut Diagnostics) -> Diagnostics {
+        let doubts = Doubts::sum(all.iter().map(|it| &it.doubts));
+        let each = doubts.unruled.iter();
+        warnings.0.extend(each.filter_map(|(&output, (first, count))| unruled(program, output, first, *count)));
+        warnings.0.extend(doubts.lone_sensors.iter().filter_map(|sensor| sensor.warning(program, grid)));
+        costs(program, all, warnings)
+    }
 }
 
 /// Devices of an output to which no rule applies, whatever the readings.
-fn unruled<'a>(
-    program: &Program,
-    output: RelationId,
-    devices: impl Iterator<Item = &'a str> + Clone,
-) -> Option<Diagnostic> {
+fn unruled(program: &Program, output: RelationId, first: &str, count: usize) -> Option<Diagnostic> {
     let relation = &program.relations[output];
     // An output with only `failsafe` rules has had its warning.
     if !relation.has_setpoints() || !program.rules.iter().any(|rule| rule.head == output && !rule.failsafe) {
         return None;
     }
-    let first = devices.clone().min()?;
-    let devices = match devices.count() - 1 {
+    let devices = match count - 1 {
         0 => format!("`{first}`"),
         more => format!("`{first}` and {more} more"),
     };
@@ -120,10 +168,7 @@ impl LoneSensor {
 
 /// Adds a warning for each way in which the plan asks too much of the boards that the grid declares. Returns those that
 /// break the promises again, as errors.
-pub fn costs(program: &Program, layout: &Layout, warnings: &mut Diagnostics) -> Diagnostics {
-    let rewritten = crate::running::rewrite(program);
-    let program = rewritten.as_ref().unwrap_or(program);
-    let outlook = Outlook::new(program, layout, None, LinkModel::STANDARD);
+fn costs(program: &Program, findings: &[&Findings], warnings: &mut Diagnostics) -> Diagnostics {
     let mut unfit = Diagnostics::default();
     let mut report = |title: String, blame: &Origin, label: &str, breaks_promises: bool| {
         let warning = Diagnostic::warning(title)
@@ -134,14 +179,17 @@ pub fn costs(program: &Program, layout: &Layout, warnings: &mut Diagnostics) -> 
         unfit.0.extend(breaks_promises.then(|| Diagnostic { is_error: true, ..warning.clone() }.help(help)));
         warnings.push(warning);
     };
-    let overloaded = outlook.overloaded();
-    for all in overloaded.chunk_by(|a, b| a.resource == b.resource) {
-        let worst = &all[0];
-        let others = if all.len() > 1 {
-            format!(" (and so for {})", counted(all.len() - 1, "other board"))
-        } else {
-            String::new()
-        };
+    let mut overloaded = BTreeMap::<Resource, (&Overload, usize)>::new();
+    for (board, count) in findings.iter().flat_map(|it| &it.overloaded) {
+        let (worst, all) = overloaded.entry(board.resource).or_insert((board, 0));
+        *all += count;
+        if board.needs / board.has > worst.needs / worst.has {
+            *worst = board;
+        }
+    }
+    for &(worst, count) in overloaded.values() {
+        let others =
+            if count > 1 { format!(" (and so for {})", counted(count - 1, "other board")) } else { String::new() };
         let label = match worst.resource {
             Resource::Cpu => "most is computed for this rule",
             Resource::Memory => "most is stored for this rule",
@@ -149,13 +197,16 @@ pub fn costs(program: &Program, layout: &Layout, warnings: &mut Diagnostics) -> 
         };
         report(format!("{worst}{others}"), &worst.blame, label, worst.resource.is_vital());
     }
-    if let Some((scope, bytes, blame)) = outlook.overlong_frame() {
+    let overlong = findings.iter().filter_map(|it| it.overlong_frame.clone());
+    if let Some((scope, bytes, blame)) = overlong.max_by(|a, b| a.1.total_cmp(&b.1)) {
         let [size, most] = [bytes, Rows::MOST_BYTES as f64].map(|bytes| bytes / 1e6);
         let title = format!("`{scope}` can need a frame of {size:.1} MB, and no link carries one of over {most:.1} MB");
         report(title, &blame, "most is sent for this rule", true);
     }
     // A board with too little CPU is slow too, and there is no need to say so twice. A narrow link may also be a slow one.
-    let slowest = outlook.slowest().filter(|_| !overloaded.iter().any(|it| it.resource == Resource::Cpu));
+    let slowest = findings.iter().rev().filter_map(|it| it.slowest.as_ref());
+    let slowest = slowest.max_by(|a, b| a.delay.oldest_reading_ms().total_cmp(&b.delay.oldest_reading_ms()));
+    let slowest = slowest.filter(|_| !overloaded.contains_key(&Resource::Cpu));
     if let Some(slowest) = slowest.filter(|it| it.verdict != Verdict::InTime) {
         let (scope, delay, fails_safe) = (&slowest.scope, slowest.delay, slowest.verdict == Verdict::FailsSafe);
         let (hops, ms, age) = (delay.hops, delay.paced_ms, delay.oldest_reading_ms());

@@ -16,7 +16,7 @@ mod syntax;
 
 pub use diagnostic::words::{closest, counted};
 pub use diagnostic::{Diagnostic, Diagnostics, Fix, Location, Report};
-pub use grid::{Attachment, Gateways, Grid, Model, NamedRow, Readings, Row, Sheet};
+pub use grid::{Attachment, CsvText, GatewayChange, Gateways, Grid, Model, NamedRow, Readings, Row, Sheet, Splice};
 pub use poletop_number::{Bounds, Fault, Number};
 pub use program::*;
 pub use source::{Source, Span};

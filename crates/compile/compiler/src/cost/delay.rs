@@ -5,6 +5,7 @@ use serde::Serialize;
 use super::boards::LinkModel;
 use super::constants::{DEADLINE_MS, FRAME_PERIOD_MS, OLDEST_INPUT_MS, RESEND_MS};
 use super::load::{Load, packets};
+use crate::by_site::BySite;
 use crate::layout::ScopeLayout;
 use crate::place::Pass;
 use crate::site_list::SiteList;
@@ -32,8 +33,8 @@ pub struct Delay {
 }
 
 impl Delay {
-    /// `loads` are by site. The worst path from a leaf to the root is travelled both ways.
-    pub fn of(scope: &ScopeLayout, loads: &[Load], site_list: &SiteList, usual: LinkModel) -> Delay {
+    /// The worst path from a leaf to the root is travelled both ways.
+    pub fn of(scope: &ScopeLayout, loads: &BySite<Load>, site_list: &SiteList, usual: LinkModel) -> Delay {
         let tree = &scope.tree;
         let pass_ms = |node: usize| {
             1000.0 * scope.nodes[node].effort.pass_s() / site_list.at(tree.sites[node]).board.cores.min(1.0)

@@ -7,6 +7,7 @@ use super::constants::{
     MEMORY_PER_SLICE_BYTE, PACKET_CPU_S, PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES, PAST_VALUE_BYTES,
     SENDS_DOWN_PER_S, SENDS_UP_PER_S, VALUE_BYTES,
 };
+use crate::by_site::BySite;
 use crate::layout::Layout;
 use crate::place::Pass;
 use crate::site_list::{Controller, Site};
@@ -78,14 +79,13 @@ fn on_the_wire(bytes: f64) -> f64 {
     bytes + packets(bytes) * PACKET_OVERHEAD_BYTES
 }
 
-/// By site.
-pub fn predict(layout: &Layout) -> Vec<Load> {
+pub fn predict(layout: &Layout) -> BySite<Load> {
     let idle =
         |it: &Controller| Load { site: it.contact.name.to_string(), is_pole: !it.is_substation, ..Load::default() };
-    let mut loads: Vec<Load> = layout.site_list.controllers.iter().map(idle).collect();
-    let mut device_values = vec![0; loads.len()];
+    let mut loads = layout.by_site(|site| idle(layout.site_list.at(site)));
+    let mut device_values = layout.by_site(|_| 0);
     // Each second, out and in.
-    let mut most_bytes = vec![[0.0f64; 2]; loads.len()];
+    let mut most_bytes = layout.by_site(|_| [0.0f64; 2]);
     for scope in &layout.scopes {
         for (node, &site) in scope.nodes.iter().zip(&scope.tree.sites) {
             let load = &mut loads[site as usize];
@@ -119,8 +119,10 @@ pub fn predict(layout: &Layout) -> Vec<Load> {
             }
         }
     }
-    loads.iter_mut().zip(most_bytes).for_each(|(load, [out, into])| load.most_kbit_s = out.max(into) * 8.0 / 1000.0);
-    for ((load, controller), values) in loads.iter_mut().zip(&layout.site_list.controllers).zip(device_values) {
+    for (site, load) in loads.iter_mut() {
+        let (controller, values) = (layout.site_list.at(site), device_values[site as usize]);
+        let [out, into] = most_bytes[site as usize];
+        load.most_kbit_s = out.max(into) * 8.0 / 1000.0;
         // There is a gateway for each bus, and at least one wherever there is a device.
         let packets = 2.0 * controller.buses.max(1).min(values) as f64;
         load.gateway_bytes_per_s += FRAMES_PER_S * (packets * PACKET_OVERHEAD_BYTES + values as f64 * VALUE_BYTES);
@@ -138,11 +140,12 @@ pub fn predict(layout: &Layout) -> Vec<Load> {
     loads
 }
 
-fn add_room_for_the_next_plan(layout: &Layout, loads: &mut [Load]) {
+fn add_room_for_the_next_plan(layout: &Layout, loads: &mut BySite<Load>) {
     // By host: the memory that all its slices take, and the most that one does.
-    let mut held = vec![(0.0, 0.0); loads.len()];
-    for (site, hosts) in standbys::hosts(&layout.site_list).into_iter().enumerate() {
-        for host in hosts.into_iter().map(|host| host as usize) {
+    let mut held = layout.by_site(|_| (0.0, 0.0));
+    for (site, hosts) in standbys::hosts(layout.site_list, &layout.areas).iter() {
+        let site = site as usize;
+        for host in hosts.iter().map(|&host| host as usize) {
             let bytes =
                 loads[site].slice_bytes * if host == site { MEMORY_PER_SLICE_BYTE } else { MEMORY_PER_SLEEPING_BYTE };
             let (all, most) = &mut held[host];
@@ -152,7 +155,7 @@ fn add_room_for_the_next_plan(layout: &Layout, loads: &mut [Load]) {
             }
         }
     }
-    for (load, (bytes, _)) in loads.iter_mut().zip(held) {
+    for ((_, load), (bytes, _)) in loads.iter_mut().zip(held.into_values()) {
         load.least_memory_mb = load.memory_mb.max(2.0 * bytes / MEMORY_FOR_SLICES / 1e6);
     }
 }

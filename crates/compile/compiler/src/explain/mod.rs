@@ -17,6 +17,7 @@ pub use crate::cost::delay::{Delay, Verdict};
 pub use crate::cost::load::Load;
 
 use crate::Plan;
+use crate::by_site::BySite;
 use crate::cost::load;
 use crate::layout::{Layout, ScopeLayout};
 use crate::place::Pass;
@@ -103,7 +104,7 @@ impl Origin {
 
 impl Report {
     pub fn new(program: &Program, plan: &Plan, site: Option<&str>, links: LinkModel) -> Result<Report, Diagnostic> {
-        let (layout, rewritten) = (&plan.layout, crate::running::rewrite(program));
+        let (layout, rewritten) = (&plan.layout(), crate::running::rewrite(program));
         let program = rewritten.as_ref().unwrap_or(program);
         let unknown = |name| Diagnostic::error(format!("there is no controller `{name}` in controller.csv"));
         let only = site
@@ -139,16 +140,17 @@ impl Report {
 /// A plan on its boards. `links` are those of the boards that declare none.
 pub(crate) struct Outlook<'a> {
     program: &'a Program,
-    layout: &'a Layout,
+    layout: &'a Layout<'a>,
     only: Option<Site>,
     links: LinkModel,
     scopes: Vec<&'a ScopeLayout>,
-    loads: Vec<Load>,
+    loads: BySite<Load>,
 }
 
 impl<'a> Outlook<'a> {
     pub fn new(program: &'a Program, layout: &'a Layout, only: Option<Site>, links: LinkModel) -> Self {
-        let scopes = layout.scopes.iter().filter(|it| only.is_none_or(|site| it.tree.sites.contains(&site))).collect();
+        let scopes =
+            layout.scopes.iter().copied().filter(|it| only.is_none_or(|site| it.tree.sites.contains(&site))).collect();
         Outlook { program, layout, only, links, scopes, loads: load::predict(layout) }
     }
 
@@ -157,7 +159,7 @@ impl<'a> Outlook<'a> {
     }
 
     fn sites(&self) -> impl Iterator<Item = (Site, &Load)> {
-        (0..).zip(&self.loads).filter(|&(site, _)| self.shows(site))
+        self.loads.iter().filter(|&(site, _)| self.shows(site))
     }
 
     fn channels(&self) -> Vec<Channel> {
@@ -180,8 +182,7 @@ impl<'a> Outlook<'a> {
 
     pub fn slowest(&self) -> Option<Slowest> {
         let with_frames = self.scopes.par_iter().rev().filter(|scope| scope.nodes.len() > 1);
-        let delays =
-            with_frames.map(|scope| (scope, Delay::of(scope, &self.loads, &self.layout.site_list, self.links)));
+        let delays = with_frames.map(|scope| (scope, Delay::of(scope, &self.loads, self.layout.site_list, self.links)));
         let (scope, delay) = delays.max_by(|a, b| a.1.oldest_reading_ms().total_cmp(&b.1.oldest_reading_ms()))?;
         let sends = scope.nodes.iter().flat_map(|node| node.sends.values());
         let blame = Origin::of(self.program, overload::greatest(sends.map(overload::sent))?);

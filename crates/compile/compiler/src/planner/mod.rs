@@ -1,58 +1,71 @@
-//! Plans one revision after another, compiling only the pieces of the grid that have changed.
+//! Plans one revision after another, area by area, compiling only the pieces of the grid that a change can reach.
 //!
 //! Putting a ceiling on one feeder changes the rows of that feeder's piece. The planner makes a small grid of that piece
 //! alone, runs the ordinary passes on it, and puts the scopes that come out in place of the piece's old ones. No pass
-//! knows of this. `links` says when it is sound, `pieces` finds the piece, and `outline` deals with the two ways in
-//! which a scope depends on the others.
+//! knows of this. A new program is planned in the same way, in many such small grids at once.
 //!
-//! Whatever is in doubt is compiled whole: a new program, a change to a shared relation or to the controllers, a program
-//! that cannot be divided, and a change that is refused, so that its error has the lines of the real files.
+//! `links` and `bridges` say when that is sound, `rows` finds what has changed, `batches` makes the small grids, `rounds`
+//! compiles them, and `assemble` renews the slices. The planner is told nothing of a change: it compares each grid with the
+//! last. So a change that is refused, or is never saved, needs no undoing.
 
+mod assemble;
+mod batches;
+mod bridges;
 mod links;
 mod outline;
-mod pieces;
+mod rounds;
+mod rows;
+mod scopes;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use poletop_language::{Diagnostics, Gateways, Grid, Program};
+use poletop_language::{Diagnostics, Gateways, Grid, Model, Program};
 
+use self::batches::Division;
 pub(crate) use self::links::LinkColumns;
 pub(crate) use self::outline::{Outline, grow_trees};
-pub(crate) use self::pieces::LinkId;
-use self::pieces::{LinkedGrid, Numbers, Region};
-use crate::layout::ScopeLayout;
+use self::rounds::Rounds;
+use self::rows::{Reach, Rows};
+pub(crate) use self::scopes::{PlannedScope, Scopes};
 use crate::site_list::SiteList;
-use crate::{FAN_IN, Options, Passes, Plan, PlannedScopes};
+use crate::{Check, FAN_IN, Options, Passes, Plan, running};
 
-/// How often the region may be widened to take in scopes that its new ones have disturbed. Twice is rare.
-const MOST_ROUNDS: usize = 4;
+/// The fewest rows that are worth a batch of their own.
+pub(crate) const BATCH_ROWS: usize = 4_000;
 
-/// The limits on a plan's size hold for the whole grid, and a piece cannot test them. So the share of them that each
-/// piece uses is added to that of the last whole compile, and past this much the grid is compiled whole again.
-const MOST_FULLNESS: f64 = 0.75;
-
-/// Gives the same plans and errors as [`compile`](crate::compile), whatever it was asked before, but remembers its last
-/// plan so as to be quick when the next is like it.
+/// Gives the same plans as [`compile`](crate::compile), and refuses the same grids, whatever it was asked before. It
+/// remembers its last plan so as to be quick when the next is like it.
 pub struct Planner {
     fan_in: usize,
+    /// `None` if it is never to divide a grid.
+    batch_rows: Option<usize>,
     last: Option<Last>,
+}
+
+/// What is kept for as long as the program stays, and no controller is removed.
+struct Last {
+    /// As it is planned, with its running totals.
+    program: Program,
+    /// False if the program had to be planned as written. That is one choice for the whole grid.
+    can_go_on: bool,
+    /// `None` if the program's grid cannot be divided.
+    links: Option<LinkColumns>,
+    rows: Rows,
+    /// That of the plan.
+    grid: Grid,
+    plan: Plan,
     compiled_scopes: usize,
 }
 
-struct Last {
-    /// The program, the controllers, the named gateways and the options that stay from one revision to the next.
-    setting: String,
-    roster_files: Grid,
-    /// `None` if the program's grid cannot be divided.
-    division: Option<Division>,
-    plan: Plan,
-}
-
-struct Division {
-    links: LinkColumns,
-    numbers: Numbers,
-    grid: LinkedGrid,
-    fullness: f64,
+/// What one call is given, but for its program.
+struct Request<'a> {
+    grid: &'a Grid,
+    site_list: Arc<SiteList>,
+    options: &'a Options,
+    check: Check<'a>,
+    fan_in: usize,
+    batch_rows: usize,
 }
 
 impl Default for Planner {
@@ -64,110 +77,125 @@ impl Default for Planner {
 impl Planner {
     /// For measuring and testing deeper trees.
     pub fn with_fan_in(fan_in: usize) -> Planner {
-        Planner { fan_in, last: None, compiled_scopes: 0 }
+        Planner { fan_in, batch_rows: Some(BATCH_ROWS), last: None }
+    }
+
+    /// For tests: small batches on a small grid, or with `None` the whole grid at once.
+    pub fn in_batches_of(self, rows: Option<usize>) -> Planner {
+        Planner { batch_rows: rows, ..self }
     }
 
     pub fn plan(&mut self, program: &Program, grid: &Grid, options: &Options) -> Result<&Plan, Diagnostics> {
-        Gateways::check_names(grid)?;
-        let Options { revision: _, lineage: _, keepers, revoked } = options;
-        let controllers = grid.sheets.get("controller").map_or("", |sheet| sheet.text());
-        let setting = format!("{program:?} {keepers:?} {revoked:?} {controllers} {:?}", Gateways::named_in(grid));
-        let roster_files = SiteList::files(grid);
-        let known = self.last.as_ref().filter(|last| texts(&last.roster_files).eq(texts(&roster_files)));
-        let site_list = match known {
-            Some(last) => last.plan.layout.site_list.clone(),
-            None => Arc::new(SiteList::read(grid)?),
-        };
-        let passes = Passes { program, whole: grid, site_list: &site_list, options, fan_in: self.fan_in };
+        self.plan_and_check(program, grid, options, &|_| Ok(()))
+    }
 
-        let similar = self.last.as_mut().filter(|last| last.setting == setting);
-        let (scopes, earlier, division) = match similar.and_then(|last| last.replan(&passes, grid)) {
-            Some((scopes, is_kept)) => {
-                let Last { plan, division, .. } = self.last.take().expect("it has just been planned again");
-                (scopes, Some((plan, is_kept)), division)
-            }
-            None => {
-                let links = LinkColumns::find(program);
-                let scopes = passes.plan_scopes(grid, links.as_ref(), &[])?;
-                let division = links.and_then(|links| Division::new(program, links, grid, scopes.fullness));
-                (scopes, None, division)
-            }
+    /// `check` is given the rows of each batch that is compiled, and may refuse them.
+    pub fn plan_and_check(
+        &mut self,
+        program: &Program,
+        grid: &Grid,
+        options: &Options,
+        check: Check,
+    ) -> Result<&Plan, Diagnostics> {
+        let site_list = self.site_list(grid)?;
+        let batch_rows = self.batch_rows.unwrap_or(BATCH_ROWS);
+        let request = Request { grid, site_list, options, check, fan_in: self.fan_in, batch_rows };
+        let similar = self.last.as_mut().filter(|last| {
+            last.can_go_on
+                && last.program.source == program.source
+                && request.site_list.keeps_the_numbers_of(&last.plan.custody.site_list)
+        });
+        let outcome = match similar {
+            Some(last) => last.follow(&request),
+            None => self.begin(running::rewrite(program).unwrap_or_else(|| program.clone()), true, &request),
         };
-        self.compiled_scopes = scopes.scopes.len();
-        let plan = Plan::assemble(program, grid, site_list, options, scopes.scopes, earlier)?;
-        Ok(&self.last.insert(Last { setting, roster_files, division, plan }).plan)
+        match outcome {
+            // Half of a rule may meet a fault on rows that the whole rule never pairs. The program as written decides that.
+            Err(_) if crate::has_a_sort(program) => self.begin(program.clone(), false, &request)?,
+            outcome => outcome?,
+        }
+        Ok(&self.last.as_ref().expect("it has just planned").plan)
+    }
+
+    fn site_list(&self, grid: &Grid) -> Result<Arc<SiteList>, Diagnostics> {
+        let Some(last) = &self.last else {
+            Gateways::check_names(grid)?;
+            return Ok(Arc::new(SiteList::read(grid)?));
+        };
+        Gateways::check_new_names(&last.grid, grid)?;
+        Ok(SiteList::read_again(&last.plan.custody.site_list, &last.grid, grid)?)
+    }
+
+    /// The last plan is kept until this one is made, so that a program which is refused slows no later change.
+    fn begin(&mut self, program: Program, can_go_on: bool, request: &Request) -> Result<(), Diagnostics> {
+        let links = self.batch_rows.and_then(|_| LinkColumns::find(&program));
+        let (rows, grid, plan) = (Rows::default(), Grid::default(), Plan::default());
+        let mut fresh = Last { program, can_go_on, links, rows, grid, plan, compiled_scopes: 0 };
+        fresh.follow(request)?;
+        self.last = Some(fresh);
+        Ok(())
+    }
+
+    pub(crate) fn into_plan(self) -> Plan {
+        self.last.expect("it has planned").plan
     }
 
     /// Whether the program's grids fall into pieces at all. If not, every change compiles the whole grid.
     pub fn can_divide(program: &Program) -> bool {
-        LinkColumns::find(program).is_some()
+        LinkColumns::find(running::rewrite(program).as_ref().unwrap_or(program)).is_some()
     }
 
     /// How many scopes of the last plan were compiled for it. The others were kept from the plan before.
     pub fn compiled_scopes(&self) -> usize {
-        self.compiled_scopes
-    }
-}
-
-impl Division {
-    fn new(program: &Program, links: LinkColumns, grid: &Grid, fullness: f64) -> Option<Division> {
-        let mut numbers = Numbers::default();
-        let grid = LinkedGrid::read(program, &links, grid, &mut numbers)?;
-        Some(Division { links, numbers, grid, fullness })
+        self.last.as_ref().map_or(0, |last| last.compiled_scopes)
     }
 }
 
 impl Last {
-    /// The scopes of the pieces that have changed, and for each scope of the last plan whether it stays. With `None`
-    /// the whole grid must be compiled, and the last plan is as good a start as it was.
-    fn replan(&mut self, passes: &Passes, grid: &Grid) -> Option<(PlannedScopes, Vec<bool>)> {
-        let Division { links, numbers, grid: last_grid, fullness } = self.division.as_mut()?;
-        if *fullness > MOST_FULLNESS {
-            return None;
-        }
-        let difference = last_grid.compare(passes.program, links, grid, numbers)?;
-        let mut region = Region::around(&difference, links, numbers);
-        let earlier = &*self.plan.layout.site_list;
-        // A change to one feeder can move the gateways of another.
-        let is_same = std::ptr::eq(earlier, passes.site_list);
-        let left = if is_same { Default::default() } else { passes.site_list.seats.sites_left_since(&earlier.seats) };
-        let old: Vec<(&Outline, &ScopeLayout)> =
-            self.plan.scopes.iter().map(|scope| &scope.outline).zip(&self.plan.layout.scopes).collect();
-        for (outline, _) in old.iter().filter(|(_, layout)| layout.tree.sites.iter().any(|it| left.contains(it))) {
-            region.widen(&outline.anchors);
-        }
-        for _ in 0..MOST_ROUNDS {
-            let is_kept = take_in_whole_scopes(&mut region, &old);
-            let kept = old.iter().zip(&is_kept).filter(|(_, is_kept)| **is_kept);
-            let kept: Vec<_> = kept.map(|((outline, layout), _)| (*outline, &layout.tree)).collect();
-            let planned = passes.plan_scopes(&region.excerpt(passes.program, grid)?, Some(links), &kept).ok()?;
-            if *fullness + planned.fullness > MOST_FULLNESS {
-                return None;
+    /// After an error all is as it was.
+    fn follow(&mut self, request: &Request) -> Result<(), Diagnostics> {
+        let Request { grid, ref site_list, options, check, fan_in, batch_rows } = *request;
+        let Last { program, links, rows, plan, .. } = self;
+        let passes = Passes { program, whole: grid, site_list, options, check, fan_in };
+        let areas = site_list.areas_changed_since(&plan.custody.site_list);
+        let before = plan.scopes.clone();
+        let links = links.as_ref().filter(|_| Model::can_bind_in_pieces(program, grid));
+        let scopes = match links {
+            None => passes.run_whole(before.emptied()),
+            Some(links) => {
+                let reach = rows.follow(program, links, grid);
+                let rounds = Rounds { passes: &passes, division: Division { program, links, rows }, batch_rows };
+                compile(&rounds, &before, reach, &areas).map_err(|errors| as_for_the_whole(&passes, errors))
             }
-            if planned.disturbed.is_empty() {
-                (*last_grid, *fullness) = (difference.grid, *fullness + planned.fullness);
-                return Some((planned, is_kept));
-            }
-            region.widen(&planned.disturbed);
+        };
+        let outcome = scopes.and_then(|scopes| {
+            let compiled = scopes.since(&before)[1].len();
+            plan.assemble(&passes, site_list, scopes, areas).map(|()| compiled)
+        });
+        if let Some(links) = links.filter(|_| outcome.is_err() && !self.grid.sheets.is_empty()) {
+            rows.follow(program, links, &self.grid);
         }
-        None
+        (self.compiled_scopes, self.grid) = (outcome?, grid.clone());
+        Ok(())
     }
 }
 
-/// Widens the region until each scope is all inside it or all outside, and says for each whether it is outside.
-fn take_in_whole_scopes(region: &mut Region, scopes: &[(&Outline, &ScopeLayout)]) -> Vec<bool> {
-    let (mut is_outside, mut has_widened) = (vec![true; scopes.len()], true);
-    while std::mem::take(&mut has_widened) {
-        for ((outline, _), is_outside) in scopes.iter().zip(&mut is_outside) {
-            if *is_outside && outline.anchors.iter().any(|&id| region.has(id)) {
-                *is_outside = false;
-                has_widened |= region.widen(&outline.anchors);
-            }
+/// `areas` are those in which the site list has changed.
+fn compile(rounds: &Rounds, before: &Scopes, reach: Reach, areas: &BTreeSet<usize>) -> Result<Scopes, Diagnostics> {
+    match reach {
+        Reach::Everything => rounds.run(before.emptied(), rounds.division.rows.all_ids()),
+        Reach::PiecesOf(mut ids) => {
+            ids.extend(before.in_areas(areas).into_iter().map(|(_, scope)| scope.outline.anchors[0]));
+            rounds.run(before.clone(), ids)
         }
     }
-    is_outside
 }
 
-fn texts(grid: &Grid) -> impl Iterator<Item = (&String, &str)> {
-    grid.sheets.iter().map(|(name, sheet)| (name, sheet.text()))
+/// A batch's errors have the lines of no real file. And of several faults, a small grid names the first.
+fn as_for_the_whole(passes: &Passes, errors: Diagnostics) -> Diagnostics {
+    let whole = match passes.whole.row_count() <= BATCH_ROWS {
+        true => passes.run_whole(Scopes::default()).err(),
+        false => Model::bind(passes.program, passes.whole).err(),
+    };
+    whole.unwrap_or(errors)
 }

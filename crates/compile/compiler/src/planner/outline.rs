@@ -1,7 +1,7 @@
 //! The little that scopes must know of each other, kept for each scope so that the rest of it need not be.
 //!
 //! Scopes affect each other in two ways. Tiny ones with the same sites are packed into one. And a tree avoids the
-//! controllers that earlier trees have loaded. Both are decided again for every change, from outlines alone.
+//! controllers that earlier trees have loaded. Both are decided again near every change, from outlines alone.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use poletop_language::{RelationId, Type, Value};
 
 use super::links::LinkColumns;
-use super::pieces::LinkId;
+use super::rows::LinkId;
 use crate::ground::Ground;
 use crate::scope::Scope;
 use crate::site_list::Site;
@@ -20,7 +20,7 @@ use crate::tree::{Forest, Needs, Tree};
 pub struct Outline {
     /// The relation and key of one of its cells, which no other scope has.
     name: (RelationId, Vec<Value>),
-    needs: Needs,
+    pub needs: Needs,
     is_packed: bool,
     /// An id of each piece that the scope draws on. Only a packed one draws on more than one.
     pub anchors: Vec<LinkId>,
@@ -56,22 +56,18 @@ impl Outline {
         (Reverse(self.needs.sites.len()), &self.name)
     }
 
-    fn pack(&self) -> Option<Vec<Site>> {
+    pub fn pack(&self) -> Option<Vec<Site>> {
         self.is_packed.then(|| self.needs.sites.keys().copied().collect())
     }
 }
 
-/// The tree of each new scope, as it would be if the kept ones were being planned with them. Also the anchors of
-/// the kept scopes that would then come out otherwise than they are.
-pub fn grow_trees(mut forest: Forest, new: &[Outline], kept: &[(&Outline, &Tree)]) -> (Vec<Tree>, Vec<LinkId>) {
-    let outlines: Vec<&Outline> = new.iter().chain(kept.iter().map(|(outline, _)| *outline)).collect();
+/// The tree of each new scope, as it would be if the kept ones were being planned with them.
+pub fn grow_trees(mut forest: Forest, new: &[Outline], kept: Vec<&Outline>) -> Vec<Tree> {
+    let outlines: Vec<&Outline> = new.iter().chain(kept).collect();
     let mut order: Vec<usize> = (0..outlines.len()).collect();
     order.sort_by_key(|&at| outlines[at].order());
     let mut trees: Vec<Tree> = outlines.iter().map(|_| Tree::default()).collect();
     order.into_iter().for_each(|at| trees[at] = forest.grow(&outlines[at].needs));
-
-    let packs: BTreeSet<Vec<Site>> = new.iter().filter_map(Outline::pack).collect();
-    let kept = kept.iter().zip(trees.split_off(new.len()));
-    let disturbed = kept.filter(|((it, was), is)| *was != is || it.pack().is_some_and(|pack| packs.contains(&pack)));
-    (trees, disturbed.flat_map(|((outline, _), _)| outline.anchors.iter().copied()).collect())
+    trees.truncate(new.len());
+    trees
 }

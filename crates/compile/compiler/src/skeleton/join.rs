@@ -1,7 +1,6 @@
 //! Enumerates the structural bindings of a rule.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering;
 
 use poletop_engine::arithmetic::{binary, holds, unary};
 use poletop_engine::bind;
@@ -77,9 +76,7 @@ impl Join<'_> {
         let (rule, registers) = (self.rule, self.registers.clone());
         let binding = Binding { skeleton, rule, registers, rows: vec![0; rule.atoms.len()] };
         let mut search = Search { binding, newest, visits: 0, emit };
-        search.step(&self.steps, None)?;
-        skeleton.most_visits.fetch_max(search.visits, Ordering::Relaxed);
-        Ok(())
+        search.step(&self.steps, None)
     }
 }
 
@@ -139,8 +136,10 @@ impl<Emit: FnMut(&Binding) -> Result<(), Diagnostic>> Search<'_, Emit> {
             probe.key.iter().map(|&register| self.binding.registers[register as usize]).collect();
         let mut visit = |row: u32| {
             self.visits += 1;
-            if self.visits > MOST_VISITS {
-                return Err(skeleton.too_large(self.binding.rule, format!("it looks at over {MOST_VISITS} rows")));
+            if self.visits > skeleton.most_visits {
+                return Err(
+                    skeleton.too_large(self.binding.rule, format!("it looks at over {} rows", skeleton.most_visits))
+                );
             }
             self.binding.rows[atom] = row;
             if bind(&probe.patterns, table.row(row), &mut self.binding.registers) {

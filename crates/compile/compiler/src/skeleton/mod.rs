@@ -10,7 +10,6 @@ mod texts;
 mod too_large;
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use poletop_language::{Diagnostic, Expr, MAX_STATIC_ROWS, Model, Program, Relation, Rule, Stratum};
 use rayon::prelude::*;
@@ -23,8 +22,8 @@ pub use texts::{Texts, number};
 
 use crate::syntax::{contributions, structural};
 
-/// The most rows that a stratum may have, and the most derivations that a program may. Ten times Lakeshore needs a
-/// third of it.
+/// The most rows that a stratum may have, and the most derivations that a program may, on the rows that must be compiled
+/// together. That is usually one feeder.
 pub const MAX_SKELETON_SIZE: usize = 6_000_000;
 
 pub struct Skeleton<'a> {
@@ -32,10 +31,10 @@ pub struct Skeleton<'a> {
     pub texts: Texts<'a>,
     /// By relation. An input or output has a row for each device.
     pub tables: Vec<Table>,
-    /// The most rows that any one join has looked at.
-    most_visits: AtomicUsize,
-    /// The greatest size that has been tested against the limit.
-    most_rows: AtomicUsize,
+    /// The limits on one join, on one stratum and on static recursion, for a model of this size.
+    most_visits: usize,
+    most_rows: usize,
+    most_static_rows: usize,
 }
 
 /// One way to find rows of a rule's head.
@@ -58,8 +57,9 @@ impl<'a> Skeleton<'a> {
             table
         };
         let tables = program.relations.par_iter().enumerate().map(load).collect();
-        let mut skeleton =
-            Skeleton { program, texts, tables, most_visits: AtomicUsize::new(0), most_rows: AtomicUsize::new(0) };
+        let [most_visits, most_rows, most_static_rows] =
+            [join::MOST_VISITS, MAX_SKELETON_SIZE, MAX_STATIC_ROWS].map(|limit| model.scaled(limit));
+        let mut skeleton = Skeleton { program, texts, tables, most_visits, most_rows, most_static_rows };
         for stratum in &program.strata {
             let (head, rules) = (&program.relations[stratum.relations[0]], skeleton.rules(stratum));
             if head.kind.is_output() {
@@ -116,10 +116,13 @@ impl<'a> Skeleton<'a> {
         let found = self.distinct(source, newest)?;
         self.tables[rule.head].absorb(found);
         let size: usize = stratum.relations.iter().map(|&relation| self.tables[relation].len()).sum();
-        if stratum.recursive && !self.program.relations[rule.head].live && size > MAX_STATIC_ROWS {
-            return Err(Diagnostic::error(format!("this recursion has not ended after {MAX_STATIC_ROWS} rows"))
-                .at(&self.program.source, rule.span, "it keeps deriving new ones")
-                .help("add a comparison that stops it, or look for a loop in the data that it follows"));
+        if stratum.recursive && !self.program.relations[rule.head].live && size > self.most_static_rows {
+            return Err(Diagnostic::error(format!(
+                "this recursion has not ended after {} rows",
+                self.most_static_rows
+            ))
+            .at(&self.program.source, rule.span, "it keeps deriving new ones")
+            .help("add a comparison that stops it, or look for a loop in the data that it follows"));
         }
         self.bound_size(rule, size)
     }
@@ -134,22 +137,10 @@ impl<'a> Skeleton<'a> {
         Ok(found)
     }
 
-    /// The greatest share that it has used of any limit on its size.
-    pub fn fullness(&self) -> f64 {
-        let of_stratum = |stratum: &Stratum| {
-            let size: usize = stratum.relations.iter().map(|&relation| self.tables[relation].len()).sum();
-            size as f64 / MAX_STATIC_ROWS as f64
-        };
-        let visits = self.most_visits.load(Ordering::Relaxed) as f64 / join::MOST_VISITS as f64;
-        let rows = self.most_rows.load(Ordering::Relaxed) as f64 / MAX_SKELETON_SIZE as f64;
-        self.program.strata.iter().filter(|it| it.recursive).map(of_stratum).fold(visits.max(rows), f64::max)
-    }
-
     pub fn bound_size(&self, rule: &Rule, size: usize) -> Result<(), Diagnostic> {
-        self.most_rows.fetch_max(size, Ordering::Relaxed);
-        if size <= MAX_SKELETON_SIZE {
+        if size <= self.most_rows {
             return Ok(());
         }
-        Err(self.too_large(rule, format!("it takes the plan past {MAX_SKELETON_SIZE} rows")))
+        Err(self.too_large(rule, format!("it takes the plan past {} rows", self.most_rows)))
     }
 }

@@ -1,11 +1,11 @@
-//! A planner that has seen any series of facts and grid edits gives what a fresh compile gives.
+//! A planner that has seen any series of facts and grid edits gives what one compile of the whole grid gives.
 //!
 //! For more: `POLETOP_PROGRAMS=10000 cargo test --release -p poletop-compiler --test plans incremental -- --nocapture`
 
 use std::sync::Arc;
 
 use poletop_compiler::explain::{LinkModel, Report};
-use poletop_compiler::{FAN_IN, Options, Plan, Planner, compile_with_fan_in};
+use poletop_compiler::{FAN_IN, Options, Plan, Planner};
 use poletop_language::{Attachment, Grid, Program, Sheet, check};
 use poletop_plan::Revision;
 use poletop_random::{Shape, World};
@@ -28,7 +28,8 @@ struct Series<'a> {
 
 impl<'a> Series<'a> {
     fn new(program: &'a Program, grid: &Grid, fan_in: usize) -> Series<'a> {
-        let planner = Planner::with_fan_in(fan_in);
+        // The smallest cut areas apart, so that batches often bear on each other.
+        let planner = Planner::with_fan_in(fan_in).in_batches_of(Some([1, 1, 30][grid.row_count() % 3]));
         let mut series =
             Series { program, planner, fan_in, options: Options::default(), grid: grid.clone(), partial: 0 };
         series.try_out(grid.clone(), true, "at first");
@@ -38,7 +39,8 @@ impl<'a> Series<'a> {
     /// Plans the grid both ways. One that is refused is not saved, and nor is any other unless `save`.
     fn try_out(&mut self, grid: Grid, save: bool, context: &str) {
         let options = Options { revision: Revision(self.options.revision.0 + 1), ..self.options.clone() };
-        let fresh = compile_with_fan_in(self.program, &grid, &options, self.fan_in);
+        let mut undivided = Planner::with_fan_in(self.fan_in).in_batches_of(None);
+        let fresh = undivided.plan(self.program, &grid, &options);
         let context = format!("{context}, fan-in {}:\n{}", self.fan_in, self.program.source.text);
         let (planned, fresh) = match (self.planner.plan(self.program, &grid, &options), fresh) {
             (Ok(planned), Ok(fresh)) => (planned, fresh),
@@ -50,10 +52,10 @@ impl<'a> Series<'a> {
         let report = |plan: &Plan| Report::new(self.program, plan, None, LinkModel::STANDARD).unwrap();
         assert!(planned.slices == fresh.slices && planned.lineage == fresh.lineage, "{context}");
         assert_eq!(planned.warnings.to_string(), fresh.warnings.to_string(), "{context}");
-        assert_eq!(report(planned).to_string(), report(&fresh).to_string(), "{context}");
-        self.partial += usize::from((1..report(&fresh).scopes).contains(&self.planner.compiled_scopes()));
+        assert_eq!(report(planned).to_string(), report(fresh).to_string(), "{context}");
+        self.partial += usize::from((1..report(fresh).scopes).contains(&self.planner.compiled_scopes()));
         if save {
-            (self.grid, self.options) = (grid, Options { lineage: fresh.lineage, ..options });
+            (self.grid, self.options) = (grid, Options { lineage: fresh.lineage.clone(), ..options });
         }
     }
 }
@@ -94,8 +96,9 @@ fn random_series(seed: u64) -> usize {
     // Most random programs pair rows from all over the grid, and are always compiled whole. A few of those will do.
     let mut programs = std::iter::repeat_with(|| check("random.rules", &world.program(dice.u64(..))).unwrap());
     let program = programs.find(|program| seed.is_multiple_of(10) || Planner::can_divide(program)).unwrap();
-    // Ties between random buses would join all the feeders into one piece.
-    let ties: Vec<&str> = world.grid().sheets["switch"].text().lines().take(3).collect();
+    // Ties between random buses often join all the feeders into one piece.
+    let ties: Vec<&str> =
+        world.grid().sheets["switch"].text().lines().take(if seed.is_multiple_of(4) { 99 } else { 3 }).collect();
     let grid = with_sheet(world.grid().clone(), "switch", &ties.join("\n"));
     let (fan_in, attachment) = dice.choice(SHAPES).unwrap();
     let mut series = Series::new(&program, &attached(grid, attachment), fan_in);
@@ -148,4 +151,81 @@ fn a_fact_or_one_more_inverter_compiles_one_scope() {
     let more = format!("{}added,{},5\n", inverters.text(), inverters.cell(9, 1));
     series.try_out(with_sheet(series.grid.clone(), "inverter", &more), true, "an inverter");
     assert_eq!((series.planner.compiled_scopes(), series.partial), (1, 2));
+}
+
+/// Each feeder has a switch halfway along it, and a tie from beyond that to the next feeder.
+fn tied(grid: Grid) -> Grid {
+    let (buses, lines) = (grid.sheets["bus"].clone(), grid.sheets["line"].clone());
+    let [to, from] = ["to_bus", "from_bus"].map(|name| lines.column(name).unwrap());
+    let feeder = |line| buses.cell(buses.rows_with(0, lines.cell(line, to)).next().unwrap(), 1);
+    let all = Vec::from_iter(0..lines.row_count());
+    let feeders = Vec::from_iter(all.chunk_by(|&a, &b| feeder(a) == feeder(b)));
+    let mut text = "id,near,far,normal\n".to_owned();
+    for (number, pair) in feeders.windows(2).enumerate() {
+        let [near, far] = [from, to].map(|end| lines.cell(pair[0][pair[0].len() / 2], end));
+        text += &format!("s{number},{near},{far},1\nt{number},{far},{},0\n", lines.cell(pair[1][0], to));
+    }
+    with_sheet(grid, "switch", &text)
+}
+
+fn switched(series: &Series, switch: &str, is_closed: bool) -> Grid {
+    let row = [("switch".to_owned(), switch.to_owned()), ("closed".to_owned(), u8::from(is_closed).to_string())];
+    series.grid.put(series.program, "position", &row.into()).unwrap()
+}
+
+/// `switching.rules`, then one that reads each switch from both ends, and then two that refuse a dead bus. In those a
+/// feeder can fail by itself, and be right once its neighbour's tie is known.
+fn ways_to_switch() -> Vec<Program> {
+    let text = example("switching").source.text.clone();
+    let both_ends =
+        "on(B, F) if on(A, F), switch(S, A, B, _), closed(S).\non(A, F) if on(B, F), switch(S, A, B, _), closed(S).";
+    let texts = [
+        text.replace("conducts(A, B) if switch(S, A, B, _), closed(S).", both_ends),
+        text.replace("if inverter(I, _, Rated).", "if inverter(I, B, Rated), on(B, _)."),
+        text.clone()
+            + "spare(I, 1 / (R - R)) if inverter(I, B, R), not on(B, _).\nlimit(I, X) if spare(I, X), power(I, _, _).",
+        text,
+    ];
+    texts.iter().map(|text| check("switching.rules", text).unwrap()).collect()
+}
+
+#[test]
+fn switching_among_tied_feeders_is_planned_as_if_afresh_and_compiles_only_those_that_it_joins() {
+    ways_to_switch().par_iter().enumerate().for_each(|(way, program)| {
+        let (mut series, mut dice) =
+            (Series::new(program, &tied(lakeshore(40)), FAN_IN), fastrand::Rng::with_seed(way as u64));
+        assert!(series.planner.compiled_scopes() > 10);
+        series.try_out(switched(&series, "t3", true), true, "a tie closes");
+        series.try_out(switched(&series, "s3", false), true, "a section moves");
+        let compiled = series.planner.compiled_scopes();
+        assert!((1..=3).contains(&compiled), "way {way} compiled {compiled}");
+        for change in 0..40 {
+            let switch = format!("{}{}", dice.choice(["s", "t"]).unwrap(), dice.u8(..8));
+            let grid =
+                if dice.u8(..3) > 0 { switched(&series, &switch, dice.bool()) } else { edit(&series.grid, &mut dice) };
+            if change % 8 == 0 {
+                series.planner = Planner::default().in_batches_of(Some(1));
+            }
+            series.try_out(grid, change % 7 > 0, &format!("way {way}, change {change}"));
+        }
+    });
+}
+
+#[test]
+fn a_bus_that_no_rule_reads_still_decides_its_inverters_gateways() {
+    let text = "table bus(id; controller) at controller.
+        table inverter(id; bus, rated_kw: number) at bus.
+        input power(inverter; kw: number) at inverter.
+        output limit(inverter; kw: number) at inverter.
+        failsafe limit(I, 0) if inverter(I, _, _).
+        limit(I, P) if power(I, P).";
+    let (program, grid) = (check("local.rules", text).unwrap(), lakeshore(20));
+    let named = |(row, line)| format!("{line},{}\n", if row == 0 { "gateway".into() } else { format!("g{row}") });
+    let buses: String = grid.sheets["bus"].text().lines().enumerate().map(named).collect();
+    let mut series = Series::new(&program, &grid, FAN_IN);
+    series.try_out(with_sheet(grid, "bus", &buses), true, "every bus is named");
+    let mut dice = fastrand::Rng::with_seed(1);
+    for change in 0..40 {
+        series.try_out(edit(&series.grid, &mut dice), true, &format!("change {change}"));
+    }
 }

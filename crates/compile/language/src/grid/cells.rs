@@ -58,10 +58,7 @@ pub fn rows(
 ) -> Vec<Row> {
     let relation = &program.relations[id];
     let mut rows = Vec::with_capacity(sheet.row_count());
-    if sheet.has_semicolons() {
-        let numbers = relation.columns.iter().zip(columns).filter(|(column, _)| column.ty == Type::Number);
-        refuse_doubtful_points(sheet, numbers.map(|(_, &at)| at), errors);
-    }
+    check_points(relation, sheet, columns, errors);
     for row in 0..sheet.row_count() {
         let mut values = Vec::with_capacity(columns.len());
         for (column, &at) in relation.columns.iter().zip(columns) {
@@ -92,8 +89,15 @@ pub fn rows(
     rows.into_iter().map(|(_, values)| values).collect()
 }
 
+pub fn check_points(relation: &Relation, sheet: &Sheet, columns: &[usize], errors: &mut Diagnostics) {
+    if sheet.has_semicolons() {
+        let numbers = relation.columns.iter().zip(columns).filter(|(column, _)| column.ty == Type::Number);
+        refuse_doubtful_points(sheet, numbers.map(|(_, &at)| at), errors);
+    }
+}
+
 /// `1.500` may be fifteen hundred, unless another number shows that the point is the decimal sign.
-fn refuse_doubtful_points(sheet: &Sheet, columns: impl Iterator<Item = usize>, errors: &mut Diagnostics) {
+pub fn refuse_doubtful_points(sheet: &Sheet, columns: impl Iterator<Item = usize>, errors: &mut Diagnostics) {
     let places = columns.flat_map(|column| (0..sheet.row_count()).map(move |row| (row, column)));
     let pointed = Vec::from_iter(places.filter(|&(row, column)| sheet.cell(row, column).contains('.')));
     let may_be_grouped = |&(row, column): &(usize, usize)| {

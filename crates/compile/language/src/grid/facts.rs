@@ -24,6 +24,18 @@ impl Grid {
         self.with(fact, records)
     }
 
+    /// Says why [`Grid::put`] would refuse the row, without the cost of making a grid.
+    pub fn check_put(&self, program: &Program, fact: &str, row: &NamedRow) -> Result<(), Diagnostics> {
+        let fact = find_fact(program, fact)?;
+        self.check_row(program, fact, row, &fact.columns)
+    }
+
+    /// The same for [`Grid::delete`].
+    pub fn check_delete(&self, program: &Program, fact: &str, row: &NamedRow) -> Result<(), Diagnostics> {
+        let fact = find_fact(program, fact)?;
+        self.check_row(program, fact, row, &fact.columns[..fact.key_len])
+    }
+
     /// This grid with every row of a file put, in one pass. The file is checked as [`Grid::rows_to_put`] checks it.
     pub fn put_all(&self, program: &Program, fact: &str, file: &Sheet) -> Result<Grid, Diagnostics> {
         let rows = self.rows_to_put(program, fact, file)?;
@@ -117,8 +129,18 @@ impl Grid {
         match ty {
             Type::Number => cells::number(cell).is_ok(),
             Type::Text => true,
-            Type::Id(_) => self.ids(program, ty).any(|id| id == cell),
+            Type::Id(table) => self.has_id(program, table, cell),
         }
+    }
+
+    pub(super) fn has_id(&self, program: &Program, table: RelationId, id: &str) -> bool {
+        self.find(&program.relations[table].name, "id", id).is_some()
+    }
+
+    /// The file of this name, and its first row with this cell in this column.
+    pub fn find(&self, table: &str, column: &str, cell: &str) -> Option<(&Sheet, usize)> {
+        let sheet = self.sheets.get(table)?;
+        Some((sheet, sheet.rows_with(sheet.column(column)?, cell).next()?))
     }
 
     pub(super) fn ids(&self, program: &Program, ty: Type) -> impl Iterator<Item = &str> {

@@ -4,7 +4,8 @@
 //! no bus, or with a controller of its own, has a gateway of its own, such as `capacitor/c2`. A `gateway` column names
 //! another, so that one gateway can serve several buses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -18,17 +19,96 @@ pub struct Gateways<'a> {
     buses: Cells<'a>,
 }
 
+/// A device that two grids put behind different gateways. It has none in a grid that lacks it.
+#[derive(Debug, PartialEq)]
+pub struct GatewayChange {
+    pub table: String,
+    pub id: String,
+    pub old: Option<String>,
+    pub new: Option<String>,
+}
+
 impl<'a> Gateways<'a> {
+    /// With `id`, all the columns that decide a row's gateway.
+    pub const COLUMNS: [&'static str; 3] = ["bus", "controller", "gateway"];
+
     pub fn of(grid: &'a Grid) -> Gateways<'a> {
         Gateways::of_piece(grid, grid)
     }
 
     /// For the devices of `piece`, which has some of the rows of `whole`.
     pub fn of_piece(whole: &'a Grid, piece: &'a Grid) -> Gateways<'a> {
-        let named = Gateways::named_in(whole).into_iter().map(|(table, rows)| (table, rows.into_iter().collect()));
+        let named = Gateways::named_in(piece).into_iter().map(|(table, rows)| (table, rows.into_iter().collect()));
         let on_buses = piece.sheets.iter().filter(|(_, sheet)| sheet.column("controller").is_none());
         let buses = on_buses.map(|(table, sheet)| (table.as_str(), cells(sheet, "bus").collect()));
-        Gateways { named: named.collect(), buses: buses.collect() }
+        let mut gateways = Gateways { named: named.collect(), buses: buses.collect() };
+        if let Some(sheet) = whole.sheets.get("bus").filter(|_| !std::ptr::eq(whole, piece))
+            && let Some((id, gateway)) = sheet.column("id").zip(sheet.column("gateway"))
+        {
+            let own = FxHashSet::from_iter(piece.sheets.get("bus").into_iter().flat_map(|sheet| cells(sheet, "id")));
+            let buses = gateways.buses.values().flat_map(|rows| rows.values().copied());
+            let rows = sheet.rows_among(id, buses.filter(|&bus| !own.contains(&(bus, bus)))).into_iter();
+            let named = rows.map(|row| (sheet.cell(row, id), sheet.cell(row, gateway)));
+            gateways.named.entry("bus").or_default().extend(named.filter(|(_, name)| !name.is_empty()));
+        }
+        gateways
+    }
+
+    /// How [`Gateways::of_all_devices`] differs between two grids, in order. It looks only at the rows that differ, and at
+    /// the devices on any bus whose `gateway` does.
+    pub fn changes(old: &Grid, new: &Grid) -> Vec<GatewayChange> {
+        let (mut ids, mut renamed) = (BTreeMap::<&str, BTreeSet<&str>>::new(), Vec::new());
+        for (table, sheet, rows) in changed_rows(old, new).into_iter().flatten() {
+            let (Some(id), gateway) = (sheet.column("id"), sheet.column("gateway")) else { continue };
+            ids.entry(table).or_default().extend(rows.iter().map(|&row| sheet.cell(row, id)));
+            let is_named = |&row: &usize| table == "bus" && gateway.is_some_and(|it| !sheet.cell(row, it).is_empty());
+            renamed.extend(rows.into_iter().filter(is_named).map(|row| sheet.cell(row, id)));
+        }
+        for (table, sheet) in new.sheets.iter().filter(|_| !renamed.is_empty()) {
+            if let Some((id, bus)) = sheet.column("id").zip(sheet.column("bus")) {
+                let rows = sheet.rows_among(bus, renamed.iter().copied()).into_iter();
+                ids.entry(table).or_default().extend(rows.map(|row| sheet.cell(row, id)));
+            }
+        }
+        let mut both = BTreeMap::<(String, String), [Option<String>; 2]>::new();
+        for (side, grid) in [old, new].into_iter().enumerate() {
+            let part = |(&table, ids): (&&str, &BTreeSet<&str>)| {
+                let sheet = grid.sheets.get(table)?;
+                let rows = sheet.rows_among(sheet.column("id")?, ids.iter().copied());
+                Some((table.to_owned(), Arc::new(sheet.with_only(rows))))
+            };
+            let piece = Grid { sheets: ids.iter().filter_map(part).collect() };
+            let gateways = Gateways::of_piece(grid, &piece);
+            for (table, sheet) in &piece.sheets {
+                for (id, _) in cells(sheet, "id") {
+                    both.entry((table.clone(), id.to_owned())).or_default()[side] = Some(gateways.name(table, id));
+                }
+            }
+        }
+        let changed = both.into_iter().filter(|(_, [old, new])| old != new);
+        changed.map(|((table, id), [old, new])| GatewayChange { table, id, old, new }).collect()
+    }
+
+    /// As [`Gateways::check_names`], given an earlier grid that passed.
+    pub fn check_new_names(old: &Grid, new: &Grid) -> Result<(), Diagnostics> {
+        let [_, come] = changed_rows(old, new);
+        let (mut controllers, mut gateways) = (Vec::new(), Vec::new());
+        for (table, sheet, rows) in come {
+            let (Some(id), gateway) = (sheet.column("id"), sheet.column("gateway")) else { continue };
+            for row in rows {
+                controllers.extend((table == "controller").then(|| sheet.cell(row, id)));
+                gateways.push(format!("{table}/{}", sheet.cell(row, id)));
+                gateways.extend(gateway.map(|column| sheet.cell(row, column).to_owned()));
+            }
+        }
+        let has_any = |sheet: &Sheet, column, names: &[&str]| {
+            sheet.column(column).is_some_and(|column| !sheet.rows_among(column, names.iter().copied()).is_empty())
+        };
+        let gateways = Vec::from_iter(gateways.iter().map(String::as_str));
+        let may_clash = controllers.iter().any(|name| name.contains('/'))
+            || new.sheets.get("controller").is_some_and(|sheet| has_any(sheet, "id", &gateways))
+            || new.sheets.values().any(|sheet| has_any(sheet, "gateway", &controllers));
+        if may_clash { Gateways::check_names(new) } else { Ok(()) }
     }
 
     /// For each table that has any, the ids whose `gateway` cells are filled in, with those names.
@@ -77,6 +157,18 @@ impl<'a> Gateways<'a> {
             (None, None) => format!("{table}/{id}"),
         }
     }
+}
+
+/// The rows that only the old grid has, and those that only the new one has, by file.
+fn changed_rows<'a>(old: &'a Grid, new: &'a Grid) -> [Vec<(&'a str, &'a Sheet, Vec<usize>)>; 2] {
+    let mut changed = [Vec::new(), Vec::new()];
+    for table in BTreeSet::from_iter(old.sheets.keys().chain(new.sheets.keys())) {
+        let sheets = [old, new].map(|grid| grid.sheets.get(table).map(Arc::as_ref));
+        for (side, rows) in Sheet::difference_of(sheets).into_iter().enumerate().filter(|(_, rows)| !rows.is_empty()) {
+            changed[side].extend(sheets[side].map(|sheet| (table.as_str(), sheet, rows)));
+        }
+    }
+    changed
 }
 
 /// Each row's id with its cell in this column, unless that is empty.

@@ -8,7 +8,9 @@ use rayon::prelude::*;
 
 use crate::{Diagnostic, Diagnostics, Source, Value};
 
+mod amend;
 mod attachment;
+mod block;
 mod cells;
 mod facts;
 mod gateways;
@@ -16,12 +18,14 @@ mod model;
 mod names;
 mod readings;
 mod sheet;
+mod text;
 
 pub use attachment::Attachment;
-pub use gateways::Gateways;
+pub use gateways::{GatewayChange, Gateways};
 pub use model::Model;
 pub use readings::Readings;
 pub use sheet::Sheet;
+pub use text::{CsvText, Splice};
 
 pub type Row = Box<[Value]>;
 /// A row as an operator gives it: text for each column, by name.
@@ -85,6 +89,11 @@ impl Grid {
             }
         }
         *sheet = Arc::new(Sheet::from_records(sheet.source().name.clone(), records).expect("it was well-formed"));
+    }
+
+    /// Of all its files.
+    pub fn row_count(&self) -> usize {
+        self.sheets.values().map(|sheet| sheet.row_count()).sum()
     }
 
     /// Writes each sheet as `NAME.csv`, making the folder if need be.

@@ -7,6 +7,11 @@ use super::{Grid, Row, Sheet, names};
 use crate::diagnostic::words::{closest, listed};
 use crate::{CONTROLLER, Diagnostic, Diagnostics, Home, Kind, Program, Relation, RelationId, Type, Value};
 
+/// In place of the row of an id that a piece only names.
+const ELSEWHERE: usize = usize::MAX;
+/// The limits on size hold as they are for this many rows, and grow in proportion with more.
+const ROWS_WITHIN_LIMITS: usize = 500_000;
+
 /// The rows of a program's tables and facts: typed, with unique keys, every id naming a row, and every row at a
 /// controller.
 #[derive(Debug)]
@@ -19,20 +24,45 @@ pub struct Model {
 
 impl Model {
     pub fn bind(program: &Program, grid: &Grid) -> Result<Model, Diagnostics> {
+        Model::bind_piece(program, grid, &[])
+    }
+
+    /// For some rows of a grid. They may also name the `others`, which are ids whose own rows may be elsewhere.
+    pub fn bind_piece(program: &Program, grid: &Grid, others: &[(RelationId, &str)]) -> Result<Model, Diagnostics> {
         let mut errors = Diagnostics::default();
         let sheets: Vec<_> = program.relations.iter().map(|r| sheet_for(program, r, grid, &mut errors)).collect();
-        let ids: Vec<_> = (sheets.iter().enumerate())
+        let mut ids: Vec<_> = (sheets.iter().enumerate())
             .map(|(table, found)| {
                 let (sheet, columns) = found.as_ref().filter(|_| program.is_type(table))?;
                 Some(cells::ids(sheet, columns[0], &program.relations[table], &mut errors))
             })
             .collect();
+        for &(table, id) in others {
+            ids[table].get_or_insert_default().entry(id.into()).or_insert(ELSEWHERE);
+        }
         let mut rows = vec![Vec::new(); sheets.len()];
         for (id, found) in sheets.iter().enumerate() {
             let Some((sheet, columns)) = found else { continue };
             rows[id] = cells::rows(program, id, sheet, columns, &ids, &mut errors);
         }
         errors.or_accept(Model { rows, ids })
+    }
+
+    /// False if the grid has a fault that no row shows by itself, such as a missing column.
+    pub fn can_bind_in_pieces(program: &Program, grid: &Grid) -> bool {
+        let mut errors = Diagnostics::default();
+        for relation in &program.relations {
+            if let Some((sheet, columns)) = sheet_for(program, relation, grid, &mut errors) {
+                cells::check_points(relation, sheet, &columns, &mut errors);
+            }
+        }
+        errors.is_empty()
+    }
+
+    /// A limit on what may be derived, raised for a large grid. It is to stop a runaway rule, and not to cap the grid.
+    pub fn scaled(&self, limit: usize) -> usize {
+        let rows: usize = self.rows.iter().map(Vec::len).sum();
+        limit.max((limit / ROWS_WITHIN_LIMITS).saturating_mul(rows))
     }
 
     /// What is doubtful in a grid, though it does not stop the program from being bound to it.
@@ -46,7 +76,7 @@ impl Model {
 
     /// The index in `rows[table]` of the row with this id.
     pub fn row_of(&self, table: RelationId, id: &str) -> Option<usize> {
-        self.ids[table].as_ref()?.get(id).copied()
+        self.ids[table].as_ref()?.get(id).copied().filter(|&row| row != ELSEWHERE)
     }
 
     /// The ids of an input's or output's devices, in the order of their table.
@@ -85,7 +115,7 @@ impl Model {
     fn warn_of_unknown_ids(program: &Program, grid: &Grid, warnings: &mut Diagnostics) {
         for named in &program.named_ids {
             let ids = || grid.ids(program, Type::Id(named.table));
-            if ids().any(|id| id == named.id) {
+            if grid.has_id(program, named.table, &named.id) {
                 continue;
             }
             warnings.add(|| {

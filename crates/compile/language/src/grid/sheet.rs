@@ -1,27 +1,33 @@
 //! One CSV file, as RFC 4180 has it or a spreadsheet saves it, with a way back from each cell to its place in the file.
 
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::names;
-use crate::diagnostic::words::counted;
+use super::block::{Block, spans};
+use super::{CsvText, names};
 use crate::{Diagnostic, Diagnostics, Relation, Source, Span};
+
+/// With more cells to look for than this, it is quicker to look at every row once.
+const MOST_SEARCHES: usize = 32;
 
 /// One well-formed CSV file, not yet typed.
 #[derive(Debug)]
 pub struct Sheet {
-    source: Arc<Source>,
+    name: String,
+    /// `None` if it was read from one string.
+    chunks: Option<CsvText>,
+    /// Chunks are joined only when a diagnostic or a caller needs the whole text.
+    source: OnceLock<Arc<Source>>,
     width: usize,
-    separator: u8,
+    pub(super) separator: u8,
     /// The header in [plain](names::plain) form. Names that only their spelling tells apart are as they were written.
     names: Vec<String>,
-    /// Every cell without its quoting, end to end, the header first.
-    cells: String,
-    /// Where each cell starts in `cells`, and then where the last one ends.
-    cell_starts: Vec<u32>,
-    /// Where each record starts in the source.
-    record_starts: Vec<u32>,
+    /// The first record is the header.
+    blocks: Vec<Arc<Block>>,
+    /// How many records and bytes come before each block, and then how many there are.
+    starts: Vec<(usize, usize)>,
 }
 
 impl Sheet {
@@ -33,13 +39,33 @@ impl Sheet {
         if text.len() > Self::MAX_BYTES {
             return Err(Diagnostic::error(format!("{name} is larger than 1 GiB")).into());
         }
-        let source = Arc::new(Source { name, text });
-        let (names, cells, record_starts) = Default::default();
-        let mut sheet = Sheet { source, width: 0, separator: b',', names, cells, cell_starts: vec![0], record_starts };
-        let mut errors = Diagnostics::default();
-        sheet.read_records(&mut errors).map_err(|error| Diagnostics(vec![*error]))?;
-        sheet.name_columns(&mut errors);
-        errors.or_accept(sheet)
+        let (separator, start) = opening(&text);
+        let (source, mut errors) = (Arc::new(Source { name: name.clone(), text }), Diagnostics::default());
+        let block = Block::read(&source, separator, start, &mut errors).map_err(|error| Diagnostics(vec![*error]))?;
+        Sheet { source: source.into(), ..Sheet::of_blocks(name, separator, vec![Arc::new(block)]) }.named(errors)
+    }
+
+    /// As [`Sheet::parse`], but it reads only the chunks that have not been read for another edition.
+    pub fn of_text(name: String, text: &CsvText) -> Result<Sheet, Diagnostics> {
+        let (separator, start) = opening(text.texts().next().unwrap_or_default());
+        let fit_together = |blocks: &Vec<Arc<Block>>| {
+            blocks.first().is_some_and(|first| first.records() > 0)
+                && blocks.iter().all(|block| block.width == blocks[0].width || block.records() == 0)
+                && blocks.iter().map(|block| block.bytes).sum::<usize>() <= Self::MAX_BYTES
+        };
+        let Some(blocks) = text.blocks(separator, start).filter(fit_together) else {
+            return Sheet::parse(name, text.to_string());
+        };
+        Sheet { chunks: Some(text.clone()), ..Sheet::of_blocks(name, separator, blocks) }.named(Diagnostics::default())
+    }
+
+    fn of_blocks(name: String, separator: u8, blocks: Vec<Arc<Block>>) -> Sheet {
+        let mut starts = vec![(0, 0)];
+        for (place, block) in blocks.iter().enumerate() {
+            starts.push((starts[place].0 + block.records(), starts[place].1 + block.bytes));
+        }
+        let (source, width) = (OnceLock::new(), blocks[0].width);
+        Sheet { name, chunks: None, source, width, separator, names: Vec::new(), blocks, starts }
     }
 
     /// From a header and rows of as many cells.
@@ -47,26 +73,45 @@ impl Sheet {
         name: String,
         records: impl IntoIterator<Item = impl IntoIterator<Item = &'a str>>,
     ) -> Result<Sheet, Diagnostics> {
-        let unwritable = |error: &dyn std::error::Error| Diagnostic::error(format!("cannot write {name}: {error}"));
+        Sheet::parse(name, Sheet::lines(b',', records))
+    }
+
+    /// The text of these records.
+    pub fn lines<'a>(separator: u8, records: impl IntoIterator<Item = impl IntoIterator<Item = &'a str>>) -> String {
         let records = Vec::from_iter(records.into_iter().map(Vec::from_iter));
         // Only quotes keep a row of blank cells from being skipped.
         let has_blank_row = records.iter().any(|cells| cells.iter().all(|cell| cell.trim().is_empty()));
         let quotes = if has_blank_row { csv::QuoteStyle::Always } else { csv::QuoteStyle::Necessary };
-        let mut writer = csv::WriterBuilder::new().quote_style(quotes).from_writer(Vec::new());
+        let mut writer =
+            csv::WriterBuilder::new().delimiter(separator).flexible(true).quote_style(quotes).from_writer(Vec::new());
         for record in records {
-            writer.write_record(record).map_err(|error| unwritable(&error))?;
+            writer.write_record(record).expect("memory can always be written to");
         }
-        let bytes = writer.into_inner().map_err(|error| unwritable(&error))?;
-        let text = String::from_utf8(bytes).map_err(|error| unwritable(&error))?;
-        Sheet::parse(name, text)
+        String::from_utf8(writer.into_inner().expect("memory can always be written to")).expect("the cells are text")
+    }
+
+    /// A sheet of its header and these rows.
+    pub fn with_only(&self, rows: impl IntoIterator<Item = usize>) -> Sheet {
+        let records = std::iter::once(0).chain(rows.into_iter().map(|row| row + 1)).map(|it| self.record(it));
+        Sheet::parse(self.name.clone(), format!("sep=,\n{}", Sheet::lines(b',', records))).expect("it was well-formed")
     }
 
     pub fn text(&self) -> &str {
-        &self.source.text
+        &self.source().text
     }
 
     pub fn source(&self) -> &Arc<Source> {
-        &self.source
+        self.source.get_or_init(|| {
+            let text = self.chunks.iter().flat_map(CsvText::texts).collect();
+            Arc::new(Source { name: self.name.clone(), text })
+        })
+    }
+
+    pub fn has_the_text_of(&self, other: &Sheet) -> bool {
+        match (&self.chunks, &other.chunks) {
+            (Some(ours), Some(theirs)) => ours.unshared_with(theirs).is_empty(),
+            _ => std::ptr::eq(self, other) || self.text() == other.text(),
+        }
     }
 
     /// In lower case, with an underscore between words.
@@ -99,7 +144,7 @@ impl Sheet {
     }
 
     pub fn row_count(&self) -> usize {
-        self.record_starts.len() - 1
+        self.starts[self.blocks.len()].0 - 1
     }
 
     pub fn row(&self, row: usize) -> impl Iterator<Item = &str> {
@@ -107,7 +152,77 @@ impl Sheet {
     }
 
     pub fn cell(&self, row: usize, column: usize) -> &str {
-        self.cell_at((row + 1) * self.width + column)
+        let (block, record) = self.place(row + 1);
+        self.blocks[block].cell(record, column)
+    }
+
+    /// The rows that have this cell, in order. It looks only into the chunks that may have one.
+    pub fn rows_with(&self, column: usize, cell: &str) -> impl Iterator<Item = usize> {
+        let may_have = move |&block: &usize| self.blocks.len() == 1 || self.blocks[block].may_have(column, cell);
+        let rows = (0..self.blocks.len()).filter(may_have).flat_map(|block| self.rows_of(block));
+        rows.filter(move |&row| self.cell(row, column) == cell)
+    }
+
+    /// The rows that have any of these cells, in order.
+    pub fn rows_among<'a>(&self, column: usize, cells: impl IntoIterator<Item = &'a str>) -> Vec<usize> {
+        let cells = FxHashSet::from_iter(cells);
+        if cells.len() > MOST_SEARCHES {
+            return (0..self.row_count()).filter(|&row| cells.contains(self.cell(row, column))).collect();
+        }
+        let mut rows = Vec::from_iter(cells.into_iter().flat_map(|cell| self.rows_with(column, cell)));
+        rows.sort_unstable();
+        rows
+    }
+
+    /// The rows that only this sheet has, and those that only the new one has. A row that has only moved is in neither.
+    /// It does not look into the chunks that they share.
+    pub fn difference(&self, new: &Sheet) -> [Vec<usize>; 2] {
+        if self.names != new.names {
+            return [self, new].map(|sheet| (0..sheet.row_count()).collect());
+        }
+        if std::ptr::eq(self, new) {
+            return [Vec::new(), Vec::new()];
+        }
+        let [gone, come] = [(self, new), (new, self)].map(|(one, other)| {
+            let shared = FxHashSet::from_iter(other.blocks.iter().skip(1).map(Arc::as_ptr));
+            let is_its_own = |&block: &usize| match block {
+                0 => !Arc::ptr_eq(&one.blocks[0], &other.blocks[0]),
+                _ => !shared.contains(&Arc::as_ptr(&one.blocks[block])),
+            };
+            Vec::from_iter((0..one.blocks.len()).filter(is_its_own).flat_map(|block| one.rows_of(block)))
+        });
+        let is_same = |&(&old, &row): &(&usize, &usize)| self.row(old).eq(new.row(row));
+        let start = gone.iter().zip(&come).take_while(is_same).count();
+        let end = gone[start..].iter().rev().zip(come[start..].iter().rev()).take_while(is_same).count();
+        let mut unmatched = FxHashMap::<Vec<&str>, Vec<usize>>::default();
+        for &row in &gone[start..gone.len() - end] {
+            unmatched.entry(self.row(row).collect()).or_default().push(row);
+        }
+        let mut added = Vec::new();
+        for &row in &come[start..come.len() - end] {
+            if unmatched.get_mut(&Vec::from_iter(new.row(row))).and_then(Vec::pop).is_none() {
+                added.push(row);
+            }
+        }
+        [unmatched.into_values().flatten().collect(), added]
+    }
+
+    /// The same for an old and a new file, either of which may be missing.
+    pub fn difference_of(sheets: [Option<&Sheet>; 2]) -> [Vec<usize>; 2] {
+        match sheets {
+            [Some(old), Some(new)] => old.difference(new),
+            _ => sheets.map(|sheet| Vec::from_iter(0..sheet.map_or(0, Sheet::row_count))),
+        }
+    }
+
+    /// Where a row's lines are in the text.
+    pub(super) fn bytes_of(&self, row: usize) -> Range<usize> {
+        self.bytes_of_record(row + 1)
+    }
+
+    /// The length of the text, and whether its last line is ended.
+    pub(super) fn end(&self) -> (usize, bool) {
+        (self.starts[self.blocks.len()].1, self.blocks.last().is_some_and(|last| last.ends_a_line))
     }
 
     /// Where a cell is in [`Sheet::source`], with its quotes.
@@ -127,79 +242,34 @@ impl Sheet {
         self.span(0, column..column + 1)
     }
 
-    fn cell_at(&self, index: usize) -> &str {
-        &self.cells[self.cell_starts[index] as usize..self.cell_starts[index + 1] as usize]
+    /// Which block has a record, and where in it.
+    fn place(&self, record: usize) -> (usize, usize) {
+        let block = self.starts[1..self.blocks.len()].partition_point(|&(first, _)| first <= record);
+        (block, record - self.starts[block].0)
+    }
+
+    fn rows_of(&self, block: usize) -> Range<usize> {
+        self.starts[block].0.saturating_sub(1)..self.starts[block + 1].0 - 1
     }
 
     fn record(&self, record: usize) -> impl Iterator<Item = &str> {
-        (record * self.width..(record + 1) * self.width).map(|index| self.cell_at(index))
+        let (block, record) = self.place(record);
+        self.blocks[block].record(record)
+    }
+
+    fn bytes_of_record(&self, record: usize) -> Range<usize> {
+        let (block, record) = self.place(record);
+        let (start, within) = (self.starts[block].1, self.blocks[block].bytes_of(record));
+        start + within.start..start + within.end
     }
 
     /// Only diagnostics need spans, so they are worked out again and not stored.
-    fn span(&self, record: usize, columns: std::ops::Range<usize>) -> Span {
-        let spans: Vec<_> = spans(self.text(), self.record_starts[record] as usize, self.record(record)).collect();
+    fn span(&self, record: usize, columns: Range<usize>) -> Span {
+        let spans: Vec<_> = spans(self.text(), self.bytes_of_record(record).start, self.record(record)).collect();
         Span { start: spans[columns.start].start, end: spans[columns.end - 1].end }
     }
 
-    /// Stops at broken quoting, since nothing after it can be trusted to be in its column.
-    fn read_records(&mut self, errors: &mut Diagnostics) -> Result<(), Box<Diagnostic>> {
-        let source = self.source.clone();
-        let (separator, body) = separator(source.text.trim_start_matches('\u{feff}'));
-        self.separator = separator;
-        let has_quotes = body.contains('"');
-        let mut reader = csv::ReaderBuilder::new()
-            .delimiter(separator)
-            .has_headers(false)
-            .flexible(true)
-            .from_reader(body.as_bytes());
-        let mut record = csv::StringRecord::new();
-        let unreadable = |error| Diagnostic::error(format!("cannot read {}: {error}", source.name));
-        while reader.read_record(&mut record).map_err(unreadable)? {
-            let rest = &body[record.position().map_or(0, |position| position.byte() as usize)..];
-            let start = source.text.len() - rest.trim_start_matches(['\r', '\n']).len();
-            if has_quotes {
-                check_quoting(&source, start, &record)?;
-            }
-            if is_blank(&source.text, start, &record) {
-                continue;
-            }
-            if self.record_starts.is_empty() {
-                self.width = record.len();
-            }
-            if record.len() == self.width {
-                self.push_record(start, &record);
-            } else {
-                errors.add(|| self.wrong_width(start, &record));
-            }
-        }
-        Ok(())
-    }
-
-    fn push_record(&mut self, start: usize, record: &csv::StringRecord) {
-        self.record_starts.push(start as u32);
-        for cell in record {
-            self.cells.push_str(cell);
-            self.cell_starts.push(self.cells.len() as u32);
-        }
-    }
-
-    fn wrong_width(&self, start: usize, record: &csv::StringRecord) -> Diagnostic {
-        let spans: Vec<_> = spans(self.text(), start, record).collect();
-        let end = spans.last().map_or(start, |span| span.end);
-        let (span, label, help) = match spans.get(self.width) {
-            Some(extra) => {
-                ((extra.start..end).into(), "in no column", "put a cell that holds a comma in double quotes")
-            }
-            None => (Span::point(end), "the row ends here", "give every column a cell, even if it is empty"),
-        };
-        let (cells, columns) = (counted(record.len(), "cell"), counted(self.width, "column"));
-        Diagnostic::error(format!("this row has {cells}, but the header names {columns}"))
-            .at(&self.source, span, label)
-            .at(&self.source, self.header_span(), "the header")
-            .help(help)
-    }
-
-    fn name_columns(&mut self, errors: &mut Diagnostics) {
+    fn named(mut self, mut errors: Diagnostics) -> Result<Sheet, Diagnostics> {
         let mut spellings = FxHashMap::<String, usize>::default();
         for name in self.record(0) {
             *spellings.entry(names::plain(name)).or_default() += 1;
@@ -207,10 +277,10 @@ impl Sheet {
         let name =
             |written: &str| Some(names::plain(written)).filter(|it| spellings[it] == 1).unwrap_or(written.into());
         self.names = self.record(0).map(name).collect();
-        if self.record_starts.is_empty() {
+        if self.blocks[0].records() == 0 {
             errors.push(
-                Diagnostic::error(format!("{} is empty", self.source.name))
-                    .at(&self.source, Span::point(0), "")
+                Diagnostic::error(format!("{} is empty", self.name))
+                    .at(self.source(), Span::point(0), "")
                     .help("start it with a header row that names the columns, even if it has no other rows"),
             );
         }
@@ -220,13 +290,20 @@ impl Sheet {
             if let Some(first) = seen.insert(name, column) {
                 errors.add(|| {
                     Diagnostic::error(format!("two columns are called `{name}`"))
-                        .at(&self.source, self.column_span(column), "named again here")
-                        .at(&self.source, self.column_span(first), "")
+                        .at(self.source(), self.column_span(column), "named again here")
+                        .at(self.source(), self.column_span(first), "")
                         .help("rename or remove one of them")
                 });
             }
         }
+        errors.or_accept(self)
     }
+}
+
+/// The separator, and the byte at which the header starts.
+fn opening(text: &str) -> (u8, usize) {
+    let (separator, body) = separator(text.trim_start_matches('\u{feff}'));
+    (separator, text.len() - body.len())
 }
 
 /// What separates the cells, and the text from the header on. A spreadsheet may say so in a line such as `sep=;`.
@@ -241,33 +318,4 @@ fn separator(text: &str) -> (u8, &str) {
     let header = text.split(['\r', '\n']).find(|line| !line.trim().is_empty()).unwrap_or_default();
     let is_outside_quotes = |separator: &char| header.split('"').step_by(2).any(|it| it.contains(*separator));
     ([',', ';', '\t'].into_iter().find(is_outside_quotes).unwrap_or(',') as u8, text)
-}
-
-/// A spreadsheet saves a row that was once used as `,,`. With quotes, it is a row of empty texts.
-fn is_blank(text: &str, start: usize, record: &csv::StringRecord) -> bool {
-    spans(text, start, record).all(|span| text[span.range()].trim().is_empty())
-}
-
-/// Where the cells of a record that starts at `start` are, if they are quoted properly.
-fn spans<'a>(text: &str, mut start: usize, cells: impl IntoIterator<Item = &'a str>) -> impl Iterator<Item = Span> {
-    cells.into_iter().map(move |cell| {
-        let quoted = text.as_bytes().get(start) == Some(&b'"');
-        let end = start + cell.len() + if quoted { 2 + cell.matches('"').count() } else { 0 };
-        Span { start: std::mem::replace(&mut start, end + 1), end }
-    })
-}
-
-/// The `csv` crate accepts any quoting, so that one stray quote would silently swallow the rest of a file.
-/// A cell was quoted properly if quoting it again gives what was written.
-fn check_quoting(source: &Arc<Source>, start: usize, record: &csv::StringRecord) -> Result<(), Box<Diagnostic>> {
-    for (cell, span) in record.iter().zip(spans(&source.text, start, record)) {
-        let quoted = span.range().len() > cell.len();
-        if quoted && source.text.get(span.range()) != Some(&format!("\"{}\"", cell.replace('"', "\"\""))) {
-            let error = Diagnostic::error("this quoted cell does not end with a quote")
-                .at(source, (span.start..span.start + 1).into(), "the quote opens here")
-                .help("close it just before the comma or the end of the line, and write a quote inside it as `\"\"`");
-            return Err(Box::new(error));
-        }
-    }
-    Ok(())
 }

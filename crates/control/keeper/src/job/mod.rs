@@ -232,8 +232,12 @@ impl Job {
                         format!("warning: nobody can look at what rests on this rule until it is mended:\n{errors}");
                 }
                 let lot = if let [Edit::RevokeOperator(operator)] = edits { Some(operator.as_str()) } else { None };
-                let witnessed = if edits.is_empty() { None } else { plan.with_witnesses(&options, lot) };
-                let (slices, lineage) = witnessed.as_ref().map_or((&plan.slices, &plan.lineage), |it| (&it.0, &it.1));
+                let (mut slices, mut lineage) = (plan.slices.clone(), plan.lineage.clone());
+                for witness in plan.witnesses(options.revision, lot).into_iter().filter(|_| !edits.is_empty()) {
+                    slices[witness.place].label.revision = options.revision;
+                    lineage.insert(witness.hash, options.revision);
+                }
+                let (slices, lineage) = (&slices, &lineage);
                 product.lineage = LineageChange::between(&content.lineage, lineage);
                 let sealed = self.seal_all(slices, &content);
                 // What is saved already must be planned, and shutting a thief out must never be refused for this.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use imbl::ordmap::DiffItem;
 use poletop_compiler::Lineage;
 use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow, Program};
 use poletop_plan::{Contact, DeviceName, Revision, SignedRevocation};
@@ -300,10 +301,16 @@ impl Edit {
 
 impl LineageChange {
     pub fn between(old: &Lineage, new: &Lineage) -> LineageChange {
-        LineageChange {
-            removed: old.keys().filter(|hash| !new.contains_key(hash)).copied().collect(),
-            added: new.iter().filter(|&(hash, since)| old.get(hash) != Some(since)).map(|(&h, &s)| (h, s)).collect(),
+        let mut change = LineageChange::default();
+        for difference in old.diff(new) {
+            match difference {
+                DiffItem::Remove(&hash, _) => change.removed.push(hash),
+                DiffItem::Add(&hash, &since) | DiffItem::Update { new: (&hash, &since), .. } => {
+                    change.added.insert(hash, since);
+                }
+            }
         }
+        change
     }
 
     pub fn is_empty(&self) -> bool {
