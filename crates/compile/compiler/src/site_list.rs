@@ -1,10 +1,15 @@
 //! The controllers, from `controller.csv`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use poletop_language::Grid;
+use poletop_language::{Diagnostic, Grid};
 use poletop_plan::{Contact, NodeId, SiteId};
 use rustc_hash::FxHashMap;
+
+use crate::cost::boards::{Board, LinkModel};
+use crate::cost::constants::{LINK_HEADROOM, PACKET_CPU_S, USUAL_PACKET_BYTES};
+use crate::seats::{Seats, has_gateways};
 
 /// A controller's row in `controller.csv`, and so its site.
 pub type Site = u32;
@@ -21,25 +26,42 @@ pub struct Controller {
     /// Of a pole: the head of the first feeder that it has a bus on.
     pub feeder_head: Option<Site>,
     pub buses: usize,
+    /// How many poles it is the feeder head of, and so stands by for.
+    pub wards: usize,
+    pub board: Board,
+}
+
+impl Controller {
+    /// The ordinary traffic, in and out, that leaves its link room for a failover, and half of its CPU for rules.
+    pub fn bearable_bytes_per_s(&self) -> f64 {
+        let kbit_s = self.board.kbit_s(LinkModel::STANDARD, !self.is_substation).unwrap_or(f64::INFINITY);
+        let by_link = 2.0 * kbit_s * 1000.0 / 8.0 / LINK_HEADROOM;
+        by_link.min(self.board.cores.min(1.0) / 2.0 / PACKET_CPU_S * USUAL_PACKET_BYTES)
+    }
 }
 
 #[derive(Debug, Default, PartialEq)]
 pub struct SiteList {
     pub controllers: Vec<Controller>,
     pub areas: Vec<Vec<Site>>,
+    pub seats: Seats,
+    by_name: FxHashMap<Arc<str>, Site>,
 }
 
 impl SiteList {
     /// The only files that a site list is read from.
     pub fn files(grid: &Grid) -> Grid {
-        let file = |name: &str| Some((name.to_owned(), grid.sheets.get(name)?.clone()));
-        Grid { sheets: ["controller", "feeder", "bus"].into_iter().filter_map(file).collect() }
+        let mut files = grid.clone();
+        files
+            .sheets
+            .retain(|name, sheet| ["controller", "feeder", "bus"].contains(&name.as_str()) || has_gateways(sheet));
+        files
     }
 
     /// Without the columns `substation` and `kind`, all are poles of one area.
-    pub fn read(grid: &Grid) -> SiteList {
+    pub fn read(grid: &Grid) -> Result<SiteList, Diagnostic> {
         let (mut site_list, grid) = (SiteList::default(), &SiteList::files(grid));
-        let Some(sheet) = grid.sheets.get("controller") else { return site_list };
+        let Some(sheet) = grid.sheets.get("controller") else { return Ok(site_list) };
         let columns = ["id", "substation", "kind", "address"].map(|name| sheet.column(name));
         let mut areas = BTreeMap::new();
         for row in 0..sheet.row_count() {
@@ -48,6 +70,7 @@ impl SiteList {
             site_list.areas.resize(areas.len(), Vec::new());
             site_list.areas[area].push(row as Site);
             let contact = Contact { name: name.into(), address: address.into() };
+            site_list.by_name.insert(contact.name.clone(), row as Site);
             site_list.controllers.push(Controller {
                 id: contact.id(),
                 contact,
@@ -55,6 +78,8 @@ impl SiteList {
                 is_substation: kind == "substation",
                 feeder_head: None,
                 buses: 0,
+                wards: 0,
+                board: Board::read(sheet, row)?,
             });
         }
         for (site, feeder_head) in site_list.feeder_heads(grid).unwrap_or_default() {
@@ -62,7 +87,44 @@ impl SiteList {
             controller.buses += 1;
             controller.feeder_head = controller.feeder_head.or(Some(feeder_head).filter(|_| !controller.is_substation));
         }
-        site_list
+        for head in Vec::from_iter(site_list.controllers.iter().filter_map(|pole| pole.feeder_head)) {
+            site_list.controllers[head as usize].wards += 1;
+        }
+        site_list.seats = Seats::choose(grid, &site_list)?;
+        Ok(site_list)
+    }
+
+    /// As [`SiteList::read`], given the list of an earlier grid.
+    pub fn read_again(earlier: &Arc<SiteList>, old: &Grid, new: &Grid) -> Result<Arc<SiteList>, Diagnostic> {
+        let [old_files, new_files] = [old, new].map(|grid| SiteList::files(grid).sheets);
+        let is_same = old_files.keys().eq(new_files.keys())
+            && old_files.values().zip(new_files.values()).all(|(old, new)| old.has_the_text_of(new));
+        Ok(if is_same { earlier.clone() } else { Arc::new(SiteList::read(new)?) })
+    }
+
+    /// Whether each site and area of an earlier list has the same number in this.
+    pub fn keeps_the_numbers_of(&self, earlier: &SiteList) -> bool {
+        let is_alike = |(new, old): (&Controller, &Controller)| (new.id, new.area) == (old.id, old.area);
+        std::ptr::eq(self, earlier)
+            || self.controllers.len() >= earlier.controllers.len()
+                && self.controllers.iter().zip(&earlier.controllers).all(is_alike)
+    }
+
+    /// Since an earlier list, whose numbers this keeps.
+    pub fn areas_changed_since(&self, earlier: &SiteList) -> BTreeSet<usize> {
+        if std::ptr::eq(self, earlier) {
+            return BTreeSet::new();
+        }
+        let sites = (0..self.controllers.len()).filter(|&it| {
+            earlier.controllers.get(it) != self.controllers.get(it)
+                || earlier.seats.duties.get(it) != self.seats.duties.get(it)
+        });
+        let sites = sites.map(|site| site as Site).chain(self.seats.sites_left_since(&earlier.seats));
+        sites.map(|site| self.at(site).area).collect()
+    }
+
+    pub fn all_areas(&self) -> BTreeSet<usize> {
+        (0..self.areas.len()).collect()
     }
 
     /// For each bus, its controller and its feeder's. `None` if the grid does not say.
@@ -110,7 +172,11 @@ impl SiteList {
         self.at(first_host).contact.hub().id().home_site()
     }
 
-    pub fn sites_by_name(&self) -> FxHashMap<&str, Site> {
-        self.controllers.iter().map(|controller| &*controller.contact.name).zip(0..).collect()
+    pub fn sites_by_name(&self) -> &FxHashMap<Arc<str>, Site> {
+        &self.by_name
+    }
+
+    pub fn site_named(&self, name: &str) -> Option<Site> {
+        self.by_name.get(name).copied()
     }
 }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_plan::SiteId;
 
+use crate::FAN_IN;
 use crate::clusters::Weights;
 use crate::site_list::{Site, SiteList};
 
@@ -18,6 +19,9 @@ const WORTH_A_RELAY: usize = 8;
 /// So few sites are put under the one with most devices, even if it is a pole. What that one reads reaches its own
 /// setpoints with no hop at all, and the others' with one.
 const FEW: usize = 5;
+
+/// A scope of more sites than two levels of [`FAN_IN`] can hold has this many children to a node, if that saves a third level.
+pub const WIDE_FAN_IN: usize = 128;
 
 /// A position in a tree. The root is 0, and a parent comes before its children.
 pub type Position = usize;
@@ -80,10 +84,10 @@ impl Tree {
 /// Plans one tree after another, keeping count of the channels into each controller.
 pub struct Forest<'a> {
     site_list: &'a SiteList,
+    usual_fan_in: usize,
+    /// Of the tree that is being grown.
     fan_in: usize,
-    children: Vec<usize>,
-    /// How many poles each controller is the feeder head of, and so stands by for.
-    wards: Vec<usize>,
+    children: BTreeMap<Site, usize>,
 }
 
 /// A site's place in a tree, and how much of the scope lives there.
@@ -105,12 +109,13 @@ pub struct Needs {
 
 impl<'a> Forest<'a> {
     pub fn new(site_list: &'a SiteList, fan_in: usize) -> Self {
-        let mut wards = vec![0; site_list.controllers.len()];
-        site_list.controllers.iter().filter_map(|pole| pole.feeder_head).for_each(|it| wards[it as usize] += 1);
-        Forest { site_list, fan_in: fan_in.max(2), children: vec![0; wards.len()], wards }
+        Forest { site_list, usual_fan_in: fan_in.max(2), fan_in: fan_in.max(2), children: BTreeMap::new() }
     }
 
     pub fn grow(&mut self, needs: &Needs) -> Tree {
+        let is_wide =
+            self.usual_fan_in == FAN_IN && (FAN_IN.pow(2) + 1..=WIDE_FAN_IN.pow(2)).contains(&needs.sites.len());
+        self.fan_in = if is_wide { WIDE_FAN_IN } else { self.usual_fan_in };
         let (bundles, mut members) = self.bundle(needs);
         members.sort_by_key(|it| (self.site_list.at(it.site).area, it.bundle));
         let mut tree = Tree { bundles, ..Tree::default() };
@@ -174,7 +179,7 @@ impl<'a> Forest<'a> {
         let (own, rest): (Vec<Member>, Vec<Member>) = members.iter().partition(|it| it.site == top && !is_hub);
         tree.seats.extend(own.iter().map(|it| ((it.site, it.bundle), node)));
         let groups = if bundles.len() > 1 { runs(members, bundles, self.fan_in) } else { self.groups(&rest, is_heavy) };
-        self.children[top as usize] += groups.len();
+        *self.children.entry(top).or_default() += groups.len();
         groups.into_iter().for_each(|group| self.branch(tree, node, group, false, taken));
     }
 
@@ -184,14 +189,14 @@ impl<'a> Forest<'a> {
             self.by_area(members).flat_map(|area| self.site_list.hub_hosts(self.site_list.at(area[0].site).area));
         let rank = |&site: &Site| {
             let (controller, excess) = (self.site_list.at(site), self.excess(site, members.len()));
-            (!controller.is_substation, excess, controller.buses, self.wards[site as usize], site)
+            (!controller.is_substation, excess, controller.buses, controller.wards, site)
         };
         hosts.min_by_key(rank).expect("an area has a controller")
     }
 
     /// By how many a controller would pass the bound on fan-in, with this many more channels.
     fn excess(&self, site: Site, channels: usize) -> usize {
-        (self.children[site as usize] + channels.min(self.fan_in)).saturating_sub(self.fan_in)
+        (self.children.get(&site).unwrap_or(&0) + channels.min(self.fan_in)).saturating_sub(self.fan_in)
     }
 
     /// The best of those with room for the channels. Load only breaks a tie once none has room, so that a change to
@@ -205,7 +210,7 @@ impl<'a> Forest<'a> {
         let rank = |&(site, weight, channels): &(Site, usize, usize)| {
             let (excess, is_pole) = (self.excess(site, channels), !self.site_list.at(site).is_substation);
             let has_root = relayed && tree.sites.first() == Some(&site);
-            (excess, is_pole && count > FEW, has_root, Reverse(weight), is_pole, self.wards[site as usize], site)
+            (excess, is_pole && count > FEW, has_root, Reverse(weight), is_pole, self.site_list.at(site).wards, site)
         };
         let own = members.iter().map(|it| (it.site, it.weight, count - 1));
         own.chain(relays.map(|site| (site, 0, count))).min_by_key(rank).expect("a scope has a site").0

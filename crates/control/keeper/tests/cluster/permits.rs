@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use poletop_keeper::{Change, Role};
 use poletop_language::Number;
 use poletop_plan::permit::{
-    ForGateways, Later, LetGo, Permit, PermitRequest, RowsTaken, SavedState, Search, SentCommand, SentCommands,
-    VERSIONS_IN_A_PERMIT,
+    ForGateways, Inventory, Later, LetGo, Permit, PermitRequest, RowsTaken, SavedState, Search, SentCommand,
+    SentCommands, VERSIONS_IN_A_PERMIT,
 };
 use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{DeviceName, NodeId, Revision};
@@ -20,8 +20,25 @@ pub const OLD: &str = GATEWAYS[0];
 pub const NEW: &str = GATEWAYS[1];
 
 impl Cluster {
+    /// As a gateway would, it asks again if the answer is a roll call.
+    fn ask(&mut self, gateway: &str, request: PermitRequest) -> Option<Permit> {
+        let sent_before = self.for_gateways.len();
+        let mut permit = self.ask_once(gateway, request.clone());
+        if self.for_gateways[sent_before..].iter().any(|it| matches!(it, ForGateways::RollCall { .. })) {
+            permit = self.ask_once(gateway, PermitRequest { inventory: self.inventory(gateway, gateway), ..request });
+        }
+        self.permits.extend(permit.clone().map(|permit| (gateway.to_owned(), permit)));
+        permit
+    }
+
+    pub fn inventory(&self, gateway: &str, signer: &str) -> Option<Box<Inventory>> {
+        let (number, devices) =
+            self.permits.get(gateway).map(|it| (it.number, it.terms.devices.clone())).unwrap_or_default();
+        Some(Box::new(Inventory { gateway: gateway.into(), number, devices, signature: signer.into() }))
+    }
+
     /// Asks every keeper, and gives any permit that comes within a second.
-    fn ask(&mut self, gateway: &str, mut request: PermitRequest) -> Option<Permit> {
+    pub fn ask_once(&mut self, gateway: &str, mut request: PermitRequest) -> Option<Permit> {
         request.nonce = self.random.u64(..);
         for at in 0..NAMES.len() {
             if let Some(keeper) = &mut self.boards[at].keeper {
@@ -32,7 +49,7 @@ impl Cluster {
         self.run_for(seconds(1));
         self.for_gateways.iter().find_map(|message| match message {
             ForGateways::Permits { sealed, .. } => sealed.permits.iter().find(|it| it.nonce == request.nonce).cloned(),
-            ForGateways::Summons(_) => None,
+            ForGateways::Summons(_) | ForGateways::RollCall { .. } => None,
         })
     }
 
@@ -44,7 +61,7 @@ impl Cluster {
         self.permit(gateway).terms.devices.iter().any(|device| &*device.id == "f1i1")
     }
 
-    fn say_let_go(&mut self, gateway: &str, signer: &str, number: u64) {
+    pub fn say_let_go(&mut self, gateway: &str, signer: &str, number: u64) {
         self.ask(
             gateway,
             PermitRequest {
@@ -54,14 +71,14 @@ impl Cluster {
         );
     }
 
-    fn holders(&self) -> Vec<String> {
+    pub fn holders(&self) -> Vec<String> {
         let leader = self.boards[self.with_role(Role::Leader)[0]].keeper.as_ref().unwrap();
         leader.status().held.into_iter().map(|held| format!("{} {}", held.holder, held.device)).collect()
     }
 }
 
-fn at_a_start() -> PermitRequest {
-    PermitRequest { nonce: 0, terms: None, let_go: None, sent: None, rows_taken: None, search: None }
+pub fn at_a_start() -> PermitRequest {
+    PermitRequest { nonce: 0, terms: None, let_go: None, sent: None, rows_taken: None, inventory: None, search: None }
 }
 
 pub fn move_to(gateway: &str) -> Change {
@@ -310,7 +327,8 @@ fn what_a_device_was_sent_is_taken_from_its_writer_alone_and_goes_with_it() {
         in_force: Some((Number::ONE, Sending { delivery: Delivery::Acknowledged, place: None }, NodeId::of(OLD))),
         later: Later::None,
     };
-    let word = |signer: &str, stamp| Some(SentCommands { commands: vec![command(stamp)], signature: signer.into() });
+    let word =
+        |signer: &str, stamp| Some(Box::new(SentCommands { commands: vec![command(stamp)], signature: signer.into() }));
     let (mut cluster, _) = moved();
     cluster.permit(NEW);
     for (gateway, signer) in [(NEW, NEW), (OLD, NEW)] {
@@ -342,7 +360,7 @@ fn no_stamp_of_a_stolen_gateway_makes_its_successors_commands_lose() {
             in_force,
             later: Later::None,
         }];
-        PermitRequest { sent: Some(SentCommands { commands, signature: signer.into() }), ..at_a_start() }
+        PermitRequest { sent: Some(Box::new(SentCommands { commands, signature: signer.into() })), ..at_a_start() }
     };
     let mut cluster = Cluster::of(5);
     let number = cluster.permit(OLD).number;
@@ -370,7 +388,7 @@ fn the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_a
         in_force: Some((Number::ONE, sending, gateway)),
         later: Later::None,
     };
-    let sent = Some(SentCommands { commands: vec![command(1, NodeId::of(OLD))], signature: OLD.into() });
+    let sent = Some(Box::new(SentCommands { commands: vec![command(1, NodeId::of(OLD))], signature: OLD.into() }));
     let mut cluster = Cluster::of(5);
     cluster.permit(OLD);
     cluster.ask(OLD, PermitRequest { sent: sent.clone(), ..at_a_start() });
@@ -385,7 +403,7 @@ fn the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_a
     assert_eq!(cluster.permit(NEW).commands, [command(2, SentCommand::BEFORE_A_REMOVAL)]);
 
     // Once a gateway has found the same place, the next takes it for the same equipment, whatever its place.
-    let sent = Some(SentCommands { commands: vec![command(3, NodeId::of(NEW))], signature: NEW.into() });
+    let sent = Some(Box::new(SentCommands { commands: vec![command(3, NodeId::of(NEW))], signature: NEW.into() }));
     let number = cluster.ask(NEW, PermitRequest { sent, ..at_a_start() }).unwrap().number;
     cluster.say_let_go(NEW, NEW, number);
     assert_eq!(cluster.permit(GATEWAYS[2]).commands, [command(3, NodeId::of(NEW))]);
@@ -404,7 +422,7 @@ fn a_command_that_the_keepers_hear_of_after_its_device_was_removed_counts_only_a
     let mut cluster = Cluster::of(5);
     cluster.permit(OLD);
     cluster.save(grid_with("inverter", |text| text.replace("f1i1,f1b5,5\n", "")));
-    let sent = Some(SentCommands { commands, signature: OLD.into() });
+    let sent = Some(Box::new(SentCommands { commands, signature: OLD.into() }));
     let number = cluster.ask(OLD, PermitRequest { sent, ..at_a_start() }).unwrap().number;
     cluster.say_let_go(OLD, OLD, number);
     cluster.save(move_to(NEW));
@@ -416,7 +434,7 @@ fn with_a_command(delivery: Delivery) -> (Cluster, SentCommand) {
     let (in_force, later) =
         (Some((Number::ONE, Sending { delivery, place: None }, NodeId::of(OLD))), Later::OnDiskOf(NodeId::of(OLD)));
     let command = SentCommand { device: state("f1i1").device, output: "close".into(), stamp: 100, in_force, later };
-    let sent = Some(SentCommands { commands: vec![command.clone()], signature: OLD.into() });
+    let sent = Some(Box::new(SentCommands { commands: vec![command.clone()], signature: OLD.into() }));
     let mut cluster = Cluster::of(5);
     cluster.permit(OLD);
     assert_eq!(
@@ -498,7 +516,7 @@ fn the_commands_of_only_the_last_few_hundred_removed_devices_are_kept() {
         in_force: None,
         later: Later::None,
     };
-    let sent = Some(SentCommands { commands: (0..2_000).map(command).collect(), signature: OLD.into() });
+    let sent = Some(Box::new(SentCommands { commands: (0..2_000).map(command).collect(), signature: OLD.into() }));
     assert_eq!(cluster.ask(OLD, PermitRequest { sent, ..at_a_start() }).unwrap().commands.len(), 2_000);
 
     cluster.save(grid_with("inverter", str::to_owned));
