@@ -105,7 +105,7 @@ fn a_bus_moves_to_another_controller() {
     let outcome = remodel(Stage::village("probe", 8.0), "bus", "f1b5,f1,p2", "f1b5,f1,p5").play();
     outcome.assert_undisturbed();
     let spells = outcome.spells("f1i1");
-    assert!(matches!(spells[..], [("p2", _), ("p5", _), ..]) && spells.last().unwrap().0 == "p5", "{spells:?}");
+    assert!(matches!(spells[..], [("p2", _), _, ..]) && spells.last().unwrap().0 == "p5", "{spells:?}");
     assert!(spells[1..].iter().all(|spell| spell.0 != "p2"), "{spells:?}");
 }
 

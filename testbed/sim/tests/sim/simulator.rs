@@ -76,6 +76,8 @@ fn a_refused_first_program_is_an_error_with_the_reason() {
 fn links_that_are_too_slow_for_the_deadline_end_in_fail_safe() {
     let Stage(mut scenario) = Stage::village("probe", 5.0);
     scenario.links = Conditions { delay_ms: 1_100.0, ..Conditions::STANDARD };
+    // A substation controller hosts every part of its feeders, so it could serve them alone over quick links to gateways.
+    scenario.device_links = scenario.links;
     let record = simulate(&scenario, Options::default()).unwrap();
     assert!(poletop_verify::verify(&record).promises_kept());
     assert!(!record.run.all_controlled);

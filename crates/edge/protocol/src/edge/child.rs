@@ -514,6 +514,7 @@ impl Child {
         // The next beat that is a tick away, unless that is too late for this frame or would bring no fresher one.
         let beat = self.rhythm.map_or(Instant::NEVER, |rhythm| rhythm.beat_after(now + PACE));
         let renewal = beat.min(frame.oldest + schedule.renewal);
+        let promised = self.due;
         self.due = match self.role {
             Role::Aggregator if self.rhythm.is_some() => beat + frame.descent() + schedule.trip,
             _ => self.measurement.unwrap_or(renewal).max(now + TICK),
@@ -521,6 +522,8 @@ impl Child {
         // While values keep moving, a host must soon see that it has lost sight of them.
         if self.change != Change::None && now - std::mem::replace(&mut self.moved, now) < 2 * TICK {
             self.due = self.due.min(now + TICK * 3 / 2);
+        } else if now - self.moved < 2 * TICK && now < promised {
+            self.due = self.due.min(promised);
         }
         self.sent_times.retain(|&sent| now - sent < LEASE);
         self.sent_times.push_front(now);
