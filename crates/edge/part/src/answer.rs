@@ -110,7 +110,16 @@ impl Computation {
         let orphaned = if part.parent.is_some() { Frame::ORPHANED } else { 0 };
         let (mut oldest, mut news, mut coverage) = match above {
             Some(frame) => (frame.oldest, frame.news, Coverage::of(frame)),
-            None => (now, 0, Coverage { missing: orphaned, unreached: orphaned, ..Coverage::default() }),
+            None => (
+                now,
+                0,
+                Coverage {
+                    missing: orphaned,
+                    lacks: if orphaned > 0 { u32::MAX } else { 0 },
+                    unreached: orphaned,
+                    ..Coverage::default()
+                },
+            ),
         };
         let own = joined.own_view();
         let unread_above = above.iter().flat_map(|frame| frame.unread.within(|lane| lane < part.depth));

@@ -6,6 +6,7 @@ use poletop_protocol::{Frame, Instant};
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Coverage {
     pub missing: u32,
+    pub lacks: u32,
     pub unreached: u32,
     pub is_half_delivered: bool,
     pub has_a_straggler: bool,
@@ -13,14 +14,15 @@ pub struct Coverage {
 
 impl Coverage {
     pub(crate) fn of(frame: &Frame) -> Coverage {
-        let Frame { missing, unreached, is_half_delivered, has_a_straggler, .. } = *frame;
-        Coverage { missing, unreached, is_half_delivered, has_a_straggler }
+        let Frame { missing, lacks, unreached, is_half_delivered, has_a_straggler, .. } = *frame;
+        Coverage { missing, lacks, unreached, is_half_delivered, has_a_straggler }
     }
 
     /// That of a frame which is made from both.
     pub(crate) fn and(self, other: Coverage) -> Coverage {
         Coverage {
             missing: self.missing.saturating_add(other.missing),
+            lacks: self.lacks | other.lacks,
             unreached: self.unreached.saturating_add(other.unreached),
             is_half_delivered: self.is_half_delivered || other.is_half_delivered,
             has_a_straggler: self.has_a_straggler || other.has_a_straggler,
@@ -29,7 +31,7 @@ impl Coverage {
 
     /// A frame that says this, and nothing else.
     pub(crate) fn frame(self, id: u64, oldest: Instant) -> Frame {
-        let Coverage { missing, unreached, is_half_delivered, has_a_straggler } = self;
-        Frame { missing, unreached, is_half_delivered, has_a_straggler, ..Frame::empty(id, oldest) }
+        let Coverage { missing, lacks, unreached, is_half_delivered, has_a_straggler } = self;
+        Frame { missing, lacks, unreached, is_half_delivered, has_a_straggler, ..Frame::empty(id, oldest) }
     }
 }

@@ -85,7 +85,8 @@ impl View {
                 },
             };
             let (missing, unreached) = (said.missing.min(gateways), said.unreached.min(gateways));
-            coverage = coverage.and(Coverage { missing, unreached, ..said });
+            let lacks = u32::from(missing > 0) << (place % 32);
+            coverage = coverage.and(Coverage { missing, lacks, unreached, ..said });
         }
         let oldest = frames.iter().flatten().map(|heard| heard.frame.oldest).fold(now, Instant::min);
         let news = frames.iter().flatten().map(|heard| heard.frame.news).fold(0, u32::wrapping_add);

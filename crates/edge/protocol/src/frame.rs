@@ -1,5 +1,6 @@
 //! The whole present content of one edge, in one direction. A frame replaces the one before it.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use poletop_plan::Rows;
@@ -22,7 +23,9 @@ pub struct Frame {
     pub younger_ms: SmallVec<[Option<u16>; 4]>,
     /// How many gateways it should cover and does not.
     pub missing: u32,
-    /// How many of those are behind sites that are not heard. The rest are silent themselves.
+    /// A bit for each child whose branch they are in. Children that are 32 places apart share one.
+    pub lacks: u32,
+    /// How many of them are behind sites that are not heard. The rest are silent themselves.
     pub unreached: u32,
     /// Some are missing because a site or a gateway that is alive does not have this plan, and may be running another.
     pub is_half_delivered: bool,
@@ -69,6 +72,7 @@ impl Frame {
             oldest,
             younger_ms: SmallVec::new(),
             missing: 0,
+            lacks: 0,
             unreached: 0,
             is_half_delivered: false,
             has_a_straggler: false,
@@ -127,6 +131,11 @@ impl Frame {
 
     pub fn descent(&self) -> Duration {
         Duration::from_millis(self.descent_ms.into())
+    }
+
+    /// It is the less full if it lacks any gateway that the other has, as far as their bits tell, and otherwise if it lacks more.
+    pub fn fullness_beside(&self, other: &Frame) -> Ordering {
+        if self.lacks & !other.lacks == 0 { other.missing.cmp(&self.missing) } else { Ordering::Less }
     }
 
     /// Whether it says more than `old`, and not only the same on fresher readings. Its values are judged by their bands.

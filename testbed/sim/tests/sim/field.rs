@@ -172,64 +172,39 @@ fn backstop(length: f64) -> Stage {
     stage
 }
 
+fn is_of_a_short_value(miss: &str) -> bool {
+    miss.contains("(rule) until") || miss.contains("and with these readings")
+}
+
 #[test]
 fn no_value_is_computed_without_a_living_gateway_on_harsh_links() {
-    assert_eq!(misses_on_harsh_links(backstop(60.0)).find(|it| it.contains("(rule) until")), None);
+    assert_eq!(misses_on_harsh_links(backstop(60.0)).find(|it| is_of_a_short_value(it)), None);
 }
 
 #[test]
 fn no_value_is_computed_without_a_living_gateway_on_quick_links_that_lose_runs_of_packets() {
     let links = Conditions { loss: 0.1, burst: 3.0, ..Conditions::STANDARD };
-    assert_eq!(misses(backstop(60.0), links, 6).find(|it| it.contains("(rule) until")), None);
+    assert_eq!(misses(backstop(60.0), links, 6).find(|it| is_of_a_short_value(it)), None);
 }
 
-/// From 6 s on one gateway's frames are too old when they come. This gives when, after that, another's inverter was
-/// given a value that lacked it.
-fn values_without_a_late_gateway(links: Conditions) -> Vec<f64> {
-    let late = Fault::Links(ConditionsChange { delay_ms: Some(1_700.0), ..Default::default() });
-    let mut stage = with_fault(backstop(24.0), 6.0, late, 20.0);
+/// What another gateway's inverter is given, and when, after this has befallen one gateway at 6 s.
+fn writes_beside(fault: Fault, links: Conditions) -> Vec<(Source, poletop_language::Number, f64)> {
+    let mut stage = with_fault(backstop(24.0), 6.0, fault, 20.0);
     stage.0.device_links = links;
     stage.0.add(seconds(0.0), Happening::Plant(PlantEvent::Freeze { lasting: None }));
     let outcome = crate::outcome::Outcome::with_nothing_to_converge(&stage.0, Default::default());
-    let writes = &outcome.record.plant.writes["limit"]["f1i9"];
-    let computed = || writes.iter().filter(|it| it.source == Source::Rule);
-    let whole = computed().rfind(|it| outcome.seconds(it.at) < 6.0).unwrap().value;
-    computed().filter(|it| it.value != whole).map(|it| outcome.seconds(it.at)).filter(|&at| at >= 6.0).collect()
+    let writes = outcome.writes("limit", "f1i9").map(|it| (it.source, it.value, outcome.seconds(it.at)));
+    writes.filter(|(.., at)| (6.0..24.0).contains(at)).collect()
 }
 
+/// Its frames are too old when they come. The others change once, as for its death, by the time that its last timely reading is 2 s old.
 #[test]
-fn a_gateway_that_is_heard_but_late_is_done_without_only_after_ten_seconds() {
-    let harsh = values_without_a_late_gateway(Conditions::HARSH);
-    assert!(harsh.first().is_some_and(|&at| at > 15.0), "{harsh:?}");
-    // The first of these is the known issue below. The next shows that it was withdrawn.
-    let standard = values_without_a_late_gateway(Conditions::STANDARD);
-    assert!(matches!(standard[..], [first, .., last] if first < 8.0 && last > 15.0), "{standard:?}");
-    assert!(!standard.iter().any(|at| (8.0..15.0).contains(at)), "{standard:?}");
-}
-
-/// Its frames are too old when they come, so it is given up for as long as that lasts.
-#[test]
-#[should_panic(expected = "lacked a late gateway")]
-fn known_issue_no_value_is_computed_without_a_gateway_that_is_heard_but_late() {
+fn a_gateway_that_is_heard_but_late_is_done_without_as_a_dead_one_is() {
     for links in [Conditions::STANDARD, Conditions::HARSH] {
         let late = Fault::Links(ConditionsChange { delay_ms: Some(1_700.0), ..Default::default() });
-        let mut stage = with_fault(backstop(24.0), 6.0, late, 20.0);
-        stage.0.device_links = links;
-        stage.0.add(seconds(0.0), Happening::Plant(PlantEvent::Freeze { lasting: None }));
-        let outcome = crate::outcome::Outcome::with_nothing_to_converge(&stage.0, Default::default());
-        // On standard links it is taken for dead until the first late frame comes.
-        let writes = &outcome.record.plant.writes["limit"]["f1i9"];
-        let late = &writes[writes.partition_point(|it| outcome.seconds(it.at) <= 12.0) - 1..];
-        assert!(late.iter().all(|it| it.source != Source::Rule), "a value lacked a late gateway: {late:?}");
+        let (late, without) = (writes_beside(late, links), writes_beside(KILL, links).last().unwrap().1);
+        assert!(matches!(late[..], [(Source::Rule, value, at)] if value == without && at < 8.0), "{late:?}");
     }
-}
-
-/// Until its first late frame comes, nothing tells it from a gateway that has died.
-#[test]
-#[should_panic(expected = "lacked a living gateway")]
-fn known_issue_no_value_lacks_a_gateway_whose_good_link_suddenly_becomes_slow() {
-    let times = values_without_a_late_gateway(Conditions::STANDARD);
-    assert!(times.iter().all(|&at| at > 15.0), "values lacked a living gateway at {times:?}");
 }
 
 /// Each new plan's part has yet to hear it, but the outputs have long done without it.
@@ -265,14 +240,14 @@ fn a_dead_gateway_costs_the_others_no_failsafe_whichever_host_is_believed() {
 }
 
 #[test]
-fn a_dead_gateway_is_done_without_at_once_on_standard_links_and_in_seconds_on_harsh_ones() {
-    for (links, within) in [(Conditions::STANDARD, 0.0), (Conditions::HARSH, 6.0)] {
+fn a_dead_gateway_is_done_without_at_once_on_standard_links_and_on_harsh_ones() {
+    for links in [Conditions::STANDARD, Conditions::HARSH] {
         let mut stage = with_fault(backstop(16.0), 6.0, KILL, 20.0);
         stage.0.device_links = links;
         let outcome = crate::outcome::Outcome::with_nothing_to_converge(&stage.0, Default::default());
         // From the write that is in force by then.
         let writes = &outcome.record.plant.writes["limit"]["f1i9"];
-        let late = &writes[writes.partition_point(|it| outcome.seconds(it.at) <= 6.0 + within) - 1..];
+        let late = &writes[writes.partition_point(|it| outcome.seconds(it.at) <= 6.0) - 1..];
         assert!(late.iter().all(|it| it.source == Source::Rule), "{late:?}");
         assert!(outcome.seconds(late[late.len() - 1].expires) > 16.0, "{late:?}");
     }
@@ -305,7 +280,7 @@ fn known_issue_a_dead_gateway_delays_no_correction_beyond_a_second() {
 /// The outputs read one inverter, its feeder, and the whole grid. The dead gateway is on the first feeder. Each output
 /// steps every 3 s, and so at one of these times does so just as the gateway is given up.
 #[test]
-fn on_slow_links_a_dead_gateway_costs_nothing_to_what_could_not_depend_on_it() {
+fn on_slow_links_a_dead_gateway_costs_no_other_a_failsafe() {
     let mut stage = Stage::village("probe", 12.0);
     stage.0.program.text = "
         table feeder(id; controller) at controller.
@@ -325,14 +300,20 @@ fn on_slow_links_a_dead_gateway_costs_nothing_to_what_could_not_depend_on_it() {
         far(I, N + floor(T / 3)) if total(N), stamp(I, T), first(F, _), inverter(I, B), bus(B, F, _)."
         .into();
     stage.0.device_links = Conditions { delay_ms: 100.0, ..Conditions::STANDARD };
-    let mut has_doubted = false;
     for at in [4.0, 5.0, 6.0] {
         let Stage(scenario) = with_fault(Stage(stage.0.clone()), at, KILL, 20.0);
         let outcome = crate::outcome::Outcome::with_nothing_to_converge(&scenario, Default::default());
         let fails_safe = |(output, device)| outcome.writes(output, device).any(|write| write.source != Source::Rule);
-        let apart = [("own", "f1i9"), ("own", "f2i1"), ("near", "f2i1")];
-        assert_eq!(apart.map(fails_safe), [false; 3], "killed at {at} s");
-        has_doubted |= fails_safe(("far", "f2i1"));
+        let others = [("own", "f1i9"), ("own", "f2i1"), ("near", "f2i1"), ("far", "f2i1")];
+        assert_eq!(others.map(fails_safe), [false; 4], "killed at {at} s");
+        let value = |output: &str, at: f64| {
+            let mut writes = outcome.record.plant.writes[output]["f2i1"].iter();
+            writes.rfind(|it| outcome.seconds(it.at) < at).unwrap().value.to_f64()
+        };
+        let counted = |at| value("far", at) - value("own", at);
+        // Halfway between two steps, before the death and after it.
+        let step = outcome.seconds(outcome.writes("own", "f2i1").next().unwrap().at);
+        let before = (step + 1.5) % 3.0 + 0.5;
+        assert_eq!(counted(before) - counted(before + 9.0), outcome.inverters("id", "f1b5").len() as f64);
     }
-    assert!(has_doubted, "what could depend on it fails safe");
 }

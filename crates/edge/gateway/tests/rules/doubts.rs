@@ -108,9 +108,9 @@ fn no_total_lacks_a_gateway_that_was_never_out_of_touch_when_others_return() {
     let mut rig = limited();
     for _ in 0..40 {
         rig.wait(TICK);
-        rig.answer(0, Answer { missing: 2, is_partial: true, ..[set(5.0)].into() });
+        rig.answer(0, Answer { missing: 2, lacks: 0b011, is_partial: true, ..[set(5.0)].into() });
     }
-    rig.answer(1, Answer { missing: 1, is_partial: true, ..[set(7.0)].into() });
+    rig.answer(1, Answer { missing: 1, lacks: 0b100, is_partial: true, ..[set(7.0)].into() });
     rig.answer(1, [set(9.0)]);
     assert!(!rig.written().contains(&(7.0, Rule)), "a total lacked a gateway that was never out of touch");
 }

@@ -39,6 +39,8 @@ pub struct Answer {
     /// Of the oldest reading.
     pub age: Duration,
     pub missing: u32,
+    /// By default each answer that lacks fewer lacks only some of the same.
+    pub lacks: u32,
     pub is_half_delivered: bool,
     /// It lacks the first so many optional readings, and the `absences`.
     pub unread: u32,
@@ -274,6 +276,7 @@ impl Rig {
                 commands,
                 age,
                 missing,
+                lacks,
                 is_half_delivered,
                 unread: count,
                 absences,
@@ -296,6 +299,7 @@ impl Rig {
             oldest: self.now,
             younger_ms: Default::default(),
             missing,
+            lacks,
             unread,
             partial,
             ramping: Default::default(),

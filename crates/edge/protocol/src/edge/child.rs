@@ -79,6 +79,8 @@ pub struct Child {
     hosts: Vec<NodeId>,
     /// The rank of the best host that has echoed its latest frames.
     chosen: usize,
+    /// When the last note that it has echoed was sent.
+    echoed: Instant,
     /// As that host last told it.
     rhythm: Option<Rhythm>,
     answer: Option<Heard>,
@@ -128,6 +130,7 @@ impl Child {
             moved: Instant::LONG_AGO,
             hosts,
             chosen: 0,
+            echoed: Instant::LONG_AGO,
             rhythm: None,
             answer: None,
             answered: Instant::NEVER,
@@ -223,7 +226,7 @@ impl Child {
         // A host that has less to give than another is no better for being heard.
         let held = self.answer.as_ref().filter(|held| held.frame.oldest >= late && held.host != sender.id);
         let is_no_worse =
-            |new: &Frame, held: &Frame| new.missing <= held.missing && new.oldest + 2 * TICK >= held.oldest;
+            |new: &Frame, held: &Frame| new.fullness_beside(held).is_ge() && new.oldest + 2 * TICK >= held.oldest;
         let is_as_good = held.is_none_or(|held| new.as_ref().is_some_and(|new| is_no_worse(&new.frame, &held.frame)));
         if let Some(echo) = down.echo.filter(|_| is_as_good) {
             let chosen = self.chosen;
@@ -259,10 +262,12 @@ impl Child {
 
     fn hear_echo(&mut self, rank: usize, echo: u8, schedule: &Schedule) {
         let Some(&sent) = self.sent_times.get(usize::from(self.number.wrapping_sub(echo))) else { return };
-        if self.unechoed.take_if(|unechoed| sent >= unechoed.since).is_some() {
-            self.chosen = rank;
-        } else if sent + schedule.patience >= self.sent_at() {
-            self.chosen = self.chosen.min(rank);
+        let is_first = self.unechoed.take_if(|unechoed| sent >= unechoed.since).is_some();
+        let is_timely = |sent: Instant| sent + schedule.patience + TICK >= self.sent_at();
+        // Where several hosts get every frame, any of them may be the first to echo one.
+        let has_failed = !is_timely(self.echoed);
+        if rank <= self.chosen && (is_first || is_timely(sent)) || is_first && has_failed {
+            (self.chosen, self.echoed) = (rank, sent);
         }
     }
 

@@ -28,7 +28,7 @@ impl Heard {
     pub fn yields_to(&self, new: &Heard, late: Instant) -> bool {
         let (held, frame) = (&*self.frame, &*new.frame);
         if new.is_from_same_start(self) {
-            return frame.id > held.id && (held.oldest < late || frame.missing <= held.missing);
+            return frame.id > held.id && (held.oldest < late || frame.fullness_beside(held).is_ge());
         }
         if held.oldest.min(frame.oldest) < late {
             return frame.oldest > held.oldest;
@@ -39,8 +39,8 @@ impl Heard {
             news => news,
         };
         // Any twin may be the first with news, but only the best host follows that with the moves.
-        let date = |it: &Heard| it.frame.oldest - TICK / 2 * it.rank as u32;
-        held.missing.cmp(&frame.missing).then(news).then(date(new).cmp(&date(self))).is_gt()
+        let date = |it: &Heard| it.frame.oldest - TICK / 4 * it.rank as u32;
+        frame.fullness_beside(held).then(news).then(date(new).cmp(&date(self))).is_gt()
     }
 
     pub fn remote(&self) -> Remote {

@@ -114,6 +114,7 @@ fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mu
     writer.list(&frame.stirs);
     writer.list(&frame.answers);
     writer.field(&frame.missing);
+    writer.field(&frame.lacks);
     writer.field(&frame.descent_ms);
     writer.field(&frame.past);
     writer.field(&frame.partial);
@@ -142,6 +143,7 @@ fn read_frame(bytes: &[u8]) -> Option<Dated> {
         stirs: reader.list()?,
         answers: reader.list()?,
         missing: reader.field()?,
+        lacks: reader.field()?,
         descent_ms: reader.field()?,
         past: reader.field()?,
         partial: reader.field()?,
@@ -296,6 +298,7 @@ mod tests {
             oldest: Instant::LONG_AGO,
             younger_ms: smallvec![Some(2)],
             missing: 3,
+            lacks: 13,
             unreached: 4,
             is_half_delivered: true,
             has_a_straggler: false,

@@ -178,6 +178,14 @@ impl Caller {
         }
     }
 
+    /// Asks for a frame whose readings were all taken after this. It is called only if that is then overdue.
+    pub fn await_readings(&mut self, after: Instant, held: &Frame) {
+        self.awaiting.ask(after, held.oldest, self.hop);
+        if self.awaiting.is_untold() {
+            self.owe(self.moves.ready_at());
+        }
+    }
+
     /// What it was last sent no longer shows what it has.
     pub fn forget_what_was_sent(&mut self) {
         self.sent = None;
@@ -209,7 +217,7 @@ impl Caller {
     }
 
     fn overdue_from(&self, service: Service, now: Instant) -> Instant {
-        let Some(held) = service.held.filter(|_| !self.awaiting.is_untold()) else { return Instant::LONG_AGO };
+        let Some(held) = service.held else { return Instant::LONG_AGO };
         let by_way_of_a_twin = if self.has_chosen_us(now) { Duration::ZERO } else { TICK / 2 + self.schedule.trip };
         let awaited = self.awaiting.ours(held.frame.oldest, now).map(|told| told + TICK);
         // A call holds for a lease. It is renewed while the child's frames come by no other way.

@@ -418,15 +418,15 @@ impl Host {
         self.awaited
     }
 
-    /// Asks every child for readings that were all taken after this. It looks at each only if that is a new time.
+    /// Asks every child that counts on it for readings that were all taken after this. It looks at each only if that is a new time.
     pub fn await_readings(&mut self, after: Instant, now: Instant) {
         if after <= self.awaits + TICK / 20 || now - after >= LEASE {
             return;
         }
         self.awaits = after;
         for caller in &mut self.callers {
-            if let Some(held) = self.table.held(caller.place).filter(|held| held.host == caller.node) {
-                caller.awaiting.ask(after, held.frame.oldest, caller.hop);
+            if let Some(held) = self.table.held(caller.place).filter(|_| caller.has_chosen_us(now)) {
+                caller.await_readings(after, &held.frame);
             }
         }
         self.arm(0..self.callers.len(), now);

@@ -33,7 +33,8 @@ struct Made {
     rank: usize,
     id: u8,
     taken: u8,
-    missing: u8,
+    /// A bit for each gateway.
+    lacks: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -64,9 +65,9 @@ impl State {
         self.counts.len() as u8 - 1
     }
 
-    fn heard(&self, Made { rank, id, taken, missing }: Made, came: u8) -> Heard {
-        let (news, missing) = (self.counts[usize::from(taken)].into(), missing.into());
-        let frame = Arc::new(Frame { news, missing, ..Frame::empty(id.into(), time(taken)) });
+    fn heard(&self, Made { rank, id, taken, lacks }: Made, came: u8) -> Heard {
+        let (news, missing) = (self.counts[usize::from(taken)].into(), lacks.count_ones());
+        let frame = Arc::new(Frame { news, missing, lacks, ..Frame::empty(id.into(), time(taken)) });
         Heard { host: NodeId(rank as u64), rank, boot: 1, frame, came: time(came) }
     }
 
@@ -78,8 +79,8 @@ impl State {
             // Only a frame that covers more may be from before the news, or one whose count a restart has made meaningless.
             let between = self.counts.get(usize::from(new.taken)..=usize::from(old.taken)).unwrap_or_default();
             self.has_gone_back |=
-                between.first() != between.last() && between.is_sorted() && new.missing >= old.missing;
-            self.has_lost |= new.missing > old.missing && now - old.taken < LATE;
+                between.first() != between.last() && between.is_sorted() && old.lacks & !new.lacks == 0;
+            self.has_lost |= new.lacks & !old.lacks != 0 && now - old.taken < LATE;
         }
         self.held = if is_taken { Some((new, now)) } else { self.held };
         is_taken
@@ -108,7 +109,7 @@ impl Model for Choosing {
             let last = state.made.iter().rfind(|made| made.rank == rank);
             let (id, earliest) = last.map_or((1, 0), |last| (last.id + 1, last.taken));
             for taken in earliest..=state.now() {
-                steps.extend([0, 1].map(|missing| Step::Make(Made { rank, id, taken, missing })));
+                steps.extend([0, 0b001, 0b110].map(|lacks| Step::Make(Made { rank, id, taken, lacks })));
             }
         }
         steps.extend(state.made.iter().copied().map(Step::Hear));
@@ -153,7 +154,7 @@ fn the_choice_holds_among_three_hosts() {
 
 #[test]
 fn each_flaw_breaks_its_property() {
-    let flaws: [(Rule, _); 5] = [
+    let flaws: [(Rule, _); 6] = [
         // Whoever spoke last wins.
         (|held, new, _| new.frame != held.frame, NO_GOING_BACK),
         // A host's frames are never overtaken.
@@ -163,6 +164,8 @@ fn each_flaw_breaks_its_property() {
         ),
         // More news always wins.
         (|held, new, late| new.frame.news > held.frame.news || held.yields_to(new, late), NO_LOSS),
+        // Gateways are only counted.
+        (|held, new, late| new.frame.missing < held.frame.missing || held.yields_to(new, late), NO_LOSS),
         // Any other host wins a tie.
         (|held, new, late| new.host != held.host && new.frame == held.frame || held.yields_to(new, late), SETTLES),
         // Nothing is ever late.
