@@ -53,10 +53,11 @@ impl Running {
         let depth = self.host.ways().map(|(hop, descent)| hop + descent).max().unwrap_or_default();
         computation.see(Sight { frames, coverage, depth }, out.now);
         if self.is_in_use(out.now) {
-            self.host.set_rhythm(match &self.parent {
+            let rhythm = match &self.parent {
                 Some(parent) => parent.rhythm_below(&out.links),
                 None => Rhythm::at_root(self.host.ways(), Some(self.host.rhythm()), out.now),
-            });
+            };
+            self.host.set_rhythm(rhythm, out.now);
         }
     }
 

@@ -66,6 +66,10 @@ impl Banding {
         self.theirs = None;
     }
 
+    pub fn forget_ours(&mut self) {
+        self.ours = None;
+    }
+
     pub fn hear(&mut self, note: &Note) {
         self.acknowledged = note.banded;
         if note.bands.is_some() {

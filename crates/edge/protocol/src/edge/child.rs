@@ -261,8 +261,13 @@ impl Child {
     }
 
     fn hear_echo(&mut self, rank: usize, echo: u8, schedule: &Schedule) {
-        let Some(&sent) = self.sent_times.get(usize::from(self.number.wrapping_sub(echo))) else { return };
+        let later_notes = usize::from(self.number.wrapping_sub(echo));
+        let Some(&sent) = self.sent_times.get(later_notes) else { return };
         let is_first = self.unechoed.take_if(|unechoed| sent >= unechoed.since).is_some();
+        if is_first && later_notes > 0 {
+            let since = self.sent_times[later_notes - 1];
+            self.unechoed = Some(Unechoed { since, next_try: since + schedule.patience });
+        }
         let is_timely = |sent: Instant| sent + schedule.patience + TICK >= self.sent_at();
         // Where several hosts get every frame, any of them may be the first to echo one.
         let has_failed = !is_timely(self.echoed);
@@ -374,7 +379,11 @@ impl Child {
         };
         let has_counted_news = old.stirs.iter().zip(&new.stirs).any(|(old, new)| old.news != new.news);
         let is_news = has_counted_news && (self.role == Role::Gateway || self.allowed().is_empty());
-        if is_news || self.banding.has_left(&old.rows, &new.rows, |band| band.firm, Band::busy) {
+        // The parent is about to give up the frame that still had that gateway.
+        if is_news
+            || new.missing > old.missing
+            || self.banding.has_left(&old.rows, &new.rows, |band| band.firm, Band::busy)
+        {
             Change::News
         } else if new.has_moved_from(old) {
             Change::Move
@@ -518,12 +527,13 @@ impl Child {
         self.unechoed.take_if(|_| self.is_retiring);
         // The next beat that is a tick away, unless that is too late for this frame or would bring no fresher one.
         let beat = self.rhythm.map_or(Instant::NEVER, |rhythm| rhythm.beat_after(now + PACE));
-        let renewal = beat.min(frame.oldest + schedule.renewal);
+        let renewal = frame.oldest + schedule.renewal;
         let promised = self.due;
         self.due = match self.role {
-            Role::Aggregator if self.rhythm.is_some() => beat + frame.descent() + schedule.trip,
-            _ => self.measurement.unwrap_or(renewal).max(now + TICK),
-        };
+            Role::Aggregator => (beat + frame.descent() + schedule.trip).min(renewal + schedule.trip),
+            Role::Gateway => self.measurement.unwrap_or(beat.min(renewal)),
+        }
+        .max(now + TICK);
         // While values keep moving, a host must soon see that it has lost sight of them.
         if self.change != Change::None && now - std::mem::replace(&mut self.moved, now) < 2 * TICK {
             self.due = self.due.min(now + TICK * 3 / 2);

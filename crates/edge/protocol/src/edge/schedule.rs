@@ -73,12 +73,15 @@ impl Rhythm {
         let beat_at = last.map_or(now, |last| last.beat_after(now));
         let root = Rhythm { limit, late: limit, linger, depth, beat: TICK, beat_at };
 
+        // A child may have more levels below it, each with a lower limit.
+        let aggregators = children.clone().filter(|(_, descent)| !descent.is_zero());
+        let limits = aggregators.map(|(hop, descent)| root.below(hop, descent).limit.saturating_sub(descent * 2));
+        let late = limits.fold(limit, Duration::min).max(LEAST_LIMIT);
         // Of the part that each child's gateways send to, with their link.
         let lowest = children.map(|(hop, descent)| match descent.is_zero() {
             true => (root, hop),
             false => (root.below(hop, descent), descent),
         });
-        let late = lowest.clone().map(|(rhythm, _)| rhythm.limit).fold(limit, Duration::min);
         // A gateway on a worse link than the best sends between the beats too.
         let renewal = lowest.map(|(rhythm, hop)| rhythm.of_child(hop, Duration::ZERO).renewal).max();
         Rhythm { late, beat: renewal.unwrap_or_default().saturating_sub(TICK + depth / 2).max(TICK), ..root }

@@ -111,6 +111,10 @@ impl Caller {
         self.hop = post.hop(self.node);
         self.schedule = rhythm.of_child(self.hop, descent);
         self.is_out_of_touch = false;
+        // Bands are kept up to date only for a child that counts on this host.
+        if !self.has_chosen_us(now) {
+            self.banding.forget_ours();
+        }
         self.banding.hear(note);
         self.awaiting.hear(note, sender);
         (self.heard, self.due) = (now, now + Duration::from(up.due_in) + self.schedule.trip / 4);
@@ -265,6 +269,7 @@ impl Caller {
         }
         let mut note = Note::new(self.channel, Header::Down(Down { echo, is_call, terms }), frame);
         self.banding.write(&mut note);
+        note.bands.take_if(|_| !self.has_chosen_us(now));
         self.awaiting.write(&mut note, service.held.map_or(Instant::LONG_AGO, |held| held.frame.oldest), now);
         post.post(self.node, note);
         has_frame

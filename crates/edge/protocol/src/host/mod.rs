@@ -81,6 +81,8 @@ pub struct Host {
     twins_heard: Vec<Instant>,
     rank: usize,
     rhythm: Rhythm,
+    /// Since when its limit should have been much lower.
+    lower_since: Instant,
     table: Table,
     places: Vec<Place>,
     callers: Vec<Caller>,
@@ -130,6 +132,7 @@ impl Host {
             twins_heard: Vec::new(),
             rank: family.rank,
             rhythm,
+            lower_since: Instant::NEVER,
             table: Table::new(family.children.iter().map(|child| child.gateways), family.depth, now + rhythm.limit),
             places: family.children.iter().map(place).collect(),
             callers: Vec::new(),
@@ -349,8 +352,12 @@ impl Host {
         self.rhythm
     }
 
-    pub fn set_rhythm(&mut self, rhythm: Rhythm) {
-        self.rhythm = rhythm;
+    /// A much lower limit takes effect only once the children have had time to hear of it.
+    pub fn set_rhythm(&mut self, rhythm: Rhythm, now: Instant) {
+        let is_lower = rhythm.limit + TICK / 4 < self.rhythm.limit;
+        self.lower_since = if is_lower { self.lower_since.min(now) } else { Instant::NEVER };
+        let is_early = is_lower && now - self.lower_since < self.rhythm.linger + rhythm.depth * 2;
+        self.rhythm = Rhythm { limit: if is_early { self.rhythm.limit } else { rhythm.limit }, ..rhythm };
     }
 
     /// The frames behind a twin's choice.
