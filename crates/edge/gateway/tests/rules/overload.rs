@@ -22,7 +22,7 @@ fn fall_behind(rig: &mut Rig, time: Duration) {
 /// The plans that the gateway asks any host to run, over the next while.
 fn wanted_while_behind(rig: &mut Rig) -> BTreeSet<u64> {
     rig.hosts.iter_mut().for_each(|host| host.wanted.clear());
-    fall_behind(rig, TICK * 3);
+    fall_behind(rig, TICK * 4);
     rig.hosts.iter().flat_map(|host| &host.wanted).map(|plan| plan.0).collect()
 }
 
