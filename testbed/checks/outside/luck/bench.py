@@ -71,8 +71,9 @@ class Bench:
         self.network = Network(self.addresses, {n: address(n) for n in range(len(self.rows), MOST_NODES)}, links, Events("."))
 
     def init(self, **tables: Sequence[str]) -> None:
-        """Writes these files of the grid, and keeps the others."""
-        write("grid/controller.csv", "id,substation,kind,address", *(f"{name},{row},{self.addresses[name]}:{PORT}" for name, row in self.rows.items()))
+        """Writes these files of the grid, and keeps the others. `GATEWAY_LINK` says how all gateways are attached."""
+        link = os.environ.get("GATEWAY_LINK", "")
+        write("grid/controller.csv", "id,substation,kind,address,gateway_link", *(f"{name},{row},{self.addresses[name]}:{PORT},{link}" for name, row in self.rows.items()))
         for name, lines in tables.items():
             write(f"grid/{name}.csv", *lines)
         self.must("init grid")

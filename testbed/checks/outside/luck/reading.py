@@ -330,10 +330,51 @@ def noisy_lines(poletop: str) -> Findings:
         yield f"{name} is read, and never misread", set(values) == {10000300}, f"{[value for value in values if value != 10000300]}; read {read:.0%} of the time"
 
 
+def equal_registers(poletop: str) -> Findings:
+    """Meters that ignore wider reads, and whose registers are often both 0. Some answers come twice, and the next is then slow."""
+    class Meter(Device):
+        def __init__(self, slow: float, idles: str) -> None:
+            super().__init__()
+            self.slow, self.idles, self.owed = slow, idles, 0.0
+
+        def read(self, address: int, count: int) -> Sequence[int]:
+            is_idle = address < 1000 if self.idles == "always" else now() % 4 < 2.5 or (self.idles == "first" and address == 0)
+            return [0 if is_idle else address + 100 + int(now() * 5) % 50]
+
+        def answer(self, request: bytes) -> bytes:
+            owed, self.owed = self.owed, 0
+            sleep(owed)
+            return super().answer(request) if request[4] == 1 else b""
+
+        def noise(self, frame: bytes) -> list[tuple[float, bytes]]:
+            self.owed = self.slow * (random.random() < 0.06)
+            return [(0, frame), (0.02, frame)][:1 + bool(self.owed)]
+
+    meters = {f"{idles}_{round(slow * 1000)}": Meter(slow, idles) for idles in ("often", "first", "always") for slow in (0, 0.05, 0.15, 0.3, 0.6, 1.5)}
+    yard = Yard(poletop, meters)
+    for name, meter in meters.items():
+        line = Line({1: meter})
+        line.noise = meter.noise
+        yard.wire_map(name, line.place(1), "[input.three]\na = { address = 0 }\nb = { address = 500 }\nc = { address = 1000 }")
+    yard.up("""input three(inverter; a: number, b: number, c: number) at inverter.
+            output shown(lamp; n: number) at lamp.
+            failsafe shown(L, -1) if lamp(L, _, _).
+            shown(L, floor(A / 100) * 10000 + floor(B / 100) * 100 + floor(C / 100)) if lamp(L, _, I), three(I, A, B, C).""")
+    until(lambda: yard.lamps.writes, 20)
+    sleep(10)
+    seen = traces({name: partial(yard.lamps.held, f"lamp/{name}", "shown") for name in meters})
+    sleep(150)
+    possible = {a + b + c for a in (0, 10000) for b in (0, 600) for c in (0, 11)}
+    for name, meter in meters.items():
+        wrong = [it.value for it in yard.lamps.of(f"lamp/{name}", "shown") if it.source == "rule" and it.value not in possible]
+        read = sum(after[0] - at for (at, value), after in pairwise([*seen[name], (now(), None)]) if value != -1) / 150
+        yield f"{name} is never misread, and on a sound line always read", not wrong and (meter.slow > 0 or read > 0.99), f"{wrong}; read {read:.0%} of the time"
+
+
 CASES: dict[str, Case] = {
     "reading_glitches": glitches, "reading_sound": sound_inverters,
     "reading_slow": slow_devices, "reading_slow_moving": partial(slow_devices, moving=True),
     "reading_timers_sunspec": partial(timers, is_sunspec=True), "reading_timers_map": partial(timers, is_sunspec=False),
     **{f"reading_sensors_{fault}": partial(slow_sensors, fault=fault) for fault in ("calm", "poles", "saves")},
-    "reading_noisy_lines": noisy_lines,
+    "reading_noisy_lines": noisy_lines, "reading_equal_registers": equal_registers,
 }
