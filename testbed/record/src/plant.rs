@@ -58,6 +58,9 @@ pub struct FieldRecord {
     /// The long runs of packets that a node lost on all of them together.
     #[serde(default)]
     pub silences: Vec<Burst>,
+    /// By gateway: the controller that it is wired to, if any.
+    #[serde(default)]
+    pub wired_to: BTreeMap<String, String>,
     /// By controller, from second 0.
     pub traffic: BTreeMap<String, Traffic>,
     /// By controller: packets in and out, for each second since the plant started.
@@ -82,6 +85,7 @@ impl FieldRecord {
         self.links = times.into_iter().filter_map(worst).collect();
         self.bursts.extend(other.bursts);
         self.silences.extend(other.silences);
+        self.wired_to.extend(other.wired_to);
         self.forwarded.extend(other.forwarded);
         self.gateways.extend(other.gateways);
         self.out_of_service.extend(other.out_of_service);

@@ -4,61 +4,102 @@
 //! readings are added for whose absence the record has no cause. A cause is a gap in the device's own samples, an outage of its
 //! gateway, or a [silence](poletop_scenario::Network::silences) of that gateway. What befalls one gateway excuses no other.
 //!
-//! A case is unchecked where promise 1 would wait for a controller or a save, and on links that are too slow for the lease.
+//! A case is unchecked while promise 1 would wait for a change to its scope, or for two of that scope's controllers. So it is on
+//! links that are too slow for the lease.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use itertools::Itertools;
 use poletop_language::Readings;
-use poletop_plan::{Input, NodeId};
-use poletop_record::{Record, Sample, Series, Time};
+use poletop_plan::{Input, NodeId, PlanName, Revision};
+use poletop_record::{FaultKind, Record, Sample, Series, Time};
 use poletop_scenario::Burst;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::MAX_AGE;
-use super::convergence::{LinkQuality, SHORTEST_SILENCE, SURELY_FRESH, Unrest, WITHIN, unrest_of_nodes, worst_links};
+use super::convergence::{
+    Cause, LinkQuality, SHORTEST_SILENCE, SURELY_FRESH, Unrest, WITHIN, as_tried, unrest_with_causes, worst_links,
+};
+use crate::cuts::Cuts;
 use crate::reach::Span;
 use crate::revisions::Prepared;
 use crate::starts::Part;
 
 /// For the packet that ends a silence to reach the root, by way of a mirror and harsh links.
 const TRANSIT: Duration = Duration::from_millis(600);
+/// An edge is expected to have this much slack, unless the gateway has restarted.
+const SHORTEST_OUTAGE: Duration = Duration::from_millis(200);
 
 pub struct Causes<'a> {
     record: &'a Record,
-    unrest: Vec<Unrest>,
+    unrest: Vec<(Unrest, Cause)>,
     /// By gateway: when it may rightly be found missing.
-    absences: BTreeMap<NodeId, Vec<Span>>,
+    absences: FxHashMap<NodeId, Vec<Span>>,
+    /// The controllers that have run each plan.
+    hosts: FxHashSet<(PlanName, NodeId)>,
+    /// The revisions that have given each gateway a duty.
+    changes: FxHashSet<(NodeId, Revision)>,
 }
 
 impl<'a> Causes<'a> {
-    pub fn new(record: &'a Record) -> Self {
-        let outages = record.outages().into_iter().flat_map(|(name, spans)| {
-            spans.into_iter().map(move |(from, until)| (NodeId::of(name), (from, until + WITHIN)))
-        });
-        let silences = record.plant.field.silences.iter().filter_map(|it| Some((NodeId::of(&it.from), span_of(it)?)));
-        let controllers: rustc_hash::FxHashSet<_> = record.run.roster.0.iter().map(|it| it.name.as_str()).collect();
-        let unrest = unrest_of_nodes(record, |name| controllers.contains(name));
-        Causes { record, unrest, absences: outages.chain(silences).into_group_map().into_iter().collect() }
+    pub fn new(cuts: &Cuts<'a>) -> Self {
+        let record = cuts.record;
+        let kills = record.all_faults().into_iter().filter(|fault| fault.kind == FaultKind::Kill);
+        let kills: FxHashSet<_> = kills.map(|kill| (kill.controller.as_str(), kill.at)).collect();
+        let mut absences = FxHashMap::<_, Vec<_>>::default();
+        for (name, spans) in record.outages() {
+            let counts = |&(from, until): &Span| until - from >= SHORTEST_OUTAGE || kills.contains(&(name, from));
+            let spans = spans.into_iter().filter(counts).map(|(from, until)| (from, until + WITHIN));
+            absences.entry(NodeId::of(name)).or_default().extend(spans);
+        }
+        for (gateway, pole) in &record.plant.field.wired_to {
+            let of_its_pole = absences.get(&NodeId::of(pole)).cloned().unwrap_or_default();
+            absences.entry(NodeId::of(gateway)).or_default().extend(of_its_pole);
+        }
+        for silence in record.plant.field.silences.iter().filter_map(as_tried) {
+            absences.entry(NodeId::of(&silence.from)).or_default().push(span_of(&silence));
+        }
+        let controllers: FxHashSet<_> = record.run.roster.0.iter().map(|it| NodeId::of(&it.name)).collect();
+        let parts = cuts.starts.iter().filter(|start| controllers.contains(&start.node)).flat_map(|it| &it.parts);
+        Causes {
+            record,
+            unrest: unrest_with_causes(record),
+            absences,
+            hosts: parts.map(|part| (part.plan, part.node)).collect(),
+            changes: cuts.duties().map(|duty| (duty.node, duty.revision)).collect(),
+        }
     }
 
-    /// Whether a cut can be judged that holds a lease until then.
-    pub fn can_judge(&self, expires: Time) -> bool {
-        let dated = expires - MAX_AGE;
-        let is_restless = self.unrest.iter().any(|it| it.from <= expires && dated <= it.deadline);
-        !is_restless && worst_links(self.record, dated, expires) != LinkQuality::Hopeless
+    /// Whether a cut of the plan of these duties can be judged. The span is from its date until it had surely been served.
+    pub fn can_judge(&self, (dated, served): Span, duties: &[&Part]) -> bool {
+        let causes = self.unrest.iter().filter(|(it, _)| it.from <= served && dated <= it.deadline);
+        let mut hosts_out = FxHashSet::<&(PlanName, NodeId)>::default();
+        for &(_, cause) in causes {
+            match cause {
+                Cause::Outage(node) => hosts_out.extend(self.hosts.get(&(duties[0].plan, node))),
+                Cause::Save(revision) if duties.iter().all(|it| !self.changes.contains(&(it.node, revision))) => {}
+                Cause::Save(_) | Cause::Everywhere => return false,
+            }
+        }
+        hosts_out.len() < 2 && worst_links(self.record, dated, served) != LinkQuality::Hopeless
     }
 
     /// Adds each optional reading of these duties that such a cut lacks for no cause, and gives their inputs.
-    pub fn fill<'p>(&self, cut: &mut Readings, expires: Time, duties: &[&'p Part], on: &Prepared) -> Vec<&'p Input> {
-        let (dated, mut added) = (expires - MAX_AGE, Vec::new());
+    pub fn fill<'p>(
+        &self,
+        cut: &mut Readings,
+        (dated, served): Span,
+        duties: &[&'p Part],
+        on: &Prepared,
+    ) -> Vec<&'p Input> {
+        let mut added = Vec::new();
         let is_absent = |duty: &Part| {
-            self.absences.get(&duty.node).into_iter().flatten().any(|&(from, until)| from <= expires && dated <= until)
+            self.absences.get(&duty.node).into_iter().flatten().any(|&(from, until)| from <= served && dated <= until)
         };
         for (input, series) in duties.iter().filter(|duty| !is_absent(duty)).flat_map(|duty| &duty.inputs) {
             if let Some(binding) = on.inputs.iter().find(|it| it.is_optional && it.name == &*input.name)
                 && !cut.inputs.get(binding.name).is_some_and(|devices| devices.contains_key(&input.device.id))
-                && let Some(sample) = series.and_then(|series| steady_sample(series, dated, expires))
+                && let Some(sample) = series.and_then(|series| steady_sample(series, dated, served))
             {
                 binding.add(cut, &input.device.id, &sample);
                 added.push(input);
@@ -68,11 +109,8 @@ impl<'a> Causes<'a> {
     }
 }
 
-/// `None` if a gateway is expected to ride it out.
-fn span_of(silence: &Burst) -> Option<Span> {
-    let (from, ended) = (Time::from(*silence.lost.first()?), silence.ended.map(Time::from));
-    let is_long = silence.lost.len() >= Burst::SHORTEST && ended.is_none_or(|at| at - from >= SHORTEST_SILENCE);
-    is_long.then_some((from + SHORTEST_SILENCE, ended.map_or(Time::NEVER, |at| at + TRANSIT)))
+fn span_of(silence: &Burst) -> Span {
+    (Time::from(silence.lost[0]) + SHORTEST_SILENCE, silence.ended.map_or(Time::NEVER, |at| Time::from(at) + TRANSIT))
 }
 
 /// The latest at `dated`, if the device had a fresh one from a lease before that until `until`.

@@ -79,7 +79,7 @@ impl<'c, 'a> Served<'c, 'a> {
                 plan.cuts[place].servings.push((part, serving));
             }
         }
-        Served { cuts, causes: Causes::new(cuts.record), plans }
+        Served { cuts, causes: Causes::new(cuts), plans }
     }
 
     pub fn count(&self) -> u64 {
@@ -128,9 +128,11 @@ impl<'c, 'a> Served<'c, 'a> {
         for cut in batch {
             let (duty, Serving { expires, .. }) = cut.servings[0];
             let cases: u64 = cut.servings.iter().map(|(_, serving)| serving.outputs.len() as u64).sum();
-            if self.causes.can_judge(*expires) {
-                let duties = &self.plans[&duty.revision][&duty.plan].parts;
-                let added = self.causes.fill(&mut readings, *expires, duties, prepared);
+            let duties = &self.plans[&duty.revision][&duty.plan].parts;
+            let landings = cut.servings.iter().filter_map(|(duty, serving)| self.first_landing(duty, serving));
+            let span = (*expires - MAX_AGE, landings.fold(*expires, Time::min));
+            if self.causes.can_judge(span, duties) {
+                let added = self.causes.fill(&mut readings, span, duties, prepared);
                 lacking.extend((!added.is_empty()).then_some((cut, added)));
                 tally.checked += cases;
             } else {
@@ -172,6 +174,14 @@ impl<'c, 'a> Served<'c, 'a> {
                 binding.add(readings, &input.device.id, &sample);
             }
         });
+    }
+
+    /// When a write landed that this serving made, and did not merely renew.
+    fn first_landing(&self, duty: &Part, serving: &Serving) -> Option<Time> {
+        let before = duty.servings[..duty.servings.partition_point(|it| it.order < serving.order)].last()?;
+        let mut pairs = before.outputs.iter().zip(serving.outputs.iter());
+        let (_, (index, version, _)) = pairs.find(|(was, is)| was.0 == is.0 && was.1 < is.1)?;
+        self.landing(&duty.outputs[*index as usize], *version)
     }
 
     fn landing(&self, output: &Output, version: u64) -> Option<Time> {

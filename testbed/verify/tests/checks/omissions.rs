@@ -3,16 +3,20 @@
 use poletop_plan::Command;
 use poletop_protocol::Trace;
 use poletop_record::{FaultKind, Source};
-use poletop_scenario::{Burst, Conditions};
+use poletop_scenario::{Burst, Conditions, Member};
 
 use crate::honest::{Story, ms, number};
-use crate::{breaks, burst, fault, override_last};
+use crate::{breaks, burst, fall_back, fault, override_last};
+
+fn make_levels_optional(story: &mut Story) {
+    let program = &mut story.record.revisions.values_mut().next().unwrap().program;
+    program.text = program.text.replace("number) at bus.", "number) at bus optional.");
+}
 
 /// Levels are optional. From the round at second 9 the head's choices lack the gateway `b`, and the lamp gets this.
 fn without_b(story: &mut Story, value: u64) {
     const FROM: u64 = 2 * 45 + 1;
-    let program = &mut story.record.revisions.values_mut().next().unwrap().program;
-    program.text = program.text.replace("number) at bus.", "number) at bus optional.");
+    make_levels_optional(story);
     story.record.run.links = vec![(ms(0), Conditions::HARSH)];
     for round in 51..65 {
         for (bus, level) in [("a", 5), ("b", 10)] {
@@ -86,4 +90,58 @@ fn an_outage_excuses_the_lack_of_its_own_gateway_alone() {
             fault(story, 7500, FaultKind::Dark, gateway);
         });
     }
+}
+
+#[test]
+fn an_outage_that_begins_later_excuses_nothing() {
+    let mut story = Story::new();
+    without_b(&mut story, 5);
+    fault(&mut story, 10_700, FaultKind::Dark, "bus/b");
+    assert!(poletop_verify::verify(&story.finish()).violations.omission > 0);
+}
+
+#[test]
+fn one_controller_that_is_out_excuses_nothing_and_two_of_the_scope_leave_it_unchecked() {
+    for (paused, is_judged) in [(["far", "head"], true), (["pole", "head"], false)] {
+        let mut story = Story::new();
+        without_b(&mut story, 5);
+        let stranger = Member { name: "far".into(), ..story.record.run.roster.0[0].clone() };
+        story.record.run.roster.0.push(stranger);
+        for (at, kind) in [(5_000, FaultKind::Pause), (5_100, FaultKind::Resume)] {
+            paused.iter().for_each(|name| fault(&mut story, at, kind, name));
+        }
+        assert_eq!(poletop_verify::verify(&story.finish()).violations.omission > 0, is_judged);
+    }
+}
+
+#[test]
+fn a_short_stall_excuses_nothing() {
+    breaks(&["omission"], |story| {
+        without_b(story, 5);
+        fault(story, 8_500, FaultKind::Stall, "bus/b");
+        fault(story, 8_550, FaultKind::Flow, "bus/b");
+    });
+}
+
+#[test]
+fn the_losses_of_a_gateway_that_the_rules_can_do_without_excuse_no_failsafe_at_another() {
+    for (gateway, is_optional, is_excused) in [("bus/b", false, true), ("bus/b", true, false), ("bus/a", true, true)] {
+        breaks(if is_excused { &[] } else { &["convergence"] }, |story| {
+            story.record.run.links = vec![(ms(0), Conditions::HARSH)];
+            if is_optional {
+                make_levels_optional(story);
+            }
+            story.record.plant.field.bursts = vec![Burst { from: gateway.into(), ..burst(20, 8400, 9100) }];
+            fall_back(story, 9000);
+        });
+    }
+}
+
+#[test]
+fn a_gateway_that_stops_trying_is_not_excused() {
+    breaks(&["convergence", "omission"], |story| {
+        without_b(story, 5);
+        let ended = Some(std::time::Duration::from_millis(9500));
+        story.record.plant.field.silences = vec![Burst { ended, ..silence("bus/b", 8, 8000, 8008) }];
+    });
 }

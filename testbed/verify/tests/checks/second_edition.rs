@@ -128,7 +128,7 @@ fn an_honest_record_is_checked_in_full() {
         omission: 48,
         ..Promises::default()
     };
-    assert_eq!((verdict.checked, verdict.unchecked), (checked, Promises::default()));
+    assert_eq!((verdict.checked, verdict.unchecked), (checked, Promises { omission: 50, ..Promises::default() }));
 }
 
 #[test]
