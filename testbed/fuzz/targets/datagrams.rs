@@ -22,8 +22,8 @@ use poletop_protocol::link::{Datagram, Route, TAG_BYTES, Unsecured};
 const CONTROLLERS: usize = 5;
 const NAMES: [&str; 10] = ["c0", "c1", "c2", "c3", "c4", "bus/b0", "bus/b1", "bus/b2", "bus/b3", "bus/b4"];
 static IDS: LazyLock<[NodeId; 10]> = LazyLock::new(|| NAMES.map(NodeId::of));
-/// A datagram's kind, session, counter and stamp.
-const HEADER_BYTES: usize = 17;
+/// What comes before a datagram's messages, in its short form and its long.
+const HEADER_BYTES: [usize; 2] = [8, 17];
 
 fn contacts(names: &[&str]) -> Vec<Contact> {
     names.iter().map(|&name| Contact { name: name.into(), address: "".into() }).collect()
@@ -84,7 +84,8 @@ impl World<'_> {
         };
         let tag = bytes.split_off(bytes.len().saturating_sub(TAG_BYTES));
         if (176..186).contains(&self.tick) {
-            bytes.splice(bytes.len().min(HEADER_BYTES).., self.input.iter().copied());
+            let header = HEADER_BYTES[usize::from(bytes.first() >= Some(&0x20))];
+            bytes.splice(bytes.len().min(header).., self.input.iter().copied());
         }
         self.damage(&mut bytes);
         to.into_iter().for_each(|to| self.deliver(from, to, &[&bytes[..], &tag].concat()));

@@ -121,15 +121,15 @@ impl Handshake for Call {
 struct SessionKeys(StatelessTransportState);
 
 impl Cipher for SessionKeys {
-    fn encrypt(&self, counter: u32, plain: &[u8], onto: &mut Vec<u8>) {
+    fn encrypt(&self, nonce: u64, plain: &[u8], onto: &mut Vec<u8>) {
         let start = onto.len();
         onto.resize(start + plain.len() + TAG_BYTES, 0);
-        self.0.write_message(counter.into(), plain, &mut onto[start..]).expect("there is room for it");
+        self.0.write_message(nonce, plain, &mut onto[start..]).expect("there is room for it");
     }
 
-    fn decrypt(&self, counter: u32, sealed: &[u8], into: &mut Vec<u8>) -> bool {
+    fn decrypt(&self, nonce: u64, sealed: &[u8], into: &mut Vec<u8>) -> bool {
         into.resize(sealed.len(), 0);
-        let length = self.0.read_message(counter.into(), sealed, into).ok();
+        let length = self.0.read_message(nonce, sealed, into).ok();
         into.truncate(length.unwrap_or(0));
         length.is_some()
     }

@@ -6,8 +6,9 @@ use std::time::Duration;
 use poletop_plan::NodeId;
 
 use super::clock::PeerClock;
+use super::header::{HELLO, Index, SHORT_INDEXES, WELCOME, index_of};
 use super::security::{Agreed, Handshake};
-use super::session::{HELLO, Index, Session, WELCOME};
+use super::session::Session;
 use super::{Connection, Datagram, Event, Links, Route};
 use crate::budget::Budget;
 use crate::message::encode;
@@ -52,9 +53,11 @@ impl Links {
         encode(&(self.boot, self.now))
     }
 
+    /// It fits a short header, unless most of those are taken.
     fn new_index(&mut self) -> Index {
+        let is_crowded = self.owners.len() + self.unproven.len() > SHORT_INDEXES as usize * 7 / 8;
         loop {
-            let index = [(); 3].map(|()| self.random.u8(..));
+            let index = index_of(self.random.u32(..if is_crowded { u32::MAX } else { SHORT_INDEXES }));
             if !self.owners.contains_key(&index) && self.unproven.iter().all(|call| call.session.ours != index) {
                 return index;
             }

@@ -1,25 +1,17 @@
-//! One handshake's keys, and the layout of datagrams.
+//! One handshake's keys, and the datagrams that have been made and taken with them.
 
 use std::time::Duration;
 
-use super::security::Cipher;
+use super::clock::{Stamp, millis};
+use super::header::{Header, Index};
+use super::security::{Cipher, TAG_BYTES};
 use crate::Instant;
-
-/// Names a session at its receiver. Each end chooses its own, at random.
-pub type Index = [u8; 3];
-
-/// A datagram's first byte. All are below 0x40, where QUIC's begin, so the two can share a socket.
-pub const HELLO: u8 = 0x21;
-pub const WELCOME: u8 = 0x22;
-pub const DATA: u8 = 0x23;
-/// The receiver of a datagram has no such session. Anyone could say that, so it only prompts a new handshake.
-pub const RESET: u8 = 0x24;
-
-/// The kind, the receiver's index and a counter.
-pub const HEADER_BYTES: usize = 8;
 
 /// Nothing is taken on a session that is this old, so no datagram can be held back until its stamp has wrapped round.
 pub const LONGEST_SESSION: Duration = Duration::from_secs(2 * 86_400);
+
+/// Most datagrams fit in this.
+const USUAL_BYTES: usize = 64;
 
 pub struct Session {
     pub ours: Index,
@@ -55,13 +47,21 @@ impl Session {
         now - self.opened > LONGEST_SESSION
     }
 
-    pub fn seal(&mut self, plain: &[u8]) -> Option<Vec<u8>> {
-        self.sent = self.sent.checked_add(1)?;
-        let mut datagram = Vec::with_capacity(HEADER_BYTES + plain.len() + super::security::TAG_BYTES);
-        datagram.push(DATA);
-        datagram.extend(self.theirs.into_iter().chain(self.sent.to_le_bytes()));
-        self.cipher.encrypt(self.sent, plain, &mut datagram);
-        Some(datagram)
+    /// For the next datagram. Its receiver `can_guess` the time if it has been heard lately.
+    pub fn next_header(&mut self, stamp: &Stamp, can_guess: bool) -> Option<Header> {
+        self.sent = Some(self.sent + 1).filter(|&sent| sent < u32::MAX)?;
+        Some(Header::new(self.theirs, self.sent, stamp, can_guess && self.highest > 0))
+    }
+
+    /// `fill` adds the messages to `plain`.
+    pub fn seal(&self, header: Header, stamp: &Stamp, plain: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+        let mut datagram = Vec::with_capacity(USUAL_BYTES);
+        plain.clear();
+        header.write(stamp, &mut datagram, plain);
+        fill(plain);
+        datagram.reserve_exact(plain.len() + TAG_BYTES);
+        self.cipher.encrypt(header.nonce(), plain, &mut datagram);
+        datagram
     }
 
     /// Says of each datagram whether it came, for those that were sent before the last tally and have not been told of.
@@ -72,20 +72,26 @@ impl Session {
         (highest - last..(highest - before).min(u128::BITS)).rev().map(move |behind| seen >> behind & 1 == 1)
     }
 
-    /// `rest` is what follows the index.
-    pub fn open(&mut self, rest: &[u8], plain: &mut Vec<u8>) -> Result<(), Refusal> {
-        let (counter, sealed) = rest.split_first_chunk().ok_or(Refusal::Forged)?;
-        let counter = u32::from_le_bytes(*counter);
+    /// Gives the header with its numbers whole. A datagram of another session with this index is never taken for a replay.
+    pub fn open(
+        &mut self,
+        header: Header,
+        sealed: &[u8],
+        now: Instant,
+        plain: &mut Vec<u8>,
+    ) -> Result<Header, Refusal> {
+        let header = header.widened(self.highest.saturating_sub(2 * u128::BITS), millis(now.0));
+        if !self.cipher.decrypt(header.nonce(), sealed, plain) {
+            return Err(Refusal::Forged);
+        }
+        let counter = header.counter();
         if self.highest.checked_sub(counter).is_some_and(|behind| behind >= u128::BITS || self.seen >> behind & 1 == 1)
         {
             return Err(Refusal::Replayed);
         }
-        if !self.cipher.decrypt(counter, sealed, plain) {
-            return Err(Refusal::Forged);
-        }
         self.seen = self.seen.unbounded_shl(counter.saturating_sub(self.highest));
         self.highest = self.highest.max(counter);
         self.seen |= 1 << (self.highest - counter);
-        Ok(())
+        Ok(header)
     }
 }

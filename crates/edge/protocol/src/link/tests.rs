@@ -6,7 +6,8 @@ use std::net::Ipv4Addr;
 use poletop_plan::{PlanName, Rows};
 use rustc_hash::FxBuildHasher;
 
-use super::session::{LONGEST_SESSION, RESET, WELCOME};
+use super::header::{RESET, WELCOME};
+use super::session::LONGEST_SESSION;
 use super::upkeep::FORGET;
 use super::*;
 use crate::Frame;
@@ -37,7 +38,7 @@ impl Keyed {
         })
     }
 
-    fn tag(&self, sender: NodeId, counter: u32, plain: &[u8]) -> [u8; TAG_BYTES] {
+    fn tag(&self, sender: NodeId, counter: u64, plain: &[u8]) -> [u8; TAG_BYTES] {
         u128::from(FxBuildHasher.hash_one((self.key, sender, counter, plain))).to_le_bytes()
     }
 }
@@ -60,11 +61,11 @@ impl Handshake for Keyed {
 }
 
 impl Cipher for Keyed {
-    fn encrypt(&self, counter: u32, plain: &[u8], onto: &mut Vec<u8>) {
+    fn encrypt(&self, counter: u64, plain: &[u8], onto: &mut Vec<u8>) {
         onto.extend(plain.iter().chain(&self.tag(self.me, counter, plain)));
     }
 
-    fn decrypt(&self, counter: u32, sealed: &[u8], into: &mut Vec<u8>) -> bool {
+    fn decrypt(&self, counter: u64, sealed: &[u8], into: &mut Vec<u8>) -> bool {
         let Some((plain, tag)) = sealed.split_last_chunk() else { return false };
         plain.clone_into(into);
         *tag == self.tag(self.peer, counter, plain)
@@ -797,5 +798,45 @@ fn time_that_two_peers_show_to_be_lost_counts_for_every_host_and_what_one_shows_
         }
         let added = us.age_for(B, second(4_900)).unwrap().as_millis() - 100;
         assert!((expected..expected + 20).contains(&added), "{added} ms");
+    }
+}
+
+/// What a datagram has besides its tag and its message.
+fn overhead(from: &mut Links) -> usize {
+    from.send(B, Message::Pong);
+    datagrams(from)[0].len() - TAG_BYTES - encode(&Message::Pong).len()
+}
+
+#[test]
+fn a_header_is_short_only_while_the_peer_is_being_heard() {
+    let (mut a, mut b) = connected();
+    assert_they_talk(&mut a, &mut b, [0, 0]);
+    assert_eq!(overhead(&mut a), 8);
+    pass(IN_STEP, [&mut a, &mut b]);
+    assert_eq!(overhead(&mut a), 17);
+}
+
+#[test]
+fn a_short_datagram_that_is_held_until_its_stamp_wraps_is_not_taken() {
+    for held_ms in [33_000, 65_536, 65_600, 2 * 65_536] {
+        let (mut a, mut b) = connected();
+        assert_they_talk(&mut a, &mut b, [0, 0]);
+        say(&mut a, [7]);
+        let held = datagrams(&mut a);
+        pass(Duration::from_millis(held_ms), [&mut a, &mut b]);
+        deliver(&mut b, &held);
+        assert_they_talk(&mut a, &mut b, [0, 0]);
+    }
+}
+
+#[test]
+fn a_peer_that_has_missed_more_datagrams_than_a_short_counter_tells_is_reached_again() {
+    for missed in [700, 1_024, 5_000] {
+        let (mut a, mut b) = connected();
+        assert_they_talk(&mut a, &mut b, [0, 0]);
+        assert!((0..missed).all(|_| overhead(&mut a) == 8));
+        a.send(B, Message::Pong);
+        exchange(&mut a, &mut b);
+        assert_they_talk(&mut a, &mut b, [0, 0]);
     }
 }
