@@ -16,6 +16,7 @@ pub mod permit;
 pub mod repeats;
 mod revocations;
 mod rows;
+mod shape;
 mod slice;
 pub mod write;
 
@@ -29,4 +30,5 @@ pub use names::{Contact, DeviceName, NodeId, PlanName, Revision, SiteId};
 pub use packing::FEWEST_PACKED;
 pub use part::{DEEPEST, Input, Lane, Leaf, Neighbour, Output, Part};
 pub use revocations::{AnyRevocation, OperatorRevocation, Revocations, RevokedDigest, Signatures, SignedRevocation};
+pub use shape::Shape;
 pub use slice::{Label, SealedSlice, Slice};

@@ -124,7 +124,7 @@ impl Controller {
     }
 
     fn hear_question(&mut self, asker: NodeId, id: u64, question: Question) {
-        let mut history = None;
+        let (mut history, mut steps) = (None, Vec::new());
         let (sites, gateways) = match question {
             Question::Recall(plan, wanted) => {
                 let reply = self.recall(plan, wanted);
@@ -132,6 +132,10 @@ impl Controller {
             }
             _ if self.inquiries.gatherings.is_full() => return,
             Question::Gateways(gateways) => (None, gateways.into_iter().collect()),
+            Question::Readings(wanted) => {
+                steps = wanted;
+                (None, steps.iter().map(|step| step.controller).collect())
+            }
             Question::History(pace, cursors) => {
                 let (_, cursors) = history.insert((pace, BTreeMap::from_iter(cursors)));
                 (None, cursors.keys().copied().collect())
@@ -141,7 +145,7 @@ impl Controller {
                 (Some(sites), gateways)
             }
         };
-        self.inquiries.gatherings.add(Gathering::new((asker, id), sites, gateways, history, &mut self.out));
+        self.inquiries.gatherings.add(Gathering::new((asker, id), sites, gateways, history, steps, &mut self.out));
     }
 
     /// Over its budget it tells no step, and the keeper tries again a little later.

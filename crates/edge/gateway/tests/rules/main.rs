@@ -9,6 +9,7 @@ mod leases;
 mod moves;
 mod overload;
 mod questions;
+mod relay;
 mod restarts;
 mod rig;
 mod sensors;
