@@ -9,7 +9,7 @@ use poletop_protocol::link::Links;
 use poletop_protocol::message::{Message, SliceTalk};
 
 use crate::inspect::Capture;
-use crate::{Action, Counters, Instant, Remote, Trace};
+use crate::{Action, Counters, Instant, Trace};
 
 pub struct Outside {
     pub me: NodeId,
@@ -77,7 +77,7 @@ impl Node for Outside {
     }
 
     fn name_of(&self, id: u64) -> u64 {
-        Remote { controller: self.me, boot: self.links.boot(), number: id }.name()
+        self.links.name_of(id)
     }
 
     fn note_malformed(&mut self) {

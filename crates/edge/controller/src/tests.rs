@@ -261,7 +261,7 @@ fn only_a_twin_may_mirror_and_nothing_is_computed_from_mirrors_alone() {
     for (from, forged) in [(twin, 0), (thief(), TRIES), (victim.gateway(), 2 * TRIES)] {
         for id in 1..=TRIES {
             let frame = Dated { age_ms: 0, frame: Arc::new(Frame::empty(id, victim.now)) };
-            let frames = vec![Mirrored { place: 0, host: None, boot: 1, frame }];
+            let frames = vec![Mirrored { due_in: TICK.into(), place: 0, host: None, boot: 1, frame }];
             let part = Channel { plan: part.plan, child: part.position };
             victim.say(from, Message::Mirror(Mirror { part, frames, choice: None, is_telling: false, terms: None }));
             victim.wait(TICK);
@@ -313,7 +313,7 @@ fn a_sealed_slice_that_cannot_be_run_is_counted_and_the_old_one_goes_on() {
     let mut broken = victim.slice.clone();
     broken.label.revision = Revision(9);
     let part = Arc::make_mut(&mut broken.parts[0]);
-    (part.revision, part.gateways[0].outputs[0]) = (Revision(9), 9_999);
+    (part.revision, part.gateways[0].shape) = (Revision(9), 9_999);
     victim.receive(sealed(&broken));
     assert_eq!((victim.hosted(), victim.controller.counters().malformed), (&victim.slice, 1));
 }
@@ -325,7 +325,7 @@ fn assert_it_outlives(sabotage: impl FnOnce(&mut Circuit) + Send) {
     let [mut forged, mut later] = [victim.slice.clone(), victim.slice.clone()];
     (forged.label.revision, later.label.revision) = (Revision(9), Revision(10));
     let forge = move || {
-        sabotage(&mut Arc::make_mut(&mut forged.parts[0]).circuit);
+        sabotage(Arc::make_mut(&mut Arc::make_mut(&mut forged.parts[0]).circuit));
         sealed(&forged)
     };
     let with_a_deep_stack = std::thread::Builder::new().stack_size(256 << 20);

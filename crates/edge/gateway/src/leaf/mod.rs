@@ -1,25 +1,26 @@
-//! The gateway as a leaf of one scope's tree: readings go up, and commands come down.
+//! The gateway as a leaf of one scope's tree: it sends up what its rules make of its readings, and computes its commands from the answer.
 //!
 //! When the plan changes, the old leaf and the new run side by side. Each output moves to the new plan, for good, once
 //! that covers as many gateways as the old. The old leaf then sends only while a host answers it, for the gateways that have not moved.
 //! [`Rollout`](crate::rollout::Rollout) says how long that may take.
 //!
-//! This file has the leaf's life and its edge. `reading` makes frames of readings, and `obeying` carries commands out.
+//! This file has the leaf's life and its edge. `running` has its rules, between `reading` and `obeying`.
 
 mod obeying;
 mod reading;
+mod running;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use obeying::{Answer, Moved, Obedience, Outcome};
+use poletop_part::Received;
 use poletop_plan::{Assignment, Contact, Duty, NodeId, Revision};
-use poletop_protocol::Remote;
 use poletop_protocol::edge::{Child, Heard, Post, Role, Stranger};
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Note};
+use poletop_protocol::report::GatewayStep;
 use poletop_protocol::timing::{HANDOVER, LEASE};
-use reading::Reader;
+use running::{Answer, Running, Served};
 
 use crate::devices::Devices;
 use crate::outputs::{Outputs, Port};
@@ -48,10 +49,8 @@ pub struct Leaf {
     superseded: Option<Instant>,
     /// When an assignment came that follows a revocation, and does not have it. A thief may have sealed this one.
     doubted: Option<Instant>,
-    /// The last answer that every output has had its chance to take.
-    served: Option<Remote>,
-    reader: Reader,
-    obedience: Obedience,
+    /// `None` if the duty has no rules that can be run.
+    running: Option<Running>,
 }
 
 /// A duty, as it was taken up.
@@ -68,18 +67,23 @@ impl Leaf {
     pub fn new(duty: Duty, assignment: &Assignment, devices: &mut Devices, out: &mut Outside) -> Leaf {
         let (number, Duty { plan, revision, inputs, outputs, .. }) = (out.links.next_number(), &duty);
         let (plan, revision, channel) = (*plan, *revision, Channel { plan: *plan, child: duty.position });
-        out.trace(|| Trace::Started { part: number, plan, revision, inputs: inputs.clone(), outputs: outputs.clone() });
+        out.trace(|| Trace::Started {
+            part: number,
+            plan,
+            revision,
+            inputs: inputs.to_vec(),
+            outputs: outputs.to_vec(),
+        });
+        let charge = Charge { duty, number, started: out.now, as_of: assignment.revision };
         Leaf {
-            reader: Reader::new(&duty),
-            obedience: Obedience::new(&duty, &mut devices.outputs, out.now),
-            charge: Charge { duty, number, started: out.now, as_of: assignment.revision },
+            running: Running::new(&charge, &mut devices.outputs, out),
+            charge,
             hosts: assignment.hosts.clone(),
             edge: Child::new(channel, assignment.hosts.iter().map(Contact::id).collect(), Role::Gateway),
             arrived: Vec::new(),
             used: out.now,
             superseded: None,
             doubted: None,
-            served: None,
         }
     }
 
@@ -102,7 +106,7 @@ impl Leaf {
 
     /// Adds what its hosts have reason to send.
     pub fn expect(&self, expected: &mut BTreeMap<NodeId, Expected>) {
-        let words = self.charge.duty.outputs.iter().map(|output| 3 + output.kind.width()).sum();
+        let words = self.running.as_ref().map_or(0, Running::most_words);
         self.hosts.iter().for_each(|host| expected.entry(host.id()).or_default().add_edge(words));
     }
 
@@ -134,15 +138,21 @@ impl Leaf {
         if is_current {
             self.charge.as_of = assignment.revision;
             self.hosts.clone_from(&assignment.hosts);
-            self.edge.set_hosts(self.hosts.iter().map(Contact::id).collect());
+            self.follow_hosts();
         }
+    }
+
+    fn follow_hosts(&mut self) {
+        let hosts = Vec::from_iter(self.hosts.iter().map(Contact::id));
+        self.arrived.retain(|answer| hosts.get(answer.rank) == Some(&answer.host));
+        self.edge.set_hosts(hosts);
     }
 
     /// Stops asking any host that is not among these, unless that would leave none.
     pub fn keep_only(&mut self, hosts: &[Contact]) {
         if self.hosts.iter().any(|host| hosts.contains(host)) {
             self.hosts.retain(|host| hosts.contains(host));
-            self.edge.set_hosts(self.hosts.iter().map(Contact::id).collect());
+            self.follow_hosts();
         }
     }
 
@@ -164,13 +174,19 @@ impl Leaf {
 
     /// An output may have entered service since the last answer came, and need not wait for the next.
     pub fn serve_again(&mut self) {
-        self.served = None;
+        if let Some(running) = &mut self.running {
+            running.serve_again();
+        }
+    }
+
+    pub fn recall(&self, number: u64) -> Option<GatewayStep> {
+        self.running.as_ref()?.reader.recall(number)
     }
 
     /// At the deadline, takes each of its outputs off older plans.
     pub fn roll_out(&mut self, outputs: &mut Outputs, out: &mut Outside) {
-        if self.obedience.roll_out(self.revision(), outputs, out) == Moved::Yes {
-            self.serve_again();
+        if let Some(running) = &mut self.running {
+            running.roll_out(&self.charge, outputs, out);
         }
     }
 
@@ -178,64 +194,59 @@ impl Leaf {
     /// host's answer with the same news may still replace the last.
     pub fn serve(&mut self, devices: &mut Devices, out: &mut Outside) {
         for answer in std::mem::take(&mut self.arrived) {
-            if self.edge.prefers(&answer, &out.links) && self.obey(&answer, devices, out) != Outcome::GoesBack {
+            if self.edge.prefers(&answer, &out.links) && self.obey(&answer, devices, out) == Served::Taken {
                 self.edge.take(answer);
             }
         }
-        if let Some(answer) = self.edge.answer().filter(|it| Some(it.remote()) != self.served).cloned() {
-            self.served = Some(answer.remote());
+        if let Some(answer) = self.edge.answer().cloned() {
             self.obey(&answer, devices, out);
         }
     }
 
-    fn obey(&mut self, heard: &Heard, devices: &mut Devices, out: &mut Outside) -> Outcome {
-        let Some(host) = self.hosts.iter().find(|host| host.id() == heard.host) else { return Outcome::GoesBack };
-        let outcome = if out.time.doubts(heard.frame.oldest) && out.links.shares_our_clock(heard.host) == Some(true) {
-            Outcome::PutOff
-        } else if heard.frame.oldest < out.time.lost_before {
-            out.counters.late_answers += 1;
-            Outcome::Done
-        } else {
-            // A reading looks older by each hop to the root, and by each from there to here.
-            let depth = self.edge.rhythm(&out.links).depth;
-            let answer = Answer { heard, host: &host.name, dating_error: depth + depth.max(out.links.hop(heard.host)) };
-            self.obedience.obey(&self.charge, &answer, devices, out)
-        };
-        match outcome {
-            Outcome::Done => self.served = Some(heard.remote()),
-            Outcome::PutOff => self.served = None,
-            Outcome::GoesBack => {}
+    fn obey(&mut self, heard: &Heard, devices: &mut Devices, out: &mut Outside) -> Served {
+        let host = self.hosts.get(heard.rank);
+        let Some((running, host)) = self.running.as_mut().zip(host) else { return Served::Refused };
+        if out.time.doubts(heard.frame.oldest) && out.links.shares_our_clock(heard.host) == Some(true) {
+            return Served::Taken;
         }
-        outcome
+        // A reading looks older by each hop to the root, and by each from there to here.
+        let (depth, hop) = (self.edge.rhythm(&out.links).depth, out.links.hop(heard.host));
+        let received = Received { sender: heard.host, boot: heard.boot, frame: heard.frame.clone() };
+        running.serve(
+            &self.charge,
+            &Answer { received, host: &host.name, dating_error: depth + depth.max(hop) },
+            devices,
+            out,
+        )
     }
 
-    /// Sends the newest readings up, if they are worth sending.
+    /// Sends up what the rules make of the newest readings, if that is worth sending.
     pub fn report(&mut self, devices: &Devices, out: &mut Outside) {
         let awaits_a_permit = |input| devices.states.awaits_a_permit(input, self.charge.as_of);
         if out.now < self.charge.started + PERMIT_WAIT && self.charge.duty.inputs.iter().any(awaits_a_permit) {
             return out.wake_by(self.charge.started + PERMIT_WAIT);
         }
         let (now, is_wanted) = (out.now, self.is_wanted(devices, out));
-        let edge = &mut self.edge;
+        let (edge, Some(running)) = (&mut self.edge, &mut self.running) else { return };
         edge.set_retiring(!is_wanted);
         if edge.has_retired(now) {
-            edge.withdraw();
-            return self.reader.rest();
+            return edge.withdraw();
         }
         self.used = now;
-        if self.reader.is_due(devices, now) {
-            let bands = self.reader.last().map(|last| edge.allowed_for(&last.rows)).unwrap_or_default();
-            edge.offer(self.reader.read(&self.charge, &bands, self.obedience.awaits_own, devices, out));
-            edge.expect_measurement(self.reader.next_measurement(devices, now));
+        // The readings are judged by the newest bands, and may then need others.
+        share_bands(running, edge, out);
+        if running.reader.is_due(devices, now) || edge.offered().is_none() {
+            edge.offer(running.read(&self.charge, devices, out));
+            edge.expect_measurement(running.reader.next_measurement(devices, now));
+            share_bands(running, edge, out);
         }
-        if let Some(after) = self.obedience.awaits_all.filter(|&after| out.has_come(after - WARNING)) {
+        if let Some(after) = running.obedience.awaits_all().filter(|&after| out.has_come(after - WARNING)) {
             edge.await_readings(after, &out.links);
         }
         if edge.send(&mut out.links) {
-            self.reader.trace(&self.charge, out);
+            running.note_sent(&self.charge, out);
         }
-        out.wake_by(edge.next_timer(&out.links));
-        out.wake_by(self.reader.next_timer());
+        out.wake_by(edge.next_timer(&out.links).min(running.reader.next_timer()));
     }
 
     /// An old plan is wanted while any output would take its answers. But each plan costs as much as the others, so a
@@ -248,6 +259,12 @@ impl Leaf {
             let may_be_of_use = !out.links.is_strained() && (is_on_it || out.now - since <= OVERLAP);
             port.takes(self.charge.duty.revision) && (is_on_it && out.now < port.basis.expires || may_be_of_use)
         };
-        self.obedience.ports.iter().any(|&port| needs(devices.outputs.port(port)))
+        self.running.iter().flat_map(|it| &it.obedience.ports).any(|&port| needs(devices.outputs.port(port)))
+    }
+}
+
+fn share_bands(running: &mut Running, edge: &mut Child, out: &mut Outside) {
+    if let Some(wish) = running.share_bands(&edge.allowed(), out) {
+        edge.wish(&wish);
     }
 }

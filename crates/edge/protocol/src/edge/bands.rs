@@ -50,14 +50,14 @@ impl Banding {
         self.theirs.as_ref().map(|theirs| theirs.of(rows)).unwrap_or_default()
     }
 
-    /// Whether any word has moved, and is outside one `kind` of band. A word with none has the one that it would `otherwise`.
-    pub fn has_left(&self, old: &Rows, new: &Rows, kind: fn(Band) -> Interval, otherwise: fn(Word) -> Band) -> bool {
+    /// Whether any word has moved, and is outside one `kind` of band. A word with none is busy.
+    pub fn has_left(&self, old: &Rows, new: &Rows, kind: fn(Band) -> Interval) -> bool {
         if old.shape != new.shape || old.words.len() != new.words.len() {
             return true;
         }
         let allowed = if old.words == new.words { Vec::new() } else { self.allowed(new) };
         let has_left = |(at, (&was, &is)): (usize, (&Word, &Word))| {
-            is != was && !kind(allowed.get(at).copied().unwrap_or(otherwise(was))).contains(is)
+            is != was && !kind(allowed.get(at).copied().unwrap_or(Band::busy(was))).contains(is)
         };
         old.words.iter().zip(&new.words).enumerate().any(has_left)
     }

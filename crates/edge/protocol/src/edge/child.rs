@@ -378,12 +378,9 @@ impl Child {
             return if self.role == Role::Aggregator { Change::News } else { Change::Move };
         };
         let has_counted_news = old.stirs.iter().zip(&new.stirs).any(|(old, new)| old.news != new.news);
-        let is_news = has_counted_news && (self.role == Role::Gateway || self.allowed().is_empty());
+        let is_news = has_counted_news && self.allowed().is_empty();
         // The parent is about to give up the frame that still had that gateway.
-        if is_news
-            || new.missing > old.missing
-            || self.banding.has_left(&old.rows, &new.rows, |band| band.firm, Band::busy)
-        {
+        if is_news || new.missing > old.missing || self.banding.has_left(&old.rows, &new.rows, |band| band.firm) {
             Change::News
         } else if new.has_moved_from(old) {
             Change::Move

@@ -38,6 +38,15 @@ impl Note {
         Note { channel, header, frame, bands: None, banded: 0, awaits_ms: None }
     }
 
+    /// Names travel as their distance from the receiver's first, so that those of its own choices are short. 0 is no name.
+    pub(crate) fn shift_names(&mut self, by: u64) {
+        if let Some(Dated { frame, .. }) = self.frame.as_mut().filter(|it| !it.frame.answers.is_empty()) {
+            for name in Arc::make_mut(frame).answers.iter_mut().filter(|name| **name != 0) {
+                *name = name.wrapping_add(by);
+            }
+        }
+    }
+
     pub fn is_call(&self) -> bool {
         matches!(self.header, Header::Down(Down { is_call: true, .. }))
     }

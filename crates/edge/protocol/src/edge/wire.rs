@@ -119,7 +119,6 @@ fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mu
     writer.field(&frame.past);
     writer.field(&frame.partial);
     writer.field(&frame.unread);
-    writer.field(&frame.younger_ms);
     writer.option(frame.watched.as_ref());
     writer.option(frame.restarted.as_ref());
     writer.field(&frame.ramping);
@@ -148,7 +147,6 @@ fn read_frame(bytes: &[u8]) -> Option<Dated> {
         past: reader.field()?,
         partial: reader.field()?,
         unread: reader.field()?,
-        younger_ms: reader.field()?,
         watched: reader.option()?,
         restarted: reader.option()?,
         ramping: reader.field()?,
@@ -296,7 +294,6 @@ mod tests {
         let frame = Frame {
             id: 1,
             oldest: Instant::LONG_AGO,
-            younger_ms: smallvec![Some(2)],
             missing: 3,
             lacks: 13,
             unreached: 4,

@@ -147,10 +147,10 @@ impl Caller {
         self.chosen_until.max(self.asked.1 + rhythm.linger + TICK)
     }
 
-    /// Takes note of a new answer. `unbanded` gives the band of a word on which the child has put none.
-    pub fn offer(&mut self, answer: &Frame, has_news: bool, unbanded: fn(i64) -> Band, rhythm: &Rhythm, now: Instant) {
+    /// Takes note of a new answer.
+    pub fn offer(&mut self, answer: &Frame, has_news: bool, rhythm: &Rhythm, now: Instant) {
         let has_moved = |sent: &Arc<Frame>| {
-            answer.has_moved_from(sent) || self.banding.has_left(&sent.rows, &answer.rows, |band| band.calm, unbanded)
+            answer.has_moved_from(sent) || self.banding.has_left(&sent.rows, &answer.rows, |band| band.calm)
         };
         let is_fuller =
             now < self.listens_until(rhythm) && self.sent.as_ref().is_some_and(|it| answer.missing < it.missing);

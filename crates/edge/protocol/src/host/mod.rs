@@ -375,13 +375,12 @@ impl Host {
         let (has_skipped_news, mut is_telling) = (std::mem::take(&mut self.has_skipped_news), false);
         for (place, answer) in self.places.iter_mut().zip(answers) {
             place.answer = answer;
-            let unbanded = if place.is_gateway { Band::of_setpoint } else { Band::busy };
             for caller in &mut self.callers[place.callers.clone()] {
                 if has_skipped_news {
                     caller.forget_what_was_sent();
                 }
                 if let Some(answer) = &place.answer {
-                    caller.offer(answer, has_news, unbanded, &self.rhythm, now);
+                    caller.offer(answer, has_news, &self.rhythm, now);
                 }
                 is_telling |= caller.told_news >= now;
             }
