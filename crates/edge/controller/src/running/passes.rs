@@ -65,7 +65,6 @@ impl Running {
     pub(super) fn report(&mut self, computation: &mut Computation, out: &mut Outside) {
         if let Some((parent, offer)) = self.parent.as_mut().zip(computation.choose(out)) {
             parent.offer(offer.frame);
-            self.asking_since = self.asking_since.min(out.now);
         }
     }
 

@@ -84,6 +84,8 @@ pub struct Child {
     /// As that host last told it.
     rhythm: Option<Rhythm>,
     answer: Option<Heard>,
+    /// An earlier answer that reached more sites. Another host may still have such, and is asked until that lapses.
+    wider: Option<Arc<Frame>>,
     /// When its answer last got fresher, or it first asked for one.
     answered: Instant,
     /// When a host last said that it does not have the plan.
@@ -133,6 +135,7 @@ impl Child {
             echoed: Instant::LONG_AGO,
             rhythm: None,
             answer: None,
+            wider: None,
             answered: Instant::NEVER,
             lacked_plan: Instant::LONG_AGO,
             is_retiring: false,
@@ -281,6 +284,8 @@ impl Child {
         if answer.frame.oldest >= self.answers_oldest() + TICK / 4 {
             self.answered = answer.came;
         }
+        let held = self.answer.take().map(|held| held.frame).filter(|held| held.unreached < answer.frame.unreached);
+        self.wider = held.or(self.wider.take().filter(|wider| wider.unreached < answer.frame.unreached));
         self.answer = Some(answer);
     }
 
@@ -406,7 +411,8 @@ impl Child {
             Timer::Echo => self.unechoed.map(|unechoed| unechoed.next_try.max(affordable)),
             Timer::Alarm => (!self.is_retiring).then(|| {
                 let alarm = (self.answers_oldest() + schedule.alarm).max(self.answered + TICK);
-                alarm.max(self.sent_at() + schedule.retry()).max(affordable)
+                let next_try = affordable.max(self.sent_at() + schedule.retry());
+                if self.wider.as_ref().is_some_and(|it| next_try < it.oldest + LEASE) { next_try } else { alarm.max(next_try) }
             }),
             Timer::Renewal => self.renewal(frame, self.sent.as_ref()?, schedule),
             Timer::Move => (self.change != Change::None || self.owes_bands).then_some(free),

@@ -197,6 +197,7 @@ impl Host {
     /// Takes a note from the child at this place.
     pub fn hear(&mut self, place: usize, sender: Sender, note: Note, post: &impl Post) -> Result<(), Stranger> {
         let (Some(at), Header::Up(up)) = (self.caller(place, sender.id), note.header) else { return Err(Stranger) };
+        let was_ours = self.callers[at].has_chosen_us(post.now()) && self.callers[at].due >= self.places[place].uncalled_due;
         let (now, until) = (post.now(), self.callers[at].hear(sender, &note, up, &self.rhythm, post));
         self.awaited = self.awaited.max(self.callers[at].awaiting.theirs());
         let was_called_for = up.kind == Kind::Reply && !up.is_chosen;
@@ -215,7 +216,7 @@ impl Host {
         self.places[place].due = self.callers[at].due;
         if !was_called_for {
             self.places[place].uncalled_due = self.callers[at].due;
-        } else if now > self.places[place].uncalled_due + TICK / 2 {
+        } else if was_ours || now > self.places[place].uncalled_due + TICK / 2 {
             self.callers[at].stand_in_for_its_host();
         }
         if up.kind == Kind::News {
