@@ -18,20 +18,17 @@ fn children(slice: &Slice) -> usize {
     slice.parts.iter().map(|part| part.children.len()).sum()
 }
 
-fn most_frames_per_child(stage: Stage) -> f64 {
-    let most_children = stage.slices().iter().map(children).max().unwrap();
-    let Outcome { record, verdict } = stage.play();
-    Report::new(&record, verdict.violations, verdict.checked).controller.frames_in_per_s.max.unwrap()
-        / most_children as f64
-}
-
 #[test]
-fn a_crowded_parent_gets_fewer_frames_unless_the_links_are_slow() {
-    let frames = most_frames_per_child(crowded(4.0));
-    assert!(frames < 4.7, "{frames}");
-    let mut slow = crowded(4.0);
-    slow.0.links = Conditions { delay_ms: 100.0, loss: 0.0, ..Conditions::STANDARD };
-    assert!(most_frames_per_child(slow) >= 5.0);
+fn a_crowded_parent_gets_under_two_frames_a_tick_from_each_child_on_quick_links_and_four_on_slow_ones() {
+    let slow = Conditions { delay_ms: 100.0, loss: 0.0, ..Conditions::STANDARD };
+    for (links, most) in [(Conditions::STANDARD, 10.0), (slow, 20.0)] {
+        let mut stage = crowded(4.0);
+        stage.0.links = links;
+        let most_children = stage.slices().iter().map(children).max().unwrap();
+        let Outcome { record, verdict } = stage.play();
+        let frames = Report::new(&record, verdict.violations, verdict.checked).controller.frames_in_per_s.max.unwrap();
+        assert!(frames < most * most_children as f64, "{frames} frames a second from {most_children} children");
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use poletop_lakeshore::Size;
 use poletop_scenario::{Fault, Happening, PlantEvent, Roster, cells};
 
+use crate::outcome::Outcome;
 use crate::stage::{CUT, KILL, Stage, example, name_of, named, seconds};
 
 /// Each side has a host of every site.
@@ -140,28 +141,34 @@ fn known_issue_t07_the_slowest_failovers_take_under_a_second() {
 
 /// In three to seven parts, so that many a site has no side on which its tree is whole.
 #[test]
-fn hosts_that_can_do_no_better_do_not_take_turns() {
+fn a_long_split_into_many_parts_makes_no_output_flap_and_no_storm() {
     for seed in [11, 76, 87] {
         let mut stage =
             if seed % 2 == 0 { Stage::village("curtail", 44.0) } else { Stage::example_village("curtail", 44.0) };
         stage.0.seed = seed;
+        let whole = Stage(stage.0.clone()).play();
         let (roster, mut random) = (Roster::of(&stage.0.grid), fastrand::Rng::with_seed(seed));
         let mut parts = vec![Vec::new(); 3 + seed as usize % 5];
         for member in &roster.0 {
             let part = random.usize(..parts.len());
             parts[part].push(&member.name);
         }
-        let slices = stage.slices();
         let cut_off = parts.iter().filter(|part| !part.is_empty());
-        let (outcome, log) = cut_off.fold(stage, |stage, part| stage.fault(3.0, CUT, named(part), 40.0)).play_and_log();
-        let time = |line: &str| line.split_whitespace().find_map(|word| word.parse::<f64>().ok()).unwrap();
-        let cut = outcome.record.run.zero.seconds() + 3.0;
-        let since_the_cut: String = log.lines().filter(|line| time(line) >= cut).collect();
-        for member in &roster.0 {
-            // Each part of a site wakes by itself.
-            let parts = slices[roster.index_of(&member.name).unwrap()].parts.len();
-            let wakings = since_the_cut.matches(&format!("computing site {} ", member.name)).count();
-            assert!(wakings <= 5 * parts, "seed {seed}: standbys of {} woke {wakings} times", member.name);
+        let outcome = cut_off.fold(stage, |stage, part| stage.fault(3.0, CUT, named(part), 40.0)).play();
+        let packets = |it: &Outcome| it.record.run.usage.values().map(|usage| usage.traffic.packets_out).sum::<u64>();
+        assert!(
+            packets(&outcome) < 4 * packets(&whole),
+            "seed {seed}: {} against {}",
+            packets(&outcome),
+            packets(&whole)
+        );
+        for device in outcome.record.plant.writes["limit"].keys() {
+            let mut sources = Vec::from_iter(outcome.writes("limit", device).map(|write| write.source == Source::Rule));
+            sources.dedup();
+            assert!(
+                sources.iter().filter(|&&is_computed| !is_computed).count() <= 1,
+                "seed {seed}: {device}: {sources:?}"
+            );
         }
     }
 }

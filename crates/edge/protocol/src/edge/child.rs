@@ -412,7 +412,11 @@ impl Child {
             Timer::Alarm => (!self.is_retiring).then(|| {
                 let alarm = (self.answers_oldest() + schedule.alarm).max(self.answered + TICK);
                 let next_try = affordable.max(self.sent_at() + schedule.retry());
-                if self.wider.as_ref().is_some_and(|it| next_try < it.oldest + LEASE) { next_try } else { alarm.max(next_try) }
+                if self.wider.as_ref().is_some_and(|it| next_try < it.oldest + LEASE) {
+                    next_try
+                } else {
+                    alarm.max(next_try)
+                }
             }),
             Timer::Renewal => self.renewal(frame, self.sent.as_ref()?, schedule),
             Timer::Move => (self.change != Change::None || self.owes_bands).then_some(free),

@@ -63,6 +63,8 @@ struct Place {
     /// When its next frame should have come, and the next that this host has not called for.
     due: Instant,
     uncalled_due: Instant,
+    /// The twin that its frames came by when they last came unasked, if they did not come directly.
+    carrier: Option<NodeId>,
     /// When it last said that it does not have the plan.
     lacked_plan: Instant,
 }
@@ -124,6 +126,7 @@ impl Host {
             answer: None,
             due: Instant::LONG_AGO,
             uncalled_due: Instant::LONG_AGO,
+            carrier: None,
             lacked_plan: Instant::LONG_AGO,
         };
         let mut host = Host {
@@ -197,7 +200,8 @@ impl Host {
     /// Takes a note from the child at this place.
     pub fn hear(&mut self, place: usize, sender: Sender, note: Note, post: &impl Post) -> Result<(), Stranger> {
         let (Some(at), Header::Up(up)) = (self.caller(place, sender.id), note.header) else { return Err(Stranger) };
-        let was_ours = self.callers[at].has_chosen_us(post.now()) && self.callers[at].due >= self.places[place].uncalled_due;
+        let was_ours =
+            self.callers[at].has_chosen_us(post.now()) && self.callers[at].due >= self.places[place].uncalled_due;
         let (now, until) = (post.now(), self.callers[at].hear(sender, &note, up, &self.rhythm, post));
         self.awaited = self.awaited.max(self.callers[at].awaiting.theirs());
         let was_called_for = up.kind == Kind::Reply && !up.is_chosen;
@@ -216,6 +220,7 @@ impl Host {
         self.places[place].due = self.callers[at].due;
         if !was_called_for {
             self.places[place].uncalled_due = self.callers[at].due;
+            self.places[place].carrier.take_if(|_| up.is_chosen);
         } else if was_ours || now > self.places[place].uncalled_due + TICK / 2 {
             self.callers[at].stand_in_for_its_host();
         }
@@ -246,6 +251,7 @@ impl Host {
                 if self.merge(at, boot, frame.arrive(sender), Some(sender.id), false, now) {
                     self.places[place as usize].due = now + due_in.into();
                 }
+                self.places[place as usize].carrier = Some(sender.id);
                 self.places[place as usize].uncalled_due = now + due_in.into();
                 self.arm(callers, now);
             }
@@ -324,8 +330,9 @@ impl Host {
     /// Gives up each child whose frame is too old.
     pub fn expire(&mut self, now: Instant) {
         // If the twin that carried it has fallen silent too, the child may be sound, and is given time to reply to a call.
-        let excuse = |place: usize, carrier| {
-            let (due, twin) = (self.places[place].due, self.twins.iter().position(|&twin| twin == carrier)?);
+        let excuse = |place: usize, carrier: Option<NodeId>| {
+            let Place { due, carrier: last_carrier, .. } = self.places[place];
+            let twin = self.twins.iter().position(|&twin| Some(twin) == carrier.or(last_carrier))?;
             (self.twins_heard[twin] < due).then_some(due + LEAST_LIMIT)
         };
         self.table.expire(now - self.rhythm.limit, excuse);

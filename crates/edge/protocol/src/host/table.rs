@@ -100,9 +100,9 @@ impl Table {
 
     /// Gives up each frame with a reading that was taken by this time. Given its place and its carrier, `excuse` says until
     /// when the child is to be waited for instead.
-    pub fn expire(&mut self, too_old: Instant, excuse: impl Fn(usize, NodeId) -> Option<Instant>) {
+    pub fn expire(&mut self, too_old: Instant, excuse: impl Fn(usize, Option<NodeId>) -> Option<Instant>) {
         while let Some(place) = self.oldest.by(too_old) {
-            match self.rows[place].carrier.and_then(|carrier| excuse(place, carrier)) {
+            match excuse(place, self.rows[place].carrier) {
                 Some(until) => self.wait_for(place, until),
                 None => self.put(place, None, None),
             }

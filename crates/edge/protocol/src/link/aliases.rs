@@ -37,9 +37,10 @@ impl Aliases {
         (now - used.heard < LEASE && now - used.shared >= MEMORY + LEASE).then_some(used.alias)
     }
 
-    /// Notes that the peer has sent on it.
-    pub fn hear(&mut self, channel: Channel, now: Instant) {
-        self.note(channel, now).heard = now;
+    /// Notes that the peer has sent on it. The time of sending counts, since a note may have waited out a long pause of this node.
+    pub fn hear(&mut self, channel: Channel, sent: Instant, now: Instant) {
+        let used = self.note(channel, now);
+        used.heard = used.heard.max(sent);
     }
 
     /// The peer may have forgotten them all.
@@ -73,6 +74,16 @@ mod tests {
 
     use super::*;
 
+    /// The peer may have forgotten the channel meanwhile, and have another with its alias.
+    #[test]
+    fn a_note_that_has_waited_out_a_pause_is_not_answered_by_its_alias() {
+        let (mut aliases, channel, now) = (Aliases::default(), Channel { plan: PlanName(1), child: 1 }, Instant(0));
+        aliases.hear(channel, now - MEMORY * 2, now);
+        assert_eq!(aliases.send(channel, now), None);
+        aliases.hear(channel, now, now);
+        assert!(aliases.send(channel, now).is_some());
+    }
+
     /// Two ends send on channels that all have one alias, over a link that loses notes and holds them for up to a lease.
     #[test]
     fn no_alias_is_taken_for_another_channel() {
@@ -91,7 +102,7 @@ mod tests {
                     continue;
                 };
                 assert_eq!(taken, channel);
-                end.hear(taken, now);
+                end.hear(taken, now, now);
                 resolved += usize::from(alias.is_some());
             }
             plans[from] = match dice.u8(..) {
