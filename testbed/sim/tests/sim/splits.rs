@@ -1,6 +1,7 @@
 //! An area splits in two, and both sides still reach every device. Each tree must end up whole, on one side or on both.
 
 use poletop_lakeshore::Size;
+use poletop_record::Source;
 use poletop_scenario::{Fault, Happening, PlantEvent, Roster, cells};
 
 use crate::outcome::Outcome;
