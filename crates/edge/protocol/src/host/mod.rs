@@ -8,6 +8,8 @@ mod caller;
 mod earliest;
 mod mirror;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 use std::sync::Arc;

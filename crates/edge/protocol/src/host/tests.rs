@@ -1,0 +1,176 @@
+//! One host of an aggregator with two gateways, and a twin whose key may be stolen.
+
+use poletop_plan::PlanName;
+
+use super::*;
+use crate::edge::Up;
+
+const GATEWAYS: [NodeId; 2] = [NodeId(1), NodeId(2)];
+const TWINS: [NodeId; 3] = [NodeId(11), NodeId(12), NodeId(13)];
+const PART: Channel = Channel { plan: PlanName(1), child: 9 };
+
+struct Outside {
+    now: Instant,
+    notes: Vec<(NodeId, Note)>,
+    mirrors: Vec<(NodeId, Mirror)>,
+}
+
+impl crate::edge::Post for Outside {
+    fn now(&self) -> Instant {
+        self.now
+    }
+
+    fn next_number(&mut self) -> u64 {
+        unreachable!("a host numbers nothing")
+    }
+
+    fn hop(&self, _: NodeId) -> Duration {
+        TICK / 4
+    }
+
+    fn age_for(&self, _: NodeId, then: Instant) -> Option<Duration> {
+        Some(self.now - then)
+    }
+
+    fn post(&mut self, to: NodeId, note: Note) {
+        self.notes.push((to, note));
+    }
+}
+
+impl Post for Outside {
+    fn mirror(&mut self, to: NodeId, mirror: Mirror) {
+        self.mirrors.push((to, mirror));
+    }
+}
+
+struct Rig {
+    host: Host,
+    out: Outside,
+}
+
+impl Rig {
+    fn new() -> Rig {
+        let member = |id: NodeId| Member { position: id.0 as u32, hosts: vec![id], gateways: 1, is_gateway: true };
+        let family =
+            Family { part: PART, depth: 1, twins: TWINS.into(), rank: 1, children: GATEWAYS.map(member).into() };
+        let out = Outside { now: Instant(0), notes: Vec::new(), mirrors: Vec::new() };
+        Rig { host: Host::new(family, &out), out }
+    }
+
+    fn sender(&self, id: NodeId) -> Sender {
+        Sender { id, is_gateway: GATEWAYS.contains(&id), boot: 1, sent: self.out.now }
+    }
+
+    fn frame(&self, id: u64) -> Dated {
+        Dated { age_ms: 0, frame: Arc::new(Frame::empty(id, self.out.now)) }
+    }
+
+    fn hear(&mut self, place: usize, id: u64) {
+        let up = Up { number: id as u8, kind: Kind::Plain, is_chosen: true, due_in: (TICK * 5).into() };
+        let note = Note::new(PART, Header::Up(up), Some(self.frame(id)));
+        self.host.hear(place, self.sender(GATEWAYS[place]), note, &self.out).unwrap();
+    }
+
+    fn hear_from(&mut self, twin: NodeId, place: u32, id: u64) -> Result<(), Stranger> {
+        let frames = vec![Mirrored { place, host: None, boot: 1, frame: self.frame(id), due_in: (TICK * 5).into() }];
+        let mirror = Mirror { part: PART, frames, choice: None, is_telling: false, terms: None };
+        self.host.hear_mirror(self.sender(twin), mirror, self.out.now)
+    }
+
+    fn wait(&mut self, time: Duration) {
+        let end = self.out.now + time;
+        while self.out.now < end {
+            self.out.now = self.host.next_timer(self.out.now).clamp(Instant(self.out.now.0 + 1), end);
+            self.host.expire(self.out.now);
+            self.host.send(&mut self.out);
+        }
+    }
+
+    fn ids(&self) -> Vec<Option<u64>> {
+        self.host.frames().map(|heard| Some(heard?.frame.id)).collect()
+    }
+}
+
+#[test]
+fn a_direct_frame_goes_to_every_twin_and_a_mirrored_one_to_none() {
+    let mut rig = Rig::new();
+    rig.hear(0, 5);
+    rig.hear(1, 5);
+    rig.hear_from(TWINS[0], 1, 6).unwrap();
+    rig.wait(TICK * 2);
+    assert!(TWINS.iter().all(|twin| rig.out.mirrors.iter().any(|(to, _)| to == twin)));
+    assert!(rig.out.mirrors.iter().flat_map(|(_, mirror)| &mirror.frames).all(|frame| frame.place == 0));
+}
+
+#[test]
+fn a_mirrored_frame_yields_to_a_direct_one_whatever_its_id() {
+    let mut rig = Rig::new();
+    rig.hear_from(TWINS[0], 0, u64::MAX).unwrap();
+    rig.hear(0, 5);
+    assert_eq!(rig.ids(), [Some(5), None]);
+}
+
+#[test]
+fn a_mirrored_frame_goes_with_its_revoked_carrier_and_its_child_is_waited_for() {
+    let mut rig = Rig::new();
+    rig.hear(0, 5);
+    rig.hear_from(TWINS[0], 1, 6).unwrap();
+    assert_eq!(rig.host.gist(rig.out.now).map(|gist| gist.missing), Some(0));
+    rig.host.forget(TWINS[0], rig.out.now);
+    assert_eq!((rig.ids(), rig.host.gist(rig.out.now)), (vec![Some(5), None], None));
+}
+
+#[test]
+fn no_mirror_is_taken_from_a_stranger_or_for_a_child_that_the_part_lacks() {
+    let mut rig = Rig::new();
+    assert!(rig.hear_from(GATEWAYS[0], 1, 6).is_err() && rig.hear_from(TWINS[0], 2, 6).is_err());
+    assert_eq!(rig.ids(), [None, None]);
+}
+
+#[test]
+fn a_twin_gives_a_silent_child_up_at_once_only_if_its_carrier_is_still_heard() {
+    for is_carrier_heard in [true, false] {
+        let mut rig = Rig::new();
+        rig.hear_from(TWINS[0], 1, 6).unwrap();
+        for id in 1..=9 {
+            rig.hear_from(TWINS[usize::from(!is_carrier_heard)], 0, id).unwrap();
+            rig.wait(TICK);
+        }
+        assert_eq!(rig.host.gist(rig.out.now).map(|gist| gist.missing), is_carrier_heard.then_some(1));
+        assert!(rig.out.notes.is_empty(), "a twin that nobody needs calls no child");
+    }
+}
+
+#[test]
+fn a_twins_choice_is_recalled_only_with_exactly_its_frames() {
+    let mut rig = Rig::new();
+    [(0, 5), (1, 6), (0, 7)].into_iter().try_for_each(|(place, id)| rig.hear_from(TWINS[0], place, id)).unwrap();
+    for (id, (boot, ids), is_known) in [(1, (1, [5, 6]), true), (2, (1, [4, 6]), false), (3, (2, [5, 6]), false)] {
+        let frames =
+            GATEWAYS.into_iter().zip(ids).map(|(controller, number)| Some(Remote { controller, boot, number }));
+        let choice = Some(Choice::new(id, frames, Lineup::new()));
+        let mirror = Mirror { part: PART, frames: Vec::new(), choice, is_telling: false, terms: None };
+        rig.host.hear_mirror(rig.sender(TWINS[0]), mirror, rig.out.now).unwrap();
+        let recalled = rig.host.recall(Remote { controller: TWINS[0], boot: 1, number: id }.name());
+        let recalled = recalled.map(|(frames, _)| Vec::from_iter(frames.iter().flatten().map(|it| it.frame.id)));
+        assert_eq!(recalled, is_known.then(|| ids.into()));
+    }
+}
+
+#[test]
+fn endless_news_sends_a_child_little_over_an_answer_a_tick_and_the_last_is_sent() {
+    let mut rig = Rig::new();
+    for turn in 1..=3_000 {
+        if turn % 100 == 1 {
+            (0..2).for_each(|place| rig.hear(place, turn));
+        }
+        let mut answer = Frame::empty(turn, rig.out.now);
+        answer.rows.push([(turn % 2 * 1_000_000 + turn * 100_000) as i64]);
+        rig.host.offer(std::iter::repeat(Some(Arc::new(answer))), true, rig.out.now);
+        rig.wait(TICK / 20);
+    }
+    rig.wait(TICK);
+    let answers = rig.out.notes.iter().filter(|(to, _)| *to == GATEWAYS[0]).filter_map(|(_, note)| note.frame.as_ref());
+    let ids = Vec::from_iter(answers.map(|dated| dated.frame.id));
+    assert!((150..220).contains(&ids.len()) && ids.last() == Some(&3_000), "{} in 30 s: {:?}", ids.len(), ids.last());
+}
