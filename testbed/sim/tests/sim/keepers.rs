@@ -71,9 +71,12 @@ fn with_every_keeper_down_a_controller_reboots_with_a_bad_disk_and_takes_its_sit
         let stage = Stage::village("probe", 26.0).deploy(0.5, second_probe()).fault(5.0, KILL, Who::Keepers, 20.0);
         let outcome = stage.fault(8.0, Fault::Kill { disk }, named(&["p3"]), 2.0).play();
         for inverter in outcome.inverters("controller", "p3") {
-            let spells = outcome.spells(inverter);
-            assert!(matches!(spells[..], [("p3", _), _, ("p3", back), ..] if back < 25.0), "{disk:?}: {spells:?}");
-            assert_eq!(spells.last().unwrap().0, "p3");
+            let spells = outcome.spells_around(inverter, "p3", 8.0);
+            assert!(
+                spells[1..].iter().any(|&(host, back)| host == "p3" && (10.0..25.0).contains(&back)),
+                "{disk:?}: {spells:?}"
+            );
+            assert!(outcome.share_of(inverter, "p3", 24.0) > 0.7, "{disk:?}: {spells:?}");
             assert_eq!(outcome.writes("edition", inverter).last().unwrap().value.to_string(), "222.000000");
         }
     }

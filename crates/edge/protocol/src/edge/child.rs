@@ -196,9 +196,9 @@ impl Child {
         }
     }
 
-    /// Whether some host has lately said so.
+    /// Whether some host has lately said so, and none has answered since.
     pub fn lacks_plan(&self, now: Instant) -> bool {
-        now - self.lacked_plan < LACK_LIFE
+        now - self.lacked_plan < LACK_LIFE && self.answer.as_ref().is_none_or(|answer| answer.came < self.lacked_plan)
     }
 
     /// A child is *retiring* if it needs no answers: it has moved to a newer plan, or is a twin that nobody counts on. It sends

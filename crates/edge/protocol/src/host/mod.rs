@@ -331,11 +331,12 @@ impl Host {
 
     /// Gives up each child whose frame is too old.
     pub fn expire(&mut self, now: Instant) {
-        // If the twin that carried it has fallen silent too, the child may be sound, and is given time to reply to a call.
+        // If the twin that carried it has fallen silent too, a gateway may be sound, and is given time to reply to a call.
+        // A part is not, since a whole area may have been lost with that twin.
         let excuse = |place: usize, carrier: Option<NodeId>| {
-            let Place { due, carrier: last_carrier, .. } = self.places[place];
+            let Place { due, carrier: last_carrier, is_gateway, .. } = self.places[place];
             let twin = self.twins.iter().position(|&twin| Some(twin) == carrier.or(last_carrier))?;
-            (self.twins_heard[twin] < due).then_some(due + LEAST_LIMIT)
+            (is_gateway && self.twins_heard[twin] < due).then_some(due + LEAST_LIMIT)
         };
         self.table.expire(now - self.rhythm.limit, excuse);
     }
