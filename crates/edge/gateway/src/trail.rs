@@ -43,6 +43,8 @@ struct Left {
 pub struct Route {
     pub plan: Revision,
     pub way: Remote,
+    /// That of the answer. Hosts take turns, so one may come after a later one.
+    pub id: u64,
 }
 
 impl Step {
@@ -57,6 +59,12 @@ impl Step {
     }
 }
 
+impl Route {
+    fn follows(self, earlier: Route) -> bool {
+        (self.plan, self.way) == (earlier.plan, earlier.way) && self.id >= earlier.id
+    }
+}
+
 impl Trail {
     /// When the output last left this, if some of the answer's readings were taken before then, and another route made that
     /// change or any since.
@@ -64,7 +72,7 @@ impl Trail {
         self.last.filter(|&last| last != step)?;
         let may_be_it = |left: &Left| left.step.map_or(step != Step::Failsafe, |left| left == step);
         let since = &self.left[self.left.iter().rposition(may_be_it)?..];
-        let may_be_older = oldest <= since[0].at && since.iter().any(|left| left.route != route);
+        let may_be_older = oldest <= since[0].at && since.iter().any(|left| !route.follows(left.route));
         may_be_older.then_some(since[0].at)
     }
 

@@ -13,9 +13,12 @@ use crate::below::{Below, Kind};
 use crate::{Computation, Coverage, Received, Rules, devices};
 
 /// What the owner of a computation has from those below it.
+#[derive(Default)]
 pub struct Sight {
     /// By place.
     pub frames: Vec<Option<Received>>,
+    /// By place, the last frame that was given up or replaced by another start's, and when. It may stop short.
+    pub departures: Vec<Option<(Received, Instant)>>,
     /// What its own links add to what the frames say. Those that it has no frame of are counted for it.
     pub coverage: Coverage,
     /// The sum of the round trips from here to the farthest gateway.
@@ -55,10 +58,9 @@ pub enum Said<'a> {
 }
 
 impl View {
-    /// It takes the place of `last`.
-    pub(crate) fn new(sight: Sight, last: Option<&View>, rules: &Rules, now: Instant) -> View {
+    pub(crate) fn new(sight: Sight, rules: &Rules, now: Instant) -> View {
         let below = &rules.below;
-        let Sight { frames, mut coverage, depth } = sight;
+        let Sight { frames, departures, mut coverage, depth } = sight;
         let unread = find_unread(&frames, rules);
         let (mut departed, mut cuts) = (Vec::new(), Vec::new());
         if below.iter().any(Below::is_timed) {
@@ -66,7 +68,9 @@ impl View {
                 let has_forgotten =
                     |new: &Received| below[place].kind == Kind::Gateway && new.frame.restarted.is_some();
                 let new = frames[place].as_ref();
-                last.filter(|_| new.is_none_or(has_forgotten))?.departure(place, new, now)
+                let (last, at) = departures.get(place)?.clone().filter(|&(_, at)| now - at < REMEMBERED)?;
+                new.is_none_or(|new| has_forgotten(new) && !new.is_from_same_start(&last))
+                    .then_some(Departed { last, at })
             };
             departed = Vec::from_iter((0..frames.len()).map(departure));
             cuts = line_up_lanes(&frames, &departed, rules, now);
@@ -103,7 +107,7 @@ impl View {
 
     /// For a gateway whose site has answered without it.
     pub(crate) fn of_no_readings(rules: &Rules, at: Instant) -> View {
-        View::new(Sight { frames: vec![None], coverage: Coverage::default(), depth: Duration::ZERO }, None, rules, at)
+        View::new(Sight { frames: vec![None], ..Sight::default() }, rules, at)
     }
 
     /// Each picks one moment from each frame. The present comes first.
@@ -123,17 +127,6 @@ impl View {
             _ => return Said::Nothing,
         };
         moment.map_or(Said::Unknown, |moment| Said::Rows(&moment.rows))
-    }
-
-    /// For a later view, which has no frame at this place, or a `new` one from a gateway that has just started.
-    fn departure(&self, place: usize, new: Option<&Received>, now: Instant) -> Option<Departed> {
-        // A twin looks at its table seldom, so the frame may have had successors that it never saw.
-        let just_now = self.frames[place]
-            .clone()
-            .filter(|last| now - last.frame.oldest < LEASE)
-            .map(|last| Departed { last, at: now });
-        let is_over = |it: &Departed| new.is_none_or(|new| !new.is_from_same_start(&it.last));
-        just_now.into_iter().chain(self.departed[place].clone()).find(is_over).filter(|it| now - it.at < REMEMBERED)
     }
 
     /// The earliest [`Frame::watched`] of its frames.
@@ -209,8 +202,8 @@ impl Computation {
 
     /// Lets answers that give this name be joined with a choice that a twin has made of these frames.
     pub fn adopt(&mut self, name: u64, frames: Vec<Option<Received>>, lineup: &Lineup, now: Instant) {
-        let sight = Sight { frames, coverage: Coverage::default(), depth: Duration::ZERO };
-        let mut view = View::new(sight, None, &self.rules, now);
+        let sight = Sight { frames, ..Sight::default() };
+        let mut view = View::new(sight, &self.rules, now);
         for (cuts, theirs) in view.cuts.iter_mut().zip(lineup) {
             let whole = theirs.iter().take(MOST_MOMENTS).take_while(|(_, picks)| picks.len() == view.frames.len());
             *cuts = whole.map(|(since, picks)| Cut { since: since.time(view.oldest), picks: picks.clone() }).collect();
@@ -220,7 +213,7 @@ impl Computation {
 
     /// Makes the newest view.
     pub fn see(&mut self, sight: Sight, now: Instant) -> &View {
-        let view = View::new(sight, self.view.as_deref(), &self.rules, now);
+        let view = View::new(sight, &self.rules, now);
         self.view.insert(Arc::new(view))
     }
 }

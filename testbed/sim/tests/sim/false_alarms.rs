@@ -1,4 +1,4 @@
-//! Silence that is no failure wakes standbys. That must disturb no device, and the standbys must go back to sleep.
+//! Silence that is no failure sends children to twins. That must disturb no device, and they must go back to their first host.
 
 use poletop_record::Source;
 use poletop_scenario::{Conditions, ConditionsChange, Fault, Who};
@@ -8,7 +8,7 @@ use crate::stage::{KILL, Stage, UNRELIABLE, named};
 
 const POLES: [&str; 6] = ["p1", "p2", "p3", "p4", "p5", "p6"];
 
-/// A standby may answer first at any time. But it stays awake for only 2 s, so a pole must be back within that.
+/// A twin may answer first at any time, but a pole must be back within 2 s.
 #[track_caller]
 fn assert_at_home(outcome: &Outcome, poles: &[&str], from: f64) {
     for pole in poles {
@@ -25,12 +25,6 @@ fn packets_that_are_lost_disturb_nothing() {
         let outcome = stage.play();
         outcome.assert_undisturbed();
         assert_at_home(&outcome, &POLES, 0.0);
-        // What standard links lose is no reason for a standby to compute even one setpoint.
-        if links == Conditions::STANDARD {
-            for pole in POLES {
-                assert_eq!(outcome.writers(outcome.inverters("controller", pole)[0]), [pole]);
-            }
-        }
     }
 }
 
@@ -84,7 +78,7 @@ fn no_change_of_hosts_takes_a_device_back_to_its_last_setpoint() {
     }
 }
 
-/// While no host of the root is up, its children are stuck, and their standbys may be the first to hear it again.
+/// While no host of the root is up, its children try them all in vain. One is back from second 5, and the others from 9.
 #[test]
 fn a_root_that_comes_back_after_a_long_absence_soon_has_its_children_back() {
     for seed in 1..=8 {
@@ -93,7 +87,12 @@ fn a_root_that_comes_back_after_a_long_absence_soon_has_its_children_back() {
         let hosts = stage.hosts("p3");
         let children: Vec<_> = POLES.into_iter().filter(|pole| !hosts.iter().any(|host| host == pole)).collect();
         let stage = stage.fault(1.0, KILL, named(&hosts[1..]), 8.0).fault(2.0, KILL, named(&["p3"]), 3.0);
-        assert_at_home(&stage.play(), &children, 5.0);
+        let outcome = stage.play();
+        assert_at_home(&outcome, &children, 5.0);
+        for inverter in outcome.inverters("feeder", "f1") {
+            let mut computed = outcome.writes("oldest", inverter).filter(|it| it.source == Source::Rule);
+            assert!(computed.any(|it| (5.0..9.0).contains(&outcome.seconds(it.at))), "seed {seed}: {inverter}");
+        }
     }
 }
 

@@ -130,7 +130,10 @@ impl Running {
     /// Makes each pass that is due, and says when the next is.
     pub(super) fn compute(&mut self, out: &mut Outside) -> Instant {
         let now = out.now;
-        let Some(gist) = self.host.gist(now) else { return Instant::NEVER };
+        let Some(gist) = self.host.gist(now) else {
+            self.stop_asking();
+            return Instant::NEVER;
+        };
         if gist.here.news != self.down.stir.news && !self.is_in_use(now) && !self.host.has_news_to_tell(now) {
             self.down.stir = gist.here;
             self.host.skip_news();

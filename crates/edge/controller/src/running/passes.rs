@@ -51,7 +51,8 @@ impl Running {
         let frames = self.host.frames().map(|heard| heard.map(received)).collect();
         let coverage = Coverage { is_half_delivered: self.host.is_half_delivered(out.now), ..Coverage::default() };
         let depth = self.host.ways().map(|(hop, descent)| hop + descent).max().unwrap_or_default();
-        computation.see(Sight { frames, coverage, depth }, out.now);
+        let departures = self.host.departures().map(|it| it.map(|(last, at)| (received(last), *at))).collect();
+        computation.see(Sight { frames, departures, coverage, depth }, out.now);
         if self.is_in_use(out.now) {
             let rhythm = match &self.parent {
                 Some(parent) => parent.rhythm_below(&out.links),

@@ -42,8 +42,7 @@ pub struct Obedience {
 pub struct Origin<'a> {
     /// The answer from which their cut can be traced.
     pub cut: Remote,
-    /// See [`Route`].
-    pub way: Remote,
+    pub route: Route,
     /// Whether they rest on the gateway's own readings alone.
     pub is_local: bool,
     /// The name of the host whose answer they rest on.
@@ -119,7 +118,7 @@ impl Obedience {
         let (frame, revision, Origin { is_local, host, expires, .. }) = (&commands.cut, charge.duty.revision, *origin);
         let grant =
             Grant { revision, host, missing: frame.missing, unread: &frame.unread, rests_on_a_ramp: false, expires };
-        let route = Route { plan: revision, way: origin.way };
+        let route = origin.route;
         let (mut awaits_own, mut awaits_all, mut outcome) = (None, None, Outcome::default());
         for Order { output: place, command, spell } in commands.orders {
             let (output, port) = (&charge.duty.outputs[place], self.ports[place]);

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_part::{Computation, Coverage, Received, Sight, Unusable};
+use poletop_part::{Computation, Received, Sight, Unusable};
 use poletop_plan::{Band, NodeId};
 use poletop_protocol::budget::Budget;
 use poletop_protocol::timing::LEASE;
@@ -19,6 +19,7 @@ use crate::Trace;
 use crate::devices::Devices;
 use crate::outputs::Outputs;
 use crate::outside::Outside;
+use crate::trail::Route;
 
 pub struct Running {
     /// This gateway.
@@ -116,7 +117,7 @@ impl Running {
             }
         }
         let frames = vec![Some(Received { sender: self.me, boot: out.links.boot(), frame })];
-        self.computation.see(Sight { frames, coverage: Coverage::default(), depth: Duration::ZERO }, out.now);
+        self.computation.see(Sight { frames, ..Sight::default() }, out.now);
         self.computation.choose(out).expect("a gateway has a parent, and now a view").frame
     }
 
@@ -195,7 +196,11 @@ impl Running {
         let Received { frame, .. } = &answer.received;
         let origin = Origin {
             cut,
-            way: parent.map_or(Remote { number: 0, ..own }, |parent| Remote { number: frame.route, ..parent }),
+            route: Route {
+                plan: charge.duty.revision,
+                way: parent.map_or(Remote { number: 0, ..own }, |parent| Remote { number: frame.route, ..parent }),
+                id: parent.map_or(0, |parent| parent.number),
+            },
             is_local: parent.is_none(),
             host: answer.host,
             expires: commands.cut.oldest.min(frame.oldest) + LEASE,

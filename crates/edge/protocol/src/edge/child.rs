@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::{
     Awaiting, Banding, Channel, Dated, Header, Heard, Kind, NewsTokens, Note, Post, RepairTokens, Rhythm, Schedule,
-    TickTokens, Up,
+    Span, TickTokens, Up,
 };
 use crate::link::Sender;
 use crate::timing::{CALL_LIFE, LACK_LIFE, LEASE, PACE, TICK};
@@ -453,7 +453,15 @@ impl Child {
     /// Sends the frame on offer, if that is due. Says whether it went to anyone.
     pub fn send(&mut self, post: &mut impl Post) -> bool {
         let (now, schedule) = (post.now(), self.schedule(post));
-        let Some(frame) = self.sendable(now).cloned() else { return false };
+        let Some(frame) = self.sendable(now).cloned() else {
+            // A caller is shown that it is alive, and so will soon have a frame.
+            let up =
+                Header::Up(Up { number: self.number, kind: Kind::Reply, is_chosen: false, due_in: Span::default() });
+            for rank in std::mem::take(&mut self.callers) {
+                post.post(self.hosts[rank], Note::new(self.channel, up, None));
+            }
+            return false;
+        };
         let is_due = |&timer: &Timer| self.time_of(timer, &frame, &schedule).is_some_and(|time| time <= now);
         let Some(timer) = Timer::ALL.into_iter().find(is_due) else { return false };
 

@@ -69,6 +69,8 @@ struct Place {
     carrier: Option<NodeId>,
     /// When it last said that it does not have the plan.
     lacked_plan: Instant,
+    /// When one of its hosts last replied to a call, and had no frame yet.
+    had_no_frame: Instant,
 }
 
 /// News that has just been told.
@@ -130,6 +132,7 @@ impl Host {
             uncalled_due: Instant::LONG_AGO,
             carrier: None,
             lacked_plan: Instant::LONG_AGO,
+            had_no_frame: Instant::LONG_AGO,
         };
         let mut host = Host {
             part: family.part,
@@ -202,6 +205,10 @@ impl Host {
     /// Takes a note from the child at this place.
     pub fn hear(&mut self, place: usize, sender: Sender, note: Note, post: &impl Post) -> Result<(), Stranger> {
         let (Some(at), Header::Up(up)) = (self.caller(place, sender.id), note.header) else { return Err(Stranger) };
+        if note.frame.is_none() && !up.is_chosen {
+            self.places[place].had_no_frame = post.now();
+            return Ok(());
+        }
         let was_ours =
             self.callers[at].has_chosen_us(post.now()) && self.callers[at].due >= self.places[place].uncalled_due;
         let (now, until) = (post.now(), self.callers[at].hear(sender, &note, up, &self.rhythm, post));
@@ -331,14 +338,17 @@ impl Host {
 
     /// Gives up each child whose frame is too old.
     pub fn expire(&mut self, now: Instant) {
-        // If the twin that carried it has fallen silent too, a gateway may be sound, and is given time to reply to a call.
-        // A part is not, since a whole area may have been lost with that twin.
+        // A gateway may be sound, and is given time, if the twin that carried its frames has fallen silent too. So is a part, if
+        // another of its own hosts is taking over.
         let excuse = |place: usize, carrier: Option<NodeId>| {
-            let Place { due, carrier: last_carrier, is_gateway, .. } = self.places[place];
+            let Place { due, carrier: last_carrier, is_gateway, had_no_frame, .. } = self.places[place];
+            if !is_gateway && now - had_no_frame < 2 * TICK {
+                return Some(had_no_frame + LEAST_LIMIT);
+            }
             let twin = self.twins.iter().position(|&twin| Some(twin) == carrier.or(last_carrier))?;
             (is_gateway && self.twins_heard[twin] < due).then_some(due + LEAST_LIMIT)
         };
-        self.table.expire(now - self.rhythm.limit, excuse);
+        self.table.expire(now, self.rhythm.limit, excuse);
     }
 
     /// `None` while it has listened too briefly to know whether a child that it has not heard is missing.
@@ -349,6 +359,11 @@ impl Host {
     /// By place.
     pub fn frames(&self) -> impl Iterator<Item = Option<&Heard>> + Clone {
         self.table.frames()
+    }
+
+    /// By place: the last frame that was given up, or replaced by another start's, and when. Timers need those.
+    pub fn departures(&self) -> impl Iterator<Item = Option<&(Heard, Instant)>> {
+        self.table.departures()
     }
 
     /// For each child that is not missing: the hop to it, and the sum of those from it to its farthest gateway.

@@ -43,6 +43,8 @@ struct Row {
     /// The twin that it came from, if any.
     carrier: Option<NodeId>,
     was_heard: bool,
+    /// The last frame that was given up, or replaced by another start's, and when.
+    departed: Option<(Heard, Instant)>,
 }
 
 impl Row {
@@ -63,8 +65,13 @@ fn stirred(old: &Frame, new: &Frame, is_counted: impl Fn(usize) -> bool) -> Stir
 
 impl Table {
     pub fn new(gateways: impl Iterator<Item = u32>, lane: Lane, waits_until: Instant) -> Table {
-        let rows =
-            Vec::from_iter(gateways.map(|gateways| Row { gateways, held: None, carrier: None, was_heard: false }));
+        let rows = Vec::from_iter(gateways.map(|gateways| Row {
+            gateways,
+            held: None,
+            carrier: None,
+            was_heard: false,
+            departed: None,
+        }));
         let missing = rows.iter().map(Row::missing).fold(0, u32::wrapping_add);
         let (above, here) = (Stir::default(), Stir::default());
         Table { oldest: Earliest::new(rows.len()), unheard: rows.len(), rows, lane, missing, above, here, waits_until }
@@ -83,6 +90,10 @@ impl Table {
         self.rows.iter().map(|row| row.held.as_ref())
     }
 
+    pub fn departures(&self) -> impl Iterator<Item = Option<&(Heard, Instant)>> {
+        self.rows.iter().map(|row| row.departed.as_ref())
+    }
+
     /// From when a child that it has not heard counts as missing. Nothing is computed before then.
     pub fn complete_at(&self) -> Instant {
         if self.unheard == 0 { Instant::LONG_AGO } else { self.waits_until }
@@ -98,10 +109,11 @@ impl Table {
         Gist { oldest: self.oldest.time().min(now), missing: self.missing, above: self.above, here: self.here }
     }
 
-    /// Gives up each frame with a reading that was taken by this time. Given its place and its carrier, `excuse` says until
+    /// Gives up each frame with a reading that is this old. Given its place and its carrier, `excuse` says until
     /// when the child is to be waited for instead.
-    pub fn expire(&mut self, too_old: Instant, excuse: impl Fn(usize, Option<NodeId>) -> Option<Instant>) {
-        while let Some(place) = self.oldest.by(too_old) {
+    pub fn expire(&mut self, now: Instant, limit: Duration, excuse: impl Fn(usize, Option<NodeId>) -> Option<Instant>) {
+        while let Some(place) = self.oldest.by(now - limit) {
+            self.rows[place].departed = self.rows[place].held.clone().map(|held| (held, now));
             match excuse(place, self.rows[place].carrier) {
                 Some(until) => self.wait_for(place, until),
                 None => self.put(place, None, None),
@@ -130,11 +142,14 @@ impl Table {
             let (old, frame) = (&*held.frame, &*new.frame);
             // A twin could claim any id or count of news.
             let is_first_hand = row.carrier.is_some() && carrier.is_none();
-            let is_as_good = frame.missing <= old.missing
+            let is_as_good = frame.fullness_beside(old).is_ge()
                 && (is_first_hand && frame.oldest >= old.oldest
                     || wins_a_tie && frame.oldest + TICK / 2 >= old.oldest && frame.news >= old.news);
             if !is_as_good && !held.yields_to(&new, late) {
                 return false;
+            }
+            if !new.is_from_same_start(held) {
+                row.departed = Some((held.clone(), new.came));
             }
             let has_moved = frame.stirs == old.stirs && frame.has_moved_from(old);
             let otherwise = Stir { news: 0, moves: (has_moved || !new.is_from_same_start(held)).into() };
@@ -150,6 +165,7 @@ impl Table {
     /// the scope to its fail-safe, so they are waited for as at a start.
     pub fn forget(&mut self, node: NodeId, until: Instant) {
         for place in 0..self.rows.len() {
+            self.rows[place].departed = None;
             if self.rows[place].carrier == Some(node) || self.held(place).is_some_and(|held| held.host == node) {
                 self.wait_for(place, until);
             }
