@@ -131,7 +131,7 @@ impl Running {
     pub(super) fn compute(&mut self, out: &mut Outside) -> Instant {
         let now = out.now;
         let Some(gist) = self.host.gist(now) else {
-            self.stop_asking();
+            self.stop_asking(now);
             return Instant::NEVER;
         };
         if gist.here.news != self.down.stir.news && !self.is_in_use(now) && !self.host.has_news_to_tell(now) {

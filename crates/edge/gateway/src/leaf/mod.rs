@@ -230,7 +230,7 @@ impl Leaf {
         let (edge, Some(running)) = (&mut self.edge, &mut self.running) else { return };
         edge.set_retiring(!is_wanted);
         if edge.has_retired(now) {
-            return edge.withdraw();
+            return edge.withdraw(now);
         }
         self.used = now;
         // The readings are judged by the newest bands, and may then need others.

@@ -276,7 +276,7 @@ impl Host {
                         self.old_plans_readings.clone_from(&self.readings);
                     }
                     let Header::Up(up) = note.header else { panic!("a gateway has no children") };
-                    self.wanted.extend(up.is_chosen.then_some(note.channel.plan));
+                    self.wanted.extend(up.counts_on_us().then_some(note.channel.plan));
                     self.numbers.insert(note.channel.plan, up.number);
                     self.note = Some(note);
                 }

@@ -365,7 +365,8 @@ impl Child {
     }
 
     /// It has nothing to send for now. What it was told meanwhile would be out of date when it next has.
-    pub fn withdraw(&mut self) {
+    pub fn withdraw(&mut self, now: Instant) {
+        self.callers = (0..self.hosts.len()).filter(|&rank| now - self.called[rank] < CALL_LIFE).collect();
         (self.offered, self.sent, self.unechoed) = (None, None, None);
         (self.banding, self.answered) = (Banding::default(), Instant::NEVER);
     }
@@ -572,8 +573,7 @@ impl Child {
         let frame = Dated::new(frame, host, post);
         // An echo would be taken to mean that the host has the frame.
         let kind = if frame.is_some() { kind } else { Kind::Reply };
-        let (is_chosen, due_in) =
-            (kind == Kind::Plain || rank == self.chosen && !self.is_retiring, (self.due - now).into());
+        let (is_chosen, due_in) = (rank == self.chosen && !self.is_retiring, (self.due - now).into());
         let up = Up { number: self.number, kind, is_chosen, due_in };
         let mut note = Note::new(self.channel, Header::Up(up), frame);
         self.banding.write(&mut note);

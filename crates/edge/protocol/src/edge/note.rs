@@ -68,10 +68,17 @@ pub struct Up {
     /// For the host to echo. It wraps, but not within a lease.
     pub number: u8,
     pub kind: Kind,
-    /// Whether the child counts on this host for its answers.
+    /// Whether this is the best host that echoes the child.
     pub is_chosen: bool,
     /// The child will send again by then.
     pub due_in: Span,
+}
+
+impl Up {
+    /// Whether the child wants this host's answers.
+    pub fn counts_on_us(&self) -> bool {
+        self.is_chosen || self.kind == Kind::Plain
+    }
 }
 
 /// What a frame asks of the host that gets it.

@@ -68,7 +68,10 @@ impl Rhythm {
     ) -> Rhythm {
         let (hop, descent) = children.clone().max_by_key(|&(hop, descent)| hop + descent).unwrap_or_default();
         let (depth, last_hop) = (hop + descent, if descent.is_zero() { hop } else { descent });
-        let limit = (LEASE - TICK).saturating_sub(depth).max(LEAST_LIMIT + depth - last_hop).min(LEASE);
+        // If giving a child up could not save the others' leases, there is no haste.
+        let least = LEAST_LIMIT + depth - last_hop;
+        let is_vain = !descent.is_zero() && least + depth > LEASE;
+        let limit = if is_vain { LEASE } else { (LEASE - TICK).saturating_sub(depth).max(least) };
         let linger = (trip_of(last_hop) * 2).clamp(TICK, TICK * 3 / 2);
         let beat_at = last.map_or(now, |last| last.beat_after(now));
         let root = Rhythm { limit, late: limit, linger, depth, beat: TICK, beat_at };

@@ -118,11 +118,11 @@ impl Caller {
         self.banding.hear(note);
         self.awaiting.hear(note, sender);
         (self.heard, self.due) = (now, now + Duration::from(up.due_in) + self.schedule.trip / 4);
-        self.chosen_until = if up.is_chosen { self.due + self.schedule.patience } else { Instant::LONG_AGO };
+        self.chosen_until = if up.counts_on_us() { self.due + self.schedule.patience } else { Instant::LONG_AGO };
         let by = match up.kind {
             Kind::Plain => now + rhythm.linger,
             Kind::Urgent => now,
-            Kind::News if up.is_chosen => now,
+            Kind::News if up.counts_on_us() => now,
             Kind::News | Kind::Reply => return Instant::LONG_AGO,
         };
         if up.kind == Kind::Urgent {

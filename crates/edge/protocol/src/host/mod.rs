@@ -205,7 +205,7 @@ impl Host {
     /// Takes a note from the child at this place.
     pub fn hear(&mut self, place: usize, sender: Sender, note: Note, post: &impl Post) -> Result<(), Stranger> {
         let (Some(at), Header::Up(up)) = (self.caller(place, sender.id), note.header) else { return Err(Stranger) };
-        if note.frame.is_none() && !up.is_chosen {
+        if note.frame.is_none() && !up.counts_on_us() {
             self.places[place].had_no_frame = post.now();
             return Ok(());
         }
@@ -213,14 +213,15 @@ impl Host {
             self.callers[at].has_chosen_us(post.now()) && self.callers[at].due >= self.places[place].uncalled_due;
         let (now, until) = (post.now(), self.callers[at].hear(sender, &note, up, &self.rhythm, post));
         self.awaited = self.awaited.max(self.callers[at].awaiting.theirs());
-        let was_called_for = up.kind == Kind::Reply && !up.is_chosen;
+        let was_called_for = up.kind == Kind::Reply && !up.counts_on_us();
         // One of a child's hosts can use the answer to another's frame only if no mirror was lost, so it is better to have its own.
         let author = self.table.held(place).and_then(|held| self.caller(place, held.host)).filter(|&it| it != at);
-        let wins_a_tie =
-            up.is_chosen && author.is_some_and(|it| up.kind == Kind::Urgent || !self.callers[it].has_chosen_us(now));
+        let wins_a_tie = up.counts_on_us()
+            && author.is_some_and(|it| up.kind == Kind::Urgent || !self.callers[it].has_chosen_us(now));
         if let Some(dated) = note.frame
             && self.merge(at, sender.boot, dated.arrive(sender), None, wins_a_tie, now)
-            && !was_called_for
+            // A child that sends to several hosts needs only one of them to pass that on.
+&& (up.is_chosen || up.kind == Kind::News)
         {
             self.outbox.add(place, now);
         }
@@ -229,7 +230,7 @@ impl Host {
         self.places[place].due = self.callers[at].due;
         if !was_called_for {
             self.places[place].uncalled_due = self.callers[at].due;
-            self.places[place].carrier.take_if(|_| up.is_chosen);
+            self.places[place].carrier.take_if(|_| up.counts_on_us());
         } else if was_ours || now > self.places[place].uncalled_due + TICK / 2 {
             self.callers[at].stand_in_for_its_host();
         }
@@ -393,7 +394,10 @@ impl Host {
 
     /// It has sent this choice up, and the answer may go to a twin.
     pub fn share(&mut self, choice: Choice, now: Instant) {
-        (self.choice, self.outbox.due) = (Some(choice), now);
+        // In a scope that is too slow for any lease, no twin could use that answer.
+        if self.rhythm.depth < LEASE / 2 {
+            (self.choice, self.outbox.due) = (Some(choice), now);
+        }
     }
 
     /// Takes an answer for each child. News goes to all whose answer it has moved, if there is a token for that.

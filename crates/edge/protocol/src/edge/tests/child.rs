@@ -125,7 +125,7 @@ impl Rig {
         let down = Header::Down(Down { echo: Some(up.number), is_call: false, terms: Some(self.rhythm.terms(now)) });
         let sender = Sender { id: NodeId(rank as u64), is_gateway: false, boot: 1, sent: now };
         let arrives = now + if let Host::Slow(delay) = host { delay } else { HOP };
-        if host != Host::Dead && (up.is_chosen || up.kind == Kind::Urgent) {
+        if host != Host::Dead && (up.counts_on_us() || up.kind == Kind::Urgent) {
             self.replies.push((arrives, sender, Note::new(CHANNEL, down, (host != Host::Blank).then_some(answer))));
         }
     }
