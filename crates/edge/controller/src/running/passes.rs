@@ -56,9 +56,11 @@ impl Running {
         if self.is_in_use(out.now) {
             let rhythm = match &self.parent {
                 Some(parent) => parent.rhythm_below(&out.links),
-                None => Rhythm::at_root(self.host.ways(), Some(self.host.rhythm()), out.now),
+                None => Some(Rhythm::at_root(self.host.ways(), Some(self.host.rhythm()), out.now)),
             };
-            self.host.set_rhythm(rhythm, out.now);
+            if let Some(rhythm) = rhythm {
+                self.host.set_rhythm(rhythm, out.now);
+            }
         }
     }
 

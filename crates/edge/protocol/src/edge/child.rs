@@ -21,6 +21,9 @@ use crate::{Frame, Instant};
 /// No copy of a plain frame is sent while this many packets have yet to make their round trip.
 const WINDOW: usize = 6;
 
+/// No frame is promised sooner after the last, so that there is a new sample by then.
+const SOONEST: Duration = TICK.saturating_mul(5).checked_div(4).unwrap();
+
 type Ranks = SmallVec<[usize; 4]>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,7 +120,7 @@ pub struct Child {
     news: NewsTokens,
     ticks: TickTokens,
     repairs: RepairTokens,
-    /// When each packet of the last round trip was sent.
+    /// When each packet of the last round trip was sent, other than to a caller.
     flying: Vec<Instant>,
     /// Which of the other hosts is next to get a frame, when tokens are short.
     turn: usize,
@@ -243,7 +246,7 @@ impl Child {
         if let Some(terms) = down.terms.filter(|_| rank == self.chosen || self.rhythm.is_none()) {
             self.rhythm = Some(Rhythm::from_terms(terms, sender.sent));
             if let Some(sent) = self.sent.as_ref().filter(|_| self.role == Role::Gateway) {
-                self.due = self.due.min((sent.oldest + self.schedule(post).renewal).max(self.sent_at() + TICK));
+                self.due = self.due.min((sent.oldest + self.schedule(post).renewal).max(self.sent_at() + SOONEST));
             }
         }
         if rank == self.chosen {
@@ -319,10 +322,10 @@ impl Child {
         self.rhythm.unwrap_or_else(|| Rhythm::at_root([self.way(post)].into_iter(), None, post.now()))
     }
 
-    /// What an aggregator works to, as a host of its own children.
-    pub fn rhythm_below(&self, post: &impl Post) -> Rhythm {
+    /// What an aggregator works to, as a host of its own children, once a host has told it.
+    pub fn rhythm_below(&self, post: &impl Post) -> Option<Rhythm> {
         let (hop, descent) = self.way(post);
-        self.rhythm(post).below(hop, descent)
+        Some(self.rhythm?.below(hop, descent))
     }
 
     pub fn schedule(&self, post: &impl Post) -> Schedule {
@@ -429,8 +432,14 @@ impl Child {
 
     fn renewal(&self, frame: &Frame, sent: &Frame, schedule: &Schedule) -> Option<Instant> {
         let worth_from = match self.role {
-            Role::Gateway if self.measurement.is_none() => return Some(self.due),
-            Role::Gateway => return (frame.oldest > sent.oldest).then(|| self.sent_at() + PACE),
+            Role::Gateway if self.measurement.is_some() => {
+                return (frame.oldest > sent.oldest).then(|| self.sent_at() + PACE);
+            }
+            // Where every sample is sent, each goes as soon as it has been taken.
+            Role::Gateway if self.due - self.sent_at() <= SOONEST && frame.oldest - sent.oldest >= PACE => {
+                return Some(self.ticks.ready_at().min(self.due));
+            }
+            Role::Gateway => return Some(self.due),
             Role::Aggregator if frame.missing < sent.missing => Instant::LONG_AGO,
             Role::Aggregator => {
                 let age = schedule.worth_from(frame.oldest - sent.oldest);
@@ -549,7 +558,7 @@ impl Child {
             Role::Aggregator => (beat + frame.descent() + schedule.trip).min(renewal + schedule.trip),
             Role::Gateway => self.measurement.unwrap_or(beat.min(renewal)),
         }
-        .max(now + TICK);
+        .max(now + SOONEST);
         // While values keep moving, a host must soon see that it has lost sight of them.
         if self.change != Change::None && now - std::mem::replace(&mut self.moved, now) < 2 * TICK {
             self.due = self.due.min(now + TICK * 3 / 2);
@@ -578,7 +587,7 @@ impl Child {
         let mut note = Note::new(self.channel, Header::Up(up), frame);
         self.banding.write(&mut note);
         self.awaiting.write(&mut note, self.answers_oldest(), now);
-        self.flying.push(now);
+        self.flying.extend((kind != Kind::Reply).then_some(now));
         post.post(host, note);
     }
 }

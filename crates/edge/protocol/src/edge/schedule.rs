@@ -66,19 +66,26 @@ impl Rhythm {
         last: Option<Rhythm>,
         now: Instant,
     ) -> Rhythm {
-        let (hop, descent) = children.clone().max_by_key(|&(hop, descent)| hop + descent).unwrap_or_default();
-        let (depth, last_hop) = (hop + descent, if descent.is_zero() { hop } else { descent });
+        let depth = children.clone().map(|(hop, descent)| hop + descent).max().unwrap_or_default();
+        // The limit suits the median gateway. If it suited the slowest, that one would only be given up the sooner.
+        let mut hops = Vec::from_iter(children.clone().filter(|(_, descent)| descent.is_zero()));
+        let middle = hops.len() / 2;
+        let median = (!hops.is_empty()).then(|| *hops.select_nth_unstable(middle).1);
+        let aggregators = children.clone().filter(|(_, descent)| !descent.is_zero());
+        let (hop, descent) =
+            aggregators.clone().chain(median).max_by_key(|&(hop, descent)| hop + descent).unwrap_or_default();
+        let (way, last_hop) = (hop + descent, if descent.is_zero() { hop } else { descent });
         // If giving a child up could not save the others' leases, there is no haste.
-        let least = LEAST_LIMIT + depth - last_hop;
-        let is_vain = !descent.is_zero() && least + depth > LEASE;
-        let limit = if is_vain { LEASE } else { (LEASE - TICK).saturating_sub(depth).max(least) };
-        let linger = (trip_of(last_hop) * 2).clamp(TICK, TICK * 3 / 2);
+        let least = LEAST_LIMIT + way - last_hop;
+        let limit = if least + way > LEASE { LEASE } else { (LEASE - TICK).saturating_sub(way).max(least) };
+        let linger = (trip_of(last_hop + depth - way) * 2).clamp(TICK, TICK * 3 / 2);
         let beat_at = last.map_or(now, |last| last.beat_after(now));
         let root = Rhythm { limit, late: limit, linger, depth, beat: TICK, beat_at };
 
         // A child may have more levels below it, each with a lower limit.
-        let aggregators = children.clone().filter(|(_, descent)| !descent.is_zero());
-        let limits = aggregators.map(|(hop, descent)| root.below(hop, descent).limit.saturating_sub(descent * 2));
+        let limits = aggregators.map(|(hop, descent)| {
+            root.below(hop, descent).limit.saturating_sub(descent.saturating_sub(hop) * 2 + TICK / 4)
+        });
         let late = limits.fold(limit, Duration::min).max(LEAST_LIMIT);
         // Of the part that each child's gateways send to, with their link.
         let lowest = children.map(|(hop, descent)| match descent.is_zero() {
@@ -102,7 +109,8 @@ impl Rhythm {
 
     /// That of such a child's own hosts. They give a gateway up before their parent would give them up for it.
     pub fn below(&self, hop: Duration, descent: Duration) -> Rhythm {
-        let schedule = self.of_child(hop, descent);
+        // It may be a host of its parent itself, but the other hosts are further away.
+        let schedule = self.of_child(hop.max(TICK / 4), descent);
         let limit = schedule.deadline.saturating_sub(schedule.trip.min(TICK)).max(LEAST_LIMIT);
         Rhythm { limit, late: self.late.min(limit), linger: self.linger + schedule.trip, ..*self }
     }
