@@ -197,9 +197,18 @@ impl Leaf {
             if self.edge.prefers(&answer, &out.links) && self.obey(&answer, devices, out) == Served::Taken {
                 self.edge.take(answer);
             }
+            self.ask_for_what_is_awaited(out);
         }
         if let Some(answer) = self.edge.answer().cloned() {
             self.obey(&answer, devices, out);
+        }
+    }
+
+    /// As of the last answer that the outputs were shown, whether or not it is held.
+    fn ask_for_what_is_awaited(&mut self, out: &mut Outside) {
+        let after = self.running.as_ref().and_then(|running| running.obedience.awaits_all());
+        if let Some(after) = after.filter(|&after| out.has_come(after - WARNING)) {
+            self.edge.await_readings(after, &out.links);
         }
     }
 
@@ -226,6 +235,7 @@ impl Leaf {
         if out.now < self.charge.started + PERMIT_WAIT && self.charge.duty.inputs.iter().any(awaits_a_permit) {
             return out.wake_by(self.charge.started + PERMIT_WAIT);
         }
+        self.ask_for_what_is_awaited(out);
         let (now, is_wanted) = (out.now, self.is_wanted(devices, out));
         let (edge, Some(running)) = (&mut self.edge, &mut self.running) else { return };
         edge.set_retiring(!is_wanted);
@@ -239,9 +249,6 @@ impl Leaf {
             edge.offer(running.read(&self.charge, devices, out));
             edge.expect_measurement(running.reader.next_measurement(devices, now));
             share_bands(running, edge, out);
-        }
-        if let Some(after) = running.obedience.awaits_all().filter(|&after| out.has_come(after - WARNING)) {
-            edge.await_readings(after, &out.links);
         }
         if edge.send(&mut out.links) {
             running.note_sent(&self.charge, out);

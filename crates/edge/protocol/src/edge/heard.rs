@@ -31,7 +31,9 @@ impl Heard {
             return frame.id > held.id && (held.oldest < late || frame.fullness_beside(held).is_ge());
         }
         if held.oldest.min(frame.oldest) < late {
-            return frame.oldest > held.oldest;
+            // The same readings look a little younger by one way than by another.
+            let doubt = if frame.fullness_beside(held).is_lt() { TICK / 2 } else { std::time::Duration::ZERO };
+            return frame.oldest > held.oldest + doubt;
         }
         // Counts of news fall when a node restarts. But readings that were all taken after the news cannot have missed it.
         let news = match frame.news.cmp(&held.news) {
