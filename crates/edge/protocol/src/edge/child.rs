@@ -84,6 +84,8 @@ pub struct Child {
     chosen: usize,
     /// When the last note that it has echoed was sent.
     echoed: Instant,
+    /// When the hosts before it were last sent a frame.
+    tried_better: Instant,
     /// As that host last told it.
     rhythm: Option<Rhythm>,
     answer: Option<Heard>,
@@ -136,6 +138,7 @@ impl Child {
             hosts,
             chosen: 0,
             echoed: Instant::LONG_AGO,
+            tried_better: Instant::LONG_AGO,
             rhythm: None,
             answer: None,
             wider: None,
@@ -236,7 +239,7 @@ impl Child {
         let is_as_good = held.is_none_or(|held| new.as_ref().is_some_and(|new| is_no_worse(&new.frame, &held.frame)));
         if let Some(echo) = down.echo.filter(|_| is_as_good) {
             let chosen = self.chosen;
-            self.hear_echo(rank, echo, &schedule);
+            self.hear_echo(rank, echo, &schedule, post.hop(sender.id));
             if self.chosen != chosen {
                 // The new host must be told so, and the last one's bands were around other readings.
                 self.banding.forget_theirs();
@@ -266,7 +269,7 @@ impl Child {
         self.answer.as_ref().is_none_or(|held| held.yields_to(new, post.now() - self.schedule(post).late))
     }
 
-    fn hear_echo(&mut self, rank: usize, echo: u8, schedule: &Schedule) {
+    fn hear_echo(&mut self, rank: usize, echo: u8, schedule: &Schedule, hop: Duration) {
         let later_notes = usize::from(self.number.wrapping_sub(echo));
         let Some(&sent) = self.sent_times.get(later_notes) else { return };
         let is_first = self.unechoed.take_if(|unechoed| sent >= unechoed.since).is_some();
@@ -277,7 +280,8 @@ impl Child {
         let is_timely = |sent: Instant| sent + schedule.patience + TICK >= self.sent_at();
         // Where several hosts get every frame, any of them may be the first to echo one.
         let has_failed = !is_timely(self.echoed);
-        if rank <= self.chosen && (is_first || is_timely(sent)) || is_first && has_failed {
+        let is_as_good = if hop.abs_diff(schedule.hop) > TICK { hop < schedule.hop } else { rank <= self.chosen };
+        if is_as_good && (is_first || is_timely(sent)) || is_first && has_failed {
             (self.chosen, self.echoed) = (rank, sent);
         }
     }
@@ -420,7 +424,8 @@ impl Child {
                 }
             }),
             Timer::Renewal => self.renewal(frame, self.sent.as_ref()?, schedule),
-            Timer::Move => (self.change != Change::None || self.owes_bands).then_some(free),
+            Timer::Move if self.change != Change::None => Some(free),
+            Timer::Move => self.owes_bands.then(|| free.max(self.moved + SOONEST)),
             Timer::Awaited => {
                 let has_come = self.sent.as_ref()?.oldest < self.awaited() && self.awaited() <= frame.oldest;
                 (has_come || self.awaiting.is_untold()).then_some(affordable)
@@ -486,12 +491,18 @@ impl Child {
         if kind != Kind::Reply {
             self.pay(timer, now);
             if !self.is_retiring {
-                ranks = self.choose_hosts(kind, &schedule, now);
+                ranks = self.choose_hosts(kind, &schedule, post);
             }
             self.note_sent(&frame, kind, &schedule, now);
             ranks.iter().for_each(|&rank| self.write(rank, &frame, kind, post));
             // Those before its host are tried too, so that it goes back to the first when that returns.
-            let (all, before) = (0..self.hosts.len(), if self.is_retiring { 0..0 } else { 0..self.chosen });
+            let (all, before) = (
+                0..self.hosts.len(),
+                if self.is_retiring || now - self.tried_better < 3 * TICK { 0..0 } else { 0..self.chosen },
+            );
+            if !before.is_empty() {
+                self.tried_better = now;
+            }
             let mut has_called = Ranks::from_iter(all.filter(|&rank| now - self.called[rank] < CALL_LIFE));
             has_called.sort_by_key(|&rank| self.answer.as_ref().is_none_or(|answer| answer.rank != rank));
             let free = has_called.iter().copied().find(|rank| !ranks.contains(rank));
@@ -522,7 +533,8 @@ impl Child {
     }
 
     /// Pays for those that are not free. A link that is filling grows longer, and so has room for fewer copies.
-    fn choose_hosts(&mut self, kind: Kind, schedule: &Schedule, now: Instant) -> Ranks {
+    fn choose_hosts(&mut self, kind: Kind, schedule: &Schedule, post: &impl Post) -> Ranks {
+        let now = post.now();
         let (all, second_try) = (self.hosts.len(), now + schedule.patience + schedule.retry());
         let last = self.sent.as_ref().filter(|_| self.role == Role::Gateway);
         let has_no_second_try = last.is_some_and(|last| second_try > last.oldest + schedule.deadline);
@@ -532,6 +544,7 @@ impl Child {
         };
         let room = if kind == Kind::Plain { WINDOW } else { 2 * WINDOW }.saturating_sub(self.flying.len()).max(1);
         let mut ranks = Ranks::from_iter((self.chosen..self.chosen + reach.min(room)).map(|rank| rank % all));
+        ranks.retain(|rank| kind != Kind::Plain || post.hop(self.hosts[*rank]) <= schedule.hop + TICK);
         let others = Ranks::from_iter((0..all).filter(|rank| kind == Kind::Urgent && !ranks.contains(rank)));
         for _ in 0..others.len() {
             if ranks.len() < room.max(2) && self.repairs.take(now) {

@@ -140,10 +140,10 @@ impl Schedule {
         self.trip.min(TICK)
     }
 
-    /// The least gap between notes, whatever they are for. There is none unless the link is all but too slow for any lease,
+    /// The least gap between notes, whatever they are for. There is none unless the link is slower than a harsh one,
     /// and then it may be so because it is full.
     pub fn hold_off(&self) -> Duration {
-        self.hop.saturating_sub(TICK * 3)
+        self.hop.saturating_sub(TICK * 2) * 2 / 3
     }
 
     /// How many hosts get every frame. It is two if none has time for a second try, and three if the link is slow as well.

@@ -245,7 +245,8 @@ impl Host {
         let twin = self.twins.iter().position(|&twin| twin == sender.id).ok_or(Stranger)?;
         self.twins_heard[twin] = now;
         if let Some(terms) = mirror.terms.filter(|_| twin < self.rank || !self.is_used(now)) {
-            self.rhythm = Rhythm::from_terms(terms, now);
+            let theirs @ Rhythm { beat, beat_at, .. } = Rhythm::from_terms(terms, now);
+            self.rhythm = if self.is_used(now) { Rhythm { beat, beat_at, ..self.rhythm } } else { theirs };
         }
         if let Some(telling) = self.telling.as_mut().filter(|_| mirror.is_telling) {
             telling.twins |= 1u32.wrapping_shl(twin as u32);
