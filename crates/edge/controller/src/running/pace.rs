@@ -41,11 +41,13 @@ impl Pass {
         self.stir.news != last.stir.news
     }
 
-    /// When an edge with this schedule could have a use for it, news aside. Readings from after `awaited` are asked for.
-    fn due_after(&self, last: &Pass, schedule: &Schedule, awaited: Instant) -> Instant {
+    /// When an edge with this schedule could have a use for it, news aside. Readings from after `awaited` are asked for,
+    /// and a note will go anyway at `next_note`.
+    fn due_after(&self, last: &Pass, schedule: &Schedule, awaited: Instant, next_note: Instant) -> Instant {
         let has_come = self.missing != last.missing || last.oldest < awaited && awaited <= self.oldest;
         let fresher = schedule.worth_from(self.oldest - last.oldest).map(|age| last.oldest + age - schedule.trip * 2);
-        let times = [has_come.then_some(last.at), fresher, (self.stir != last.stir).then_some(last.at + PACE)];
+        let on_the_way = (self.oldest >= last.oldest + TICK / 4).then_some(next_note);
+        let times = [has_come.then_some(last.at), fresher, on_the_way, (self.stir != last.stir).then_some(last.at + PACE)];
         times.into_iter().flatten().min().map_or(Instant::NEVER, |time| time.max(last.at + TICK / 4))
     }
 }
@@ -102,7 +104,7 @@ impl Running {
 
         let rhythm = self.host.rhythm();
         let for_children =
-            down.due_after(&self.down, &rhythm.of_child(rhythm.depth, Duration::ZERO), self.host.awaited());
+            down.due_after(&self.down, &rhythm.of_child(rhythm.depth, Duration::ZERO), self.host.awaited(), self.host.next_note());
         let has_own_lane = self.computation.as_ref().is_some_and(|computation| computation.has_own_lane());
         let down = match &self.parent {
             None => for_children,
@@ -114,7 +116,7 @@ impl Running {
         let up = match &self.parent {
             None => Instant::NEVER,
             Some(parent) if parent.offered().is_none() => now,
-            Some(parent) => up.due_after(&self.up, &parent.schedule(&out.links), parent.awaited()),
+            Some(parent) => up.due_after(&self.up, &parent.schedule(&out.links), parent.awaited(), parent.next_timer(&out.links)),
         };
         due.up = due.up.min(up.max(self.rest.fully));
         due.down = due.down.min(down.max(self.rest.fully));

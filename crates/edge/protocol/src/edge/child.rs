@@ -89,8 +89,8 @@ pub struct Child {
     /// As that host last told it.
     rhythm: Option<Rhythm>,
     answer: Option<Heard>,
-    /// An earlier answer that reached more sites. Another host may still have such, and is asked until that lapses.
-    wider: Option<Arc<Frame>>,
+    /// An earlier answer that lacked fewer gateways. Another host may still have such, and is asked until that lapses.
+    fuller: Option<Arc<Frame>>,
     /// When its answer last got fresher, or it first asked for one.
     answered: Instant,
     /// When a host last said that it does not have the plan.
@@ -141,7 +141,7 @@ impl Child {
             tried_better: Instant::LONG_AGO,
             rhythm: None,
             answer: None,
-            wider: None,
+            fuller: None,
             answered: Instant::NEVER,
             lacked_plan: Instant::LONG_AGO,
             is_retiring: false,
@@ -291,8 +291,8 @@ impl Child {
         if answer.frame.oldest >= self.answers_oldest() + TICK / 4 {
             self.answered = answer.came;
         }
-        let held = self.answer.take().map(|held| held.frame).filter(|held| held.unreached < answer.frame.unreached);
-        self.wider = held.or(self.wider.take().filter(|wider| wider.unreached < answer.frame.unreached));
+        let held = self.answer.take().map(|held| held.frame).filter(|held| held.missing < answer.frame.missing);
+        self.fuller = held.or(self.fuller.take().filter(|fuller| fuller.missing < answer.frame.missing));
         self.answer = Some(answer);
     }
 
@@ -417,7 +417,7 @@ impl Child {
             Timer::Alarm => (!self.is_retiring).then(|| {
                 let alarm = (self.answers_oldest() + schedule.alarm).max(self.answered + TICK);
                 let next_try = affordable.max(self.sent_at() + schedule.retry());
-                if self.wider.as_ref().is_some_and(|it| next_try < it.oldest + LEASE) {
+                if self.fuller.as_ref().is_some_and(|it| next_try < it.oldest + LEASE) {
                     next_try
                 } else {
                     alarm.max(next_try)

@@ -32,8 +32,7 @@ impl Heard {
         }
         if held.oldest.min(frame.oldest) < late {
             // The same readings look a little younger by one way than by another.
-            let doubt = if frame.fullness_beside(held).is_lt() { TICK / 2 } else { std::time::Duration::ZERO };
-            return frame.oldest > held.oldest + doubt;
+            return frame.oldest > held.oldest + TICK / 2;
         }
         // Counts of news fall when a node restarts. But readings that were all taken after the news cannot have missed it.
         let news = match frame.news.cmp(&held.news) {

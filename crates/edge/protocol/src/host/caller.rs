@@ -138,6 +138,11 @@ impl Caller {
         (self.is_out_of_touch, self.chosen_until) = (true, self.due + self.schedule.patience);
     }
 
+    /// Whether an answer has had time to reach it, within the last tick.
+    pub fn has_just_been_answered(&self, now: Instant) -> bool {
+        (self.hop..self.hop + TICK).contains(&(now - self.sent_at))
+    }
+
     pub fn has_chosen_us(&self, now: Instant) -> bool {
         now < self.chosen_until
     }

@@ -209,6 +209,7 @@ impl Host {
             self.places[place].had_no_frame = post.now();
             return Ok(());
         }
+        let is_urgent_again = up.kind == Kind::Urgent && self.callers[at].has_just_been_answered(post.now());
         let was_ours =
             self.callers[at].has_chosen_us(post.now()) && self.callers[at].due >= self.places[place].uncalled_due;
         let (now, until) = (post.now(), self.callers[at].hear(sender, &note, up, &self.rhythm, post));
@@ -217,7 +218,7 @@ impl Host {
         // One of a child's hosts can use the answer to another's frame only if no mirror was lost, so it is better to have its own.
         let author = self.table.held(place).and_then(|held| self.caller(place, held.host)).filter(|&it| it != at);
         let wins_a_tie = up.counts_on_us()
-            && author.is_some_and(|it| up.kind == Kind::Urgent || !self.callers[it].has_chosen_us(now));
+            && author.is_some_and(|it| is_urgent_again || !self.callers[it].has_chosen_us(now));
         if let Some(dated) = note.frame
             && self.merge(at, sender.boot, dated.arrive(sender), None, wins_a_tie, now)
             // A child that sends to several hosts needs only one of them to pass that on.
@@ -474,6 +475,11 @@ impl Host {
             let service = service(&self.table, &self.places, self.callers[at].place, &self.rhythm, self.is_needed(now));
             self.timers.set(at, self.callers[at].next_timer(service, now));
         }
+    }
+
+    /// When the next note to a child is due.
+    pub fn next_note(&self) -> Instant {
+        self.timers.time()
     }
 
     /// When to look at the gist and call [`Host::send`] again, if nothing is heard first.
