@@ -76,6 +76,16 @@ impl Trail {
         may_be_older.then_some(since[0].at)
     }
 
+    /// The time of its last change, if a return is likely to need readings from after that: routes are changing, or the value
+    /// that it replaced may have been any. To ask for them only then would leave a deep tree too little of the lease.
+    pub fn likely_need(&self) -> Option<Instant> {
+        match self.left[..] {
+            [.., Left { step: None, at, .. }] => Some(at),
+            [.., before, last] if !last.route.follows(before.route) => Some(last.at),
+            _ => None,
+        }
+    }
+
     /// Notes where the answer takes this output. A value that ends a fail-safe also replaces the one from before that.
     pub fn follow(&mut self, step: Step, route: Route, now: Instant) {
         if self.last == Some(step) {
