@@ -22,7 +22,7 @@ fn children(slice: &Slice) -> usize {
 fn a_crowded_parent_gets_under_two_frames_a_tick_from_each_child_on_quick_links_and_four_on_slow_ones() {
     let slow = Conditions { delay_ms: 100.0, loss: 0.0, ..Conditions::STANDARD };
     for (links, most) in [(Conditions::STANDARD, 10.0), (slow, 20.0)] {
-        let mut stage = crowded(4.0);
+        let mut stage = crowded(12.0);
         stage.0.links = links;
         let most_children = stage.slices().iter().map(children).max().unwrap();
         let Outcome { record, verdict } = stage.play();

@@ -47,7 +47,8 @@ impl Pass {
         let has_come = self.missing != last.missing || last.oldest < awaited && awaited <= self.oldest;
         let fresher = schedule.worth_from(self.oldest - last.oldest).map(|age| last.oldest + age - schedule.trip * 2);
         let on_the_way = (self.oldest >= last.oldest + TICK / 4).then_some(next_note);
-        let times = [has_come.then_some(last.at), fresher, on_the_way, (self.stir != last.stir).then_some(last.at + PACE)];
+        let times =
+            [has_come.then_some(last.at), fresher, on_the_way, (self.stir != last.stir).then_some(last.at + PACE)];
         times.into_iter().flatten().min().map_or(Instant::NEVER, |time| time.max(last.at + TICK / 4))
     }
 }
@@ -103,8 +104,12 @@ impl Running {
         }
 
         let rhythm = self.host.rhythm();
-        let for_children =
-            down.due_after(&self.down, &rhythm.of_child(rhythm.depth, Duration::ZERO), self.host.awaited(), self.host.next_note());
+        let for_children = down.due_after(
+            &self.down,
+            &rhythm.of_child(rhythm.depth, Duration::ZERO),
+            self.host.awaited(),
+            self.host.next_note(),
+        );
         let has_own_lane = self.computation.as_ref().is_some_and(|computation| computation.has_own_lane());
         let down = match &self.parent {
             None => for_children,
@@ -116,7 +121,9 @@ impl Running {
         let up = match &self.parent {
             None => Instant::NEVER,
             Some(parent) if parent.offered().is_none() => now,
-            Some(parent) => up.due_after(&self.up, &parent.schedule(&out.links), parent.awaited(), parent.next_timer(&out.links)),
+            Some(parent) => {
+                up.due_after(&self.up, &parent.schedule(&out.links), parent.awaited(), parent.next_timer(&out.links))
+            }
         };
         due.up = due.up.min(up.max(self.rest.fully));
         due.down = due.down.min(down.max(self.rest.fully));
@@ -138,7 +145,6 @@ impl Running {
         };
         if gist.here.news != self.down.stir.news && !self.is_in_use(now) && !self.host.has_news_to_tell(now) {
             self.down.stir = gist.here;
-            self.host.skip_news();
         }
         let Due { up, down, bands } = self.due(gist, out);
         if now < up.min(down).min(bands) {

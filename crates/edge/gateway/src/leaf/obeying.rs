@@ -186,7 +186,9 @@ impl Obedience {
                 let needed = match output.kind {
                     OutputKind::State(_) => devices.states.awaits(output),
                     OutputKind::Hold { .. } => devices.outputs.port(port).asking.awaits(),
-                    OutputKind::Leased { .. } => devices.outputs.port(port).trail.likely_need().filter(|&at| frame.oldest <= at),
+                    OutputKind::Leased { .. } => {
+                        devices.outputs.port(port).trail.likely_need().filter(|&at| frame.oldest <= at)
+                    }
                 };
                 let awaits = if is_local && matches!(output.kind, OutputKind::State(_)) {
                     &mut awaits_own

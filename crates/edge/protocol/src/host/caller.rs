@@ -55,6 +55,8 @@ pub struct Service<'a> {
     pub answer: Option<&'a Arc<Frame>>,
     /// When the child's next frame should have come.
     pub due: Instant,
+    /// Whether its frames come by way of a twin.
+    pub is_mirrored: bool,
     pub rhythm: &'a Rhythm,
     /// Whether anybody needs what it computes. If not, it calls no child.
     pub is_needed: bool,
@@ -155,7 +157,11 @@ impl Caller {
     /// Takes note of a new answer.
     pub fn offer(&mut self, answer: &Frame, has_news: bool, rhythm: &Rhythm, now: Instant) {
         let has_moved = |sent: &Arc<Frame>| {
-            answer.has_moved_from(sent) || self.banding.has_left(&sent.rows, &answer.rows, |band| band.calm)
+            // A child that counts on another host may have had any answer since.
+            let is_news_to_it = has_news && !self.has_chosen_us(now) && now - self.sent_at > TICK;
+            is_news_to_it
+                || answer.has_moved_from(sent)
+                || self.banding.has_left(&sent.rows, &answer.rows, |band| band.calm)
         };
         let is_fuller =
             now < self.listens_until(rhythm) && self.sent.as_ref().is_some_and(|it| answer.missing < it.missing);
@@ -170,8 +176,6 @@ impl Caller {
             self.owe(self.told_news);
         } else if is_fuller || self.has_chosen_us(now) {
             self.owe(self.moves.ready_at());
-        } else {
-            self.forget_what_was_sent();
         }
     }
 
@@ -193,11 +197,6 @@ impl Caller {
         if self.awaiting.is_untold() {
             self.owe(self.moves.ready_at());
         }
-    }
-
-    /// What it was last sent no longer shows what it has.
-    pub fn forget_what_was_sent(&mut self) {
-        self.sent = None;
     }
 
     /// When a timer rings, which is no earlier than now.
@@ -227,7 +226,10 @@ impl Caller {
 
     fn overdue_from(&self, service: Service, now: Instant) -> Instant {
         let Some(held) = service.held else { return Instant::LONG_AGO };
-        let by_way_of_a_twin = if self.has_chosen_us(now) { Duration::ZERO } else { TICK / 2 + self.schedule.trip };
+        // Its frame may be on its way in a mirror, or another of its hosts may be about to reply.
+        let in_a_batch = if service.is_mirrored { TICK / 2 } else { Duration::ZERO };
+        let by_way_of_a_twin =
+            if self.has_chosen_us(now) { Duration::ZERO } else { in_a_batch.max(self.schedule.trip) };
         let awaited = self.awaiting.ours(held.frame.oldest, now).map(|told| told + TICK);
         // A call holds for a lease. It is renewed while the child's frames come by no other way.
         let renewed = (self.is_out_of_touch && self.heard > self.called).then_some(self.called + CALL_LIFE - TICK);

@@ -101,8 +101,6 @@ pub struct Host {
     choices: Option<Choices>,
     /// Its own that the twins have yet to be told of.
     choice: Option<Choice>,
-    /// Whether there has been news that it has not worked out the answers to.
-    has_skipped_news: bool,
     telling: Option<Telling>,
     has_told: bool,
 
@@ -149,7 +147,6 @@ impl Host {
             mirror_from: now,
             choices: (family.depth > 0).then(|| Choices::new(count)),
             choice: None,
-            has_skipped_news: false,
             telling: None,
             has_told: false,
             used_until: Instant::LONG_AGO,
@@ -217,8 +214,8 @@ impl Host {
         let was_called_for = up.kind == Kind::Reply && !up.counts_on_us();
         // One of a child's hosts can use the answer to another's frame only if no mirror was lost, so it is better to have its own.
         let author = self.table.held(place).and_then(|held| self.caller(place, held.host)).filter(|&it| it != at);
-        let wins_a_tie = up.counts_on_us()
-            && author.is_some_and(|it| is_urgent_again || !self.callers[it].has_chosen_us(now));
+        let wins_a_tie =
+            up.counts_on_us() && author.is_some_and(|it| is_urgent_again || !self.callers[it].has_chosen_us(now));
         if let Some(dated) = note.frame
             && self.merge(at, sender.boot, dated.arrive(sender), None, wins_a_tie, now)
             // A child that sends to several hosts needs only one of them to pass that on.
@@ -404,13 +401,10 @@ impl Host {
 
     /// Takes an answer for each child. News goes to all whose answer it has moved, if there is a token for that.
     pub fn offer(&mut self, answers: impl Iterator<Item = Option<Arc<Frame>>>, has_news: bool, now: Instant) {
-        let (has_skipped_news, mut is_telling) = (std::mem::take(&mut self.has_skipped_news), false);
+        let mut is_telling = false;
         for (place, answer) in self.places.iter_mut().zip(answers) {
             place.answer = answer;
             for caller in &mut self.callers[place.callers.clone()] {
-                if has_skipped_news {
-                    caller.forget_what_was_sent();
-                }
                 if let Some(answer) = &place.answer {
                     caller.offer(answer, has_news, &self.rhythm, now);
                 }
@@ -422,11 +416,6 @@ impl Host {
             (self.has_told, self.outbox.due) = (true, now);
         }
         self.arm(0..self.callers.len(), now);
-    }
-
-    /// There is news that it has not been asked to tell. What it last sent each child then says little of what that has.
-    pub fn skip_news(&mut self) {
-        self.has_skipped_news = true;
     }
 
     /// It has no answer to give.
@@ -562,6 +551,13 @@ fn service<'a>(
     rhythm: &'a Rhythm,
     is_needed: bool,
 ) -> Service<'a> {
-    let Place { answer, due, .. } = &places[place];
-    Service { held: table.held(place), answer: answer.as_ref(), due: *due, rhythm, is_needed }
+    let Place { answer, due, carrier, .. } = &places[place];
+    Service {
+        held: table.held(place),
+        answer: answer.as_ref(),
+        due: *due,
+        is_mirrored: carrier.is_some(),
+        rhythm,
+        is_needed,
+    }
 }

@@ -174,3 +174,16 @@ fn endless_news_sends_a_child_little_over_an_answer_a_tick_and_the_last_is_sent(
     let ids = Vec::from_iter(answers.map(|dated| dated.frame.id));
     assert!((150..220).contains(&ids.len()) && ids.last() == Some(&3_000), "{} in 30 s: {:?}", ids.len(), ids.last());
 }
+
+/// The first host may have told it something else in between, which was no news.
+#[test]
+fn a_twin_tells_news_though_its_answer_is_the_same_as_at_the_last() {
+    let mut rig = Rig::new();
+    for turn in 1..=2 {
+        (0..2).try_for_each(|place| rig.hear_from(TWINS[0], place, turn)).unwrap();
+        rig.out.notes.clear();
+        rig.host.offer(std::iter::repeat(Some(Arc::new(Frame::empty(turn, rig.out.now)))), true, rig.out.now);
+        rig.wait(TICK * 5);
+        assert!(GATEWAYS.iter().all(|gateway| rig.out.notes.iter().any(|(to, _)| to == gateway)), "turn {turn}");
+    }
+}
