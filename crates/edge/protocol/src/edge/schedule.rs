@@ -143,7 +143,7 @@ impl Schedule {
     /// The least gap between notes, whatever they are for. There is none unless the link is slower than a harsh one,
     /// and then it may be so because it is full.
     pub fn hold_off(&self) -> Duration {
-        self.hop.saturating_sub(TICK * 2) * 2 / 3
+        self.hop.saturating_sub(TICK * 2)
     }
 
     /// How many hosts get every frame. It is two if none has time for a second try, and three if the link is slow as well.
@@ -155,8 +155,11 @@ impl Schedule {
     pub fn worth_from(&self, gain: Duration) -> Option<Duration> {
         // A small gain may only be the start of a wave.
         let after_the_wave = self.renewal + self.trip * 2;
-        let age =
-            if gain >= TICK * 3 / 2 { Duration::ZERO } else { self.alarm.saturating_sub(gain * 2).max(after_the_wave) };
+        let age = if gain >= TICK * 3 / 2 || gain >= PACE && self.reach() == 2 {
+            Duration::ZERO
+        } else {
+            self.alarm.saturating_sub(gain * 2).max(after_the_wave)
+        };
         (gain >= TICK / 2).then_some(age)
     }
 }
