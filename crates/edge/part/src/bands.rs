@@ -4,6 +4,7 @@
 use poletop_engine::Allowances;
 use poletop_plan::Band;
 
+use crate::below::Kind;
 use crate::devices::readings;
 use crate::{Computation, Node, Received};
 
@@ -26,6 +27,14 @@ impl Computation {
         self.circuit.load(|_| view, node);
         if !self.circuit.evaluator.has_room_for_bands() {
             return None;
+        }
+        // Only a gateway knows what its setpoints need. Until one that is heard has said, as after a failover, any move may matter.
+        let all_busy = [Band::busy(0)];
+        let mut children: Vec<&[Band]> = children;
+        for ((allowed, below), heard) in children.iter_mut().zip(&rules.below).zip(&view.frames) {
+            if allowed.is_empty() && below.kind == Kind::Gateway && heard.is_some() {
+                *allowed = &all_busy;
+            }
         }
         let bands = self.circuit.evaluator.bands(&Allowances { parent, children });
         let wish = |(place, heard): (usize, &Option<Received>)| {

@@ -34,8 +34,9 @@ pub struct Caller {
     owed: Instant,
     sent: Option<Arc<Frame>>,
     sent_at: Instant,
-    /// When it was last told the host's rhythm.
+    /// When it was last told the host's rhythm, and the beat of that.
     told_terms: Instant,
+    told_beat: Duration,
     /// When it was last to be told news.
     pub told_news: Instant,
     news: NewsTokens,
@@ -97,6 +98,7 @@ impl Caller {
             sent: None,
             sent_at: Instant::LONG_AGO,
             told_terms: Instant::LONG_AGO,
+            told_beat: Duration::ZERO,
             told_news: Instant::LONG_AGO,
             news: NewsTokens::FULL,
             moves: Budget::FULL,
@@ -270,9 +272,11 @@ impl Caller {
             return false;
         }
         let echo = (has_frame && now - self.asked.1 < LEASE).then_some(self.asked.0);
-        let terms = (echo.is_some() && now - self.told_terms >= LEASE / 2).then(|| service.rhythm.terms(now));
+        let are_terms_due =
+            now - self.told_terms >= LEASE / 2 || self.told_beat.abs_diff(service.rhythm.beat) > TICK / 2;
+        let terms = (echo.is_some() && are_terms_due).then(|| service.rhythm.terms(now));
         if terms.is_some() {
-            self.told_terms = now;
+            (self.told_terms, self.told_beat) = (now, service.rhythm.beat);
         }
         let mut note = Note::new(self.channel, Header::Down(Down { echo, is_call, terms }), frame);
         self.banding.write(&mut note);

@@ -194,8 +194,8 @@ fn endless_news_stays_under_the_ceiling_whoever_is_dead_and_the_last_is_sent() {
         rig.hosts = [1, 2, 4, 8].map(|bit| if dead & bit == 0 { Host::Well } else { Host::Dead });
         rig.change = Stir { news: 1, moves: 1 };
         let notes = rig.run(SECOND * 60);
-        // One a tick is free, one a tick is a repair, and news goes to all once in three seconds.
-        assert!(notes.iter().sum::<usize>() <= 60 * 12 + 25, "{notes:?}");
+        // Three packets a tick, to all hosts together.
+        assert!(notes.iter().sum::<usize>() <= 60 * 5 * 3, "{notes:?}");
         rig.change = Stir::default();
         let last = rig.wire.sent.pop();
         rig.run(TICK);
@@ -205,12 +205,9 @@ fn endless_news_stays_under_the_ceiling_whoever_is_dead_and_the_last_is_sent() {
 }
 
 #[test]
-fn a_retiring_child_falls_silent_with_its_hosts_and_a_call_revives_it() {
+fn a_retiring_child_sends_only_while_it_is_called() {
     let mut rig = Rig::new();
     rig.child.set_retiring(true);
-    assert!(matches!(rig.run(SECOND * 11), [10..=11, 0, 0, 0]));
-    rig.hosts.fill(Host::Dead);
-    rig.run(LEASE + HOP);
     assert_eq!(rig.run(SECOND * 5), [0; 4]);
     let sender = Sender { id: NodeId(2), is_gateway: false, boot: 1, sent: rig.wire.now };
     let call = Note::new(CHANNEL, Header::Down(Down { is_call: true, ..Down::default() }), None);
@@ -220,5 +217,7 @@ fn a_retiring_child_falls_silent_with_its_hosts_and_a_call_revives_it() {
     );
     assert_eq!(rig.run(TICK), [0; 4]);
     rig.replies.push((rig.wire.now, sender, call));
-    assert_eq!(rig.run(STEP)[2], 1);
+    assert_eq!(rig.run(STEP), [0, 0, 1, 0]);
+    rig.run(LEASE);
+    assert_eq!(rig.run(SECOND * 5), [0; 4]);
 }
