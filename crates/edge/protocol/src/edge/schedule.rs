@@ -12,7 +12,7 @@ use crate::budget::Budget;
 use crate::timing::{LEASE, LEAST_LIMIT, PACE, SHORTEST_TIMEOUT, TICK};
 
 /// Each sends news to every host, or to every child.
-pub type NewsTokens = Budget<4, 3_000>;
+pub type NewsTokens = Budget<4, 1_500>;
 /// Each is one frame. They come about once a tick.
 pub type TickTokens = Budget<2, { PACE.as_millis() as u64 }>;
 /// Each is any other packet of a child's.

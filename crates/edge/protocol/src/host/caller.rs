@@ -24,6 +24,8 @@ pub struct Caller {
     heard: Instant,
     /// It counts on this host until then, unless it says so again.
     chosen_until: Instant,
+    /// Whether it last said that this is its best host, whose bands it works to.
+    is_first: bool,
     /// See [`Caller::stand_in_for_its_host`].
     is_out_of_touch: bool,
     /// When its next frame should have come.
@@ -91,6 +93,7 @@ impl Caller {
             schedule: rhythm.of_child(hop, Duration::ZERO),
             heard: Instant::LONG_AGO,
             chosen_until: Instant::LONG_AGO,
+            is_first: false,
             is_out_of_touch: false,
             due: Instant::LONG_AGO,
             asked: (0, Instant::LONG_AGO),
@@ -115,10 +118,11 @@ impl Caller {
         self.hop = post.hop(self.node);
         self.schedule = rhythm.of_child(self.hop, descent);
         self.is_out_of_touch = false;
-        // Bands are kept up to date only for a child that counts on this host.
-        if !self.has_chosen_us(now) {
+        // Bands are kept up to date only for a child that works to them.
+        if !self.takes_our_bands(now) {
             self.banding.forget_ours();
         }
+        self.is_first = up.is_chosen;
         self.banding.hear(note);
         self.awaiting.hear(note, sender);
         (self.heard, self.due) = (now, now + Duration::from(up.due_in) + self.schedule.trip / 4);
@@ -151,13 +155,17 @@ impl Caller {
         now < self.chosen_until
     }
 
+    pub fn takes_our_bands(&self, now: Instant) -> bool {
+        self.is_first && self.has_chosen_us(now)
+    }
+
     /// Until when it is listening for this host's answers.
     fn listens_until(&self, rhythm: &Rhythm) -> Instant {
         self.chosen_until.max(self.asked.1 + rhythm.linger + TICK)
     }
 
-    /// Takes note of a new answer.
-    pub fn offer(&mut self, answer: &Frame, has_news: bool, rhythm: &Rhythm, now: Instant) {
+    /// Takes note of a new answer. If the host `is_first` for any child, then the one that this child counts on may be dead.
+    pub fn offer(&mut self, answer: &Frame, has_news: bool, is_first: bool, rhythm: &Rhythm, now: Instant) {
         let has_moved = |sent: &Arc<Frame>| {
             // A child that counts on another host may have had any answer since.
             let is_news_to_it = has_news && !self.has_chosen_us(now) && now - self.sent_at > TICK;
@@ -176,7 +184,7 @@ impl Caller {
             // Many gateways see one event within a tick.
             self.told_news = now.max(self.told_news + TICK / 4);
             self.owe(self.told_news);
-        } else if is_fuller || self.has_chosen_us(now) {
+        } else if is_fuller || self.has_chosen_us(now) || has_news && is_first {
             self.owe(self.moves.ready_at());
         }
     }
@@ -280,7 +288,7 @@ impl Caller {
         }
         let mut note = Note::new(self.channel, Header::Down(Down { echo, is_call, terms }), frame);
         self.banding.write(&mut note);
-        note.bands.take_if(|_| !self.has_chosen_us(now));
+        note.bands.take_if(|_| !self.takes_our_bands(now));
         self.awaiting.write(&mut note, service.held.map_or(Instant::LONG_AGO, |held| held.frame.oldest), now);
         post.post(self.node, note);
         has_frame

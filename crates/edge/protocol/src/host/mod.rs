@@ -106,6 +106,8 @@ pub struct Host {
 
     /// Until when some child counts on it.
     used_until: Instant,
+    /// The same, as its best host or because that has not echoed.
+    first_until: Instant,
     /// When a child last sent it news, and when a twin last said that it was telling any.
     heard_news: Instant,
     twin_told_news: Instant,
@@ -150,6 +152,7 @@ impl Host {
             telling: None,
             has_told: false,
             used_until: Instant::LONG_AGO,
+            first_until: Instant::LONG_AGO,
             heard_news: Instant::LONG_AGO,
             twin_told_news: Instant::LONG_AGO,
             needed_until: Instant::LONG_AGO,
@@ -224,6 +227,9 @@ impl Host {
             self.outbox.add(place, now);
         }
         self.used_until = self.used_until.max(until);
+        if up.is_chosen || up.kind == Kind::Urgent {
+            self.first_until = self.first_until.max(until);
+        }
         self.need_until(until, now);
         self.places[place].due = self.callers[at].due;
         if !was_called_for {
@@ -406,7 +412,7 @@ impl Host {
             place.answer = answer;
             for caller in &mut self.callers[place.callers.clone()] {
                 if let Some(answer) = &place.answer {
-                    caller.offer(answer, has_news, &self.rhythm, now);
+                    caller.offer(answer, has_news, now < self.first_until, &self.rhythm, now);
                 }
                 is_telling |= caller.told_news >= now;
             }
@@ -434,7 +440,7 @@ impl Host {
     /// Puts these bands on the frame of the child at this place.
     pub fn wish(&mut self, place: usize, bands: &[Band], now: Instant) {
         let (Some(held), callers) = (self.table.held(place), self.places[place].callers.clone()) else { return };
-        for caller in self.callers[callers.clone()].iter_mut().filter(|caller| caller.has_chosen_us(now)) {
+        for caller in self.callers[callers.clone()].iter_mut().filter(|caller| caller.takes_our_bands(now)) {
             caller.wish(&held.frame, bands);
         }
         self.arm(callers, now);
