@@ -61,7 +61,6 @@ impl Region {
         let Surroundings { agenda, plant, .. } = &mut self.around;
         let next = [agenda.next_time(), plant.as_ref().map(Plant::next_time)];
         agenda.now = next.into_iter().flatten().fold(limit, Time::min).max(agenda.now);
-        poletop_plan::TAP_NOW.set(agenda.now.seconds()); //TAP
         if let Some(plant) = plant {
             plant.advance(agenda.now);
             while let Some((gateway, board, bytes)) = plant.poll_datagram() {

@@ -17,7 +17,6 @@ impl NodeId {
                 .lock()
                 .unwrap()
                 .insert(u64::from_le_bytes(*hash.as_bytes().first_chunk().unwrap()), name.to_owned());
-        } //TAP
         NodeId(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
     }
 

@@ -119,7 +119,6 @@ fn a_feeder_of_small_poles_hardly_ever_ends_a_lease_on_harsh_links() {
             (stage.0.links, stage.0.device_links) = (links, Conditions::HARSH);
             stage
         });
-        eprintln!("SHARE {share}"); //TAP
         assert!(share < most, "{share}");
     }
 }
@@ -133,7 +132,6 @@ fn poles_with_many_gateways_do_not_keep_their_harsh_links_full() {
         let report = Report::new(&simulate(&stage), Default::default(), Default::default());
         let late = &report.controller.packets_by_second[8..];
         let rate = late.iter().map(|&packets| packets as f64).sum::<f64>() / late.len() as f64;
-        eprintln!("SHARE rate {rate}"); //TAP
         assert!(rate < 5_500.0, "draw {seed}: {rate} packets a second");
     }
 }

@@ -106,7 +106,7 @@ pub struct Host {
 
     /// Until when some child counts on it.
     used_until: Instant,
-    /// The same, as its best host or because that has not echoed.
+    /// The same, if no twin before it has been heard meanwhile.
     first_until: Instant,
     /// When a child last sent it news, and when a twin last said that it was telling any.
     heard_news: Instant,
@@ -227,7 +227,8 @@ impl Host {
             self.outbox.add(place, now);
         }
         self.used_until = self.used_until.max(until);
-        if up.is_chosen || up.kind == Kind::Urgent {
+        let is_a_better_twin_alive = self.twins_heard.iter().take(self.rank).any(|&heard| now - heard < 2 * TICK);
+        if (up.is_chosen || up.kind == Kind::Urgent) && !is_a_better_twin_alive {
             self.first_until = self.first_until.max(until);
         }
         self.need_until(until, now);

@@ -208,6 +208,7 @@ fn endless_news_stays_under_the_ceiling_whoever_is_dead_and_the_last_is_sent() {
 fn a_retiring_child_sends_only_while_it_is_called() {
     let mut rig = Rig::new();
     rig.child.set_retiring(true);
+    rig.run(LEASE);
     assert_eq!(rig.run(SECOND * 5), [0; 4]);
     let sender = Sender { id: NodeId(2), is_gateway: false, boot: 1, sent: rig.wire.now };
     let call = Note::new(CHANNEL, Header::Down(Down { is_call: true, ..Down::default() }), None);
