@@ -32,11 +32,3 @@ pub use part::{DEEPEST, Input, Lane, Leaf, Neighbour, Output, Part};
 pub use revocations::{AnyRevocation, OperatorRevocation, Revocations, RevokedDigest, Signatures, SignedRevocation};
 pub use shape::Shape;
 pub use slice::{Label, SealedSlice, Slice};
-thread_local! { pub static TAP_NOW: std::cell::Cell<f64> = const{std::cell::Cell::new(0.0)}; }
-pub static TAP: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TAP").is_ok());
-pub static TAP_NAMES: std::sync::Mutex<std::collections::BTreeMap<u64, String>> =
-pub fn knob(n: usize, d: u32) -> u32 {
-    static K: std::sync::LazyLock<Vec<Option<u32>>> = std::sync::LazyLock::new(|| {
-        (0..9).map(|n| std::env::var(format!("K{n}")).ok().map(|v| v.parse().unwrap())).collect()
-    });
-    K[n].unwrap_or(d)

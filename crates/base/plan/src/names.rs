@@ -12,11 +12,6 @@ pub struct NodeId(#[serde(with = "postcard::fixint::le")] pub u64);
 impl NodeId {
     pub fn of(name: &str) -> NodeId {
         let hash = blake3::hash(name.as_bytes());
-        if *crate::TAP {
-            crate::TAP_NAMES
-                .lock()
-                .unwrap()
-                .insert(u64::from_le_bytes(*hash.as_bytes().first_chunk().unwrap()), name.to_owned());
         NodeId(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
     }
 
