@@ -6,7 +6,7 @@
 //!
 //! Three failures can still take a pole, its partner and its feeder head. So a pole has a last host, the *reserve*: the
 //! first standby of that feeder head, which is then computing the feeder head's site too. A substation controller's
-//! reserve is a third one, if its area has that many.
+//! reserve is a third one, or else a second pole.
 
 use std::collections::BTreeSet;
 
@@ -56,6 +56,8 @@ pub fn hosts(site_list: &SiteList, areas: &BTreeSet<usize>) -> BySite<Vec<Site>>
         for &substation in &substations {
             let own = &hosts[substation as usize];
             let reserve = substations.iter().copied().find(|other| !own.contains(other));
+            let far_pole = || own.iter().filter_map(|&host| hosts[host as usize].get(1)).find(|it| !own.contains(it));
+            let reserve = reserve.or_else(|| far_pole().copied());
             hosts[substation as usize].extend(reserve);
         }
         ranks::order(site_list, area, &mut hosts);

@@ -98,9 +98,7 @@ fn each_site_has_two_standbys_in_its_area_and_no_pole_has_many_duties() {
     // Neither a storm that takes every pole nor a fire that takes the substation leaves a site with no host.
     for hosts in plan.slices.iter().map(|slice| &slice.label.hosts) {
         assert!((1..=2).contains(&hosts.iter().filter(|host| poles.contains(host)).count()));
-        let substations = areas.iter().filter(|&(id, area)| *area == areas[&hosts[0]] && !poles.contains(id)).count();
-        let has_reserve = poles.contains(&hosts[0]) || substations > 2;
-        assert_eq!(hosts.len(), if has_reserve { 4 } else { 3 });
+        assert_eq!(hosts.len(), 4);
     }
 }
 
@@ -125,7 +123,7 @@ fn a_revoked_controller_holds_nothing_and_its_site_lives_on() {
         let mut holders = slice.neighbours.values().flatten().chain(&slice.label.hosts).chain(&slice.label.depots);
         assert!(holders.all(|&holder| holder != revoked));
     }
-    assert_eq!((plan.slices[0].label.site.home(), plan.slices[0].label.hosts.len()), (revoked, 2));
+    assert_eq!((plan.slices[0].label.site.home(), plan.slices[0].label.hosts.len()), (revoked, 3));
 }
 
 #[test]

@@ -21,7 +21,7 @@ impl Attachment {
     // takes over a second to answer, while standbys sleep. Turn it on, and delete it, once every part has a second host
     // that is ready. See journal/flat-trees.md.
     /// Whether a gateway may be taken to have a link of its own, where the grid does not say.
-    pub const OWN_LINKS_ARE_ASSUMED: bool = false;
+    pub const OWN_LINKS_ARE_ASSUMED: bool = true;
 
     pub fn name(self) -> &'static str {
         match self {
