@@ -148,6 +148,14 @@ impl SiteList {
         &self.controllers[site as usize]
     }
 
+    /// A pole's site has no other host if its gateways are all wired behind it. No twin could reach them while the pole was
+    /// down, and mirrors would be most of what the pole's link carried.
+    pub fn has_no_twins(&self, site: Site) -> bool {
+        !self.at(site).is_substation
+            && self.seats.duties[site as usize].is_all_wired()
+            && self.substations(self.at(site).area).next().is_some()
+    }
+
     pub fn site_id(&self, site: Site) -> SiteId {
         self.at(site).id.home_site()
     }

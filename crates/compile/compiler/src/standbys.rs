@@ -60,6 +60,7 @@ pub fn hosts(site_list: &SiteList, areas: &BTreeSet<usize>) -> BySite<Vec<Site>>
             let reserve = reserve.or_else(|| far_pole().copied());
             hosts[substation as usize].extend(reserve);
         }
+        poles.iter().filter(|&&pole| site_list.has_no_twins(pole)).for_each(|&pole| hosts[pole as usize].truncate(1));
         ranks::order(site_list, area, &mut hosts);
     }
     hosts

@@ -85,8 +85,9 @@ impl Tree {
 pub struct Forest<'a> {
     site_list: &'a SiteList,
     usual_fan_in: usize,
-    /// Of the tree that is being grown.
+    /// This and the next are of the tree that is being grown.
     fan_in: usize,
+    only_user: Option<Site>,
     children: BTreeMap<Site, usize>,
 }
 
@@ -105,17 +106,26 @@ pub struct Needs {
     pub clusters: Vec<Weights>,
     /// Whether one cell alone could overload its root, so that the root should have as few children as its height allows.
     pub is_heavy: bool,
+    /// The site that has all the scope's setpoints, if one does. Nothing is lost if the root fails with it.
+    pub only_user: Option<Site>,
 }
 
 impl<'a> Forest<'a> {
     pub fn new(site_list: &'a SiteList, fan_in: usize) -> Self {
-        Forest { site_list, usual_fan_in: fan_in.max(2), fan_in: fan_in.max(2), children: BTreeMap::new() }
+        Forest {
+            site_list,
+            usual_fan_in: fan_in.max(2),
+            fan_in: fan_in.max(2),
+            only_user: None,
+            children: BTreeMap::new(),
+        }
     }
 
     pub fn grow(&mut self, needs: &Needs) -> Tree {
         let is_wide =
             self.usual_fan_in == FAN_IN && (FAN_IN.pow(2) + 1..=WIDE_FAN_IN.pow(2)).contains(&needs.sites.len());
         self.fan_in = if is_wide { WIDE_FAN_IN } else { self.usual_fan_in };
+        self.only_user = needs.only_user;
         let (bundles, mut members) = self.bundle(needs);
         members.sort_by_key(|it| (self.site_list.at(it.site).area, it.bundle));
         let mut tree = Tree { bundles, ..Tree::default() };
@@ -205,12 +215,15 @@ impl<'a> Forest<'a> {
         let count = members.len();
         // Even if that makes the tree deeper: a pole with every channel in use would fill a link of 256 kbit/s.
         let relayed = count >= WORTH_A_RELAY;
-        let areas = self.by_area(members).filter(|_| relayed).map(|area| self.site_list.at(area[0].site).area);
+        let strands_others = |site| count > 1 && self.only_user != Some(site) && self.site_list.has_no_twins(site);
+        let needs_relay = relayed || members.iter().all(|it| strands_others(it.site));
+        let areas = self.by_area(members).filter(|_| needs_relay).map(|area| self.site_list.at(area[0].site).area);
         let relays = areas.flat_map(|area| self.site_list.substations(area)).filter(|site| !taken.contains(site));
         let rank = |&(site, weight, channels): &(Site, usize, usize)| {
             let (excess, is_pole) = (self.excess(site, channels), !self.site_list.at(site).is_substation);
             let has_root = relayed && tree.sites.first() == Some(&site);
-            (excess, is_pole && count > FEW, has_root, Reverse(weight), is_pole, self.site_list.at(site).wards, site)
+            let wards = self.site_list.at(site).wards;
+            ((strands_others(site), excess), is_pole && count > FEW, has_root, Reverse(weight), is_pole, wards, site)
         };
         let own = members.iter().map(|it| (it.site, it.weight, count - 1));
         own.chain(relays.map(|site| (site, 0, count))).min_by_key(rank).expect("a scope has a site").0

@@ -24,6 +24,10 @@ impl Duty {
         self.counts().any(|(attachment, _)| !attachment.has_own_link())
     }
 
+    pub fn is_all_wired(&self) -> bool {
+        self.counts().map(|(attachment, _)| attachment).eq([Attachment::Wired])
+    }
+
     pub fn has_own_links(&self) -> bool {
         self.counts().any(|(attachment, _)| attachment.has_own_link())
     }

@@ -43,9 +43,12 @@ impl Outline {
         let cells = scope.cells.iter().filter(|cell| cell.home.is_some()).map(|cell| cell.id);
         let anchors: BTreeSet<_> =
             cells.take(if scope.is_packed { usize::MAX } else { 1 }).filter_map(anchor).collect();
+        let outputs = scope.cells.iter().filter(|cell| ground.relation(cell.id).kind.is_output());
+        let mut users = outputs.filter_map(|cell| cell.home);
+        let only_user = users.next().filter(|&first| users.all(|site| site == first));
         Outline {
             name: (ground.family(last).relation, key.collect()),
-            needs: Needs { sites: scope.sites.clone(), clusters: scope.clusters.sites.clone(), is_heavy },
+            needs: Needs { sites: scope.sites.clone(), clusters: scope.clusters.sites.clone(), is_heavy, only_user },
             is_packed: scope.is_packed,
             anchors: anchors.into_iter().collect(),
         }

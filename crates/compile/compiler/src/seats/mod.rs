@@ -67,6 +67,7 @@ impl Seats {
         let mut own = Vec::from_iter(run);
         own.sort_by_cached_key(|gateway| (site_list.at(gateway.home).is_substation, NodeId::of(&gateway.name)));
         let others = site_list.areas[site_list.at(run[0].home).area].iter().rev().copied();
+        let others = others.filter(|&site| !self.duties[site as usize].is_all_wired());
         let (added, candidates) = (duty_of(run), own.iter().map(|it| it.home).chain(others));
         let shortfall = |&site: &Site| {
             let duty = &self.duties[site as usize];

@@ -75,6 +75,15 @@ fn gateways_that_are_wired_or_local_stay_at_their_poles_which_host_them_first() 
 }
 
 #[test]
+fn a_pole_with_wired_gateways_has_no_twins_and_is_above_no_other_poles_setpoints() {
+    let plan = peak(&feeder(8, ",,wired"));
+    assert_eq!(kinds_of_hosts(&plan)[1..], ["p"; 4]);
+    let root = plan.slices.iter().find(|slice| slice.parts.iter().any(|part| part.parent.is_none())).unwrap();
+    assert!(root.name().starts_with('s') && root.label.hosts.len() > 2);
+    assert_eq!(kinds_of_hosts(&peak(&feeder(8, ",,local"))), ["ppss"; 4]);
+}
+
+#[test]
 fn no_guess_moves_the_gateways_of_a_pole_whose_link_is_said_to_be_poor() {
     for poles in ["harsh,,", "mesh,,", ",512,"] {
         assert_eq!(sites(&peak(&feeder(8, poles))).len(), 4, "{poles}");
