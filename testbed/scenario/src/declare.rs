@@ -7,9 +7,7 @@ use crate::{Conditions, Happening, Request, Roster, Scenario};
 impl Scenario {
     /// Fills in what each of its grids leaves unsaid of links and gateways. [`Scenario::load`] does this.
     pub fn declare_network(&mut self) {
-        if Attachment::OWN_LINKS_ARE_ASSUMED {
-            self.declare_gateways(self.attachment());
-        }
+        self.declare_gateways(self.attachment());
     }
 
     /// The same, with gateways that are said to be attached in this way.

@@ -2,6 +2,7 @@
 //! simulator plays it, everything heals, and the record is judged.
 
 mod absences;
+mod attachments;
 mod demands;
 mod draws;
 mod faults;

@@ -12,6 +12,13 @@ const FIRST_THAT_SPARES_NOTHING: u64 = 20_000_000;
 /// Seeds from here on also have gateways that stay out of service through deploys and facts.
 const FIRST_WITH_LONG_ABSENCES: u64 = 30_000_000;
 
+/// Seeds from here on mostly have flat trees. In the others each pole aggregates its own gateways.
+const FIRST_WITH_FLAT_TREES: u64 = 50_000_000;
+
+pub fn has_flat_trees(seed: u64) -> bool {
+    seed >= FIRST_WITH_FLAT_TREES
+}
+
 pub fn is_in_the_field(seed: u64) -> bool {
     seed >= FIRST_IN_THE_FIELD
 }

@@ -91,6 +91,7 @@ impl Trial {
             absences::add(&mut scenario, &mut subject, &faults, draws);
             add_lull(&mut scenario);
         }
+        crate::attachments::declare(&mut scenario, draws);
         Trial { scenario, temper, may_be_refused: subject.is_second_edition }
     }
 }

@@ -1,6 +1,6 @@
 //! Every case in `cases/` ends with its expected setpoints, on good links and on bad.
 
-use poletop_language::Grid;
+use poletop_language::{Attachment, Grid};
 use poletop_record::Record;
 use poletop_scenario::{Conditions, Scenario};
 
@@ -10,11 +10,12 @@ use crate::stage::{Stage, UNRELIABLE, program_at, repository};
 fn ends_as_expected(case: &str) {
     let folder = repository().join("cases").join(case);
     let stage = Stage::on(Grid::load(&folder.join("grid")).unwrap(), program_at(&folder.join("program.rules")), 6.0);
+    let flat = Stage(stage.0.clone()).attached(Attachment::Standard);
     let names: Vec<_> = folder.join("readings").read_dir().unwrap().map(|entry| entry.unwrap().file_name()).collect();
     assert!(!names.is_empty());
     for name in names {
         let expected = std::fs::read_to_string(folder.join("expected").join(&name).with_extension("csv")).unwrap();
-        for links in [Conditions::default(), UNRELIABLE] {
+        for (stage, links) in [(&stage, Conditions::default()), (&stage, UNRELIABLE), (&flat, UNRELIABLE)] {
             let readings = Some(Grid::load(&folder.join("readings").join(&name)).unwrap());
             let scenario = Scenario { readings, readings_only: true, links, ..stage.0.clone() };
             let outcome = match case {

@@ -1,5 +1,6 @@
 //! While the readings move, every setpoint is the reference's on some cut of them.
 
+use poletop_language::Attachment;
 use poletop_random::World;
 use poletop_record::Source;
 use poletop_scenario::{Happening, PlantEvent, ProgramText};
@@ -8,22 +9,28 @@ use crate::stage::{Stage, UNRELIABLE, second_probe, seconds};
 
 #[test]
 fn every_setpoint_of_a_random_program_matches_its_cut() {
-    let checked = check_cuts(40, World::program);
+    let checked = check_cuts(40, World::program, Attachment::Local);
     assert!(checked > 10_000, "only {checked} setpoints were checked");
 }
 
 #[test]
 fn so_does_every_setpoint_of_a_program_with_inequalities_and_grid_wide_totals() {
-    let checked = check_cuts(15, World::mixed_program);
+    let checked = check_cuts(15, World::mixed_program, Attachment::Local);
     assert!(checked > 2_000, "only {checked} setpoints were checked");
 }
 
-fn check_cuts(seeds: u64, write: fn(&World, u64) -> String) -> u64 {
+#[test]
+fn so_does_every_setpoint_on_flat_trees() {
+    let checked = check_cuts(15, World::mixed_program, Attachment::Standard);
+    assert!(checked > 2_000, "only {checked} setpoints were checked");
+}
+
+fn check_cuts(seeds: u64, write: fn(&World, u64) -> String, attachment: Attachment) -> u64 {
     let mut checked = 0;
     for seed in 0..seeds {
         let world = World::new(seed);
         let program = ProgramText { name: "random.rules".into(), text: write(&world, seed) };
-        let mut stage = Stage::on(world.grid().clone(), program, 4.0);
+        let mut stage = Stage::on(world.grid().clone(), program, 4.0).attached(attachment);
         (stage.0.seed, stage.0.links, stage.0.readings) = (seed, UNRELIABLE, Some(world.complete_readings(seed)));
         for step in 0..25 {
             let readings = if step % 8 == 7 { world.readings(step) } else { world.complete_readings(step) };

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use poletop_language::Grid;
+use poletop_language::{Attachment, Grid};
 use poletop_plan::{NodeId, Slice};
 use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, ProgramText, Request, Roster, Scenario, Who};
 use poletop_sim::Options;
@@ -58,10 +58,18 @@ impl Stage {
         Stage::on(Grid::load(&repository().join("examples/grids/village")).unwrap(), example(program), length)
     }
 
-    pub fn on(grid: Grid, program: ProgramText, length: f64) -> Stage {
+    /// The gateways are declared `local`, so that each pole is a site, and a test can name the one that it fails.
+    pub fn on(mut grid: Grid, program: ProgramText, length: f64) -> Stage {
+        grid.describe_controllers(Attachment::COLUMN, |_| Attachment::Local.name());
         let plain = Scenario::new(grid, program, seconds(length));
         let (links, device_links) = (Conditions::STANDARD, Conditions::STANDARD);
         Stage(Scenario { seed: 1, sun: 1.0, links, device_links, drift_ppm: 400.0, ..plain })
+    }
+
+    pub fn attached(mut self, attachment: Attachment) -> Stage {
+        let text = self.0.grid.sheets["controller"].text().replace(Attachment::Local.name(), attachment.name());
+        self.0.grid.sheets.extend(Grid::parse([("controller".to_owned(), text)]).unwrap().sheets);
+        self
     }
 
     /// For a test that standard ones fail, now and then. A known issue must then show that.

@@ -62,8 +62,7 @@ impl Board {
         let (link, kbit_s) = (given("link").map(link).transpose()?, amount("kbit_s")?);
         // Its gateways may be behind it, and a guess must not put their traffic on a link that is known to be poor.
         let is_poor = kbit_s.is_some() || link.is_some_and(|link| link != LinkModel::STANDARD);
-        let guess =
-            if is_poor || !Attachment::OWN_LINKS_ARE_ASSUMED { Attachment::Local } else { Attachment::Standard };
+        let guess = if is_poor { Attachment::Local } else { Attachment::Standard };
         Ok(Board {
             link,
             kbit_s,

@@ -17,12 +17,6 @@ impl Attachment {
     pub const ALL: [Attachment; 5] =
         [Attachment::Wired, Attachment::Local, Attachment::Standard, Attachment::Cellular, Attachment::Harsh];
 
-    // On, most feeders have one level, which halves a healthy reaction. It is off because a flat tree whose host fails
-    // takes over a second to answer, while standbys sleep. Turn it on, and delete it, once every part has a second host
-    // that is ready. See journal/flat-trees.md.
-    /// Whether a gateway may be taken to have a link of its own, where the grid does not say.
-    pub const OWN_LINKS_ARE_ASSUMED: bool = true;
-
     pub fn name(self) -> &'static str {
         match self {
             Attachment::Wired => "wired",
