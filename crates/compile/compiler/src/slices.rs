@@ -93,9 +93,12 @@ impl Custody {
         hosts.iter_mut().for_each(|hosts| hosts.retain(trusted));
         let keepers: Vec<Site> = sites(&options.keepers);
         for hub in site_list.controllers.len()..hosts.len() {
-            if hosts[hub].iter().all(|host| keepers.contains(host)) {
-                let reserve = standbys::hub_reserve(site_list, &hosts, |site| trusted(site) && !keepers.contains(site));
-                hosts[hub].extend(reserve);
+            if hosts[hub].iter().all(|host| keepers.contains(host))
+                && let Some(reserve) =
+                    standbys::hub_reserve(site_list, &hosts, |it| trusted(it) && !keepers.contains(it))
+            {
+                hosts[hub].truncate(standbys::HOSTS - 1);
+                hosts[hub].push(reserve);
             }
         }
         let depots = |area| site_list.substations(area).filter(trusted).take(DEPOTS).collect();

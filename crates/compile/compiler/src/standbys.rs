@@ -70,16 +70,16 @@ pub fn hosts(site_list: &SiteList, areas: &BTreeSet<usize>) -> BySite<Vec<Site>>
 /// has areas.
 pub fn hub_hosts(site_list: &SiteList, first: Site) -> Vec<Site> {
     let (own, count) = (site_list.at(first).area, site_list.areas.len());
-    let stride = (count / (STANDBYS + 1)).max(1);
+    let stride = (count / HOSTS).max(1);
     let mut hosts = vec![first];
-    for turn in 1..=2 * (STANDBYS + 1) {
+    for turn in 1..=2 * HOSTS {
         let free = site_list.hub_hosts((own + turn * stride) % count).filter(|host| !hosts.contains(host)).last();
-        hosts.extend(free.filter(|_| hosts.len() <= STANDBYS));
+        hosts.extend(free.filter(|_| hosts.len() < HOSTS));
     }
     hosts
 }
 
-/// Control must outlast the loss of every keeper. So a hub whose hosts are all keepers has a reserve that is none, if
+/// Control must outlast the loss of every keeper. So a hub whose hosts are all keepers has as its last a reserve that is none, if
 /// any is trusted. That is a depot if it can be, since whoever hosts a hub can sway the whole scope. Otherwise it is the
 /// controller with the fewest other sites, and its own depots, which are all keepers, make good any slice that it misses.
 pub fn hub_reserve(site_list: &SiteList, hosts: &[Vec<Site>], may_serve: impl Fn(&Site) -> bool) -> Option<Site> {

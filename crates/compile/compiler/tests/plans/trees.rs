@@ -60,7 +60,7 @@ fn whichever_area_is_lost_every_other_site_keeps_a_host_at_each_node_above_it() 
             assert!(hub.name().starts_with("hub/") && hub.parts.iter().all(|part| part.gateways.is_empty()));
             let keeps =
                 |host| plan.slices.iter().any(|it| it.label.site.home() == host && it.keeps.contains(&hub.label.site));
-            assert!(hub.label.hosts.len() == 3 && hub.label.hosts.iter().copied().all(keeps));
+            assert!(hub.label.hosts.len() == 4 && hub.label.hosts.iter().copied().all(keeps));
         }
     };
     for fan_in in [3, 16, FAN_IN] {
