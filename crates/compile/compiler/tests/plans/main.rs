@@ -33,17 +33,19 @@ fn suite(name: &str) -> Program {
     poletop_language::load(&repository("benches/suite").join(format!("{name}.rules"))).unwrap()
 }
 
+/// This and the next have `local` gateways, so that each pole is a site, and frames cross between them.
 fn case_grid(name: &str) -> Grid {
-    Grid::load(&repository("cases").join(name).join("grid")).unwrap()
+    attached(Grid::load(&repository("cases").join(name).join("grid")).unwrap(), Attachment::Local)
 }
 
 fn lakeshore(controllers: usize) -> Grid {
-    poletop_lakeshore::generate(poletop_lakeshore::Size::of(controllers), 1).unwrap()
+    attached(poletop_lakeshore::generate(poletop_lakeshore::Size::of(controllers), 1).unwrap(), Attachment::Local)
 }
 
 fn attached(mut grid: Grid, attachment: Attachment) -> Grid {
-    grid.describe_controllers(Attachment::COLUMN, |_| attachment.name());
-    grid
+    grid.describe_controllers(Attachment::COLUMN, |_| Attachment::Local.name());
+    let text = grid.sheets["controller"].text().replace(Attachment::Local.name(), attachment.name());
+    with_sheet(grid, "controller", &text)
 }
 
 /// Bounds on fan-in, with attachments, that give trees from the deepest to the flattest.

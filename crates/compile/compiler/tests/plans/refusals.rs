@@ -122,6 +122,10 @@ fn a_plan_whose_frames_could_not_be_sent_is_unfit() {
         limit(I, N) if inverter(I, _, _), kinds(N)."
     );
     let program = check("waves.rules", &[DECLARATIONS, FAILSAFE, &rules].concat()).unwrap();
-    let unfit = |inverters| compile(&program, &farm(40, inverters), &Options::default()).unwrap().unfit.to_string();
+    let unfit = |inverters| {
+        crate::plan(&program, &crate::attached(farm(40, inverters), poletop_language::Attachment::Local))
+            .unfit
+            .to_string()
+    };
     assert_eq!([100, 16_000].map(|inverters| unfit(inverters).contains("can need a frame of")), [false, true]);
 }

@@ -106,7 +106,8 @@ fn each_site_has_two_standbys_in_its_area_and_no_pole_has_many_duties() {
 fn no_controller_stands_by_for_hundreds_of_poles() {
     let size =
         poletop_lakeshore::Size { controllers: 600, inverters: Some(5_000), feeders: Some(20), largest: Some(4_000) };
-    let plan = plan(&example("voltvar"), &poletop_lakeshore::generate(size, 1).unwrap());
+    let grid = crate::attached(poletop_lakeshore::generate(size, 1).unwrap(), poletop_language::Attachment::Local);
+    let plan = plan(&example("voltvar"), &grid);
     let mut duties = BTreeMap::<NodeId, usize>::new();
     for slice in &plan.slices {
         slice.label.hosts[1..3].iter().for_each(|&standby| *duties.entry(standby).or_default() += 1);

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_compiler::{FAN_IN, Options, Plan, compile_with_fan_in};
-use poletop_language::{Grid, Program};
+use poletop_lakeshore::Size;
+use poletop_language::{Attachment, Grid, Program};
 use poletop_plan::{NodeId, Part, Slice};
 
-use crate::{example, lakeshore, plan, suite, with_sheet};
+use crate::{attached, example, lakeshore, plan, suite, with_sheet};
 
 fn column<'a>(grid: &'a Grid, table: &str, name: &str) -> BTreeMap<&'a str, &'a str> {
     let sheet = &grid.sheets[table];
@@ -38,6 +39,25 @@ fn under_a_grid_wide_cap_every_voltage_is_still_answered_within_one_edge() {
     // This grid has an area that is too large for one branch, and feeders that share poles across the two.
     assert!(plan.slices[..1_000].iter().any(|slice| slice.parts.len() > 1));
     assert!(plan.warnings.0.is_empty(), "{}", plan.warnings);
+}
+
+#[test]
+fn on_flat_trees_a_grid_wide_cap_adds_two_levels_and_voltages_stay_below_them() {
+    let plan = plan(&suite("two-teams"), &attached(capped(200), Attachment::Cellular));
+    for (_, part) in nodes(&plan) {
+        assert!(part.depth <= 2);
+        assert!(part.inputs.iter().all(|input| input.lane == if &*input.name == "power" { 0 } else { part.depth }));
+    }
+}
+
+/// A million inverters are on 13,700 feeders, in 1,300 areas.
+#[test]
+fn a_cap_over_a_states_feeders_on_cellular_links_has_three_levels_and_is_accepted() {
+    let size = Size { controllers: 20_000, inverters: Some(27_400), feeders: Some(13_700), largest: Some(8) };
+    let grid = attached(poletop_lakeshore::generate(size, 1).unwrap(), Attachment::Cellular);
+    let plan = plan(&example("backstop"), &with_sheet(grid, "cap", "kw\n1000\n"));
+    assert!(nodes(&plan).len() > 13_000 && nodes(&plan).iter().all(|(_, part)| part.depth <= 2));
+    assert!(plan.unfit.is_empty(), "{}", plan.unfit);
 }
 
 #[test]
@@ -102,7 +122,7 @@ fn a_small_scope_has_branches_only_if_some_setpoint_could_outlive_the_loss_of_it
         trim(I, V) if peak(F, V), bus(B, F, _), inverter(I, B).";
     let depth = |text: &str| {
         let program = poletop_language::check("small.rules", text).unwrap();
-        let plan = plan(&program, &poletop_lakeshore::chains(2, "ab", 3, 1));
+        let plan = plan(&program, &attached(poletop_lakeshore::chains(2, "ab", 3, 1), Attachment::Local));
         nodes(&plan).iter().map(|(_, part)| part.depth).max()
     };
     assert_eq!([depth(rules), depth(&[rules, own].concat())], [Some(1), Some(2)]);
