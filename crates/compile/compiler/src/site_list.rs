@@ -8,7 +8,10 @@ use poletop_plan::{Contact, NodeId, SiteId};
 use rustc_hash::FxHashMap;
 
 use crate::cost::boards::{Board, LinkModel};
-use crate::cost::constants::{LINK_HEADROOM, PACKET_CPU_S, USUAL_PACKET_BYTES};
+use crate::cost::constants::{
+    FRAMES_PER_S, LINK_HEADROOM, MIRROR_OVERHEAD_BYTES, MIRRORS_PER_S, MIRRORS_SHARE_OF_LINK, PACKET_CPU_S,
+    USUAL_PACKET_BYTES,
+};
 use crate::seats::{Seats, has_gateways};
 
 /// A controller's row in `controller.csv`, and so its site.
@@ -32,10 +35,16 @@ pub struct Controller {
 }
 
 impl Controller {
+    /// Each way, leaving room for a failover.
+    fn usable_bytes_per_s(&self) -> f64 {
+        let kbit_s = self.board.kbit_s(LinkModel::STANDARD, !self.is_substation).unwrap_or(f64::INFINITY);
+        kbit_s * 1000.0 / 8.0 / LINK_HEADROOM
+    }
+
     /// The ordinary traffic, in and out, that leaves its link room for a failover, and half of its CPU for rules.
     pub fn bearable_bytes_per_s(&self) -> f64 {
-        let kbit_s = self.board.kbit_s(LinkModel::STANDARD, !self.is_substation).unwrap_or(f64::INFINITY);
-        let by_link = 2.0 * kbit_s * 1000.0 / 8.0 / LINK_HEADROOM;
+        // Most of it can go one way, and a program can be heavier than the ordinary.
+        let by_link = self.usable_bytes_per_s() / 2.0;
         by_link.min(self.board.cores.min(1.0) / 2.0 / PACKET_CPU_S * USUAL_PACKET_BYTES)
     }
 }
@@ -148,12 +157,18 @@ impl SiteList {
         &self.controllers[site as usize]
     }
 
-    /// A pole's site has no other host if its gateways are all wired behind it. No twin could reach them while the pole was
-    /// down, and mirrors would be most of what the pole's link carried.
-    pub fn has_no_twins(&self, site: Site) -> bool {
-        !self.at(site).is_substation
-            && self.seats.duties[site as usize].is_all_wired()
-            && self.substations(self.at(site).area).next().is_some()
+    /// A pole whose gateways are all wired behind it has none, since no twin could reach them while it was down. One that
+    /// must be their first host has only as many as its link can carry mirrors for.
+    pub fn most_twins(&self, site: Site) -> usize {
+        let (pole, duty) = (self.at(site), &self.seats.duties[site as usize]);
+        if pole.is_substation || !duty.is_tied_to_home() || self.substations(pole.area).next().is_none() {
+            usize::MAX
+        } else if duty.is_all_wired() {
+            0
+        } else {
+            let batches = (MIRRORS_PER_S + FRAMES_PER_S) * MIRROR_OVERHEAD_BYTES;
+            (MIRRORS_SHARE_OF_LINK * pole.usable_bytes_per_s() / (duty.mirrored_bytes_per_s(0) + batches)) as usize
+        }
     }
 
     pub fn site_id(&self, site: Site) -> SiteId {

@@ -8,11 +8,13 @@
 //! first standby of that feeder head, which is then computing the feeder head's site too. A substation controller's
 //! reserve is a third one, or else a second pole.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use crate::by_site::BySite;
 use crate::ranks;
 use crate::site_list::{Site, SiteList};
+use crate::tree::{Position, Tree};
 
 const STANDBYS: usize = 2;
 /// With the home and the reserve.
@@ -20,7 +22,30 @@ pub const HOSTS: usize = STANDBYS + 2;
 /// A standby may have to compute all its sites at once. Past this many, the poles of one head have a second pole in its place.
 const MOST_DUTIES: usize = 64;
 
-/// For each site of these areas: its home, then its standbys, then any reserve.
+/// The hosts of every node of some areas' trees, if none is revoked.
+pub struct Hosting<'a> {
+    site_list: &'a SiteList,
+    areas: &'a BTreeSet<usize>,
+    of_sites: BySite<Vec<Site>>,
+}
+
+impl<'a> Hosting<'a> {
+    pub fn new(site_list: &'a SiteList, areas: &'a BTreeSet<usize>) -> Self {
+        Hosting { site_list, areas, of_sites: hosts(site_list, areas) }
+    }
+
+    pub fn of(&self, tree: &Tree, node: Position) -> Cow<'_, [Site]> {
+        let site = tree.sites[node];
+        if !tree.is_hub[node] {
+            return self.of_sites[site as usize][..].into();
+        }
+        // Twins outside these areas are left out, so that no other district's costs depend on them.
+        let is_reached = |&host: &Site| self.areas.contains(&self.site_list.at(host).area);
+        hub_hosts(self.site_list, site).into_iter().filter(is_reached).collect()
+    }
+}
+
+/// For each site of these areas: its home, its standbys and any reserve, in the order that `ranks` gives them.
 pub fn hosts(site_list: &SiteList, areas: &BTreeSet<usize>) -> BySite<Vec<Site>> {
     let mut hosts = BySite::new(site_list, areas, |site| vec![site]);
     let mut duties = BySite::new(site_list, areas, |_| 0);
@@ -60,7 +85,11 @@ pub fn hosts(site_list: &SiteList, areas: &BTreeSet<usize>) -> BySite<Vec<Site>>
             let reserve = reserve.or_else(|| far_pole().copied());
             hosts[substation as usize].extend(reserve);
         }
-        poles.iter().filter(|&&pole| site_list.has_no_twins(pole)).for_each(|&pole| hosts[pole as usize].truncate(1));
+        for &pole in &poles {
+            // The partner goes first, since its link is likely to be as narrow.
+            let own = &mut hosts[pole as usize];
+            own.drain(1..own.len().saturating_sub(site_list.most_twins(pole)).max(1));
+        }
         ranks::order(site_list, area, &mut hosts);
     }
     hosts

@@ -215,7 +215,7 @@ impl<'a> Forest<'a> {
         let count = members.len();
         // Even if that makes the tree deeper: a pole with every channel in use would fill a link of 256 kbit/s.
         let relayed = count >= WORTH_A_RELAY;
-        let strands_others = |site| count > 1 && self.only_user != Some(site) && self.site_list.has_no_twins(site);
+        let strands_others = |site| count > 1 && self.only_user != Some(site) && self.site_list.most_twins(site) == 0;
         let needs_relay = relayed || members.iter().all(|it| strands_others(it.site));
         let areas = self.by_area(members).filter(|_| needs_relay).map(|area| self.site_list.at(area[0].site).area);
         let relays = areas.flat_map(|area| self.site_list.substations(area)).filter(|site| !taken.contains(site));

@@ -193,7 +193,7 @@ fn costs(program: &Program, findings: &[&Findings], warnings: &mut Diagnostics) 
         let label = match worst.resource {
             Resource::Cpu => "most is computed for this rule",
             Resource::Memory => "most is stored for this rule",
-            Resource::Link | Resource::Bytes | Resource::Frames => "most is sent for this rule",
+            Resource::Link | Resource::Ceiling | Resource::Bytes | Resource::Frames => "most is sent for this rule",
         };
         report(format!("{worst}{others}"), &worst.blame, label, worst.resource.is_vital());
     }

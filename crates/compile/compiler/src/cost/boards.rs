@@ -21,11 +21,17 @@ impl LinkModel {
     /// Fibre, or good private LTE.
     pub const STANDARD: LinkModel =
         LinkModel { delay_ms: 20.0, jitter_ms: 10.0, loss: 0.01, burst: 1.0, pole_kbit_s: None };
+    /// A public network, between a gateway and its hosts.
+    pub const CELLULAR: LinkModel = LinkModel { delay_ms: 50.0, jitter_ms: 30.0, loss: 0.03, ..LinkModel::STANDARD };
     /// Poor LTE.
     pub const HARSH: LinkModel =
         LinkModel { delay_ms: 100.0, jitter_ms: 100.0, loss: 0.05, burst: 3.0, pole_kbit_s: Some(256.0) };
     pub const MESH: LinkModel =
         LinkModel { delay_ms: 300.0, jitter_ms: 300.0, loss: 0.05, burst: 1.0, pole_kbit_s: Some(50.0) };
+
+    pub(crate) fn or_slower(self, other: LinkModel) -> LinkModel {
+        if self.delay_ms >= other.delay_ms { self } else { other }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -5,17 +5,30 @@
 /// A busy edge of a tree has a new frame each way this often. So has the link to a gateway.
 pub const FRAMES_PER_S: f64 = 5.0;
 pub const FRAME_PERIOD_MS: f64 = 1000.0 / FRAMES_PER_S;
-/// How often a busy edge between controllers sends, going up and going down. Renewals, replies and the second copies of
-/// news come on top of the new frames.
-pub const SENDS_UP_PER_S: f64 = 5.5;
-pub const SENDS_DOWN_PER_S: f64 = 6.0;
-/// A link must carry this many times its usual traffic. Silence makes an edge send twice and to four hosts, and a link that
-/// this fills causes more silence.
-pub const LINK_HEADROOM: f64 = 8.0;
-/// The packets on a calm edge, both ways together: three for each renewal, which comes about every 0.8 s.
-pub const CALM_PACKETS_PER_S: f64 = 3.8;
+/// How often a busy edge sends each way. Renewals and echoes come on top of the new frames.
+pub const SENDS_PER_S: f64 = 5.3;
+/// The same between a gateway on a harsh link and each of its first three hosts.
+pub const HARSH_SENDS_PER_S: f64 = 8.0;
+/// The most that a child's tokens let it send to one host, that a host's let it send back, and that a host mirrors of it.
+pub const MOST_UP_PER_S: f64 = 13.5;
+pub const MOST_DOWN_PER_S: f64 = 30.0;
+pub const MOST_MIRRORED_PER_S: f64 = 11.0;
+/// A link must carry this many times its busy traffic, so that its board can take over as much again from one that fails.
+pub const LINK_HEADROOM: f64 = 2.0;
+/// The share of a busy edge's traffic that is left when it is calm, and sends once in each beat. Its frames are then mirrored twice.
+pub const CALM_SHARE: f64 = 0.2;
+pub const CALM_MIRRORED_SHARE: f64 = 0.35;
 /// What a packet costs on the wire beyond its rows: the headers of IP, UDP and the frame, and its authentication.
-pub const PACKET_OVERHEAD_BYTES: f64 = 88.0;
+pub const PACKET_OVERHEAD_BYTES: f64 = 62.0;
+/// The same for a mirror, for each frame in it, and for the choice that it tells of.
+pub const MIRROR_OVERHEAD_BYTES: f64 = 64.0;
+pub const MIRRORED_FRAME_BYTES: f64 = 26.0;
+pub const CHOICE_BYTES: f64 = 12.0;
+pub const CHOICE_BYTES_PER_CHILD: f64 = 3.0;
+/// A host sends its twins a batch this often, while frames keep coming.
+pub const MIRRORS_PER_S: f64 = 10.0;
+/// How much of a link the mirrors of its own site may take, under an ordinary program.
+pub const MIRRORS_SHARE_OF_LINK: f64 = 0.7;
 /// A frame with more rows than fit in this is sent as several packets, and is lost if any of them is.
 pub const PACKET_PAYLOAD_BYTES: f64 = 1_100.0;
 /// How long a lost frame waits to be sent again.
@@ -54,16 +67,15 @@ pub const BATCHING_CORES: f64 = 0.1;
 /// The memory of a controller with no slice, and what each byte of an encoded part adds to it.
 pub const IDLE_MEMORY_BYTES: f64 = 8e6;
 pub const MEMORY_PER_SLICE_BYTE: f64 = 12.0;
-/// What each byte adds at a standby, where the part is opened and asleep. From 6 to 10 has been measured.
-pub const MEMORY_PER_SLEEPING_BYTE: f64 = 10.0;
 /// The share of its memory that a controller lets slices fill. The rest is kept for one that brings a revocation.
 pub const MEMORY_FOR_SLICES: f64 = 0.75;
 
 /// What a board may use unless `controller.csv` says otherwise.
 pub const DEFAULT_CORES: f64 = 0.25;
 pub const DEFAULT_MEMORY_MB: f64 = 64.0;
-/// Traffic beyond these draws a warning. The planner weighs this many bytes like [`DEFAULT_CORES`].
+/// The planner weighs this many bytes like [`DEFAULT_CORES`].
 pub const BUDGET_BYTES_PER_S: f64 = 120_000.0;
+/// More than this draws a warning, as does more than the next.
 pub const MOST_FRAMES_IN_PER_S: f64 = 700.0;
 /// What any board should carry at most, in and out on all its links, over all that it hosts.
 pub const BOARD_BYTES_PER_S: f64 = 200_000.0;
@@ -71,9 +83,9 @@ pub const BOARD_BYTES_PER_S: f64 = 200_000.0;
 pub const SITE_BYTES_PER_S: f64 = 190_000.0;
 /// A site that asks more than this of its first host goes to a substation if it can, and takes in no second feeder.
 pub const POLE_BYTES_PER_S: f64 = 60_000.0;
-/// Under an ordinary program: a packet to or from a gateway, and what one twin is sent of a busy gateway's frames.
-pub const USUAL_PACKET_BYTES: f64 = 66.0;
-pub const MIRRORED_BYTES_PER_S: f64 = 83.0;
+/// Under an ordinary program: a packet to or from a gateway, and one of its frames in a mirror.
+pub const USUAL_PACKET_BYTES: f64 = 72.0;
+pub const USUAL_MIRRORED_BYTES: f64 = 34.0;
 
 /// From a reading to its last setpoint.
 pub const DEADLINE_MS: f64 = 1_000.0;

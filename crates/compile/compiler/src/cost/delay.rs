@@ -4,11 +4,13 @@ use serde::Serialize;
 
 use super::boards::LinkModel;
 use super::constants::{DEADLINE_MS, FRAME_PERIOD_MS, OLDEST_INPUT_MS, RESEND_MS};
-use super::load::{Load, packets};
+use super::load::Load;
+use super::traffic::packets;
 use crate::by_site::BySite;
 use crate::layout::ScopeLayout;
 use crate::place::Pass;
 use crate::site_list::SiteList;
+use crate::standbys::Hosting;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -32,48 +34,77 @@ pub struct Delay {
     pub doubt_ms: f64,
 }
 
+/// From a node to the root and back.
+#[derive(Clone, Copy, Default)]
+struct Path {
+    hops: usize,
+    ms: f64,
+    /// How much of that is the links' least delay.
+    doubt_ms: f64,
+    /// The longest run of losses to expect.
+    burst: f64,
+}
+
+impl Path {
+    fn across(self, link: LinkModel) -> Path {
+        Path {
+            hops: self.hops + 2,
+            ms: self.ms + 2.0 * (link.delay_ms + link.jitter_ms),
+            doubt_ms: self.doubt_ms + 2.0 * link.delay_ms,
+            burst: self.burst.max(if link.loss > 0.0 { link.burst } else { 0.0 }),
+        }
+    }
+}
+
 impl Delay {
-    /// The worst path from a leaf to the root is travelled both ways.
-    pub fn of(scope: &ScopeLayout, loads: &BySite<Load>, site_list: &SiteList, usual: LinkModel) -> Delay {
+    /// The worst path from a gateway to the root is travelled both ways.
+    pub(crate) fn of(
+        scope: &ScopeLayout,
+        loads: &BySite<Load>,
+        site_list: &SiteList,
+        hosting: &Hosting,
+        usual: LinkModel,
+    ) -> Delay {
         let tree = &scope.tree;
-        let pass_ms = |node: usize| {
-            1000.0 * scope.nodes[node].effort.pass_s() / site_list.at(tree.sites[node]).board.cores.min(1.0)
-        };
-        // By node, between it and the root: the time there and back, and how much of that is the links' least delay.
-        let mut paths = vec![(pass_ms(0), 0.0); tree.sites.len()];
-        let mut burst: f64 = 0.0;
-        for (node, child, parent) in tree.links() {
-            let [below, above] = [child, parent].map(|site| site_list.at(site).board.link(usual));
-            let link = if below.delay_ms >= above.delay_ms { below } else { above };
+        let firsts = Vec::from_iter((0..tree.sites.len()).map(|node| hosting.of(tree, node)[0]));
+        let board = |node: usize| &site_list.at(firsts[node]).board;
+        let pass_ms = |node: usize| 1000.0 * scope.nodes[node].effort.pass_s() / board(node).cores.min(1.0);
+        let mut paths = vec![Path { ms: pass_ms(0), ..Path::default() }; tree.sites.len()];
+        for (node, &parent) in tree.parents.iter().enumerate().skip(1) {
+            let link = board(node).link(usual).or_slower(board(parent).link(usual));
             // A frame of many packets is often lost, and then the next one must be waited for.
             let waiting = |pass| {
                 let further_packets = packets(scope.nodes[node].frame(pass).most_bytes) - 1.0;
                 let arrives = (1.0 - link.loss / link.burst).powf(further_packets);
                 (FRAME_PERIOD_MS * (1.0 / arrives - 1.0)).min(OLDEST_INPUT_MS)
             };
-            let crossing = 2.0 * (link.delay_ms + link.jitter_ms) + waiting(Pass::Up) + waiting(Pass::Down);
-            let (ms, doubt_ms) = paths[tree.parents[node]];
-            paths[node] = (ms + crossing + pass_ms(node), doubt_ms + 2.0 * link.delay_ms);
-            burst = burst.max(if link.loss > 0.0 { link.burst } else { 0.0 });
+            paths[node] = paths[parent].across(link);
+            paths[node].ms += waiting(Pass::Up) + waiting(Pass::Down) + pass_ms(node);
         }
         let link_share = |&site: &u32| {
             let load = &loads[site as usize];
             site_list.at(site).board.kbit_s(usual, load.is_pole).map_or(0.0, |kbit_s| load.most_kbit_s / kbit_s)
         };
-        let link_share = tree.sites.iter().map(link_share).fold(0.0, f64::max);
+        let link_share = firsts.iter().map(link_share).fold(0.0, f64::max);
         // A frame may queue behind a whole period's worth, and on an overfull link the queue has no end.
         let queue_ms = if link_share < 1.0 { link_share * FRAME_PERIOD_MS } else { OLDEST_INPUT_MS };
-        let (path_ms, doubt_ms) = paths.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).expect("a tree has a root");
-        let (levels, urgent_ms) = (tree.height(), path_ms + queue_ms + burst * RESEND_MS);
-        Delay { hops: 2 * levels, urgent_ms, paced_ms: urgent_ms + (levels + 1) as f64 * FRAME_PERIOD_MS, doubt_ms }
+        let pacing_ms = (tree.height() + 1) as f64 * FRAME_PERIOD_MS;
+        let from_gateways = |(node, path): (usize, Path)| {
+            let own = site_list.seats.duties[tree.sites[node] as usize].worst_link().filter(|_| !tree.is_hub[node]);
+            let path = own.map_or(path, |link| path.across(link.or_slower(board(node).link(usual))));
+            // One that is beside its controller must keep its leases even if that is a standard link away.
+            let unseen = if own.is_some() { Path::default() } else { Path::default().across(LinkModel::STANDARD) };
+            let urgent_ms = path.ms + queue_ms + path.burst * RESEND_MS;
+            let doubt_ms = path.doubt_ms + unseen.ms + unseen.doubt_ms;
+            Delay { hops: path.hops, urgent_ms, paced_ms: urgent_ms + pacing_ms, doubt_ms }
+        };
+        let each = paths.into_iter().enumerate().map(from_gateways);
+        each.max_by(|a, b| a.oldest_reading_ms().total_cmp(&b.oldest_reading_ms())).expect("a tree has a root")
     }
 
-    /// A reading can be a period old when it is chosen, and its setpoint must last until the next answer.
-    /// The grid does not say where gateways are, so they are taken to be a standard link away.
+    /// A reading can wait a period at its gateway and another to be chosen, and its setpoint must last until the next answer.
     pub fn oldest_reading_ms(self) -> f64 {
-        let link = LinkModel::STANDARD;
-        let to_gateways_ms = 4.0 * link.delay_ms + 2.0 * link.jitter_ms + FRAME_PERIOD_MS;
-        to_gateways_ms + self.paced_ms + self.doubt_ms + 2.0 * FRAME_PERIOD_MS
+        self.paced_ms + self.doubt_ms + 3.0 * FRAME_PERIOD_MS
     }
 
     pub fn verdict(self) -> Verdict {

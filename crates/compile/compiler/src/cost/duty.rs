@@ -3,7 +3,8 @@
 
 use poletop_language::Attachment;
 
-use super::constants::{MIRRORED_BYTES_PER_S, USUAL_PACKET_BYTES};
+use super::boards::LinkModel;
+use super::constants::{HARSH_SENDS_PER_S, SENDS_PER_S, USUAL_MIRRORED_BYTES, USUAL_PACKET_BYTES};
 use crate::standbys::HOSTS;
 
 /// How many gateways there are with each attachment.
@@ -32,19 +33,45 @@ impl Duty {
         self.counts().any(|(attachment, _)| attachment.has_own_link())
     }
 
-    /// In and out, at the host of this rank, while every reading keeps changing. The first host has rank 0.
+    /// The slowest link that any of the gateways has of its own.
+    pub fn worst_link(&self) -> Option<LinkModel> {
+        match self.counts().last()?.0 {
+            Attachment::Wired | Attachment::Local => None,
+            Attachment::Standard => Some(LinkModel::STANDARD),
+            Attachment::Cellular => Some(LinkModel::CELLULAR),
+            Attachment::Harsh => Some(LinkModel::HARSH),
+        }
+    }
+
+    /// How often a busy gateway sends to the host of this rank, and is sent to, on average. The first host has rank 0.
+    pub fn sends_per_s(&self, rank: usize) -> f64 {
+        match self.0.iter().sum::<u32>() {
+            0 => sends_per_s(Attachment::Local, rank),
+            count => self.frames_per_s(rank) / f64::from(count),
+        }
+    }
+
+    fn frames_per_s(&self, rank: usize) -> f64 {
+        self.counts().map(|(attachment, count)| f64::from(count) * sends_per_s(attachment, rank)).sum()
+    }
+
+    /// What the host of this rank sends to each of its twins.
+    pub fn mirrored_bytes_per_s(&self, rank: usize) -> f64 {
+        self.frames_per_s(rank) * USUAL_MIRRORED_BYTES
+    }
+
+    /// In and out, at the host of this rank, while every reading keeps changing.
     pub fn bytes_per_s(&self, rank: usize) -> f64 {
-        let mirrors = MIRRORED_BYTES_PER_S * if rank == 0 { HOSTS as f64 - 1.0 } else { 1.0 };
-        let each = |attachment| packets_per_s(attachment)[rank] * USUAL_PACKET_BYTES + mirrors;
-        self.counts().map(|(attachment, count)| f64::from(count) * each(attachment)).sum()
+        let twins = (0..HOSTS).filter(|&twin| twin != rank);
+        let mirrors: f64 = twins.map(|twin| self.mirrored_bytes_per_s(twin) + self.mirrored_bytes_per_s(rank)).sum();
+        2.0 * self.frames_per_s(rank) * USUAL_PACKET_BYTES + mirrors
     }
 }
 
-/// Between a busy gateway and each of its hosts, both ways together.
-fn packets_per_s(attachment: Attachment) -> [f64; HOSTS] {
-    match attachment {
-        Attachment::Wired | Attachment::Local | Attachment::Standard => [10.2, 0.1, 0.1, 0.1],
-        Attachment::Cellular => [10.2, 0.5, 0.5, 0.5],
-        Attachment::Harsh => [14.0, 14.0, 14.0, 2.0],
+fn sends_per_s(attachment: Attachment, rank: usize) -> f64 {
+    match (attachment, rank) {
+        (Attachment::Harsh, 0..3) => HARSH_SENDS_PER_S,
+        (_, 0) => SENDS_PER_S,
+        _ => 0.0,
     }
 }

@@ -22,6 +22,7 @@ use crate::cost::load;
 use crate::layout::{Layout, ScopeLayout};
 use crate::place::Pass;
 use crate::site_list::Site;
+use crate::standbys::Hosting;
 
 const BUSIEST_SHOWN: usize = 5;
 
@@ -40,7 +41,7 @@ pub struct Report {
     pub channels: Vec<Channel>,
     /// Most bytes first.
     pub busiest: Vec<Load>,
-    /// The board with most traffic between controllers, the one with most CPU, and the one with the largest slice.
+    /// The board with most traffic, the one with most CPU, and the one with the largest slice.
     pub most_bytes: Option<Peak>,
     pub most_cpu: Option<Peak>,
     pub largest_slice: Option<Peak>,
@@ -124,8 +125,9 @@ impl Report {
         let outlook = Outlook::new(program, layout, only, links);
 
         let mut busiest: Vec<Load> = outlook.sites().map(|(_, load)| load.clone()).collect();
-        busiest.sort_by(|a, b| b.bytes_per_s().total_cmp(&a.bytes_per_s()));
-        let poles: Vec<f64> = busiest.iter().filter(|it| it.is_pole).map(Load::bytes_per_s).collect();
+        busiest.sort_by(|a, b| b.all_bytes_per_s().total_cmp(&a.all_bytes_per_s()));
+        let mut poles: Vec<f64> = busiest.iter().filter(|it| it.is_pole).map(Load::bytes_per_s).collect();
+        poles.sort_by(f64::total_cmp);
         busiest.truncate(BUSIEST_SHOWN);
         Ok(Report {
             program: program.source.name.clone(),
@@ -138,7 +140,7 @@ impl Report {
             idle: rules::idle(program, layout),
             channels: outlook.channels(),
             busiest,
-            most_bytes: outlook.peak(Resource::Bytes, Load::bytes_per_s),
+            most_bytes: outlook.peak(Resource::Bytes, Load::all_bytes_per_s),
             most_cpu: outlook.peak(Resource::Cpu, |load| load.cpu_share),
             largest_slice: outlook.peak(Resource::Memory, |load| load.slice_bytes),
             median_pole_bytes_per_s: poles.get(poles.len() / 2).copied().filter(|_| only.is_none()),
@@ -156,14 +158,25 @@ pub(crate) struct Outlook<'a> {
     only: Option<Site>,
     links: LinkModel,
     scopes: Vec<&'a ScopeLayout>,
+    hosting: Hosting<'a>,
+    /// By board: each part that it hosts, by its scope and position.
+    hosted: BySite<Vec<(&'a ScopeLayout, usize)>>,
     loads: BySite<Load>,
 }
 
 impl<'a> Outlook<'a> {
     pub fn new(program: &'a Program, layout: &'a Layout, only: Option<Site>, links: LinkModel) -> Self {
-        let scopes =
-            layout.scopes.iter().copied().filter(|it| only.is_none_or(|site| it.tree.sites.contains(&site))).collect();
-        Outlook { program, layout, only, links, scopes, loads: load::predict(layout) }
+        let (hosting, mut hosted) = (Hosting::new(layout.site_list, &layout.areas), layout.by_site(|_| Vec::new()));
+        for &scope in &layout.scopes {
+            for node in 0..scope.nodes.len() {
+                hosting.of(&scope.tree, node).iter().for_each(|&host| hosted[host as usize].push((scope, node)));
+            }
+        }
+        let has = |ScopeLayout { tree, .. }: &ScopeLayout, site| {
+            tree.sites.contains(&site) || (0..tree.sites.len()).any(|node| hosting.of(tree, node)[0] == site)
+        };
+        let scopes = layout.scopes.iter().copied().filter(|it| only.is_none_or(|site| has(it, site))).collect();
+        Outlook { program, layout, only, links, scopes, loads: load::predict(layout, &hosting), hosting, hosted }
     }
 
     fn shows(&self, site: Site) -> bool {
@@ -201,11 +214,15 @@ impl<'a> Outlook<'a> {
     }
 
     pub fn slowest(&self) -> Option<Slowest> {
-        let with_frames = self.scopes.par_iter().rev().filter(|scope| scope.nodes.len() > 1);
-        let delays = with_frames.map(|scope| (scope, Delay::of(scope, &self.loads, self.layout.site_list, self.links)));
+        let with_frames = self.scopes.par_iter().rev().filter(|scope| {
+            scope.nodes.len() > 1 || self.layout.site_list.seats.duties[scope.tree.sites[0] as usize].has_own_links()
+        });
+        let delays = with_frames
+            .map(|scope| (scope, Delay::of(scope, &self.loads, self.layout.site_list, &self.hosting, self.links)));
         let (scope, delay) = delays.max_by(|a, b| a.1.oldest_reading_ms().total_cmp(&b.1.oldest_reading_ms()))?;
         let sends = scope.nodes.iter().flat_map(|node| node.sends.values());
-        let blame = Origin::of(self.program, overload::greatest(sends.map(overload::sent))?);
+        let heaviest = || overload::greatest(scope.nodes[0].effort.by_rule.clone());
+        let blame = Origin::of(self.program, overload::greatest(sends.map(overload::sent)).or_else(heaviest)?);
         Some(Slowest { scope: scope.name.clone(), sites: scope.nodes.len(), delay, verdict: delay.verdict(), blame })
     }
 

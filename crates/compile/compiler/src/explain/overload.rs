@@ -8,7 +8,7 @@ use poletop_plan::Rows;
 use serde::Serialize;
 
 use super::{Origin, Outlook};
-use crate::cost::constants::{BUDGET_BYTES_PER_S, MOST_FRAMES_IN_PER_S};
+use crate::cost::constants::{BOARD_BYTES_PER_S, MOST_FRAMES_IN_PER_S};
 use crate::cost::load::Load;
 use crate::layout::{NodeLayout, Send};
 use crate::place::Pass;
@@ -23,6 +23,8 @@ pub enum Resource {
     Memory,
     /// In kbit/s, in the busier direction.
     Link,
+    /// The same, with every token spent.
+    Ceiling,
     /// In and out, each second.
     Bytes,
     /// In, each second.
@@ -30,7 +32,7 @@ pub enum Resource {
 }
 
 impl Resource {
-    /// Whether a board that lacks it breaks the promises. Bytes and frames are only a budget.
+    /// Whether a board that lacks it breaks the promises. The others are only budgets.
     pub fn is_vital(self) -> bool {
         matches!(self, Resource::Cpu | Resource::Memory | Resource::Link)
     }
@@ -52,11 +54,17 @@ impl Outlook<'_> {
         let mut found = Vec::new();
         for (site, load) in self.sites() {
             let board = &self.layout.site_list.at(site).board;
+            let kbit_s = board.kbit_s(self.links, load.is_pole).unwrap_or(f64::INFINITY);
             let demands = [
                 (Resource::Cpu, load.least_cpu_share, board.cores),
                 (Resource::Memory, load.least_memory_mb, board.memory_mb),
-                (Resource::Link, load.link_kbit_s(), board.kbit_s(self.links, load.is_pole).unwrap_or(f64::INFINITY)),
-                (Resource::Bytes, load.bytes_per_s(), BUDGET_BYTES_PER_S),
+                (Resource::Link, load.link_kbit_s(), kbit_s),
+                (
+                    Resource::Ceiling,
+                    load.ceiling_kbit_s,
+                    if load.link_kbit_s() > kbit_s { f64::INFINITY } else { kbit_s },
+                ),
+                (Resource::Bytes, load.all_bytes_per_s(), BOARD_BYTES_PER_S),
                 (Resource::Frames, load.frames_in_per_s, MOST_FRAMES_IN_PER_S),
             ];
             for (resource, needs, has) in demands.into_iter().filter(|(_, needs, has)| needs > has) {
@@ -85,9 +93,9 @@ impl Outlook<'_> {
     /// The rule for which a site uses most of a resource. `None` if it uses none for any.
     pub(super) fn blame(&self, site: Site, resource: Resource) -> Option<Origin> {
         let mut shares = Vec::new();
-        for scope in self.scopes.iter().filter(|scope| scope.tree.sites.contains(&site)) {
-            let own = scope.nodes.iter().zip(&scope.tree.sites).filter(|(_, it)| **it == site).map(|(node, _)| node);
-            let edges = scope.tree.links().filter(|&(_, child, parent)| child == site || parent == site);
+        for &(scope, at) in &self.hosted[site as usize] {
+            let own = std::iter::once(&scope.nodes[at]);
+            let edges = scope.tree.links().filter(|&(node, ..)| node == at || scope.tree.parents[node] == at);
             match resource {
                 Resource::Cpu => shares.extend(own.flat_map(|node| node.effort.by_rule.clone())),
                 Resource::Memory => {
@@ -95,7 +103,7 @@ impl Outlook<'_> {
                     let all = own.flat_map(|node| &node.work).chain(of_gateways);
                     shares.extend(all.map(|(work, &count)| (work.rule, count as f64)));
                 }
-                Resource::Link | Resource::Bytes | Resource::Frames => {
+                Resource::Link | Resource::Ceiling | Resource::Bytes | Resource::Frames => {
                     shares.extend(edges.flat_map(|(node, ..)| scope.nodes[node].sends.values()).map(sent));
                     shares.extend(own.flat_map(|node| node.gateways_sends.values()).map(|(_, send)| sent(send)));
                 }
@@ -123,6 +131,9 @@ impl Display for Overload {
             Resource::Cpu => write!(f, "`{site}` could need {needs:.3} of a core, and has {has}"),
             Resource::Memory => write!(f, "`{site}` could need {needs:.0} MB of memory to change plans, and has {has}"),
             Resource::Link => write!(f, "`{site}` could need {needs:.0} kbit/s, and its link carries {has}"),
+            Resource::Ceiling => {
+                write!(f, "`{site}` could reach {needs:.0} kbit/s in a storm, and its link carries {has}")
+            }
             Resource::Bytes => {
                 write!(f, "`{site}` could handle {:.0} kB a second, and the budget is {}", needs / 1e3, has / 1e3)
             }

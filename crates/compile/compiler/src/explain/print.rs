@@ -72,9 +72,13 @@ impl Report {
             )?;
         }
         if let Some(Peak { load, blame }) = &self.most_bytes {
-            let (busy, calm) = (load.bytes_per_s() / 1e3, load.calm_bytes_per_s / 1e3);
+            let (busy, calm) = (load.all_bytes_per_s() / 1e3, load.all_calm_bytes_per_s / 1e3);
             writeln!(f, "  Most traffic: {}, {busy:.1} kB/s ({calm:.1} when calm), mostly for {blame}", load.site)?;
-            writeln!(f, "  With room for a failover, its link needs {:.0} kbit/s each way.", load.link_kbit_s())?;
+            let (needs, ceiling) = (load.link_kbit_s(), load.ceiling_kbit_s);
+            writeln!(
+                f,
+                "  With room for a failover, its link needs {needs:.0} kbit/s each way. Its ceiling is {ceiling:.0}."
+            )?;
         }
         if let Some(Peak { load, blame }) = &self.most_cpu {
             writeln!(f, "  Most CPU: {}, {:.1}% of a core, mostly for {blame}", load.site, 100.0 * load.cpu_share)?;
