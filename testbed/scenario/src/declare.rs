@@ -8,21 +8,22 @@ impl Scenario {
     /// Fills in what each of its grids leaves unsaid of links and gateways. [`Scenario::load`] does this.
     pub fn declare_network(&mut self) {
         self.declare_gateways(self.attachment());
+        if let Some(kbit_s) = self.links.worst(self.device_links).pole_kbit_s {
+            self.grids().for_each(|grid| cap_poles(grid, kbit_s));
+        }
     }
 
-    /// The same, with gateways that are said to be attached in this way.
+    /// Says only how gateways are attached, whether or not that is so.
     pub fn declare_gateways(&mut self, attachment: Attachment) {
+        self.grids().for_each(|grid| grid.describe_controllers(Attachment::COLUMN, |_| attachment.name()));
+    }
+
+    fn grids(&mut self) -> impl Iterator<Item = &mut Grid> {
         let later = self.events.iter_mut().filter_map(|event| match &mut event.happening {
             Happening::Operator(Request::Deploy { grid, .. }) => grid.as_mut(),
             _ => None,
         });
-        for grid in later.chain([&mut self.grid]) {
-            grid.describe_controllers(Attachment::COLUMN, |_| attachment.name());
-            // Only gateways that could go elsewhere make a cap matter to the plan.
-            if let (Some(cap), true) = (self.links.worst(self.device_links).pole_kbit_s, attachment.has_own_link()) {
-                cap_poles(grid, cap);
-            }
-        }
+        later.chain([&mut self.grid])
     }
 
     /// A gateway whose links have no delay is beside its controller. To plan it as if all the others were as near would flatter.

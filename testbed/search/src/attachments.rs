@@ -9,12 +9,13 @@ use crate::ranges::has_flat_trees;
 /// Call it last, when the scenario has all its grids.
 pub fn declare(scenario: &mut Scenario, draws: &mut Draws) {
     match draws.0.u32(..100) {
-        _ if scenario.gateways.is_wired => scenario.declare_gateways(Attachment::Wired),
-        0..50 if has_flat_trees(scenario.seed) => scenario.declare_network(),
+        _ if scenario.gateways.is_wired => {}
+        0..50 if has_flat_trees(scenario.seed) => {}
         // As a grid that says nothing is taken, whatever the truth.
         50..85 if has_flat_trees(scenario.seed) => scenario.declare_gateways(Attachment::Standard),
         _ => scenario.declare_gateways(Attachment::Local),
     }
+    scenario.declare_network();
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use crate::by_site::BySite;
 use crate::cost::boards::LinkModel;
-use crate::cost::constants::{BOARD_BYTES_PER_S, POLE_BYTES_PER_S};
+use crate::cost::constants::{PLANNED_BYTES_PER_S, POLE_BYTES_PER_S};
 use crate::cost::duty::Duty;
 use crate::site_list::{Site, SiteList};
 use crate::standbys::HOSTS;
@@ -68,7 +68,7 @@ impl Ranking<'_> {
         let cannot_take_over = rank == 1 && as_first > bearable;
         let place = usual.iter().position(|&host| host == board);
         let delay_ms = controller.board.link(LinkModel::STANDARD).delay_ms as u64;
-        let over_budget = (load - BOARD_BYTES_PER_S).max(0.0) as u64;
+        let over_budget = (load - PLANNED_BYTES_PER_S).max(0.0) as u64;
         let is_too_small = as_first > bearable || !controller.is_substation && as_first > POLE_BYTES_PER_S;
         (drops_home, left_out, overload, cannot_take_over, place.is_none(), delay_ms, over_budget, is_too_small, place)
     }

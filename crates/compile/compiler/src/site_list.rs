@@ -44,7 +44,7 @@ impl Controller {
     /// The ordinary traffic, in and out, that leaves its link room for a failover, and half of its CPU for rules.
     pub fn bearable_bytes_per_s(&self) -> f64 {
         // Most of it can go one way, and a program can be heavier than the ordinary.
-        let by_link = self.usable_bytes_per_s() / 2.0;
+        let by_link = self.usable_bytes_per_s();
         by_link.min(self.board.cores.min(1.0) / 2.0 / PACKET_CPU_S * USUAL_PACKET_BYTES)
     }
 }
