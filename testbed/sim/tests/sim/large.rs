@@ -28,7 +28,7 @@ fn a_leader_is_charged_for_compressing_a_large_grid_model_unless_keepers_work_fo
 #[test]
 fn second_0_waits_for_a_large_grid_that_is_slow_to_start() {
     let Stage(mut scenario) = Stage::village("curtail", 0.1);
-    let idle = String::from_iter((0..1_000).map(|number| format!("idle{number},spare{},pole\n", number / 50)));
+    let idle = String::from_iter((0..1_000).map(|number| format!("idle{number},spare{},pole,\n", number / 50)));
     let controllers = scenario.grid.sheets["controller"].source().text.clone() + &idle;
     add_sheet(&mut scenario, "controller", controllers);
     // It takes 21 s or more to compile.
