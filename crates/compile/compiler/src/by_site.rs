@@ -26,6 +26,10 @@ impl<T> BySite<T> {
         self.values.iter().map(|(site, value)| (*site, value))
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (Site, &mut T)> {
+        self.values.iter_mut().map(|(site, value)| (*site, value))
+    }
+
     pub fn into_values(self) -> Vec<T> {
         self.values.into_iter().map(|(_, value)| value).collect()
     }

@@ -85,12 +85,11 @@ pub fn hosts(site_list: &SiteList, areas: &BTreeSet<usize>) -> BySite<Vec<Site>>
             let reserve = reserve.or_else(|| far_pole().copied());
             hosts[substation as usize].extend(reserve);
         }
-        for &pole in &poles {
-            // The partner goes first, since its link is likely to be as narrow.
-            let own = &mut hosts[pole as usize];
-            own.drain(1..own.len().saturating_sub(site_list.most_twins(pole)).max(1));
-        }
         ranks::order(site_list, area, &mut hosts);
+    }
+    // A pole's partner is the first to go, since its link is likely to be as narrow.
+    for (site, own) in hosts.iter_mut() {
+        own.drain(1..own.len().saturating_sub(site_list.most_twins(site)).max(1));
     }
     hosts
 }
