@@ -46,7 +46,7 @@ fn on_flat_trees_a_grid_wide_cap_adds_two_levels_and_voltages_stay_below_them() 
     let plan = plan(&suite("two-teams"), &attached(capped(200), Attachment::Cellular));
     for (_, part) in nodes(&plan) {
         assert!(part.depth <= 2);
-        assert!(part.inputs.iter().all(|input| input.lane == if &*input.name == "power" { 0 } else { part.depth }));
+        assert!(part.inputs().all(|input| input.lane == if &*input.name == "power" { 0 } else { part.depth }));
     }
 }
 
