@@ -1,6 +1,7 @@
 //! Flat trees, in which all of a feeder's gateways share one site, and gateways that are wired behind their poles.
 //! Each test finds its victims in the plan, since most poles of such a grid compute nothing.
 
+use poletop_compiler::explain::{LinkModel, Report};
 use poletop_lakeshore::Size;
 use poletop_language::{Attachment, Grid};
 use poletop_plan::Slice;
@@ -136,6 +137,20 @@ fn a_gateway_with_an_empty_disk_finds_hosts_that_are_none_of_its_contacts() {
     let outcome = stage.play();
     let held = outcome.writes("oldest", INVERTER).take_while(|write| outcome.seconds(write.at) < 9.0).last();
     assert_eq!(held.unwrap().source, Source::Rule);
+}
+
+#[test]
+fn explain_foretells_the_busiest_boards_bytes_within_one_and_a_half_times() {
+    for attachment in [Attachment::Standard, Attachment::Local] {
+        let Stage(scenario) = Stage::village("probe", 10.0).attached(attachment);
+        let program = poletop_language::check(&scenario.program.name, &scenario.program.text).unwrap();
+        let plan = poletop_compiler::compile(&program, &scenario.grid, &Default::default()).unwrap();
+        let foretold = Report::new(&program, &plan, None, LinkModel::STANDARD).unwrap().busiest[0].all_bytes_per_s();
+        let record = poletop_sim::simulate(&scenario, Default::default()).unwrap();
+        let report = poletop_record::Report::new(&record, Default::default(), Default::default());
+        let ratio = foretold / report.controller.all_bytes_per_s.max.unwrap();
+        assert!((1.0 / 1.5..1.5).contains(&ratio), "{attachment:?}: {ratio}");
+    }
 }
 
 #[test]

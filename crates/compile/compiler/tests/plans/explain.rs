@@ -1,8 +1,9 @@
 //! What `poletop explain` prints.
 
 use poletop_compiler::explain::{LinkModel, Report, Verdict};
+use poletop_language::Attachment;
 
-use crate::{case_grid, example, plan};
+use crate::{attached, case_grid, example, plan};
 
 fn report(name: &str, site: Option<&str>, links: LinkModel) -> Report {
     let program = example(name);
@@ -29,4 +30,16 @@ fn slow_links_are_blamed_on_a_rule_that_sends() {
     let slowest = report("curtail", None, LinkModel::MESH).slowest.unwrap();
     assert_eq!(slowest.verdict, Verdict::FailsSafe);
     assert!(slowest.blame.text.starts_with("total(") || slowest.blame.text.starts_with("limit("));
+}
+
+#[test]
+fn on_a_flat_tree_the_delay_is_that_of_the_gateways_links_or_of_their_hosts() {
+    let slowest = |attachment, links| {
+        let program = example("curtail");
+        let plan = plan(&program, &attached(case_grid("curtail"), attachment));
+        Report::new(&program, &plan, None, links).unwrap().slowest.unwrap()
+    };
+    let [near, far] = [Attachment::Standard, Attachment::Harsh].map(|it| slowest(it, LinkModel::STANDARD));
+    assert!(near.delay.hops == 2 && far.delay.urgent_ms > 400.0 && far.verdict == Verdict::InTime);
+    assert_eq!(slowest(Attachment::Standard, LinkModel::MESH).verdict, Verdict::FailsSafe);
 }

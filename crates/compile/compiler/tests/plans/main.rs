@@ -60,3 +60,10 @@ fn with_sheet(mut grid: Grid, name: &str, text: &str) -> Grid {
 fn plan(program: &Program, grid: &Grid) -> Plan {
     compile(program, grid, &Options::default()).unwrap()
 }
+
+/// One of Lakeshore's poles has 800 inverters. If it must serve them itself, and mirror them, it is over any board's budget.
+#[track_caller]
+fn assert_only_crowded_boards_are_warned_of(plan: &Plan) {
+    let warnings = &plan.warnings;
+    assert!(warnings.0.len() == 1 && warnings.to_string().contains("and the budget is 200"), "{warnings}");
+}

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_compiler::{Options, Plan, compile};
+use poletop_lakeshore::Size;
 use poletop_language::{Attachment, Grid, check};
 use poletop_plan::NodeId;
 
-use crate::{attached, lakeshore, plan, with_sheet};
+use crate::{attached, example, lakeshore, plan, with_sheet};
 
 const PEAK: &str = "table feeder(id; controller) at controller. table bus(id; feeder, controller) at controller.
     input voltage(bus; pu: number) at bus. output trim(bus; kw: number) at bus. failsafe trim(B, 0) if bus(B, _, _).
@@ -59,6 +60,31 @@ fn nearly_every_feeder_of_lakeshore_has_one_site() {
     }
     let deeper = sites.values().filter(|sites| sites.len() > 1).count();
     assert!(sites.len() == 520 && deeper <= 5, "{deeper} of {}", sites.len());
+}
+
+#[test]
+fn a_grid_that_says_nothing_is_flat_and_keeps_each_board_within_its_budget_even_with_120_000_inverters() {
+    for inverters in [38_000, 120_000] {
+        let size = Size { inverters: Some(inverters), ..Size::of(1_000) };
+        let plan = plan(&example("curtail"), &poletop_lakeshore::generate(size, 1).unwrap());
+        assert!(plan.warnings.is_empty(), "{}", plan.warnings);
+        let depths = Vec::from_iter(plan.slices.iter().flat_map(|slice| &slice.parts).map(|part| part.depth));
+        assert!(100 * depths.iter().filter(|&&depth| depth > 0).count() < depths.len());
+        let poles = BTreeSet::from_iter((0..1_000).map(|pole| NodeId::of(&format!("p{pole}"))));
+        for label in plan.slices.iter().map(|slice| &slice.label) {
+            let on_poles = label.hosts.iter().filter(|host| poles.contains(host)).count();
+            assert!(label.hosts.contains(&label.site.home()) && on_poles <= 2, "{label:?}");
+        }
+    }
+}
+
+#[test]
+fn a_pole_with_local_gateways_has_only_the_twins_that_its_link_can_carry_mirrors_for() {
+    for (buses, hosts) in [(40, "ppss"), (160, "ps"), (400, "p")] {
+        let plan = peak(&feeder(buses, ",256,"));
+        assert!(kinds_of_hosts(&plan).ends_with(&[hosts; 4].map(str::to_owned)), "{:?}", kinds_of_hosts(&plan));
+        assert!(plan.unfit.is_empty(), "{}", plan.unfit);
+    }
 }
 
 #[test]

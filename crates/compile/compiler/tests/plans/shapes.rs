@@ -48,7 +48,7 @@ fn on_lakeshore_curtail_takes_two_hops_and_no_slice_holds_much() {
     assert!(most_children(&plan) <= FAN_IN);
     let sizes: Vec<usize> = plan.slices.iter().map(|slice| slice.seal(|_| Vec::new()).body.len()).collect();
     assert!(sizes.iter().max().unwrap() * 20 < sizes.iter().sum());
-    assert!(plan.warnings.0.is_empty(), "{}", plan.warnings);
+    crate::assert_only_crowded_boards_are_warned_of(&plan);
 }
 
 #[test]

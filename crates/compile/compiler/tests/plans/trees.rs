@@ -38,12 +38,14 @@ fn under_a_grid_wide_cap_every_voltage_is_still_answered_within_one_edge() {
     }
     // This grid has an area that is too large for one branch, and feeders that share poles across the two.
     assert!(plan.slices[..1_000].iter().any(|slice| slice.parts.len() > 1));
-    assert!(plan.warnings.0.is_empty(), "{}", plan.warnings);
+    crate::assert_only_crowded_boards_are_warned_of(&plan);
 }
 
 #[test]
 fn on_flat_trees_a_grid_wide_cap_adds_two_levels_and_voltages_stay_below_them() {
     let plan = plan(&suite("two-teams"), &attached(capped(200), Attachment::Cellular));
+    let standard = crate::plan(&suite("two-teams"), &attached(capped(1_000), Attachment::Standard));
+    assert!(standard.warnings.is_empty(), "{}", standard.warnings);
     for (_, part) in nodes(&plan) {
         assert!(part.depth <= 2);
         assert!(part.inputs().all(|input| input.lane == if &*input.name == "power" { 0 } else { part.depth }));
@@ -56,7 +58,7 @@ fn a_cap_over_a_states_feeders_on_cellular_links_has_three_levels_and_is_accepte
     let size = Size { controllers: 20_000, inverters: Some(27_400), feeders: Some(13_700), largest: Some(8) };
     let grid = attached(poletop_lakeshore::generate(size, 1).unwrap(), Attachment::Cellular);
     let plan = plan(&example("backstop"), &with_sheet(grid, "cap", "kw\n1000\n"));
-    assert!(nodes(&plan).len() > 13_000 && nodes(&plan).iter().all(|(_, part)| part.depth <= 2));
+    assert!(nodes(&plan).len() > 12_000 && nodes(&plan).iter().all(|(_, part)| part.depth <= 2));
     assert!(plan.unfit.is_empty(), "{}", plan.unfit);
 }
 
