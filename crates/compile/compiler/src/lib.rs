@@ -254,7 +254,7 @@ impl Passes<'_> {
             let nodes = leaves::Nodes::new(&ground, &scope, &tree, &gateways);
             let locals = localize::localize(&ground, &scope, &sizes, &nodes);
             let plan = ScopePlan::new(lowering.parts(&scope, &nodes, &locals), &tree, site_list, options);
-            let doubts = Doubts::of(&ground, &scope);
+            let doubts = Doubts::of(&ground, &scope, nodes.gateways.len());
             let gateways =
                 plan.parts.iter().flat_map(|part| &part.gateways).map(|leaf| NodeId::of(&leaf.name)).collect();
             let layout = Arc::new(ScopeLayout::new(&ground, &scope, &sizes, tree, &nodes, &locals));

@@ -45,10 +45,11 @@ struct LoneSensor {
 }
 
 impl Doubts {
-    pub fn of(ground: &Ground, scope: &Scope) -> Doubts {
+    pub fn of(ground: &Ground, scope: &Scope, gateways: usize) -> Doubts {
         let setpoints = scope.cells.iter().map(|cell| cell.id).filter(|&cell| ground.relation(cell).kind.is_output());
         let unruled = setpoints.filter(|&cell| ground.derivations[cell as usize].is_empty());
-        let mut doubts = Doubts { lone_sensors: Vec::from_iter(lone_sensor(ground, scope)), ..Doubts::default() };
+        let mut doubts =
+            Doubts { lone_sensors: Vec::from_iter(lone_sensor(ground, scope, gateways)), ..Doubts::default() };
         unruled.for_each(|cell| doubts.add_unruled(ground.family(cell).relation, &ground.show_key(cell)[0], 1));
         doubts
     }
@@ -118,9 +119,9 @@ fn unruled(program: &Program, output: RelationId, first: &str, count: usize) -> 
     Some(warning)
 }
 
-fn lone_sensor(ground: &Ground, scope: &Scope) -> Option<LoneSensor> {
+fn lone_sensor(ground: &Ground, scope: &Scope, gateways: usize) -> Option<LoneSensor> {
     let last = scope.last_wanted();
-    if scope.sites.len() < 2 || !ground.relation(last).has_setpoints() {
+    if gateways < 2 || !ground.relation(last).has_setpoints() {
         return None;
     }
     let output = ground.family(last).relation;

@@ -88,7 +88,7 @@ impl Victim {
     fn new(is_root: bool, rank: usize) -> Victim {
         let files = [
             ("controller", "id,substation\na,here\nb,here\nc,here\nthief,elsewhere\n"),
-            ("bus", "id,controller\nb1,a\nb2,b\nb3,c\n"),
+            ("bus", "id,controller,gateway_link\nb1,a,local\nb2,b,local\nb3,c,local\n"),
         ];
         let grid = Grid::parse(files.map(|(name, text)| (name.to_owned(), text.to_owned()))).unwrap();
         let program = poletop_language::check("peak.rules", PROGRAM).unwrap();

@@ -237,7 +237,8 @@ fn neither_an_unmetered_bus_nor_an_output_that_a_driver_lacks_is_shown_as_someth
     assert!(!village.output("deploy taps.rules --grid mine --yes").status.success());
     village.say("deploy taps.rules --grid mine --leave tap=unwritten --yes");
 
-    let is_unmetered = |site: &Site| site.name == "p2" && site.missing_optional_readings == 1;
+    // This grid does not say how its gateways are attached, so all of f1's now have one site.
+    let is_unmetered = |site: &Site| site.gateways == 20 && site.missing_optional_readings == 1;
     village.until("sites", |sites: &Sites| sites.sites.iter().any(is_unmetered).then_some(()));
     village.until("sites --troubled", |sites: &Sites| sites.sites.is_empty().then_some(()));
     let taps = numbers(&village.json("watch tap --once"));
@@ -360,7 +361,9 @@ fn a_grid_with_no_addresses_keeps_those_in_force() {
     village.site("p1", SiteState::Home);
     let controllers = || village.client().model_file("controller").unwrap().tables.remove(0).rows;
     let (before, folder) = (controllers(), village.trial.path("mine"));
-    Grid::load(&repository("examples/grids/village")).unwrap().save(&folder).unwrap();
+    let mut grid = Grid::load(&repository("examples/grids/village")).unwrap();
+    grid.describe_controllers("gateway_link", |_| "local");
+    grid.save(&folder).unwrap();
     fs::write(folder.join("cap.csv"), "inverter,kw\nf1i0,3\n").unwrap();
     village.write("cap.rules", "table cap(inverter; kw: number) at inverter. limit(I, Kw) if cap(I, Kw).");
 

@@ -144,7 +144,9 @@ fn one_site(name: &str, state: &str) -> poletop_inspect::api::Sites {
 fn a_gateways_alarm_outlasts_its_move_and_the_loss_of_its_site_and_it_is_not_then_taken_to_answer() {
     let (folder, deployed) = (TempDir::new().unwrap(), village());
     let mut book = Book::open(&folder.path().join("log")).unwrap();
-    for (second, site, state) in [(0, "p2", "home"), (2, "p2", "home"), (3, "p1", "home"), (9, "p1", "unreachable")] {
+    let holds_it = |site: &&str| deployed.gateways_at_lost(&one_site(site, "unheld").sites).any(|it| it == "bus/f1b1");
+    let own = ["p1", "p2", "p3", "p4", "p5"].into_iter().find(holds_it).unwrap();
+    for (second, site, state) in [(0, "p9", "home"), (2, "p9", "home"), (3, own, "home"), (9, own, "unreachable")] {
         let (mut findings, sites) = (Findings::default(), one_site(site, state));
         findings.of_sites(&deployed, &sites, &[]);
         book.review(second * 1_000, &findings).unwrap();

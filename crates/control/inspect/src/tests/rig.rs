@@ -155,7 +155,8 @@ impl Village {
 }
 
 pub fn compile(rules: &str, revision: Revision) -> (Program, Grid, Vec<Slice>) {
-    let grid = Grid::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../examples/grids/village")).unwrap();
+    let mut grid = Grid::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../examples/grids/village")).unwrap();
+    grid.describe_controllers("gateway_link", |_| "local");
     let program = poletop_language::check("test.rules", &format!("{TABLES}{rules}")).unwrap();
     let options = poletop_compiler::Options { revision, keepers: vec![KEEPER.to_owned()], ..Default::default() };
     let slices = poletop_compiler::compile(&program, &grid, &options).unwrap().slices;
