@@ -39,7 +39,8 @@ class Cluster:
         self.poletop, self.folder, self.record, self.network = poletop, folder, record, network
         self.processes, self.out_since = {}, {}
         rows = [f"{name},a,{'pole' if name in POLES else 'substation'},{network.public(name)}" for name in KEEPERS + POLES]
-        write_tables(folder / "grid", controller=["id,substation,kind,address"] + rows)
+        # With `local` gateways each pole computes a site, so every fault of the schedules hits one.
+        write_tables(folder / "grid", controller=["id,substation,kind,address,gateway_link"] + [f"{row},local" for row in rows])
         write_feeders(folder / "grid", FEEDERS, FEEDER_HEADS | CONTROLLER_OF)
         subprocess.run([poletop, "init", "grid", "--out", "cluster"], cwd=folder, check=True, stdout=subprocess.DEVNULL)
         for name in network.names:

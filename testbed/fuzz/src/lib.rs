@@ -24,7 +24,10 @@ excess(B, S / A + V * N) if voltage(B, V), levels(V, S, A, _, _, N), not levels(
 /// A tree of several levels over the controllers `c0` to `c4`, with the buses `b0` to `b59`.
 pub static PLAN: LazyLock<Plan> = LazyLock::new(|| {
     let buses: String = (0..60).map(|bus| format!("b{bus},c{}\n", bus % 5)).collect();
-    let files = [("controller", "id\nc0\nc1\nc2\nc3\nc4\n".to_owned()), ("bus", format!("id,controller\n{buses}"))];
+    let files = [
+        ("controller", "id,gateway_link\nc0,local\nc1,local\nc2,local\nc3,local\nc4,local\n".to_owned()),
+        ("bus", format!("id,controller\n{buses}")),
+    ];
     let grid = Grid::parse(files.map(|(name, text)| (name.to_owned(), text))).unwrap();
     let program = poletop_language::check("fuzz.rules", PROGRAM).unwrap();
     let options = Options { revision: poletop_plan::Revision(1), keepers: vec!["c0".into()], ..Options::default() };

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fields::{Fields, Mistakes};
-use poletop_language::{Diagnostic, Diagnostics, Grid, Sheet, Source};
+use poletop_language::{Attachment, Diagnostic, Diagnostics, Grid, Sheet, Source};
 use toml::de::DeTable;
 
 use crate::{Conditions, ConditionsChange, Curves, Devices, GatewayLinks, ProgramText, Roster, Scenario, Spells};
@@ -33,9 +33,7 @@ impl Scenario {
             }
         };
         let found = mistakes.found.into_inner();
-        let mut scenario = scenario.filter(|_| found.is_empty()).ok_or(Diagnostics(found))?;
-        scenario.declare_network();
-        Ok(scenario)
+        scenario.filter(|_| found.is_empty()).ok_or(Diagnostics(found))
     }
 }
 
@@ -102,6 +100,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
     let trace = fields.flag("trace").unwrap_or(true);
     let device_links = Conditions::default().changed(&section(&mut fields, "device_links", links));
     let gateways = section(&mut fields, "gateways", gateways);
+    let attachment = fields.choice(Attachment::COLUMN, &Attachment::ALL.map(|it| (it.name(), it)));
     let board_cores = fields.number("board_cores", 0.001..=1000.0).unwrap_or(1.0);
     let wrong_bands = fields.choice("wrong_bands", &crate::WrongBands::NAMED);
     let links = Conditions::default().changed(&section(&mut fields, "links", links));
@@ -112,7 +111,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
     let new_addresses = fields.flag("new_addresses").unwrap_or(false);
     let events = events::read(fields.sections("event"), files, grid.as_ref());
     fields.finish();
-    Some(Scenario {
+    let mut scenario = Scenario {
         grid: grid?,
         program: program?,
         length: length?,
@@ -132,7 +131,12 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
         new_addresses,
         trace,
         events,
-    })
+    };
+    if let Some(attachment) = attachment {
+        scenario.declare_gateways(attachment);
+    }
+    scenario.declare_network();
+    Some(scenario)
 }
 
 fn section<T: Default>(fields: &mut Fields, key: &'static str, read: impl FnOnce(&mut Fields) -> T) -> T {

@@ -36,6 +36,24 @@ fn a_deploy_that_moves_a_bus_disturbs_no_inverter() {
     rig.wait_for(&INVERTERS, 40.0, 0.0);
 }
 
+/// The other tests declare their gateways `local`, so that each pole computes something.
+#[test]
+fn a_feeder_that_goes_flat_and_then_loses_any_pole_disturbs_no_inverter() {
+    let mut rig = Rig::feeder();
+    let since = rig.log().now;
+    rig.edit("cluster/grid/controller.csv", "gateway_link", "unread");
+    rig.deploy(RULES);
+    sleep(WATCH_S);
+    for pole in ["p1", "p2", "p3", "p4"] {
+        rig.kill(pole);
+        sleep(1.0);
+    }
+    sleep(WATCH_S);
+    rig.assert_untouched(&INVERTERS, since, "the feeder went flat, and its poles died");
+    rig.ask("i2 swell 0.06");
+    rig.wait_for(&INVERTERS, 40.0, 0.0);
+}
+
 /// `p2` goes on running, and can still reach its gateway.
 fn an_outcast_does_not_fight_its_standby(cast_out: impl FnOnce(&Rig)) {
     let mut rig = Rig::feeder();

@@ -62,10 +62,10 @@ impl Rig {
         rig.ports = rig.answer();
         let row = |name: &&str| {
             let kind = if name.starts_with('s') { "substation" } else { "pole" };
-            format!("{name},north,{kind},{}\n", rig.relay.public(name))
+            format!("{name},north,{kind},{},local\n", rig.relay.public(name))
         };
         let rows: String = controllers.iter().map(row).collect();
-        rig.write("grid/controller.csv", &format!("id,substation,kind,address\n{rows}"));
+        rig.write("grid/controller.csv", &format!("id,substation,kind,address,gateway_link\n{rows}"));
         rig
     }
 
