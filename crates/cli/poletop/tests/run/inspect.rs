@@ -371,7 +371,7 @@ fn a_grid_with_no_addresses_keeps_those_in_force() {
     village.until("watch limit f1i0 --once", |rows| (numbers(rows).get("f1i0") == Some(&3.0)).then_some(()));
     assert_eq!(controllers(), before);
 
-    let grown = fs::read_to_string(folder.join("controller.csv")).unwrap() + "new,s1,pole\n";
+    let grown = fs::read_to_string(folder.join("controller.csv")).unwrap() + "new,s1,pole,\n";
     fs::write(folder.join("controller.csv"), grown).unwrap();
     let refusal = village.output("deploy --grid mine --yes");
     assert!(!refusal.status.success() && String::from_utf8_lossy(&refusal.stderr).contains("init"), "{refusal:?}");

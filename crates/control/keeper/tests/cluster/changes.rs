@@ -377,16 +377,20 @@ fn a_revocation_overtakes_every_revision_that_a_thief_can_show_the_keepers() {
 #[test]
 fn the_plan_of_another_build_is_saved_as_a_revision_of_its_own_before_anyone_has_it() {
     let mut cluster = Cluster::of(3);
+    // A flat tree has no children, and so is the same under any bound on them.
+    let mut deep = grid();
+    deep.describe_controllers("gateway_link", |_| "local");
+    cluster.save(Change::deploy(None, Some(&deep)));
     for planner in [poletop_keeper::Planner::with_fan_in(2), poletop_keeper::Planner::with_fan_in(2)] {
         cluster.crash(0..3);
         cluster.planner = planner;
         cluster.start(0..3);
         cluster.settle(3);
         cluster.run_for(seconds(10));
-        assert_eq!(cluster.read().revision, Revision(2));
-        assert!(cluster.boards[..3].iter().all(|board| board.published == Revision(2)));
+        assert_eq!(cluster.read().revision, Revision(3));
+        assert!(cluster.boards[..3].iter().all(|board| board.published == Revision(3)));
     }
-    assert!(cluster.plans[&Revision(2)].iter().any(|slice| slice.label.revision == Revision(2)));
+    assert!(cluster.plans[&Revision(3)].iter().any(|slice| slice.label.revision == Revision(3)));
 }
 
 #[test]

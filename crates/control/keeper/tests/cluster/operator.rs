@@ -12,9 +12,7 @@ const PATIENCE: Duration = seconds(60);
 pub const CURTAIL: &str = include_str!("../../../../../examples/programs/curtail.rules");
 
 pub fn grid() -> Grid {
-    let mut grid = Grid::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../cases/curtail/grid")).unwrap();
-    grid.describe_controllers("gateway_link", |_| "local");
-    grid
+    Grid::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../cases/curtail/grid")).unwrap()
 }
 
 /// The grid with one file changed or added.
