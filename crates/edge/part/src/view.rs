@@ -6,7 +6,7 @@ use std::time::Duration;
 use poletop_plan::{Lane, Rows};
 use poletop_protocol::host::Lineup;
 use poletop_protocol::past::{Cut, MOST_MOMENTS, Moment, Since, line_up};
-use poletop_protocol::timing::{LEASE, REMEMBERED};
+use poletop_protocol::timing::REMEMBERED;
 use poletop_protocol::{Frame, Instant, Remote, Unread};
 
 use crate::below::{Below, Kind};
