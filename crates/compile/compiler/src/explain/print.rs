@@ -136,7 +136,12 @@ impl Display for LocalRule {
 impl Display for Slowest {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         let Slowest { scope, sites, delay, verdict, blame } = self;
-        writeln!(f, "  The slowest scope, that of {scope}, has {sites} sites and takes {} hops.", delay.hops)?;
+        writeln!(
+            f,
+            "  The slowest scope, that of {scope}, has {} and takes {} hops.",
+            counted(*sites, "site"),
+            delay.hops
+        )?;
         writeln!(
             f,
             "  At worst {:.0} ms when rows come or go, {:.0} ms when only values change.",
