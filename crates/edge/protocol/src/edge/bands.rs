@@ -62,10 +62,6 @@ impl Banding {
         old.words.iter().zip(&new.words).enumerate().any(has_left)
     }
 
-    pub fn forget_theirs(&mut self) {
-        self.theirs = None;
-    }
-
     pub fn forget_ours(&mut self) {
         self.ours = None;
     }

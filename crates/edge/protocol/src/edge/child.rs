@@ -117,7 +117,8 @@ pub struct Child {
     moved: Instant,
 
     banding: Banding,
-    owes_bands: bool,
+    /// When its host must be sent a note, to learn of new bands or that it is chosen.
+    owed: Instant,
     awaiting: Awaiting,
     news: NewsTokens,
     ticks: TickTokens,
@@ -155,7 +156,7 @@ impl Child {
             unechoed: None,
             callers: Ranks::new(),
             banding: Banding::default(),
-            owes_bands: false,
+            owed: Instant::NEVER,
             awaiting: Awaiting::NOTHING,
             news: NewsTokens::FULL,
             ticks: TickTokens::FULL,
@@ -241,9 +242,8 @@ impl Child {
             let chosen = self.chosen;
             self.hear_echo(rank, echo, &schedule, post.hop(sender.id));
             if self.chosen != chosen {
-                // The new host must be told so, and the last one's bands were around other readings.
-                self.banding.forget_theirs();
-                self.owes_bands = true;
+                // The new host must be told so, once a better one has had time to echo the same frame.
+                self.owed = self.owed.min(now + schedule.trip / 2);
             }
         }
         if let Some(terms) = down.terms.filter(|_| rank == self.chosen || self.rhythm.is_none()) {
@@ -351,8 +351,10 @@ impl Child {
     /// told even those that are all busy.
     pub fn wish(&mut self, bands: &[Band]) {
         if let Some(Heard { frame, .. }) = &self.answer {
-            self.owes_bands |= !self.banding.has_wished_for(&frame.rows);
-            self.owes_bands |= self.banding.wish(&frame.rows, bands);
+            let is_untold = !self.banding.has_wished_for(&frame.rows);
+            if self.banding.wish(&frame.rows, bands) || is_untold {
+                self.owed = Instant::LONG_AGO;
+            }
         }
     }
 
@@ -425,7 +427,7 @@ impl Child {
             }),
             Timer::Renewal => self.renewal(frame, self.sent.as_ref()?, schedule),
             Timer::Move if self.change != Change::None => Some(free),
-            Timer::Move => self.owes_bands.then(|| free.max(self.moved + SOONEST)),
+            Timer::Move => Some(self.owed.max(free).max(self.moved + SOONEST)),
             Timer::Awaited => {
                 let has_come = self.sent.as_ref()?.oldest < self.awaited() && self.awaited() <= frame.oldest;
                 (has_come || self.awaiting.is_untold()).then_some(affordable)
@@ -581,7 +583,7 @@ impl Child {
         self.sent_times.retain(|&sent| now - sent < LEASE);
         self.sent_times.push_front(now);
         (self.sent, self.number) = (Some(frame.clone()), self.number.wrapping_add(1));
-        (self.change, self.owes_bands, self.answered) = (Change::None, false, self.answered.min(now));
+        (self.change, self.owed, self.answered) = (Change::None, Instant::NEVER, self.answered.min(now));
     }
 
     /// For a gateway whose oldest reading is from a meter that is slower than a tick: when that will measure again.

@@ -91,7 +91,7 @@ pub enum Kind {
     Urgent,
     /// An echo at once from the chosen host. The others need give none, since they will tell the news to all.
     News,
-    /// Nothing. Two hosts would otherwise keep each other busy with calls.
+    /// Nothing, but from the chosen host. Two hosts would otherwise keep each other busy with calls.
     Reply,
 }
 

@@ -129,6 +129,8 @@ impl Caller {
         self.chosen_until = if up.counts_on_us() { self.due + self.schedule.patience } else { Instant::LONG_AGO };
         let by = match up.kind {
             Kind::Plain => now + rhythm.linger,
+            // It takes the place of a plain frame that was lost.
+            Kind::Reply if up.is_chosen && note.frame.is_some() => now + rhythm.linger,
             Kind::Urgent => now,
             Kind::News if up.counts_on_us() => now,
             Kind::News | Kind::Reply => return Instant::LONG_AGO,

@@ -438,6 +438,12 @@ impl Host {
         all.into_iter().find(|bands| !bands.is_empty()).unwrap_or_default()
     }
 
+    /// Whether this child works to the host's bands, and has been given none.
+    pub fn owes_bands(&self, place: usize, now: Instant) -> bool {
+        let mut callers = self.callers[self.places[place].callers.clone()].iter().filter(|it| it.takes_our_bands(now));
+        self.table.held(place).is_some_and(|held| callers.any(|it| !it.banding.has_wished_for(&held.frame.rows)))
+    }
+
     /// Puts these bands on the frame of the child at this place.
     pub fn wish(&mut self, place: usize, bands: &[Band], now: Instant) {
         let (Some(held), callers) = (self.table.held(place), self.places[place].callers.clone()) else { return };
