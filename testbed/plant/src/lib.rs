@@ -25,6 +25,7 @@ mod tally;
 mod unserved;
 mod wiring;
 mod writes;
+pub mod wrong_bands;
 
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus as Random;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use poletop_part::Node;
 use poletop_plan::Memory;
+use poletop_plan::{Band, Word};
 use poletop_protocol::edge::Post;
 use poletop_protocol::link::Links;
 
@@ -33,6 +34,8 @@ pub struct Outside {
     pub disk: Disk,
     pub actions: VecDeque<Action>,
     pub counters: Counters,
+    /// See [`Gateway::distort_bands`](crate::Gateway::distort_bands).
+    pub distortion: Option<fn(Word, Band) -> Band>,
     is_tracing: bool,
 }
 
@@ -87,6 +90,7 @@ impl Outside {
             disk,
             actions: VecDeque::new(),
             counters: Counters::default(),
+            distortion: None,
             is_tracing,
         }
     }

@@ -43,6 +43,7 @@ pub struct FieldGateway {
     pub rival: Option<Box<dyn Rival>>,
     is_killed: bool,
     read_back: bool,
+    wrong_bands: Option<poletop_scenario::WrongBands>,
     drift_ppm: f64,
     random: Random,
     process: Option<Box<Process>>,
@@ -98,6 +99,7 @@ impl FieldGateway {
             has_numbered_a_write: false,
             traces,
             commands: CommandWatch::default(),
+            wrong_bands: scenario.wrong_bands,
         }
     }
 
@@ -111,6 +113,9 @@ impl FieldGateway {
         self.traces.extend(config.trace.then(|| Traces::new(NodeId::of(&self.info.name), config.boot)));
         let (mut gateway, read_back) = (Gateway::new(self.clock.at(now), config, self.disk.clone()), self.read_back);
         gateway.set_write_only(move |_, _| !read_back);
+        if let Some(kind) = self.wrong_bands {
+            gateway.distort_bands(crate::wrong_bands::distortion(kind));
+        }
         self.process =
             Some(Box::new(Process { gateway, started: now, sensors: Vec::new(), backlog: None, saving: None }));
     }

@@ -5,7 +5,6 @@ mod disk;
 mod keeper_thread;
 mod process;
 mod processor;
-mod wrong_bands;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -146,7 +145,7 @@ impl Board {
         let slices = self.disk.synced.slices.values().cloned().collect();
         let slices = [slices, self.disk.synced.evidence.clone()].concat();
         let mut controller = Controller::new(now, config, Stored { slices, earlier: self.disk.synced.earlier.clone() });
-        wrong_bands.iter().for_each(|&kind| controller.distort_bands(wrong_bands::distortion(kind)));
+        wrong_bands.iter().for_each(|&kind| controller.distort_bands(poletop_plant::wrong_bands::distortion(kind)));
         let is_charged = !around.options.keepers_work_for_free;
         let keeper = may_keep.then(|| Box::new(KeeperThread::new(self.keeper_from_disk(time, boot), is_charged)));
         self.traces.extend(trace.then(|| Traces::new(id, boot)));

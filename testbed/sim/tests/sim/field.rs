@@ -133,8 +133,7 @@ fn a_clock_that_stands_still_for_about_a_round_trip_of_a_long_link_stretches_no_
 }
 
 #[test]
-#[should_panic(expected = "fail-safes, such as")]
-fn known_issue_a_pole_whose_clock_stands_still_for_a_moment_costs_no_failsafe() {
+fn a_pole_whose_clock_stands_still_for_a_moment_costs_no_failsafe() {
     for (seed, pole) in (1..=40).zip(["p2", "p3", "p4"].into_iter().cycle()) {
         let mut stage =
             Stage::village("curtail", 9.0).fault(4.0 + 0.037 * seed as f64, Fault::Pause, named(&[pole]), 0.6);
@@ -256,8 +255,7 @@ fn a_dead_gateway_is_done_without_at_once_on_standard_links_and_on_harsh_ones() 
 /// Each inverter is sent the newest stamp of its feeder, in the output that `slowest_reaction` reads.
 /// A change may come 200 ms before the reading that shows it.
 #[test]
-#[should_panic(expected = "after a change")]
-fn known_issue_a_dead_gateway_delays_no_correction_beyond_a_second() {
+fn a_dead_gateway_delays_no_correction_beyond_a_second() {
     let text = "table feeder(id; controller) at controller.
         table bus(id; feeder, controller) at controller.
         table inverter(id; bus) at bus.

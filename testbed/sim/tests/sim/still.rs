@@ -77,11 +77,8 @@ fn a_link_that_has_been_filled_empties_again() {
     assert!(capped < 2.0 * free, "{capped} packets, against {free} with no cap");
 }
 
-/// The start fills such a link for some seconds, and a few lost packets then end a lease. With the standard 1% of loss,
-/// one draw in a hundred misses promise 1. With 3%, one in five does.
 #[test]
-#[should_panic(expected = "(failsafe) until")]
-fn known_issue_c08_a_start_on_narrow_links_converges_in_time() {
+fn a_start_on_narrow_links_converges_in_time() {
     for seed in 1..=100 {
         let mut stage = lakeshore(8.0, seed);
         (stage.0.sun, stage.0.device_links.pole_kbit_s, stage.0.device_links.loss) = (0.3, Some(256.0), 0.03);
@@ -167,10 +164,8 @@ fn a_crowded_standby_soon_takes_back_the_work_that_no_other_host_does() {
     assert!(served.map(|it| it.expires).max() > Some(record.run.zero + seconds(25.0)));
 }
 
-/// The start fills their links for some seconds, and afterwards there is little room for repeats.
 #[test]
-#[should_panic(expected = "inverter-seconds")]
-fn known_issue_poles_with_many_gateways_on_harsh_links_keep_their_leases() {
+fn poles_with_many_gateways_on_harsh_links_keep_their_leases() {
     for seed in 1..=12 {
         let mut stage = lakeshore(20.0, seed);
         stage.0.device_links = Conditions::HARSH;
@@ -303,10 +298,8 @@ fn failover_works_five_seconds_after_links_to_gateways_have_become_long() {
     no_lease_ends_when_a_pole_dies_after_links_have_become_long(5.0);
 }
 
-/// The nodes still take the delay for a queue, and so send as little as they can.
 #[test]
-#[should_panic(expected = "cost a fail-safe")]
-fn known_issue_failover_works_two_seconds_after_links_to_gateways_have_become_long() {
+fn failover_works_two_seconds_after_links_to_gateways_have_become_long() {
     no_lease_ends_when_a_pole_dies_after_links_have_become_long(2.0);
 }
 
@@ -348,8 +341,7 @@ fn a_pole_that_dies_behind_long_lossy_links_ends_no_lease() {
 
 /// The atom holds from the first stamp of 10 or more. Nothing fails.
 #[test]
-#[should_panic(expected = " s late")]
-fn known_issue_a_timer_behind_long_links_is_at_most_a_second_late() {
+fn a_timer_behind_long_links_is_at_most_a_second_late() {
     let program = "table bus(id; controller) at controller.
         table inverter(id; bus) at bus.
         input stamp(inverter; at_s: number) at inverter.
@@ -385,8 +377,7 @@ fn timers_behind_one_slow_pole() -> Vec<f64> {
 }
 
 #[test]
-#[should_panic(expected = " s late")]
-fn known_issue_a_timer_behind_one_slow_pole_is_at_most_a_second_late() {
+fn a_timer_behind_one_slow_pole_is_at_most_a_second_late() {
     for late in timers_behind_one_slow_pole() {
         assert!(late <= 1.0, "a timer ended {late:.2} s late");
     }

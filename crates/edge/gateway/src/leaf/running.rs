@@ -138,6 +138,11 @@ impl Running {
         self.bands.clear();
         let mut wishes = self.computation.bands(allowed, Vec::new(), out)?;
         self.bands = wishes.below.pop()??;
+        if let Some((distortion, readings)) = out.distortion.zip(self.reader.last()) {
+            for (band, &word) in self.bands.iter_mut().zip(&readings.rows.words) {
+                *band = distortion(word, *band);
+            }
+        }
         self.has_joined.then_some(wishes.parent)
     }
 

@@ -577,7 +577,7 @@ impl Child {
         // While values keep moving, a host must soon see that it has lost sight of them.
         if self.change != Change::None && now - std::mem::replace(&mut self.moved, now) < 2 * TICK {
             self.due = self.due.min(now + TICK * 5 / 4);
-        } else if now - self.moved < 2 * TICK && now < promised {
+        } else if kind == Kind::Urgent && now - self.moved < 2 * TICK && now < promised {
             self.due = self.due.min(promised);
         }
         self.sent_times.retain(|&sent| now - sent < LEASE);
