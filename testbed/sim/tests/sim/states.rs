@@ -674,7 +674,7 @@ fn a_timer_runs_on_when_a_gateway_restarts_just_after_another_reading_has_taken_
     }
 }
 
-/// The only host that had its last readings has died too. See the journal.
+/// Only the twins of the pole have its last readings.
 #[test]
 fn a_timer_runs_on_when_a_gateway_and_its_pole_die_just_after_another_reading_has_taken_over() {
     assert_the_cut_stays(kill_f1b5(with_two_high_voltages(5.6), 6.0, 0.3).fault(6.0, KILL, named(&["p2"]), 3.0));
