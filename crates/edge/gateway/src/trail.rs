@@ -76,14 +76,9 @@ impl Trail {
         may_be_older.then_some(since[0].at)
     }
 
-    /// The time of its last change, if a return is likely to need readings from after that: routes are changing, or the value
-    /// that it replaced may have been any. To ask for them only then would leave a deep tree too little of the lease.
-    pub fn likely_need(&self) -> Option<Instant> {
-        match self.left[..] {
-            [.., Left { step: None, at, .. }] => Some(at),
-            [.., before, last] if !last.route.follows(before.route) => Some(last.at),
-            _ => None,
-        }
+    /// When it was given its first value, if it has had no other. Any change may be a return, and so needs readings from after that.
+    pub fn first_given(&self) -> Option<Instant> {
+        self.left.last().filter(|left| left.step.is_none()).map(|left| left.at)
     }
 
     /// Notes where the answer takes this output. A value that ends a fail-safe also replaces the one from before that.

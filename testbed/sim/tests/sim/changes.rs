@@ -114,7 +114,8 @@ fn a_bus_moves_to_another_controller_while_its_old_one_is_paused() {
     let stage = remodel(Stage::village("probe", 12.0), "bus", "f1b5,f1,p2", "f1b5,f1,p5");
     let outcome = stage.fault(1.9, Fault::Pause, named(&["p2"]), 4.0).play();
     let spells = outcome.spells("f1i1");
-    assert!(matches!(spells[..], [("p2", _), .., ("p5", moved)] if moved < 5.9), "{spells:?}");
+    assert!(spells[0].0 == "p2" && spells.iter().any(|&(host, at)| host == "p5" && at < 5.9), "{spells:?}");
+    assert!(spells[1..].iter().all(|spell| spell.0 != "p2") && outcome.share_of("f1i1", "p5", 5.9) > 0.7, "{spells:?}");
 }
 
 #[test]

@@ -187,7 +187,7 @@ impl Obedience {
                     OutputKind::State(_) => devices.states.awaits(output),
                     OutputKind::Hold { .. } => devices.outputs.port(port).asking.awaits(),
                     OutputKind::Leased { .. } => {
-                        devices.outputs.port(port).trail.likely_need().filter(|&at| frame.oldest <= at)
+                        devices.outputs.port(port).trail.first_given().filter(|&at| frame.oldest <= at)
                     }
                 };
                 let awaits = if is_local && matches!(output.kind, OutputKind::State(_)) {

@@ -75,6 +75,16 @@ struct Unechoed {
     next_try: Instant,
 }
 
+#[derive(Clone, Copy)]
+struct Called {
+    at: Instant,
+    is_again: bool,
+}
+
+impl Called {
+    const NEVER: Called = Called { at: Instant::LONG_AGO, is_again: false };
+}
+
 pub struct Child {
     channel: Channel,
     role: Role,
@@ -111,8 +121,9 @@ pub struct Child {
     unechoed: Option<Unechoed>,
     /// The hosts whose calls have yet to be replied to.
     callers: Ranks,
-    /// By rank: when each host last called. It is sent a copy of each frame for a while.
-    called: Vec<Instant>,
+    /// By rank: when each host last called. One call may be for a lost packet, but after a second it is sent a copy of each
+    /// frame for a while.
+    called: Vec<Called>,
     /// When a frame last went that had moved.
     moved: Instant,
 
@@ -134,7 +145,7 @@ impl Child {
         Child {
             channel,
             role,
-            called: vec![Instant::LONG_AGO; hosts.len()],
+            called: vec![Called::NEVER; hosts.len()],
             moved: Instant::LONG_AGO,
             hosts,
             chosen: 0,
@@ -171,7 +182,7 @@ impl Child {
         if hosts != self.hosts {
             let keep = |heard: Heard| Some(Heard { rank: hosts.iter().position(|&id| id == heard.host)?, ..heard });
             self.answer = self.answer.take().and_then(keep);
-            (self.called, self.repairs) = (vec![Instant::LONG_AGO; hosts.len()], RepairTokens::FULL);
+            (self.called, self.repairs) = (vec![Called::NEVER; hosts.len()], RepairTokens::FULL);
             (self.hosts, self.chosen, self.callers) = (hosts, 0, Ranks::new());
             self.ask_all();
         }
@@ -213,7 +224,9 @@ impl Child {
     pub fn set_retiring(&mut self, is_retiring: bool) {
         if is_retiring && !self.is_retiring && self.sent.is_some() {
             let sent_at = self.sent_at();
-            self.called.iter_mut().skip(self.chosen).take(1).for_each(|called| *called = sent_at.max(*called));
+            if let Some(called) = self.called.get_mut(self.chosen) {
+                *called = Called { at: sent_at.max(called.at), is_again: true };
+            }
             self.unechoed = None;
         }
         self.is_retiring = is_retiring;
@@ -221,7 +234,7 @@ impl Child {
 
     /// Whether it is retiring, and no host has called it lately.
     pub fn has_retired(&self, now: Instant) -> bool {
-        self.is_retiring && self.called.iter().all(|&called| now - called >= CALL_LIFE)
+        self.is_retiring && self.called.iter().all(|&called| now - called.at >= CALL_LIFE)
     }
 
     /// Takes a note. Gives its answer, if that should replace the one that is held.
@@ -257,7 +270,7 @@ impl Child {
             self.change = if note.bands.is_some() { self.compare() } else { self.change };
         }
         if down.is_call && !self.callers.contains(&rank) {
-            self.called[rank] = now;
+            self.called[rank] = Called { at: now, is_again: now - self.called[rank].at < LEASE };
             self.callers.push(rank);
         }
         self.awaiting.hear(&note, sender);
@@ -375,7 +388,9 @@ impl Child {
 
     /// It has nothing to send for now. What it was told meanwhile would be out of date when it next has.
     pub fn withdraw(&mut self, now: Instant) {
-        self.callers = (0..self.hosts.len()).filter(|&rank| now - self.called[rank] < CALL_LIFE).collect();
+        self.callers = (0..self.hosts.len())
+            .filter(|&rank| (self.is_retiring || self.called[rank].is_again) && now - self.called[rank].at < CALL_LIFE)
+            .collect();
         (self.offered, self.sent, self.unechoed) = (None, None, None);
         (self.banding, self.answered) = (Banding::default(), Instant::NEVER);
     }
@@ -505,7 +520,9 @@ impl Child {
             if !before.is_empty() {
                 self.tried_better = now;
             }
-            let mut has_called = Ranks::from_iter(all.filter(|&rank| now - self.called[rank] < CALL_LIFE));
+            let mut has_called = Ranks::from_iter(all.filter(|&rank| {
+                (self.is_retiring || self.called[rank].is_again) && now - self.called[rank].at < CALL_LIFE
+            }));
             has_called.sort_by_key(|&rank| self.answer.as_ref().is_none_or(|answer| answer.rank != rank));
             let free = has_called.iter().copied().find(|rank| !ranks.contains(rank));
             for rank in has_called.into_iter().chain(before.clone()) {
@@ -603,6 +620,7 @@ impl Child {
         self.banding.write(&mut note);
         self.awaiting.write(&mut note, self.answers_oldest(), now);
         self.flying.extend((kind != Kind::Reply).then_some(now));
-        post.post(host, note);
+        let copies = if kind == Kind::Reply { 1 } else { self.schedule(post).copies(self.hosts.len()) };
+        post.post_copies(host, note, copies);
     }
 }

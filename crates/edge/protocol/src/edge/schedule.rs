@@ -151,6 +151,11 @@ impl Schedule {
         if self.renewal < self.patience { 2 + usize::from(self.trip > TICK) } else { 1 }
     }
 
+    /// Of each note, if the parent has only so many hosts. They make up for the paths that are lacking.
+    pub fn copies(&self, hosts: usize) -> u8 {
+        self.reach().div_ceil(hosts.max(1)) as u8
+    }
+
     /// How old the receiver's frame must be, for one that is fresher by `gain` to be worth a packet. `None` if it never is.
     pub fn worth_from(&self, gain: Duration) -> Option<Duration> {
         // A small gain may only be the start of a wave.

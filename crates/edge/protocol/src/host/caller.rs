@@ -240,9 +240,13 @@ impl Caller {
         let Some(held) = service.held else { return Instant::LONG_AGO };
         // Its frame may be on its way in a mirror, or another of its hosts may be about to reply.
         let in_a_batch = if service.is_mirrored { TICK / 2 } else { Duration::ZERO };
-        let by_way_of_a_twin =
-            if self.has_chosen_us(now) { Duration::ZERO } else { in_a_batch.max(self.schedule.trip) };
-        let awaited = self.awaiting.ours(held.frame.oldest, now).map(|told| told + TICK);
+        let by_way_of_a_twin = if self.has_chosen_us(now) {
+            Duration::ZERO
+        } else {
+            in_a_batch.max(self.schedule.trip) + self.schedule.trip / 2
+        };
+        let awaited =
+            self.awaiting.ours(held.frame.oldest, now).filter(|_| held.host == self.node).map(|told| told + TICK);
         // A call holds for a lease. It is renewed while the child's frames come by no other way.
         let renewed = (self.is_out_of_touch && self.heard > self.called).then_some(self.called + CALL_LIFE - TICK);
         [awaited, renewed].into_iter().flatten().fold(service.due + by_way_of_a_twin, Instant::min)
@@ -257,8 +261,8 @@ impl Caller {
         self.has_chosen_us(post.now()) && post.age_for(self.node, answer.oldest).is_none()
     }
 
-    /// Sends a note, if one is due. Says whether an answer went.
-    pub fn send(&mut self, service: Service, post: &mut impl Post) -> bool {
+    /// Sends a note, if one is due. The part has this many `hosts`. Says whether an answer went.
+    pub fn send(&mut self, service: Service, hosts: usize, post: &mut impl Post) -> bool {
         let now = post.now();
         if self.next_timer(service, now) > now {
             return false;
@@ -292,7 +296,7 @@ impl Caller {
         self.banding.write(&mut note);
         note.bands.take_if(|_| !self.takes_our_bands(now));
         self.awaiting.write(&mut note, service.held.map_or(Instant::LONG_AGO, |held| held.frame.oldest), now);
-        post.post(self.node, note);
+        post.post_copies(self.node, note, if has_frame { self.schedule.copies(hosts) } else { 1 });
         has_frame
     }
 }

@@ -504,7 +504,7 @@ impl Host {
         while let Some(at) = self.timers.by(now) {
             let place = self.callers[at].place;
             let service = service(&self.table, &self.places, place, &self.rhythm, now < self.needed_until);
-            if self.callers[at].send(service, post) {
+            if self.callers[at].send(service, 1 + self.twins.len(), post) {
                 has_answered = true;
                 // A child that has its echo will not send that frame to a twin.
                 if service.held.is_some_and(|held| self.outbox.is_ahead(place, &held.frame)) {
