@@ -111,7 +111,7 @@ wrote to equipment. An entry with no note still explains today's design, though 
 - [A cut, on links that hold packets back](held-back-packets.md). *Superseded by [hedging](hedging.md).*
 - [Heard, or hearing, but not both](one-way-cuts.md). *Superseded by [hedging](hedging.md).*
 - [A pole with more than its link can carry](swamped-poles.md). *Partly superseded by [hedging](hedging.md).*
-- [How slices spread, and how a plan replaces another](slices.md). *Its switching is superseded: [each gateway now chooses](../crates/edge/gateway/src/leaf.rs) when to change plans.*
+- [How slices spread, and how a plan replaces another](slices.md). *Its switching is superseded: [each gateway now chooses](../crates/edge/gateway/src/leaf/mod.rs) when to change plans.*
 - [The second after a deploy](deploy-burst.md). *Of the first core.*
 - [The gateway: late writes, and the cost of leases](gateway.md). *Superseded by [gateway-versions](gateway-versions.md).*
 - [The transport between controllers](transport.md). *Partly superseded by [noise-sessions](noise-sessions.md).*
