@@ -101,9 +101,8 @@ class Steps:
         return self._save("put", "ceiling", f"feeder={self.feeders[6]}", "pu=1.04", is_grid_wide=False)
 
     def inverter(self) -> str:
-        with open(self.site.grid / "inverter.csv", "a") as sheet:
-            sheet.write(f"added,{self.buses[len(self.buses) // 2]['id']},5\n")
-        return self._save("deploy", "--grid", self.site.grid, "--yes", is_grid_wide=False)
+        bus = self.buses[len(self.buses) // 2]["id"]
+        return self._save("grid", "put", "inverter", "id=added", f"bus={bus}", "rated_kw=5", is_grid_wide=False)
 
     def _stream_facts(self, client: int, until: float) -> int:
         """One client's, one after another. Says how many were saved."""

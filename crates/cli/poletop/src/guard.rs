@@ -54,7 +54,7 @@ impl Guard<'_> {
             return Review::default();
         }
         // A preview reads the whole grid. A script that keeps the grid model up to date must not pay that for each edit.
-        if self.yes && matches!(change, Change::Deploy { program: None, .. }) {
+        if self.yes && matches!(change, Change::Deploy { program: None, .. } | Change::PatchGrid { .. }) {
             return Review::default();
         }
         let hurried = self.client.another().with_patience(PATIENCE_WITH_YES);

@@ -44,7 +44,7 @@ pub struct Consent {
     /// Go ahead without asking, even if its effect on the setpoints is large or cannot be worked out, or if it leaves
     /// saved facts without effect
     #[arg(long, short)]
-    yes: bool,
+    pub yes: bool,
     /// What becomes of an output that this drops: a number or a column of its devices' table to hold it at, or
     /// `unwritten` to let it stay at its fail-safe. `unwritten` also accepts an output that some driver cannot write
     #[arg(long, value_name = "OUTPUT=VALUE", value_parser = output_and_value)]
@@ -174,7 +174,7 @@ fn by_name(values: Vec<(String, String)>) -> anyhow::Result<NamedRow> {
     Ok(named)
 }
 
-fn cell(text: &str) -> Result<(String, String), &'static str> {
+pub fn cell(text: &str) -> Result<(String, String), &'static str> {
     let (column, value) = text.split_once('=').ok_or("name the column, as in feeder=f1")?;
     Ok((column.to_owned(), value.to_owned()))
 }

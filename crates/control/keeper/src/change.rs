@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use poletop_language::leave::{ALL_OTHERS, Leave};
-use poletop_language::{Grid, MAX_PROGRAM_BYTES, NamedRow};
+use poletop_language::{Grid, MAX_PROGRAM_BYTES, NamedRow, Sheet};
 use poletop_plan::Revision;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -51,6 +51,29 @@ pub enum Change {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         based_on: Option<u64>,
         /// The facts whose rows it may leave without effect. The name `*` stands for all.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        shelve: Vec<String>,
+    },
+    /// Adds, changes and removes rows of the grid model, as one revision or not at all. It counts as a deploy.
+    PatchGrid {
+        /// CSV text by table: a header with the key and any other columns, and then rows. One whose key is there already keeps
+        /// the cells that are not given.
+        #[serde(default)]
+        put: BTreeMap<String, String>,
+        /// The same, with the keys of the rows to remove. These go first.
+        #[serde(default)]
+        delete: BTreeMap<String, String>,
+        /// As for a deploy.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        insist: bool,
+        /// As for a deploy.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        #[schema(value_type = BTreeMap<String, String>)]
+        leave: Leave,
+        /// As for a deploy.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        based_on: Option<u64>,
+        /// As for a deploy.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         shelve: Vec<String>,
     },
@@ -190,6 +213,10 @@ impl Change {
         Change::Deploy { program, grid: grid.map(files), insist, leave, based_on, shelve }
     }
 
+    pub fn patch_grid(put: BTreeMap<String, String>, delete: BTreeMap<String, String>) -> Change {
+        Change::PatchGrid { put, delete, insist: false, leave: Leave::new(), based_on: None, shelve: Vec::new() }
+    }
+
     pub fn rollback(to: Option<u64>) -> Change {
         Change::Rollback { to, leave: Leave::new(), based_on: None, shelve: Vec::new() }
     }
@@ -206,6 +233,7 @@ impl Change {
     /// Says which revision a deploy, a rollback or a promotion was made from. Other changes stay as they are.
     pub fn based_on(mut self, revision: Option<u64>) -> Change {
         if let Change::Deploy { based_on, .. }
+        | Change::PatchGrid { based_on, .. }
         | Change::Rollback { based_on, .. }
         | Change::Promote { based_on, .. }
         | Change::Restore { based_on, .. } = &mut self
@@ -217,8 +245,10 @@ impl Change {
 
     /// Lets a deploy, a rollback or a promotion leave the rows of these facts without effect.
     pub fn shelving(mut self, facts: Vec<String>) -> Change {
-        if let Change::Deploy { shelve, .. } | Change::Rollback { shelve, .. } | Change::Promote { shelve, .. } =
-            &mut self
+        if let Change::Deploy { shelve, .. }
+        | Change::PatchGrid { shelve, .. }
+        | Change::Rollback { shelve, .. }
+        | Change::Promote { shelve, .. } = &mut self
         {
             *shelve = facts;
         }
@@ -231,7 +261,9 @@ impl Change {
 
     /// Makes a deploy or a promotion insist, or not. Other changes stay as they are.
     pub fn insisting(mut self, wanted: bool) -> Change {
-        if let Change::Deploy { insist, .. } | Change::Promote { insist, .. } = &mut self {
+        if let Change::Deploy { insist, .. } | Change::PatchGrid { insist, .. } | Change::Promote { insist, .. } =
+            &mut self
+        {
             *insist = wanted;
         }
         self
@@ -240,6 +272,7 @@ impl Change {
     /// Says how a deploy, a rollback or a promotion is to leave outputs. Other changes stay as they are.
     pub fn leaving(mut self, outputs: Leave) -> Change {
         if let Change::Deploy { leave, .. }
+        | Change::PatchGrid { leave, .. }
         | Change::Rollback { leave, .. }
         | Change::Promote { leave, .. }
         | Change::Restore { leave, .. } = &mut self
@@ -253,6 +286,7 @@ impl Change {
     pub(crate) fn terms(&self) -> Option<Terms> {
         match self {
             Change::Deploy { leave, based_on, shelve, .. }
+            | Change::PatchGrid { leave, based_on, shelve, .. }
             | Change::Rollback { leave, based_on, shelve, .. }
             | Change::Promote { leave, based_on, shelve, .. } => {
                 Some(Terms { leave: leave.clone(), based_on: based_on.map(Revision), shelve: shelve.clone() })
@@ -267,7 +301,12 @@ impl Change {
     /// Whether it is refused if the boards cannot keep the promises with its plan. A rollback or a fact may be what an
     /// emergency calls for, so those are only warned of.
     pub(crate) fn must_fit(&self) -> bool {
-        matches!(self, Change::Deploy { insist: false, .. } | Change::Promote { insist: false, .. })
+        matches!(
+            self,
+            Change::Deploy { insist: false, .. }
+                | Change::PatchGrid { insist: false, .. }
+                | Change::Promote { insist: false, .. }
+        )
     }
 
     pub(crate) fn is_a_restore(&self) -> bool {
@@ -316,6 +355,8 @@ impl Change {
     pub fn statement(&self, id: &str) -> String {
         let hash = |text: &str| blake3::hash(text.as_bytes()).to_string();
         let digest = |program: &ProgramText| ProgramText { name: program.name.clone(), text: hash(&program.text) };
+        let hashes =
+            |files: &BTreeMap<String, String>| files.iter().map(|(name, text)| (name.clone(), hash(text))).collect();
         let change = match self {
             Change::Deploy { program, grid, insist, leave, based_on, shelve } => Change::Deploy {
                 based_on: *based_on,
@@ -323,8 +364,15 @@ impl Change {
                 leave: leave.clone(),
                 insist: *insist,
                 program: program.as_ref().map(digest),
-                grid: grid.as_ref().map(|files| files.iter().map(|(name, text)| (name.clone(), hash(text))).collect()),
+                grid: grid.as_ref().map(hashes),
             },
+            Change::PatchGrid { put, delete, insist, leave, based_on, shelve } => {
+                Change::patch_grid(hashes(put), hashes(delete))
+                    .insisting(*insist)
+                    .leaving(leave.clone())
+                    .based_on(*based_on)
+                    .shelving(shelve.clone())
+            }
             Change::Shadow { program } => Change::Shadow { program: digest(program) },
             Change::PutFile { relation, name, text, for_s } => {
                 Change::PutFile { relation: relation.clone(), name: name.clone(), text: hash(text), for_s: *for_s }
@@ -369,6 +417,13 @@ impl Change {
             Change::Restore { name, .. } => write!(f, "restore {name}"),
             Change::Shadow { program } => write!(f, "shadow {}", program.name),
             Change::Promote { fingerprint, .. } => write!(f, "promote the shadow program {fingerprint}"),
+            Change::PatchGrid { put, delete, .. } => {
+                let files =
+                    [("delete", delete), ("put", put)].map(|(verb, files)| files.iter().map(move |file| (verb, file)));
+                let each =
+                    files.into_iter().flatten().map(|(verb, (table, text))| format!("{verb} {}", rows(table, text)));
+                write!(f, "in the grid model, {}", Vec::from_iter(each).join(", and "))
+            }
             Change::Drop => write!(f, "drop the shadow program"),
             Change::ReplaceKeeper { old, new } => write!(f, "replace keeper {old} with {new}"),
             Change::Revoke { controller } => write!(f, "revoke {controller}"),
@@ -379,6 +434,17 @@ impl Change {
         }?;
         let mut named = self.terms().into_iter().flat_map(|it| it.leave).filter(|(output, _)| output != ALL_OTHERS);
         named.try_for_each(|(output, how)| write!(f, ", leaving {output}={how}"))
+    }
+}
+
+/// One row as it is typed, or how many there are.
+fn rows(table: &str, text: &str) -> String {
+    match Sheet::parse(String::new(), text.to_owned()) {
+        Ok(sheet) if sheet.row_count() == 1 => {
+            spell(table, &sheet.header().map(str::to_owned).zip(sheet.row(0).map(str::to_owned)).collect())
+        }
+        Ok(sheet) => format!("{} rows of {table}", sheet.row_count()),
+        Err(_) => format!("rows of {table}"),
     }
 }
 

@@ -48,7 +48,7 @@ pub enum Action {
     /// that judges a shadow program, and one other.
     Compile(Job),
     /// For `Controller::publish`: every slice of a saved revision.
-    Publish { revision: Revision, slices: Vec<SealedSlice>, push: bool },
+    Publish { revision: Revision, slices: poletop_controller::Publication, push: bool },
     /// For `Controller::begin_canvass`: some slices of a first plan, which is not saved. They must not be handed out.
     Canvass(Vec<SealedSlice>),
     /// For `Controller::send_to_gateways`. It may be lost.

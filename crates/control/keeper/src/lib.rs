@@ -48,9 +48,8 @@ pub use driver::{Action, Administrator, Answer, Config, Seal, Signer, Ticket, Un
 pub use drivers::cannot_write;
 pub use effort::{Effort, ParcelEffort, PermitEffort};
 pub use formats::{Migrated, migrate};
-pub use job::{Compiled, Job, Shelved, Transfer, Work, check_central_run};
+pub use job::{Compiled, Job, Planner, Sealed, Shelved, Transfer, Work, check_central_run};
 pub use ledger::{DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
-pub use poletop_compiler::Planner;
 use poletop_controller::Instant;
 use poletop_plan::{Contact, Memory, NodeId, Revision, SealedSlice, Unread};
 use raft::RawNode;

@@ -7,21 +7,16 @@
 
 use std::time::Duration;
 
-use poletop_language::NamedRow;
 use poletop_plan::{Contact, NodeId};
-use serde::Serialize;
 
 use crate::Keeper;
-use crate::ledger::{Content, Edit};
+use crate::ledger::{Edit, encoded_size};
 use crate::wire::Body;
 
 /// A follower has this many copies of an entry or a snapshot at once, as it inflates, checks and writes it.
 const COPIES: usize = 4;
 /// It decodes a snapshot in no more than half of what is spare. The third copy is a margin for these estimates.
 const DECODED_COPIES: usize = 3;
-/// What a row, or its key, takes in memory however short it is, and what each cell adds.
-const MAP_BYTES: usize = 600;
-const CELL_BYTES: usize = 64;
 const PLENTY_BYTES: usize = 2 << 30;
 const TELL_EVERY: Duration = Duration::from_secs(1);
 const BELIEVED_FOR: Duration = Duration::from_secs(5);
@@ -29,16 +24,6 @@ const BELIEVED_FOR: Duration = Duration::from_secs(5);
 const SMALL_BYTES: usize = 64 << 10;
 /// Long enough for a large entry to be sent to each follower over a slow link.
 const REMEMBERED: Duration = Duration::from_secs(60);
-
-fn size(value: &impl Serialize) -> usize {
-    postcard::experimental::serialized_size(value).expect("a ledger and its edits always encode")
-}
-
-/// What the facts take in memory beyond their encoding. That is forty times as much for a short row.
-fn overhead(content: &Content) -> usize {
-    let of_cells = |cells: &NamedRow| MAP_BYTES + CELL_BYTES * cells.len();
-    content.facts.iter().flat_map(|fact| fact.row.iter().chain([&fact.key])).map(of_cells).sum()
-}
 
 impl Keeper {
     /// Why too few keepers could be sent the edit, or could be sent all that it leads to after a restart. An edit that may be
@@ -51,15 +36,18 @@ impl Keeper {
         let ((spare, keeper), ahead) = (self.spare_at_a_majority(), self.ahead());
         let mut content = (*ahead.content).clone();
         content.edit(edit.clone(), ahead.next_revision());
-        let adds_rows = content.facts.len() > ahead.content.facts.len();
+        let adds_rows = content.facts.totals.count > ahead.content.facts.totals.count;
         if is_one_put && !adds_rows {
             return None;
         }
-        let (entry, before, after) = (size(edit), size(&ahead.content), size(&content));
+        let (entry, before, after) = (encoded_size(edit), ahead.content.bytes(), content.bytes());
         // With an empty disk it would not hold what it does now. With its own, it decodes the snapshot beside that.
         let grows = adds_rows || after > before + SMALL_BYTES;
-        let of_a_snapshot =
-            if grows { (COPIES * after).saturating_sub(before) + DECODED_COPIES * overhead(&content) } else { 0 };
+        let of_a_snapshot = if grows {
+            (COPIES * after).saturating_sub(before) + DECODED_COPIES * content.facts.totals.overhead_bytes
+        } else {
+            0
+        };
         let needs = of_a_snapshot.max(if entry > SMALL_BYTES { COPIES * entry } else { 0 });
         // Any other change must leave some room for single rows.
         let needs = if is_one_put { needs } else { needs + needs / 4 };

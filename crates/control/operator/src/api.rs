@@ -78,6 +78,7 @@ pub fn access_needed(change: &Change) -> Access {
         }
         Change::SendCommand { .. } | Change::DismissCommand { .. } => Access::Operate,
         Change::Deploy { .. }
+        | Change::PatchGrid { .. }
         | Change::Rollback { .. }
         | Change::Restore { .. }
         | Change::Promote { .. }

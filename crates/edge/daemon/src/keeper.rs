@@ -42,7 +42,7 @@ pub enum Output {
     /// Where a keeper is. Comes before the first message to it, unless it called first.
     Contact(Contact),
     /// For `Controller::publish`.
-    Publish { slices: Vec<SealedSlice>, push: bool },
+    Publish { slices: poletop_controller::Publication, push: bool },
     /// For `Controller::begin_canvass`.
     Canvass(Vec<SealedSlice>),
     /// For `Controller::send_to_gateways`.

@@ -17,6 +17,7 @@ mod explain;
 mod facts;
 mod gateway;
 mod generate;
+mod grid;
 mod historian;
 mod history;
 mod import;
@@ -124,6 +125,9 @@ commands! {
     "Change what it runs" {
         /// Save a program, a grid model or both, and roll them out
         Deploy(deploy::Deploy),
+        /// Add, change or remove rows of the grid model, without sending all of it
+        #[command(subcommand)]
+        Grid(grid::GridCommand),
         /// Deploy the shadow program
         Promote(promote::Promote),
         /// Forget the shadow program

@@ -145,6 +145,10 @@ impl Planner {
         LinkColumns::find(running::rewrite(program).as_ref().unwrap_or(program)).is_some()
     }
 
+    pub fn kept_scopes(&self) -> usize {
+        self.last.as_ref().map_or(0, |last| last.plan.scopes.count() - last.compiled_scopes)
+    }
+
     /// How many scopes of the last plan were compiled for it. The others were kept from the plan before.
     pub fn compiled_scopes(&self) -> usize {
         self.last.as_ref().map_or(0, |last| last.compiled_scopes)

@@ -108,6 +108,10 @@ impl Scopes {
         self.by_hub.set(tree.sites.iter().zip(&tree.is_hub).filter(|it| *it.1).map(|it| *it.0), key, is_there);
     }
 
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
     pub fn emptied(&self) -> Scopes {
         Scopes { next_key: self.next_key, ..Scopes::default() }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Grid, NamedRow, Sheet, cells};
 use crate::diagnostic::words::{closest, listed, with_article};
@@ -67,8 +67,18 @@ impl Grid {
             return Err(error.at(file.source(), file.header_span(), "nothing follows this header").into());
         }
         let ids_of = |table: RelationId| {
-            let is_named = fact.columns.iter().any(|column| column.ty == Type::Id(table));
-            is_named.then(|| self.ids(program, Type::Id(table)).map(Arc::from).zip(0..).collect())
+            let naming = fact.columns.iter().zip(&columns).filter(|(column, _)| column.ty == Type::Id(table));
+            let mut ids = FxHashSet::from_iter(
+                naming.flat_map(|(_, &at)| (0..file.row_count()).map(move |row| file.cell(row, at))),
+            );
+            let sheet = self.sheets.get(&program.relations[table].name).filter(|_| !ids.is_empty());
+            let found = sheet.and_then(|sheet| Some(sheet.rows_among(sheet.column("id")?, ids.iter().copied()).len()));
+            let is_named = !ids.is_empty();
+            // Only an error needs all of a table's ids, to suggest the closest.
+            if is_named && found != Some(ids.len()) {
+                ids = self.ids(program, Type::Id(table)).collect();
+            }
+            is_named.then(|| ids.into_iter().map(Arc::from).zip(0..).collect())
         };
         let ids: Vec<_> = (0..program.relations.len()).map(ids_of).collect();
         let id = program.relation_named(&fact.name).expect("the fact was found by its name");

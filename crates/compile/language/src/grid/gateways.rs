@@ -89,6 +89,12 @@ impl<'a> Gateways<'a> {
         changed.map(|((table, id), [old, new])| GatewayChange { table, id, old, new }).collect()
     }
 
+    /// As [`Gateways::name`], without reading the whole grid.
+    pub fn of_device(grid: &Grid, table: &str, id: &str) -> String {
+        let own = grid.find(table, "id", id).map(|(sheet, row)| (table.to_owned(), Arc::new(sheet.with_only([row]))));
+        Gateways::of_piece(grid, &Grid { sheets: own.into_iter().collect() }).name(table, id)
+    }
+
     /// As [`Gateways::check_names`], given an earlier grid that passed.
     pub fn check_new_names(old: &Grid, new: &Grid) -> Result<(), Diagnostics> {
         let [_, come] = changed_rows(old, new);

@@ -65,6 +65,12 @@ impl Grid {
         }))
     }
 
+    /// A grid of one file.
+    pub fn of_text(name: &str, text: &CsvText) -> Result<Grid, Diagnostics> {
+        check_name(name)?;
+        Grid::collect([(name.to_owned(), Sheet::of_text(format!("{name}.csv"), text))].into_iter())
+    }
+
     fn collect(sheets: impl Iterator<Item = (String, Result<Sheet, Diagnostics>)>) -> Result<Grid, Diagnostics> {
         let (mut grid, mut errors) = (Grid::default(), Diagnostics::default());
         for (name, sheet) in sheets {

@@ -35,9 +35,8 @@ impl Keeper {
             Ok(product) if is_first && product.slices.is_some() => {
                 if self.desk.canvass != Canvass::Over {
                     // An id is a hash, so these are from all over the grid.
-                    let mut slices = Vec::from_iter(product.slices.iter().flat_map(|slices| slices.iter()));
-                    slices.sort_by_key(|slice| slice.label.site);
-                    self.actions.push_back(Action::Canvass(slices.into_iter().take(WITNESSES).cloned().collect()));
+                    let slices = product.slices.iter().flat_map(|slices| slices.values());
+                    self.actions.push_back(Action::Canvass(slices.take(WITNESSES).cloned().collect()));
                 }
                 self.desk.first = Some(FirstDeploy { batch, product, since: self.now });
             }

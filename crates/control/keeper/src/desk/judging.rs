@@ -153,7 +153,7 @@ impl Keeper {
 
     /// Which row a delete ends needs saying only if a key can have several.
     fn describe(&self, change: &Change) -> String {
-        let has_layers = |name| self.ahead().content.facts.iter().any(|fact| fact.is_timed() && fact.relation == name);
+        let has_layers = |name| self.ahead().content.facts.lifetimes().any(|(_, fact)| fact.relation == name);
         match change {
             Change::Delete { relation, row, .. } if !has_layers(relation.as_str()) => {
                 Change::delete(relation.clone(), row.clone()).to_string()
@@ -169,7 +169,7 @@ impl Keeper {
 
     /// For each of the product's edits: who asked for it, with which id, and its line in the history.
     pub(super) fn save(&mut self, entries: Vec<(Option<(Ticket, String)>, Record)>, product: Product) {
-        let Product { edits, lineage, keepers, slices, warnings, warned, unfit: _ } = product;
+        let Product { edits, lineage, keepers, slices, warnings, warned, unfit: _, is_afresh: _ } = product;
         let (mut answers, mut changes) = (Vec::new(), Vec::new());
         for (((request, record), edit), revision) in
             entries.into_iter().zip(edits).zip(self.ahead().next_revision().0..)

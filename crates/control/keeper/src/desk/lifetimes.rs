@@ -44,14 +44,13 @@ impl Keeper {
     /// Goes before operators' changes.
     pub(super) fn end_facts(&mut self) -> bool {
         let ledger = self.ahead();
-        let mut mortal = ledger.content.facts.iter().filter_map(|fact| Some((fact.ends?, fact.revision))).peekable();
-        if mortal.peek().is_none() || ledger.loss.is_some() {
+        let mortal = ledger.content.facts.lifetimes().map(|(ends, fact)| (ends, fact.revision)).collect::<Vec<_>>();
+        if mortal.is_empty() || ledger.loss.is_some() {
             self.desk.lifetimes = Lifetimes::default();
             return false;
         }
-        let (over, running): (Vec<_>, Vec<_>) = mortal.partition(|(ends, _)| *ends <= self.clock.time);
-        let mut over: Vec<_> = over.into_iter().map(|(_, revision)| revision).collect();
-        over.dedup();
+        let (over, running): (Vec<_>, Vec<_>) = mortal.into_iter().partition(|(ends, _)| *ends <= self.clock.time);
+        let over: Vec<_> = over.into_iter().map(|(_, revision)| revision).collect();
         let case = (ledger.content.planned, over);
         let lifetimes = &mut self.desk.lifetimes;
         if lifetimes.case != case {
@@ -77,10 +76,8 @@ impl Keeper {
     }
 
     pub(super) fn finish_ending(&mut self, facts: Vec<Revision>, result: Result<Product, String>) {
-        let ending = self.ahead().content.facts.iter().filter(|fact| facts.contains(&fact.revision));
-        let ending: Vec<_> = ending.collect();
-        // The rows of one file have one revision, and lie together.
-        let puts = ending.chunk_by(|a, b| a.revision == b.revision).map(|rows| match rows {
+        let ending = facts.iter().map(|&put| Vec::from_iter(self.ahead().content.facts.timed_rows(put)));
+        let puts = ending.filter(|rows| !rows.is_empty()).map(|rows| match rows[..] {
             [row] => spell(&row.relation, &row.key),
             _ => format!("{} rows of {}", rows.len(), rows[0].relation),
         });

@@ -225,7 +225,7 @@ impl Keeper {
 
     /// A gateway searches until its first assignment comes. Such a search must not be answered by some later revision.
     fn note_who_has_work(&mut self) {
-        let slices = self.newest_plan().into_iter().flat_map(|slices| slices.iter());
+        let slices = self.newest_plan().into_iter().flat_map(|slices| slices.values());
         let working: BTreeSet<NodeId> = slices.flat_map(|slice| slice.gateways.iter().copied()).collect();
         let Permits { requests, effort, .. } = &mut self.desk.permits;
         effort.gateways_reviewed += working.len() as u64;
@@ -341,7 +341,7 @@ impl Keeper {
         };
         let mut room = MOST_PERMITS;
         let labels: BTreeMap<NodeId, &Label> =
-            slices.iter().flat_map(|slice| slice.gateways.iter().map(|&gateway| (gateway, &slice.label))).collect();
+            slices.values().flat_map(|slice| slice.gateways.iter().map(|&gateway| (gateway, &slice.label))).collect();
         let revoked: BTreeSet<NodeId> = ledger.content.revoked_names().map(NodeId::of).collect();
         let (holders, planned) = (ledger.custody.holders(), ledger.content.planned);
         for (relay, gateway, request) in self.requests_to_answer().filter(|(_, it, _)| !revoked.contains(it)) {

@@ -5,16 +5,14 @@
 //! committed. Otherwise the leader could die with the answer given, and the change would wait for an election.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use poletop_controller::Instant;
-use poletop_plan::SealedSlice;
 
 use crate::ledger::{Ledger, Step};
-use crate::{Answer, Keeper, Ticket};
+use crate::{Answer, Keeper, Sealed, Ticket};
 
 /// Only what is logged can join the next batch to a follower, so this many are saved in two round trips at best.
-/// Each may hold its slices, 1.3 MB for 1,000 controllers, and is in doubt if the leader falls.
+/// Each is in doubt if the leader falls.
 const MOST: usize = 32;
 
 type Answers = Vec<(Ticket, Answer)>;
@@ -22,7 +20,7 @@ type Answers = Vec<(Ticket, Answer)>;
 struct Proposal {
     index: u64,
     answers: Answers,
-    slices: Option<Arc<[SealedSlice]>>,
+    slices: Option<Sealed>,
 }
 
 #[derive(Default)]
@@ -43,7 +41,7 @@ impl Proposals {
         self.uncommitted.len() < MOST
     }
 
-    pub fn newest_slices(&self) -> Option<&Arc<[SealedSlice]>> {
+    pub fn newest_slices(&self) -> Option<&Sealed> {
         self.uncommitted.iter().rev().find_map(|proposal| proposal.slices.as_ref())
     }
 }
@@ -55,7 +53,7 @@ impl Keeper {
     }
 
     /// False if Raft did not take the step.
-    pub(super) fn propose_for(&mut self, answers: Answers, step: Step, slices: Option<Arc<[SealedSlice]>>) -> bool {
+    pub(super) fn propose_for(&mut self, answers: Answers, step: Step, slices: Option<Sealed>) -> bool {
         let Some(index) = self.propose(&step) else {
             answers.into_iter().for_each(|(ticket, _)| self.answer(ticket, Answer::Unavailable(self.unavailable())));
             return false;

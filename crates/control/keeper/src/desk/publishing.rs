@@ -3,15 +3,15 @@
 //! A revision has only one plan, since nobody takes a slice that is no newer than the one that it has. So if another build
 //! of the compiler makes another plan, that is not handed out until the leader has saved it as a revision of its own.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_controller::Instant;
-use poletop_plan::{Revision, SealedSlice};
+use poletop_controller::{Instant, Publication};
+use poletop_plan::Revision;
 
 use super::Purpose;
 use crate::job::{Product, Task};
-use crate::{Action, Keeper};
+use crate::ledger::changed_keys;
+use crate::{Action, Keeper, Sealed};
 
 /// After making a plan, a follower rests this many times as long as that took. A stream of changes then leaves its board
 /// mostly idle, and the leader hands out the revisions in between.
@@ -29,8 +29,10 @@ pub const HEARING: Duration = Duration::from_secs(1);
 pub struct Publishing {
     /// The revision whose plan was made last, and its slices.
     planned: Revision,
-    pub sealed: Arc<[SealedSlice]>,
+    pub sealed: Sealed,
     pub is_pushed: bool,
+    /// What the controller was last given, and whether to push.
+    published: Option<(Sealed, bool)>,
     /// That plan is not the one that was saved.
     is_of_another_build: bool,
     rests_until: Option<Instant>,
@@ -43,6 +45,15 @@ pub struct Publishing {
 impl Publishing {
     pub fn forget(&mut self) {
         (self.planned, self.sealed, self.outdated_at, self.is_of_another_build) = Default::default();
+    }
+
+    /// The controller is given only what has changed, unless a site has gone, or the lead has been won or lost.
+    fn publish(&mut self, sealed: &Sealed, push: bool) -> Publication {
+        let earlier = self.published.replace((sealed.clone(), push));
+        let earlier = earlier.filter(|&(_, pushed)| pushed == push && self.is_pushed == push);
+        let changed =
+            earlier.and_then(|(old, _)| changed_keys(&old, sealed).map(|it| sealed.get(&it).cloned()).collect());
+        changed.map_or_else(|| Publication::All(sealed.values().cloned().collect()), Publication::Changed)
     }
 
     /// Has the plan made again, if nothing came of the last try.
@@ -99,7 +110,7 @@ impl Keeper {
     }
 
     /// The slices of all that this leader has logged, if it has them, and its log is not known to lack anything.
-    pub(super) fn newest_plan(&self) -> Option<&[SealedSlice]> {
+    pub(super) fn newest_plan(&self) -> Option<&Sealed> {
         let (ahead, publishing) = (self.ahead(), &self.desk.publishing);
         let published = (publishing.planned == ahead.content.planned).then_some(&publishing.sealed);
         let slices = self.desk.proposals.newest_slices().or(published)?;
@@ -143,10 +154,11 @@ impl Keeper {
         }
     }
 
-    pub(super) fn hand_out(&mut self, revision: Revision, sealed: Arc<[SealedSlice]>) {
+    pub(super) fn hand_out(&mut self, revision: Revision, sealed: Sealed) {
         let push = self.is_leader();
         if !sealed.is_empty() {
-            self.actions.push_back(Action::Publish { revision, slices: sealed.to_vec(), push });
+            let slices = self.desk.publishing.publish(&sealed, push);
+            self.actions.push_back(Action::Publish { revision, slices, push });
         }
         let publishing = &mut self.desk.publishing;
         (publishing.planned, publishing.sealed, publishing.is_pushed) = (revision, sealed, push);

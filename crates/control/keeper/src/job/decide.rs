@@ -8,7 +8,7 @@ use poletop_plan::write::Delivery;
 use poletop_plan::{Contact, Revision, SignedRevocation};
 
 use crate::change::Terms;
-use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, puts, spelt, stacks};
+use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, puts, spelt, stack_of};
 use crate::ledger::{Content, Edit, Fact, GridModel};
 use crate::{Change, Request, spell};
 
@@ -56,14 +56,15 @@ impl Judge<'_> {
             Change::Deploy { program, grid, .. } => {
                 let program = program.map(Arc::new).or(content.deploys.last().map(|deploy| deploy.program.clone()));
                 let Some(program) = program else { return refuse("the first deploy needs a program") };
-                Ok(match (content.model(), grid.map(GridModel::new)) {
-                    (Some(old), Some(new)) => Edit::Remodel { program, patch: Arc::new(old.patch_to(&new)) },
-                    (_, model) => Edit::Deploy { program, model: model.map(Arc::new) },
+                Ok(match (content.model(), grid) {
+                    (Some(old), Some(new)) => Edit::Remodel { program, patch: Arc::new(old.patch_to_texts(&new)) },
+                    (_, files) => Edit::Deploy { program, model: files.map(GridModel::new).map(Arc::new) },
                 })
             }
+            Change::PatchGrid { put, delete, .. } => super::patching::patch(content, &put, &delete),
             Change::Put { relation, row, for_s } => {
                 let (program, model) = content.open()?;
-                model.put(&program, &relation, &row)?;
+                model.check_put(&program, &relation, &row)?;
                 Ok(self.put(&program, &relation, vec![row], for_s, &author))
             }
             Change::PutFile { relation, name, text, for_s } => {
@@ -123,15 +124,15 @@ impl Judge<'_> {
         let (program, model) = self.content.open()?;
         let declared = declared_facts(&program).find(|fact| fact.name == relation);
         // A row that was put under an earlier program can still be taken back.
-        let names = |fact: &&Arc<Fact>| fact.relation == relation && fact.is_named_by(row);
-        let key = match (declared, self.content.facts.iter().rfind(names)) {
+        let key = match (declared, self.content.facts.near(&relation, row).into_iter().rfind(|it| it.is_named_by(row)))
+        {
             (None, Some(earlier)) => self.key_of_a_waiting_row(earlier, row)?,
             _ => {
-                model.delete(&program, &relation, row)?;
+                model.check_delete(&program, &relation, row)?;
                 declared.map(|fact| key_of(fact, row)).unwrap_or_default()
             }
         };
-        let stacks = puts(&relation, declared, &self.content.facts);
+        let stacks = puts(declared, &self.content.facts.near(&relation, &key));
         let layers = stacks.iter().flat_map(Stack::layers).filter_map(|layer| layer.put);
         let layers = Vec::from_iter(layers.filter(|put| put.has_one_of(&[&key].into())));
         // A deploy that narrows the key can leave several lasting rows with it.
@@ -159,18 +160,18 @@ impl Judge<'_> {
     /// whose column has been in any, lest a narrow key that `earlier` was made with take other rows too.
     fn key_of_a_waiting_row(&self, earlier: &Fact, typed: &NamedRow) -> Result<NamedRow, Diagnostics> {
         let (content, name) = (self.content, &earlier.relation);
-        let of_facts = content.facts.iter().filter(|it| it.relation == *name).flat_map(|it| it.key.keys().cloned());
+        let of_facts = content.facts.of(name).into_iter().flat_map(|it| it.key.keys().cloned());
         // Each with the cell that was typed for it, spelt as the last program to have it in its key would.
         let mut key =
             NamedRow::from_iter(of_facts.filter_map(|it| Some((it.clone(), spelt(None, &it, typed.get(&it)?)))));
         for deploy in &content.deploys {
-            let Ok(program) = poletop_language::check(&deploy.program.name, &deploy.program.text) else { continue };
+            let Ok(program) = deploy.checked() else { continue };
             let declared = declared_facts(&program).filter(|fact| fact.name == *name);
             key.extend(declared.flat_map(|fact| key_of(fact, typed)));
         }
         key.extend(earlier.key.clone());
-        let is_covered = |fact: &Arc<Fact>| fact.relation == *name && fact.has_one_of(&[&key].into());
-        if key != earlier.key && !content.facts.iter().any(is_covered) {
+        let is_covered = |fact: &Arc<Fact>| fact.has_one_of(&[&key].into());
+        if key != earlier.key && !content.facts.near(name, &key).into_iter().any(is_covered) {
             let help = "`poletop facts` lists the rows that wait for a program to declare it";
             return Err(Diagnostic::error(format!("no row `{}` is waiting", spell(name, typed))).help(help).into());
         }
@@ -245,14 +246,13 @@ pub fn uncovered(content: &Content, edits: &[Edit]) -> Vec<Diagnostic> {
     let back = |edit: &Edit| {
         let (name, key) = edit.key()?;
         // After a delete of the lasting rows, only a timed one can be left.
-        let is_left = |fact: &Arc<Fact>| fact.relation == name && fact.has_one_of(&[key].into());
-        if matches!(edit, Edit::Delete { .. }) && !content.facts.iter().any(is_left) {
+        let is_left = |fact: &Arc<Fact>| fact.has_one_of(&[key].into());
+        if matches!(edit, Edit::Delete { .. }) && !content.facts.near(name, key).into_iter().any(is_left) {
             return None;
         }
         let (program, model) = content.open().ok()?;
         let relation = declared_facts(&program).find(|fact| fact.name == name)?;
-        let mut tops = stacks(relation, &model, &content.facts).into_iter().map(|stack| stack.top);
-        let Layer { row, put } = tops.find(|top| key_of(relation, &top.row) == *key)?;
+        let Layer { row, put } = stack_of(relation, &model, &content.facts, key)?.top;
         let origin = put.map_or("the grid model".to_owned(), |put| format!("revision {}", put.revision));
         let warning = Diagnostic::warning(format!("`{}` is in force, from {origin}", spell(name, &row)));
         Some(warning.help("a delete ends one row, and `--all` every row with its key. `poletop facts` lists them"))
@@ -263,7 +263,7 @@ pub fn uncovered(content: &Content, edits: &[Edit]) -> Vec<Diagnostic> {
 /// A warning, if a name that is being revoked is not that of a board in the grid model in force.
 pub fn doubt_of_revoking(content: &Content, name: &str) -> Option<Diagnostic> {
     let (_, model) = content.open().ok()?;
-    let title = match name.split_once('/').map(|(table, id)| Gateways::of(&model).name(table, id)) {
+    let title = match name.split_once('/').map(|(table, id)| Gateways::of_device(&model, table, id)) {
         Some(gateway) if gateway != name => {
             format!("{name} is behind the gateway {gateway}, which this does not revoke")
         }
@@ -275,7 +275,7 @@ pub fn doubt_of_revoking(content: &Content, name: &str) -> Option<Diagnostic> {
 
 /// Whether the grid model has devices behind a gateway of this name.
 pub fn has_gateway(model: &Grid, name: &str) -> bool {
-    let is_its_rows = name.split_once('/').is_none_or(|(table, id)| Gateways::of(model).name(table, id) == name);
+    let is_its_rows = name.split_once('/').is_none_or(|(table, id)| Gateways::of_device(model, table, id) == name);
     is_its_rows && has_node(model, name) && controller_cell(model, name, "id").is_none()
 }
 
@@ -314,19 +314,14 @@ pub fn locate_keepers(content: &Content) -> Result<Vec<Contact>, Diagnostics> {
 /// Whether a certificate of this name may belong to the grid: a controller's, or a gateway's. A gateway such as `bus/b7`
 /// counts for as long as its row is there, since a stolen one may have been replaced already.
 fn has_node(model: &Grid, name: &str) -> bool {
-    let lists = |table: &str, column: &str, wanted: &str| {
-        let Some(sheet) = model.sheets.get(table) else { return false };
-        sheet.column(column).is_some_and(|column| (0..sheet.row_count()).any(|row| sheet.cell(row, column) == wanted))
-    };
+    let lists = |table: &str, column: &str, wanted: &str| model.find(table, column, wanted).is_some();
     let is_named = |table: &String| table != "controller" && !name.is_empty() && lists(table, "gateway", name);
     let is_a_rows = name.split_once('/').is_some_and(|(table, id)| table != "controller" && lists(table, "id", id));
     lists("controller", "id", name) || lists("gateway", "id", name) || is_a_rows || model.sheets.keys().any(is_named)
 }
 
 fn controller_cell<'a>(model: &'a Grid, controller: &str, column: &str) -> Option<&'a str> {
-    let sheet = model.sheets.get("controller")?;
-    let id = sheet.column("id")?;
-    let row = (0..sheet.row_count()).find(|&row| sheet.cell(row, id) == controller)?;
+    let (sheet, row) = model.find("controller", "id", controller)?;
     Some(sheet.cell(row, sheet.column(column)?))
 }
 

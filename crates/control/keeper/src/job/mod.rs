@@ -4,19 +4,20 @@ mod decide;
 mod departures;
 mod leaving;
 mod moving;
+mod patching;
 mod restoring;
+mod sealing;
+mod sheets;
 mod shelving;
 mod transfer;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_compiler::{Options, Plan, Planner};
-use poletop_language::{Diagnostic, Diagnostics, Grid, Model, Program};
+use poletop_compiler::{Options, Plan};
+use poletop_language::{Diagnostics, Grid, Model, Program};
 use poletop_plan::{Contact, OperatorRevocation, Revision, SealedSlice, Slice};
 use poletop_reference::Reference;
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::decide::Judge;
@@ -24,6 +25,9 @@ use self::decide::{doubt_of_revoking, locate_keepers, uncovered};
 pub(crate) use self::departures::revoked_gateways_brought_back;
 use self::departures::{departures, hostless};
 pub(crate) use self::restoring::Landmark;
+pub use self::sealing::Sealed;
+use self::sealing::Sealer;
+use self::sheets::FactSheets;
 pub use self::shelving::Shelved;
 pub(crate) use self::shelving::shelved;
 pub use self::transfer::Transfer;
@@ -48,7 +52,7 @@ pub struct Job {
     pub(crate) seal: Seal,
     /// Of an earlier revision in the same log. Most will do again.
     #[serde(skip)]
-    pub(crate) sealed: Arc<[SealedSlice]>,
+    pub(crate) sealed: Sealed,
     /// The titles of the warnings about what is in force.
     pub(crate) warned: Vec<String>,
     /// Each with its revision.
@@ -56,6 +60,21 @@ pub struct Job {
     /// For a restore: the leader's calendar, and the records that it has not archived.
     pub(crate) unix_s: u64,
     pub(crate) history: Vec<Landmark>,
+}
+
+/// What is kept from one job to the next, so that each does only what its change calls for.
+#[derive(Default)]
+pub struct Planner {
+    sheets: FactSheets,
+    compiler: poletop_compiler::Planner,
+    sealer: Sealer,
+}
+
+impl Planner {
+    /// For tests, as if of another build.
+    pub fn with_fan_in(fan_in: usize) -> Planner {
+        Planner { compiler: poletop_compiler::Planner::with_fan_in(fan_in), ..Planner::default() }
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -101,13 +120,22 @@ pub(crate) struct Product {
     pub keepers: Vec<Contact>,
     /// `None` if the plan stays as it is.
     #[serde(skip)]
-    pub slices: Option<Arc<[SealedSlice]>>,
+    pub slices: Option<Sealed>,
+    /// Whether all of the plan was compiled for it.
+    pub is_afresh: bool,
     pub warnings: String,
     /// For a deploy, the titles of all its warnings, old and new.
     pub warned: Vec<String>,
     /// Why the boards cannot keep the promises with the plan, if they cannot. Only the job itself reads it.
     #[serde(skip)]
     pub unfit: Diagnostics,
+}
+
+impl Compiled {
+    /// Whether the job took about as long as making its plan from nothing would.
+    pub fn is_afresh(&self) -> bool {
+        self.result.as_ref().is_ok_and(|product| product.is_afresh)
+    }
 }
 
 impl Job {
@@ -126,7 +154,7 @@ impl Job {
         let Task::Changes(changes) = &self.task else { return Work::Saved };
         let work = |request: &Request| match request.change {
             Change::Deploy { .. } | Change::Shadow { .. } => Work::NewProgram,
-            Change::PutFile { .. } => Work::PutFile,
+            Change::PutFile { .. } | Change::PatchGrid { .. } => Work::PutFile,
             Change::Put { .. } => Work::Put,
             Change::Delete { .. } => Work::Delete,
             _ => Work::Upkeep,
@@ -211,7 +239,8 @@ impl Job {
             // These must be saved even if this keeper could not compile what is in force.
             [Edit::RevokeOperator(_) | Edit::Release(_)] if self.sealed.is_empty() => {}
             _ => {
-                let (program, grid, options) = to_compile(&content)?;
+                let ((program, model), options) = (content.open()?, options(&content));
+                let grid = planner.sheets.apply(&program, model, &content.facts)?;
                 // It can take seconds. A rollback, a delete or a fact's end may be what an emergency calls for.
                 let is_tried = |edit: &Edit| match edit {
                     Edit::Put(rows) => {
@@ -219,9 +248,13 @@ impl Job {
                     }
                     _ => edit.is_deploy() && !edit.is_rollback(),
                 };
+                // With a sort the reference does far more than the compiler, and only the whole grid shows if that is too much.
+                let (is_tried, has_a_sort) = (edits.iter().any(is_tried), poletop_compiler::has_a_sort(&program));
+                let of_a_batch =
+                    |model: &Model| if is_tried && !has_a_sort { run_centrally(&program, model) } else { Ok(()) };
                 let (plan, central_run) = rayon::join(
-                    || planner.plan(&program, &grid, &options),
-                    || if edits.iter().any(is_tried) { check_central_run(&program, &grid) } else { Ok(()) },
+                    || planner.compiler.plan_and_check(&program, &grid, &options, &of_a_batch),
+                    || if is_tried && has_a_sort { check_central_run(&program, &grid) } else { Ok(()) },
                 );
                 let (plan, mut blindness) = (plan?, String::new());
                 if let Err(errors) = central_run {
@@ -232,14 +265,14 @@ impl Job {
                         format!("warning: nobody can look at what rests on this rule until it is mended:\n{errors}");
                 }
                 let lot = if let [Edit::RevokeOperator(operator)] = edits { Some(operator.as_str()) } else { None };
-                let (mut slices, mut lineage) = (plan.slices.clone(), plan.lineage.clone());
+                let (mut entries, mut lineage) = (plan.entries.clone(), plan.lineage.clone());
                 for witness in plan.witnesses(options.revision, lot).into_iter().filter(|_| !edits.is_empty()) {
-                    slices[witness.place].label.revision = options.revision;
+                    entries[&plan.slices[witness.place].label.site].revision = options.revision;
                     lineage.insert(witness.hash, options.revision);
                 }
-                let (slices, lineage) = (&slices, &lineage);
-                product.lineage = LineageChange::between(&content.lineage, lineage);
-                let sealed = self.seal_all(slices, &content);
+                product.lineage = LineageChange::between(&content.lineage, &lineage);
+                let (sealed, oversized) =
+                    planner.sealer.seal(plan, entries, &self.sealed, |it| self.seal(it, &content));
                 // What is saved already must be planned, and shutting a thief out must never be refused for this.
                 if !matches!(
                     edits,
@@ -249,7 +282,7 @@ impl Job {
                         | Edit::Release(_)
                         | Edit::Keepers(_)]
                 ) {
-                    check_sizes(slices, &sealed)?;
+                    oversized.map_or(Ok(()), Err)?;
                 }
                 product.slices = Some(sealed);
                 if edits.iter().any(Edit::is_deploy) {
@@ -266,10 +299,11 @@ impl Job {
                     product.warnings = warnings.to_string();
                 }
                 product.warnings += &blindness;
-                if edits.iter().any(Edit::is_rollback) && poletop_compiler::has_a_sort(&program) {
+                if edits.iter().any(Edit::is_rollback) && has_a_sort {
                     product.warnings += UNTRIED;
                 }
                 product.unfit = plan.unfit.clone();
+                product.is_afresh = planner.compiler.kept_scopes() == 0;
             }
         }
         Ok(product)
@@ -289,38 +323,24 @@ impl Job {
         warnings.to_string()
     }
 
-    fn seal_all(&self, slices: &[Slice], content: &Content) -> Arc<[SealedSlice]> {
-        let before: BTreeMap<_, _> = self.sealed.iter().map(|sealed| (sealed.label.site, sealed)).collect();
-        let seal = |slice: &Slice| match before.get(&slice.label.site) {
-            Some(&sealed) if sealed.label == slice.label => sealed.clone(),
-            _ => {
-                // A slice is the same whenever it is sealed, so it has none that is later than itself.
-                let earlier = self.operator_revocations.iter().filter(|(since, _)| *since <= slice.label.revision);
-                let operators = Vec::from_iter(earlier.map(|(_, revocation)| revocation));
-                Slice { revocations: content.revoked.clone(), ..slice.clone() }.seal_with(&operators, &*self.seal)
-            }
-        };
-        slices.par_iter().map(seal).collect::<Vec<_>>().into()
+    fn seal(&self, slice: Slice, content: &Content) -> SealedSlice {
+        // A slice is the same whenever it is sealed, so it has none that is later than itself.
+        let earlier = self.operator_revocations.iter().filter(|(since, _)| *since <= slice.label.revision);
+        let operators = Vec::from_iter(earlier.map(|(_, revocation)| revocation));
+        Slice { revocations: content.revoked.clone(), ..slice }.seal_with(&operators, &*self.seal)
     }
 }
 
 /// The inspector and the historian run the reference, which can find too large what the compiler plans well: it pairs
 /// the rows that the compiler sorts. With such a program in force, all that rests on that rule is unknown to them.
 pub fn check_central_run(program: &Program, grid: &Grid) -> Result<(), Diagnostics> {
-    let why = "the boards could run this, but `watch`, `why` and the alarms could not, since they run it in one place";
-    let explain = |errors: Diagnostics| Diagnostics(errors.0.into_iter().map(|error| error.help(why)).collect());
-    Reference::prepare(program, &Model::bind(program, grid)?).map(drop).map_err(explain)
+    run_centrally(program, &Model::bind(program, grid)?)
 }
 
-/// A slice that cannot be delivered would also keep every later change from its site.
-fn check_sizes(slices: &[Slice], sealed: &[SealedSlice]) -> Result<(), Diagnostic> {
-    let Some((slice, sealed)) = slices.iter().zip(sealed).find(|(_, it)| !it.can_be_delivered()) else { return Ok(()) };
-    let megabytes = |bytes: usize| bytes as f64 / 1e6;
-    let (name, size, most) = (slice.name(), megabytes(sealed.body.len()), megabytes(SealedSlice::LONGEST_BODY));
-    Err(Diagnostic::error(format!("the slice of site {name} would be too large to deliver: {size:.1} MB, compressed"))
-        .help(format!(
-            "a controller can be sent {most:.1} MB; `poletop explain` shows what the program gives each site"
-        )))
+fn run_centrally(program: &Program, model: &Model) -> Result<(), Diagnostics> {
+    let why = "the boards could run this, but `watch`, `why` and the alarms could not, since they run it in one place";
+    let explain = |errors: Diagnostics| Diagnostics(errors.0.into_iter().map(|error| error.help(why)).collect());
+    Reference::prepare(program, model).map(drop).map_err(explain)
 }
 
 pub(crate) fn compile(content: &Content) -> Result<Plan, Diagnostics> {
@@ -330,12 +350,15 @@ pub(crate) fn compile(content: &Content) -> Result<Plan, Diagnostics> {
 
 fn to_compile(content: &Content) -> Result<(Program, Grid, Options), Diagnostics> {
     let (program, model) = content.open()?;
-    let options = Options {
+    let grid = facts::apply(&program, model, &content.facts)?;
+    Ok((program, grid, options(content)))
+}
+
+fn options(content: &Content) -> Options {
+    Options {
         revision: content.planned,
         lineage: (*content.lineage).clone(),
         keepers: content.keepers.iter().map(|keeper| keeper.name.to_string()).collect(),
         revoked: content.revoked_names().map(str::to_owned).collect(),
-    };
-    let grid = facts::apply(&program, model, &content.facts)?;
-    Ok((program, grid, options))
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use poletop_language::{Diagnostics, Gateways};
+use poletop_language::{Diagnostics, GatewayChange, Gateways};
 use poletop_plan::{DeviceName, Revision};
 
 use crate::ledger::{Content, Edit};
@@ -14,16 +14,10 @@ pub(super) fn note_moves(before: &Content, deploy: Edit, revision: Revision) -> 
     let Some((old, new)) = before.model().zip(after.model()).filter(|(old, new)| old.hash != new.hash) else {
         return Ok(deploy);
     };
-    let (old, new) = (old.grid()?, new.grid()?);
-    let staying = Gateways::of_all_devices(&new);
     let (mut moved, mut removed) = (Vec::<(DeviceName, Arc<str>)>::new(), Vec::new());
-    for (row @ (table, id), gateway) in Gateways::of_all_devices(&old) {
-        let list = match staying.get(&row) {
-            Some(now) if *now == gateway => continue,
-            Some(_) => &mut moved,
-            None => &mut removed,
-        };
-        list.push((DeviceName { table: table.into(), id: id.into() }, gateway.into()));
+    for GatewayChange { table, id, old, new } in Gateways::changes(&old.grid()?, &new.grid()?) {
+        let list = if new.is_some() { &mut moved } else { &mut removed };
+        list.extend(old.map(|gateway| (DeviceName { table: table.into(), id: id.into() }, gateway.into())));
     }
     let deploy = if moved.is_empty() { deploy } else { Edit::Moving { deploy: Box::new(deploy), taken: moved } };
     Ok(if removed.is_empty() { deploy } else { Edit::Removing { deploy: Box::new(deploy), taken: removed } })

@@ -8,16 +8,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_compiler::Planner;
 use poletop_language::leave::Leave;
 use poletop_language::{Diagnostic, Diagnostics, Gateways, counted};
 use poletop_plan::{NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
-use super::{Job, Judge, Product, leaving, moving};
+use super::{Job, Judge, Planner, Product, leaving, moving};
 use crate::backup::{Backup, BackupDraft};
 use crate::clock::Mark;
-use crate::ledger::{Content, Edit, Fact, Ledger, Past, Recovery, add_operator_revocations};
+use crate::ledger::{Content, Edit, Fact, Facts, Ledger, Past, Recovery, add_operator_revocations};
 use crate::{Change, Request};
 
 const LEAP: u64 = 1_000_000;
@@ -91,7 +90,7 @@ impl Job {
             custody: theirs.custody.clone(),
             is_ahead: !is_ahead,
         });
-        let ended = theirs.content.facts.len() - base.facts.len();
+        let ended = theirs.content.facts.totals.count - base.facts.totals.count;
         let known_to = theirs.permit_number(theirs.tip.index);
         let recovery = Recovery {
             revision,
@@ -108,13 +107,13 @@ impl Job {
     }
 
     /// The keepers' clock may have begun again, so each lifetime is moved to today's.
-    fn still_standing(&self, facts: &[Arc<Fact>], taken: Mark, age: Duration) -> Vec<Arc<Fact>> {
+    fn still_standing(&self, facts: &Facts, taken: Mark, age: Duration) -> Facts {
         let moved = |fact: &Arc<Fact>| {
             let Some(ends) = fact.ends else { return Some(fact.clone()) };
             let left = ends.checked_sub(taken.time.saturating_add(age))?;
             Some(Arc::new(Fact { ends: Some(self.time.saturating_add(left)), ..Fact::clone(fact) }))
         };
-        facts.iter().filter_map(moved).collect()
+        facts.all().into_iter().filter_map(moved).collect()
     }
 
     /// Controllers accept no revision beyond the generation of their revocations, so it leaps only as far as that allows.

@@ -6,7 +6,9 @@
 use std::collections::BTreeSet;
 
 use poletop_language::leave::ALL_OTHERS;
-use poletop_language::{Atom, Diagnostic, Diagnostics, Grid, NamedRow, Program, Relation, Role, Rule, Term, counted};
+use poletop_language::{
+    Atom, Diagnostic, Diagnostics, Grid, NamedRow, Program, Relation, Role, Rule, Sheet, Term, counted,
+};
 use poletop_plan::Revision;
 
 use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, stacks};
@@ -77,8 +79,8 @@ fn counted_on<'a>(fact: &Relation, model: &Grid, content: &'a Content) -> Vec<La
 /// Whether the fact keeps its key and the grid model's rows, so that the same rows are in force.
 fn are_read_alike(facts: [&Relation; 2], models: [&Grid; 2]) -> bool {
     let [old_key, new_key] = facts.map(|fact| Vec::from_iter(fact.columns[..fact.key_len].iter().map(|it| &it.name)));
-    let [old_file, new_file] = models.map(|model| model.sheets.get(&facts[0].name).map(|sheet| sheet.text()));
-    old_key == new_key && old_file == new_file
+    let files = models.map(|model| model.sheets.get(&facts[0].name).map(|sheet| &**sheet));
+    old_key == new_key && Sheet::difference_of(files).iter().all(Vec::is_empty)
 }
 
 /// Those of the rows that are no longer in force, and why the first is not. A grid model may give its own row a new value.

@@ -6,31 +6,42 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use poletop_plan::SealedSlice;
+use poletop_plan::{Revision, SealedSlice, SiteId};
 use serde::{Deserialize, Serialize};
 
-use super::{Compiled, Job, Task};
-use crate::ledger::{Content, ModelPatch};
+use super::{Compiled, Job, Sealed, Task};
+use crate::ledger::{Content, FactsChange, LineageChange, ModelPatch, changed_keys};
 use crate::{Change, Request, Seal, Snapshot};
 
 /// What was last sent to the other process, or received from it.
 #[derive(Default)]
 pub struct Transfer {
     content: Arc<Content>,
-    slices: Arc<[SealedSlice]>,
+    slices: Sealed,
+    /// That of the job whose result is awaited.
+    revision: Option<Revision>,
 }
 
+/// A content, as it differs from the last.
 #[derive(Serialize, Deserialize)]
-enum SentSlice {
-    /// Its place in the list that both ends have.
-    Known(usize),
-    New(SealedSlice),
+struct SentContent {
+    /// Without what follows.
+    rest: Content,
+    /// Each makes a model from the one that was in force, so that the other process need not read again what has not changed.
+    models: Vec<ModelPatch>,
+    facts: FactsChange,
+    lineage: LineageChange,
+    /// The names of those that are as they were.
+    dropped: Vec<String>,
 }
+
+/// Those that differ from the last. A site that has gone has `None`.
+type SentSlices = Vec<(SiteId, Option<SealedSlice>)>;
 
 impl Transfer {
     pub fn pack_job(&mut self, job: &Job) -> Vec<u8> {
         let slices = pack_slices(&job.sealed, &self.slices);
-        self.slices = job.sealed.clone();
+        (self.slices, self.revision) = (job.sealed.clone(), Some(job.revision));
         let (task, grid) = without_grid(&job.task, &job.content).unzip();
         encode(&(job, task.as_ref().unwrap_or(&job.task), grid, self.pack_content(&job.content), slices))
     }
@@ -44,7 +55,7 @@ impl Transfer {
         {
             *grid = Some(content.model()?.patched(&patch)?.into_texts());
         }
-        self.slices = unpack_slices(slices, &self.slices)?;
+        (self.slices, self.revision) = (unpack_slices(slices, &self.slices), Some(job.revision));
         Some(Job { task, content, sealed: self.slices.clone(), seal, ..job })
     }
 
@@ -59,44 +70,71 @@ impl Transfer {
         Some(snapshot)
     }
 
-    /// `None` if it is the same as last time. A new grid model goes as a patch to the last, so that the other process
-    /// need not read again the files that have not changed.
-    fn pack_content(&mut self, content: &Arc<Content>) -> Option<(Content, Option<ModelPatch>)> {
+    /// `None` if it is the same as last time.
+    fn pack_content(&mut self, content: &Arc<Content>) -> Option<SentContent> {
         let known = std::mem::replace(&mut self.content, content.clone());
-        (!Arc::ptr_eq(&known, content)).then(|| {
-            let mut sent = (**content).clone();
-            sent.leave_out(&known.model_hashes());
-            let patch = known.model().zip(sent.model()).map(|(old, new)| (new.hash, old.patch_to(new)));
-            sent.leave_out(&Vec::from_iter(patch.as_ref().map(|(hash, _)| *hash)));
-            (sent, patch.map(|(_, patch)| patch))
+        if Arc::ptr_eq(&known, content) {
+            return None;
+        }
+        let mut rest = (**content).clone();
+        rest.leave_out(&known.model_hashes());
+        let models =
+            Vec::from_iter(known.model().into_iter().flat_map(|old| rest.models().map(|new| old.patch_to(new))));
+        if !models.is_empty() {
+            rest.leave_out(&rest.model_hashes());
+        }
+        let is_known = |name: &String, it: &mut Arc<_>| known.dropped.get(name).is_some_and(|old| Arc::ptr_eq(old, it));
+        Some(SentContent {
+            models,
+            facts: known.facts.change_to(&std::mem::take(&mut rest.facts)),
+            lineage: LineageChange::between(&known.lineage, std::mem::take(&mut rest.lineage).as_ref()),
+            dropped: rest.dropped.extract_if(.., is_known).map(|(name, _)| name).collect(),
+            rest,
         })
     }
 
-    fn unpack_content(&mut self, sent: Option<(Content, Option<ModelPatch>)>) -> Option<Arc<Content>> {
-        if let Some((mut content, patch)) = sent {
-            if let Some(patch) = patch {
-                content.add_model(self.content.model()?.patched(&patch)?);
+    fn unpack_content(&mut self, sent: Option<SentContent>) -> Option<Arc<Content>> {
+        if let Some(SentContent { rest: mut content, models, facts, lineage, dropped }) = sent {
+            let known = &self.content;
+            (content.facts, content.lineage) = (known.facts.clone(), known.lineage.clone());
+            for patch in models {
+                content.add_model(known.model()?.patched(&patch)?);
             }
-            content.fill_in(&self.content)?;
+            content.fill_in(known)?;
+            content.facts.apply(facts);
+            lineage.apply(Arc::make_mut(&mut content.lineage));
+            let dropped = dropped.into_iter().map(|name| known.dropped.get(&name).map(|output| (name, output.clone())));
+            content.dropped.append(&mut dropped.collect::<Option<BTreeMap<_, _>>>()?);
             self.content = Arc::new(content);
         }
         Some(self.content.clone())
     }
+
+    /// Of the last job, without the slices that came with that.
+    pub fn pack_result(&mut self, compiled: &Compiled) -> Vec<u8> {
+        let slices = compiled.result.as_ref().ok().and_then(|product| product.slices.as_ref());
+        let bytes = encode(&(compiled, slices.map(|slices| pack_slices(slices, &self.slices))));
+        self.expect_saving(compiled);
+        bytes
+    }
+
+    /// A result is nearly always saved. So both ends keep its slices and its grid model, which the next job would bring back.
+    pub fn expect_saving(&mut self, compiled: &Compiled) {
+        let (Some(revision), Ok(product)) = (self.revision.take(), &compiled.result) else { return };
+        if let Some(slices) = &product.slices {
+            self.slices = slices.clone();
+        }
+        let content = Arc::make_mut(&mut self.content);
+        product.edits.iter().filter(|edit| edit.is_deploy()).for_each(|edit| content.edit(edit.clone(), revision));
+        product.lineage.clone().apply(Arc::make_mut(&mut content.lineage));
+    }
 }
 
 impl Job {
-    /// Calls `run`, and packs its result without the slices that came with the job.
-    pub fn run_and_pack(self, run: impl FnOnce(Job) -> Compiled) -> Vec<u8> {
-        let known = self.sealed.clone();
-        let compiled = run(self);
-        let slices = compiled.result.as_ref().ok().and_then(|product| product.slices.as_ref());
-        encode(&(&compiled, slices.map(|slices| pack_slices(slices, &known))))
-    }
-
     pub fn unpack_result(&self, bytes: &[u8]) -> Option<Compiled> {
         let (mut compiled, slices): (Compiled, Option<_>) = postcard::from_bytes(bytes).ok()?;
         if let (Ok(product), Some(slices)) = (&mut compiled.result, slices) {
-            product.slices = Some(unpack_slices(slices, &self.sealed)?);
+            product.slices = Some(unpack_slices(slices, &self.sealed));
         }
         Some(compiled)
     }
@@ -113,23 +151,19 @@ fn without_grid(task: &Task, content: &Content) -> Option<(Task, ModelPatch)> {
     Some((Task::Changes(vec![request]), content.model()?.patch_to_texts(files)))
 }
 
-fn pack_slices(slices: &[SealedSlice], known: &[SealedSlice]) -> Vec<SentSlice> {
-    let places: BTreeMap<_, _> = known.iter().enumerate().map(|(place, slice)| (slice.label.site, place)).collect();
-    let pack = |slice: &SealedSlice| match places.get(&slice.label.site) {
-        Some(&place) if Arc::ptr_eq(&known[place].body, &slice.body) || known[place] == *slice => {
-            SentSlice::Known(place)
-        }
-        _ => SentSlice::New(slice.clone()),
-    };
-    slices.iter().map(pack).collect()
+fn pack_slices(slices: &Sealed, known: &Sealed) -> SentSlices {
+    changed_keys(known, slices).map(|site| (site, slices.get(&site).cloned())).collect()
 }
 
-fn unpack_slices(sent: Vec<SentSlice>, known: &[SealedSlice]) -> Option<Arc<[SealedSlice]>> {
-    let unpack = |slice| match slice {
-        SentSlice::Known(place) => known.get(place).cloned(),
-        SentSlice::New(slice) => Some(slice),
-    };
-    sent.into_iter().map(unpack).collect()
+fn unpack_slices(sent: SentSlices, known: &Sealed) -> Sealed {
+    let mut slices = known.clone();
+    for (site, slice) in sent {
+        match slice {
+            Some(slice) => slices.insert(site, slice),
+            None => slices.remove(&site),
+        };
+    }
+    slices
 }
 
 fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -1,20 +1,20 @@
 //! All that a plan is made from: the program, the grid model, and what operators have done to its facts.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use imbl::ordmap::DiffItem;
 use poletop_compiler::Lineage;
 use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow, Program};
 use poletop_plan::{Contact, DeviceName, Revision, SignedRevocation};
 use serde::{Deserialize, Serialize};
 
-use super::{DroppedOutput, Fact, GridModel, ModelHash, ModelPatch, Recovery, facts};
+use super::{DroppedOutput, Fact, Facts, GridModel, ModelHash, ModelPatch, Recovery, changed_keys, encoded_size};
 use crate::ProgramText;
 
 /// How far back a rollback can go. Every snapshot carries all of these, and a grid model is megabytes.
 const DEPLOYS_KEPT: usize = 32;
 const MODELS_KEPT: usize = 3;
+const LINEAGE_ENTRY_BYTES: usize = 12;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Content {
@@ -22,7 +22,7 @@ pub struct Content {
     pub deploys: Vec<Deploy>,
     pub(super) models: BTreeMap<ModelHash, Arc<GridModel>>,
     /// Kept apart from the grid model so that they outlast it. Later ones cover earlier ones.
-    pub facts: Vec<Arc<Fact>>,
+    pub facts: Facts,
     pub shadow: Option<(Revision, Arc<ProgramText>)>,
     /// By name. An entry means nothing while the program in force sets that output again.
     pub dropped: BTreeMap<String, Arc<DroppedOutput>>,
@@ -40,6 +40,25 @@ pub struct Deploy {
     pub revision: Revision,
     pub program: Arc<ProgramText>,
     pub(super) model: ModelHash,
+    #[serde(skip)]
+    checked: Arc<OnceLock<Result<Program, Diagnostics>>>,
+}
+
+impl Deploy {
+    pub(super) fn new(revision: Revision, program: Arc<ProgramText>, model: ModelHash) -> Deploy {
+        Deploy { revision, program, model, checked: Arc::default() }
+    }
+
+    pub fn checked(&self) -> Result<Program, Diagnostics> {
+        self.checked.get_or_init(|| poletop_language::check(&self.program.name, &self.program.text)).clone()
+    }
+
+    /// So that one program is not checked again for each deploy or copy.
+    fn share_with(&mut self, other: Option<&Deploy>) {
+        if let Some(other) = other.filter(|other| other.program == self.program) {
+            self.checked = other.checked.clone();
+        }
+    }
 }
 
 /// A change with nothing left to decide.
@@ -169,18 +188,17 @@ impl Content {
                 self.edit(*deploy, revision);
                 if let Some(deploy) = self.deploys.last_mut() {
                     Arc::make_mut(&mut deploy.program).text.push_str(&rules);
+                    deploy.checked = Arc::default();
                 }
                 self.dropped.extend(dropped.into_iter().map(|output| (output.name.clone(), output)));
             }
             Edit::Moving { deploy, .. } | Edit::Removing { deploy, .. } => self.edit(*deploy, revision),
             Edit::Release(_) | Edit::Settle { .. } => {}
             Edit::Shadow(program) => self.shadow = program.map(|program| (revision, program)),
-            Edit::Put(rows) => facts::put(&mut self.facts, rows),
-            Edit::Lift { relation, key, revision } => {
-                self.facts.retain(|fact| fact.revision != revision || !fact.is(&relation, &key));
-            }
-            Edit::Delete { delete, all } => facts::delete(&mut self.facts, delete, all),
-            Edit::End(ended) => self.facts.retain(|fact| !ended.contains(&fact.revision)),
+            Edit::Put(rows) => self.facts.put(rows),
+            Edit::Lift { relation, key, revision } => self.facts.remove(&relation, &key, revision),
+            Edit::Delete { delete, all } => self.facts.delete(&delete, all),
+            Edit::End(ended) => self.facts.end(&ended),
             Edit::Keepers(keepers) => self.keepers = keepers,
             Edit::Revoke(revocation) => {
                 self.revoked.push(revocation);
@@ -198,7 +216,9 @@ impl Content {
     }
 
     fn deploy(&mut self, revision: Revision, program: Arc<ProgramText>, model: ModelHash) {
-        self.deploys.push(Deploy { revision, program, model });
+        let mut deploy = Deploy::new(revision, program, model);
+        deploy.share_with(self.deploys.last());
+        self.deploys.push(deploy);
         let models = |deploys: &[Deploy]| deploys.iter().map(|deploy| deploy.model).collect::<BTreeSet<_>>();
         while self.deploys.len() > DEPLOYS_KEPT || models(&self.deploys).len() > MODELS_KEPT {
             self.deploys.remove(0);
@@ -231,6 +251,9 @@ impl Content {
             let found = self.models.get(model).or(own.models.get(model))?.clone();
             self.models.insert(*model, found);
         }
+        if let Some(deploy) = self.deploys.last_mut() {
+            deploy.share_with(own.deploys.last());
+        }
         Some(())
     }
 
@@ -245,17 +268,22 @@ impl Content {
 
     /// The program in force, and the grid model as it was deployed.
     pub fn open(&self) -> Result<(Program, Grid), Diagnostics> {
-        let (Some(Deploy { program, .. }), Some(model)) = (self.deploys.last(), self.model()) else {
+        let (Some(deploy), Some(model)) = (self.deploys.last(), self.model()) else {
             let help = "begin with `poletop deploy PROGRAM --grid DIR`";
             return Err(Diagnostic::error("the keepers have no program and grid model yet").help(help).into());
         };
-        Ok((poletop_language::check(&program.name, &program.text)?, model.grid()?))
+        Ok((deploy.checked()?, model.grid()?))
     }
 
     /// The program alone, without the cost of reading the grid.
     pub fn program(&self) -> Option<Program> {
-        let Deploy { program, .. } = self.deploys.last()?;
-        poletop_language::check(&program.name, &program.text).ok()
+        self.deploys.last()?.checked().ok()
+    }
+
+    /// Nearly as it is encoded, without a walk over the facts and the lineage.
+    pub fn bytes(&self) -> usize {
+        let rest = Content { facts: Facts::default(), lineage: Arc::default(), ..self.clone() };
+        encoded_size(&rest) + self.facts.totals.encoded_bytes + LINEAGE_ENTRY_BYTES * self.lineage.len()
     }
 }
 
@@ -302,12 +330,10 @@ impl Edit {
 impl LineageChange {
     pub fn between(old: &Lineage, new: &Lineage) -> LineageChange {
         let mut change = LineageChange::default();
-        for difference in old.diff(new) {
-            match difference {
-                DiffItem::Remove(&hash, _) => change.removed.push(hash),
-                DiffItem::Add(&hash, &since) | DiffItem::Update { new: (&hash, &since), .. } => {
-                    change.added.insert(hash, since);
-                }
+        for hash in changed_keys(old, new) {
+            match new.get(&hash) {
+                Some(&since) => drop(change.added.insert(hash, since)),
+                None => change.removed.push(hash),
             }
         }
         change

@@ -15,10 +15,11 @@ use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, NamedRow, Number, Pr
 use poletop_plan::Revision;
 use serde::{Deserialize, Serialize};
 
+use super::Facts;
 use crate::change::spell;
 
 /// A row that an operator has put or deleted.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fact {
     pub revision: Revision,
     pub relation: String,
@@ -32,10 +33,6 @@ pub struct Fact {
 }
 
 impl Fact {
-    pub fn is(&self, relation: &str, key: &NamedRow) -> bool {
-        self.relation == relation && self.key == *key
-    }
-
     pub fn is_timed(&self) -> bool {
         self.ends.is_some()
     }
@@ -59,33 +56,6 @@ impl Fact {
         };
         sample.iter().map(cell).collect::<Option<NamedRow>>().is_some_and(|cells| keys.contains(&cells))
     }
-}
-
-/// Lays the `new` rows on top. An operator who puts a timed row of their own again, for no shorter, only renews it.
-pub(super) fn put(facts: &mut Vec<Arc<Fact>>, new: Vec<Arc<Fact>>) {
-    let Some(first) = new.first() else { return };
-    let keys: BTreeSet<_> = new.iter().map(|fact| &fact.key).collect();
-    let rows: BTreeSet<_> = new.iter().map(|fact| &fact.row).collect();
-    let is_replaced = |old: &Fact| match (old.ends, first.ends) {
-        (None, None) => old.has_one_of(&keys),
-        (Some(ends), Some(renewed)) => old.operator == first.operator && ends <= renewed && rows.contains(&old.row),
-        _ => false,
-    };
-    facts.retain(|old| old.relation != first.relation || !is_replaced(old));
-    facts.extend(new);
-}
-
-/// A delete stays until it is repeated, since a put does not bring back what the grid models had. It lies under the timed rows
-/// that it spares.
-pub(super) fn delete(facts: &mut Vec<Arc<Fact>>, delete: Arc<Fact>, all: bool) {
-    let keys = BTreeSet::from([&delete.key]);
-    let has_its_key = |fact: &Arc<Fact>| fact.relation == delete.relation && fact.has_one_of(&keys);
-    facts.retain(|old| match old.row {
-        Some(_) => !has_its_key(old) || (old.is_timed() && !all),
-        None => !old.is(&delete.relation, &delete.key),
-    });
-    let place = facts.iter().position(has_its_key).unwrap_or(facts.len());
-    facts.insert(place, delete);
 }
 
 /// A row, with the put that it came from unless it is the grid model's.
@@ -142,10 +112,10 @@ pub fn spelt(relation: Option<&Relation>, column: &str, text: &str) -> String {
 
 /// The rows that have been put into one fact and not deleted, the newest stack first. `relation` is `None` while no program
 /// declares the fact.
-pub fn puts<'a>(name: &str, relation: Option<&Relation>, facts: &'a [Arc<Fact>]) -> Vec<Stack<'a>> {
+pub fn puts<'a>(relation: Option<&Relation>, facts: &[&'a Arc<Fact>]) -> Vec<Stack<'a>> {
     let (mut deleted, mut later, mut tops) = (Keys::default(), Keys::default(), BTreeMap::new());
     let mut stacks: Vec<Stack> = Vec::new();
-    for fact in facts.iter().rev().filter(|fact| fact.relation == name) {
+    for &fact in facts.iter().rev() {
         let Some(row) = fact.row.as_ref().filter(|row| deleted.find(relation, row).is_none()) else {
             deleted.add(&fact.key, ());
             continue;
@@ -163,20 +133,43 @@ pub fn puts<'a>(name: &str, relation: Option<&Relation>, facts: &'a [Arc<Fact>])
 }
 
 /// All the rows of one fact. Those of the model that are in force come first, in their order, and then the others by key.
-pub fn stacks<'a>(relation: &Relation, model: &Grid, facts: &'a [Arc<Fact>]) -> Vec<Stack<'a>> {
-    let puts = puts(&relation.name, Some(relation), facts).into_iter();
+pub fn stacks<'a>(relation: &Relation, model: &Grid, facts: &'a Facts) -> Vec<Stack<'a>> {
+    let own = model.sheets.get(&relation.name).map(|sheet| (&**sheet, Vec::from_iter(0..sheet.row_count())));
+    stacks_over(relation, own, &facts.of(&relation.name))
+}
+
+/// The rows of one fact that have this key.
+pub fn stack_of<'a>(relation: &Relation, model: &Grid, facts: &'a Facts, key: &NamedRow) -> Option<Stack<'a>> {
+    let own = model.sheets.get(&relation.name).map(|sheet| {
+        let mut texts = relation.columns.iter().filter(|column| column.ty != Type::Number);
+        match texts.find_map(|column| sheet.column(&column.name).zip(key.get(&column.name))) {
+            Some((column, cell)) => (&**sheet, sheet.rows_with(column, cell).collect()),
+            None => (&**sheet, (0..sheet.row_count()).collect()),
+        }
+    });
+    let near = stacks_over(relation, own, &facts.near(&relation.name, key));
+    near.into_iter().find(|stack| key_of(relation, &stack.top.row) == *key)
+}
+
+/// As [`stacks`], for some rows of the grid model's file, and the facts that bear on them.
+pub fn stacks_over<'a>(
+    relation: &Relation,
+    own: Option<(&Sheet, Vec<usize>)>,
+    facts: &[&'a Arc<Fact>],
+) -> Vec<Stack<'a>> {
+    let puts = puts(Some(relation), facts).into_iter();
     let mut puts: BTreeMap<_, _> = puts.map(|stack| (key_of(relation, &stack.top.row), stack)).collect();
     let mut deleted = Keys::default();
     // A key of no columns agrees with every row, but was meant for the only one.
     let is_delete = |fact: &Fact| fact.row.is_none() && (relation.key_len == 0 || !fact.key.is_empty());
-    for delete in facts.iter().filter(|fact| fact.relation == relation.name && is_delete(fact)) {
+    for delete in facts.iter().filter(|fact| is_delete(fact)) {
         deleted.add(&delete.key, ());
     }
-    let own = model.sheets.get(&relation.name).into_iter().flat_map(|sheet| {
+    let own = own.into_iter().flat_map(|(sheet, rows)| {
         let header = sheet.header_for(relation);
         let named =
             move |row| header.iter().map(|&name| name.to_owned()).zip(sheet.row(row).map(str::to_owned)).collect();
-        (0..sheet.row_count()).map(named)
+        rows.into_iter().map(named)
     });
     let mut stacks = Vec::new();
     for row in own.filter(|row| deleted.find(Some(relation), row).is_none()) {
@@ -195,23 +188,30 @@ pub fn stacks<'a>(relation: &Relation, model: &Grid, facts: &'a [Arc<Fact>]) -> 
 /// A fact that this program does not declare waits for one that does.
 ///
 /// Each sheet is made in one pass. `Grid::put` for each row would make every put slower than the last.
-pub fn apply(program: &Program, mut grid: Grid, facts: &[Arc<Fact>]) -> Result<Grid, Diagnostics> {
-    for relation in declared_facts(program).filter(|relation| facts.iter().any(|fact| fact.relation == relation.name)) {
-        let rows = stacks(relation, &grid, facts);
-        let mut records = vec![relation.columns.iter().map(|column| column.name.as_str()).collect::<Vec<_>>()];
-        for Stack { top: Layer { row, .. }, .. } in &rows {
-            let cells = records[0].iter().map(|&column| cell(relation, row, column)).collect::<Result<_, _>>()?;
-            records.push(cells);
-        }
-        // A fact with no columns is a switch, and CSV needs a column to hang its one row on.
-        if relation.columns.is_empty() {
-            records.iter_mut().for_each(|record| record.push(&relation.name));
-        }
-        let sheet =
-            Sheet::from_records(format!("{}.csv, with the rows that operators have put", relation.name), records)?;
+pub fn apply(program: &Program, mut grid: Grid, facts: &Facts) -> Result<Grid, Diagnostics> {
+    for relation in declared_facts(program).filter(|relation| facts.buckets_of(&relation.name).is_some()) {
+        let sheet = Sheet::from_records(sheet_name(relation), records(relation, &stacks(relation, &grid, facts))?)?;
         grid.sheets.insert(relation.name.clone(), Arc::new(sheet));
     }
     Ok(grid)
+}
+
+pub fn sheet_name(relation: &Relation) -> String {
+    format!("{}.csv, with the rows that operators have put", relation.name)
+}
+
+/// A header, and then the rows in force.
+pub fn records<'a>(relation: &'a Relation, rows: &'a [Stack]) -> Result<Vec<Vec<&'a str>>, Diagnostic> {
+    let mut records = vec![relation.columns.iter().map(|column| column.name.as_str()).collect::<Vec<_>>()];
+    for Stack { top: Layer { row, .. }, .. } in rows {
+        let cells = records[0].iter().map(|&column| cell(relation, row, column)).collect::<Result<_, _>>()?;
+        records.push(cells);
+    }
+    // A fact with no columns is a switch, and CSV needs a column to hang its one row on.
+    if relation.columns.is_empty() {
+        records.iter_mut().for_each(|record| record.push(&relation.name));
+    }
+    Ok(records)
 }
 
 fn cell<'a>(relation: &Relation, row: &'a NamedRow, column: &str) -> Result<&'a str, Diagnostic> {

@@ -3,6 +3,7 @@
 mod content;
 mod custody;
 mod dropped;
+mod fact_store;
 pub mod facts;
 mod model;
 mod recovery;
@@ -19,7 +20,10 @@ use std::sync::Arc;
 pub use content::{Content, Edit, LineageChange};
 pub use custody::{Custody, Hold, LONGEST_OUTPUT};
 pub use dropped::{DroppedOutput, LeftDevice};
+pub use fact_store::{Buckets, Facts, FactsChange, bucket_hash};
 pub use facts::Fact;
+use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
 pub use model::{GridModel, ModelHash, ModelPatch};
 use poletop_plan::permit::{LetGo, SentCommand};
 use poletop_plan::{AnyRevocation, Contact, DeviceName, NodeId, OperatorRevocation, Revision};
@@ -379,6 +383,16 @@ impl Refusal {
     pub fn new(id: String, statement: &str, reason: &str) -> Refusal {
         Refusal { id, statement_hash: hash_of(statement), reason: shortened(reason, REASON_BYTES) }
     }
+}
+
+/// Those whose values differ, or that only one has. It does not look into what the two share.
+pub fn changed_keys<K: Copy + Ord, V: PartialEq>(old: &OrdMap<K, V>, new: &OrdMap<K, V>) -> impl Iterator<Item = K> {
+    old.diff(new)
+        .map(|(DiffItem::Add(key, _) | DiffItem::Remove(key, _) | DiffItem::Update { new: (key, _), .. })| *key)
+}
+
+pub fn encoded_size(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("a ledger and its edits always encode")
 }
 
 fn reused(id: &str) -> Answer {

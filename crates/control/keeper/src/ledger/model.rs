@@ -1,15 +1,14 @@
 //! A grid model as the keepers hold it, and the difference between two.
 //!
 //! A model is megabytes, and most edits to it are a few lines. So the log holds only those lines, and two models share
-//! the files that are the same in both, which are then read only once.
+//! the chunks of text that are the same in both, which are then read only once.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use imara_diff::{Algorithm, Diff, InternedInput};
-use poletop_language::{Diagnostics, Grid};
-use rayon::prelude::*;
+use poletop_language::{CsvText, Diagnostics, Grid, Splice};
 use serde::{Deserialize, Serialize};
 
 pub type ModelHash = [u8; 32];
@@ -25,7 +24,7 @@ pub struct GridModel {
 
 #[derive(Default, Serialize, Deserialize)]
 struct File {
-    text: String,
+    text: CsvText,
     /// As a grid of this one file.
     #[serde(skip)]
     parsed: OnceLock<Result<Grid, Diagnostics>>,
@@ -37,7 +36,7 @@ pub struct ModelPatch {
     base: ModelHash,
     result: ModelHash,
     /// For every file of the result, in order, the bytes of the base's file to replace and what with.
-    files: BTreeMap<String, Vec<(Range<usize>, String)>>,
+    files: BTreeMap<String, Vec<Splice>>,
     /// A job applies it several times, and the files that it changes should be read only once.
     #[serde(skip)]
     made: OnceLock<Option<Arc<GridModel>>>,
@@ -52,15 +51,17 @@ impl GridModel {
 
     /// A model keeps the hash that it was saved with, whichever release worked that out.
     pub(super) fn with_hash(hash: ModelHash, files: BTreeMap<String, String>) -> GridModel {
-        GridModel { hash, files: files.into_iter().map(|(name, text)| (name, File::new(text))).collect() }
+        GridModel {
+            hash,
+            files: files.into_iter().map(|(name, text)| (name, File::new(CsvText::new(&text)))).collect(),
+        }
     }
 
     pub fn grid(&self) -> Result<Grid, Diagnostics> {
-        let parse = |(name, file): (&String, &Arc<File>)| {
-            file.parsed.get_or_init(|| Grid::parse([(name.clone(), file.text.clone())])).clone()
-        };
+        let parse =
+            |(name, file): (&String, &Arc<File>)| file.parsed.get_or_init(|| Grid::of_text(name, &file.text)).clone();
         let (mut grid, mut errors) = (Grid::default(), Diagnostics::default());
-        for parsed in self.files.par_iter().map(parse).collect::<Vec<_>>() {
+        for parsed in self.files.iter().map(parse) {
             match parsed {
                 Ok(one) => grid.sheets.extend(one.sheets),
                 Err(more) => errors.0.extend(more.0),
@@ -71,27 +72,48 @@ impl GridModel {
 
     /// As [`GridModel::grid`], but what is read is not kept. A keeper's own process seldom has a use for it.
     pub fn read_afresh(&self) -> Result<Grid, Diagnostics> {
-        Grid::parse(self.files.iter().map(|(name, file)| (name.clone(), file.text.clone())))
+        Grid::parse(self.files.iter().map(|(name, file)| (name.clone(), file.text.to_string())))
     }
 
     pub fn into_texts(self) -> BTreeMap<String, String> {
-        let text = |file: Arc<File>| Arc::try_unwrap(file).map_or_else(|shared| shared.text.clone(), |file| file.text);
-        self.files.into_iter().map(|(name, file)| (name, text(file))).collect()
+        self.files.into_iter().map(|(name, file)| (name, file.text.to_string())).collect()
     }
 
     pub fn patch_to(&self, new: &GridModel) -> ModelPatch {
-        self.patch(new.hash, new.files.iter().map(|(name, file)| (name, &file.text)))
+        let of_file = |(name, file): (&String, &Arc<File>)| {
+            let stretches = self.text_of(name).unshared_with(&file.text).into_iter();
+            (name.clone(), stretches.flat_map(|(start, [old, new])| splices(start, &old, &new)).collect())
+        };
+        self.patch(new.files.iter().map(of_file).collect(), new.hash)
     }
 
-    /// For files that are not yet a model. The result has no true hash, and is good only for its texts.
+    /// For files that are not yet a model.
     pub fn patch_to_texts(&self, files: &BTreeMap<String, String>) -> ModelPatch {
-        self.patch(ModelHash::default(), files.iter())
+        let of_file =
+            |(name, new): (&String, &String)| (name.clone(), splices(0, &self.text_of(name).to_string(), new));
+        self.named_patch(files.iter().map(of_file).collect())
     }
 
-    fn patch<'a>(&self, result: ModelHash, files: impl Iterator<Item = (&'a String, &'a String)>) -> ModelPatch {
-        let old = |name| self.files.get(name).map_or("", |file| &file.text);
-        let files = files.map(|(name, new)| (name.clone(), splices(old(name), new))).collect();
+    /// With these splices in some of its files.
+    pub fn patch_of(&self, mut splices: BTreeMap<String, Vec<Splice>>) -> ModelPatch {
+        self.named_patch(
+            self.files.keys().map(|name| (name.clone(), splices.remove(name).unwrap_or_default())).collect(),
+        )
+    }
+
+    /// The result is named after this model and the splices, which is quicker than after its whole text.
+    fn named_patch(&self, files: BTreeMap<String, Vec<Splice>>) -> ModelPatch {
+        let is_empty = files.keys().eq(self.files.keys()) && files.values().all(Vec::is_empty);
+        let name = blake3::hash(&postcard::to_stdvec(&(self.hash, &files)).expect("text always encodes"));
+        self.patch(files, if is_empty { self.hash } else { name.into() })
+    }
+
+    fn patch(&self, files: BTreeMap<String, Vec<Splice>>, result: ModelHash) -> ModelPatch {
         ModelPatch { base: self.hash, result, files, made: OnceLock::new() }
+    }
+
+    fn text_of(&self, name: &str) -> CsvText {
+        self.files.get(name).map(|file| file.text.clone()).unwrap_or_default()
     }
 
     /// `None` if the patch was made for another model.
@@ -101,9 +123,9 @@ impl GridModel {
 
     /// The same, as a model of its own.
     pub fn patched(&self, patch: &ModelPatch) -> Option<GridModel> {
-        let of_file = |(name, splices): (&String, &Vec<(Range<usize>, String)>)| {
+        let of_file = |(name, splices): (&String, &Vec<Splice>)| {
             let old = self.files.get(name).cloned().unwrap_or_default();
-            Some((name.clone(), if splices.is_empty() { old } else { File::new(spliced(&old.text, splices)?) }))
+            Some((name.clone(), if splices.is_empty() { old } else { File::new(old.text.spliced(splices)?) }))
         };
         let files = (patch.base == self.hash).then(|| patch.files.iter().map(of_file).collect::<Option<_>>())??;
         Some(GridModel { hash: patch.result, files })
@@ -111,13 +133,13 @@ impl GridModel {
 }
 
 impl File {
-    fn new(text: String) -> Arc<File> {
+    fn new(text: CsvText) -> Arc<File> {
         Arc::new(File { text, parsed: OnceLock::new() })
     }
 }
 
-/// What turns `old` into `new`, in whole lines.
-fn splices(old: &str, new: &str) -> Vec<(Range<usize>, String)> {
+/// What turns `old` into `new`, in whole lines, if `old` begins at this offset of its file.
+fn splices(offset: usize, old: &str, new: &str) -> Vec<Splice> {
     if old == new {
         return Vec::new();
     }
@@ -133,18 +155,8 @@ fn splices(old: &str, new: &str) -> Vec<(Range<usize>, String)> {
     let bytes = |starts: &[usize], lines: Range<u32>| starts[lines.start as usize]..starts[lines.end as usize];
     diff.hunks()
         .map(|hunk| (bytes(&old_starts, hunk.before), new[bytes(&new_starts, hunk.after)].to_owned()))
-        .map(|(replaced, text)| (start + replaced.start..start + replaced.end, text))
+        .map(|(replaced, text)| (offset + start + replaced.start..offset + start + replaced.end, text))
         .collect()
-}
-
-fn spliced(old: &str, splices: &[(Range<usize>, String)]) -> Option<String> {
-    let (mut parts, mut copied) = (Vec::new(), 0);
-    for (replaced, text) in splices {
-        parts.extend([old.get(copied..replaced.start)?, text]);
-        copied = replaced.end;
-    }
-    parts.push(old.get(copied..)?);
-    Some(parts.concat())
 }
 
 fn common_bytes<'a>(old: impl Iterator<Item = &'a [u8]>, new: impl Iterator<Item = &'a [u8]>) -> usize {
@@ -162,8 +174,8 @@ fn line_starts(text: &str) -> Vec<usize> {
 mod tests {
     use super::*;
 
-    fn texts(model: &GridModel) -> Vec<(&String, &String)> {
-        model.files.iter().map(|(name, file)| (name, &file.text)).collect()
+    fn texts(model: &GridModel) -> Vec<(&String, String)> {
+        model.files.iter().map(|(name, file)| (name, file.text.to_string())).collect()
     }
 
     #[test]
@@ -182,9 +194,8 @@ mod tests {
             let (old, mut new) = (random(), random());
             // Half are edits of the old files, so that they begin and end alike.
             if new.hash[0] % 2 == 0 {
-                let edit = |(name, text): (&String, &String)| {
-                    (name.clone(), format!("{text}é\n{text}").replacen("b\n", "", 1))
-                };
+                let edit =
+                    |(name, text): (&String, String)| (name.clone(), format!("{text}é\n{text}").replacen("b\n", "", 1));
                 new = GridModel::new(texts(&old).into_iter().map(edit).collect());
             }
             let patch = old.patch_to(&new);

@@ -1,6 +1,5 @@
 //! The ledger at one moment, as operators read it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -135,7 +134,7 @@ impl Snapshot {
 
     /// The same with the grid model as it was deployed, or `None` if operators have put and deleted nothing.
     pub fn without_operators_facts(&self) -> Option<(Program, Grid)> {
-        if self.content.facts.is_empty() { None } else { self.content.open().ok() }
+        if self.content.facts.totals.count == 0 { None } else { self.content.open().ok() }
     }
 
     /// The grid model in force, with the facts that another program declares.
@@ -199,9 +198,10 @@ impl Snapshot {
             let in_force = facts::stacks(relation, &model, &self.content.facts);
             rows.extend(in_force.into_iter().map(|stack| self.describe(&relation.name, stack, true)));
         }
-        let names: BTreeSet<_> = self.content.facts.iter().map(|fact| &fact.relation).collect();
-        for name in names.into_iter().filter(|&name| facts::declared_facts(&program).all(|it| it.name != *name)) {
-            let waiting = facts::puts(name, None, &self.content.facts).into_iter();
+        for name in
+            self.content.facts.relations().filter(|&name| facts::declared_facts(&program).all(|it| it.name != *name))
+        {
+            let waiting = facts::puts(None, &self.content.facts.of(name)).into_iter();
             rows.extend(waiting.map(|stack| self.describe(name, stack, false)));
         }
         rows.sort();

@@ -50,8 +50,7 @@ pub fn upgrade(old: old::Ledger) -> Option<Ledger> {
 
 fn content(old: old::Content) -> Option<Content> {
     let program = |(name, text)| Arc::new(ProgramText { name, text });
-    let deploy =
-        |it: old::Deploy| Deploy { revision: Revision(it.revision), program: program(it.program), model: it.model };
+    let deploy = |it: old::Deploy| Deploy::new(Revision(it.revision), program(it.program), it.model);
     let model = |(hash, old::Model { files, .. })| (hash, Arc::new(GridModel::with_hash(hash, files)));
     let fact = |old::Fact { revision, relation, key, row, ends }| {
         Arc::new(Fact { revision: Revision(revision), relation, key, row, ends, operator: String::new() })

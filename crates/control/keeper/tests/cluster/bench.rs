@@ -60,6 +60,7 @@ pub struct Board {
     pub calendar_ahead_s: i64,
     pub paused_until: Duration,
     pub published: Revision,
+    stock: BTreeMap<poletop_plan::SiteId, SealedSlice>,
     pub compiles: usize,
     /// How many of its next compiles are cut short, as by a deadline.
     pub stalls: usize,
@@ -257,6 +258,12 @@ impl Cluster {
                 self.schedule(soon + self.compile_time, at, boot, Event::Compile(job));
             }
             Action::Publish { revision, slices, push } => {
+                let stock = &mut self.boards[at].stock;
+                if matches!(slices, poletop_controller::Publication::All(_)) {
+                    stock.clear();
+                }
+                stock.extend(slices.slices().iter().map(|slice| (slice.label.site, slice.clone())));
+                let slices = Vec::from_iter(stock.values().cloned());
                 let first = self.plans.entry(revision).or_insert_with(|| slices.clone());
                 assert!(*first == slices, "two plans for revision {revision}");
                 self.boards[at].published = revision;

@@ -141,7 +141,10 @@ async fn check(State(api): State<Api>, changer: Changer, body: Body) -> Looked {
 ))]
 async fn preview(State(api): State<Api>, changer: Changer, body: Body) -> Looked {
     let (change, _share) = api.parse(&changer, body, body::CHANGE).await?;
-    if !matches!(change, Change::Deploy { .. } | Change::Rollback { .. } | Change::Promote { .. }) {
+    if !matches!(
+        change,
+        Change::Deploy { .. } | Change::PatchGrid { .. } | Change::Rollback { .. } | Change::Promote { .. }
+    ) {
         return Err(refusal(StatusCode::BAD_REQUEST, "only a deploy, a rollback or a promotion has a preview"));
     }
     changer.may_make(&change)?;

@@ -41,6 +41,27 @@ const ROUNDS_PER_REMINDER: u64 = 10;
 const LOST: Duration = Duration::from_secs(4);
 const MOST_SOUGHT_AT_ONCE: usize = 16;
 
+/// What a keeper gives the controller on its board.
+#[derive(Debug)]
+pub enum Publication {
+    All(Vec<SealedSlice>),
+    /// The others are as they were.
+    Changed(Vec<SealedSlice>),
+}
+
+impl Publication {
+    pub fn slices(&self) -> &[SealedSlice] {
+        let (Publication::All(slices) | Publication::Changed(slices)) = self;
+        slices
+    }
+}
+
+impl From<Vec<SealedSlice>> for Publication {
+    fn from(slices: Vec<SealedSlice>) -> Publication {
+        Publication::All(slices)
+    }
+}
+
 pub struct Stock {
     /// Those that this controller hosts or is a depot for.
     kept: BTreeMap<SiteId, SealedSlice>,
@@ -170,16 +191,26 @@ impl Stock {
     }
 
     /// Gives back those that this controller is to keep itself.
-    pub fn publish(&mut self, slices: Vec<SealedSlice>, push: bool, out: &mut Outside) -> Vec<SealedSlice> {
-        let before = std::mem::take(&mut self.published);
+    pub fn publish(&mut self, publication: Publication, push: bool, out: &mut Outside) -> Vec<SealedSlice> {
+        let is_first = self.published.is_empty();
         let was_pushing = std::mem::replace(&mut self.is_pushing, push);
-        self.published_for.clear();
+        let (before, slices) = match publication {
+            Publication::All(slices) => {
+                self.published_for.clear();
+                self.forks.plan = Revision(0);
+                (std::mem::take(&mut self.published), slices)
+            }
+            Publication::Changed(slices) => {
+                (slices.iter().filter_map(|it| self.withdraw(it.label.site)).collect(), slices)
+            }
+        };
         for slice in slices {
             let label = &slice.label;
             self.highest_revision = self.highest_revision.max(label.revision);
+            self.forks.plan = self.forks.plan.max(label.revision);
             audience(label).for_each(|keeper| self.published_for.entry(keeper).or_default().push(label.site));
             let has_changed = before.get(&label.site).is_none_or(|old| old.label.revision < label.revision);
-            if before.is_empty() || (push && !was_pushing) {
+            if is_first || (push && !was_pushing) {
                 // A keeper that has just started, or begun to lead, cannot tell what the depots lack.
                 first_stops(label).iter().for_each(|&to| self.mention(to, &slice));
             } else if push && has_changed {
@@ -195,6 +226,12 @@ impl Stock {
         }
         self.look_for_forks_here(out.now);
         self.published_to(out.me).cloned().collect()
+    }
+
+    fn withdraw(&mut self, site: SiteId) -> Option<(SiteId, SealedSlice)> {
+        let old = self.published.remove(&site)?;
+        audience(&old.label).for_each(|keeper| self.published_for.entry(keeper).or_default().retain(|&it| it != site));
+        Some((site, old))
     }
 
     /// On a keeper's board: every area's depots, or all its controllers if it has none.

@@ -1,8 +1,8 @@
 //! How long each job may take, so that whatever is saved can be compiled again from nothing, as after a restart.
 //!
 //! A process keeps its plan, and compiles only what a change touches. So many changes, each of them quick, could add up to a
-//! plan that takes too long as a whole. The whole takes no longer than all that the process has done. Once that is more than
-//! a change is allowed, the change is judged again by a new process.
+//! plan that takes too long as a whole. The whole takes no longer than all that the process has done since it last made the
+//! whole. Once that is more than a change is allowed, the change is judged again by a new process.
 
 use std::time::Duration;
 
@@ -10,10 +10,13 @@ use poletop_keeper::Work;
 
 /// However the saved plan came to be too slow, as on a weaker board, it must be made in the end.
 const MOST_PATIENCE: u32 = 64;
+/// A job that takes under this share of the deadline is not counted. Nearly all of that is spent on making again what was
+/// there, and a steady stream of facts would otherwise stop every few minutes for a whole compile.
+const SLIGHT: u32 = 100;
 
 pub struct Pace {
     deadline: Duration,
-    /// By the present process, on all its jobs.
+    /// By the present process, on its last whole plan and its jobs since.
     spent: Duration,
     /// Doubles each time that the saved plan takes too long.
     patience: u32,
@@ -34,10 +37,16 @@ impl Pace {
     pub fn run<T, E>(
         &mut self,
         work: Work,
+        made_the_whole: impl Fn(&T) -> bool,
         mut attempt: impl FnMut(Attempt) -> (Result<T, E>, Duration),
     ) -> Result<T, E> {
         let limit = self.limit(work);
         let (mut outcome, mut took) = attempt(Attempt { is_afresh: false, limit });
+        if outcome.as_ref().is_ok_and(made_the_whole) {
+            self.spent = Duration::ZERO;
+        } else if outcome.is_ok() && took < self.deadline / SLIGHT {
+            return outcome;
+        }
         if outcome.is_ok() && self.spent + took > limit && matches!(work, Work::PutFile | Work::Put | Work::Delete) {
             self.spent = Duration::ZERO;
             (outcome, took) = attempt(Attempt { is_afresh: true, limit });
@@ -80,11 +89,15 @@ mod tests {
         }
 
         fn does(&mut self, work: Work, rows: u32) -> bool {
-            let outcome = self.pace.run(work, |Attempt { is_afresh, limit }| {
-                let takes = SECOND * rows.saturating_sub(if is_afresh { 0 } else { self.compiled });
-                self.compiled = if takes <= limit { rows } else { 0 };
-                (if takes <= limit { Ok(()) } else { Err(()) }, takes.min(limit))
-            });
+            let outcome = self.pace.run(
+                work,
+                |()| false,
+                |Attempt { is_afresh, limit }| {
+                    let takes = SECOND * rows.saturating_sub(if is_afresh { 0 } else { self.compiled });
+                    self.compiled = if takes <= limit { rows } else { 0 };
+                    (if takes <= limit { Ok(()) } else { Err(()) }, takes.min(limit))
+                },
+            );
             outcome.inspect(|()| self.saved = rows).is_ok()
         }
     }
@@ -98,6 +111,17 @@ mod tests {
         assert_eq!(board.saved, 40);
         for work in [Work::Saved, Work::Upkeep, Work::Delete] {
             assert!(Board::started_with(40).does(work, 40));
+        }
+    }
+
+    #[test]
+    fn neither_a_stream_of_slight_puts_nor_many_whole_plans_cost_a_compile_from_nothing() {
+        let mut pace = Pace::new(10 * SECOND);
+        for (is_whole, takes) in
+            [(false, SECOND / 200), (true, 8 * SECOND)].repeat(100).into_iter().chain([(false, SECOND / 200); 20_000])
+        {
+            let attempt = |Attempt { is_afresh, .. }| (if is_afresh { Err(()) } else { Ok(()) }, takes);
+            assert!(pace.run(Work::Put, |()| is_whole, attempt).is_ok());
         }
     }
 

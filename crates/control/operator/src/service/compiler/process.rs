@@ -62,15 +62,27 @@ impl Process {
 
     /// Blocks until the job is done or has failed.
     pub fn compile(&self, job: &Job) -> Compiled {
-        let result = lock(&self.pace).run(job.work(), |Attempt { is_afresh, limit }| {
+        let compiled = lock(&self.pace).run(job.work(), Compiled::is_afresh, |Attempt { is_afresh, limit }| {
             if is_afresh {
                 self.stop();
             }
             let began = Instant::now();
-            (self.call(limit, |id, transfer| ToCompiler::Job { id, job: transfer.pack_job(job) }), began.elapsed())
+            let result = self.call(limit, |id, transfer| ToCompiler::Job { id, job: transfer.pack_job(job) });
+            let took = began.elapsed();
+            (result.and_then(|bytes| self.unpack(job, &bytes)), took)
         });
-        let compiled = result.and_then(|bytes| job.unpack_result(&bytes).ok_or_else(unreadable));
         compiled.unwrap_or_else(|reason| job.failed(reason))
+    }
+
+    fn unpack(&self, job: &Job, result: &[u8]) -> Result<Compiled, String> {
+        let Some(compiled) = job.unpack_result(result) else {
+            self.stop();
+            return Err(unreadable());
+        };
+        if let Some(running) = lock(&self.running).as_mut() {
+            running.transfer.expect_saving(&compiled);
+        }
+        Ok(compiled)
     }
 
     /// Blocks until there is an answer, or a reason why there is none.

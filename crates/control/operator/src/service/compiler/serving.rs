@@ -1,7 +1,8 @@
 //! The inside of a compiler process. It lasts until its standard input closes.
 
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 use std::{io, panic, process, thread};
 
 use anyhow::Context;
@@ -13,6 +14,9 @@ use poletop_trust::{Credentials, Purpose};
 use super::limits;
 use super::messages::{self, FromCompiler, Setup, ToCompiler};
 use crate::service::heap;
+
+/// Giving memory back walks the whole heap, so it waits until no job has come for this long.
+const IDLE: Duration = Duration::from_secs(1);
 
 /// The whole of the command `poletop compiler`.
 pub fn serve_as_compiler() -> anyhow::Result<()> {
@@ -31,18 +35,19 @@ pub fn serve_as_compiler() -> anyhow::Result<()> {
     let (inspector, mailbox) = Inspector::new(me, |errands| tell_keeper(&FromCompiler::Errands(errands)));
     let inspector = Arc::new(inspector);
     let (jobs, queue) = mpsc::channel();
-    spawn(move || run_jobs(queue))?;
+    let transfer = Arc::new(Mutex::new(Transfer::default()));
+    let for_results = transfer.clone();
+    spawn(move || run_jobs(&queue, &for_results))?;
 
-    let mut transfer = Transfer::default();
     while let Some(message) = messages::read(&mut input) {
         match message {
             ToCompiler::Job { id, job } => {
-                let job = transfer.unpack_job(&job, seal.clone()).context("a job cannot be read")?;
+                let job = lock(&transfer).unpack_job(&job, seal.clone()).context("a job cannot be read")?;
                 jobs.send((id, job)).ok();
             }
             // Each has a thread, since they mostly wait for controllers.
             ToCompiler::Question { id, snapshot, question } => {
-                let snapshot = transfer.unpack_snapshot(&snapshot).context("a snapshot cannot be read")?;
+                let snapshot = lock(&transfer).unpack_snapshot(&snapshot).context("a snapshot cannot be read")?;
                 let inspector = inspector.clone();
                 spawn(move || {
                     let answer = question.answer(&inspector, &snapshot);
@@ -57,12 +62,20 @@ pub fn serve_as_compiler() -> anyhow::Result<()> {
 }
 
 /// One at a time and on one thread, so that each job finds the plan of the one before in the planner.
-fn run_jobs(jobs: Receiver<(u64, Job)>) {
+fn run_jobs(jobs: &Receiver<(u64, Job)>, transfer: &Mutex<Transfer>) {
     let mut planner = Planner::default();
-    for (id, job) in jobs {
-        tell_keeper(&FromCompiler::Done { id, result: job.run_and_pack(|job| job.run(&mut planner)) });
+    for first in jobs {
+        for (id, job) in std::iter::once(first).chain(std::iter::from_fn(|| jobs.recv_timeout(IDLE).ok())) {
+            let compiled = job.run(&mut planner);
+            let result = lock(transfer).pack_result(&compiled);
+            tell_keeper(&FromCompiler::Done { id, result });
+        }
         heap::trim();
     }
+}
+
+fn lock(transfer: &Mutex<Transfer>) -> MutexGuard<'_, Transfer> {
+    transfer.lock().expect("a panic ends the process")
 }
 
 fn spawn(work: impl FnOnce() + Send + 'static) -> anyhow::Result<()> {
