@@ -53,7 +53,10 @@ has all its revocations.**
 | Among the old plans that are still in use | That list is written up to half a second after the slice that replaces it. |
 | **In `slices/evidence`, synced before any other write** | If that write fails, the others wait, so the disk is merely old. |
 
-After twelve answered showings the slice stays on the disk, and is shown again at each start, since an answer does not prove that a leader has logged it.
+That was half of it. An outside check restarted the *keepers* just after a restore, and lost the revocation in two runs of four, with the evidence safe on two
+poles. Keepers took one back only during a loss or in the era of the restore, and a restart of them all begins a new era. That limit was meant for answering losses,
+and a revocation needs none: it is signed, and nothing undoes it. So it is now taken back whenever it is shown. And an answer does not prove that a leader has logged it, so
+after twelve the waits double, and the showings never quite end.
 
 ## Gateways
 

@@ -3,6 +3,7 @@
 //! Each slice carries those as of its revision, as the administrators signed them, so the slice that shows a loss has them
 //! too. A keeper passes them on with the revision that it has seen. So a leader hears of both at once, and logs them before
 //! it judges any change. After a restore, a controller that comes back shows its slice even if that is an older one.
+//! Nothing undoes a revocation, so one is taken back whenever it is shown, however long ago the loss was.
 
 use poletop_plan::{AnyRevocation, Revision, SealedSlice, SiteId};
 
@@ -49,7 +50,8 @@ impl Keeper {
     /// `shows_a_loss` if the controller has just seen a revision that the ledger lacks.
     pub(crate) fn recall_from(&mut self, slice: &SealedSlice, shows_a_loss: bool) {
         let name = Some((slice.label.site, slice.label.revision));
-        if shows_a_loss || self.ledger().is_restored() && self.recalled.read != name {
+        let may_be_evidence = self.ledger().is_restored() || slice.label.revision.last_before_a_leap() < self.seen_here;
+        if shows_a_loss || may_be_evidence && self.recalled.read != name {
             self.recalled.read = name;
             self.recall(slice.revocations(self.memory));
         }

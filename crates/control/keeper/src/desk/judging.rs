@@ -24,9 +24,7 @@ impl Keeper {
             let step = Step::Lose { seen: self.seen, unix_s: self.clock.wall.as_secs() };
             return self.desk.proposals.is_empty() && self.propose_for(Vec::new(), step, None);
         }
-        if (self.ahead().loss.is_some() || self.ahead().is_restored())
-            && let Some(revocation) = self.lost_revocations().into_iter().find(|it| self.ahead().should_take_back(it))
-        {
+        if let Some(revocation) = self.lost_revocations().into_iter().find(|it| self.ahead().should_take_back(it)) {
             let step = Step::Recall { revocation, unix_s: self.clock.wall.as_secs() };
             return self.propose_for(Vec::new(), step, None);
         }

@@ -124,12 +124,26 @@ fn revocations_that_only_controllers_know_come_back_whether_they_are_heard_befor
 
 #[test]
 fn an_older_slice_brings_back_the_revocation_of_an_operator() {
+    shows_an_older_slice_after(|_| {});
+}
+
+#[test]
+fn it_does_so_even_if_all_the_keepers_have_restarted_since_the_restore() {
+    shows_an_older_slice_after(|cluster| {
+        cluster.crash(0..3);
+        cluster.start(0..3);
+        cluster.run_for(seconds(20));
+    });
+}
+
+fn shows_an_older_slice_after(meanwhile: impl Fn(&mut Cluster)) {
     let (mut cluster, backup) = backed_up();
     let revoked = Revision(cluster.save(Change::RevokeOperator { operator: "bob".into() }));
     let shown = cluster.plans[&revoked].iter().find(|slice| slice.label.revision == revoked).unwrap().clone();
     assert!(matches!(shown.revocations(Memory::UNLIMITED)[..], [AnyRevocation::Operator(_)]));
     cluster.lose_every_disk(seconds(1));
     let restored = cluster.save(restore(&backup));
+    meanwhile(&mut cluster);
     let follower = cluster.with_role(Role::Follower)[0];
     cluster.boards[follower].keeper.as_mut().unwrap().handle_controller(Revision(restored), Some(&shown), &[]);
     cluster.run_for(seconds(5));

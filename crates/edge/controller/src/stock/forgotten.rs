@@ -11,8 +11,8 @@ use super::{Stock, is_time_to_remind};
 use crate::outside::Outside;
 
 /// Keepers take back no revocation whose signer has been revoked since, and do not say so. So after this many showings that
-/// a keeper's board has answered, a slice is not shown again until the next start.
-const MOST_SHOWINGS: usize = 12;
+/// a keeper's board has answered, each wait is twice the last. They never end, since the keeper that answered may have restarted.
+const QUICK_SHOWINGS: u32 = 12;
 /// Each restore adds one at most. A thief could add any number, so the first are kept.
 const MOST_EVIDENCE: usize = 8;
 
@@ -21,7 +21,9 @@ pub struct Evidence {
     /// How many keepers it has been sent to in turn, and the last of them until that answers.
     sent: usize,
     awaited: Option<NodeId>,
-    answered: usize,
+    answered: u32,
+    /// How many turns it has yet to let pass.
+    rest: u32,
 }
 
 impl Stock {
@@ -45,7 +47,7 @@ impl Stock {
         }
         let before = Vec::from_iter(self.evidence.iter().map(|it| it.slice.clone()));
         superseded.sort_by_key(|old| std::cmp::Reverse(old.label.revision));
-        let fresh = |slice| Evidence { slice, sent: 0, awaited: None, answered: 0 };
+        let fresh = |slice| Evidence { slice, sent: 0, awaited: None, answered: 0, rest: 0 };
         self.evidence.extend(superseded.into_iter().map(fresh));
         // A thief's slice may list anything, and be of any size.
         self.evidence.retain(|Evidence { slice, .. }| {
@@ -66,7 +68,10 @@ impl Stock {
 
     /// At once, and then to each keeper in turn. A slice draws no answer, so a poll goes with it.
     pub(super) fn show_evidence(&mut self, out: &mut Outside) {
-        let next = self.evidence.iter_mut().filter(|it| it.answered < MOST_SHOWINGS).min_by_key(|it| it.sent);
+        for evidence in self.evidence.iter_mut().filter(|_| is_time_to_remind(out)) {
+            evidence.rest = evidence.rest.saturating_sub(1);
+        }
+        let next = self.evidence.iter_mut().filter(|it| it.rest == 0).min_by_key(|it| it.sent);
         let Some(evidence) = next.filter(|it| it.sent == 0 || is_time_to_remind(out)) else { return };
         // A keeper on this very board is told by no message. A slice that is ahead of it tells it more.
         if self.newest.as_ref().is_none_or(|newest| newest.label.revision <= self.forks.plan) {
@@ -86,6 +91,7 @@ impl Stock {
     pub(super) fn note_shown_to(&mut self, peer: NodeId) {
         for evidence in self.evidence.iter_mut().filter(|evidence| evidence.awaited == Some(peer)) {
             (evidence.awaited, evidence.answered) = (None, evidence.answered + 1);
+            evidence.rest = 2u32.saturating_pow(evidence.answered.saturating_sub(QUICK_SHOWINGS));
         }
     }
 
