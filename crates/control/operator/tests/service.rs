@@ -206,7 +206,7 @@ fn roles_limit_changes_and_the_history_keeps_each_signature() {
     let said = cluster.said.lock().unwrap();
     let pushed =
         said.iter().find_map(|it| if let Output::Publish { slices, push: true } = it { Some(slices) } else { None });
-    assert!(pushed.unwrap().iter().all(|slice| trust.sealer(&slice.text(), &slice.seal).is_some()));
+    assert!(pushed.unwrap().slices().iter().all(|slice| trust.sealer(&slice.text(), &slice.seal).is_some()));
 }
 
 #[test]

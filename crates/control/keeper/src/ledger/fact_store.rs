@@ -282,3 +282,44 @@ impl<'de> Deserialize<'de> for Facts {
         Ok(Vec::deserialize(deserializer)?.into_iter().collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn random_fact(dice: &mut fastrand::Rng, revision: Revision, keys: &[&str]) -> Arc<Fact> {
+        let row = NamedRow::from(["a", "b", "c"].map(|it| (it.into(), dice.choice(["1", "1.0", "x"]).unwrap().into())));
+        let columns = dice.choice(keys).unwrap().chars().map(String::from);
+        let key = columns.map(|column| (column.clone(), row[&column].replace(".0", ""))).collect();
+        let row = Some(row).filter(|_| dice.u8(..4) > 0);
+        let ends = (row.is_some() && dice.bool()).then(|| Duration::from_secs(dice.u64(..3)));
+        Arc::new(Fact { revision, relation: "f".into(), key, row, ends, operator: String::new() })
+    }
+
+    #[test]
+    fn buckets_change_no_outcome_and_a_copy_can_follow_by_differences() {
+        let mut dice = fastrand::Rng::with_seed(1);
+        for keys in [&["a"][..], &["ab", "a"], &["abc", "abc", "abc", "ab", "ac"], &["a", "b", ""]].repeat(50) {
+            let [mut facts, mut copy, mut in_one] = [(); 3].map(|()| Facts::default());
+            for revision in (1..60).map(Revision) {
+                let (fact, ended) = (random_fact(&mut dice, revision, keys), Revision(dice.u64(..revision.0)));
+                in_one.by_relation.entry("f".into()).or_default();
+                let before = facts.clone();
+                for store in [&mut facts, &mut in_one] {
+                    match fact.row {
+                        Some(_) => store.put(vec![fact.clone()]),
+                        None => store.delete(&fact, revision.0 % 2 == 0),
+                    }
+                    store.end(&[ended]);
+                }
+                copy.apply(before.change_to(&facts));
+                let seen = |store: &Facts| {
+                    let timed = Vec::from_iter(store.lifetimes().map(|(_, fact)| fact.revision));
+                    (Vec::from_iter(store.all().iter().map(|fact| fact.revision)), timed, store.totals.encoded_bytes)
+                };
+                assert_eq!([seen(&facts), seen(&copy)], [seen(&in_one), seen(&in_one)]);
+                assert_eq!(facts.totals.count, facts.all().len());
+            }
+        }
+    }
+}

@@ -81,6 +81,8 @@ enum Event {
 pub struct Cluster {
     /// One for all the keepers, so that it meets their jobs in every order.
     pub planner: poletop_keeper::Planner,
+    /// Jobs reach it as they would reach another process.
+    pipe: [poletop_keeper::Transfer; 2],
     pub now: Duration,
     pub random: fastrand::Rng,
     pub boards: Vec<Board>,
@@ -123,7 +125,7 @@ impl Cluster {
         let mut cluster = Cluster {
             now, random, boards, links, cuts, first_keepers: keepers, plans, pushes, answers, reads, requests, alarms,
             messages, bytes, events, scheduled, link_free_at, compile_time, planner: Default::default(), for_gateways: Vec::new(),
-            unheard_until: Duration::ZERO, canvass: Canvass::Silent, permits: BTreeMap::new(),
+            unheard_until: Duration::ZERO, canvass: Canvass::Silent, permits: BTreeMap::new(), pipe: Default::default(),
         };
         cluster.start(0..NAMES.len());
         cluster
@@ -209,7 +211,13 @@ impl Cluster {
                 board.stalls -= 1;
                 keeper.handle_compiled(job.failed("the compiler stalled".to_owned()));
             }
-            Event::Compile(job) => keeper.handle_compiled(job.run(&mut self.planner)),
+            Event::Compile(job) => {
+                let [near, far] = &mut self.pipe;
+                let result = far.unpack_job(&near.pack_job(&job), Arc::new(|_| vec![])).unwrap().run(&mut self.planner);
+                let compiled = job.unpack_result(&far.pack_result(&result)).unwrap();
+                near.expect_saving(&compiled);
+                keeper.handle_compiled(compiled);
+            }
             Event::Written => {
                 let (record, replace) = board.writing.take().expect("one write at a time");
                 let has_failed = board.disk_is_full || board.syncs_fail;

@@ -28,7 +28,8 @@ fn the_plan_is_that_of_the_grid_with_the_fact_put() {
     let mut options = Options { revision: Revision(1), keepers, ..Options::default() };
     (options.lineage, options.revision) = (compile(&rules, &grid(), &options).unwrap().lineage, Revision(2));
     let Change::Put { relation, row, .. } = put(LOW) else { unreachable!() };
-    let expected = compile(&rules, &grid().put(&rules, &relation, &row).unwrap(), &options).unwrap();
+    let mut expected = compile(&rules, &grid().put(&rules, &relation, &row).unwrap(), &options).unwrap();
+    expected.slices.sort_by_key(|slice| slice.label.site);
     assert!(cluster.plans[&Revision(2)].iter().map(|slice| slice.open().unwrap()).eq(expected.slices));
 }
 

@@ -1,0 +1,88 @@
+//! Rows of the grid model are put and deleted without sending the rest.
+
+use std::collections::BTreeMap;
+
+use poletop_keeper::{Answer, Change};
+use poletop_plan::Revision;
+
+use crate::bench::{Cluster, seconds};
+use crate::operator::{CURTAIL, delete, deploy, grid, grid_with, put_for};
+
+fn patch(put: &[(&str, &str)], delete: &[(&str, &str)]) -> Change {
+    let files = |files: &[(&str, &str)]| files.iter().map(|&(name, text)| (name.into(), text.into())).collect();
+    Change::patch_grid(files(put), files(delete))
+}
+
+fn text_of(cluster: &mut Cluster, table: &str) -> String {
+    cluster.read().in_force().unwrap().1.sheets[table].text().to_owned()
+}
+
+#[test]
+fn a_patch_changes_only_its_own_rows_and_cells_and_can_be_rolled_back() {
+    let mut cluster = Cluster::of(3);
+    let before = "Id;Owner;Note\r\na;Ann;\"x; y\"\r\nb;Bob;\r\nc;Cy;last";
+    cluster.save(grid_with("customer", |_| before.into()));
+    cluster.save(patch(&[("customer", "owner,id\nAda,a\n\"D;i\",d\n")], &[("customer", "id\nb\n")]));
+    assert_eq!(text_of(&mut cluster, "customer"), "Id;Owner;Note\r\na;Ada;\"x; y\"\nc;Cy;last\nd;\"D;i\";\n");
+    let what = cluster.read().history().last().unwrap().what;
+    assert_eq!(what, "in the grid model, delete customer id=b, and put 2 rows of customer");
+    cluster.save(Change::rollback(None));
+    assert_eq!(text_of(&mut cluster, "customer"), before);
+}
+
+#[test]
+fn a_bad_patch_is_refused_whole_with_the_reason() {
+    let (mut cluster, grid) = (Cluster::of(3), grid());
+    let bus = grid.sheets["inverter"].cell(0, 1);
+    let good = ("inverter", &*format!("id,bus,rated_kw\nnew,{bus},5\n"));
+    for (change, words) in [
+        (patch(&[], &[]), "needs rows"),
+        (patch(&[("inverters", "id\nx\n")], &[]), "did you mean `inverter`?"),
+        (patch(&[("inverter", "id,rated\nx,5\n")], &[]), "has no column called `rated`"),
+        (patch(&[("inverter", "rated_kw\n5\n")], &[]), "`id` is not given"),
+        (patch(&[("inverter", "id\n")], &[]), "no rows are given"),
+        (patch(&[("inverter", "id\nx\nx\n")], &[]), "is given two rows"),
+        (patch(&[("inverter", "id,bus,rated_kw\nx,nowhere,5\n")], &[]), "there is no bus called `nowhere`"),
+        (patch(&[("inverter", &format!("id,bus\nx,{bus}\n"))], &[]), "`rated_kw` is empty"),
+        (patch(&[good], &[("bus", "id\nnowhere\n")]), "has no row with the key"),
+        (patch(&[good], &[("bus", &format!("id\n{bus}\n"))]), "there is no bus called"),
+        (patch(&[good], &[]).based_on(Some(0)), "another deploy was saved meanwhile"),
+    ] {
+        cluster.assert_refuses(change, words);
+    }
+    assert_eq!(cluster.save(patch(&[good], &[])), 2);
+}
+
+#[test]
+fn what_any_series_of_changes_publishes_is_the_plan_from_scratch() {
+    let (mut cluster, mut dice, grid) = (Cluster::of(3), fastrand::Rng::with_seed(1), grid());
+    let mut saved = BTreeMap::<u8, usize>::new();
+    for step in 0..400 {
+        let [feeder, bus, controller, inverter] = ["feeder", "bus", "controller", "inverter"]
+            .map(|table| grid.sheets[table].cell(dice.usize(..grid.sheets[table].row_count()), 0));
+        let (kind, digit, lifetime) = (dice.u8(..12), dice.u8(1..5), dice.bool().then(|| dice.u32(1..9)));
+        let change = match kind {
+            0 => put_for(&format!("ceiling feeder={feeder} pu=1.0{digit}"), lifetime),
+            1 => put_for(&format!("exempt inverter={inverter}"), lifetime),
+            2 => delete(&format!("ceiling feeder={feeder}")),
+            3 => delete(&format!("exempt inverter={inverter}")),
+            4 => patch(&[("inverter", &format!("id,bus,rated_kw\nnew{digit},{bus},{digit}\n"))], &[]),
+            5 => patch(&[], &[("inverter", &format!("id\nnew{digit}\n"))]),
+            6 => patch(&[("inverter", &format!("id,bus\n{inverter},{bus}\n"))], &[]),
+            7 => patch(&[("bus", &format!("id,controller\n{bus},{controller}\n"))], &[]),
+            8 => patch(&[("controller", &format!("id\nnew{digit}\n"))], &[]),
+            9 => patch(&[], &[("controller", &format!("id\nnew{digit}\n"))]),
+            10 => deploy("next.rules", &CURTAIL.replace("0.003", &format!("0.00{digit}"))),
+            _ => Change::rollback(None),
+        };
+        *saved.entry(kind).or_default() +=
+            usize::from(matches!(cluster.try_change(change), Some(Answer::Saved { .. })));
+        cluster.run_for(seconds(1));
+        let snapshot = cluster.read();
+        let mut expected = snapshot.plan().unwrap().slices;
+        expected.sort_by_key(|slice| slice.label.site);
+        let (_, published) = cluster.plans.range(Revision(0)..=snapshot.revision).next_back().unwrap();
+        assert!(published.iter().map(|slice| slice.open().unwrap()).eq(expected), "step {step}");
+    }
+    assert!(saved.values().all(|&count| count > 3), "{saved:?}");
+}
