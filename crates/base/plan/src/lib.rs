@@ -5,11 +5,13 @@
 mod assignment;
 mod circuit;
 mod command;
+pub mod directive;
 pub mod earlier;
 mod formula;
 mod frame;
 mod memory;
 mod names;
+pub mod overrides;
 mod packing;
 mod part;
 pub mod permit;

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use poletop_number::Number;
 use serde::{Deserialize, Serialize};
 
+use crate::directive::{DirectiveId, Headcount, SealedDirective};
 use crate::write::{Delivery, Sending};
 use crate::{Assignment, Contact, DeviceName, NodeId, Revision, Signatures, Slice};
 
@@ -24,8 +25,7 @@ pub struct Permit {
     /// Of the gateway's slice. An assignment that is older may have plans which its devices have moved past.
     pub revision: Revision,
     pub terms: Terms,
-    /// False if it is in no slice. The revision is then that of the whole plan.
-    pub is_assigned: bool,
+    pub standing: Standing,
     /// Those of its site, if it was searching for them.
     pub hosts: Vec<Contact>,
     /// What the devices' last holders handed over, each with the number of the holder's word. A gateway takes the rows of
@@ -33,6 +33,36 @@ pub struct Permit {
     pub states: Vec<(u64, SavedState)>,
     /// All that the keepers have been told of the devices that it has or holds.
     pub commands: Vec<SentCommand>,
+}
+
+/// An enum, so that overrides cost no byte while there are none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It is in no slice. The permit's revision is then that of the whole plan.
+    Unassigned,
+    Assigned,
+    /// It is assigned, and these pieces of overrides are in force for it.
+    Directed(Vec<DirectiveId>),
+}
+
+impl Standing {
+    pub fn of(is_assigned: bool, directives: Vec<DirectiveId>) -> Standing {
+        match is_assigned {
+            false => Standing::Unassigned,
+            true if directives.is_empty() => Standing::Assigned,
+            true => Standing::Directed(directives),
+        }
+    }
+}
+
+impl Permit {
+    pub fn is_assigned(&self) -> bool {
+        self.standing != Standing::Unassigned
+    }
+
+    pub fn directives(&self) -> &[DirectiveId] {
+        if let Standing::Directed(directives) = &self.standing { directives } else { &[] }
+    }
 }
 
 /// The last command to a `hold` output that cannot be read back. Only this can say what the device has.
@@ -174,6 +204,10 @@ pub enum ForGateways {
     Summons(Vec<NodeId>),
     /// These have asked by way of this controller, and must ask again with their [`Inventory`].
     RollCall { relay: NodeId, gateways: Vec<NodeId> },
+    /// Any keeper may send these...
+    Directives(Vec<SealedDirective>),
+    /// ...and begin this.
+    Headcount(Headcount),
 }
 
 /// A version is a permit's number times this, plus a count of writes. That is sixty years at five a second.
@@ -218,7 +252,7 @@ pub fn grant_as_planned(slices: &[Slice], index: u64, requests: &PermitRequests)
             number,
             revision,
             terms,
-            is_assigned: true,
+            standing: Standing::Assigned,
             hosts: Vec::new(),
             states: Vec::new(),
             commands: Vec::new(),

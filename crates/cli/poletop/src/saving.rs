@@ -19,7 +19,7 @@ const UNKNOWN: u8 = 3;
 #[derive(clap::Args)]
 pub struct Saving {
     #[command(flatten)]
-    cluster: Cluster,
+    pub cluster: Cluster,
     /// Send it under this request id. The keepers apply one id once, so this is how to repeat an unknown outcome
     #[arg(long, value_name = "ID")]
     pub id: Option<String>,
@@ -115,6 +115,7 @@ impl Saving {
         lines: impl Fn(&T) -> Vec<String>,
     ) -> anyhow::Result<ExitCode> {
         let (client, what) = (self.cluster.client()?, change.to_string());
+        let has_a_revision = !change.is_of_an_override();
         let Review { preview, objection } = self.review;
         let outcome = match (self.id, objection) {
             (Some(id), None) => client.change_as(id, change),
@@ -126,35 +127,42 @@ impl Saving {
         let effect = matches!(outcome, Outcome::Saved { .. }).then(|| look(&client)).flatten();
         let printed =
             self.cluster.print(&Shown { outcome: &outcome, effect, preview }, |Shown { outcome, effect, .. }| {
-                let (news, remarks) = match outcome {
-                    Outcome::Saved { revision, warnings } => {
-                        (Some(format!("Saved as revision {revision}: {what}")), warnings)
-                    }
-                    Outcome::Refused { reason } => {
-                        (None, &format!("Refused, and nothing has changed: {what}\n{reason}"))
-                    }
-                    Outcome::Unknown { id, reason } => (
-                        None,
-                        &format!("Unknown: this may yet take effect. To find out, repeat it with --id {id}\n{reason}"),
-                    ),
-                };
-                remarks.lines().for_each(|line| remark(&printable(line)));
-                news.into_iter().chain(effect.iter().flat_map(lines)).collect()
+                tell(outcome, &what, has_a_revision).into_iter().chain(effect.iter().flat_map(lines)).collect()
             });
-        // The exit status tells what became of the change, even if that could not be printed.
-        if let Err(error) = printed {
-            remark(&format!("warning: cannot print the outcome: {error}"));
+        Ok(exit_code(&outcome, printed))
+    }
+}
+
+/// Prints any warnings, or why the change is not saved. Gives the line for one that is.
+pub fn tell(outcome: &Outcome, what: &str, has_a_revision: bool) -> Option<String> {
+    let (news, remarks) = match outcome {
+        Outcome::Saved { revision, warnings } if has_a_revision => {
+            (Some(format!("Saved as revision {revision}: {what}")), warnings)
         }
-        Ok(match outcome {
-            Outcome::Saved { .. } => ExitCode::SUCCESS,
-            Outcome::Refused { .. } => ExitCode::FAILURE,
-            Outcome::Unknown { .. } => ExitCode::from(UNKNOWN),
-        })
+        Outcome::Saved { warnings, .. } => (Some(format!("Saved: {what}")), warnings),
+        Outcome::Refused { reason } => (None, &format!("Refused, and nothing has changed: {what}\n{reason}")),
+        Outcome::Unknown { id, reason } => {
+            (None, &format!("Unknown: this may yet take effect. To find out, repeat it with --id {id}\n{reason}"))
+        }
+    };
+    remarks.lines().for_each(|line| remark(&printable(line)));
+    news
+}
+
+/// It tells what became of the change, even if that could not be printed.
+pub fn exit_code(outcome: &Outcome, printed: anyhow::Result<bool>) -> ExitCode {
+    if let Err(error) = printed {
+        remark(&format!("warning: cannot print the outcome: {error}"));
+    }
+    match outcome {
+        Outcome::Saved { .. } => ExitCode::SUCCESS,
+        Outcome::Refused { .. } => ExitCode::FAILURE,
+        Outcome::Unknown { .. } => ExitCode::from(UNKNOWN),
     }
 }
 
 /// Unlike `eprintln!`, it does not panic on a full disk.
-fn remark(line: &str) {
+pub fn remark(line: &str) {
     let _ = writeln!(std::io::stderr(), "{line}");
 }
 

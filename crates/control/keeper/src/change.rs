@@ -6,6 +6,7 @@ use std::fmt;
 use poletop_language::leave::{ALL_OTHERS, Leave};
 use poletop_language::{Grid, MAX_PROGRAM_BYTES, NamedRow, Sheet};
 use poletop_plan::Revision;
+use poletop_plan::overrides::spell_bounds;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -179,6 +180,33 @@ pub enum Change {
         /// As `table/id`.
         device: String,
         output: String,
+    },
+    /// Bounds a leased output, whatever the program and its fail-safe say, until it is lifted.
+    Override {
+        name: String,
+        output: String,
+        /// A number, as text.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        at_most: Option<String>,
+        /// The same. It yields to any `at_most`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        at_least: Option<String>,
+        /// Devices, or rows that they belong to, each as `table/id`. With none it is on every device.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        on: Vec<String>,
+        /// After this many seconds the keepers lift it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        for_s: Option<u32>,
+        reason: String,
+    },
+    /// The override named `stop`: every `limit` is at most 0. Send it to every keeper, since each passes it on with no leader.
+    Stop { reason: String },
+    /// Ends the caller's overrides of this name.
+    Lift {
+        name: String,
+        /// Ends those of other operators too. Only an administrator may say so.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        force: bool,
     },
 }
 
@@ -424,6 +452,14 @@ impl Change {
                     files.into_iter().flatten().map(|(verb, (table, text))| format!("{verb} {}", rows(table, text)));
                 write!(f, "in the grid model, {}", Vec::from_iter(each).join(", and "))
             }
+            Change::Override { name, output, at_most, at_least, on, for_s, reason } => {
+                let bounds = spell_bounds(at_least.as_deref(), at_most.as_deref());
+                let on = if on.is_empty() { "every device".to_owned() } else { on.join(", ") };
+                let lifetime = for_s.map(|s| format!(" for {s} s")).unwrap_or_default();
+                write!(f, "override {name} ({reason}): {output} {bounds}{lifetime} on {on}")
+            }
+            Change::Stop { reason } => write!(f, "stop ({reason})"),
+            Change::Lift { name, force } => write!(f, "lift {name}{}", if *force { " by force" } else { "" }),
             Change::Drop => write!(f, "drop the shadow program"),
             Change::ReplaceKeeper { old, new } => write!(f, "replace keeper {old} with {new}"),
             Change::Revoke { controller } => write!(f, "revoke {controller}"),

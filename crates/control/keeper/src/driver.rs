@@ -7,7 +7,7 @@ use poletop_plan::{Contact, NodeId, Revision, SealedSlice};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Job, Record, Snapshot};
+use crate::{CoverJob, Job, Record, Snapshot};
 
 /// Signs the body of a slice, or permits.
 pub type Seal = Arc<dyn Fn(&[u8]) -> Vec<u8> + Send + Sync>;
@@ -47,6 +47,8 @@ pub enum Action {
     /// Run it where it holds nothing up, and answer with `handle_compiled`. There are two at a time at most: one
     /// that judges a shadow program, and one other.
     Compile(Job),
+    /// Run it on another thread, without waiting for any compile, and answer with `handle_covered`. There is one at a time.
+    Cover(CoverJob),
     /// For `Controller::publish`: every slice of a saved revision.
     Publish { revision: Revision, slices: poletop_controller::Publication, push: bool },
     /// For `Controller::begin_canvass`: some slices of a first plan, which is not saved. They must not be handed out.

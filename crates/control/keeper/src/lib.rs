@@ -25,6 +25,7 @@ mod founding;
 mod job;
 mod ledger;
 mod log;
+mod overrides;
 mod recalling;
 mod rollout;
 mod room;
@@ -50,6 +51,7 @@ pub use effort::{Effort, ParcelEffort, PermitEffort};
 pub use formats::{Migrated, migrate};
 pub use job::{Compiled, Job, Planner, Sealed, Shelved, Transfer, Work, check_central_run};
 pub use ledger::{DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
+pub use overrides::{Census, CensusJob, CoverJob, Covered, OverrideInForce};
 use poletop_controller::Instant;
 use poletop_plan::{Contact, Memory, NodeId, Revision, SealedSlice, Unread};
 use raft::RawNode;
@@ -62,6 +64,7 @@ use crate::disk::Disk;
 use crate::founding::Founding;
 use crate::ledger::{Incarnation, Ledger};
 use crate::log::Log;
+use crate::overrides::OverrideDesk;
 use crate::recalling::Recalled;
 use crate::rollout::Rollout;
 use crate::seating::Outside;
@@ -92,6 +95,7 @@ pub struct Keeper {
     promised: u64,
     disk: Disk,
     desk: Desk,
+    overrides: OverrideDesk,
     parcels: Parcels,
     memory: Memory,
     /// Which leader was last told how much of that is spare, when, and what it was told.
@@ -174,6 +178,7 @@ impl Keeper {
             promised: found.promised,
             disk: Disk::default(),
             desk: Desk::new(config.seal, config.signer),
+            overrides: OverrideDesk::default(),
             parcels: Parcels::default(),
             memory: Memory::UNLIMITED,
             told_spare: None,
@@ -273,6 +278,7 @@ impl Keeper {
         self.tick_raft();
         self.tick_parcels();
         self.tick_room();
+        self.tick_overrides();
         self.tell_alarms();
         self.tick_disk();
         if !self.disk.is_busy() {

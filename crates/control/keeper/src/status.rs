@@ -10,9 +10,10 @@ use utoipa::ToSchema;
 use crate::ledger::{Hold, Incarnation};
 use crate::text::{printable, shortened};
 use crate::wire::{Body, Standing};
-use crate::{Action, Keeper, ProgramText, Record, Snapshot, Unavailable};
+use crate::{Action, Keeper, OverrideInForce, ProgramText, Record, Snapshot, Unavailable};
 
 const ALARMS_KEPT: usize = 8;
+const OVERRIDES_SHOWN: usize = 8;
 const TELL_ALARMS_EVERY: Duration = Duration::from_secs(10);
 const TOLD_ALARM_BYTES: usize = 500;
 
@@ -41,6 +42,11 @@ pub struct Status {
     /// The `hold` commands that may or may not have reached their devices, and are not sent unless an operator says so.
     #[serde(default)]
     pub commands_in_doubt: Vec<CommandInDoubt>,
+    /// Any stops, and the newest few of the other overrides in force.
+    #[serde(default)]
+    pub overrides: Vec<OverrideInForce>,
+    #[serde(default)]
+    pub override_count: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -171,6 +177,8 @@ impl Keeper {
             compiling: self.desk.compiling(self.now),
             held: ledger.custody.holds().map(held).chain(missing).collect(),
             commands_in_doubt: in_doubt.collect(),
+            overrides: self.overrides(OVERRIDES_SHOWN),
+            override_count: self.overrides_in_force().len(),
             revoked: content.revoked_names().map(str::to_owned).collect(),
             revoked_operators: content.revoked_operators.clone(),
             alarms: self.all_alarms(),

@@ -1,6 +1,8 @@
 //! What travels over the API, as JSON. `docs/keepers.md` is the guide to it.
 
-pub use poletop_keeper::{Answer, Change, Deployed, FactRow, ProgramText, Record, SeatStatus, Status, Unavailable};
+pub use poletop_keeper::{
+    Answer, Change, Deployed, FactRow, OverrideInForce, ProgramText, Record, SeatStatus, Status, Unavailable,
+};
 use poletop_trust::{Access, Credentials, Purpose};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -70,6 +72,27 @@ pub struct BackupText {
     pub text: String,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Overrides {
+    /// Why the keeper may lack the newest changes, if it may.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_current: Option<String>,
+    /// Stops come first, and then the newest.
+    pub overrides: Vec<OverrideInForce>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Confirmations {
+    /// How many the override covers.
+    pub devices: usize,
+    /// How many of them have taken a value that it allows, from a gateway that has it on disk.
+    pub confirmed: usize,
+    /// The others, each as `table/id`.
+    pub unconfirmed: Vec<String>,
+    /// False while those are still being asked.
+    pub is_final: bool,
+}
+
 /// Those who operate work within the program. Changing it, or the cluster, is for those who administer.
 pub fn access_needed(change: &Change) -> Access {
     match change {
@@ -77,8 +100,10 @@ pub fn access_needed(change: &Change) -> Access {
             Access::Operate
         }
         Change::SendCommand { .. } | Change::DismissCommand { .. } => Access::Operate,
+        Change::Override { .. } | Change::Stop { .. } | Change::Lift { force: false, .. } => Access::Operate,
         Change::Deploy { .. }
         | Change::PatchGrid { .. }
+        | Change::Lift { force: true, .. }
         | Change::Rollback { .. }
         | Change::Restore { .. }
         | Change::Promote { .. }

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use poletop_plan::directive::FromTheField;
 use poletop_plan::permit::PermitRequests;
 use poletop_plan::{Contact, Memory, NodeId, SealedSlice, Signatures, SiteId};
 use poletop_protocol::link::{self, Datagram, Security};
@@ -78,6 +79,8 @@ pub enum Action {
         relay: NodeId,
         requests: PermitRequests,
     },
+    /// For the keeper on this board, if it has one.
+    FromTheField(FromTheField),
     Trace(Trace),
     /// For the log: something that an operator may want to know of, such as a failover.
     Notice(String),

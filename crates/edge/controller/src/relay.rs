@@ -119,13 +119,15 @@ fn send_if_connected(gateway: NodeId, message: Message, out: &mut Outside) {
 }
 
 impl Controller {
-    /// The keeper on this board leads, and has this for some gateways.
+    /// The keeper on this board has this for some gateways.
     pub fn send_to_gateways(&mut self, now: Instant, message: ForGateways) {
         self.set_time(now);
         let links = &mut self.out.links;
         match message {
             ForGateways::Permits { relay, sealed } => links.send(relay, Message::Permits(sealed)),
             ForGateways::RollCall { relay, gateways } => links.send(relay, Message::Summons(gateways)),
+            ForGateways::Directives(all) => self.carrier.spread(all, &self.out),
+            ForGateways::Headcount(headcount) => self.carrier.begin_headcount(headcount, &self.stock, &self.out),
             ForGateways::Summons(holders) => {
                 self.stock.all_depots().into_iter().for_each(|to| links.send(to, Message::Summons(holders.clone())));
             }

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use mio::Waker;
 use poletop_controller::Canvass;
 use poletop_controller::inspect::{Errand, Letter};
+use poletop_plan::directive::FromTheField;
 use poletop_plan::permit::{ForGateways, PermitRequests};
 use poletop_plan::{Contact, NodeId, Revision, SealedSlice};
 use poletop_trust::{Credentials, Role};
@@ -28,6 +29,9 @@ pub trait Keeper: Send {
 
     /// The controller's `Action::PermitRequests`. If the keeper is far behind, they are dropped.
     fn deliver_permit_requests(&self, relay: NodeId, requests: PermitRequests);
+
+    /// The controller's `Action::FromTheField`.
+    fn deliver_from_the_field(&self, news: FromTheField);
 
     /// The controller's `highest_revision_seen`, `newest_slice_seen`, `keepers` and `canvass`. It costs next to nothing while
     /// they stay the same.

@@ -30,6 +30,8 @@ const LONGEST_REQUEST: Duration = Duration::from_secs(2);
 pub enum Command {
     Write(Write),
     WriteIfVacant(Write),
+    WriteUnlessHigher(Write),
+    AwaitArrival(OutputName),
     Renew(OutputName, Duration),
     Recorded(OutputName, u64, Sending),
     LeaveAlone(OutputName),
@@ -109,12 +111,9 @@ impl Hub {
         while let Some(command) = inbox.recv().await {
             self.leaving.retain(|unit| !unit.task.0.is_finished());
             match command {
-                Command::Write(write) => {
-                    let name = (write.device.clone(), write.output.clone());
-                    self.removals.note_write(&write);
-                    self.ledger.record(name.clone(), write);
-                    self.announce(&name);
-                }
+                Command::Write(write) => _ = self.write(write),
+                Command::WriteUnlessHigher(write) => self.ledger.forbid_raising(&self.write(write)),
+                Command::AwaitArrival(name) => self.ledger.await_arrival(&name),
                 Command::WriteIfVacant(write) => {
                     self.ledger.record_if_vacant((write.device.clone(), write.output.clone()), write);
                 }
@@ -161,6 +160,14 @@ impl Hub {
                 Command::Stop => return self.server.disconnect_all(),
             }
         }
+    }
+
+    fn write(&self, write: Write) -> OutputName {
+        let name = (write.device.clone(), write.output.clone());
+        self.removals.note_write(&write);
+        self.ledger.record(name.clone(), write);
+        self.announce(&name);
+        name
     }
 
     /// Tells whichever drivers have the output that its entry in the ledger has changed.

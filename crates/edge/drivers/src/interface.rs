@@ -35,6 +35,8 @@ pub enum Event {
     Trouble(DeviceName, Option<Trouble>),
     /// The outputs that cannot be read back, whenever the equipment is configured.
     WriteOnly(BTreeMap<DeviceName, Vec<Arc<str>>>),
+    /// The answer to [`Drivers::await_arrival`](crate::Drivers::await_arrival).
+    Arrival { device: DeviceName, output: Arc<str>, value: Number },
     /// The answer to [`Drivers::let_go`](crate::Drivers::let_go).
     LetGo(DeviceName),
 }

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use poletop_number::Number;
 use poletop_plan::DeviceName;
 use poletop_plan::write::{Delivery, Sending};
 use tokio::sync::mpsc::{Sender, UnboundedSender, channel, unbounded_channel};
@@ -47,6 +48,10 @@ struct Entry {
     /// An unnumbered fail-safe is not kept in force. It is sent only if the device shows no setpoint at all, which no other
     /// gateway would leave so.
     is_resting: bool,
+    /// It is not sent to a device that is read to have a lower value.
+    must_not_raise: bool,
+    /// The gateway is to be told when this arrives, or whichever write replaces it.
+    is_awaited: bool,
 }
 
 impl Entry {
@@ -77,7 +82,8 @@ impl Ledger {
 
     pub fn record(&self, name: OutputName, write: Write) {
         let mut outputs = self.outputs.borrow_mut();
-        let status = outputs.remove(&name).and_then(|entry| entry.status);
+        let (status, is_awaited) =
+            outputs.remove(&name).map_or((None, false), |entry| (entry.status, entry.is_awaited));
         let earlier = write.hold.and_then(|hold| hold.earlier);
         outputs.insert(
             name,
@@ -93,13 +99,52 @@ impl Ledger {
                 in_doubt: None,
                 is_last: false,
                 is_resting: false,
+                must_not_raise: false,
+                is_awaited,
             },
         );
     }
 
     pub fn record_if_vacant(&self, name: OutputName, write: Write) {
         self.record(name.clone(), write);
-        self.update(&name, |entry| entry.is_resting = true);
+        self.rest(&name);
+    }
+
+    /// From now on the newest write is sent only if the device shows no setpoint.
+    pub fn rest(&self, name: &OutputName) {
+        self.update(name, |entry| entry.is_resting = true);
+    }
+
+    pub fn forbid_raising(&self, name: &OutputName) {
+        self.update(name, |entry| entry.must_not_raise = true);
+    }
+
+    /// The value of the newest write, if that must not replace a lower one.
+    pub fn must_not_raise_to(&self, name: &OutputName) -> Option<Number> {
+        self.outputs.borrow().get(name).filter(|entry| entry.must_not_raise).map(|entry| entry.write.value)
+    }
+
+    /// The newest write cannot go before a poll, so it must not keep that from its turn.
+    pub fn await_a_read(&self, name: &OutputName) {
+        self.update(name, |entry| entry.failures = MOST_FAILURES);
+    }
+
+    pub fn await_arrival(&self, name: &OutputName) {
+        self.update(name, |entry| entry.is_awaited = true);
+        self.report_arrival(name);
+    }
+
+    fn report_arrival(&self, name: &OutputName) {
+        self.update(name, |entry| {
+            if entry.is_awaited && entry.arrived.is_some() {
+                entry.is_awaited = false;
+                self.report(Event::Arrival {
+                    device: name.0.clone(),
+                    output: name.1.clone(),
+                    value: entry.write.value,
+                });
+            }
+        });
     }
 
     /// Whether the newest write is to be sent only if the device shows no setpoint.
@@ -184,6 +229,7 @@ impl Ledger {
     /// A Modbus driver says this again after each poll that finds nothing to put right.
     pub fn note_arrival(&self, name: &OutputName) {
         self.update(name, |entry| _ = entry.arrived.get_or_insert_with(now));
+        self.report_arrival(name);
         self.end_if_confirmed(name, CONFIRMATION);
     }
 

@@ -131,6 +131,16 @@ impl Drivers {
         self.send(Command::WriteIfVacant(write));
     }
 
+    /// The same, for an unnumbered fail-safe that is not to be sent while the device is read to have a lower value.
+    pub fn write_unless_higher(&self, write: Write) {
+        self.send(Command::WriteUnlessHigher(write));
+    }
+
+    /// [`Event::Arrival`] follows once the equipment has taken the output's last write, or a later one.
+    pub fn await_arrival(&self, device: DeviceName, output: Arc<str>) {
+        self.send(Command::AwaitArrival((device, output)));
+    }
+
     /// Once the last write has arrived, the output is written no more, until it is given a new one.
     pub fn leave_alone(&self, device: DeviceName, output: Arc<str>) {
         self.send(Command::LeaveAlone((device, output)));

@@ -104,6 +104,7 @@ impl Gateway {
             self.out.links.revoke(revoked);
             self.hosts.distrust(revoked);
             self.permits.distrust(revoked);
+            self.distrust_directives_of(revoked);
             self.leaves.iter_mut().for_each(|leaf| leaf.forget(revoked));
             self.devices.outputs.void_grants(|host| host == revoked, self.out.now);
             self.out.disk.change(|saved| saved.revocations.push(revocation.clone()));
@@ -126,6 +127,7 @@ impl Gateway {
         }
         self.order_leaves();
         self.permits.note_assignment(self.assignment.as_ref(), &assignment, now);
+        self.overrides.note_assignment();
         self.assignment = Some(assignment);
         self.follow_permits();
     }

@@ -7,6 +7,7 @@ use poletop_plan::{NodeId, PlanName, Revision, SealedAssignment, SignedRevocatio
 use serde::{Deserialize, Serialize};
 
 use crate::Frame;
+use crate::directives::{DirectiveTalk, HeadcountTalk};
 use crate::link::{Fragment, Lacking};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +56,11 @@ pub enum Message {
     NoSuchDuty(Channel, Revision),
     /// With the receipt to a gateway that has no permit: the newest stamp in the last word of its commands that the sender has seen.
     LastStamp(u64),
+
+    /// Overrides, between any two nodes.
+    Directives(DirectiveTalk),
+    /// Whether they are in force.
+    Headcount(HeadcountTalk),
 }
 
 /// An edge of a scope's tree, named by its lower end.

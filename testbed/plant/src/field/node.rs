@@ -305,6 +305,15 @@ impl FieldGateway {
         self.wake_by(now, now)
     }
 
+    /// The equipment takes the last write in this very turn.
+    pub fn report_arrival(&mut self, device: &DeviceName, output: &str) {
+        let Some(Process { gateway, .. }) = self.running() else { return };
+        let value = gateway.in_force().find(|it| it.device == *device && *it.output == *output).map(|it| it.value);
+        if let Some(value) = value {
+            gateway.handle_arrival(device, output, value);
+        }
+    }
+
     /// Gives a time to be woken, as [`Node::advance`] does.
     pub fn save(&mut self, now: Time, edition: u64, saved: Saved) -> Option<Time> {
         self.newest_save.clone_from(&saved);

@@ -50,6 +50,8 @@ pub enum KeeperInput {
     Compiled(Outcome),
     Submit(Ticket, Request),
     Read(Ticket),
+    Found(Vec<poletop_plan::directive::Directive>),
+    Covered(poletop_keeper::Covered),
     PermitRequests(NodeId, PermitRequests),
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use poletop_controller::{Action, Canvass, Controller};
 use poletop_keeper::{Action as KeeperAction, Keeper};
 use poletop_plan::NodeId;
+use poletop_plan::directive::FromTheField;
 use poletop_protocol::link::MAX_DATAGRAM;
 use poletop_record::Time;
 
@@ -24,6 +25,8 @@ const SOCKET_PACKETS: usize = 256;
 const SYNC_MICROS: std::ops::Range<u64> = 1_000..30_000;
 /// What it takes for the controller to hand something to the keeper on its board.
 const BETWEEN_THREADS: Duration = Duration::from_micros(100);
+/// About what it takes to read Lakeshore's grid model.
+const COVERING: Duration = Duration::from_millis(30);
 
 pub struct Process {
     pub controller: Controller,
@@ -192,7 +195,10 @@ impl Board {
             Action::PermitRequests { relay, requests } if self.settings.may_keep => {
                 self.tell_keeper(BETWEEN_THREADS, KeeperInput::PermitRequests(relay, requests), around);
             }
-            Action::PermitRequests { .. } => {}
+            Action::FromTheField(FromTheField::Found(found)) if self.settings.may_keep => {
+                self.tell_keeper(BETWEEN_THREADS, KeeperInput::Found(found), around);
+            }
+            Action::PermitRequests { .. } | Action::FromTheField(_) => {}
             Action::Trace(trace) if around.plant.is_some() => self.traces[self.me.start as usize].push(&trace),
             Action::Trace(_) => {}
         }
@@ -211,6 +217,7 @@ impl Board {
                 let (takes, outcome) = around.jobs.begin(job, &mut around.random);
                 self.tell_keeper(takes, KeeperInput::Compiled(outcome), around);
             }
+            KeeperAction::Cover(job) => self.tell_keeper(COVERING, KeeperInput::Covered(job.run()), around),
             KeeperAction::Publish { slices, push, .. } => {
                 controller.publish(self.clock.monotonic(around.agenda.now), slices, push);
             }
@@ -232,6 +239,8 @@ fn hand_over(input: KeeperInput, keeper: &mut Keeper, disk: &mut Disk) {
         KeeperInput::Synced => keeper.handle_written(disk.sync_record()),
         KeeperInput::Compiled(outcome) => keeper.handle_compiled(outcome.get().expect("a job outlasts a step").clone()),
         KeeperInput::Submit(ticket, request) => keeper.submit(ticket, request),
+        KeeperInput::Found(found) => keeper.handle_found(found),
+        KeeperInput::Covered(covered) => keeper.handle_covered(covered),
         KeeperInput::Read(ticket) => keeper.read(ticket),
         KeeperInput::PermitRequests(relay, requests) => keeper.handle_permit_requests(relay, requests),
     }

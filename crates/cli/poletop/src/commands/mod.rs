@@ -25,6 +25,7 @@ mod init;
 mod keeper;
 mod merge;
 mod node;
+mod overrides;
 mod plant;
 mod promote;
 mod put;
@@ -141,6 +142,16 @@ commands! {
         /// Send or dismiss a `hold` command that may or may not have reached its device
         #[command(subcommand, name = "command")]
         Settlement(command::Settlement),
+    }
+    "Overrule the program" {
+        /// Hold every limit at zero, at once. It is no substitute for isolating a line
+        Stop(overrides::Stop),
+        /// Bound an output of some devices, whatever the program and its fail-safe say
+        Override(overrides::Override),
+        /// End an override or a stop
+        Lift(overrides::Lift),
+        /// List the overrides in force, or ask the devices to confirm one
+        Overrides(overrides::Overrides),
     }
     "Set up and keep up controllers" {
         /// Make the certificates, operators' profiles and each controller's configuration for a grid

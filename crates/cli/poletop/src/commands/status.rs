@@ -59,6 +59,9 @@ fn lines(Shown { status, sites, overdue, outdated, troubles, .. }: &Shown) -> Ve
     lines.push(format!("revision  {}", status.revision));
     lines.push(format!("program   {}", status.program.as_ref().map_or("none yet".to_owned(), deployed)));
     lines.extend(status.shadow.as_ref().map(|shadow| format!("shadow    {}", deployed(shadow))));
+    lines.extend(status.overrides.iter().map(|it| format!("OVERRIDE  {}", super::overrides::describe(it))));
+    let unlisted = status.override_count.saturating_sub(status.overrides.len());
+    lines.extend((unlisted > 0).then(|| format!("OVERRIDE  {unlisted} more, which `poletop overrides` lists")));
     lines.extend(status.keepers.iter().map(|keeper| format!("keeper    {}", seat(keeper))));
     lines.extend(status.compiling.iter().map(|job| format!("compiling {}, since {} s ago", job.what, job.for_s)));
     lines.extend(sites.iter().map(|sites| format!("sites     {sites}")));

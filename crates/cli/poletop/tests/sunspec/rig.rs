@@ -12,7 +12,9 @@ use std::time::{Duration, Instant};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use poletop_edge::{Config, gateway};
+use poletop_operator::Client;
 use poletop_setup::init::Layout;
+use poletop_trust::Profile;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -37,6 +39,15 @@ impl Drop for Process {
     fn drop(&mut self) {
         let _ = self.0.kill();
         let _ = self.0.wait();
+    }
+}
+
+/// They go on when it is dropped.
+pub struct Paused(Vec<Pid>);
+
+impl Drop for Paused {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|&process| _ = kill(process, Signal::SIGCONT));
     }
 }
 
@@ -105,7 +116,11 @@ impl Rig {
         if is_gateway(node) { self.layout.gateway_config(node) } else { self.layout.config(node) }
     }
 
-    fn poletop(&self, arguments: &[&str]) -> Command {
+    pub fn client(&self) -> Client {
+        Client::new(Profile::load(&self.layout.0.join("operators/administer.toml")).unwrap())
+    }
+
+    pub fn poletop(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_poletop"));
         command.current_dir(self.folder.path()).env("POLETOP_PROFILE", "cluster/operators/administer.toml");
         command.args(arguments);
@@ -147,6 +162,14 @@ impl Rig {
 
     pub fn signal(&self, node: &str, signal: Signal) {
         kill(Pid::from_raw(self.nodes[node].0.id() as i32), signal).unwrap();
+    }
+
+    pub fn pause_children_of(&self, node: &str) -> Paused {
+        let parent = format!("\nPPid:\t{}\n", self.nodes[node].0.id());
+        let all = fs::read_dir("/proc").unwrap().flatten().filter_map(|it| it.file_name().to_str()?.parse().ok());
+        let is_its = |id: &i32| fs::read_to_string(format!("/proc/{id}/status")).is_ok_and(|it| it.contains(&parent));
+        let children = all.filter(is_its).map(Pid::from_raw);
+        Paused(children.filter(|&child| kill(child, Signal::SIGSTOP).is_ok()).collect())
     }
 
     fn log_of(&self, node: &str) -> String {

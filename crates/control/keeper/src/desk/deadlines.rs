@@ -33,7 +33,7 @@ impl Keeper {
     }
 
     /// Whether it has no more than this much time left. A copy of one that was logged in time is not late.
-    fn is_late(&self, (ticket, request): &Asked, needed: Duration) -> bool {
+    pub(crate) fn is_late(&self, (ticket, request): &Asked, needed: Duration) -> bool {
         let deadline = self.desk.requests.deadlines.get(ticket);
         deadline.is_some_and(|&by| by <= self.now + needed) && !self.is_logged(&request.id)
     }
@@ -46,7 +46,7 @@ impl Keeper {
         true
     }
 
-    fn answer_as_late(&mut self, ticket: Ticket) {
+    pub(crate) fn answer_as_late(&mut self, ticket: Ticket) {
         let reason = format!("its time ran out while it waited at {}", self.name);
         self.answer(ticket, Answer::Unavailable(Unavailable { reason, leader: Some(self.name.clone()) }));
     }

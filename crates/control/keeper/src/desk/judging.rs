@@ -31,7 +31,7 @@ impl Keeper {
         if self.is_hearing_controllers() {
             return false;
         }
-        if self.stand_by_the_restore() || self.end_facts() || self.finish_shadow() {
+        if self.stand_by_the_restore() || self.number_overrides() || self.end_facts() || self.finish_shadow() {
             return true;
         }
         // Seats that are on their way into the ledger might be for the very controller that is to be revoked.
@@ -62,13 +62,16 @@ impl Keeper {
         true
     }
 
+    /// A reason to refuse it, whatever its change.
+    pub(crate) fn objection_to_anything(&self, request: &Request) -> Option<String> {
+        let is_alone = self.ledger().seats.voters.len() < 2;
+        if is_alone { Some(ALONE.to_owned()) } else { self.ahead().content.bars(&request.operator) }
+    }
+
     /// A reason to refuse it that needs no compile.
     pub(super) fn objection(&self, request: &Request) -> Option<String> {
         let ahead = self.ahead();
-        if self.ledger().seats.voters.len() < 2 {
-            return Some(ALONE.to_owned());
-        }
-        ahead.content.bars(&request.operator).or_else(|| match &request.change {
+        self.objection_to_anything(request).or_else(|| match &request.change {
             // So that someone is always left to administer.
             Change::RevokeOperator { operator } if *operator == request.operator => {
                 Some("an operator cannot revoke themselves: use another administrator's profile".to_owned())
@@ -161,7 +164,7 @@ impl Keeper {
     }
 
     /// It gets its revision when it is saved.
-    pub(super) fn record(&self, what: String) -> Record {
+    pub(crate) fn record(&self, what: String) -> Record {
         Record::by_keepers(Revision(0), self.clock.wall.as_secs(), shortened(&what, WHAT_BYTES))
     }
 
@@ -180,7 +183,7 @@ impl Keeper {
         self.propose_for(answers, Step::Save(Box::new(Saving { changes, lineage, keepers, warned })), slices);
     }
 
-    fn refuse(&mut self, (ticket, Request { id, change, .. }): Asked, reason: String) {
+    pub(crate) fn refuse(&mut self, (ticket, Request { id, change, .. }): Asked, reason: String) {
         let answer = Answer::Refused { reason: reason.clone() };
         let refusal = Refusal::new(id.clone(), &change.statement(&id), &reason);
         self.propose_for(vec![(ticket, answer)], Step::Refuse(refusal), None);

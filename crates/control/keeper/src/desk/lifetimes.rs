@@ -15,7 +15,7 @@ use crate::change::spell;
 use crate::job::{Product, Task};
 use crate::ledger::Step;
 
-/// While a fact has a lifetime, this much of it at most is forgotten when boards with no calendar all lose power.
+/// While a fact or an override has a lifetime, this much of it at most is forgotten when boards with no calendar all lose power.
 const MARK_EVERY: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -64,8 +64,11 @@ impl Keeper {
             self.start_job(Task::End(facts.clone()), Purpose::End(facts));
             return true;
         }
-        let needs_mark = !running.is_empty() && !self.is_within(self.desk.proposals.latest_at, MARK_EVERY);
-        needs_mark && self.propose_for(Vec::new(), Step::Mark, None)
+        !running.is_empty() && self.mark_the_time_if_due()
+    }
+
+    pub(crate) fn mark_the_time_if_due(&mut self) -> bool {
+        !self.is_within(self.desk.proposals.latest_at, MARK_EVERY) && self.propose_for(Vec::new(), Step::Mark, None)
     }
 
     /// Goes after operators' changes, since it is tried again after each of them and most likely fails again.

@@ -43,7 +43,7 @@ const MAX_WAITING: usize = 64;
 const LONG_COMPILE: Duration = Duration::from_secs(2);
 
 pub struct Desk {
-    seal: Seal,
+    pub seal: Seal,
     signer: Signer,
     /// The term in which this keeper leads.
     office: Option<u64>,
@@ -143,6 +143,9 @@ impl Desk {
 impl Keeper {
     /// Does one thing, if there is one to do.
     pub(crate) fn serve(&mut self) -> bool {
+        if self.serve_overrides() {
+            return true;
+        }
         if let Some(compiled) = self.desk.compiled.take() {
             self.finish_job(compiled);
             return true;
@@ -187,7 +190,7 @@ impl Keeper {
     }
 
     /// Why one more cannot join so many that are waiting.
-    fn why_not(&self, waiting: usize) -> Option<Unavailable> {
+    pub(crate) fn why_not(&self, waiting: usize) -> Option<Unavailable> {
         if self.desk.office.is_none() {
             return Some(self.unavailable());
         }

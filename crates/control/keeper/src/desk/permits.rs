@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use poletop_controller::Instant;
 use poletop_plan::permit::{
-    ForGateways, LetGo, Permit, PermitRequest, PermitRequests, SealedPermits, Search, SentCommand, Terms, in_batches,
+    ForGateways, LetGo, Permit, PermitRequest, PermitRequests, SealedPermits, Search, SentCommand, Standing, Terms,
+    in_batches,
 };
 use poletop_plan::{Label, NodeId};
 
@@ -181,6 +182,7 @@ impl Keeper {
     /// Does one thing, if there is one to do.
     pub(super) fn serve_gateways(&mut self) -> bool {
         self.is_in_office()
+            && self.overrides_are_current()
             && (self.seal_committed_permits()
                 || self.review_requests()
                 || self.summon_holders()
@@ -362,7 +364,7 @@ impl Keeper {
                     states: terms.devices.iter().flat_map(|device| ledger.custody.states_of(device)).cloned().collect(),
                     commands: commands.cloned().collect(),
                     terms,
-                    is_assigned: label.is_some(),
+                    standing: Standing::of(label.is_some(), Vec::new()),
                     hosts: sought.map(|label| directory.contacts(&label.hosts)).unwrap_or_default(),
                 });
                 room -= 1;
@@ -378,7 +380,10 @@ impl Keeper {
         let committed = self.ledger().tip.index;
         let logged = &mut self.desk.permits.office.logged;
         let Some((_, granted)) = logged.pop_front_if(|(index, _)| *index <= committed) else { return false };
-        for (relay, permits) in granted {
+        for (relay, mut permits) in granted {
+            for permit in &mut permits {
+                permit.standing = Standing::of(permit.is_assigned(), self.directives_for(permit.gateway));
+            }
             for batch in in_batches(permits, PERMIT_BYTES) {
                 let sealed = SealedPermits::new(batch, &*self.desk.seal);
                 self.desk.permits.effort.seals += 1;

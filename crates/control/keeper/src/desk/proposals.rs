@@ -53,7 +53,7 @@ impl Keeper {
     }
 
     /// False if Raft did not take the step.
-    pub(super) fn propose_for(&mut self, answers: Answers, step: Step, slices: Option<Sealed>) -> bool {
+    pub(crate) fn propose_for(&mut self, answers: Answers, step: Step, slices: Option<Sealed>) -> bool {
         let Some(index) = self.propose(&step) else {
             answers.into_iter().for_each(|(ticket, _)| self.answer(ticket, Answer::Unavailable(self.unavailable())));
             return false;

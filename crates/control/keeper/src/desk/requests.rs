@@ -45,6 +45,9 @@ impl Keeper {
     pub fn submit(&mut self, ticket: Ticket, request: Request) {
         let oversize = || request.change.check_size().err().map(|reason| Answer::Refused { reason });
         let settled = self.settled(&request).or_else(oversize);
+        if settled.is_none() && request.change.is_of_an_override() {
+            return self.submit_override(ticket, request);
+        }
         // Shadow programs may wait for long, and must leave room for the rest.
         let waiting = self.desk.requests.waiting.iter().filter(|(_, other)| other.operator == request.operator);
         let alike = waiting.filter(|(_, other)| other.change.is_shadow() == request.change.is_shadow()).count();
@@ -54,7 +57,7 @@ impl Keeper {
         }
     }
 
-    fn settled(&self, request: &Request) -> Option<Answer> {
+    pub(crate) fn settled(&self, request: &Request) -> Option<Answer> {
         // A founder's ledger may hold what only its own disk has.
         if !self.is_in_office() {
             return None;
@@ -63,7 +66,7 @@ impl Keeper {
         answer.filter(|answer| self.may_give(answer))
     }
 
-    pub(super) fn is_logged(&self, id: &str) -> bool {
+    pub(crate) fn is_logged(&self, id: &str) -> bool {
         self.ledger().knows(id) || self.ahead().knows(id)
     }
 
@@ -100,7 +103,7 @@ impl Keeper {
         }
     }
 
-    pub(super) fn answer(&mut self, ticket: Ticket, answer: Answer) {
+    pub(crate) fn answer(&mut self, ticket: Ticket, answer: Answer) {
         self.desk.requests.deadlines.remove(&ticket);
         self.actions.push_back(Action::Answer { ticket, answer });
     }

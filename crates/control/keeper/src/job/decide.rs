@@ -62,6 +62,9 @@ impl Judge<'_> {
                 })
             }
             Change::PatchGrid { put, delete, .. } => super::patching::patch(content, &put, &delete),
+            Change::Override { .. } | Change::Stop { .. } | Change::Lift { .. } => {
+                refuse("an override or a lift changes no program, so it has no preview")
+            }
             Change::Put { relation, row, for_s } => {
                 let (program, model) = content.open()?;
                 model.check_put(&program, &relation, &row)?;

@@ -101,6 +101,7 @@ impl Job {
             deploy,
             gateways,
             past,
+            overrides: theirs.overrides.restored(taken.time.saturating_add(age), self.time),
             operator_revocations: theirs.operator_revocations,
         };
         Ok((recovery, ended))

@@ -6,6 +6,7 @@ mod dropped;
 mod fact_store;
 pub mod facts;
 mod model;
+mod overrides;
 mod recovery;
 mod roll_call;
 mod seats;
@@ -25,6 +26,7 @@ pub use facts::Fact;
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 pub use model::{GridModel, ModelHash, ModelPatch};
+pub use overrides::{OverrideStep, Overrides, Pieces, SavedOverride, terms_of};
 use poletop_plan::permit::{LetGo, SentCommand};
 use poletop_plan::{AnyRevocation, Contact, DeviceName, NodeId, OperatorRevocation, Revision};
 pub use recovery::{Past, Recovery, add_operator_revocations};
@@ -72,6 +74,7 @@ pub struct Ledger {
     permit_offset: u64,
     /// The era in which a backup was last restored.
     restored_in: Option<u64>,
+    pub overrides: Arc<Overrides>,
 }
 
 /// The end of a log. The greatest is the best.
@@ -126,6 +129,7 @@ pub enum Step {
     /// Drops the states that were handed over for these devices, whose gateways now have them.
     RowsTaken(Vec<DeviceName>),
     RollCall(RollCallNews),
+    Override(Box<OverrideStep>),
 }
 
 /// Changes that were compiled together. Being one step, they are only ever planned together.
@@ -183,6 +187,7 @@ impl Ledger {
             content,
             warned,
             custody: self.custody.clone(),
+            overrides: self.overrides.clone(),
             operator_revocations: self.operator_revocations.clone(),
             ..Ledger::default()
         }
@@ -249,6 +254,7 @@ impl Ledger {
         (self.tip.term, self.tip.index) = (term, index);
         match step {
             Step::Mark => {}
+            Step::Override(step) => self.apply_to_overrides(*step),
             Step::Save(saving) => self.save(*saving),
             Step::Refuse(refusal) => {
                 self.refusals.truncate(REFUSALS_KEPT - 1);
@@ -357,13 +363,15 @@ impl Ledger {
     }
 
     pub fn record_of(&self, id: &str) -> Option<Record> {
-        Some(self.history.get(*self.saved.get(id)?)?.whole(&self.certificates))
+        let Some(&place) = self.saved.get(id) else { return self.unnumbered_line(id).cloned() };
+        Some(self.history.get(place)?.whole(&self.certificates))
     }
 
     /// What became of a request, if its id has been here before.
     pub fn answer(&self, id: &str, statement: impl FnOnce() -> String) -> Option<Answer> {
-        if let Some(line) = self.saved.get(id).and_then(|&line| self.history.get(line)) {
-            return Some(line.record.answer_to(id, &statement()));
+        let line = self.saved.get(id).and_then(|&line| self.history.get(line));
+        if let Some(record) = line.map(|line| &line.record).or_else(|| self.unnumbered_line(id)) {
+            return Some(record.answer_to(id, &statement()));
         }
         let refusal = self.refusals.iter().find(|refusal| refusal.id == id)?;
         let is_same = refusal.statement_hash == hash_of(&statement());

@@ -1,7 +1,7 @@
 //! What a restore does to the ledger. `job/restoring.rs` has decided it all.
 //!
 //! The program, the grid model, the facts and the shadow become the backup's. Nothing else goes back: not the keepers, a
-//! revocation, the history, or what is known of the gateways.
+//! revocation, an override, the history, or what is known of the gateways.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use poletop_plan::{NodeId, OperatorRevocation, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::content::Deploy;
-use super::{Content, Custody, Edit, GridModel, Ledger, Record};
+use super::{Content, Custody, Edit, GridModel, Ledger, Overrides, Record};
 
 /// With the most that eras leap, this leaves a tenth of the permits' numbers.
 const GREATEST_OFFSET: u64 = 400_000_000;
@@ -33,6 +33,8 @@ pub struct Recovery {
     /// `None` if the keepers have it already.
     pub past: Option<Past>,
     pub operator_revocations: Vec<(Revision, OperatorRevocation)>,
+    /// The backup's. They are added to the keepers' own.
+    pub overrides: Overrides,
 }
 
 /// What the backup knows of the time up to it.
@@ -84,6 +86,7 @@ impl Ledger {
     pub(super) fn recover(&mut self, recovery: &Recovery, had_a_loss: bool) {
         self.raise_permits_to(recovery.permit_number);
         self.restored_in = Some(self.tip.era);
+        Arc::make_mut(&mut self.overrides).merge(&recovery.overrides);
         add_operator_revocations(&mut self.operator_revocations, &recovery.operator_revocations);
         if let Some(past) = &recovery.past {
             self.take_history(&past.records);

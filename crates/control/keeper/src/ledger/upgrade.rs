@@ -39,6 +39,7 @@ pub fn upgrade(old: old::Ledger) -> Option<Ledger> {
         operator_revocations: old.operator_revocations.into_iter().map(of_an_operator).collect(),
         permit_offset: 0,
         restored_in: None,
+        overrides: Arc::default(),
     };
     for (record, certificate) in old.history {
         let old::Record { revision, previous, unix_s, operator, what, statement, mut signature } = record;

@@ -76,6 +76,7 @@ enum Event {
     Message(usize, Vec<u8>),
     Written,
     Compile(Job),
+    Cover(poletop_keeper::CoverJob),
 }
 
 pub struct Cluster {
@@ -218,6 +219,7 @@ impl Cluster {
                 near.expect_saving(&compiled);
                 keeper.handle_compiled(compiled);
             }
+            Event::Cover(job) => keeper.handle_covered(job.run()),
             Event::Written => {
                 let (record, replace) = board.writing.take().expect("one write at a time");
                 let has_failed = board.disk_is_full || board.syncs_fail;
@@ -265,6 +267,7 @@ impl Cluster {
                 self.boards[at].compiles += 1;
                 self.schedule(soon + self.compile_time, at, boot, Event::Compile(job));
             }
+            Action::Cover(job) => self.schedule(soon, at, boot, Event::Cover(job)),
             Action::Publish { revision, slices, push } => {
                 let stock = &mut self.boards[at].stock;
                 if matches!(slices, poletop_controller::Publication::All(_)) {

@@ -49,7 +49,7 @@ impl Cluster {
         self.run_for(seconds(1));
         self.for_gateways.iter().find_map(|message| match message {
             ForGateways::Permits { sealed, .. } => sealed.permits.iter().find(|it| it.nonce == request.nonce).cloned(),
-            ForGateways::Summons(_) | ForGateways::RollCall { .. } => None,
+            _ => None,
         })
     }
 
@@ -300,7 +300,7 @@ fn a_gateway_that_is_in_no_slice_any_more_is_told_so() {
     for has_duties in [false, true] {
         let search = Some(Search { known: Revision(1), has_duties });
         let permit = cluster.ask("feeder/f1", PermitRequest { terms, search, ..at_a_start() });
-        assert_eq!(permit.map(|it| (it.is_assigned, it.revision)), has_duties.then_some((false, Revision(2))));
+        assert_eq!(permit.map(|it| (it.is_assigned(), it.revision)), has_duties.then_some((false, Revision(2))));
     }
 }
 

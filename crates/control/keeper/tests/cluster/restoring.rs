@@ -33,7 +33,7 @@ impl Cluster {
         self.settle(3);
     }
 
-    fn history(&mut self) -> Vec<String> {
+    pub fn history(&mut self) -> Vec<String> {
         let records = Vec::from_iter(self.read().history());
         assert!(records.windows(2).all(|pair| pair[1].previous == pair[0].revision), "{records:?}");
         records.into_iter().map(|record| record.what).collect()

@@ -112,7 +112,7 @@ impl Client {
         })
     }
 
-    fn look<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
+    pub(super) fn look<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
         self.look_afresh(|| call.clone())
     }
 

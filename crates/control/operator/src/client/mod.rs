@@ -5,6 +5,7 @@ mod canvass;
 mod historian;
 mod http;
 mod inspect;
+mod overrides;
 mod relay;
 mod search;
 mod witness;
@@ -75,6 +76,10 @@ pub fn default_profile() -> Option<PathBuf> {
     Some(config.or_else(|| Some(std::env::home_dir()?.join(".config")))?.join("poletop/profile.toml"))
 }
 
+pub fn new_request_id() -> String {
+    format!("{:016x}{:016x}", crate::random(), crate::random())
+}
+
 impl Client {
     pub fn new(profile: Profile) -> Client {
         Client {
@@ -114,7 +119,7 @@ impl Client {
     }
 
     pub fn change(&self, change: Change) -> Outcome {
-        self.submit(format!("{:016x}{:016x}", crate::random(), crate::random()), change, false)
+        self.submit(new_request_id(), change, false)
     }
 
     /// Under an id of the caller's, which may have been sent before. So only the keepers can say that it is refused.
@@ -122,7 +127,8 @@ impl Client {
         self.submit(id, change, true)
     }
 
-    fn submit(&self, id: String, change: Change, maybe_sent: bool) -> Outcome {
+    /// `maybe_sent` unless the id is new.
+    pub fn submit(&self, id: String, change: Change, maybe_sent: bool) -> Outcome {
         let signed = SignedChange::new(id, change, &self.profile.credentials);
         let body = serde_json::to_vec(&signed).expect("a change always encodes");
         // A keeper would hang up in the middle of it, and the outcome would seem unknown.
@@ -133,7 +139,10 @@ impl Client {
         let call = Call { deadline: self.deadline, ..Call::new(Method::POST, "/v1/changes", body.into()) };
         let deadline = self.give_up_at();
         let answer = block_on(async {
-            let (leader, answer) = self.ask_leader(&call, deadline).await?;
+            let (leader, answer) = match signed.change {
+                Change::Stop { .. } => self.send_stop(&call, deadline).await?,
+                _ => self.ask_leader(&call, deadline).await?,
+            };
             if let Answer::Saved { revision, .. } = answer {
                 self.find_witness(leader, &signed, revision, deadline).await?;
             }

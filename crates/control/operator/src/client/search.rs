@@ -115,6 +115,8 @@ mod tests {
 
     fn heard(name: &str, role: Role, revision: u64, alarms: &[&str]) -> Result<Status, NoStatus> {
         Ok(Status {
+            overrides: Vec::new(),
+            override_count: 0,
             name: name.into(),
             role,
             leader: None,

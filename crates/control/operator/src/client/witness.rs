@@ -26,8 +26,10 @@ impl Client {
         let statement = change.statement(id);
         while let Some((place, heard)) = canvass.next(deadline).await {
             let record = heard.ok().and_then(|(_, body)| serde_json::from_slice::<Record>(&body).ok());
+            // An override or a lift is given its revision only afterwards.
+            let has_the_revision = |it: &Record| it.revision == revision || change.is_of_an_override();
             let agrees =
-                record.is_some_and(|it| it.revision == revision && Change::is_repeated(&it.statement, &statement));
+                record.is_some_and(|it| has_the_revision(&it) && Change::is_repeated(&it.statement, &statement));
             if agrees && keepers[place].name != keepers[leader].name {
                 self.remember_witness(Some(place));
                 return Ok(());

@@ -15,6 +15,7 @@ mod deadline;
 mod heap;
 mod history;
 mod inspect;
+mod overrides;
 mod routes;
 mod server;
 mod store;
@@ -24,8 +25,8 @@ mod worker;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Mutex;
 use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 
 #[doc(hidden)]
@@ -39,11 +40,13 @@ use poletop_controller::Canvass;
 use poletop_controller::inspect::Letter;
 use poletop_edge::keeper::Keeper;
 pub use poletop_edge::keeper::Output;
+use poletop_plan::directive::FromTheField;
 use poletop_plan::permit::PermitRequests;
 use poletop_plan::{Contact, Memory, NodeId, Revision, SealedSlice, SiteId};
 use poletop_trust::Credentials;
 pub use routes::openapi;
 
+use self::overrides::Headcounts;
 use self::worker::Input;
 
 /// Mostly controllers' replies, of which a look at a large grid brings hundreds at once.
@@ -72,6 +75,7 @@ type Observed = (Revision, Option<(SiteId, Revision)>, Vec<NodeId>, Canvass);
 pub struct Service {
     inputs: SyncSender<Input>,
     observed: Mutex<Observed>,
+    headcounts: Arc<Headcounts>,
     worker: Option<JoinHandle<()>>,
 }
 
@@ -79,10 +83,11 @@ impl Service {
     /// `output` is called on the service's thread.
     pub fn start(config: ServiceConfig, output: impl Fn(Output) + Send + 'static) -> io::Result<Service> {
         let (inputs, queue) = mpsc::sync_channel(MAX_QUEUED);
-        let own_inputs = inputs.clone();
-        let run = move || worker::run(config, Box::new(output), own_inputs, &queue);
+        let headcounts = Arc::<Headcounts>::default();
+        let (own_inputs, own_headcounts) = (inputs.clone(), headcounts.clone());
+        let run = move || worker::run(config, Box::new(output), own_inputs, own_headcounts, &queue);
         let worker = thread::Builder::new().name("keeper".to_owned()).spawn(run)?;
-        Ok(Service { inputs, observed: Mutex::default(), worker: Some(worker) })
+        Ok(Service { inputs, observed: Mutex::default(), headcounts, worker: Some(worker) })
     }
 }
 
@@ -114,6 +119,13 @@ impl Keeper for Service {
 
     fn deliver_permit_requests(&self, relay: NodeId, requests: PermitRequests) {
         self.inputs.try_send(Input::PermitRequests { relay, requests }).ok();
+    }
+
+    fn deliver_from_the_field(&self, news: FromTheField) {
+        match news {
+            FromTheField::Found(found) => _ = self.inputs.try_send(Input::Found(found)),
+            FromTheField::Confirmations(headcount, answers) => self.headcounts.deliver(headcount, answers),
+        }
     }
 
     fn observe(&self, seen: Revision, newest: Option<&SealedSlice>, keepers: &[NodeId], canvass: Canvass) {

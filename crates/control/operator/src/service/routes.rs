@@ -23,6 +23,7 @@ use super::auth::{Caller, Changer, Refusal, admit, refusal};
 use super::body::{self, Bounds, Budget, Share};
 use super::currency::{self, Currency};
 use super::deadline::Deadline;
+use super::overrides::Headcounts;
 use super::viewers::Inspectors;
 use super::worker::{Asked, Input};
 use crate::api::{
@@ -38,6 +39,7 @@ pub struct Api {
     keeper: SyncSender<Input>,
     pub trust: Trust,
     pub inspectors: Arc<Inspectors>,
+    pub headcounts: Arc<Headcounts>,
     currency: Arc<Currency>,
     budget: Arc<Budget>,
 }
@@ -51,6 +53,8 @@ fn paths() -> OpenApiRouter<Api> {
         .routes(routes!(programs))
         .routes(routes!(status))
         .routes(routes!(super::backup::backup))
+        .routes(routes!(super::overrides::overrides))
+        .routes(routes!(super::overrides::confirmations))
         .merge(super::inspect::paths())
 }
 
@@ -69,13 +73,18 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
     document
 }
 
-pub fn router(keeper: SyncSender<Input>, trust: Trust, inspectors: Arc<Inspectors>) -> Router {
+pub fn router(
+    keeper: SyncSender<Input>,
+    trust: Trust,
+    inspectors: Arc<Inspectors>,
+    headcounts: Arc<Headcounts>,
+) -> Router {
     let router = Router::from(paths()).route("/openapi.json", get(async |_: Caller| Json(openapi())));
     let router = router.route("/console/{file}", get(super::console::file));
-    router.with_state(Api { keeper, trust, inspectors, currency: Arc::default(), budget: Arc::default() })
+    router.with_state(Api { keeper, trust, inspectors, headcounts, currency: Arc::default(), budget: Arc::default() })
 }
 
-/// Saves a change: a deploy, a fact, a rollback, a restore, a shadow program, a new keeper or a revocation.
+/// Saves a change: a deploy, a fact, an override, a rollback, a restore, a shadow program, a new keeper or a revocation.
 #[utoipa::path(post, path = "/v1/changes", request_body = SignedChange, params(
     ("poletop-within-ms" = Option<u32>, Header, description = "It is not logged later than this after its connection was opened"),
 ), responses(

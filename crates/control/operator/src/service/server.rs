@@ -20,6 +20,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::auth::{self, Caller};
 use super::connections::Connections;
+use super::overrides::Headcounts;
 use super::routes;
 use super::viewers::Inspectors;
 use super::worker::Input;
@@ -45,8 +46,9 @@ impl Server {
         credentials: &Credentials,
         keeper: SyncSender<Input>,
         inspectors: Arc<Inspectors>,
+        headcounts: Arc<Headcounts>,
     ) -> io::Result<Server> {
-        Server::serve(address, credentials, routes::router(keeper, credentials.trust().clone(), inspectors))
+        Server::serve(address, credentials, routes::router(keeper, credentials.trust().clone(), inspectors, headcounts))
     }
 
     /// Serves any operator of the cluster. Each request has an `Option<Caller>` among its extensions.

@@ -11,8 +11,10 @@ use std::{io, thread};
 use poletop_controller::inspect::{Errand, Letter};
 use poletop_controller::{Canvass, Instant};
 use poletop_keeper::{
-    Action, Answer, BackupDraft, Compiled, Config, Job, Keeper, Record, Request, Snapshot, Status, Ticket, Unavailable,
+    Action, Answer, BackupDraft, CensusJob, Compiled, Config, CoverJob, Covered, Job, Keeper, OverrideInForce, Record,
+    Request, Snapshot, Status, Ticket, Unavailable,
 };
+use poletop_plan::directive::{Directive, Headcount};
 use poletop_plan::permit::PermitRequests;
 use poletop_plan::{NodeId, Revision, SealedSlice};
 use poletop_trust::Purpose;
@@ -21,6 +23,7 @@ use tokio::sync::oneshot;
 use super::archive::{Archive, Copying, Finding, Message};
 use super::body::Share;
 use super::compiler::{Launcher, Process};
+use super::overrides::Headcounts;
 use super::server::Server;
 use super::store::RecordStore;
 use super::viewers::Inspectors;
@@ -66,6 +69,10 @@ pub enum Input {
         relay: NodeId,
         requests: PermitRequests,
     },
+    Covered(Covered),
+    Found(Vec<Directive>),
+    Overrides(oneshot::Sender<Vec<OverrideInForce>>),
+    Headcount(Headcount, oneshot::Sender<Option<CensusJob>>),
     Stop,
 }
 
@@ -83,6 +90,7 @@ struct Worker {
     output: Box<dyn Fn(Output) + Send>,
     inputs: SyncSender<Input>,
     inspectors: Arc<Inspectors>,
+    headcounts: Arc<Headcounts>,
     keeper: Keeper,
     store: RecordStore,
     archive: Archive,
@@ -104,6 +112,7 @@ pub fn run(
     config: ServiceConfig,
     output: Box<dyn Fn(Output) + Send>,
     inputs: SyncSender<Input>,
+    headcounts: Arc<Headcounts>,
     queue: &Receiver<Input>,
 ) {
     heap::keep_little();
@@ -144,6 +153,7 @@ pub fn run(
         output,
         inputs,
         inspectors,
+        headcounts,
         keeper,
         store,
         archive,
@@ -232,6 +242,10 @@ impl Worker {
             Input::Errands(errands) => errands.into_iter().map(Output::Inquire).for_each(&self.output),
             Input::Replies { relay, replies } => self.inspectors.deliver(relay, &replies),
             Input::PermitRequests { relay, requests } => self.keeper.handle_permit_requests(relay, requests),
+            Input::Covered(covered) => self.keeper.handle_covered(covered),
+            Input::Found(found) => self.keeper.handle_found(found),
+            Input::Overrides(reply) => drop(reply.send(self.keeper.overrides(usize::MAX))),
+            Input::Headcount(headcount, reply) => drop(reply.send(self.keeper.begin_headcount(headcount))),
             Input::Stop => return false,
         }
         true
@@ -292,6 +306,7 @@ impl Worker {
                 }
             }
             Action::Compile(job) => self.compile(job),
+            Action::Cover(job) => self.cover(job),
             Action::Answer { ticket, answer } => {
                 drop(self.changes.remove(&ticket).map(|(reply, _)| reply.send(answer)))
             }
@@ -310,6 +325,16 @@ impl Worker {
         }
     }
 
+    /// It must be answered, so with no thread to spare it runs on this one.
+    fn cover(&mut self, job: CoverJob) {
+        let (inputs, job) = (self.inputs.clone(), Arc::new(job));
+        let theirs = job.clone();
+        let run = move || drop(inputs.send(Input::Covered(theirs.run())));
+        if thread::Builder::new().name("cover".to_owned()).spawn(run).is_err() {
+            self.keeper.handle_covered(job.run());
+        }
+    }
+
     /// A controller that is no longer a keeper would never hear that an operator has been revoked.
     fn open_or_close_api(&mut self) {
         let serves = self.keeper.serves_operators();
@@ -320,7 +345,13 @@ impl Worker {
         if self.server.is_some() || !serves || self.refused_at.is_some_and(|at| at.elapsed() < RETRY) {
             return;
         }
-        match Server::start(self.config.api, &self.config.credentials, self.inputs.clone(), self.inspectors.clone()) {
+        match Server::start(
+            self.config.api,
+            &self.config.credentials,
+            self.inputs.clone(),
+            self.inspectors.clone(),
+            self.headcounts.clone(),
+        ) {
             Ok(server) => self.server = Some(server),
             Err(error) if self.refused_at.replace(time::Instant::now()).is_none() => {
                 (self.output)(Output::Alarm(format!(

@@ -156,6 +156,19 @@ impl Stock {
         self.current().chain(self.evidence.iter().map(|evidence| &evidence.slice))
     }
 
+    /// There are none but on a keeper's board.
+    pub fn published(&self) -> impl Iterator<Item = &SealedSlice> {
+        self.published.values()
+    }
+
+    pub fn is_pushing(&self) -> bool {
+        self.is_pushing
+    }
+
+    pub fn pollers(&self) -> impl Iterator<Item = NodeId> {
+        self.polled_with.keys().copied()
+    }
+
     fn lacks(&self, site: SiteId, revision: Revision) -> bool {
         self.kept.get(&site).is_none_or(|kept| kept.label.revision < revision)
     }

@@ -87,6 +87,11 @@ impl Sources {
         &self.keepers
     }
 
+    /// Its depots, or the keepers if it has none.
+    pub fn upstream(&self) -> &[NodeId] {
+        if self.depots.is_empty() { &self.keepers } else { &self.depots }
+    }
+
     pub fn includes(&self, peer: NodeId) -> bool {
         self.usual.contains(&peer) || self.keepers.contains(&peer)
     }

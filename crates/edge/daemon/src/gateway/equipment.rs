@@ -79,6 +79,7 @@ impl Equipment {
                 Event::Delivery { device, output, version, sending } => {
                     gateway.handle_delivery(&device, &output, version, sending);
                 }
+                Event::Arrival { device, output, value } => gateway.handle_arrival(&device, &output, value),
                 Event::Trouble(device, trouble) => {
                     gateway
                         .handle_trouble(device, trouble.map(|it| Trouble { why: it.why, is_too_slow: it.is_too_slow }));
@@ -111,6 +112,14 @@ impl Equipment {
 
     pub fn write_if_vacant(&self, write: Write) {
         self.drivers.write_if_vacant(write.map_expiry(for_drivers));
+    }
+
+    pub fn write_unless_higher(&self, write: Write) {
+        self.drivers.write_unless_higher(write.map_expiry(for_drivers));
+    }
+
+    pub fn await_arrival(&self, device: DeviceName, output: Arc<str>) {
+        self.drivers.await_arrival(device, output);
     }
 
     pub fn leave_alone(&mut self, device: DeviceName, output: Arc<str>) {

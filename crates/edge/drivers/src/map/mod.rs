@@ -332,6 +332,10 @@ impl Equipment for MappedDevice {
         shown.is_some_and(|shown| (shown.to_f64() - value.to_f64()).abs() < ROUNDING * value.to_f64().abs())
     }
 
+    fn is_below(&self, output: &str, value: Number) -> bool {
+        self.map.output[output].decode(&self.registers, self.map.word_order).is_some_and(|shown| shown < value)
+    }
+
     fn reads_back(&self, output: &str) -> bool {
         self.map.reads_back(output)
     }

@@ -73,6 +73,9 @@ pub trait Equipment {
     /// Whether it was read back so near to this value that it may only have rounded it.
     fn is_near(&self, output: &str, value: Number) -> bool;
 
+    /// Whether it was read back with a lower value than this in force.
+    fn is_below(&self, output: &str, value: Number) -> bool;
+
     /// Whether the output is one that can be read back.
     fn reads_back(&self, _output: &str) -> bool {
         true

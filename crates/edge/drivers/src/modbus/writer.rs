@@ -37,12 +37,14 @@ pub struct Writer {
     pub next_write: Duration,
     /// Whether the last request got no answer.
     pub is_failing: bool,
+    /// Whether a poll has read the outputs back, or has been refused that.
+    has_read_back: bool,
 }
 
 impl Writer {
     pub fn new(seat: Rc<Seat>) -> Writer {
         let (outputs, last_served, busy_answers, next_write, is_failing) = Default::default();
-        Writer { seat, outputs, last_served, busy_answers, next_write, is_failing }
+        Writer { seat, outputs, last_served, busy_answers, next_write, is_failing, has_read_back: false }
     }
 
     /// Writes until the device must be given a rest, or no output needs more. Returns true in that last case.
@@ -193,6 +195,18 @@ impl Writer {
             self.give_up(name, Status::Unsupported(reason));
             return None;
         }
+        if let Some(value) = self.seat.ledger.must_not_raise_to(name) {
+            if equipment.is_below(&name.1, value) && !equipment.is_near(&name.1, value) {
+                self.seat.ledger.rest(name);
+                return None;
+            }
+            let is_yet_to_be_read =
+                !self.has_read_back && equipment.reads_back(&name.1) && equipment.shown(&name.1).is_none();
+            if is_yet_to_be_read && !self.seat.is_leaving.get() {
+                self.seat.ledger.await_a_read(name);
+                return None;
+            }
+        }
         let (newest, has_arrived) = (self.seat.ledger.newest(name)?, self.seat.ledger.has_arrived(name));
         let is_held = newest.hold.is_some();
         self.output(name).note_shown(equipment.shown(&name.1));
@@ -244,6 +258,7 @@ impl Writer {
 
     /// Gives each output the status that a poll has shown.
     pub fn judge(&mut self, equipment: &impl Equipment) {
+        self.has_read_back = true;
         let ledger = self.seat.ledger.clone();
         for name in ledger.outputs_of(&self.seat.unit.device) {
             let has_long_been_vacant = self.output(&name).note_vacancy(equipment.is_vacant(&name.1), now());

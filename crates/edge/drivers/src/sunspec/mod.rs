@@ -260,6 +260,10 @@ impl Equipment for Inverter {
         self.read_back(output).zip(self.models.max_kw).is_some_and(is_near)
     }
 
+    fn is_below(&self, output: &str, value: Number) -> bool {
+        self.read_back(output).is_some_and(|control| control.stays_below(value))
+    }
+
     fn shown(&self, output: &str) -> Option<i64> {
         Some(self.read_back(output)?.shown())
     }

@@ -8,6 +8,7 @@ mod hidden;
 mod holds;
 mod leaving;
 mod map;
+mod overrides;
 mod readings;
 mod rig;
 mod scripted;

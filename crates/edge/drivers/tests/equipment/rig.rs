@@ -73,6 +73,7 @@ pub struct Gateway {
     pub last_sending: Option<poletop_plan::write::Sending>,
     pub deliveries: Vec<String>,
     pub let_go: Vec<DeviceName>,
+    pub arrivals: Vec<f64>,
     /// It then records no command.
     pub is_disk_full: bool,
     data: TempDir,
@@ -106,6 +107,7 @@ impl Gateway {
             statuses: BTreeMap::new(),
             troubles: BTreeMap::new(),
             let_go: Vec::new(),
+            arrivals: Vec::new(),
             deliveries: Vec::new(),
             last_sending: None,
         }
@@ -120,6 +122,7 @@ impl Gateway {
             match event {
                 Event::Samples(samples) => self.samples.extend(samples),
                 Event::WriteOnly(_) => {}
+                Event::Arrival { value, .. } => self.arrivals.push(value.to_f64()),
                 Event::Delivery { device, output, version, sending } => {
                     if sending.delivery == Delivery::Pending && !self.is_disk_full {
                         self.drivers.note_recorded(device, output.clone(), version, sending);

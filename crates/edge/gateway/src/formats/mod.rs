@@ -53,6 +53,7 @@ fn upgrade(format3::Saved { since_format2: old, owed, earlier, commands }: forma
         owed: all(owed, debt)?,
         earlier: earlier.into_iter().filter_map(assignment).collect(),
         commands: all(commands, command)?,
+        directives: Vec::new(),
     })
 }
 

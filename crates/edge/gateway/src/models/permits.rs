@@ -169,7 +169,7 @@ impl Story {
                 number,
                 revision,
                 terms,
-                is_assigned: true,
+                standing: poletop_plan::permit::Standing::Assigned,
                 hosts,
                 states: Vec::new(),
                 commands: Vec::new(),

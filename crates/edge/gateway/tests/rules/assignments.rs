@@ -247,7 +247,7 @@ fn dismiss(rig: &mut Rig, sealer: &'static str, revision: u64) {
         number: 1,
         revision,
         terms,
-        is_assigned: false,
+        standing: poletop_plan::permit::Standing::Unassigned,
         hosts,
     };
     rig.say(0, Message::Permits(SealedPermits::new(vec![permit], seal_of(sealer))));

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use poletop_number::Number;
+use poletop_plan::directive::{Confirmation, DirectiveId};
 use poletop_plan::permit::{Permit, PermitRequest, SavedState, SealedPermits, SentCommand, Terms, number_at};
 use poletop_plan::{
     Assignments, Contact, DeviceName, Input, Label, Leaf, NodeId, Output, OutputKind, Part, PlanName, Revision,
     SealedAssignment, Signatures, SignedRevocation, Slice,
 };
+use poletop_protocol::directives::HeadcountTalk;
 use poletop_protocol::link::{Event, Links, Unsecured};
 use poletop_protocol::message::{Claim, Flags, Message, Note, Receipt};
 use poletop_protocol::{Frame, Instant};
@@ -134,6 +136,7 @@ pub struct Keepers {
     pub hosts: Vec<Contact>,
     pub states: Vec<(u64, SavedState)>,
     pub commands: Vec<SentCommand>,
+    pub directives: Vec<DirectiveId>,
     /// The last request that reached them.
     pub request: Option<PermitRequest>,
     pub last_granted: Option<SealedPermits>,
@@ -153,6 +156,7 @@ impl Keepers {
             terms,
             states: Vec::new(),
             commands: Vec::new(),
+            directives: Vec::new(),
             request: None,
             last_granted: None,
         }
@@ -177,7 +181,7 @@ impl Keepers {
             number,
             revision,
             terms,
-            is_assigned: self.is_assigned,
+            standing: poletop_plan::permit::Standing::of(self.is_assigned, self.directives.clone()),
             hosts: self.hosts.clone(),
             states: self.states.clone(),
             commands: self.commands.clone(),
@@ -209,6 +213,7 @@ pub struct Host {
     pub only_receipt: Option<Option<Receipt>>,
     /// How many of its questions have been answered.
     pub replies: usize,
+    pub confirmation: Option<Confirmation>,
 }
 
 impl Host {
@@ -231,6 +236,7 @@ impl Host {
             is_strained: false,
             only_receipt: None,
             replies: 0,
+            confirmation: None,
         }
     }
 
@@ -266,6 +272,7 @@ impl Host {
                     };
                     self.links.send(id(GATEWAY), Message::Receipt(receipt));
                 }
+                Event::Message(_, Message::Headcount(HeadcountTalk::Gateway(_, it))) => self.confirmation = Some(it),
                 Event::Message(_, Message::Reply(_)) => self.replies += 1,
                 Event::Message(_, Message::Note(note)) => {
                     self.readings = note.frame.clone().map(|(_, frame)| frame).or(self.readings.take());

@@ -8,6 +8,7 @@ mod host;
 mod leases;
 mod moves;
 mod overload;
+mod overrides;
 mod questions;
 mod restarts;
 mod rig;

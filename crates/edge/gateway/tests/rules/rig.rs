@@ -83,6 +83,9 @@ pub struct Rig {
     pub if_vacant: Option<f64>,
     /// Whether the driver keeps the last write in force.
     pub is_driven: bool,
+    /// Whether the last write is withheld from a device that has a lower value.
+    pub must_not_raise: bool,
+    pub takes_writes: bool,
     /// Whether the driver has been told to let go, and has yet to say that it has.
     pub is_letting_go: bool,
     /// How far the hosts' clocks are ahead, because the gateway's has stood still.
@@ -134,6 +137,8 @@ impl Rig {
             shares_a_board: false,
             if_vacant: None,
             is_driven: false,
+            must_not_raise: false,
+            takes_writes: true,
             shown: 0,
             due: now,
             counter: 1,
@@ -220,7 +225,15 @@ impl Rig {
                     host.links.handle_datagram(address(99), &datagram.bytes);
                 }
             }
+            Action::WriteUnlessHigher(write) => {
+                self.carry_out(Action::Write(write));
+                self.must_not_raise = true;
+            }
+            Action::AwaitArrival { device, output } if self.takes_writes => {
+                self.gateway.handle_arrival(&device, &output, self.last().value);
+            }
             Action::Write(write) => {
+                self.must_not_raise = false;
                 let is_same_output = |(_, it): &&(Instant, Write)| it.output == write.output && !it.is_unnumbered();
                 if let Some((_, last)) = self.writes.iter().rfind(is_same_output).filter(|_| !write.is_unnumbered()) {
                     let is_in_order =

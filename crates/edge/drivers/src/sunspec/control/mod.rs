@@ -213,6 +213,11 @@ impl Control {
         is_off.then(|| scale.to_value(self.when_off()))
     }
 
+    /// Whether a lower value is in force, with no timer that would end it.
+    pub fn stays_below(&self, value: Number) -> bool {
+        !self.is_vacant() && self.value() < value && self.layout.timer.is_none_or(|timer| self.holds(timer, 0))
+    }
+
     pub fn shows_value(&self, value: Number) -> bool {
         self.shows(self.layout.scale.to_steps(value))
     }

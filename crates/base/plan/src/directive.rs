@@ -1,0 +1,151 @@
+//! A directive is data that reaches gateways without the compiler: a piece of an override, or the lift that ends one.
+//!
+//! A directive never changes. Its *subject* grows by further pieces, and ends only by a lift, which is for good. So any two
+//! nodes can merge what they have, in any order, and a directive that is absent means nothing.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::overrides::{Piece, Reach};
+use crate::{NodeId, Signatures};
+
+/// Names one override. It is a hash of the request that made it, so keepers agree on it with no leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Subject(#[serde(with = "postcard::fixint::le")] pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DirectiveId {
+    pub subject: Subject,
+    /// A hash of the piece, or 0 for the lift.
+    #[serde(with = "postcard::fixint::le")]
+    piece: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directive {
+    pub subject: Subject,
+    /// How many revocations its sealer knew of. After each, every piece is sealed afresh, as a new directive.
+    pub generation: u64,
+    pub content: Content,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    Lift,
+    Override(Arc<Piece>),
+}
+
+/// With a keeper's seal, so that it can be taken from anyone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedDirective {
+    pub directive: Directive,
+    seal: Arc<[u8]>,
+}
+
+/// One asking of the gateways whether a subject is in force.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Headcount {
+    pub subject: Subject,
+    /// Random.
+    pub number: u32,
+}
+
+/// A gateway's answer to that. It gives none until its disk has the subject.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Confirmation {
+    /// How many of its devices have taken a value that the subject allows.
+    pub devices: u32,
+    /// The ids of those that have not.
+    pub others: Vec<Arc<str>>,
+}
+
+/// What a controller tells the keeper on its board.
+#[derive(Clone, Debug)]
+pub enum FromTheField {
+    /// It has these, and the keeper has not given it them. They come again until it does.
+    Found(Vec<Directive>),
+    /// Each replaces any earlier one of its gateway.
+    Confirmations(Headcount, Vec<(NodeId, Confirmation)>),
+}
+
+impl Subject {
+    pub fn of(operator: &str, statement: &str) -> Subject {
+        Subject(short(hash("poletop 1 subject", &(operator, statement))))
+    }
+
+    pub fn lift(self) -> DirectiveId {
+        DirectiveId { subject: self, piece: 0 }
+    }
+
+    /// The ids that its pieces can have.
+    pub fn pieces(self) -> std::ops::RangeInclusive<DirectiveId> {
+        DirectiveId { subject: self, piece: 1 }..=DirectiveId { subject: self, piece: u64::MAX }
+    }
+}
+
+impl fmt::Display for Subject {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl DirectiveId {
+    pub fn is_a_lift(self) -> bool {
+        self == self.subject.lift()
+    }
+}
+
+impl Headcount {
+    /// Those that have not confirmed are asked again for this long.
+    pub const LENGTH: std::time::Duration = std::time::Duration::from_secs(5);
+}
+
+impl Directive {
+    pub fn id(&self) -> DirectiveId {
+        match self.content {
+            Content::Lift => self.subject.lift(),
+            Content::Override(_) => DirectiveId { subject: self.subject, piece: short(self.text()).max(1) },
+        }
+    }
+
+    pub fn piece(&self) -> Option<&Arc<Piece>> {
+        if let Content::Override(piece) = &self.content { Some(piece) } else { None }
+    }
+
+    /// The gateways that it is for, unless it is for all. A lift goes wherever its subject went.
+    pub fn gateways(&self) -> Option<impl Iterator<Item = NodeId>> {
+        match &self.piece()?.reach {
+            Reach::Everywhere => None,
+            Reach::Devices(covers) => Some(covers.iter().map(|cover| cover.gateway)),
+        }
+    }
+
+    pub fn is_for(&self, gateway: NodeId) -> bool {
+        self.gateways().is_none_or(|mut gateways| gateways.any(|it| it == gateway))
+    }
+
+    pub fn seal(self, sign: impl FnOnce(&[u8]) -> Vec<u8>) -> SealedDirective {
+        SealedDirective { seal: sign(&self.text()).into(), directive: self }
+    }
+
+    fn text(&self) -> [u8; 32] {
+        hash("poletop 1 directive", self)
+    }
+}
+
+impl SealedDirective {
+    /// `None` if it is forged or damaged.
+    pub fn sealer(&self, signatures: &dyn Signatures) -> Option<NodeId> {
+        signatures.sealed_by(&self.directive.text(), &self.seal)
+    }
+}
+
+fn hash(context: &str, value: &impl Serialize) -> [u8; 32] {
+    blake3::derive_key(context, &postcard::to_stdvec(value).expect("a directive always encodes"))
+}
+
+fn short(hash: [u8; 32]) -> u64 {
+    u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
+}

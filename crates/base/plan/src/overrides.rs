@@ -1,0 +1,111 @@
+//! An override bounds one leased output of some devices, or of all, whatever the program and its fail-safe say.
+
+use std::fmt;
+use std::sync::Arc;
+
+use poletop_number::Number;
+use serde::{Deserialize, Serialize};
+
+use crate::{DeviceName, NodeId};
+
+/// The name of the override that a stop makes, and the output that it holds at zero.
+pub const STOP: &str = "stop";
+pub const LIMIT: &str = "limit";
+
+/// What some overrides allow an output. The default allows anything.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Allowed {
+    pub at_least: Option<Number>,
+    pub at_most: Option<Number>,
+}
+
+/// All of an override but its devices.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Override {
+    pub name: String,
+    pub owner: String,
+    pub reason: String,
+    pub output: String,
+    pub allowed: Allowed,
+    /// When it is to be lifted, by its leader's calendar. Only keepers that have lost their own record go by this.
+    pub until_unix_s: Option<u64>,
+}
+
+/// Some of an override's devices. Each piece repeats the rest, so that keepers who have lost it can have it back from any gateway.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Piece {
+    pub of: Arc<Override>,
+    pub reach: Reach,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reach {
+    Everywhere,
+    Devices(Vec<Cover>),
+}
+
+/// Devices behind one gateway that belong to a row which the override is on, or once did.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cover {
+    /// As `table/id`.
+    pub row: Arc<str>,
+    pub gateway: NodeId,
+    pub table: Arc<str>,
+    pub ids: Vec<Arc<str>>,
+}
+
+impl Allowed {
+    pub const ANYTHING: Allowed = Allowed { at_least: None, at_most: None };
+    pub const NO_POWER: Allowed = Allowed { at_least: None, at_most: Some(Number::ZERO) };
+
+    pub fn and(self, other: Allowed) -> Allowed {
+        let at_most = self.at_most.into_iter().chain(other.at_most).min();
+        Allowed { at_least: self.at_least.max(other.at_least), at_most }
+    }
+
+    /// Where the two disagree, `at_least` yields.
+    pub fn bound(self, value: Number) -> Number {
+        let raised = self.at_least.map_or(value, |least| value.max(least));
+        self.at_most.map_or(raised, |most| raised.min(most))
+    }
+
+    pub fn includes(self, value: Number) -> bool {
+        self.bound(value) == value
+    }
+}
+
+impl FromIterator<Allowed> for Allowed {
+    fn from_iter<T: IntoIterator<Item = Allowed>>(each: T) -> Allowed {
+        each.into_iter().fold(Allowed::ANYTHING, Allowed::and)
+    }
+}
+
+impl fmt::Display for Allowed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&spell_bounds(
+            self.at_least.map(Number::short).as_deref(),
+            self.at_most.map(Number::short).as_deref(),
+        ))
+    }
+}
+
+pub fn spell_bounds(at_least: Option<&str>, at_most: Option<&str>) -> String {
+    match (at_least, at_most) {
+        (Some(least), Some(most)) => format!("at least {least} and at most {most}"),
+        (Some(least), None) => format!("at least {least}"),
+        (None, Some(most)) => format!("at most {most}"),
+        (None, None) => "unbounded".to_owned(),
+    }
+}
+
+impl Piece {
+    /// There are none if it is for every device.
+    pub fn covers(&self) -> &[Cover] {
+        if let Reach::Devices(covers) = &self.reach { covers } else { &[] }
+    }
+
+    pub fn bounds(&self, device: &DeviceName, output: &str) -> bool {
+        let has_it = |cover: &Cover| cover.table == device.table && cover.ids.contains(&device.id);
+        self.of.output == output && (self.reach == Reach::Everywhere || self.covers().iter().any(has_it))
+    }
+}

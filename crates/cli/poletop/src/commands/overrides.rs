@@ -1,0 +1,170 @@
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::bail;
+use poletop_operator::api::{Confirmations, OverrideInForce};
+use poletop_operator::{Change, Outcome, new_request_id};
+use serde::Serialize;
+
+use crate::cluster::{Cluster, local_time, span};
+use crate::columns::some_of;
+use crate::saving::{Saving, exit_code, remark, tell};
+
+/// `--json` has the rest.
+const MOST_NAMED: usize = 100;
+
+#[derive(clap::Args)]
+#[command(allow_negative_numbers = true, group = clap::ArgGroup::new("bound").required(true).multiple(true))]
+pub struct Override {
+    /// What to call it, such as the number of a work order. `poletop lift` takes this
+    name: String,
+    /// An output of the program in force, such as limit
+    output: String,
+    /// The output is never above this
+    #[arg(long, value_name = "NUMBER", group = "bound")]
+    at_most: Option<String>,
+    /// The output is never below this, unless some --at-most is lower
+    #[arg(long, value_name = "NUMBER", group = "bound")]
+    at_least: Option<String>,
+    /// Devices, or rows that they belong to, as in inverter/i7 or feeder/f1 [default: every device]
+    #[arg(long, value_name = "TABLE/ID", num_args = 1..)]
+    on: Vec<String>,
+    /// Lift it after this long, as in 2h
+    #[arg(long = "for", value_name = "TIME", value_parser = span)]
+    lifetime: Option<Duration>,
+    /// Why, for whoever finds it in force
+    #[arg(long)]
+    reason: String,
+    #[command(flatten)]
+    saving: Saving,
+}
+
+#[derive(clap::Args)]
+pub struct Stop {
+    /// Why, for whoever finds it in force
+    #[arg(long, default_value = "no reason was given")]
+    reason: String,
+    #[command(flatten)]
+    saving: Saving,
+}
+
+#[derive(clap::Args)]
+pub struct Lift {
+    /// The name of an override of yours, or stop
+    name: String,
+    /// Lift it though it is another operator's. Only an administrator may
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    saving: Saving,
+}
+
+#[derive(clap::Args)]
+pub struct Overrides {
+    /// Only this one. Its devices are then asked to confirm it
+    name: Option<String>,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+#[derive(Serialize)]
+struct Confirmed<T> {
+    #[serde(flatten)]
+    what: T,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    confirmations: Option<Confirmations>,
+}
+
+#[derive(Serialize)]
+struct Listed {
+    overrides: Vec<Confirmed<OverrideInForce>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    not_current: Option<String>,
+}
+
+impl Override {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let Override { name, output, at_most, at_least, on, lifetime, reason, saving } = self;
+        let for_s = lifetime.map(|lifetime| u32::try_from(lifetime.as_secs())).transpose()?;
+        save_and_confirm(saving, Change::Override { name, output, at_most, at_least, on, for_s, reason })
+    }
+}
+
+impl Stop {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        save_and_confirm(self.saving, Change::Stop { reason: self.reason })
+    }
+}
+
+impl Lift {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        self.saving.save(Change::Lift { name: self.name, force: self.force })
+    }
+}
+
+/// One that is not known to be saved may be in force all the same, so the devices are asked then too.
+fn save_and_confirm(Saving { cluster, id, .. }: Saving, change: Change) -> anyhow::Result<ExitCode> {
+    let (client, what, maybe_sent) = (cluster.client()?, change.to_string(), id.is_some());
+    let request_id = id.unwrap_or_else(new_request_id);
+    let id = client.id_of_override(&request_id, &change);
+    let outcome = client.submit(request_id, change, maybe_sent);
+    let mut printed =
+        if cluster.json { Ok(true) } else { cluster.print(&(), |()| Vec::from_iter(tell(&outcome, &what, false))) };
+    let asked = (!matches!(outcome, Outcome::Refused { .. })).then(|| client.confirmations(&id)).transpose();
+    let confirmations = asked.inspect_err(|why| remark(&format!("NO DEVICE HAS CONFIRMED IT: {why}"))).ok().flatten();
+    let shown = Confirmed { what: &outcome, confirmations };
+    printed = printed.and(cluster.print(&shown, |it| it.confirmations.iter().flat_map(confirmation_lines).collect()));
+    Ok(exit_code(&outcome, printed))
+}
+
+fn confirmation_lines(Confirmations { devices, confirmed, unconfirmed, .. }: &Confirmations) -> Vec<String> {
+    let heading = match unconfirmed.len() {
+        _ if *devices == 0 => "IT BOUNDS NO DEVICE: none that it is on has that output under a lease".to_owned(),
+        0 => format!("{confirmed} of {devices} devices have confirmed it"),
+        _ => format!("{confirmed} of {devices} devices have confirmed it. These have NOT:"),
+    };
+    let more = unconfirmed.get(MOST_NAMED..).filter(|rest| !rest.is_empty());
+    let more = more.map(|rest| format!("  and {} more, which --json lists", rest.len()));
+    [heading]
+        .into_iter()
+        .chain(unconfirmed.iter().take(MOST_NAMED).map(|device| format!("  {device}")))
+        .chain(more)
+        .collect()
+}
+
+impl Overrides {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let client = self.cluster.client()?;
+        let all = client.overrides()?;
+        let mut listed = Listed { overrides: Vec::new(), not_current: all.not_current };
+        for what in all.overrides.into_iter().filter(|it| self.name.as_ref().is_none_or(|name| *name == it.name)) {
+            let confirmations = self.name.is_some().then(|| client.confirmations(&what.id)).transpose()?;
+            listed.overrides.push(Confirmed { what, confirmations });
+        }
+        if let Some(name) = self.name.filter(|_| listed.overrides.is_empty() && listed.not_current.is_none()) {
+            bail!("no override named {name} is in force");
+        }
+        self.cluster.print(&listed, |Listed { overrides, not_current }| {
+            let mut lines = Vec::from_iter(not_current.iter().map(|why| format!("This may be out of date: {why}")));
+            lines.extend(overrides.is_empty().then(|| "No override is in force".to_owned()));
+            for Confirmed { what, confirmations } in overrides {
+                lines.push(describe(what));
+                lines.extend(confirmations.iter().flat_map(confirmation_lines));
+            }
+            lines
+        })?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+pub fn describe(it: &OverrideInForce) -> String {
+    let OverrideInForce { name, owner, reason, output, .. } = it;
+    let bounds = poletop_operator::spell_bounds(it.at_least.as_deref(), it.at_most.as_deref());
+    let on = if it.on.is_empty() { "every device".to_owned() } else { some_of(&it.on) };
+    let since = it
+        .since_unix_s
+        .map_or("NOT KNOWN TO BE SAVED".to_owned(), |at| format!("since {}", local_time(at as i64 * 1_000)));
+    let left =
+        it.ends_in_s.map(|seconds| format!(", ends in {}", humantime::format_duration(Duration::from_secs(seconds))));
+    format!("{name}: {output} {bounds} on {on}, by {owner}, {since}{} ({reason})", left.unwrap_or_default())
+}

@@ -1,0 +1,85 @@
+//! Which rows of the grid belong to a row.
+//!
+//! A row belongs to each row that one of its cells names: an inverter to its bus, and so to that bus's feeder. A column names
+//! rows of the table that the program gives as its type, and those of the table that it is called after.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use poletop_language::{Grid, Kind, Program, Sheet, Type};
+use rustc_hash::FxHashMap;
+
+/// A table and an id. The table need not have a file, as `substation` has none.
+pub type Row<'a> = (&'a str, &'a str);
+
+/// Says that the rows of `table` which one column of a sheet names belong to the rows which another names.
+struct Link<'a> {
+    sheet: &'a Sheet,
+    table: &'a str,
+    member: usize,
+    owner: usize,
+}
+
+pub struct Belonging<'a> {
+    grid: &'a Grid,
+    /// By the owners' table.
+    links: BTreeMap<&'a str, Vec<Link<'a>>>,
+    /// The same, by the owner's id. A table's are worked out when they are first needed.
+    members: BTreeMap<&'a str, FxHashMap<&'a str, Vec<Row<'a>>>>,
+}
+
+impl<'a> Belonging<'a> {
+    pub fn of(program: &'a Program, grid: &'a Grid) -> Belonging<'a> {
+        let mut links = BTreeMap::<_, Vec<_>>::new();
+        for (name, sheet) in &grid.sheets {
+            let declared = program.relation_named(name).map(|it| &program.relations[it]);
+            let type_of = |header: &str| match declared?.columns.iter().find(|column| column.name == header)?.ty {
+                Type::Id(table) => Some(&*program.relations[table].name),
+                _ => None,
+            };
+            let headers = declared.map_or_else(|| sheet.header().collect(), |it| sheet.header_for(it));
+            // A table such as `on(bus; feeder)` says more of another table's rows.
+            let key = declared.filter(|it| it.kind == Kind::Table && it.key_len == 1).map(|it| &*it.columns[0].name);
+            let (key, table) = key.and_then(|key| Some((key, type_of(key)?))).unwrap_or(("id", name));
+            let Some(member) = headers.iter().position(|&header| header == key) else { continue };
+            for (owner, &header) in headers.iter().enumerate().filter(|&(column, _)| column != member) {
+                for owners in
+                    BTreeSet::from([header, type_of(header).unwrap_or(header)]).into_iter().filter(|&it| it != table)
+                {
+                    links.entry(owners).or_default().push(Link { sheet, table, member, owner });
+                }
+            }
+        }
+        Belonging { grid, links, members: BTreeMap::new() }
+    }
+
+    /// The row that is written as `table/id`, and all that belong to it. `None` if the grid has no such row.
+    pub fn rows_of(&mut self, name: &'a str) -> Option<BTreeSet<Row<'a>>> {
+        let row = name.split_once('/')?;
+        self.members_of(row.0).get(row.1)?;
+        let (mut found, mut unvisited) = (BTreeSet::from([row]), vec![row]);
+        while let Some((table, id)) = unvisited.pop() {
+            if self.links.contains_key(table) {
+                let members = self.members_of(table).get(id).into_iter().flatten();
+                unvisited.extend(members.filter(|&&member| found.insert(member)));
+            }
+        }
+        Some(found)
+    }
+
+    fn members_of(&mut self, table: &'a str) -> &FxHashMap<&'a str, Vec<Row<'a>>> {
+        self.members.entry(table).or_insert_with(|| {
+            let mut members = FxHashMap::from_iter(ids_of(self.grid, table).map(|id| (id, Vec::new())));
+            for &Link { sheet, table, member, owner } in self.links.get(table).into_iter().flatten() {
+                for row in (0..sheet.row_count()).filter(|&row| !sheet.cell(row, owner).is_empty()) {
+                    members.entry(sheet.cell(row, owner)).or_default().push((table, sheet.cell(row, member)));
+                }
+            }
+            members
+        })
+    }
+}
+
+pub fn ids_of<'a>(grid: &'a Grid, table: &str) -> impl Iterator<Item = &'a str> + use<'a> {
+    let column = grid.sheets.get(table).and_then(|sheet| Some((sheet, sheet.column("id")?)));
+    column.into_iter().flat_map(|(sheet, id)| (0..sheet.row_count()).map(move |row| sheet.cell(row, id)))
+}

@@ -1,0 +1,176 @@
+//! Finds the devices that overrides cover. That takes reading the grid model, so it is for another thread than the keeper's.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use poletop_language::{Gateways, Grid, Program, Relation, Role};
+use poletop_plan::directive::Subject;
+use poletop_plan::overrides::{Cover, Override, Piece, Reach};
+use poletop_plan::permit::in_batches;
+use poletop_plan::{NodeId, Revision};
+
+use super::belonging::{Belonging, ids_of};
+use crate::ledger::{Content, Pieces, SavedOverride, terms_of};
+
+/// With its terms and its seal, a piece then usually fits one datagram.
+const PIECE_BYTES: usize = 450;
+
+pub struct CoverJob {
+    pub(super) content: Arc<Content>,
+    pub(super) as_of: Revision,
+    pub(super) new: Vec<Wanted>,
+    pub(super) outdated: Vec<(Subject, Arc<SavedOverride>)>,
+}
+
+pub(super) struct Wanted {
+    pub terms: Arc<Override>,
+    /// With none it is for every device.
+    pub rows: Vec<String>,
+}
+
+pub struct Covered {
+    pub(super) as_of: Revision,
+    /// For each new override: at least one piece, or why it is refused.
+    pub(super) new: Vec<Result<Pieces, String>>,
+    /// For each outdated one: the devices that have joined it, or that have another gateway.
+    pub(super) gained: Vec<(Subject, Pieces)>,
+}
+
+/// Lists the devices that must confirm one override.
+pub struct CensusJob {
+    pub(super) content: Arc<Content>,
+    pub(super) pieces: Pieces,
+}
+
+#[derive(Default)]
+pub struct Census {
+    pub table: String,
+    /// The ids of each gateway's devices.
+    pub devices: BTreeMap<NodeId, Vec<Box<str>>>,
+}
+
+/// One device of a [`Cover`]: the row that the override is on, and the device's table and id.
+type Member<'a> = (&'a str, &'a str, &'a str);
+
+struct Finder<'a> {
+    belonging: Belonging<'a>,
+    gateways: Gateways<'a>,
+}
+
+impl SavedOverride {
+    pub(super) fn may_lack_devices_of(&self, deploy: Revision) -> bool {
+        self.as_of < deploy && self.pieces.iter().all(|piece| piece.reach != Reach::Everywhere)
+    }
+}
+
+fn members(pieces: &Pieces) -> impl Iterator<Item = (NodeId, Member<'_>)> {
+    let covers = pieces.iter().flat_map(|piece| piece.covers());
+    covers.flat_map(|it| it.ids.iter().map(|id| (it.gateway, (&*it.row, &*it.table, &**id))))
+}
+
+/// What is read is not kept, since the keeper's own process has no other use for it.
+fn open(content: &Content) -> Option<(Program, Grid)> {
+    Some((content.program()?, content.model()?.read_afresh().ok()?))
+}
+
+fn leased_output<'a>(program: &'a Program, name: &str) -> Result<&'a Relation, String> {
+    let outputs = || program.relations.iter().filter(|it| it.has_setpoints());
+    match outputs().find(|it| it.name == name) {
+        Some(output) if output.role == Role::Hold => {
+            Err(format!("`{name}` is declared `hold`, so it cannot be overridden"))
+        }
+        Some(output) => Ok(output),
+        None => {
+            let names = Vec::from_iter(outputs().map(|it| &*it.name)).join(", ");
+            Err(format!("the program in force has no output `{name}`. Its outputs are: {names}"))
+        }
+    }
+}
+
+impl CoverJob {
+    pub fn run(&self) -> Covered {
+        let CoverJob { content, as_of, new, outdated } = self;
+        let Some((program, grid)) = open(content) else {
+            let new = new.iter().map(|_| Err("the keepers have no program and grid model yet".into())).collect();
+            return Covered { as_of: *as_of, new, gained: outdated.iter().map(|it| (it.0, Pieces::new())).collect() };
+        };
+        let mut finder = Finder { belonging: Belonging::of(&program, &grid), gateways: Gateways::of(&grid) };
+        let new = new.iter().map(|wanted| finder.first_pieces(&program, wanted)).collect();
+        Covered {
+            as_of: *as_of,
+            new,
+            gained: outdated.iter().map(|(subject, it)| (*subject, finder.more_pieces(it))).collect(),
+        }
+    }
+}
+
+impl<'a> Finder<'a> {
+    fn first_pieces(&mut self, program: &Program, Wanted { terms, rows }: &'a Wanted) -> Result<Pieces, String> {
+        let output = leased_output(program, &terms.output)?;
+        if let Some(range) = output.columns[1].range
+            && ![range.low, range.high].into_iter().all(|end| range.contains(terms.allowed.bound(end)))
+        {
+            return Err(format!("`{}` has the range {range}, so it cannot be {}", output.name, terms.allowed));
+        }
+        if rows.is_empty() {
+            return Ok([Arc::new(Piece { of: terms.clone(), reach: Reach::Everywhere })].into());
+        }
+        let mut all = BTreeSet::new();
+        for row in rows {
+            let unknown =
+                || format!("the grid has no row {row}. Write its table and its id, as in feeder/f1 or inverter/i7");
+            all.extend(self.members_of(row).ok_or_else(unknown)?);
+        }
+        Ok(self.pieces(terms, all, &BTreeSet::new()))
+    }
+
+    /// A device that has left its row stays covered, behind whichever gateway it now has.
+    fn more_pieces(&mut self, saved: &'a SavedOverride) -> Pieces {
+        let known = BTreeSet::from_iter(members(&saved.pieces));
+        let mut all = BTreeSet::from_iter(known.iter().map(|&(_, member)| member));
+        for row in BTreeSet::from_iter(all.iter().map(|&(row, ..)| row)) {
+            all.extend(self.members_of(row).into_iter().flatten());
+        }
+        self.pieces(&saved.terms, all, &known)
+    }
+
+    fn members_of(&mut self, row: &'a str) -> Option<impl Iterator<Item = Member<'a>> + use<'a>> {
+        Some(self.belonging.rows_of(row)?.into_iter().map(move |(table, id)| (row, table, id)))
+    }
+
+    fn pieces(&self, terms: &Arc<Override>, all: BTreeSet<Member>, known: &BTreeSet<(NodeId, Member)>) -> Pieces {
+        // Neighbouring gateways have like names, so in that order a piece goes to few hosts.
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for member @ (row, table, id) in all {
+            let gateway = self.gateways.name(table, id);
+            if !known.contains(&(NodeId::of(&gateway), member)) {
+                groups.entry((gateway, row, table)).or_default().push(id.into());
+            }
+        }
+        let cover = |((gateway, row, table), ids): ((String, &str, &str), _)| Cover {
+            row: row.into(),
+            gateway: NodeId::of(&gateway),
+            table: table.into(),
+            ids,
+        };
+        let batches = in_batches(groups.into_iter().map(cover), PIECE_BYTES);
+        batches.into_iter().map(|covers| Arc::new(Piece { of: terms.clone(), reach: Reach::Devices(covers) })).collect()
+    }
+}
+
+impl CensusJob {
+    /// It is empty if the program in force does not lease the output.
+    pub fn run(self) -> Census {
+        let Some((program, grid)) = open(&self.content) else { return Census::default() };
+        let output = leased_output(&program, &terms_of(&self.pieces).output);
+        let Some(table) = output.ok().and_then(Relation::device_table) else { return Census::default() };
+        let (table, gateways) = (&*program.relations[table].name, Gateways::of(&grid));
+        let is_for_all = self.pieces.iter().any(|piece| piece.reach == Reach::Everywhere);
+        let covered = BTreeSet::from_iter(members(&self.pieces).map(|(_, (_, table, id))| (table, id)));
+        let mut devices = BTreeMap::<_, Vec<_>>::new();
+        for id in ids_of(&grid, table).filter(|id| is_for_all || covered.contains(&(table, id))) {
+            devices.entry(NodeId::of(&gateways.name(table, id))).or_default().push(id.into());
+        }
+        Census { table: table.to_owned(), devices }
+    }
+}

@@ -1,0 +1,72 @@
+//! Overrides, stops and lifts. They have a queue of their own, and need no compile.
+//!
+//! `requests` judges and logs them, `covering` finds their devices on another thread, and `spreading` seals what is saved for
+//! the controller on this board. `adopting` saves what only the field knows of, and `listing` is for operators.
+
+mod adopting;
+mod belonging;
+mod covering;
+mod listing;
+mod requests;
+mod spreading;
+mod terms;
+
+use std::collections::{BTreeMap, VecDeque};
+
+pub use covering::{Census, CensusJob, CoverJob, Covered};
+pub use listing::OverrideInForce;
+use poletop_plan::Revision;
+use poletop_plan::directive::{Directive, DirectiveId};
+
+use self::spreading::Spreading;
+use crate::ledger::{Ledger, OverrideStep, Step};
+use crate::{Keeper, Request, Ticket};
+
+#[derive(Default)]
+pub struct OverrideDesk {
+    waiting: VecDeque<(Ticket, Request)>,
+    /// There while a [`CoverJob`] runs: the requests that it is for.
+    covering: Option<Vec<(Ticket, Request)>>,
+    covered: Option<Covered>,
+    /// What the field has, and the ledger may lack.
+    found: BTreeMap<DirectiveId, Directive>,
+    /// Whether that is to be compared with the ledger again.
+    must_review_found: bool,
+    spreading: Spreading,
+}
+
+fn last_deploy(ledger: &Ledger) -> Revision {
+    ledger.content.deploys.last().map_or(Revision(0), |deploy| deploy.revision)
+}
+
+impl Keeper {
+    /// Does one thing, if there is one to do.
+    pub(crate) fn serve_overrides(&mut self) -> bool {
+        self.spread_overrides();
+        self.finish_covering() || self.judge_an_override() || self.begin_covering() || self.review_found()
+    }
+
+    /// Lifts those whose time is up.
+    pub(crate) fn tick_overrides(&mut self) {
+        self.overrides.must_review_found = true;
+        let in_force = self.ahead().overrides.in_force.iter().filter(|_| self.is_in_office());
+        let timed = Vec::from_iter(in_force.filter_map(|(&subject, it)| Some((it.ends?, subject, it.terms.clone()))));
+        for (_, subject, terms) in Vec::from_iter(timed.iter().filter(|(ends, ..)| *ends <= self.clock.time)) {
+            let line = self.record(format!("lift {}, whose time is up", terms.name));
+            self.log_override(Vec::new(), OverrideStep::Lift(vec![*subject], Some(line)));
+        }
+        if !timed.is_empty() {
+            self.mark_the_time_if_due();
+        }
+    }
+
+    /// Call it only while no job has been promised the next revision. The first is left for the first deploy, or a restore.
+    pub(crate) fn number_overrides(&mut self) -> bool {
+        let is_due = self.ahead().overrides.has_unnumbered_lines() && last_deploy(self.ahead()) > Revision(0);
+        is_due && self.log_override(Vec::new(), OverrideStep::Number)
+    }
+
+    fn log_override(&mut self, answers: Vec<(Ticket, crate::Answer)>, step: OverrideStep) -> bool {
+        self.propose_for(answers, Step::Override(Box::new(step)), None)
+    }
+}

@@ -1,0 +1,193 @@
+//! Judges requests for overrides, stops and lifts, and logs them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_plan::Revision;
+use poletop_plan::directive::Subject;
+use poletop_plan::overrides::{Override, Piece, Reach};
+
+use super::covering::{CoverJob, Covered, Wanted};
+use super::last_deploy;
+use crate::ledger::{OverrideStep, Pieces, SavedOverride, terms_of};
+use crate::{Action, Answer, Change, Keeper, Record, Request, Ticket};
+
+/// A stop is taken even beyond these.
+const MOST_IN_FORCE: usize = 10_000;
+
+impl Keeper {
+    pub(crate) fn submit_override(&mut self, ticket: Ticket, request: Request) {
+        let waiting = self.overrides.waiting.iter().filter(|(_, other)| other.operator == request.operator).count();
+        let is_a_stop = matches!(request.change, Change::Stop { .. }) && self.objection_to_anything(&request).is_none();
+        if is_a_stop && !self.ledger().knows(&request.id) {
+            self.pass_on_unsaved(request.subject(), self.piece_of_a_stop(&request));
+            // Not even a busy disk holds it up.
+            self.seal_directives();
+        }
+        match self.why_not(waiting) {
+            None => self.overrides.waiting.push_back((ticket, request)),
+            Some(why) if is_a_stop => {
+                let reason = format!("{}. It has passed the stop on, but that is not known to be saved", why.reason);
+                self.answer(ticket, Answer::Unknown { reason });
+            }
+            Some(why) => self.answer(ticket, Answer::Unavailable(why)),
+        }
+    }
+
+    /// The answer to [`Action::Cover`].
+    pub fn handle_covered(&mut self, covered: Covered) {
+        self.overrides.covered = Some(covered);
+    }
+
+    fn piece_of_a_stop(&self, stop: &Request) -> Arc<Piece> {
+        let terms = stop.override_terms(self.clock.wall).expect("nothing in a stop can be wrong");
+        Arc::new(Piece { of: Arc::new(terms), reach: Reach::Everywhere })
+    }
+
+    /// Answers or logs one of those that need no [`CoverJob`]. A copy of a request that is in the log waits for that.
+    pub(super) fn judge_an_override(&mut self) -> bool {
+        let is_ready = |asked @ (_, request): &(Ticket, Request)| {
+            let needs_no_job =
+                !matches!(request.change, Change::Override { .. }) || self.objection_to_override(request).is_some();
+            self.settled(request).is_some()
+                || self.is_too_late(asked)
+                || !self.is_leader()
+                || self.is_in_office() && !self.is_logged(&request.id) && needs_no_job
+        };
+        let next = self.overrides.waiting.iter().position(is_ready);
+        let Some(asked) = next.and_then(|at| self.overrides.waiting.remove(at)) else { return false };
+        let (is_too_late, (ticket, request)) = (self.is_too_late(&asked), asked);
+        match (self.settled(&request), self.objection_to_override(&request), &request.change) {
+            (Some(answer), ..) => self.answer(ticket, answer),
+            _ if is_too_late => self.answer_as_late(ticket),
+            _ if !self.is_leader() => self.submit_override(ticket, request),
+            (_, Some(reason), _) => self.refuse((ticket, request), reason),
+            (.., Change::Lift { name, force }) => match self.to_lift(name, *force, &request.operator) {
+                Ok((subjects, warnings)) => {
+                    self.log_for(ticket, &request, warnings, |line| OverrideStep::Lift(subjects, line))
+                }
+                Err(reason) => self.refuse((ticket, request), reason),
+            },
+            _ => self.log_new(ticket, &request, [self.piece_of_a_stop(&request)].into(), last_deploy(self.ledger())),
+        }
+        true
+    }
+
+    /// A stop is better late than lost.
+    fn is_too_late(&self, asked: &(Ticket, Request)) -> bool {
+        self.is_late(asked, Duration::ZERO) && !matches!(asked.1.change, Change::Stop { .. })
+    }
+
+    fn objection_to_override(&self, request: &Request) -> Option<String> {
+        let overrides = &self.ahead().overrides;
+        self.objection_to_anything(request).or_else(|| {
+            let Change::Override { name, .. } = &request.change else { return None };
+            let namesake = overrides.named(name).find(|&(subject, _)| subject != request.subject());
+            let taken =
+                namesake.map(|(_, it)| format!("{}'s override {name} is in force: choose another name", it.owner));
+            let is_full = overrides.in_force.len() >= MOST_IN_FORCE;
+            let full =
+                || is_full.then(|| format!("{MOST_IN_FORCE} overrides are in force, which is the most: lift some"));
+            request.override_terms(self.clock.wall).err().or(taken).or_else(full)
+        })
+    }
+
+    /// Several operators may each have given a stop. The warnings name those whose stops are left.
+    fn to_lift(&self, name: &str, force: bool, operator: &str) -> Result<(Vec<Subject>, String), String> {
+        let named = self.ahead().overrides.named(name);
+        let (own, others): (Vec<_>, Vec<_>) = named.partition(|(_, it)| force || it.owner == operator);
+        match (&own[..], others.first()) {
+            ([], None) => {
+                Err(format!("no override named {name} is in force. `poletop overrides` lists those that are"))
+            }
+            ([], Some((_, Override { owner, reason, .. }))) => Err(format!(
+                "{name} is {owner}'s, for this reason: {reason}\nOnly they can lift it, or an administrator with --force"
+            )),
+            _ => {
+                let warning = |(_, it): &(_, &Override)| {
+                    format!("warning: {}'s {name} is still in force: {}\n", it.owner, it.reason)
+                };
+                Ok((own.iter().map(|&(subject, _)| subject).collect(), others.iter().map(warning).collect()))
+            }
+        }
+    }
+
+    /// One job serves every new override, and every one that a deploy may have brought more devices.
+    pub(super) fn begin_covering(&mut self) -> bool {
+        let is_idle = self.overrides.waiting.is_empty() && self.overrides_are_current();
+        if is_idle || self.overrides.covering.is_some() || !self.is_in_office() {
+            return false;
+        }
+        let (batch, rest): (Vec<_>, Vec<_>) =
+            std::mem::take(&mut self.overrides.waiting).into_iter().partition(|(_, it)| !self.is_logged(&it.id));
+        self.overrides.waiting = rest.into();
+        let wanted = |(_, request): &(Ticket, Request)| {
+            let Change::Override { on, .. } = &request.change else { unreachable!("the rest have been judged") };
+            Wanted {
+                terms: Arc::new(request.override_terms(self.clock.wall).expect("it has been checked")),
+                rows: on.clone(),
+            }
+        };
+        let (ahead, as_of) = (self.ahead(), last_deploy(self.ahead()));
+        let outdated = ahead.overrides.in_force.iter().filter(|(_, saved)| saved.may_lack_devices_of(as_of));
+        let outdated = Vec::from_iter(outdated.map(|(&subject, saved)| (subject, saved.clone())));
+        if batch.is_empty() && outdated.is_empty() {
+            return false;
+        }
+        let job = CoverJob { content: ahead.content.clone(), as_of, new: batch.iter().map(wanted).collect(), outdated };
+        self.actions.push_back(Action::Cover(job));
+        self.overrides.covering = Some(batch);
+        true
+    }
+
+    pub(super) fn finish_covering(&mut self) -> bool {
+        let Some(Covered { as_of, new, gained }) = self.overrides.covered.take() else { return false };
+        // If this keeper has been out of office meanwhile, that deploy may never have been saved.
+        let is_void = !self.is_in_office() || as_of > last_deploy(self.ahead());
+        for (asked, outcome) in self.overrides.covering.take().into_iter().flatten().zip(new) {
+            let (is_void, (ticket, request)) = (is_void || self.is_too_late(&asked), asked);
+            match outcome {
+                _ if is_void || self.is_logged(&request.id) || self.objection_to_override(&request).is_some() => {
+                    self.overrides.waiting.push_back((ticket, request));
+                }
+                Ok(pieces) => self.log_new(ticket, &request, pieces, as_of),
+                Err(reason) => self.refuse((ticket, request), reason),
+            }
+        }
+        for (subject, pieces) in gained.into_iter().filter(|_| !is_void) {
+            if let Some(saved) = self.ahead().overrides.in_force.get(&subject) {
+                let more = SavedOverride { terms: saved.terms.clone(), pieces, as_of, ..**saved };
+                self.log_override(Vec::new(), OverrideStep::Add(subject, more, None));
+            }
+        }
+        true
+    }
+
+    /// It goes out at once, since the log may be busy with someone's upload. If the entry is lost, the next leader adopts it.
+    fn log_new(&mut self, ticket: Ticket, request: &Request, pieces: Pieces, as_of: Revision) {
+        let subject = request.subject();
+        pieces.iter().for_each(|piece| self.pass_on_unsaved(subject, piece.clone()));
+        let ends = request.lifetime().map(|lifetime| self.clock.time.saturating_add(lifetime));
+        let saved =
+            SavedOverride { terms: terms_of(&pieces), since_unix_s: self.clock.wall.as_secs(), ends, pieces, as_of };
+        self.log_for(ticket, request, String::new(), |line| OverrideStep::Add(subject, saved, line));
+    }
+
+    fn log_for(
+        &mut self,
+        ticket: Ticket,
+        request: &Request,
+        warnings: String,
+        step: impl FnOnce(Option<Record>) -> OverrideStep,
+    ) {
+        let (Request { id, change, operator, signature }, revision) = (request.clone(), self.ledger().confirmed.0);
+        let line = Record {
+            revision,
+            operator,
+            signature,
+            statement: change.statement(&id),
+            ..self.record(change.to_string())
+        };
+        self.log_override(vec![(ticket, Answer::Saved { revision, warnings })], step(Some(line)));
+    }
+}

@@ -1,0 +1,157 @@
+//! Every keeper seals the overrides and lifts that it knows to be saved, and gives them to the controller on its board.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use poletop_controller::Instant;
+use poletop_plan::directive::{Content, Directive, DirectiveId, Subject};
+use poletop_plan::overrides::Piece;
+use poletop_plan::permit::ForGateways;
+use poletop_plan::{NodeId, Revision};
+
+use super::last_deploy;
+use crate::ledger::Overrides;
+use crate::{Action, Keeper, TICK};
+
+/// That takes about 10 ms, and serves some 500 gateways.
+const SEALS_IN_A_TICK: usize = 128;
+
+#[derive(Default)]
+pub struct Spreading {
+    /// The ledger's, when the rest was last brought up to date, with its number of revocations and its last deploy.
+    followed: Arc<Overrides>,
+    generation: u64,
+    deploy: Revision,
+    /// Whether some of them may lack devices of that deploy.
+    is_outdated: bool,
+    /// Their pieces by gateway. Those under `None` are for all.
+    listed: BTreeMap<Option<NodeId>, BTreeSet<DirectiveId>>,
+    /// The pieces that the controller has been given, or that wait to be sealed.
+    given: BTreeSet<DirectiveId>,
+    unsealed: VecDeque<Directive>,
+    rests_until: Option<Instant>,
+}
+
+impl Spreading {
+    /// A stop or a lift is one seal, and must not wait for an override of thousands.
+    fn give(&mut self, directive: Directive) {
+        if directive.gateways().is_none() {
+            self.unsealed.push_front(directive)
+        } else {
+            self.unsealed.push_back(directive)
+        }
+    }
+
+    pub fn give_once(&mut self, id: DirectiveId, piece: Directive) {
+        if self.given.insert(id) {
+            self.give(piece);
+        }
+    }
+
+    pub fn give_lift(&mut self, subject: Subject) {
+        self.given.extract_if(subject.pieces(), |_| true).for_each(drop);
+        self.unsealed.retain(|directive| directive.subject != subject);
+        self.give(Directive { subject, generation: self.generation, content: Content::Lift });
+    }
+
+    fn follow(&mut self, overrides: &Arc<Overrides>, generation: u64, deploy: Revision) {
+        let before = std::mem::replace(&mut self.followed, overrides.clone());
+        let is_sealed_afresh = std::mem::replace(&mut self.generation, generation) != generation;
+        (self.deploy, self.is_outdated) =
+            (deploy, overrides.in_force.values().any(|it| it.may_lack_devices_of(deploy)));
+        let ended = Vec::from_iter(before.in_force.keys().filter(|it| !overrides.in_force.contains_key(it)));
+        if is_sealed_afresh || !ended.is_empty() {
+            self.listed.retain(|_, ids| {
+                ids.retain(|id| !is_sealed_afresh && overrides.in_force.contains_key(&id.subject));
+                !ids.is_empty()
+            });
+        }
+        for &subject in ended {
+            if overrides.lifted.contains(&subject) {
+                self.give_lift(subject);
+            }
+        }
+        for (&subject, saved) in &overrides.in_force {
+            let known = before.in_force.get(&subject).filter(|_| !is_sealed_afresh);
+            if known.is_some_and(|known| Arc::ptr_eq(known, saved)) {
+                continue;
+            }
+            for piece in saved.pieces.iter().filter(|&piece| known.is_none_or(|known| !known.pieces.contains(piece))) {
+                let directive = Directive { subject, generation, content: Content::Override(piece.clone()) };
+                let id = directive.id();
+                for gateway in directive.gateways().map_or(vec![None], |named| named.map(Some).collect()) {
+                    self.listed.entry(gateway).or_default().insert(id);
+                }
+                self.give_once(id, directive);
+            }
+        }
+    }
+}
+
+impl Keeper {
+    /// Whether every override covers the devices that the last deploy has brought it. No permit may be given until then.
+    pub(crate) fn overrides_are_current(&self) -> bool {
+        let (spreading, ledger) = (&self.overrides.spreading, self.ledger());
+        !spreading.is_outdated
+            && spreading.deploy == last_deploy(ledger)
+            && Arc::ptr_eq(&spreading.followed, &ledger.overrides)
+    }
+
+    /// For its permit.
+    pub(crate) fn directives_for(&self, gateway: NodeId) -> Vec<DirectiveId> {
+        [None, Some(gateway)]
+            .iter()
+            .filter_map(|it| self.overrides.spreading.listed.get(it))
+            .flatten()
+            .copied()
+            .collect()
+    }
+
+    /// If no leader has saved it by the time that this keeper leads, it does so itself.
+    pub(super) fn pass_on_unsaved(&mut self, subject: Subject, piece: Arc<Piece>) {
+        if !self.ledger().overrides.lifted.contains(&subject) {
+            let directive = Directive { subject, generation: self.generation(), content: Content::Override(piece) };
+            self.overrides.found.insert(directive.id(), directive.clone());
+            self.overrides.spreading.give_once(directive.id(), directive);
+        }
+    }
+
+    fn generation(&self) -> u64 {
+        self.ledger().content.revoked.len() as u64
+    }
+
+    /// A disk may be old, so nothing is taken from the ledger before this keeper has caught up.
+    pub(super) fn spread_overrides(&mut self) {
+        let (ledger, generation, followed) = (self.ledger(), self.generation(), &self.overrides.spreading);
+        let (overrides, deploy) = (ledger.overrides.clone(), last_deploy(ledger));
+        let is_followed = Arc::ptr_eq(&followed.followed, &overrides)
+            && (followed.generation, followed.deploy) == (generation, deploy);
+        if self.outside.is_none() && !is_followed {
+            self.keep_forgotten_overrides(&overrides);
+            self.overrides.spreading.follow(&overrides, generation, deploy);
+        }
+        self.seal_directives();
+    }
+
+    /// A new era may lack some that this keeper has spread. Its controller would not report those, since it had them from here.
+    fn keep_forgotten_overrides(&mut self, now: &Overrides) {
+        let before = self.overrides.spreading.followed.clone();
+        for (&subject, saved) in before.in_force.iter().filter(|(subject, _)| !now.in_force.contains_key(subject)) {
+            saved.pieces.iter().for_each(|piece| self.pass_on_unsaved(subject, piece.clone()));
+        }
+    }
+
+    pub(super) fn seal_directives(&mut self) {
+        let spreading = &mut self.overrides.spreading;
+        let urgent = spreading.unsealed.iter().take_while(|directive| directive.gateways().is_none()).count();
+        let is_resting = spreading.rests_until.is_some_and(|until| self.now < until);
+        let count = if is_resting { urgent } else { spreading.unsealed.len() }.min(SEALS_IN_A_TICK);
+        if count == SEALS_IN_A_TICK {
+            spreading.rests_until = Some(self.now + TICK);
+        }
+        if count > 0 {
+            let sealed = spreading.unsealed.drain(..count).map(|it| it.seal(&*self.desk.seal)).collect();
+            self.actions.push_back(Action::SendToGateways(ForGateways::Directives(sealed)));
+        }
+    }
+}

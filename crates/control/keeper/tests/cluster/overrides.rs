@@ -1,0 +1,221 @@
+//! Overrides, stops and lifts at the keepers.
+
+use std::collections::BTreeSet;
+
+use poletop_keeper::{Answer, Change, Role};
+use poletop_plan::directive::Directive;
+use poletop_plan::permit::ForGateways;
+use poletop_plan::{DeviceName, NodeId};
+
+use crate::bench::{Cluster, seconds};
+use crate::operator::{CURTAIL, deploy, grid_with, put};
+use crate::restoring::restore;
+
+fn tag(name: &str, on: &str) -> Change {
+    bound(name, "limit", "0", on, None)
+}
+
+fn bound(name: &str, output: &str, at_most: &str, on: &str, for_s: Option<u32>) -> Change {
+    let [name, output, at_most, on, reason] = [name, output, at_most, on, "a crew"].map(String::from);
+    Change::Override { name, output, at_most: Some(at_most), at_least: None, on: vec![on], for_s, reason }
+}
+
+fn stop() -> Change {
+    Change::Stop { reason: "an order".into() }
+}
+
+fn lift(name: &str) -> Change {
+    Change::Lift { name: name.into(), force: false }
+}
+
+impl Cluster {
+    /// The names of those that the leader has saved.
+    fn overrides(&mut self) -> Vec<String> {
+        let leader = self.settle(3);
+        let all = self.boards[leader].keeper.as_ref().unwrap().overrides(usize::MAX);
+        let mut names = Vec::from_iter(all.into_iter().filter(|it| it.since_unix_s.is_some()).map(|it| it.name));
+        names.sort();
+        names
+    }
+
+    /// All that any keeper has sealed.
+    fn directives(&self) -> Vec<Directive> {
+        let sealed = self
+            .for_gateways
+            .iter()
+            .filter_map(|it| if let ForGateways::Directives(all) = it { Some(all) } else { None });
+        sealed.flatten().map(|it| it.directive.clone()).collect()
+    }
+
+    /// Whether the gateway's next permit lists a piece which bounds the inverter.
+    fn binds(&mut self, gateway: &str, inverter: &str) -> bool {
+        let (listed, device) =
+            (self.permit(gateway).directives().to_vec(), DeviceName { table: "inverter".into(), id: inverter.into() });
+        let its =
+            self.directives().into_iter().filter(|it| listed.contains(&it.id()) && it.is_for(NodeId::of(gateway)));
+        its.filter_map(|it| it.piece().cloned()).any(|piece| piece.bounds(&device, "limit"))
+    }
+
+    fn show_them(&mut self, found: &[Directive]) {
+        self.boards
+            .iter_mut()
+            .filter_map(|it| it.keeper.as_mut())
+            .for_each(|keeper| keeper.handle_found(found.to_vec()));
+        self.run_for(seconds(1));
+    }
+
+    fn answer_to(&mut self, operator: &str, at: usize, change: Change) -> Answer {
+        let ticket = self.send_as(operator, at, change);
+        self.drive(at);
+        self.run_until(seconds(1), |cluster| cluster.answers.contains_key(&ticket));
+        self.answers.get(&ticket).expect("it is answered within a second").clone()
+    }
+}
+
+#[test]
+fn an_override_waits_behind_no_compile_and_gets_its_place_in_the_history_afterwards() {
+    let mut cluster = Cluster::of(3);
+    let leader = cluster.settle(3);
+    cluster.compile_time = seconds(20);
+    cluster.send_as("bob", leader, deploy("slow.rules", CURTAIL));
+    cluster.drive(leader);
+    let compiles = cluster.boards[leader].compiles;
+    for change in [stop(), tag("wo-12", "feeder/f1"), lift("stop")] {
+        assert!(matches!(cluster.answer_to("bob", leader, change), Answer::Saved { .. }));
+    }
+    cluster.run_for(seconds(25));
+    assert_eq!(cluster.boards[leader].compiles, compiles);
+    let tagged = "override wo-12 (a crew): limit at most 0 on feeder/f1";
+    assert_eq!(cluster.history()[1..], ["deploy slow.rules", "stop (an order)", tagged, "lift stop"]);
+}
+
+#[test]
+fn a_request_that_is_repeated_after_its_lift_puts_nothing_back() {
+    let mut cluster = Cluster::of(3);
+    for _ in 0..2 {
+        for (id, change) in [("<a>", stop()), ("<b>", lift("stop"))] {
+            assert!(matches!(cluster.try_as(id, &change), Some(Answer::Saved { .. })));
+        }
+    }
+    assert_eq!((cluster.overrides().len(), cluster.history().len()), (0, 3));
+}
+
+#[test]
+fn only_its_owner_lifts_it_unless_an_administrator_says_so() {
+    let mut cluster = Cluster::of(3);
+    let leader = cluster.settle(3);
+    for (operator, change) in [("ann", tag("wo-12", "feeder/f1")), ("ann", stop()), ("bob", stop())] {
+        cluster.answer_to(operator, leader, change);
+    }
+    let refusal = cluster.answer_to("bob", leader, lift("wo-12"));
+    assert!(matches!(refusal, Answer::Refused { reason } if reason.contains("wo-12 is ann's")));
+    let answer = cluster.answer_to("bob", leader, lift("stop"));
+    assert!(matches!(answer, Answer::Saved { warnings, .. } if warnings.contains("ann's stop is still in force")));
+    assert_eq!(cluster.overrides(), ["stop", "wo-12"]);
+    cluster.answer_to("bob", leader, Change::Lift { name: "wo-12".into(), force: true });
+    assert_eq!(cluster.overrides(), ["stop"]);
+}
+
+#[test]
+fn a_mistake_is_refused_and_nothing_goes_out() {
+    let mut cluster = Cluster::of(3);
+    let more = "output trip(inverter; on: number) at inverter hold.\ntrip(I, 1) if power(I, P, _), P > 99.\n\
+                output tilt(inverter; by: 1..9) at inverter.\nfailsafe tilt(I, 1) if inverter(I, _, _).\ntilt(I, 2) if power(I, _, _).";
+    cluster.save(deploy("more.rules", &format!("{CURTAIL}\n{more}")));
+    for (change, words) in [
+        (tag("wo", "feeder/f99"), "no row feeder/f99"),
+        (tag("wo", "f1"), "its table and its id"),
+        (tag("stop", "feeder/f1"), "poletop stop"),
+        (tag("two\nlines", "feeder/f1"), "one line"),
+        (bound("wo", "limt", "0", "feeder/f1", None), "no output `limt`"),
+        (bound("wo", "trip", "0", "feeder/f1", None), "declared `hold`"),
+        (bound("wo", "tilt", "0", "feeder/f1", None), "has the range"),
+        (bound("wo", "limit", "1,5", "feeder/f1", None), "not a number"),
+    ] {
+        cluster.assert_refuses(change, words);
+    }
+    cluster.assert_refuses(lift("wo"), "no override named wo");
+    assert_eq!(cluster.directives(), []);
+    cluster.save(tag("wo", "feeder/f1"));
+    cluster.assert_refuses(tag("wo", "feeder/f2"), "choose another name");
+}
+
+#[test]
+fn a_device_that_joins_the_row_is_covered_and_one_that_leaves_stays_covered() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(tag("wo-12", "feeder/f1"));
+    assert!(cluster.binds("bus/f1b5", "f1i1"));
+    assert_eq!(cluster.permit("bus/f4b2").directives(), []);
+    cluster.save(grid_with("inverter", |text| text.replace("f1i1,f1b5,", "f1i1,f4b2,") + "new,f1b5,5\n"));
+    assert!(cluster.binds("bus/f1b5", "new") && cluster.binds("bus/f4b2", "f1i1"));
+    assert!(!cluster.binds("bus/f4b2", "f4i13"));
+}
+
+#[test]
+fn the_keepers_lift_it_when_its_time_is_up_even_under_another_leader() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(bound("wo-12", "limit", "0", "inverter/f1i1", Some(30)));
+    let (saved, leader) = (cluster.now, cluster.with_role(Role::Leader));
+    cluster.crash(leader);
+    assert!(cluster.run_until(seconds(40), |cluster| cluster.directives().iter().any(|it| it.id().is_a_lift())));
+    assert!((seconds(29)..seconds(32)).contains(&(cluster.now - saved)));
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.history().pop().unwrap(), "lift wo-12, whose time is up");
+}
+
+#[test]
+fn with_no_leader_a_keeper_passes_a_stop_on_and_the_next_leader_saves_it() {
+    let mut cluster = Cluster::of(3);
+    cluster.crash(1..3);
+    cluster.run_for(seconds(10));
+    let answer = cluster.answer_to("ann", 0, stop());
+    assert!(matches!(answer, Answer::Unknown { reason } if reason.contains("not known to be saved")));
+    assert!(matches!(cluster.answer_to("ann", 0, lift("stop")), Answer::Unavailable(_)));
+    let passed_on = cluster.directives();
+    assert_eq!(passed_on.len(), 1);
+    cluster.start(1..3);
+    cluster.settle(3);
+    cluster.show_them(&passed_on);
+    assert_eq!(cluster.overrides(), ["stop"]);
+    cluster.assert_refuses(lift("stop"), "stop is ann's");
+}
+
+#[test]
+fn a_restore_lifts_none_and_brings_none_back() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(tag("kept", "feeder/f1"));
+    cluster.save(tag("ended", "feeder/f2"));
+    let backup = cluster.backup();
+    for change in [
+        lift("ended"),
+        tag("later", "feeder/f3"),
+        put("exempt inverter=f1i0"),
+        restore(&backup),
+        Change::rollback(None),
+    ] {
+        cluster.save(change);
+    }
+    assert_eq!(cluster.overrides(), ["kept", "later"]);
+
+    let in_the_field = cluster.directives();
+    cluster.lose_every_disk(seconds(10));
+    cluster.save(restore(&backup));
+    assert_eq!(cluster.overrides(), ["ended", "kept"]);
+    cluster.show_them(&in_the_field);
+    assert_eq!(cluster.overrides(), ["kept", "later"]);
+    let lifts = BTreeSet::from_iter(cluster.directives().iter().map(Directive::id).filter(|id| id.is_a_lift()));
+    assert_eq!(lifts.len(), 1);
+}
+
+#[test]
+fn a_piece_that_comes_back_after_its_lift_is_answered_with_the_lift() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(stop());
+    let old = cluster.directives();
+    cluster.save(lift("stop"));
+    cluster.run_for(seconds(1));
+    cluster.for_gateways.clear();
+    cluster.show_them(&old);
+    assert_eq!(BTreeSet::from_iter(cluster.directives().iter().map(Directive::id)), [old[0].subject.lift()].into());
+    assert!(cluster.overrides().is_empty());
+}

@@ -1,0 +1,145 @@
+//! Lists the overrides in force, and says which devices have confirmed one.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use poletop_keeper::Census;
+use poletop_plan::NodeId;
+use poletop_plan::directive::{Confirmation, Headcount, Subject};
+use serde::Deserialize;
+use tokio::sync::OnceCell;
+use tokio::time::{Instant, sleep};
+use utoipa::IntoParams;
+
+use super::auth::{Caller, Refusal, refusal};
+use super::routes::{Api, unavailable};
+use super::worker::Input;
+use crate::api::{Answer, Confirmations, Overrides};
+
+const GLANCE: Duration = Duration::from_millis(25);
+/// Each may list every device of the grid.
+const MOST_AT_ONCE: usize = 32;
+
+/// The headcounts that are under way. Everyone who asks about an override meanwhile shares its one.
+#[derive(Default)]
+pub struct Headcounts(Mutex<BTreeMap<Subject, Arc<Count>>>);
+
+struct Count {
+    headcount: Headcount,
+    ends: Instant,
+    census: OnceCell<Census>,
+    answers: Mutex<BTreeMap<NodeId, Confirmation>>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Patience {
+    /// Answer after this long, even if some devices may yet confirm. By default it waits until the answer is final.
+    wait_ms: Option<u32>,
+    /// Name only so many devices. By default all are named.
+    most: Option<usize>,
+}
+
+/// The overrides in force, as far as this keeper knows. It answers even with no leader.
+#[utoipa::path(get, path = "/v1/overrides", responses((status = 200, body = Overrides), (status = 503, body = Answer)))]
+pub async fn overrides(State(api): State<Api>, _: Caller) -> Result<Response, Refusal> {
+    let list = async |_| {
+        api.ask(Input::Overrides)
+            .await
+            .map(|overrides| Json(Overrides { overrides, not_current: None }))
+            .into_response()
+    };
+    api.look(list).await
+}
+
+/// Asks the gateways which devices have taken a value that an override allows. That takes up to 5 s.
+#[utoipa::path(get, path = "/v1/overrides/{id}/confirmations", params(("id" = String, Path), Patience), responses(
+    (status = 200, body = Confirmations),
+    (status = 404, body = Answer),
+    (status = 503, body = Answer),
+))]
+pub async fn confirmations(
+    State(api): State<Api>,
+    _: Caller,
+    Path(id): Path<String>,
+    Query(Patience { wait_ms, most }): Query<Patience>,
+) -> Result<Json<Confirmations>, Refusal> {
+    let unknown = || refusal(StatusCode::NOT_FOUND, "that override is not in force");
+    let count = api.headcounts.join(Subject(u64::from_str_radix(&id, 16).map_err(|_| unknown())?))?;
+    let begin = async || {
+        let job = api.ask(|reply| Input::Headcount(count.headcount, reply)).await?.ok_or_else(unknown)?;
+        elsewhere(|| job.run()).await
+    };
+    let census = count.census.get_or_try_init(begin).await.inspect_err(|_| api.headcounts.end(&count))?;
+    let until = wait_ms.map_or(count.ends, |ms| count.ends.min(Instant::now() + Duration::from_millis(ms.into())));
+    loop {
+        let is_time = Instant::now() >= until;
+        if is_time || locked(&count.answers).len() >= census.devices.len() {
+            let count = count.clone();
+            let summary = elsewhere(move || count.summary(most.unwrap_or(usize::MAX))).await?;
+            if is_time || summary.is_final {
+                return Ok(Json(summary));
+            }
+        }
+        sleep(GLANCE).await;
+    }
+}
+
+async fn elsewhere<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Refusal> {
+    tokio::task::spawn_blocking(work).await.map_err(|_| unavailable("the keeper is stopping"))
+}
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Headcounts {
+    fn join(&self, subject: Subject) -> Result<Arc<Count>, Refusal> {
+        let (mut counts, now) = (locked(&self.0), Instant::now());
+        counts.retain(|_, count| now < count.ends);
+        if counts.len() >= MOST_AT_ONCE {
+            counts.retain(|_, count| Arc::strong_count(count) > 1);
+        }
+        if counts.len() >= MOST_AT_ONCE && !counts.contains_key(&subject) {
+            return Err(unavailable("the gateways are being asked about too many overrides at once"));
+        }
+        let (headcount, ends) = (Headcount { subject, number: crate::random() as u32 }, now + Headcount::LENGTH);
+        let new = || Arc::new(Count { headcount, ends, census: OnceCell::new(), answers: Mutex::default() });
+        Ok(counts.entry(subject).or_insert_with(new).clone())
+    }
+
+    fn end(&self, count: &Count) {
+        locked(&self.0).remove(&count.headcount.subject);
+    }
+
+    pub fn deliver(&self, headcount: Headcount, answers: Vec<(NodeId, Confirmation)>) {
+        let count = locked(&self.0).get(&headcount.subject).cloned();
+        if let Some(count) = count.filter(|count| count.headcount == headcount) {
+            locked(&count.answers).extend(answers);
+        }
+    }
+}
+
+impl Count {
+    fn summary(&self, most: usize) -> Confirmations {
+        let Census { table, devices } = self.census.get().expect("it has begun");
+        // The controller's thread must not wait for the lock.
+        let answers = locked(&self.answers).clone();
+        let unconfirmed = devices.iter().flat_map(|(gateway, ids)| {
+            // A gateway that counts other devices than the grid gives it has yet to get its assignment.
+            let answer = answers.get(gateway).filter(|it| it.devices as usize + it.others.len() == ids.len());
+            ids.iter().filter(move |id| answer.is_none_or(|it| it.others.iter().any(|other| **other == ***id)))
+        });
+        let (all, lacking) = (devices.values().map(Vec::len).sum(), unconfirmed.clone().count());
+        let mut unconfirmed = Vec::from_iter(unconfirmed.take(most).map(|id| format!("{table}/{id}")));
+        unconfirmed.sort();
+        let is_final = lacking == 0 || Instant::now() >= self.ends;
+        Confirmations { devices: all, confirmed: all - lacking, unconfirmed, is_final }
+    }
+}

@@ -1,0 +1,244 @@
+//! Asks the gateways whether a subject is in force, for an operator who is waiting. Nothing here runs while nobody is.
+//!
+//! Each level asks the first of those below it, and the next in turn while any gateway has not confirmed. Both ends of a link
+//! have the slices, so an answer need not name its gateways, and takes about a byte for each.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use poletop_plan::directive::{Confirmation, FromTheField, Headcount};
+use poletop_plan::{NodeId, SealedSlice};
+use poletop_protocol::Message;
+use poletop_protocol::directives::{Directives, HeadcountTalk, Tally};
+use poletop_protocol::link::Sender;
+
+use crate::outside::Outside;
+use crate::stock::{Stock, first_stops};
+use crate::{Action, Instant};
+
+/// How often news is passed up, and how often those that have not confirmed are asked again.
+const REPORT_GAP: Duration = Duration::from_millis(100);
+const ASK_GAP: Duration = Duration::from_millis(400);
+/// How long each depot or host is left to answer before the next is asked too.
+const PATIENCE: Duration = Duration::from_secs(1);
+const MOST_AT_ONCE: usize = 256;
+
+/// Whom a count asks: depots, hosts or gateways.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Level {
+    Grid,
+    Area,
+    Sites,
+}
+
+/// Each goes by who asked for it. One board may be at every level.
+#[derive(Default)]
+pub struct Headcounts(BTreeMap<(Headcount, Level, NodeId), Count>);
+
+struct Count {
+    began: Instant,
+    next_turn: Instant,
+    /// Every gateway that it is about.
+    confirmations: BTreeMap<NodeId, Option<Confirmation>>,
+    /// Those whose confirmations have changed since they were last passed up.
+    news: BTreeSet<NodeId>,
+    /// Whether the asker has asked again, and so may have missed a tally.
+    is_asked_again: bool,
+    /// For [`Level::Sites`]: how many of each site's hosts the depot has come to.
+    turns_reached: u8,
+    branches: BTreeMap<NodeId, Branch>,
+}
+
+#[derive(Default)]
+struct Branch {
+    /// Each with the branch's place among those that can answer for it.
+    gateways: BTreeMap<NodeId, u8>,
+    asked: Option<Instant>,
+}
+
+fn digest<'a>(gateways: impl Iterator<Item = &'a NodeId>) -> u64 {
+    gateways.fold(0, |sum, gateway| sum.wrapping_add(gateway.0))
+}
+
+impl Headcounts {
+    pub fn begin(&mut self, headcount: Headcount, directives: &Directives, stock: &Stock, out: &Outside) {
+        self.open((headcount, Level::Grid, out.me), 0, directives, stock, out);
+    }
+
+    pub fn hear(
+        &mut self,
+        sender: Sender,
+        talk: HeadcountTalk,
+        directives: &Directives,
+        stock: &Stock,
+        out: &mut Outside,
+    ) {
+        let from = sender.id;
+        match (talk, sender.is_gateway) {
+            (HeadcountTalk::AskArea(it), false) if from == out.me || stock.sources.keepers().contains(&from) => {
+                self.open((it, Level::Area, from), 0, directives, stock, out);
+            }
+            // It may be a new keeper, which this controller's slice does not name yet.
+            (HeadcountTalk::AskArea(_), false) => {}
+            (HeadcountTalk::AskSites(it, turns), false) => {
+                self.open((it, Level::Sites, from), turns, directives, stock, out)
+            }
+            (HeadcountTalk::Gateway(it, confirmation), true) => {
+                self.at(it, Level::Sites).for_each(|count| count.note(from, confirmation.clone()));
+            }
+            (HeadcountTalk::Sites(it, tally), false) => {
+                self.at(it, Level::Area).for_each(|count| count.take(from, &tally))
+            }
+            (HeadcountTalk::Area(it, tally), false) => {
+                self.at(it, Level::Grid).for_each(|count| count.take(from, &tally))
+            }
+            _ => out.counters.forged += 1,
+        }
+    }
+
+    fn at(&mut self, headcount: Headcount, level: Level) -> impl Iterator<Item = &mut Count> {
+        self.0.range_mut((headcount, level, NodeId(0))..=(headcount, level, NodeId(u64::MAX))).map(|(_, count)| count)
+    }
+
+    fn open(
+        &mut self,
+        key: (Headcount, Level, NodeId),
+        turns: u8,
+        directives: &Directives,
+        stock: &Stock,
+        out: &Outside,
+    ) {
+        if let Some(count) = self.0.get_mut(&key) {
+            (count.is_asked_again, count.turns_reached) = (true, turns);
+        } else if self.0.len() < MOST_AT_ONCE {
+            let count = Count::new(branches(key, directives, stock, out.me), turns, out.now);
+            self.0.extend((!count.branches.is_empty()).then_some((key, count)));
+        }
+    }
+
+    pub fn advance(&mut self, directives: &Directives, out: &mut Outside) {
+        self.0.retain(|_, count| out.now - count.began < Headcount::LENGTH);
+        for (&(headcount, level, asker), count) in &mut self.0 {
+            if count.next_turn <= out.now {
+                count.next_turn = out.now + REPORT_GAP;
+                count.ask(headcount, level, directives, out);
+                count.report(headcount, level, asker, out);
+            }
+            out.wake_by(count.next_turn);
+        }
+    }
+}
+
+/// Whom to ask, and for which gateways.
+fn branches(
+    (headcount, level, asker): (Headcount, Level, NodeId),
+    directives: &Directives,
+    stock: &Stock,
+    me: NodeId,
+) -> BTreeMap<NodeId, Branch> {
+    let pieces = directives.pieces_of(headcount.subject);
+    let is_for_all = pieces.clone().any(|piece| piece.gateways().is_none());
+    let named = BTreeSet::from_iter(pieces.filter_map(|piece| piece.gateways()).flatten());
+    let slices: Vec<&SealedSlice> = match level {
+        Level::Grid => stock.published().collect(),
+        Level::Area => stock.current().filter(|slice| first_stops(&slice.label).contains(&me)).collect(),
+        Level::Sites => stock.current().filter(|slice| first_stops(&slice.label).contains(&asker)).collect(),
+    };
+    let mut branches = BTreeMap::<NodeId, Branch>::new();
+    for SealedSlice { label, gateways, .. } in slices {
+        let in_turn = if level == Level::Grid { first_stops(label) } else { &label.hosts };
+        for &gateway in gateways.iter().filter(|gateway| is_for_all || named.contains(gateway)) {
+            for (&node, turn) in
+                in_turn.iter().zip(0..u8::MAX).filter(|&(&node, _)| level != Level::Sites || node == me)
+            {
+                let asked = if level == Level::Sites { gateway } else { node };
+                branches.entry(asked).or_default().gateways.insert(gateway, turn);
+            }
+        }
+    }
+    branches
+}
+
+impl Count {
+    fn new(branches: BTreeMap<NodeId, Branch>, turns_reached: u8, now: Instant) -> Count {
+        let confirmations = branches.values().flat_map(|it| it.gateways.keys()).map(|&it| (it, None)).collect();
+        let news = BTreeSet::new();
+        Count { began: now, next_turn: now, confirmations, news, is_asked_again: false, turns_reached, branches }
+    }
+
+    /// A whole confirmation is final, since several branches may bring the same gateway's, of different ages.
+    fn note(&mut self, gateway: NodeId, confirmation: Confirmation) {
+        let is_news = |known: &&mut Option<Confirmation>| {
+            known.as_ref().is_none_or(|known| !known.others.is_empty() && *known != confirmation)
+        };
+        if let Some(known) = self.confirmations.get_mut(&gateway).filter(is_news) {
+            *known = Some(confirmation);
+            self.news.insert(gateway);
+        }
+    }
+
+    fn take(&mut self, from: NodeId, tally: &Tally) {
+        let Some(branch) = self.branches.get(&from).filter(|it| digest(it.gateways.keys()) == tally.list) else {
+            return;
+        };
+        for ((gateway, count), place) in
+            Vec::from_iter(branch.gateways.keys().copied()).into_iter().zip(&tally.counts).zip(0..)
+        {
+            if let Some(devices) = count.checked_sub(1) {
+                self.note(
+                    gateway,
+                    Confirmation { devices, others: tally.others.get(&place).cloned().unwrap_or_default() },
+                );
+            }
+        }
+    }
+
+    /// A branch that lacks a piece would answer for too few devices, so it is asked only once it has them all.
+    fn ask(&mut self, headcount: Headcount, level: Level, directives: &Directives, out: &mut Outside) {
+        let own_turns = 1 + ((out.now - self.began).as_millis() / PATIENCE.as_millis()) as u8;
+        let (turns, question) = match level {
+            Level::Grid => (own_turns, HeadcountTalk::AskArea(headcount)),
+            Level::Area => (own_turns, HeadcountTalk::AskSites(headcount, own_turns)),
+            Level::Sites => (self.turns_reached, HeadcountTalk::AskGateway(headcount)),
+        };
+        let is_open = |gateway| self.confirmations[gateway].as_ref().is_none_or(|it| !it.others.is_empty());
+        for (&peer, Branch { gateways, asked }) in &mut self.branches {
+            if asked.is_none_or(|at| out.now - at >= ASK_GAP)
+                && gateways.iter().any(|(gateway, &turn)| turn < turns && is_open(gateway))
+                && !directives.owes(peer, headcount.subject)
+            {
+                *asked = Some(out.now);
+                out.links.send(peer, Message::Headcount(question.clone()));
+            }
+        }
+    }
+
+    fn report(&mut self, headcount: Headcount, level: Level, asker: NodeId, out: &mut Outside) {
+        let (news, is_asked_again) = (std::mem::take(&mut self.news), std::mem::take(&mut self.is_asked_again));
+        match level {
+            _ if news.is_empty() && !is_asked_again => {}
+            Level::Grid => {
+                let news = news.into_iter().filter_map(|it| Some((it, self.confirmations[&it].clone()?))).collect();
+                out.actions.push_back(Action::FromTheField(FromTheField::Confirmations(headcount, news)));
+            }
+            Level::Area => out.links.send(asker, Message::Headcount(HeadcountTalk::Area(headcount, self.tally()))),
+            Level::Sites => out.links.send(asker, Message::Headcount(HeadcountTalk::Sites(headcount, self.tally()))),
+        }
+    }
+
+    fn tally(&self) -> Tally {
+        let answers = (0..).zip(self.confirmations.values()).filter_map(|(place, it)| Some((place, it.as_ref()?)));
+        Tally {
+            list: digest(self.confirmations.keys()),
+            counts: self
+                .confirmations
+                .values()
+                .map(|it| it.as_ref().map_or(0, |it| it.devices.saturating_add(1)))
+                .collect(),
+            others: answers
+                .filter(|(_, it)| !it.others.is_empty())
+                .map(|(place, it)| (place, it.others.clone()))
+                .collect(),
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Carries directives from the keepers' boards to each area's depots, on to the hosts, and to the gateways.
+//!
+//! They also go back up, so that keepers who have lost one, or never saved it, are told of it. A controller keeps them only in
+//! memory: after a restart it is offered them from both sides. `headcount` gathers the gateways' confirmations.
+
+mod headcount;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use headcount::Headcounts;
+use poletop_plan::directive::{DirectiveId, FromTheField, Headcount, SealedDirective};
+use poletop_plan::{NodeId, SealedSlice, Signatures};
+use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, TURN};
+use poletop_protocol::link::Sender;
+
+use crate::Action;
+use crate::outside::Outside;
+use crate::stock::{Stock, first_stops};
+
+const LIFTS_KEPT: usize = 256;
+/// A controller that is short of memory still takes so many pieces, since one may be a stop.
+const PIECES_ALWAYS_TAKEN: usize = 256;
+
+pub struct Carrier {
+    directives: Directives,
+    headcounts: Headcounts,
+    /// Those that the keeper on this board may not know of.
+    found: BTreeSet<DirectiveId>,
+    has_new_pieces: bool,
+    has_new_peers: bool,
+}
+
+/// Some pieces, by whom they are for.
+#[derive(Default)]
+struct Addressed {
+    to_all: Vec<DirectiveId>,
+    by_gateway: BTreeMap<NodeId, Vec<DirectiveId>>,
+}
+
+impl Addressed {
+    fn of(directives: &Directives) -> Addressed {
+        let mut addressed = Addressed::default();
+        for (id, piece) in directives.pieces() {
+            match piece.gateways() {
+                Some(gateways) => gateways.for_each(|it| addressed.by_gateway.entry(it).or_default().push(id)),
+                None => addressed.to_all.push(id),
+            }
+        }
+        addressed
+    }
+
+    fn to(&self, gateways: &[NodeId]) -> BTreeSet<DirectiveId> {
+        let theirs = gateways.iter().filter_map(|gateway| self.by_gateway.get(gateway)).flatten();
+        theirs.chain(&self.to_all).copied().collect()
+    }
+}
+
+/// How long this controller leaves it to those before it.
+fn turn_among(nodes: &[NodeId], me: NodeId) -> Option<Duration> {
+    nodes.iter().position(|&node| node == me).map(|place| TURN * place as u32)
+}
+
+impl Default for Carrier {
+    fn default() -> Carrier {
+        let (directives, headcounts) = (Directives::new(LIFTS_KEPT), Headcounts::default());
+        Carrier { directives, headcounts, found: BTreeSet::new(), has_new_pieces: false, has_new_peers: false }
+    }
+}
+
+impl Carrier {
+    /// From the keeper on this board.
+    pub fn spread(&mut self, all: Vec<SealedDirective>, out: &Outside) {
+        for sealed in all {
+            self.found.remove(&sealed.directive.id());
+            self.directives.add(Held { sealed, sealer: out.me }, None, out.now);
+        }
+        self.has_new_pieces = true;
+    }
+
+    pub fn begin_headcount(&mut self, headcount: Headcount, stock: &Stock, out: &Outside) {
+        self.headcounts.begin(headcount, &self.directives, stock, out);
+    }
+
+    /// A gateway may now have other hosts or depots, and a sealer may be revoked.
+    pub fn note_new_slices(&mut self, stock: &Stock) {
+        self.has_new_peers = true;
+        self.directives.discard(|_, sealer| stock.revocations.contains(sealer));
+    }
+
+    /// A gateway that has lost its disk knows none of its hosts yet, so whichever controller it reaches offers what is for it.
+    pub fn handle_connected(&mut self, peer: NodeId, is_gateway: bool, out: &Outside) {
+        self.directives.handle_connected(peer, out.now);
+        self.has_new_peers |= !is_gateway;
+        let its = self.directives.pieces().filter(|(_, piece)| is_gateway && piece.is_for(peer));
+        for id in Vec::from_iter(its.map(|(id, _)| id)) {
+            self.directives.owe(peer, id, LAST_TURN / 2, out.now);
+        }
+    }
+
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        talk: DirectiveTalk,
+        seals: &dyn Signatures,
+        stock: &Stock,
+        out: &mut Outside,
+    ) {
+        let Some(sealed) = self.directives.hear(from, talk, out.now, &mut out.links) else { return };
+        let id = sealed.directive.id();
+        if !id.is_a_lift() && out.memory.is_short() && self.directives.pieces().nth(PIECES_ALWAYS_TAKEN).is_some() {
+            return;
+        }
+        let Some(held) = Held::check(from, sealed, (seals, &stock.revocations), &mut out.links) else {
+            out.counters.forged += 1;
+            return;
+        };
+        if !id.is_a_lift() || self.directives.pieces_of(id.subject).next().is_some() {
+            self.found.insert(id);
+        }
+        self.directives.add(held, Some(from), out.now);
+        self.has_new_pieces |= !id.is_a_lift();
+    }
+
+    pub fn hear_headcount(&mut self, sender: Sender, talk: HeadcountTalk, stock: &Stock, out: &mut Outside) {
+        self.headcounts.hear(sender, talk, &self.directives, stock, out);
+    }
+
+    pub fn advance(&mut self, stock: &Stock, out: &mut Outside) {
+        // Slices may change many times a second, and a keeper's board has all of them to look through.
+        if self.has_new_pieces || self.has_new_peers && (out.round.is_some() || stock.published().next().is_none()) {
+            (self.has_new_pieces, self.has_new_peers) = (false, false);
+            self.address(stock, out);
+        }
+        let due = self.directives.advance(out.now, &mut out.links);
+        out.wake_by(due);
+        self.headcounts.advance(&self.directives, out);
+        if out.round.is_some() && !self.found.is_empty() {
+            self.found.retain(|&id| self.directives.get(id).is_some());
+            let found = self.found.iter().filter_map(|&id| self.directives.get(id).cloned()).collect();
+            out.actions.push_back(Action::FromTheField(FromTheField::Found(found)));
+        }
+    }
+
+    /// Works out who is owed each piece.
+    fn address(&mut self, stock: &Stock, out: &Outside) {
+        if self.directives.pieces().next().is_none() {
+            return;
+        }
+        let (me, addressed) = (out.me, Addressed::of(&self.directives));
+        let all = self.directives.pieces().map(|(id, _)| id).collect();
+        let mut owe = |peers: &[NodeId], ids: &BTreeSet<DirectiveId>, wait| {
+            for &peer in peers.iter().filter(|&&peer| peer != me) {
+                ids.iter().for_each(|&id| self.directives.owe(peer, id, wait, out.now));
+            }
+        };
+        for SealedSlice { label, gateways, .. } in stock.published() {
+            owe(first_stops(label), &addressed.to(gateways), if stock.is_pushing() { Duration::ZERO } else { TURN });
+        }
+        for SealedSlice { label, gateways, .. } in stock.current() {
+            // Hosts offer them to each other too, in case one has lost its depots.
+            owe(&label.hosts, &addressed.to(gateways), turn_among(&label.depots, me).unwrap_or(LAST_TURN));
+            if let Some(wait) = turn_among(&label.hosts, me) {
+                gateways.iter().for_each(|&gateway| owe(&[gateway], &addressed.to(&[gateway]), wait));
+            }
+        }
+        // Those that poll a keeper's board are the depots, even before it has a plan, and the poles that have lost theirs.
+        owe(&Vec::from_iter(stock.pollers()), &addressed.to(&[]), LAST_TURN / 2);
+        owe(stock.sources.upstream(), &all, LAST_TURN);
+    }
+}

@@ -1,0 +1,112 @@
+//! Keeps each leased output within what its overrides allow: its value, and the fail-safe that the equipment reverts to.
+
+use poletop_number::Number;
+use poletop_plan::overrides::Allowed;
+use poletop_plan::{Command, DeviceName};
+use poletop_protocol::timing::LEASE;
+
+use super::{Outputs, Port, Right, Term};
+use crate::outside::Outside;
+use crate::{Action, Lease, Source};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Bounding {
+    pub allowed: Allowed,
+    /// The value and the fail-safe that the output would have with no override.
+    unbounded: (Number, Number),
+    arrival: Arrival,
+}
+
+/// Whether the equipment has taken a value that is allowed.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Arrival {
+    #[default]
+    Unknown,
+    Awaited,
+    Seen,
+}
+
+impl Bounding {
+    pub fn is_overridden(&self) -> bool {
+        self.allowed != Allowed::ANYTHING
+    }
+
+    /// Notes what the program gives the output, and gives what it is to have.
+    pub fn follow(&mut self, value: Number, failsafe: Number) -> (Number, Number) {
+        self.unbounded = (value, failsafe);
+        (self.allowed.bound(value), self.allowed.bound(failsafe))
+    }
+
+    /// An override never actuates an output that is declared `hold`. But a program must not escape one by declaring it so.
+    pub fn vet<'a>(&self, command: &'a Command) -> &'a Command {
+        match *command {
+            Command::Set(value) if !self.allowed.includes(value) => &Command::Failsafe,
+            _ => command,
+        }
+    }
+}
+
+impl Outputs {
+    /// Each output whose bounds have changed is written at once.
+    pub fn bound(&mut self, allowed: impl Fn(&Port) -> Allowed, out: &mut Outside) {
+        for port in &mut self.ports {
+            let allowed = allowed(port);
+            if allowed != port.bounding.allowed {
+                (port.bounding.allowed, port.bounding.arrival) = (allowed, Arrival::Unknown);
+                port.write_within_bounds(self.number, out);
+            }
+        }
+    }
+
+    pub fn note_arrival(&mut self, device: &DeviceName, output: &str, value: Number) {
+        if let Some(Port { bounding, .. }) = self.ports.iter_mut().find(|port| port.is(device, output))
+            && bounding.arrival == Arrival::Awaited
+            && bounding.allowed.includes(value)
+        {
+            bounding.arrival = Arrival::Seen;
+        }
+    }
+}
+
+impl Port {
+    pub fn has_taken_its_bounds(&self) -> bool {
+        self.bounding.arrival == Arrival::Seen
+    }
+
+    /// A computed value keeps its lease, so an override makes nothing last longer.
+    fn write_within_bounds(&mut self, number: u64, out: &mut Outside) {
+        let Some(last) = self.last.clone().filter(|_| !self.is_left_alone) else { return };
+        let Some(lease) = last.lease else { return };
+        let Bounding { allowed, unbounded: (computed, declared), .. } = self.bounding;
+        let failsafe = allowed.bound(declared);
+        let (value, source, expires) = match last.source {
+            Source::Rule if out.now < lease.expires => (allowed.bound(computed), Source::Rule, lease.expires),
+            _ => (failsafe, Source::Failsafe, out.now + LEASE),
+        };
+        if last.is_unnumbered() {
+            if matches!(self.right, Right::Failsafe | Right::Write) {
+                self.fail_safe_unnumbered(last.revision, declared, out);
+            }
+        } else if (last.value_at(out.now), lease.failsafe) != (value, failsafe) {
+            let backers = std::mem::take(&mut self.backers);
+            self.write(
+                number,
+                (value, source),
+                (last.revision, last.host),
+                Term::Lease(Lease { failsafe, expires }),
+                out,
+            );
+            self.backers = backers;
+        }
+    }
+
+    /// Has the driver say when the equipment of an overridden output has its value.
+    pub(super) fn await_arrival(&mut self, out: &mut Outside) {
+        if self.last.as_ref().is_none_or(|last| last.lease.is_none()) || self.is_left_alone {
+            self.bounding.arrival = Arrival::Unknown;
+        } else if self.bounding.is_overridden() && self.bounding.arrival == Arrival::Unknown {
+            self.bounding.arrival = Arrival::Awaited;
+            out.actions.push_back(Action::AwaitArrival { device: self.device.clone(), output: self.name.clone() });
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! Keeps the gateway's overrides, on its disk too, and tells each output what they allow.
+//!
+//! Only a sealed lift ends one. The disk may be old, so a permit lists the pieces that are in force, and no leased output
+//! enters service until the gateway has them.
+
+use std::time::Duration;
+
+use poletop_number::Number;
+use poletop_plan::directive::{Confirmation, DirectiveId, Subject};
+use poletop_plan::overrides::{Override, Piece};
+use poletop_plan::{Contact, DeviceName, NodeId};
+use poletop_protocol::Message;
+use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN};
+
+use crate::outputs::Port;
+use crate::{Gateway, Instant};
+
+/// Each takes about 500 bytes of the disk.
+const LIFTS_KEPT: usize = 16;
+/// A piece that a permit lists and that has not come after this long may have been lifted since, so another permit is asked for.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+pub struct Overrides {
+    directives: Directives,
+    /// The edition of the disk that has them all.
+    edition: u64,
+    /// Those that the latest permit lists, and when it came.
+    listed: Option<(Vec<DirectiveId>, Instant)>,
+    /// Whether the outputs or the hosts may not have been told of them all.
+    has_news: bool,
+}
+
+impl Overrides {
+    /// The disk's are not checked again, or a certificate that has expired would lift them.
+    pub fn new(saved: &[Held], now: Instant) -> Overrides {
+        let mut directives = Directives::new(LIFTS_KEPT);
+        saved.iter().for_each(|held| directives.add(held.clone(), None, now));
+        Overrides { directives, edition: 0, listed: None, has_news: true }
+    }
+
+    /// There may be new outputs or hosts, or a sealer may have been revoked.
+    pub fn note_assignment(&mut self) {
+        self.has_news = true;
+    }
+
+    pub fn note_permit(&mut self, listed: &[DirectiveId], now: Instant) {
+        (self.listed, self.has_news) = (Some((listed.to_vec(), now)), true);
+    }
+
+    pub fn handle_connected(&mut self, peer: NodeId, now: Instant) {
+        self.directives.handle_connected(peer, now);
+    }
+
+    pub fn lacks_a_listed_piece(&self) -> bool {
+        self.listed.iter().flat_map(|(ids, _)| ids).any(|&id| !self.directives.knows(id))
+    }
+
+    fn pieces(&self) -> impl Iterator<Item = (Subject, &Piece)> {
+        self.directives.pieces().filter_map(|(id, directive)| Some((id.subject, &**directive.piece()?)))
+    }
+
+    /// Those that bound one output, each once.
+    pub fn of(&self, port: &Port) -> Vec<(Subject, &Override)> {
+        let its = self.pieces().filter(|(_, piece)| piece.bounds(&port.device, &port.name));
+        let mut found = Vec::from_iter(its.map(|(subject, piece)| (subject, &*piece.of)));
+        found.dedup_by_key(|(subject, _)| *subject);
+        found
+    }
+}
+
+impl Gateway {
+    /// The answer to [`Action::AwaitArrival`](crate::Action::AwaitArrival): the equipment has taken this value.
+    pub fn handle_arrival(&mut self, device: &DeviceName, output: &str, value: Number) {
+        self.devices.outputs.note_arrival(device, output, value);
+    }
+
+    /// Each override that the gateway would now confirm for a device.
+    pub fn confirmed_overrides(&self) -> impl Iterator<Item = (Subject, &DeviceName)> {
+        let is_on_disk = self.out.disk.has_synced(self.overrides.edition);
+        let ports = self.devices.outputs.ports().iter().filter(move |port| is_on_disk && self.obeys_overrides(port));
+        ports.flat_map(|port| self.overrides.of(port).into_iter().map(|(subject, _)| (subject, &port.device)))
+    }
+
+    fn obeys_overrides(&self, port: &Port) -> bool {
+        port.has_taken_its_bounds() && self.inspection.failure(port).is_none()
+    }
+
+    pub(crate) fn hear_directives(&mut self, from: NodeId, talk: DirectiveTalk) {
+        let Gateway { overrides: Overrides { directives, .. }, out, signatures, revocations, .. } = self;
+        let Some(sealed) = directives.hear(from, talk, out.now, &mut out.links) else { return };
+        let held = Held::check(from, sealed, (&**signatures, revocations), &mut out.links);
+        let Some(held) = held.filter(|held| held.sealed.directive.is_for(NodeId::of(&out.name))) else {
+            out.counters.forged += 1;
+            return;
+        };
+        let directive = &held.sealed.directive;
+        match (directive.piece(), directives.pieces_of(directive.subject).find_map(|it| it.piece())) {
+            (Some(new), None) => {
+                out.notice(format!("has the override {:?}: {} {}", new.of.name, new.of.output, new.of.allowed))
+            }
+            (None, Some(old)) => out.notice(format!("the override {:?} is lifted", old.of.name)),
+            _ => {}
+        }
+        directives.add(held, Some(from), out.now);
+        self.save_overrides();
+    }
+
+    fn save_overrides(&mut self) {
+        let Overrides { directives, edition, has_news, .. } = &mut self.overrides;
+        (*edition, *has_news) =
+            (self.out.disk.change(|saved| saved.directives = directives.all().cloned().collect()), true);
+    }
+
+    pub(crate) fn hear_headcount(&mut self, from: NodeId, talk: HeadcountTalk) {
+        let HeadcountTalk::AskGateway(headcount) = talk else {
+            self.out.counters.forged += 1;
+            return;
+        };
+        self.bound_outputs();
+        let pieces = self.overrides.directives.pieces_of(headcount.subject).filter_map(|it| it.piece());
+        if pieces.clone().next().is_none()
+            || !self.out.disk.has_synced(self.overrides.edition)
+            || self.assignment.is_none()
+        {
+            return;
+        }
+        let is_covered =
+            |port: &&Port| port.is_leased() && pieces.clone().any(|it| it.bounds(&port.device, &port.name));
+        let covered = self.devices.outputs.ports().iter().filter(is_covered);
+        let (confirmed, others): (Vec<_>, Vec<_>) = covered.partition(|port| self.obeys_overrides(port));
+        let others = others.into_iter().map(|port| port.device.id.clone()).collect();
+        let confirmation = Confirmation { devices: confirmed.len() as u32, others };
+        self.out.links.send(from, Message::Headcount(HeadcountTalk::Gateway(headcount, confirmation)));
+    }
+
+    /// Call it before anything is written.
+    pub(crate) fn bound_outputs(&mut self) {
+        if !self.overrides.has_news {
+            return;
+        }
+        self.discard_void_directives();
+        let Gateway { overrides, devices, assignment, out, .. } = self;
+        overrides.has_news = false;
+        devices.outputs.bound(|port| overrides.of(port).into_iter().map(|(_, it)| it.allowed).collect(), out);
+        let pieces = Vec::from_iter(overrides.directives.pieces().map(|(id, _)| id));
+        for host in assignment.iter().flat_map(|it| &it.hosts).map(Contact::id) {
+            pieces.iter().for_each(|&id| overrides.directives.owe(host, id, LAST_TURN, out.now));
+        }
+    }
+
+    /// A revoked sealer's lift ends nothing more. Its pieces may be genuine, so they stay until a permit from after the
+    /// revocation has said which are in force, and those have come.
+    fn discard_void_directives(&mut self) {
+        let is_current = self.overrides.listed.is_some() && !self.overrides.lacks_a_listed_piece();
+        let is_void = |id: DirectiveId, sealer| self.revocations.contains(sealer) && (id.is_a_lift() || is_current);
+        if self.overrides.directives.discard(is_void) > 0 {
+            self.save_overrides();
+        }
+    }
+
+    /// What the last permit listed is no longer to be trusted.
+    pub(crate) fn distrust_directives_of(&mut self, revoked: NodeId) {
+        let has_sealed_a_piece = |held: &Held| held.sealer == revoked && held.sealed.directive.piece().is_some();
+        if self.overrides.directives.all().any(has_sealed_a_piece) {
+            self.overrides.listed = None;
+        }
+        self.overrides.has_news = true;
+    }
+
+    pub(crate) fn advance_overrides(&mut self) {
+        let Gateway { overrides, out, revocations, .. } = self;
+        let due = overrides.directives.advance(out.now, &mut out.links);
+        out.wake_by(due);
+        out.awaits_the_leader |= match &overrides.listed {
+            Some((_, since)) => overrides.lacks_a_listed_piece() && out.has_come(*since + PATIENCE),
+            None => overrides.directives.all().any(|held| revocations.contains(held.sealer)),
+        };
+    }
+}

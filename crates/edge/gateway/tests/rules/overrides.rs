@@ -1,0 +1,217 @@
+//! Overrides bound all that is written, through restarts and deploys, until a sealed lift.
+
+use std::sync::Arc;
+
+use poletop_gateway::Saved;
+use poletop_gateway::Source::{Failsafe, Lapse, Rule};
+use poletop_number::Number;
+use poletop_plan::OutputKind;
+use poletop_plan::directive::{Confirmation, Content, Directive, Headcount, Subject};
+use poletop_plan::overrides::{Allowed, Cover, Override, Piece, Reach};
+use poletop_protocol::Message;
+use poletop_protocol::directives::{DirectiveTalk, HeadcountTalk};
+use poletop_protocol::timing::LEASE;
+
+use crate::assignments::after_revoking;
+use crate::host::{GATEWAY, Plan, id, leased, output, seal_of};
+use crate::leases::{limited, long_limited_to};
+use crate::rig::{Rig, START, ms, set};
+
+fn piece(subject: u64, (at_least, at_most): (Option<f64>, Option<f64>), device: &str) -> Directive {
+    let allowed = Allowed { at_least: at_least.map(Number::from_f64), at_most: at_most.map(Number::from_f64) };
+    let [name, owner, reason, output] = ["wo-12", "ann", "a crew is at work", "limit"].map(String::from);
+    let of = Arc::new(Override { name, owner, reason, output, allowed, until_unix_s: None });
+    let cover =
+        Cover { row: "feeder/f".into(), gateway: id(GATEWAY), table: "inverter".into(), ids: vec![device.into()] };
+    let content = Content::Override(Arc::new(Piece { of, reach: Reach::Devices(vec![cover]) }));
+    Directive { subject: Subject(subject), generation: 0, content }
+}
+
+fn at_most(value: f64) -> Directive {
+    piece(1, (None, Some(value)), "i")
+}
+
+fn lift(subject: u64) -> Directive {
+    Directive { subject: Subject(subject), generation: 0, content: Content::Lift }
+}
+
+impl Rig {
+    fn give(&mut self, directive: Directive) {
+        self.give_as("keeper", directive);
+    }
+
+    fn give_as(&mut self, sealer: &str, directive: Directive) {
+        self.say(0, Message::Directives(DirectiveTalk::Give(directive.seal(seal_of(sealer)))));
+    }
+
+    /// The value that the equipment has, and the one that it reverts to.
+    fn equipment(&self) -> [f64; 2] {
+        [self.last().value, self.last().failsafe().unwrap()].map(Number::to_f64)
+    }
+
+    fn compute(&mut self, value: f64) {
+        self.wait(ms(700));
+        self.answer(0, [set(value)]);
+    }
+
+    fn confirmation(&mut self) -> Option<(u32, usize)> {
+        self.say(0, Message::Headcount(HeadcountTalk::AskGateway(Headcount { subject: Subject(1), number: 1 })));
+        self.hosts[0].confirmation.take().map(|Confirmation { devices, others }| (devices, others.len()))
+    }
+}
+
+fn stopped() -> Rig {
+    let mut rig = long_limited_to(5.0);
+    rig.give(at_most(0.0));
+    rig.keepers.directives = vec![at_most(0.0).id()];
+    assert_eq!(rig.written().pop(), Some((0.0, Rule)));
+    rig
+}
+
+#[test]
+fn an_override_and_its_lift_act_at_once_and_lengthen_no_lease() {
+    let mut rig = long_limited_to(5.0);
+    let expires = rig.last().expires();
+    rig.give(at_most(1.0));
+    assert_eq!((rig.equipment(), rig.last().expires()), ([1.0, 1.0], expires));
+    rig.give(lift(1));
+    assert_eq!((rig.equipment(), rig.last().expires()), ([5.0, 1.5], expires));
+}
+
+#[test]
+fn values_beyond_the_bound_actuate_nothing_and_those_within_it_pass() {
+    let mut rig = long_limited_to(5.0);
+    rig.give(at_most(1.0));
+    rig.written();
+    [6.0, 7.0, 0.5, 8.0].into_iter().for_each(|value| rig.compute(value));
+    rig.wait(2 * LEASE);
+    assert_eq!(rig.written(), [(0.5, Rule), (1.0, Rule), (1.0, Lapse)]);
+    rig.give(lift(1));
+    assert_eq!(rig.written(), [(1.5, Failsafe)]);
+}
+
+#[test]
+fn the_reversion_value_is_bounded_even_if_the_value_need_not_be() {
+    let mut rig = long_limited_to(0.5);
+    rig.give(at_most(1.0));
+    assert_eq!(rig.equipment(), [0.5, 1.0]);
+}
+
+#[test]
+fn at_least_yields_to_at_most_and_another_devices_override_does_nothing() {
+    let mut rig = long_limited_to(0.5);
+    rig.give(piece(3, (None, Some(0.0)), "other"));
+    rig.give(piece(2, (Some(4.0), None), "i"));
+    assert_eq!(rig.equipment(), [4.0, 4.0]);
+    rig.give(at_most(2.0));
+    assert_eq!(rig.equipment(), [2.0, 2.0]);
+}
+
+#[test]
+fn only_a_sealed_lift_that_names_it_ends_it_and_then_it_cannot_come_back() {
+    let mut rig = stopped();
+    rig.give_as("thief", lift(1));
+    rig.give(lift(2));
+    rig.keepers.directives.clear();
+    rig.restart(rig.disk.clone());
+    rig.wait(START);
+    rig.deploy(Plan::new(2, [leased("limit", 3.0)]));
+    rig.compute(5.0);
+    rig.stop();
+    assert!(rig.written().iter().all(|&(value, _)| value == 0.0));
+
+    rig.restart(rig.disk.clone());
+    rig.wait(START);
+    rig.give(lift(1));
+    rig.restart(rig.disk.clone());
+    rig.wait(START);
+    rig.give(at_most(0.0));
+    assert_eq!(rig.equipment(), [3.0, 3.0]);
+}
+
+#[test]
+fn after_a_lost_disk_nothing_is_written_until_the_override_is_back() {
+    let mut rig = stopped();
+    rig.restart(Saved::default());
+    (0..10).for_each(|_| rig.compute(5.0));
+    assert_eq!(rig.written(), []);
+    rig.give(at_most(0.0));
+    rig.compute(5.0);
+    assert_eq!((rig.equipment(), rig.last().source), ([0.0, 0.0], Rule));
+}
+
+#[test]
+fn a_listed_override_that_never_comes_is_asked_about_again() {
+    let mut rig = stopped();
+    rig.restart(Saved::default());
+    rig.wait(START);
+    rig.keepers.directives.clear();
+    (0..5).for_each(|_| rig.compute(5.0));
+    assert_eq!(rig.equipment(), [5.0, 1.5]);
+}
+
+#[test]
+fn before_its_permit_a_gateway_raises_no_limit() {
+    let mut rig = limited();
+    rig.reach_only(&[]);
+    rig.restart(rig.disk.clone());
+    rig.wait(START);
+    assert_eq!((rig.written(), rig.must_not_raise), (vec![(1.5, Lapse)], true));
+    rig.reach_only(&[0]);
+    rig.wait(START);
+    assert_eq!((rig.written()[0], rig.must_not_raise), ((1.5, Failsafe), false));
+}
+
+#[test]
+fn a_program_escapes_it_neither_by_dropping_the_output_nor_by_declaring_it_hold() {
+    let mut rig = stopped();
+    rig.deploy(Plan::new(2, [output("limit", OutputKind::Hold { reads_optional: false })]));
+    (0..5).for_each(|_| rig.compute(5.0));
+    assert!(rig.written().iter().all(|&(value, _)| value == 0.0));
+    rig.give(lift(1));
+    rig.compute(5.0);
+    assert_eq!(rig.written().pop(), Some((5.0, Rule)));
+
+    let mut rig = stopped();
+    rig.deploy(Plan::new(2, []));
+    rig.wait(3 * LEASE);
+    assert_eq!((rig.equipment(), rig.is_driven), ([0.0, 0.0], true));
+    rig.give(lift(1));
+    rig.wait(2 * LEASE);
+    assert_eq!((rig.equipment(), rig.is_driven), ([1.5, 1.5], false));
+}
+
+#[test]
+fn a_thiefs_override_ends_after_its_revocation_and_a_genuine_one_that_it_sealed_never_does() {
+    let mut rig = long_limited_to(5.0);
+    rig.give_as("keeper-stolen", at_most(2.0));
+    rig.give_as("keeper-stolen", piece(2, (None, Some(1.0)), "i"));
+    let sealed_afresh = Directive { generation: 1, ..at_most(2.0) };
+    rig.keepers.directives = vec![sealed_afresh.id()];
+    rig.written();
+    rig.deploy(after_revoking(&["keeper-stolen"]));
+    (0..3).for_each(|_| rig.compute(5.0));
+    assert_eq!(rig.last().value.to_f64(), 1.0);
+    rig.give(sealed_afresh);
+    rig.compute(5.0);
+    assert_eq!(rig.last().value.to_f64(), 2.0);
+    assert!(rig.written().iter().all(|&(value, _)| value <= 2.0));
+}
+
+#[test]
+fn it_is_confirmed_only_once_the_disk_and_the_equipment_have_it() {
+    let mut rig = long_limited_to(5.0);
+    assert_eq!(rig.confirmation(), None);
+    (rig.is_disk_full, rig.takes_writes) = (true, false);
+    rig.give(at_most(0.0));
+    assert_eq!((rig.equipment(), rig.confirmation()), ([0.0, 0.0], None));
+    rig.is_disk_full = false;
+    rig.wait(START);
+    let (device, limit) = (rig.last().device.clone(), rig.last().output.clone());
+    rig.gateway.handle_arrival(&device, &limit, Number::ONE);
+    assert_eq!(rig.confirmation(), Some((0, 1)));
+    rig.gateway.handle_arrival(&device, &limit, Number::ZERO);
+    assert_eq!(rig.confirmation(), Some((1, 0)));
+    rig.gateway.handle_status(&device, &limit, Err("it does not answer".into()));
+    assert_eq!(rig.confirmation(), Some((0, 1)));
+}

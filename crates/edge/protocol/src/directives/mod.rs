@@ -1,0 +1,246 @@
+//! How [directives](poletop_plan::directive) pass between two nodes, whichever is the nearer to the keepers.
+//!
+//! A node says which peers it owes each directive, and goes on offering it until the peer has it. A new session makes it all
+//! owed again. A peer that has a piece is owed its lift. Nothing is sent while nothing is owed.
+
+mod peer;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use peer::Peer;
+use poletop_plan::directive::{Confirmation, Directive, DirectiveId, Headcount, SealedDirective, Subject};
+use poletop_plan::{NodeId, Revocations, Signatures};
+use serde::{Deserialize, Serialize};
+
+use crate::link::Links;
+use crate::{Instant, Message};
+
+/// Several nodes owe a peer the same directive. The first gives it at once, and the others offer it this far apart.
+pub const TURN: Duration = Duration::from_millis(150);
+/// A directive is offered upstream only after this long. By then it has nearly always been offered from there.
+pub const LAST_TURN: Duration = Duration::from_millis(1_500);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum DirectiveTalk {
+    /// Answered by `Stock`, as `Give` is.
+    Offer(Vec<DirectiveId>),
+    Give(SealedDirective),
+    /// The sender needs no more word of the first, and asks for the second.
+    Stock {
+        has: Vec<DirectiveId>,
+        lacks: Vec<DirectiveId>,
+    },
+}
+
+/// A keeper's board asks each area's depots, a depot asks the hosts, and a host asks the gateways.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum HeadcountTalk {
+    AskArea(Headcount),
+    /// A host is to ask the gateways of each site that has it among its first so many.
+    AskSites(Headcount, u8),
+    AskGateway(Headcount),
+    Gateway(Headcount, Confirmation),
+    Sites(Headcount, Tally),
+    Area(Headcount, Tally),
+}
+
+/// The confirmations of a list of gateways that both ends know.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// A digest of the list.
+    pub list: u64,
+    /// For each gateway, one more than its confirmed devices, or 0 if it has not answered.
+    pub counts: Vec<u32>,
+    /// By place in the list, its other devices.
+    pub others: BTreeMap<u32, Vec<Arc<str>>>,
+}
+
+/// A directive whose seal has been checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    pub sealed: SealedDirective,
+    pub sealer: NodeId,
+}
+
+/// What one node has, and what it owes.
+#[derive(Clone, Debug)]
+pub struct Directives {
+    held: BTreeMap<DirectiveId, Held>,
+    /// Oldest first. A piece that comes back after its lift has been forgotten goes on to the keepers, who forget none.
+    lifts: VecDeque<DirectiveId>,
+    most_lifts: usize,
+    peers: BTreeMap<NodeId, Peer>,
+    due: Instant,
+}
+
+impl Held {
+    /// `None` if it is forged, or its sealer is revoked. Either way the peer is told not to send it again.
+    pub fn check(
+        from: NodeId,
+        sealed: SealedDirective,
+        (signatures, revocations): (&dyn Signatures, &Revocations),
+        links: &mut Links,
+    ) -> Option<Held> {
+        if !links.may_show_a_seal(from) {
+            return None;
+        }
+        acknowledge(from, sealed.directive.id(), links);
+        let Some(sealer) = sealed.sealer(signatures) else {
+            links.note_forgery(from);
+            return None;
+        };
+        (!revocations.contains(sealer)).then_some(Held { sealed, sealer })
+    }
+}
+
+fn acknowledge(to: NodeId, id: DirectiveId, links: &mut Links) {
+    links.send(to, Message::Directives(DirectiveTalk::Stock { has: vec![id], lacks: Vec::new() }));
+}
+
+impl Directives {
+    pub fn new(most_lifts: usize) -> Directives {
+        let (held, lifts, peers) = (BTreeMap::new(), VecDeque::new(), BTreeMap::new());
+        Directives { held, lifts, most_lifts, peers, due: Instant::NEVER }
+    }
+
+    /// In an order in which they can be [added](Directives::add) again.
+    pub fn all(&self) -> impl Iterator<Item = &Held> {
+        let pieces = self.held.iter().filter(|(id, _)| !id.is_a_lift()).map(|(_, held)| held);
+        self.lifts.iter().map(|id| &self.held[id]).chain(pieces)
+    }
+
+    /// Those that are in force.
+    pub fn pieces(&self) -> impl Iterator<Item = (DirectiveId, &Directive)> + Clone {
+        self.held.iter().filter(|(id, _)| !id.is_a_lift()).map(|(&id, held)| (id, &held.sealed.directive))
+    }
+
+    pub fn pieces_of(&self, subject: Subject) -> impl Iterator<Item = &Directive> + Clone {
+        self.held.range(subject.pieces()).map(|(_, held)| &held.sealed.directive)
+    }
+
+    pub fn get(&self, id: DirectiveId) -> Option<&Directive> {
+        self.held.get(&id).map(|held| &held.sealed.directive)
+    }
+
+    /// Whether it has this, or the lift that has ended it.
+    pub fn knows(&self, id: DirectiveId) -> bool {
+        self.held.contains_key(&id) || self.held.contains_key(&id.subject.lift())
+    }
+
+    /// Whether the peer has yet to say that it has some piece of this subject.
+    pub fn owes(&self, peer: NodeId, subject: Subject) -> bool {
+        self.peers.get(&peer).is_some_and(|peer| peer.is_owed(subject))
+    }
+
+    /// It changes nothing if the directive is known. `from` is the peer that gave it.
+    pub fn add(&mut self, held: Held, from: Option<NodeId>, now: Instant) {
+        let id = held.sealed.directive.id();
+        if !self.knows(id) {
+            self.held.insert(id, held);
+            if id.is_a_lift() {
+                self.lift(id, now);
+            }
+        }
+        if let Some(peer) = from {
+            self.note_that_it_has(peer, id, now);
+        }
+    }
+
+    fn lift(&mut self, lift: DirectiveId, now: Instant) {
+        self.held.extract_if(lift.subject.pieces(), |_, _| true).for_each(drop);
+        for peer in self.peers.values_mut() {
+            peer.replace_pieces_with(lift, now);
+            self.due = self.due.min(peer.due);
+        }
+        self.lifts.push_back(lift);
+        if self.lifts.len() > self.most_lifts {
+            self.forget(self.lifts[0]);
+        }
+    }
+
+    fn forget(&mut self, id: DirectiveId) {
+        self.held.remove(&id);
+        self.lifts.retain(|&lift| lift != id);
+        self.peers.values_mut().for_each(|peer| peer.forget(id));
+    }
+
+    /// Forgets those whose seals no longer count, and says how many they were.
+    pub fn discard(&mut self, is_void: impl Fn(DirectiveId, NodeId) -> bool) -> usize {
+        let void = Vec::from_iter(self.held.iter().filter(|&(&id, held)| is_void(id, held.sealer)).map(|(&id, _)| id));
+        void.iter().for_each(|&id| self.forget(id));
+        void.len()
+    }
+
+    /// The peer is to have this piece. With no `wait` it is given at once, and otherwise offered.
+    pub fn owe(&mut self, peer: NodeId, id: DirectiveId, wait: Duration, now: Instant) {
+        let peer = self.peers.entry(peer).or_default();
+        peer.owe(id, wait, now);
+        self.due = self.due.min(peer.due);
+    }
+
+    /// The peer may have restarted, and have lost what it had.
+    pub fn handle_connected(&mut self, peer: NodeId, now: Instant) {
+        if let Some(peer) = self.peers.get_mut(&peer) {
+            peer.start_afresh(now);
+            self.due = self.due.min(peer.due);
+        }
+    }
+
+    /// Gives back a directive that is news, for the caller to [check](Held::check) and [add](Directives::add).
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        talk: DirectiveTalk,
+        now: Instant,
+        links: &mut Links,
+    ) -> Option<SealedDirective> {
+        match talk {
+            DirectiveTalk::Give(sealed) if !self.knows(sealed.directive.id()) => return Some(sealed),
+            DirectiveTalk::Give(sealed) => {
+                self.note_that_it_has(from, sealed.directive.id(), now);
+                acknowledge(from, sealed.directive.id(), links);
+            }
+            DirectiveTalk::Offer(ids) => {
+                let (has, lacks): (Vec<_>, _) = ids.into_iter().partition(|&id| self.knows(id));
+                has.iter().for_each(|&id| self.note_that_it_has(from, id, now));
+                links.send(from, Message::Directives(DirectiveTalk::Stock { has, lacks }));
+            }
+            DirectiveTalk::Stock { has, lacks } => {
+                let peer = self.peers.get_mut(&from)?;
+                peer.hear_stock(&has, &lacks, now);
+                self.due = self.due.min(peer.due);
+            }
+        }
+        None
+    }
+
+    /// Of one that is known here.
+    fn note_that_it_has(&mut self, peer: NodeId, id: DirectiveId, now: Instant) {
+        let state = self.peers.entry(peer).or_default();
+        if self.held.contains_key(&id) {
+            state.note_that_it_has(id);
+        } else {
+            state.forget(id.subject.lift());
+            self.owe(peer, id.subject.lift(), Duration::ZERO, now);
+        }
+    }
+
+    /// Sends what is due, and says when more will be.
+    pub fn advance(&mut self, now: Instant, links: &mut Links) -> Instant {
+        if self.due <= now {
+            for (&to, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.due <= now) {
+                let (given, offered) = peer.take_turn(now, links.heard(to).map(|_| links.round_trip(to)));
+                let given = given.iter().map(|id| DirectiveTalk::Give(self.held[id].sealed.clone()));
+                for talk in given.chain((!offered.is_empty()).then_some(DirectiveTalk::Offer(offered))) {
+                    links.send(to, Message::Directives(talk));
+                }
+            }
+            self.due = self.peers.values().map(|peer| peer.due).min().unwrap_or(Instant::NEVER);
+        }
+        self.due
+    }
+}

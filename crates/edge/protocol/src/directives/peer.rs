@@ -1,0 +1,108 @@
+//! What one peer is owed, and when it is next told.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use poletop_plan::directive::{DirectiveId, Subject};
+
+use super::LAST_TURN;
+use crate::Instant;
+
+/// An offer is repeated this long after its answer was due, and then less and less often.
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+const LONGEST_RETRY: Duration = Duration::from_millis(800);
+/// A peer with no session is called so many times. After that it is left until it calls.
+const MOST_CALLS: u32 = 4;
+/// So many ids fit a datagram.
+const MOST_OFFERED: usize = 64;
+/// So many directives go together, this far apart, which is well within a peer's ration.
+const MOST_GIVEN: usize = 8;
+const GIVING_GAP: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Debug)]
+pub struct Peer {
+    has: BTreeSet<DirectiveId>,
+    owed: BTreeSet<DirectiveId>,
+    /// Those of `owed` that are to be given, and not only offered.
+    wanted: BTreeSet<DirectiveId>,
+    /// The shortest with which it has been owed anything.
+    wait: Duration,
+    pub due: Instant,
+    unanswered: u32,
+}
+
+impl Default for Peer {
+    fn default() -> Peer {
+        let [has, owed, wanted] = [const { BTreeSet::new() }; 3];
+        Peer { has, owed, wanted, wait: LAST_TURN, due: Instant::NEVER, unanswered: 0 }
+    }
+}
+
+impl Peer {
+    pub fn is_owed(&self, subject: Subject) -> bool {
+        self.owed.range(subject.pieces()).next().is_some()
+    }
+
+    pub fn owe(&mut self, id: DirectiveId, wait: Duration, now: Instant) {
+        self.wait = self.wait.min(wait);
+        if !self.has.contains(&id) && self.owed.insert(id) {
+            self.wanted.extend(wait.is_zero().then_some(id));
+            (self.due, self.unanswered) = (self.due.min(now + wait), 0);
+        }
+    }
+
+    pub fn forget(&mut self, id: DirectiveId) {
+        for ids in [&mut self.has, &mut self.owed, &mut self.wanted] {
+            ids.remove(&id);
+        }
+    }
+
+    pub fn note_that_it_has(&mut self, id: DirectiveId) {
+        self.forget(id);
+        self.has.insert(id);
+    }
+
+    pub fn replace_pieces_with(&mut self, lift: DirectiveId, now: Instant) {
+        let sets = [&mut self.has, &mut self.owed, &mut self.wanted];
+        let dropped = sets.map(|ids| ids.extract_if(lift.subject.pieces(), |_| true).count());
+        if dropped != [0; 3] {
+            self.owe(lift, self.wait, now);
+        }
+    }
+
+    /// It needs no old lift again unless it shows a piece of that subject.
+    pub fn start_afresh(&mut self, now: Instant) {
+        self.owed.extend(std::mem::take(&mut self.has).into_iter().filter(|id| !id.is_a_lift()));
+        (self.due, self.unanswered) = (self.due.min(now + self.wait), 0);
+    }
+
+    pub fn hear_stock(&mut self, has: &[DirectiveId], lacks: &[DirectiveId], now: Instant) {
+        for &id in has {
+            if self.owed.contains(&id) {
+                self.note_that_it_has(id);
+                self.unanswered = 0;
+            }
+        }
+        let was_giving = !self.wanted.is_empty();
+        self.wanted.extend(lacks.iter().filter(|id| self.owed.contains(id)));
+        if !was_giving && (!self.wanted.is_empty() || has.len() == MOST_OFFERED) {
+            self.due = now;
+        }
+    }
+
+    /// What to give now, and what to offer. There is no `round_trip` if there is no session.
+    pub fn take_turn(&mut self, now: Instant, round_trip: Option<Duration>) -> (Vec<DirectiveId>, Vec<DirectiveId>) {
+        let most = if round_trip.is_some() { MOST_GIVEN } else { 0 };
+        let given = Vec::from_iter(std::iter::from_fn(|| self.wanted.pop_first()).take(most));
+        let offered = self.owed.iter().copied().take(if given.is_empty() { MOST_OFFERED } else { 0 }).collect();
+        let retry = (FIRST_RETRY * 2_u32.pow(self.unanswered.min(MOST_CALLS))).min(LONGEST_RETRY);
+        self.unanswered = self.unanswered.saturating_add(1);
+        self.due = match round_trip {
+            _ if self.owed.is_empty() => Instant::NEVER,
+            None if self.unanswered >= MOST_CALLS => Instant::NEVER,
+            Some(_) if !self.wanted.is_empty() => now + GIVING_GAP,
+            _ => now + round_trip.unwrap_or_default() + retry,
+        };
+        (given, offered)
+    }
+}

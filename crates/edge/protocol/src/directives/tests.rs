@@ -1,0 +1,155 @@
+//! A chain of nodes on links that lose half of their packets. Each owes its neighbours all that it has.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use poletop_plan::directive::Content;
+use poletop_plan::overrides::{Allowed, Override, Piece, Reach};
+
+use super::*;
+use crate::link::{Event, Route, Unsecured};
+
+struct AnySeal;
+
+impl Signatures for AnySeal {
+    fn sealed_by(&self, _: &[u8], seal: &[u8]) -> Option<NodeId> {
+        (seal == b"sound").then_some(NodeId(99))
+    }
+
+    fn is_an_administrators(&self, _: &str, _: &[u8]) -> bool {
+        false
+    }
+}
+
+struct Chain {
+    nodes: Vec<(Links, Directives)>,
+    now: Instant,
+    dice: fastrand::Rng,
+    datagrams: usize,
+}
+
+fn sealed(subject: u64, content: Content, seal: &[u8]) -> Held {
+    let sealed = Directive { subject: Subject(subject), generation: 0, content }.seal(|_| seal.to_vec());
+    Held { sealed, sealer: NodeId(99) }
+}
+
+fn stop(subject: u64, seal: &[u8]) -> Held {
+    let [name, owner, reason, output] = ["stop", "ann", "a test", "limit"].map(String::from);
+    let of = Arc::new(Override { name, owner, reason, output, allowed: Allowed::NO_POWER, until_unix_s: None });
+    sealed(subject, Content::Override(Arc::new(Piece { of, reach: Reach::Everywhere })), seal)
+}
+
+impl Chain {
+    fn new(seed: u64) -> Chain {
+        let mut chain =
+            Chain { nodes: Vec::new(), now: Instant(0), dice: fastrand::Rng::with_seed(seed), datagrams: 0 };
+        chain.nodes = (0..3).map(|place| chain.start(place)).collect();
+        chain
+    }
+
+    fn start(&mut self, place: u64) -> (Links, Directives) {
+        let security = Box::new(Unsecured { me: NodeId(place), is_gateway: false });
+        let mut links = Links::new(self.now, NodeId(place), self.dice.u64(..), security);
+        (0..3).for_each(|other| links.introduce(NodeId(other)));
+        (links, Directives::new(4))
+    }
+
+    fn add(&mut self, place: usize, held: Held) {
+        self.nodes[place].1.add(held, None, self.now);
+    }
+
+    /// With `pings`, a node soon notices that a neighbour has restarted.
+    fn run(&mut self, pings: bool) {
+        for step in 0..3_000 {
+            self.now = self.now + Duration::from_millis(50);
+            (0..3).for_each(|place| self.turn(place, pings && step % 10 == 0));
+        }
+    }
+
+    fn turn(&mut self, place: usize, pings: bool) {
+        let (now, (links, directives)) = (self.now, &mut self.nodes[place]);
+        links.set_time(now, now);
+        while let Some(event) = links.poll_event() {
+            match event {
+                Event::Connected { peer, .. } => directives.handle_connected(peer, now),
+                Event::Message(sender, Message::Directives(talk)) => {
+                    if let Some(sealed) = directives.hear(sender.id, talk, now, links)
+                        && let Some(held) = Held::check(sender.id, sealed, (&AnySeal, &Revocations::default()), links)
+                    {
+                        directives.add(held, Some(sender.id), now);
+                    }
+                }
+                Event::Message(..) => {}
+            }
+        }
+        for other in (0..3).filter(|other: &u64| other.abs_diff(place as u64) == 1).map(NodeId) {
+            for id in Vec::from_iter(directives.pieces().map(|(id, _)| id)) {
+                directives.owe(other, id, TURN, now);
+            }
+            if pings {
+                links.send(other, Message::Ping);
+            }
+        }
+        directives.advance(now, links);
+        links.flush();
+        for datagram in Vec::from_iter(std::iter::from_fn(|| links.poll_datagram())) {
+            self.datagrams += 1;
+            let to = match datagram.to {
+                Route::Contact(id) => id.0 as usize,
+                Route::Origin(address) => address.port().into(),
+            };
+            if self.dice.bool() {
+                self.nodes[to].0.set_time(now, now);
+                self.nodes[to]
+                    .0
+                    .handle_datagram(SocketAddr::from((Ipv4Addr::LOCALHOST, place as u16)), &datagram.bytes);
+            }
+        }
+    }
+
+    fn pieces(&self) -> Vec<usize> {
+        self.nodes.iter().map(|(_, directives)| directives.pieces().count()).collect()
+    }
+}
+
+#[test]
+fn every_piece_arrives_and_comes_back_after_a_restart_and_then_nothing_is_sent() {
+    let mut chain = Chain::new(1);
+    (0..100).for_each(|subject| chain.add(0, stop(subject, b"sound")));
+    for restarted in [2, 1, 0] {
+        chain.run(true);
+        assert_eq!(chain.pieces(), [100; 3]);
+        chain.nodes[restarted] = chain.start(restarted as u64);
+    }
+    chain.run(true);
+    assert_eq!(chain.pieces(), [100; 3]);
+    chain.datagrams = 0;
+    chain.run(false);
+    assert_eq!(chain.datagrams, 0);
+}
+
+#[test]
+fn a_lift_wins_over_a_piece_that_an_old_disk_brings_back() {
+    let mut chain = Chain::new(2);
+    chain.add(0, stop(7, b"sound"));
+    chain.run(true);
+    chain.add(0, sealed(7, Content::Lift, b"sound"));
+    chain.run(true);
+    assert_eq!(chain.pieces(), [0; 3]);
+    (chain.nodes[1], chain.nodes[2]) = (chain.start(1), chain.start(2));
+    chain.add(2, stop(7, b"sound"));
+    chain.run(true);
+    assert_eq!(chain.pieces(), [0; 3]);
+}
+
+#[test]
+fn neither_a_piece_nor_a_lift_is_taken_without_a_seal() {
+    let mut chain = Chain::new(3);
+    chain.add(0, stop(7, b"sound"));
+    chain.add(1, stop(8, b"forged"));
+    chain.run(true);
+    chain.add(1, sealed(7, Content::Lift, b"forged"));
+    chain.run(true);
+    for (_, honest) in [&chain.nodes[0], &chain.nodes[2]] {
+        assert_eq!(Vec::from_iter(honest.pieces().map(|(id, _)| id.subject)), [Subject(7)]);
+    }
+}
