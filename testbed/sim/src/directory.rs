@@ -43,32 +43,21 @@ impl Directory {
     }
 }
 
-/// The membership, area by area. A node's contacts are all in its own area, so finding them need not search the grid.
+/// The membership, by row and by name.
 pub struct Areas {
-    areas: Vec<Membership>,
-    /// By row: its area, and its place in that.
-    places: Vec<(usize, usize)>,
+    membership: Membership,
     rows: FxHashMap<String, usize>,
 }
 
 impl Areas {
-    pub fn of(Membership { members, keepers }: &Membership) -> Areas {
-        let (mut areas, mut places, mut numbers) = (Vec::new(), Vec::new(), FxHashMap::default());
-        for member in members {
-            let area = *numbers.entry(&member.area).or_insert_with(|| {
-                areas.push(Membership { members: Vec::new(), keepers: keepers.clone() });
-                areas.len() - 1
-            });
-            places.push((area, areas[area].members.len()));
-            areas[area].members.push(member.clone());
-        }
-        Areas { areas, places, rows: members.iter().map(|member| member.name.clone()).zip(0..).collect() }
+    pub fn of(membership: &Membership) -> Areas {
+        let rows = membership.members.iter().map(|member| member.name.clone()).zip(0..).collect();
+        Areas { membership: membership.clone(), rows }
     }
 
-    /// With the members of its area.
+    /// With the membership, which knows its area.
     pub fn member(&self, row: usize) -> (&Member, &Membership) {
-        let (area, place) = self.places[row];
-        (&self.areas[area].members[place], &self.areas[area])
+        (&self.membership.members[row], &self.membership)
     }
 
     pub fn named(&self, name: &str) -> Option<(&Member, &Membership)> {

@@ -28,6 +28,8 @@ pub struct Membership {
     pub members: Vec<Member>,
     /// The first keepers, by name.
     pub keepers: Vec<String>,
+    /// The places of each area's members.
+    areas: BTreeMap<String, Vec<usize>>,
 }
 
 impl Membership {
@@ -43,19 +45,26 @@ impl Membership {
         for member in members.iter_mut().filter(|member| keepers.contains(&member.name)) {
             member.role = Role::Substation;
         }
-        Ok(Membership { members, keepers })
+        let mut areas = BTreeMap::<String, Vec<usize>>::new();
+        for (place, member) in members.iter().enumerate() {
+            areas.entry(member.area.clone()).or_default().push(place);
+        }
+        Ok(Membership { members, keepers, areas })
+    }
+
+    fn area_of(&self, member: &Member) -> impl Iterator<Item = &Member> {
+        self.areas.get(&member.area).into_iter().flatten().map(|&place| &self.members[place])
     }
 
     /// Whom a pole asks for its slices before the keepers: its area's substation controllers, which stock them.
     pub fn contacts<'a>(&'a self, member: &'a Member) -> impl Iterator<Item = &'a Member> {
-        let stocks = |other: &&Member| other.role == Role::Substation && other.area == member.area;
-        self.members.iter().filter(stocks).filter(|_| member.role == Role::Pole)
+        self.area_of(member).filter(|other| other.role == Role::Substation && member.role == Role::Pole)
     }
 
     /// Whom a gateway beside `home` asks for its first assignment: that controller, and its area's substation
     /// controllers. In an area that has none, it asks all the others.
     pub fn gateway_contacts<'a>(&'a self, home: &'a Member) -> impl Iterator<Item = &'a Member> {
-        let area = || self.members.iter().filter(|other| other.area == home.area);
+        let area = || self.area_of(home);
         let has_depot = area().any(|other| other.role == Role::Substation);
         let others =
             area().filter(move |other| other.name != home.name && (other.role == Role::Substation || !has_depot));

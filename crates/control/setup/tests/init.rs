@@ -343,3 +343,33 @@ fn a_second_run_can_promote_a_person_and_does_not_pretend_to_demote_one() {
         assert_eq!(init(&grid, &out, &options, |member| book.place(member)).is_ok(), is_done);
     }
 }
+
+fn files_in(folder: &std::path::Path) -> Vec<std::path::PathBuf> {
+    let paths = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+}
+
+#[test]
+fn a_second_run_touches_only_what_is_new_or_has_been_changed_or_removed_since() {
+    let (_folder, out) = scratch();
+    init_with(&out, &[("bus", "id,controller b1,p b2,p b3,p")]).unwrap();
+    // A run that so much as opened this would fail.
+    std::fs::write(out.gateway_config("bus/b3"), "not TOML").unwrap();
+    let long_ago = std::time::UNIX_EPOCH;
+    for file in files_in(&out.0).iter().filter(|file| !file.ends_with(".manifest")) {
+        std::fs::File::open(file).unwrap().set_modified(long_ago).unwrap();
+    }
+    std::fs::remove_file(out.gateway_credentials("bus/b1")).unwrap();
+    gateway::Config { contacts: gateway_of(&out, "bus/b2").contacts[..1].to_vec(), ..gateway_of(&out, "bus/b2") }
+        .save(&out.gateway_config("bus/b2"))
+        .unwrap();
+
+    init_with(&out, &[("bus", "id,controller b1,p b2,p b3,p b4,q")]).unwrap();
+    let mut written = files_in(&out.0);
+    written.retain(|file| file.metadata().unwrap().modified().unwrap() > long_ago);
+    written.sort();
+    let gateways = ["b1/credentials.pem", "b2/gateway.toml", "b4/credentials.pem", "b4/gateway.toml"];
+    assert_eq!(written[1..5], gateways.map(|file| out.gateways().join("bus").join(file)));
+    assert_eq!(written[5..], [out.grid().join("bus.csv")]);
+    assert_eq!(gateway_of(&out, "bus/b2").contacts.len(), 2);
+}

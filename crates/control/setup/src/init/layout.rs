@@ -30,6 +30,10 @@ impl Layout {
         self.0.join("grid")
     }
 
+    pub(super) fn manifest(&self) -> PathBuf {
+        self.0.join(".manifest")
+    }
+
     pub fn profile(&self, access: Access) -> PathBuf {
         self.operator(access.word())
     }

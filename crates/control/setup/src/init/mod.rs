@@ -7,6 +7,7 @@ mod addresses;
 mod equipment;
 mod gateways;
 mod layout;
+mod manifest;
 mod writer;
 
 use std::collections::{HashMap, HashSet};
@@ -22,6 +23,7 @@ use poletop_language::{Gateways, Grid, Sheet};
 use poletop_trust::{Access, Authority, Profile};
 use rayon::prelude::*;
 
+use self::manifest::Manifest;
 use self::writer::Writer;
 use poletop_edge::config::{Config, Peer};
 
@@ -66,28 +68,31 @@ pub fn init(
     let placed = membership.members.iter().map(place).collect::<Result<Vec<_>>>()?;
     let addresses = membership.members.iter().map(|member| member.name.as_str()).zip(&placed).collect();
 
-    let gateways = if options.skip_gateways { Vec::new() } else { plan_gateways(grid, &membership)? };
+    let (gateways, before) = rayon::join(
+        || if options.skip_gateways { Ok(Vec::new()) } else { plan_gateways(grid, &membership) },
+        || earlier_grid.filter(|_| !options.skip_gateways).map(|grid| earlier_gateways(&grid)).unwrap_or_default(),
+    );
+    let gateways = gateways?;
     check_operator_names(options, &membership, &gateways)?;
     check_operator_roles(options, out)?;
-    let before =
-        earlier_grid.filter(|_| !options.skip_gateways).map(|grid| earlier_gateways(&grid)).unwrap_or_default();
-    let mut writer = Writer { out, options, authority: authority(out)?, addresses, keepers: Vec::new() };
+    let manifest = Manifest::read(&out.manifest());
+    let mut writer = Writer { out, options, manifest, authority: authority(out)?, addresses, keepers: Vec::new() };
     // A first keeper that has since left the grid stays in the list, as it was.
     let retired = |name: &str| earlier.iter().flatten().find(|keeper| keeper.name == name).cloned();
     writer.keepers = membership.keepers.iter().filter_map(|name| writer.peer(name).or_else(|| retired(name))).collect();
 
-    let mut issued = 0;
-    for member in &membership.members {
-        issued += usize::from(writer.controller_credentials(member)?);
-        writer.controller_config(member, &membership)?;
-    }
+    let controllers = membership.members.par_iter().map(|member| writer.controller(member, &membership));
+    let (mut digests, are_new): (Vec<_>, Vec<bool>) = controllers.collect::<Result<_>>()?;
+    let issued = are_new.into_iter().filter(|&is_new| is_new).count();
     let departed = writer.departed(before.values(), &gateways)?;
-    gateways.par_iter().try_for_each(|gateway| writer.gateway(gateway, before.get(&gateway.name), &departed))?;
+    let written = gateways.par_iter().map(|gateway| writer.gateway(gateway, before.get(&gateway.name), &departed));
+    digests.extend(written.collect::<Result<Vec<_>>>()?);
     let planned = HashSet::<_>::from_iter(gateways.iter().map(|gateway| &gateway.name));
     before.values().filter(|it| !planned.contains(&it.name)).try_for_each(|it| writer.dropped_gateway(it))?;
     writer.operators(&membership)?;
     let grid = with_addresses(grid, placed.iter().map(|at| at.peers.known_as.as_str()))?;
     replace_grid(&grid, &out.grid()).with_context(|| format!("cannot write {}", out.grid().display()))?;
+    Manifest::save(&out.manifest(), &digests)?;
     let without_nominal_v = gateways.iter().flat_map(|gateway| &gateway.without_nominal_v).cloned().collect();
     let gateways = gateways.into_iter().map(|gateway| gateway.name).collect();
     Ok(Deployment { grid, membership, issued, gateways, without_nominal_v })
@@ -161,8 +166,10 @@ pub fn with_addresses<'a>(grid: &'a Grid, addresses: impl Iterator<Item = &'a st
 
 /// A table that the grid no longer has must not linger in the copy.
 fn replace_grid(grid: &Grid, folder: &Path) -> Result<()> {
-    grid.save(folder)?;
-    for name in Grid::load(folder)?.sheets.keys().filter(|name| !grid.sheets.contains_key(*name)) {
+    let (old, mut changed) = (if folder.exists() { Grid::load(folder)? } else { Grid::default() }, grid.clone());
+    changed.sheets.retain(|name, sheet| old.sheets.get(name).is_none_or(|old| old.text() != sheet.text()));
+    changed.save(folder)?;
+    for name in old.sheets.keys().filter(|name| !grid.sheets.contains_key(*name)) {
         std::fs::remove_file(folder.join(format!("{name}.csv")))?;
     }
     Ok(())

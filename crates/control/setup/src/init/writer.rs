@@ -12,11 +12,13 @@ use poletop_trust::{Access, Authority, Credentials, Identity, KeeperApi, Profile
 use poletop_edge::config::{Config, Peer};
 
 use super::equipment::Departed;
+use super::manifest::{Digest, Manifest, digest};
 use super::{Addresses, Endpoint, GatewayPlan, Layout, Options, equipment, layout};
 
 pub struct Writer<'a> {
     pub out: &'a Layout,
     pub options: &'a Options,
+    pub manifest: Manifest,
     pub authority: Authority,
     pub addresses: BTreeMap<&'a str, &'a Addresses>,
     pub keepers: Vec<Peer>,
@@ -47,15 +49,22 @@ impl Writer<'_> {
         Ok(true)
     }
 
-    pub fn controller_credentials(&self, member: &Member) -> Result<bool> {
+    /// Also says whether its key is new.
+    pub fn controller(&self, member: &Member, membership: &Membership) -> Result<(Digest, bool)> {
         let identity = Identity::controller(&member.name, member.role, &member.area);
-        let path = self.out.controller(&member.name).join(layout::CREDENTIALS);
-        self.credentials(&path, &identity, self.api(member).map(|api| &api.known_as))
+        let (served_at, config) = (self.api(member).map(|api| &api.known_as), self.new_config(member, membership)?);
+        let digest = digest(&(self.authority.certificate_pem(), &identity, served_at, &config));
+        let files = [self.out.controller(&member.name).join(layout::CREDENTIALS), self.out.config(&member.name)];
+        if self.manifest.vouches_for(&digest, &files) {
+            return Ok((digest, false));
+        }
+        let is_new = self.credentials(&files[0], &identity, served_at)?;
+        update_config(&files[1], config).map(|()| (digest, is_new))
     }
 
-    pub fn controller_config(&self, member: &Member, membership: &Membership) -> Result<()> {
-        let (path, addresses) = (self.out.config(&member.name), self.addresses[member.name.as_str()]);
-        let fresh = Config {
+    fn new_config(&self, member: &Member, membership: &Membership) -> Result<Config> {
+        let addresses = self.addresses[member.name.as_str()];
+        Ok(Config {
             credentials: layout::CREDENTIALS.into(),
             data: layout::DATA.into(),
             listen: addresses.peers.listen,
@@ -71,13 +80,7 @@ impl Writer<'_> {
             link: None,
             gateway: None,
             sunspec: None,
-        };
-        if !path.exists() {
-            return fresh.save(&path);
-        }
-        // An older file's list of SunSpec devices may be the only copy, so it stays until its owner moves it.
-        let Config { listen, api, keepers, contacts, link, gateway, .. } = fresh;
-        Config { listen, api, keepers, contacts, link, gateway, ..Config::read(&path)? }.save(&path)
+        })
     }
 
     /// Of the SunSpec devices and of the others, those that each of these gateways no longer has.
@@ -101,15 +104,25 @@ impl Writer<'_> {
     }
 
     /// `before` is its plan for the grid that `init` was last given, if that had it.
-    pub fn gateway(&self, plan: &GatewayPlan, before: Option<&GatewayPlan>, departed: &[Departed; 2]) -> Result<()> {
+    pub fn gateway(
+        &self,
+        plan: &GatewayPlan,
+        before: Option<&GatewayPlan>,
+        departed: &[Departed; 2],
+    ) -> Result<Digest> {
         let (name, path) = (&plan.name, self.out.gateway_config(&plan.name));
+        let contacts = Vec::from_iter(plan.contacts.iter().filter_map(|contact| self.peer(contact)));
+        let digest = digest(&(self.authority.certificate_pem(), plan, &contacts));
+        if self.manifest.vouches_for(&digest, &[self.out.gateway_credentials(name), path.clone()]) {
+            return Ok(digest);
+        }
         self.credentials(&self.out.gateway_credentials(name), &Identity::gateway(name), None)?;
         let earlier = path.exists().then(|| gateway::Config::read(&path)).transpose()?;
         let mut config = earlier.clone().map_or_else(|| self.new_gateway_config(plan), Ok)?;
-        config.contacts = plan.contacts.iter().filter_map(|contact| self.peer(contact)).collect();
+        config.contacts = contacts;
         equipment::update(&mut config.sunspec, before.map(|it| &it.sunspec[..]), &plan.sunspec, &departed[0]);
         equipment::update(&mut config.modbus, before.map(|it| &it.modbus[..]), &plan.modbus, &departed[1]);
-        if earlier.as_ref() == Some(&config) { Ok(()) } else { config.save(&path) }
+        if earlier.as_ref() == Some(&config) { Ok(digest) } else { config.save(&path).map(|()| digest) }
     }
 
     /// What the last grid gave it must go now, since a later run would take that for added by hand.
@@ -146,7 +159,7 @@ impl Writer<'_> {
         for (path, held) in
             self.out.profiles()?.into_iter().filter_map(|it| Some((it.clone(), Profile::load(&it).ok()?)))
         {
-            if held.credentials.pem().ends_with(self.authority.certificate_pem()) {
+            if held.keepers != keepers && held.credentials.pem().ends_with(self.authority.certificate_pem()) {
                 Profile { keepers: keepers.clone(), ..held }.save(&path)?;
             }
         }
@@ -161,4 +174,14 @@ impl Writer<'_> {
         }
         Ok(())
     }
+}
+
+fn update_config(path: &Path, fresh: Config) -> Result<()> {
+    if !path.exists() {
+        return fresh.save(path);
+    }
+    // An older file's list of SunSpec devices may be the only copy, so it stays until its owner moves it.
+    let (old, Config { listen, api, keepers, contacts, link, gateway, .. }) = (Config::read(path)?, fresh);
+    let new = Config { listen, api, keepers, contacts, link, gateway, ..old.clone() };
+    if new == old { Ok(()) } else { new.save(path) }
 }
