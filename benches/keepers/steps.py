@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 
 from cluster import KEEPERS, Cluster
@@ -103,6 +104,15 @@ class Steps:
     def inverter(self) -> str:
         bus = self.buses[len(self.buses) // 2]["id"]
         return self._save("grid", "put", "inverter", "id=added", f"bus={bus}", "rated_kw=5", is_grid_wide=False)
+
+    def bus(self) -> str:
+        """A bus moves to the next pole, with its gateway."""
+        later = self.buses[len(self.buses) // 2 :]
+        bus, pole = next((a["id"], b["controller"]) for a, b in pairwise(later) if a["controller"] != b["controller"])
+        return self._save("grid", "put", "bus", f"id={bus}", f"controller={pole}", is_grid_wide=False)
+
+    def envelope(self) -> str:
+        return self._save("put", "envelope", f"inverter={self.inverters[-1]}", "kw=1", is_grid_wide=False)
 
     def _stream_facts(self, client: int, until: float) -> int:
         """One client's, one after another. Says how many were saved."""

@@ -76,6 +76,9 @@ pub const FAN_IN: usize = 64;
 /// what they have in common, so one is made, and two are compared, in the time that their difference takes.
 pub type Lineage = OrdMap<u64, Revision>;
 
+/// A hash map whose copies share what they have in common.
+type SharedMap<K, V> = imbl::GenericHashMap<K, V, rustc_hash::FxBuildHasher, imbl::shared_ptr::DefaultSharedPtr>;
+
 /// A further test of the rows that are compiled together.
 pub type Check<'a> = &'a (dyn Fn(&Model) -> Result<(), Diagnostics> + Sync);
 

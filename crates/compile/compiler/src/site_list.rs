@@ -7,6 +7,7 @@ use poletop_language::{Diagnostic, Grid};
 use poletop_plan::{Contact, NodeId, SiteId};
 use rustc_hash::FxHashMap;
 
+use crate::SharedMap;
 use crate::cost::boards::{Board, LinkModel};
 use crate::cost::constants::{LINK_HEADROOM, PACKET_CPU_S, USUAL_PACKET_BYTES};
 use crate::seats::{Seats, has_gateways};
@@ -17,7 +18,7 @@ pub type Site = u32;
 /// How many of an area's substation controllers stock its slices.
 pub const DEPOTS: usize = 3;
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Controller {
     pub contact: Contact,
     pub id: NodeId,
@@ -40,12 +41,13 @@ impl Controller {
     }
 }
 
-#[derive(Debug, Default, PartialEq)]
+/// A copy costs nothing, and shares all that is not changed in it.
+#[derive(Clone, Debug, Default)]
 pub struct SiteList {
-    pub controllers: Vec<Controller>,
-    pub areas: Vec<Vec<Site>>,
+    pub controllers: imbl::Vector<Controller>,
+    pub areas: imbl::Vector<Vec<Site>>,
     pub seats: Seats,
-    by_name: FxHashMap<Arc<str>, Site>,
+    pub by_name: SharedMap<Arc<str>, Site>,
 }
 
 impl SiteList {
@@ -67,11 +69,11 @@ impl SiteList {
         for row in 0..sheet.row_count() {
             let [name, area, kind, address] = columns.map(|column| column.map_or("", |it| sheet.cell(row, it)));
             let area = *areas.entry(area).or_insert(site_list.areas.len());
-            site_list.areas.resize(areas.len(), Vec::new());
+            site_list.areas.extend((area == site_list.areas.len()).then(Vec::new));
             site_list.areas[area].push(row as Site);
             let contact = Contact { name: name.into(), address: address.into() };
             site_list.by_name.insert(contact.name.clone(), row as Site);
-            site_list.controllers.push(Controller {
+            site_list.controllers.push_back(Controller {
                 id: contact.id(),
                 contact,
                 area,
@@ -92,35 +94,6 @@ impl SiteList {
         }
         site_list.seats = Seats::choose(grid, &site_list)?;
         Ok(site_list)
-    }
-
-    /// As [`SiteList::read`], given the list of an earlier grid.
-    pub fn read_again(earlier: &Arc<SiteList>, old: &Grid, new: &Grid) -> Result<Arc<SiteList>, Diagnostic> {
-        let [old_files, new_files] = [old, new].map(|grid| SiteList::files(grid).sheets);
-        let is_same = old_files.keys().eq(new_files.keys())
-            && old_files.values().zip(new_files.values()).all(|(old, new)| old.has_the_text_of(new));
-        Ok(if is_same { earlier.clone() } else { Arc::new(SiteList::read(new)?) })
-    }
-
-    /// Whether each site and area of an earlier list has the same number in this.
-    pub fn keeps_the_numbers_of(&self, earlier: &SiteList) -> bool {
-        let is_alike = |(new, old): (&Controller, &Controller)| (new.id, new.area) == (old.id, old.area);
-        std::ptr::eq(self, earlier)
-            || self.controllers.len() >= earlier.controllers.len()
-                && self.controllers.iter().zip(&earlier.controllers).all(is_alike)
-    }
-
-    /// Since an earlier list, whose numbers this keeps.
-    pub fn areas_changed_since(&self, earlier: &SiteList) -> BTreeSet<usize> {
-        if std::ptr::eq(self, earlier) {
-            return BTreeSet::new();
-        }
-        let sites = (0..self.controllers.len()).filter(|&it| {
-            earlier.controllers.get(it) != self.controllers.get(it)
-                || earlier.seats.duties.get(it) != self.seats.duties.get(it)
-        });
-        let sites = sites.map(|site| site as Site).chain(self.seats.sites_left_since(&earlier.seats));
-        sites.map(|site| self.at(site).area).collect()
     }
 
     pub fn all_areas(&self) -> BTreeSet<usize> {
@@ -172,7 +145,7 @@ impl SiteList {
         self.at(first_host).contact.hub().id().home_site()
     }
 
-    pub fn sites_by_name(&self) -> &FxHashMap<Arc<str>, Site> {
+    pub fn sites_by_name(&self) -> &SharedMap<Arc<str>, Site> {
         &self.by_name
     }
 

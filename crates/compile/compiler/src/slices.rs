@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_plan::{Label, NodeId, Part, PlanName, Revision, SiteId, Slice};
+use poletop_plan::{Contact, Label, NodeId, Part, PlanName, Revision, SiteId, Slice};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -80,17 +80,72 @@ pub struct Custody {
     keepers: Vec<Site>,
 }
 
+/// What a change of custody may have changed.
+#[derive(Default)]
+pub struct Outdated {
+    pub sites: BTreeSet<Site>,
+    /// The first host of each hub that has other hosts now. Its neighbours' slices name those.
+    pub hubs: Vec<Site>,
+}
+
 impl Custody {
-    pub fn new(site_list: &Arc<SiteList>, options: &Options, hubs: Vec<Site>) -> Self {
+    /// `areas` are those in which the site list has changed.
+    pub fn follow(
+        &mut self,
+        site_list: &Arc<SiteList>,
+        options: &Options,
+        hubs: Vec<Site>,
+        areas: &BTreeSet<usize>,
+    ) -> Outdated {
+        let contact = |list: &SiteList, name| list.site_named(name).map(|site| list.at(site).contact.clone());
+        let is_local = (&self.keeper_names, &self.revoked_names) == (&options.keepers, &options.revoked)
+            && options.keepers.iter().all(|name| contact(&self.site_list, name) == contact(site_list, name));
+        let areas = if is_local { areas } else { &site_list.all_areas() };
+        if areas.is_empty() && hubs == self.hubs {
+            self.site_list = site_list.clone();
+            return Outdated::default();
+        }
+        let (before, old_hubs) = (self.hosts_of_hubs(), self.site_list.controllers.len()..self.hosts.len());
+        self.choose(site_list, options, hubs, areas);
+        let after = self.hosts_of_hubs();
+        let mut outdated = Outdated::default();
+        outdated.sites.extend(areas.iter().flat_map(|&area| &site_list.areas[area]));
+        outdated.sites.extend(old_hubs.start as Site..old_hubs.end.max(self.hosts.len()) as Site);
+        for (first, hosts) in before.iter().chain(&after).filter(|(first, _)| before.get(first) != after.get(first)) {
+            outdated.hubs.push(*first);
+            outdated.sites.extend(hosts.iter().map(|(host, _)| host));
+        }
+        outdated
+    }
+
+    /// By each one's first.
+    fn hosts_of_hubs(&self) -> BTreeMap<Site, Vec<(Site, Contact)>> {
+        let known = |hosts: &Vec<Site>| hosts.iter().map(|&it| (it, self.site_list.at(it).contact.clone())).collect();
+        self.hubs.iter().copied().zip(self.hosts[self.site_list.controllers.len()..].iter().map(known)).collect()
+    }
+
+    /// For the sites of these areas, and for all hubs.
+    fn choose(&mut self, site_list: &Arc<SiteList>, options: &Options, hubs: Vec<Site>, areas: &BTreeSet<usize>) {
+        let (mut hosts, first_hub) = (std::mem::take(&mut self.hosts), self.site_list.controllers.len());
+        for host in hosts.drain(first_hub..).flatten() {
+            self.keeps[host as usize].retain(|&kept| (kept as usize) < first_hub);
+        }
+        hosts.resize(site_list.controllers.len(), Vec::new());
+        self.keeps.resize(hosts.len(), Vec::new());
         let by_name = site_list.sites_by_name();
         let sites = |names: &[String]| names.iter().filter_map(|name| by_name.get(name.as_str()).copied()).collect();
         let revoked: Vec<Site> = sites(&options.revoked);
         let trusted = |site: &Site| !revoked.contains(site);
-        let mut hosts = standbys::hosts(site_list, &site_list.all_areas()).into_values();
+        let mut chosen = Vec::new();
+        for (site, own) in standbys::hosts(site_list, areas).iter_mut() {
+            (hosts[site as usize], self.keeps[site as usize]) = (std::mem::take(own), Vec::new());
+            chosen.push(site);
+        }
+        chosen.extend((hosts.len() as Site..).take(hubs.len()));
         hosts.extend(hubs.iter().map(|&first| standbys::hub_hosts(site_list, first)));
         // A host's place is its rank of preference, so those after a revoked one move up. Nobody is added in its stead,
         // which would move standbys all over the area just when the operator wants the least change.
-        hosts.iter_mut().for_each(|hosts| hosts.retain(trusted));
+        chosen.iter().for_each(|&site| hosts[site as usize].retain(trusted));
         let keepers: Vec<Site> = sites(&options.keepers);
         for hub in site_list.controllers.len()..hosts.len() {
             if hosts[hub].iter().all(|host| keepers.contains(host)) {
@@ -98,33 +153,18 @@ impl Custody {
                 hosts[hub].extend(reserve);
             }
         }
-        let depots = |area| site_list.substations(area).filter(trusted).take(DEPOTS).collect();
-        let depots: Vec<Vec<Site>> = (0..site_list.areas.len()).map(depots).collect();
-        let keeps = vec![Vec::new(); site_list.controllers.len()];
-        let (keeper_names, revoked_names) = (options.keepers.clone(), options.revoked.clone());
-        let mut custody =
-            Custody { site_list: site_list.clone(), keeper_names, revoked_names, hubs, hosts, depots, keeps, keepers };
-        for site in 0..custody.hosts.len() as Site {
-            for controller in [&custody.hosts[site as usize], custody.depots_of(site)].concat() {
-                let kept = &mut custody.keeps[controller as usize];
+        self.depots.resize(site_list.areas.len(), Vec::new());
+        for &area in areas {
+            self.depots[area] = site_list.substations(area).filter(trusted).take(DEPOTS).collect();
+        }
+        (self.keeper_names, self.revoked_names) = (options.keepers.clone(), options.revoked.clone());
+        (self.site_list, self.hubs, self.hosts, self.keepers) = (site_list.clone(), hubs, hosts, keepers);
+        for site in chosen {
+            for controller in [&self.hosts[site as usize], self.depots_of(site)].concat() {
+                let kept = &mut self.keeps[controller as usize];
                 kept.extend((kept.last() != Some(&site)).then_some(site));
             }
         }
-        custody
-    }
-
-    pub fn is_for(&self, site_list: &Arc<SiteList>, options: &Options, hubs: &[Site]) -> bool {
-        Arc::ptr_eq(&self.site_list, site_list)
-            && (&self.keeper_names, &self.revoked_names, &*self.hubs) == (&options.keepers, &options.revoked, hubs)
-    }
-
-    /// Whether a slice may differ even in an area whose controllers are as they were.
-    pub fn differs_everywhere_from(&self, other: &Custody) -> bool {
-        let [ours, theirs] = [self, other].map(|it| {
-            let keepers = Vec::from_iter(it.keepers.iter().map(|&site| &it.site_list.at(site).contact));
-            (keepers, &it.keeper_names, &it.revoked_names, &it.hubs)
-        });
-        ours != theirs || !self.hubs.is_empty()
     }
 
     /// The controller whose site or hub this is.
@@ -137,7 +177,11 @@ impl Custody {
         self.site_list.controllers.get(site as usize).map_or(&[], |controller| &self.depots[controller.area])
     }
 
-    pub fn site_of(&self, tree: &Tree, node: Position) -> Site {
+    pub fn sites_of(&self, tree: &Tree) -> impl Iterator<Item = Site> {
+        (0..tree.sites.len()).map(|node| self.site_of(tree, node))
+    }
+
+    fn site_of(&self, tree: &Tree, node: Position) -> Site {
         let hub = || self.site_list.controllers.len() + self.hubs.partition_point(|&hub| hub < tree.sites[node]);
         if tree.is_hub[node] { hub() as Site } else { tree.sites[node] }
     }

@@ -9,6 +9,13 @@ use crate::{Bounds, Diagnostics, Number, Source, Span};
 
 /// Static recursion that computes is refused once one stratum has derived this many rows.
 pub const MAX_STATIC_ROWS: usize = 2_000_000;
+/// The limits on size hold as they are for this many rows of tables and facts, and grow in proportion with more.
+const ROWS_WITHIN_LIMITS: usize = 500_000;
+
+/// A limit on what may be derived from so many rows. It is to stop a runaway rule, and not to cap the grid.
+pub fn scaled_limit(limit: usize, stored_rows: usize) -> usize {
+    limit.max((limit / ROWS_WITHIN_LIMITS).saturating_mul(stored_rows))
+}
 
 #[derive(Clone, Debug)]
 pub struct Program {

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use poletop_language::{Expr, Fault, HeadTerm, MAX_STATIC_ROWS, Rule, RuleId, Value};
+use poletop_language::{Expr, Fault, HeadTerm, MAX_STATIC_ROWS, Program, Rule, RuleId, Value, scaled_limit};
 use rustc_hash::FxBuildHasher;
 
 use crate::binding::{self, Binding};
@@ -31,6 +31,7 @@ pub struct Derivation<'p> {
     /// The rule at which a bounded derivation gave up. Its tables are then incomplete.
     pub outgrown: Option<RuleId>,
     is_bounded: bool,
+    stored_rows: usize,
     visits_left: usize,
     rows_left: usize,
 }
@@ -39,18 +40,29 @@ impl<'p> Derivation<'p> {
     /// For readings. They can give no more work than the skeleton allows for, and their faults are results.
     pub fn new(tables: Tables<'p>) -> Self {
         let (visits_left, rows_left) = (usize::MAX, usize::MAX);
-        Derivation { tables, faults: Vec::new(), outgrown: None, is_bounded: false, visits_left, rows_left }
+        Derivation {
+            tables,
+            faults: Vec::new(),
+            outgrown: None,
+            is_bounded: false,
+            stored_rows: 0,
+            visits_left,
+            rows_left,
+        }
     }
 
     /// For what is known before any reading. It gives up at its first fault, or when it has grown too large.
-    pub fn bounded(tables: Tables<'p>) -> Self {
-        Derivation { is_bounded: true, visits_left: MAX_VISITS, rows_left: MAX_ROWS, ..Derivation::new(tables) }
+    pub fn bounded(program: &Program, tables: Tables<'p>) -> Self {
+        let stored = program.relations.iter().zip(&tables).filter(|(relation, _)| relation.kind.is_stored());
+        let stored_rows = stored.map(|(_, table)| table.rows.len()).sum();
+        let [visits_left, rows_left] = [MAX_VISITS, MAX_ROWS].map(|limit| scaled_limit(limit, stored_rows));
+        Derivation { is_bounded: true, stored_rows, visits_left, rows_left, ..Derivation::new(tables) }
     }
 
     /// For a stratum that is no sweep.
     pub fn stratum(&mut self, clauses: &[Clause<'p>]) {
         if self.is_bounded {
-            self.visits_left = MAX_VISITS;
+            self.visits_left = scaled_limit(MAX_VISITS, self.stored_rows);
         }
         if clauses.iter().any(|clause| clause.head.iter().flatten().any(|term| term.aggregate().is_some())) {
             return self.aggregate(clauses);
@@ -60,7 +72,7 @@ impl<'p> Derivation<'p> {
 
     /// For a recursion that may never end.
     pub fn computing_recursion(&mut self, clauses: &[Clause<'p>]) {
-        let spare = self.rows_left.saturating_sub(MAX_STATIC_ROWS);
+        let spare = self.rows_left.saturating_sub(scaled_limit(MAX_STATIC_ROWS, self.stored_rows));
         self.rows_left -= spare;
         self.stratum(clauses);
         self.rows_left += spare;

@@ -127,7 +127,7 @@ fn static_views<'p>(
         }
         Arc::new(table)
     };
-    let mut derivation = Derivation::bounded((0..program.relations.len()).map(load).collect());
+    let mut derivation = Derivation::bounded(program, (0..program.relations.len()).map(load).collect());
     for stratum in strata {
         let clauses: Vec<_> = stratum.rules.iter().map(|&rule| Clause::whole(program, rule)).collect();
         clauses.iter().for_each(|clause| clause.index(&mut derivation.tables));
@@ -178,7 +178,7 @@ fn static_levels<'p>(
     let outline = stratum.rules.iter().zip(&stratum.outline).map(|(&id, rule)| Clause::outline(program, id, rule));
     let outline: Vec<_> = outline.collect();
     outline.iter().for_each(|clause| clause.index(tables));
-    let mut skeleton = Derivation::bounded(tables.clone());
+    let mut skeleton = Derivation::bounded(program, tables.clone());
     skeleton.stratum(&outline);
     refuse_failure(program, &skeleton)?;
     Ok(levels(program, stratum, &outline, &skeleton.tables)?)
@@ -190,7 +190,7 @@ fn refuse_faults_without_readings<'p>(
     statics: &Tables<'p>,
     strata: &[Vec<Clause<'p>>],
 ) -> Result<(), Refusal> {
-    let mut derivation = Derivation::bounded(statics.clone());
+    let mut derivation = Derivation::bounded(program, statics.clone());
     for clause in strata.iter().flatten() {
         if !clause.rule.atoms.iter().chain(&clause.rule.negated).any(|atom| program.relations[atom.relation].live) {
             derivation.each_head(clause, &clause.join, 0, |_, _| false);
@@ -207,7 +207,7 @@ fn failsafes<'p>(
     bounds: &[Clause<'p>],
     left_out: &LeftOut,
 ) -> Result<Failsafes<'p>, Refusal> {
-    let mut derivation = Derivation::bounded(statics.clone());
+    let mut derivation = Derivation::bounded(program, statics.clone());
     derivation.stratum(clauses);
     let declared = derivation.tables.clone();
     derivation.stratum(bounds);
@@ -237,7 +237,7 @@ fn skeleton<'p>(
     statics: &Tables<'p>,
     strata: &[Vec<Clause<'p>>],
 ) -> Result<Skeleton<'p>, Refusal> {
-    let mut derivation = Derivation::bounded(statics.clone());
+    let mut derivation = Derivation::bounded(program, statics.clone());
     for (input, relation) in program.relations.iter().enumerate() {
         if matches!(relation.kind, Kind::Input { .. }) {
             let table = Arc::make_mut(&mut derivation.tables[input]);

@@ -51,6 +51,26 @@ fn an_operators_day() {
 }
 
 #[test]
+fn rows_of_the_grid_model_are_put_and_deleted_one_by_one_or_from_folders() {
+    let cluster = Cluster::start(&[("a", "a"), ("b", "b"), ("c", "c")]);
+    cluster.says("deploy first.rules --grid cluster/grid");
+    assert!(cluster.says("grid put pump id=p2 controller=b").starts_with("Saved as revision 2"));
+    cluster.says("put cap pump=p2 kw=1");
+    cluster.assert_fails("grid delete pump id=p2", 1, "there is no pump called `p2`");
+    cluster.assert_fails("grid put pump id=p3 controller=d", 1, "there is no controller called `d`");
+    cluster.assert_fails("grid delete pump id=p1 --profile cluster/operators/operate.toml", 1, "administer");
+
+    for (folder, rows) in [("added", "id,controller\np3,c\np2,c\n"), ("removed", "id\np1\n")] {
+        std::fs::create_dir(cluster.path(folder)).unwrap();
+        cluster.write(&format!("{folder}/pump.csv"), rows);
+    }
+    cluster.says("grid patch --put added --delete removed --yes");
+    assert!(cluster.says("history -n 1").ends_with("in the grid model, delete pump id=p1, and put 2 rows of pump\n"));
+    cluster.assert_fails("put cap pump=p1 kw=1", 1, "there is no pump called `p1`");
+    cluster.says("put cap pump=p3 kw=1");
+}
+
+#[test]
 fn a_program_of_several_files_is_kept_whole_when_they_change_on_disk() {
     let cluster = Cluster::start(&[("a", "a"), ("b", "b"), ("c", "c")]);
     cluster.write("whole.rules", "use \"first.rules\". use \"spare.rules\".");

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 
 use super::scopes::{PlannedScope, Scopes};
 use crate::site_list::{Site, SiteList};
-use crate::slices::{Custody, since};
+use crate::slices::{Outdated, since};
 use crate::warnings::Findings;
 use crate::{Passes, Plan, SliceEntry, leaves};
 
@@ -40,11 +40,13 @@ impl Plan {
         leaves::check(site_list, sharing.map(|(_, scope)| (&scope.plan, &*scope.layout)))?;
         self.scopes = scopes.clone();
 
-        let mut sites = self.follow_custody(site_list, passes, &areas);
+        let Outdated { mut sites, hubs } = self.custody.follow(site_list, options, scopes.hubs(), &areas);
+        for (_, scope) in hubs.into_iter().flat_map(|first_host| scopes.at(first_host)) {
+            sites.extend(self.custody.sites_of(&scope.layout.tree));
+        }
         sites.extend(hashes.iter().filter_map(|hash| self.site_by_hash.get(hash)));
         for scope in gone.iter().chain(&come) {
-            let tree = &scope.layout.tree;
-            sites.extend((0..tree.sites.len()).map(|node| self.custody.site_of(tree, node)));
+            sites.extend(self.custody.sites_of(&scope.layout.tree));
             areas.extend(&scope.areas);
             hashes.push(scope.plan.hash);
         }
@@ -59,24 +61,6 @@ impl Plan {
         }
         self.renew_warnings(areas, passes);
         Ok(())
-    }
-
-    /// Gives the sites whose slices that may change.
-    fn follow_custody(
-        &mut self,
-        site_list: &Arc<SiteList>,
-        passes: &Passes,
-        areas: &BTreeSet<usize>,
-    ) -> BTreeSet<Site> {
-        let hubs = self.scopes.hubs();
-        if self.custody.is_for(site_list, passes.options, &hubs) {
-            return BTreeSet::new();
-        }
-        let before = std::mem::replace(&mut self.custody, Custody::new(site_list, passes.options, hubs));
-        if self.custody.differs_everywhere_from(&before) {
-            return (0..self.custody.hosts.len().max(self.slices.len()) as Site).collect();
-        }
-        areas.iter().flat_map(|&area| &site_list.areas[area]).copied().collect()
     }
 
     /// Adds to `hashes` those of the slices that go and come.

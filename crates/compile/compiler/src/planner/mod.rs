@@ -16,6 +16,7 @@ mod outline;
 mod rounds;
 mod rows;
 mod scopes;
+mod sites;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -97,16 +98,12 @@ impl Planner {
         options: &Options,
         check: Check,
     ) -> Result<&Plan, Diagnostics> {
-        let site_list = self.site_list(grid)?;
+        let (site_list, areas) = self.site_list(grid)?;
         let batch_rows = self.batch_rows.unwrap_or(BATCH_ROWS);
         let request = Request { grid, site_list, options, check, fan_in: self.fan_in, batch_rows };
-        let similar = self.last.as_mut().filter(|last| {
-            last.can_go_on
-                && last.program.source == program.source
-                && request.site_list.keeps_the_numbers_of(&last.plan.custody.site_list)
-        });
-        let outcome = match similar {
-            Some(last) => last.follow(&request),
+        let similar = self.last.as_mut().filter(|last| last.can_go_on && last.program.source == program.source);
+        let outcome = match similar.zip(areas) {
+            Some((last, areas)) => last.follow(&request, areas),
             None => self.begin(running::rewrite(program).unwrap_or_else(|| program.clone()), true, &request),
         };
         match outcome {
@@ -117,13 +114,14 @@ impl Planner {
         Ok(&self.last.as_ref().expect("it has just planned").plan)
     }
 
-    fn site_list(&self, grid: &Grid) -> Result<Arc<SiteList>, Diagnostics> {
+    /// See [`sites::follow`].
+    fn site_list(&self, grid: &Grid) -> Result<(Arc<SiteList>, Option<BTreeSet<usize>>), Diagnostics> {
         let Some(last) = &self.last else {
             Gateways::check_names(grid)?;
-            return Ok(Arc::new(SiteList::read(grid)?));
+            return Ok((Arc::new(SiteList::read(grid)?), None));
         };
         Gateways::check_new_names(&last.grid, grid)?;
-        Ok(SiteList::read_again(&last.plan.custody.site_list, &last.grid, grid)?)
+        Ok(sites::follow(&last.plan.custody.site_list, &last.grid, grid)?)
     }
 
     /// The last plan is kept until this one is made, so that a program which is refused slows no later change.
@@ -131,7 +129,7 @@ impl Planner {
         let links = self.batch_rows.and_then(|_| LinkColumns::find(&program));
         let (rows, grid, plan) = (Rows::default(), Grid::default(), Plan::default());
         let mut fresh = Last { program, can_go_on, links, rows, grid, plan, compiled_scopes: 0 };
-        fresh.follow(request)?;
+        fresh.follow(request, request.site_list.all_areas())?;
         self.last = Some(fresh);
         Ok(())
     }
@@ -156,12 +154,11 @@ impl Planner {
 }
 
 impl Last {
-    /// After an error all is as it was.
-    fn follow(&mut self, request: &Request) -> Result<(), Diagnostics> {
+    /// `areas` are those in which the site list has changed. After an error all is as it was.
+    fn follow(&mut self, request: &Request, areas: BTreeSet<usize>) -> Result<(), Diagnostics> {
         let Request { grid, ref site_list, options, check, fan_in, batch_rows } = *request;
         let Last { program, links, rows, plan, .. } = self;
         let passes = Passes { program, whole: grid, site_list, options, check, fan_in };
-        let areas = site_list.areas_changed_since(&plan.custody.site_list);
         let before = plan.scopes.clone();
         let links = links.as_ref().filter(|_| Model::can_bind_in_pieces(program, grid));
         let scopes = match links {
@@ -184,7 +181,6 @@ impl Last {
     }
 }
 
-/// `areas` are those in which the site list has changed.
 fn compile(rounds: &Rounds, before: &Scopes, reach: Reach, areas: &BTreeSet<usize>) -> Result<Scopes, Diagnostics> {
     match reach {
         Reach::Everything => rounds.run(before.emptied(), rounds.division.rows.all_ids()),

@@ -4,15 +4,14 @@ use std::collections::BTreeSet;
 use std::hash::Hash;
 use std::sync::Arc;
 
+use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
-use imbl::shared_ptr::DefaultSharedPtr;
-use imbl::{GenericHashMap, OrdMap};
 use poletop_plan::NodeId;
-use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
 use super::outline::Outline;
 use super::rows::LinkId;
+use crate::SharedMap;
 use crate::layout::{Layout, ScopeLayout};
 use crate::site_list::{Site, SiteList};
 use crate::slices::ScopePlan;
@@ -57,11 +56,11 @@ impl PartialEq for Kept {
 }
 
 #[derive(Clone, Debug)]
-struct Index<K: Hash + Eq, V = ScopeKey>(GenericHashMap<K, SmallVec<[V; 2]>, FxBuildHasher, DefaultSharedPtr>);
+struct Index<K: Hash + Eq, V = ScopeKey>(SharedMap<K, SmallVec<[V; 2]>>);
 
 impl<K: Hash + Eq, V> Default for Index<K, V> {
     fn default() -> Self {
-        Index(GenericHashMap::default())
+        Index(SharedMap::default())
     }
 }
 

@@ -13,20 +13,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_language::{Attachment, CONTROLLER, Diagnostic, Gateways, Grid, Model, Program, RelationId};
 use poletop_plan::NodeId;
-use rustc_hash::FxHashMap;
 
 use self::census::Gateway;
 pub use self::census::{attachment_in, has_gateways};
+use crate::SharedMap;
 use crate::cost::constants::{POLE_BYTES_PER_S, SITE_BYTES_PER_S};
 use crate::cost::duty::Duty;
 use crate::site_list::{Site, SiteList};
 use crate::standbys::HOSTS;
 
-#[derive(Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default)]
 pub struct Seats {
-    by_gateway: FxHashMap<String, Seat>,
+    by_gateway: SharedMap<String, Seat>,
     /// By site.
-    pub duties: Vec<Duty>,
+    pub duties: imbl::Vector<Duty>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -38,7 +38,7 @@ struct Seat {
 
 impl Seats {
     pub fn choose(grid: &Grid, site_list: &SiteList) -> Result<Seats, Diagnostic> {
-        let mut seats = Seats { duties: vec![Duty::default(); site_list.controllers.len()], ..Seats::default() };
+        let mut seats = Seats { duties: vec![Duty::default(); site_list.controllers.len()].into(), ..Seats::default() };
         let mut feeders = BTreeMap::<(usize, &str), Vec<Gateway>>::new();
         for gateway in census::gateways(grid, site_list)? {
             if gateway.attachment.has_own_link() && !gateway.is_divided {
@@ -94,6 +94,17 @@ impl Seats {
             }
         }
         home
+    }
+
+    /// Takes the gateways of some areas, which were read alone, in place of those that they had. `sites` gives their numbers here.
+    pub fn replace(&mut self, before: &Seats, after: &Seats, sites: &[Site]) {
+        for name in before.by_gateway.keys() {
+            self.by_gateway.remove(name);
+        }
+        for (name, seat) in &after.by_gateway {
+            let [home, site] = [seat.home, seat.site].map(|site| sites[site as usize]);
+            self.by_gateway.insert(name.clone(), Seat { home, site, ..*seat });
+        }
     }
 
     /// Each site that a gateway may have left, though no row that a program reads has changed. One that has only now been

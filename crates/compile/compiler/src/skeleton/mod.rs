@@ -11,7 +11,7 @@ mod too_large;
 
 use std::ops::Range;
 
-use poletop_language::{Diagnostic, Expr, MAX_STATIC_ROWS, Model, Program, Relation, Rule, Stratum};
+use poletop_language::{Diagnostic, Expr, MAX_STATIC_ROWS, Model, Program, Relation, Rule, Stratum, scaled_limit};
 use rayon::prelude::*;
 
 pub use failsafe::failsafes;
@@ -57,8 +57,9 @@ impl<'a> Skeleton<'a> {
             table
         };
         let tables = program.relations.par_iter().enumerate().map(load).collect();
+        let stored_rows = model.rows.iter().map(Vec::len).sum();
         let [most_visits, most_rows, most_static_rows] =
-            [join::MOST_VISITS, MAX_SKELETON_SIZE, MAX_STATIC_ROWS].map(|limit| model.scaled(limit));
+            [join::MOST_VISITS, MAX_SKELETON_SIZE, MAX_STATIC_ROWS].map(|limit| scaled_limit(limit, stored_rows));
         let mut skeleton = Skeleton { program, texts, tables, most_visits, most_rows, most_static_rows };
         for stratum in &program.strata {
             let (head, rules) = (&program.relations[stratum.relations[0]], skeleton.rules(stratum));

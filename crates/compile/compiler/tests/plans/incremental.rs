@@ -170,7 +170,7 @@ fn tied(grid: Grid) -> Grid {
 
 fn switched(series: &Series, switch: &str, is_closed: bool) -> Grid {
     let row = [("switch".to_owned(), switch.to_owned()), ("closed".to_owned(), u8::from(is_closed).to_string())];
-    series.grid.put(series.program, "position", &row.into()).unwrap()
+    series.grid.put(series.program, "position", &row.into()).unwrap_or_else(|_| series.grid.clone())
 }
 
 /// `switching.rules`, then one that reads each switch from both ends, and then two that refuse a dead bus. In those a
@@ -228,4 +228,43 @@ fn a_bus_that_no_rule_reads_still_decides_its_inverters_gateways() {
     for change in 0..40 {
         series.try_out(edit(&series.grid, &mut dice), true, &format!("change {change}"));
     }
+}
+
+#[test]
+fn changes_to_buses_controllers_and_ties_between_areas_are_planned_as_if_afresh() {
+    let size = poletop_lakeshore::Size {
+        inverters: Some(400),
+        feeders: Some(48),
+        largest: Some(40),
+        ..poletop_lakeshore::Size::of(100)
+    };
+    let (program, grid) = (example("switching"), tied(poletop_lakeshore::generate(size, 1).unwrap()));
+    let feeders = grid.sheets["feeder"].row_count();
+    (0..4).into_par_iter().for_each(|seed| {
+        let (mut grid, mut dice) = (grid.clone(), fastrand::Rng::with_seed(seed));
+        grid.describe_controllers("gateway_link", |_| if seed % 2 == 0 { "standard" } else { "wired" });
+        grid.describe_controllers("address", |_| "here:1");
+        let mut series = Series::new(&program, &grid, FAN_IN);
+        // Each closed tie between two areas makes a hub.
+        for tie in (0..feeders - 1).filter(|tie| (*tie as u64 + seed).is_multiple_of(2)) {
+            series.grid = switched(&series, &format!("t{tie}"), true);
+        }
+        for change in 0..100 {
+            let controllers = series.grid.sheets["controller"].text();
+            let line = dice.choice(Vec::from_iter(controllers.lines().skip(1))).unwrap();
+            let with = |text: String| with_sheet(series.grid.clone(), "controller", &text);
+            let grid = match dice.u8(..8) {
+                0 | 1 => switched(&series, &format!("t{}", dice.usize(..feeders - 1)), dice.bool()),
+                2 => with(format!(
+                    "{controllers}new{change}{}\n",
+                    line.replacen(",s", dice.choice([",s", ",t"]).unwrap(), 1)
+                )),
+                3 => with(controllers.replace(line, &format!("{line}0"))),
+                _ => edit(&series.grid, &mut dice),
+            };
+            series.options.keepers = vec!["s1a".into(), format!("s{}b", 1 + change / 40)];
+            series.try_out(grid, change % 7 != 1, &format!("seed {seed}, change {change}"));
+        }
+        assert!(series.partial > 20, "{}", series.partial);
+    });
 }

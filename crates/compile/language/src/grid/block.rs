@@ -1,16 +1,32 @@
 //! The records of some lines of a CSV file.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
-
-use rustc_hash::FxBuildHasher;
 
 use crate::diagnostic::words::counted;
 use crate::{Diagnostic, Diagnostics, Source, Span};
 
-/// A filter then wrongly passes about one cell in 200.
-const RECORDS_PER_WORD: usize = 4;
+/// A filter then wrongly passes about one cell in 3,000.
+const RECORDS_PER_WORD: usize = 2;
+
+/// Where a filter has a cell.
+pub struct Sought {
+    /// As a share of the filter's length.
+    place: u32,
+    bits: u64,
+}
+
+impl Sought {
+    pub fn of(cell: &str) -> Sought {
+        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(cell);
+        Sought { place: (hash >> 32) as u32, bits: (0..5).fold(0, |bits, nth| bits | 1 << (hash >> (6 * nth) & 63)) }
+    }
+
+    fn word(&self, words: usize) -> usize {
+        ((u64::from(self.place) * words as u64) >> 32) as usize
+    }
+}
 
 #[derive(Debug, Default)]
 pub struct Block {
@@ -86,22 +102,18 @@ impl Block {
         self.record_starts[record] as usize..self.record_starts.get(record + 1).map_or(self.bytes, |&it| it as usize)
     }
 
-    /// False only if no record has this cell.
-    pub fn may_have(&self, column: usize, cell: &str) -> bool {
+    /// False only if no record has any of these cells.
+    pub fn may_have_any(&self, column: usize, cells: &[Sought]) -> bool {
         let words = self.records() / RECORDS_PER_WORD + 1;
-        let place = |cell: &str| {
-            let hash = FxBuildHasher.hash_one(cell);
-            ((hash >> 24) as usize % words, (0..4).fold(0u64, |bits, nth| bits | 1 << (hash >> (6 * nth) & 63)))
-        };
         let fill = || {
             let mut filter = vec![0; words];
-            for (word, bits) in (0..self.records()).map(|record| place(self.cell(record, column))) {
-                filter[word] |= bits;
+            for cell in (0..self.records()).map(|record| Sought::of(self.cell(record, column))) {
+                filter[cell.word(words)] |= cell.bits;
             }
             filter.into()
         };
-        let (word, bits) = place(cell);
-        self.filters.get(column).is_some_and(|filter| filter.get_or_init(fill)[word] & bits == bits)
+        let filter = self.filters.get(column).filter(|_| !cells.is_empty()).map(|filter| filter.get_or_init(fill));
+        filter.is_some_and(|filter| cells.iter().any(|cell| filter[cell.word(words)] & cell.bits == cell.bits))
     }
 
     fn push_record(&mut self, start: usize, record: &csv::StringRecord) {

@@ -9,8 +9,6 @@ use crate::{CONTROLLER, Diagnostic, Diagnostics, Home, Kind, Program, Relation, 
 
 /// In place of the row of an id that a piece only names.
 const ELSEWHERE: usize = usize::MAX;
-/// The limits on size hold as they are for this many rows, and grow in proportion with more.
-const ROWS_WITHIN_LIMITS: usize = 500_000;
 
 /// The rows of a program's tables and facts: typed, with unique keys, every id naming a row, and every row at a
 /// controller.
@@ -57,12 +55,6 @@ impl Model {
             }
         }
         errors.is_empty()
-    }
-
-    /// A limit on what may be derived, raised for a large grid. It is to stop a runaway rule, and not to cap the grid.
-    pub fn scaled(&self, limit: usize) -> usize {
-        let rows: usize = self.rows.iter().map(Vec::len).sum();
-        limit.max((limit / ROWS_WITHIN_LIMITS).saturating_mul(rows))
     }
 
     /// What is doubtful in a grid, though it does not stop the program from being bound to it.

@@ -5,12 +5,12 @@ use std::sync::{Arc, OnceLock};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::block::{Block, spans};
+use super::block::{Block, Sought, spans};
 use super::{CsvText, names};
 use crate::{Diagnostic, Diagnostics, Relation, Source, Span};
 
 /// With more cells to look for than this, it is quicker to look at every row once.
-const MOST_SEARCHES: usize = 32;
+const MOST_SEARCHES: usize = 1_000;
 
 /// One well-formed CSV file, not yet typed.
 #[derive(Debug)]
@@ -107,13 +107,6 @@ impl Sheet {
         })
     }
 
-    pub fn has_the_text_of(&self, other: &Sheet) -> bool {
-        match (&self.chunks, &other.chunks) {
-            (Some(ours), Some(theirs)) => ours.unshared_with(theirs).is_empty(),
-            _ => std::ptr::eq(self, other) || self.text() == other.text(),
-        }
-    }
-
     /// In lower case, with an underscore between words.
     pub fn header(&self) -> impl Iterator<Item = &str> {
         self.names.iter().map(String::as_str)
@@ -156,27 +149,29 @@ impl Sheet {
         self.blocks[block].cell(record, column)
     }
 
-    /// The rows that have this cell, in order. It looks only into the chunks that may have one.
-    pub fn rows_with(&self, column: usize, cell: &str) -> impl Iterator<Item = usize> {
-        let may_have = move |&block: &usize| self.blocks.len() == 1 || self.blocks[block].may_have(column, cell);
-        let rows = (0..self.blocks.len()).filter(may_have).flat_map(|block| self.rows_of(block));
-        rows.filter(move |&row| self.cell(row, column) == cell)
+    /// The rows that have this cell, in order.
+    pub fn rows_with(&self, column: usize, cell: &str) -> impl Iterator<Item = usize> + use<> {
+        self.rows_among(column, [cell]).into_iter()
     }
 
-    /// The rows that have any of these cells, in order.
+    /// The rows that have any of these cells, in order. It looks only into the chunks that may have one.
     pub fn rows_among<'a>(&self, column: usize, cells: impl IntoIterator<Item = &'a str>) -> Vec<usize> {
         let cells = FxHashSet::from_iter(cells);
-        if cells.len() > MOST_SEARCHES {
-            return (0..self.row_count()).filter(|&row| cells.contains(self.cell(row, column))).collect();
+        let uses_filters = cells.is_empty() || cells.len() <= MOST_SEARCHES && self.blocks.len() > 1;
+        let sought = uses_filters.then(|| Vec::from_iter(cells.iter().map(|cell| Sought::of(cell))));
+        let mut rows = Vec::new();
+        for (place, block) in self.blocks.iter().enumerate() {
+            if sought.as_ref().is_none_or(|sought| block.may_have_any(column, sought)) {
+                let cell = |row: usize| block.cell(row + 1 - self.starts[place].0, column);
+                rows.extend(self.rows_of(place).filter(|&row| cells.contains(cell(row))));
+            }
         }
-        let mut rows = Vec::from_iter(cells.into_iter().flat_map(|cell| self.rows_with(column, cell)));
-        rows.sort_unstable();
         rows
     }
 
-    /// The rows that only this sheet has, and those that only the new one has. A row that has only moved is in neither.
-    /// It does not look into the chunks that they share.
-    pub fn difference(&self, new: &Sheet) -> [Vec<usize>; 2] {
+    /// Some rows of this sheet and some of the new one, without which the two have the same rows in the same order. It does not
+    /// look into the chunks that they share.
+    pub fn out_of_step_with(&self, new: &Sheet) -> [Vec<usize>; 2] {
         if self.names != new.names {
             return [self, new].map(|sheet| (0..sheet.row_count()).collect());
         }
@@ -194,12 +189,18 @@ impl Sheet {
         let is_same = |&(&old, &row): &(&usize, &usize)| self.row(old).eq(new.row(row));
         let start = gone.iter().zip(&come).take_while(is_same).count();
         let end = gone[start..].iter().rev().zip(come[start..].iter().rev()).take_while(is_same).count();
+        [gone, come].map(|rows| rows[start..rows.len() - end].to_vec())
+    }
+
+    /// The rows that only this sheet has, and those that only the new one has. A row that has only moved is in neither.
+    pub fn difference(&self, new: &Sheet) -> [Vec<usize>; 2] {
+        let [gone, come] = self.out_of_step_with(new);
         let mut unmatched = FxHashMap::<Vec<&str>, Vec<usize>>::default();
-        for &row in &gone[start..gone.len() - end] {
+        for row in gone {
             unmatched.entry(self.row(row).collect()).or_default().push(row);
         }
         let mut added = Vec::new();
-        for &row in &come[start..come.len() - end] {
+        for row in come {
             if unmatched.get_mut(&Vec::from_iter(new.row(row))).and_then(Vec::pop).is_none() {
                 added.push(row);
             }
