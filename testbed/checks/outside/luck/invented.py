@@ -28,7 +28,7 @@ class Invented(Bench):
         self.dice = dice = random.Random(seed)
         self.buses = {bus: (FEEDERS[n % 3], "pqr"[n % 3] + dice.choice("123")) for n, bus in enumerate(BUSES)}
         self.inverters = {it: (dice.choice(BUSES), dice.randint(1, 9)) for it in INVERTERS[:18]}
-        self.facts: dict[str, dict[str, int]] = {"top": {}, "tag": {}, "cap": {}}
+        self.facts: dict[str, dict[str, int]] = {"top": {}, "tag": {}, "cap": {}, "closed": {}}
         self.ids = {"feeder": list(FEEDERS), "bus": BUSES, "inverter": INVERTERS}
         self.readings: dict[tuple[str, str], float] = {(f"{kind}/{it}", name): self.draw(name) for name, kind in INPUTS.items() for it in self.ids[kind]}
         self.gateways = [f"feeder/{it}" for it in FEEDERS] + [f"bus/{it}" for it in BUSES]
@@ -44,7 +44,7 @@ class Invented(Bench):
         members = [[bus for bus, (feeder, _) in self.buses.items() if feeder == it] for it in FEEDERS]
         self.init(feeder=["id,controller", "f,p1", "g,q1", "h,r1"], bus=["id,feeder,controller", *(f"{bus},{feeder},{pole}" for bus, (feeder, pole) in self.buses.items())],
                   line=["to_bus,from_bus", *(f"{bus},{buses[n // 2]}" for buses in members for n, bus in enumerate(buses) if n)],
-                  inverter=["id,bus,rated", *(f"{it},{bus},{rated}" for it, (bus, rated) in self.inverters.items())])
+                  tie=["id,near,far", "t0,b3,b1", "t1,b7,b5", "t2,b8,b6"], inverter=["id,bus,rated", *(f"{it},{bus},{rated}" for it, (bus, rated) in self.inverters.items())])
 
     def gateway_of(self, device: str) -> str:
         """It is empty for an inverter that is not in the grid."""
@@ -67,7 +67,7 @@ class Invented(Bench):
     def reference(self, memos: dict[str, float | None]) -> Setpoints:
         """The state is as the devices show it, and must be where its command would take it. The timer has had time to end."""
         shutil.copytree("grid", "fresh", dirs_exist_ok=True)
-        for name, key in (("top", "feeder"), ("tag", "inverter"), ("cap", "none")):
+        for name, key in (("top", "feeder"), ("tag", "inverter"), ("cap", "none"), ("closed", "tie")):
             write(f"fresh/{name}.csv", f"{key},n", *(f"{it},{n}" for it, n in self.facts[name].items()))
         heard = {key: value for key, value in self.readings.items() if self.gateway_of(key[0]) in self.processes}
         for name, kind in INPUTS.items():
@@ -106,10 +106,10 @@ class Invented(Bench):
         self.readings = {(f"{kind}/{it}", name): self.draw(name) for name, kind in INPUTS.items() for it in self.ids[kind]}
         return "all readings change"
 
-    def one_gateway_reads(self) -> str:
-        gateway = self.dice.choice(self.gateways)
-        self.readings = {key: self.draw(key[1]) if self.gateway_of(key[0]) == gateway else value for key, value in self.readings.items()}
-        return f"the readings of {gateway} change"
+    def one_reading(self) -> str:
+        key = self.dice.choice(sorted(self.readings))
+        self.readings = self.readings | {key: self.draw(key[1])}
+        return f"{key} changes"
 
     def sensors_fail(self) -> str:
         keys = self.dice.sample(sorted(self.readings), 8)
@@ -121,7 +121,8 @@ class Invented(Bench):
         return f"{gateway} dies"
 
     def new_fact(self) -> str:
-        name, column, key = self.dice.choice([("top", "feeder=", self.dice.choice(FEEDERS)), ("tag", "inverter=", self.dice.choice(INVERTERS[:6])), ("cap", "", "")])
+        name, column, key = self.dice.choice([("top", "feeder=", self.dice.choice(FEEDERS)), ("tag", "inverter=", self.dice.choice(INVERTERS[:6])),
+                                              ("cap", "", ""), *(("closed", "tie=", f"t{n}") for n in range(3))])
         if self.facts[name].pop(key, None) is None or self.dice.random() < 0.5:
             self.facts[name][key] = self.dice.randint(1, 6)
             self.must(line := f"put {name} {column}{key} n={self.facts[name][key]} --timeout 30s")
@@ -170,10 +171,10 @@ def invented(poletop: str, steps: list[Callable[[Invented], str]]) -> Findings:
             what = step(bench)
             wanted, wrong = bench.settle(5 + 4 * bench.remembers + 5 * (not counts))
             counts.update({step.__name__: 1, "setpoints": len(wanted), "computed": sum(value != 42.5 for value in wanted.values())})
-            if step is Invented.one_gateway_reads and not bench.remembers:
+            if step is Invented.one_reading and not bench.remembers:
                 wrong += [f"{key} had {it} between {before[key]} and {value}" for key, value in wanted.items() if key in before and abs(value) < 1e9
                           for it in bench.clients[bench.gateway_of(key[0])].of(*key) if it.at > since and it.value not in (before[key], value)]
-            elif step is not Invented.one_gateway_reads:
+            elif step is not Invented.one_reading:
                 sleep(max(0, since + 2.2 - now()))  # A change that moved no setpoint must have arrived too.
                 wanted, wrong = (wanted, wrong) if wrong else bench.settle(since + 5 + 4 * bench.remembers - now())
             if not wrong and step is Invented.new_readings:
@@ -190,6 +191,6 @@ def invented(poletop: str, steps: list[Callable[[Invented], str]]) -> Findings:
 
 
 CASES: dict[str, Case] = {
-    "invented_readings": partial(invented, steps=[*[Invented.one_gateway_reads] * 4, Invented.sensors_fail, Invented.gateway_dies, Invented.new_fact]),
-    "invented_changes": partial(invented, steps=[*[Invented.new_grid] * 4, Invented.new_fact, Invented.new_fact, Invented.one_gateway_reads, Invented.keeper_restarts]),
+    "invented_readings": partial(invented, steps=[*[Invented.one_reading] * 4, Invented.sensors_fail, Invented.gateway_dies, Invented.new_fact]),
+    "invented_changes": partial(invented, steps=[*[Invented.new_grid] * 4, *[Invented.new_fact] * 4, Invented.one_reading, Invented.keeper_restarts]),
 }

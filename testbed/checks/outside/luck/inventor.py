@@ -6,6 +6,8 @@ HEAD = """table feeder(id; controller) at controller.
 table bus(id; feeder, controller) at controller.
 table line(to_bus: bus; from_bus: bus) at to_bus.
 table inverter(id; bus, rated: number) at bus.
+table tie(id; near: bus, far: bus) at near.
+fact closed(tie; n: number) at tie.
 fact top(feeder; n: number) at feeder.
 fact tag(inverter; n: number) at inverter.
 fact cap(; n: number) everywhere.
@@ -32,7 +34,7 @@ class Inventor:
         self.dice, self.lines = dice, [HEAD]
         self.views = {kind: [name for name, of in INPUTS.items() if of == kind] for kind in ROW}
         shapes: list[Callable[[str], tuple[str, str]]] = [self.join, self.total, self.total, self.share, self.share, self.default, self.fact, self.neighbour,
-                                                          self.distinct, self.best, self.rank, self.sweep, self.beyond, *[self.whole] * (2 * is_whole)]
+                                                          self.distinct, self.best, self.rank, self.sweep, self.beyond, self.tied, self.island, *[self.whole] * (2 * is_whole)]
         for n in range(dice.randint(6, 16)):
             kind, text = (self.timer if remembers and n == 3 else dice.choice(shapes))(f"v{n}")
             self.lines.append(text)
@@ -118,6 +120,21 @@ class Inventor:
         return "bus", (f"{name}a(K) if {self.view('bus')}(K, X), X > 2.\n{name}a(K) if {name}a(Other), line(K, Other).\n"
                        + self.dice.choice(["", f"{name}a(K) if {name}a(Other), line(Other, K), load(K, X), X > 0.\n"])
                        + f"{name}(K, 3) if {name}a(K).\n{name}(K, 1) if bus(K, _, _), not {name}a(K).")
+
+    def tied(self, name: str) -> tuple[str, str]:
+        tie = self.dice.choice(["tie(T, K, Other)", "tie(T, Other, K)"])
+        position = self.dice.choice(["closed(T, _)", "closed(T, N), N > 2", "not closed(T, _)"])
+        near, far = self.view("bus"), self.view("bus")
+        return "bus", self.dice.choice([
+            f"{name}(K, sum X) if {near}(K, X).\n{name}(K, sum X) if {tie}, {position}, {far}(Other, X).",
+            f"{name}a(K) if {tie}, {position}, not {far}(Other, 2).\n{name}(K, X) if {near}(K, X), not {name}a(K).",
+            f"{name}(K, sum X) if {near}(K, X).\n{name}(K, sum X) if {tie}, {position}, inverter(_, Other, X).",
+            f"{name}(K, sum X) if {near}(K, X).\n{name}(K, sum 7) if {tie}, {position}, bus(Other, F, _), not top(F, _)."])
+
+    def island(self, name: str) -> tuple[str, str]:
+        return "bus", (f"{name}a(K, F) if bus(K, F, _), not line(K, _).\n{name}a(K, F) if {name}a(Other, F), line(K, Other).\n"
+                       f"{name}a(K, F) if {name}a(Other, F), tie(T, Other, K), closed(T, _).\n"
+                       f"{name}b(F, {self.aggregate()}) if {name}a(K, F), {self.view('bus')}(K, X).\n{name}(K, max X) if {name}a(K, F), {name}b(F, X).")
 
     def whole(self, name: str) -> tuple[str, str]:
         kind = self.dice.choice(list(ROW))

@@ -3,12 +3,15 @@ import contextlib
 import os
 import random
 import signal
+import subprocess
 from bisect import bisect
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from itertools import groupby, pairwise
 from time import sleep
+
+from rig.grid import PORT
 
 from .bench import Bench, Case, Client, Findings, Readings, Write, needs, now
 from .yard import each
@@ -113,8 +116,8 @@ class Storm(Bench):
             log.write(f"{since:.3f} {now():.3f} {what} {node}\n")
         del self.harmed[node]
 
-    def fault(self, what: str, nodes: Sequence[str]) -> None:
-        length = random.choice([0, 0.3, 0.7, 1.2, 2.5, 4])
+    def fault(self, what: str, nodes: Sequence[str], lengths: Sequence[float] = (0, 0.3, 0.7, 1.2, 2.5, 4)) -> None:
+        length = random.choice(lengths)
         with self.harming(what, nodes) as node:
             others = [it for it in self.addresses if it != node]
             if what in ("kill", "term", "wipe", "old"):
@@ -162,6 +165,11 @@ class Storm(Bench):
 
     def gateway_fails(self) -> None:
         self.fault(random.choice(["kill", "term", "wipe", "pause", "cut", "mute", "deaf", "half", "lossy", "slow"]), self.gateways)
+
+    def stays_away(self, what: str, is_gateway: bool) -> None:
+        """For as long as it takes 15 or 16 bits of milliseconds to wrap."""
+        self.fault(what, self.gateways if is_gateway else self.controllers[3:], [32.9 if now() < self.ready + 20 else 65.6])
+        sleep(22 if now() > self.ready + 60 else 6)
 
     def lamps_restart(self, how: str) -> None:
         self.fault(how, [f"bus/{feeder}{at}" for feeder, at in self.lamps.items()])
@@ -288,13 +296,55 @@ def storm(poletop: str, grid: str, kind: str) -> Findings:
         yield from bench.lacks_only_the_harmed()
 
 
+def ceiling(poletop: str, grid: str) -> Findings:
+    """Counts the packets that the nodes send in each trouble, and after it."""
+    bench = Storm(poletop, grid)
+
+    def rate(seconds: float) -> int:
+        rule = f"add table ip count; delete table ip count; table ip count {{ chain sent {{ type filter hook output priority 0; udp dport {PORT} counter; }}; }}"
+        subprocess.run(["nft", rule], check=True)
+        sleep(seconds)
+        return round(int(subprocess.check_output(["nft", "list table ip count"], text=True).split("packets")[1].split()[0]) / seconds)
+
+    usual, network, nodes = rate(5), bench.network, list(bench.addresses)
+    troubles: dict[str, Callable[[], None]] = {
+        "100 ms more": partial(network.slow, nodes, 0.05), "300 ms more": partial(network.slow, nodes, 0.15), "700 ms more": partial(network.slow, nodes, 0.35),
+        "3 s more": partial(network.slow, nodes, 1.5), "half is lost": partial(network.cut, nodes, nodes, False, 50),
+        "gateways are deaf": partial(network.cut, bench.controllers, bench.gateways, False), "gateways are mute": partial(network.cut, bench.gateways, bench.controllers, False),
+        "hosts are apart": partial(network.cut, bench.controllers, bench.controllers), "narrow links": partial(network.queue, bench.controllers, 6)}
+    for what, begin in troubles.items():
+        begin()
+        during = [rate(3), rate(3), rate(3)]
+        network.heal()
+        sleep(5)
+        is_controlled, after = bench.is_controlled(), rate(3)
+        yield f"5 s after {what}, control and traffic are back", is_controlled and after < usual * 1.5, f"for information, {usual} packets a second, then {during}, then {after}"
+    yield from bench.is_safe()
+
+
+def no_host(poletop: str) -> Findings:
+    """A gateway that no host answers fails safe, even where a rule reads nothing of another's."""
+    bench = Storm(poletop, "feeders")
+    for what, ends in (("deaf", (bench.controllers, bench.gateways)), ("mute", (bench.gateways, bench.controllers))):
+        bench.network.cut(*ends, False)
+        since = now()
+        sleep(8)
+        last = max(it.expires or 0 for output in OUTPUTS for _, it in bench.computed(output)) - since
+        yield f"a {what} gateway fails safe", last < 2.3, f"for information, its last lease ended after {last:.2f} s"
+        bench.network.heal()
+        needs(bench.is_controlled, "control")
+        sleep(3)
+
+
 KINDS: dict[str, list[tuple[Callable[[Storm], None], float]]] = {
     "hosts": [(Storm.host_fails, 3)],
     "saves": [(Storm.save, 0.7)],
     "gateways": [(Storm.gateway_fails, 2)],
+    "long": [(partial(Storm.stays_away, what=what, is_gateway=is_gateway), 0) for what in ("pause", "mute", "deaf") for is_gateway in (False, True)],
     "swaps": [(Storm.hosts_swap, 0), (Storm.save, 5)],
     "moves": [(Storm.lamps_move, 0.5), (Storm.save, 1), (Storm.hosts_swap, 0)],
     "wild": [(Storm.host_fails, 0.5), (Storm.host_fails, 2), (Storm.host_lags, 1), (Storm.gateway_fails, 4), (Storm.save, 1.5), (Storm.lamps_move, 12)],
 }
 KINDS |= {f"lamps_{how}": [*[(partial(Storm.lamps_restart, how=how), 1)] * 2, (Storm.save, 2), (Storm.hosts_swap, 0)] for how in ("kill", "wipe", "old")}
 CASES: dict[str, Case] = {f"storm_{grid}_{kind}": partial(storm, grid=grid, kind=kind) for grid in GRIDS for kind in KINDS}
+CASES |= {f"storm_{grid}_ceiling": partial(ceiling, grid=grid) for grid in GRIDS} | {"storm_no_host": no_host}
