@@ -104,6 +104,12 @@ impl Backup {
         }
     }
 
+    /// The grid model in force, without the facts that operators have put.
+    pub fn grid_model(&self) -> Result<poletop_language::Grid, String> {
+        let BackupDraft(ledger, _) = self.open()?;
+        ledger.content.model().ok_or("has no grid model")?.grid().map_err(|errors| errors.to_string())
+    }
+
     pub(crate) fn open(&self) -> Result<BackupDraft, String> {
         let open = || {
             let record = miniz_oxide::inflate::decompress_to_vec_with_limit(&self.ledger, LARGEST_LEDGER).ok()?;

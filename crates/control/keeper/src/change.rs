@@ -55,7 +55,7 @@ pub enum Change {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         shelve: Vec<String>,
     },
-    /// Adds, changes and removes rows of the grid model, as one revision or not at all. It counts as a deploy.
+    /// Adds, changes and removes rows of the grid model, as one revision or not at all. It is checked as a deploy is.
     PatchGrid {
         /// CSV text by table: a header with the key and any other columns, and then rows. One whose key is there already keeps
         /// the cells that are not given.
@@ -476,9 +476,7 @@ impl Change {
 /// One row as it is typed, or how many there are.
 fn rows(table: &str, text: &str) -> String {
     match Sheet::parse(String::new(), text.to_owned()) {
-        Ok(sheet) if sheet.row_count() == 1 => {
-            spell(table, &sheet.header().map(str::to_owned).zip(sheet.row(0).map(str::to_owned)).collect())
-        }
+        Ok(sheet) if sheet.row_count() == 1 => spell(table, &sheet.named_row(0)),
         Ok(sheet) => format!("{} rows of {table}", sheet.row_count()),
         Err(_) => format!("rows of {table}"),
     }

@@ -2,10 +2,12 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::ensure;
+use anyhow::{Context, anyhow, ensure};
 use poletop_language::Sheet;
 use poletop_operator::Change;
 
+use crate::cluster::Cluster;
+use crate::grid_folder::GridFolder;
 use crate::guard::HEADING;
 use crate::saving::{Consent, Saving, cell};
 
@@ -17,6 +19,13 @@ pub enum GridCommand {
     Delete(Row),
     /// Add, change and remove many rows of any files, as one change or not at all
     Patch(Patch),
+    /// Write the grid model in force to a folder, with every such change in it
+    Get {
+        #[command(flatten)]
+        folder: GridFolder,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
 }
 
 #[derive(clap::Args)]
@@ -59,6 +68,7 @@ type Files = BTreeMap<String, String>;
 impl GridCommand {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            GridCommand::Get { folder, cluster } => get(&folder, &cluster),
             GridCommand::Put(row) => row.save(|file| Change::patch_grid(file, Files::new())),
             GridCommand::Delete(row) => row.save(|file| Change::patch_grid(Files::new(), file)),
             GridCommand::Patch(Patch { put, delete, terms: Terms { mut saving, insist, consent } }) => {
@@ -81,6 +91,21 @@ impl Row {
         let change = saving.confirm(change, consent, || None)?;
         saving.save(change)
     }
+}
+
+#[derive(serde::Serialize)]
+struct Written {
+    revision: u64,
+}
+
+fn get(folder: &GridFolder, cluster: &Cluster) -> anyhow::Result<ExitCode> {
+    folder.check_is_free()?;
+    let (backup, out) = (cluster.client()?.backup_without_archive()?, folder.out.display());
+    let grid = backup.grid_model().map_err(|why| anyhow!("the keepers' answer {why}"))?;
+    grid.save(&folder.out).with_context(|| format!("cannot write {out}"))?;
+    let written = Written { revision: backup.revision };
+    cluster.print(&written, |it| vec![format!("Wrote the grid model of revision {} to {out}", it.revision)])?;
+    Ok(ExitCode::SUCCESS)
 }
 
 fn read(folder: Option<&Path>) -> anyhow::Result<Files> {

@@ -67,7 +67,13 @@ fn rows_of_the_grid_model_are_put_and_deleted_one_by_one_or_from_folders() {
     cluster.says("grid patch --put added --delete removed --yes");
     assert!(cluster.says("history -n 1").ends_with("in the grid model, delete pump id=p1, and put 2 rows of pump\n"));
     cluster.assert_fails("put cap pump=p1 kw=1", 1, "there is no pump called `p1`");
-    cluster.says("put cap pump=p3 kw=1");
+    cluster.says("delete cap pump=p2");
+
+    cluster.assert_fails("deploy --grid cluster/grid", 1, "would be undone by this grid model");
+    cluster.assert_fails("grid get --out cluster/grid", 1, "add --replace");
+    cluster.says("grid get --out now");
+    assert_eq!(std::fs::read_to_string(cluster.path("now/pump.csv")).unwrap(), "id,controller\np2,c\np3,c\n");
+    cluster.says("deploy --grid now");
 }
 
 #[test]

@@ -58,7 +58,7 @@ impl<'a> Gateways<'a> {
     /// the devices on any bus whose `gateway` does.
     pub fn changes(old: &Grid, new: &Grid) -> Vec<GatewayChange> {
         let (mut ids, mut renamed) = (BTreeMap::<&str, BTreeSet<&str>>::new(), Vec::new());
-        for (table, sheet, rows) in changed_rows(old, new).into_iter().flatten() {
+        for (table, sheet, rows) in old.difference(new).into_iter().flatten() {
             let (Some(id), gateway) = (sheet.column("id"), sheet.column("gateway")) else { continue };
             ids.entry(table).or_default().extend(rows.iter().map(|&row| sheet.cell(row, id)));
             let is_named = |&row: &usize| table == "bus" && gateway.is_some_and(|it| !sheet.cell(row, it).is_empty());
@@ -97,7 +97,7 @@ impl<'a> Gateways<'a> {
 
     /// As [`Gateways::check_names`], given an earlier grid that passed.
     pub fn check_new_names(old: &Grid, new: &Grid) -> Result<(), Diagnostics> {
-        let [_, come] = changed_rows(old, new);
+        let [_, come] = old.difference(new);
         let (mut controllers, mut gateways) = (Vec::new(), Vec::new());
         for (table, sheet, rows) in come {
             let (Some(id), gateway) = (sheet.column("id"), sheet.column("gateway")) else { continue };
@@ -163,18 +163,6 @@ impl<'a> Gateways<'a> {
             (None, None) => format!("{table}/{id}"),
         }
     }
-}
-
-/// The rows that only the old grid has, and those that only the new one has, by file.
-fn changed_rows<'a>(old: &'a Grid, new: &'a Grid) -> [Vec<(&'a str, &'a Sheet, Vec<usize>)>; 2] {
-    let mut changed = [Vec::new(), Vec::new()];
-    for table in BTreeSet::from_iter(old.sheets.keys().chain(new.sheets.keys())) {
-        let sheets = [old, new].map(|grid| grid.sheets.get(table).map(Arc::as_ref));
-        for (side, rows) in Sheet::difference_of(sheets).into_iter().enumerate().filter(|(_, rows)| !rows.is_empty()) {
-            changed[side].extend(sheets[side].map(|sheet| (table.as_str(), sheet, rows)));
-        }
-    }
-    changed
 }
 
 /// Each row's id with its cell in this column, unless that is empty.

@@ -97,6 +97,20 @@ impl Grid {
         *sheet = Arc::new(Sheet::from_records(sheet.source().name.clone(), records).expect("it was well-formed"));
     }
 
+    /// The rows that only this grid has, and those that only the new one has, by file.
+    pub fn difference<'a>(&'a self, new: &'a Grid) -> [Vec<(&'a str, &'a Sheet, Vec<usize>)>; 2] {
+        let mut changed = [Vec::new(), Vec::new()];
+        for table in BTreeSet::from_iter(self.sheets.keys().chain(new.sheets.keys())) {
+            let sheets = [self, new].map(|grid| grid.sheets.get(table).map(Arc::as_ref));
+            for (side, rows) in
+                Sheet::difference_of(sheets).into_iter().enumerate().filter(|(_, rows)| !rows.is_empty())
+            {
+                changed[side].extend(sheets[side].map(|sheet| (table.as_str(), sheet, rows)));
+            }
+        }
+        changed
+    }
+
     /// Of all its files.
     pub fn row_count(&self) -> usize {
         self.sheets.values().map(|sheet| sheet.row_count()).sum()

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::block::{Block, Sought, spans};
-use super::{CsvText, names};
+use super::{CsvText, NamedRow, names};
 use crate::{Diagnostic, Diagnostics, Relation, Source, Span};
 
 /// With more cells to look for than this, it is quicker to look at every row once.
@@ -142,6 +142,10 @@ impl Sheet {
 
     pub fn row(&self, row: usize) -> impl Iterator<Item = &str> {
         self.record(row + 1)
+    }
+
+    pub fn named_row(&self, row: usize) -> NamedRow {
+        self.header().map(str::to_owned).zip(self.row(row).map(str::to_owned)).collect()
     }
 
     pub fn cell(&self, row: usize, column: usize) -> &str {

@@ -39,7 +39,9 @@ impl Judge<'_> {
         if base >= self.revision {
             return refuse(format!("this was made from revision {base}, and there is no such revision yet"));
         }
-        let Some(newer) = self.content.deploys.last().filter(|deploy| deploy.revision > base) else { return Ok(()) };
+        let Some(newer) = self.content.deploys_but_for_patches().next().filter(|deploy| deploy.revision > base) else {
+            return Ok(());
+        };
         let (name, revision) = (&newer.program.name, newer.revision);
         let title = format!("this was made from revision {base}, and another deploy was saved meanwhile");
         let help =
@@ -198,7 +200,7 @@ impl Judge<'_> {
     }
 
     fn roll_back(&self, to: Option<Revision>) -> Result<Edit, Diagnostics> {
-        let mut deploys = self.content.deploys.iter().rev().map(|deploy| deploy.revision);
+        let mut deploys = self.content.deploys_but_for_patches().map(|deploy| deploy.revision);
         let found = match to {
             None => deploys.nth(1),
             Some(to) if to >= self.revision => return refuse(format!("there is no revision {to} yet")),

@@ -15,7 +15,7 @@ use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, stacks};
 use crate::ledger::{Content, Edit};
 use crate::spell;
 
-/// Rows of one fact that lose their effect.
+/// Rows of one fact that lose their effect, or patches of one file that are undone.
 #[derive(Debug)]
 pub struct Shelved {
     pub fact: String,
@@ -67,7 +67,7 @@ pub fn shelved(before: &Content, after: &Content) -> Vec<Shelved> {
         };
         Some(Shelved { fact: fact.name.clone(), what: format!("{which}, since {why}") })
     };
-    declared_facts(&old).filter_map(shelved).collect()
+    declared_facts(&old).filter_map(shelved).chain(super::patching::undone(before, after)).collect()
 }
 
 /// The rows in force, and those of the grid model that a timed row covers for now.

@@ -14,6 +14,8 @@ use crate::ProgramText;
 /// How far back a rollback can go. Every snapshot carries all of these, and a grid model is megabytes.
 const DEPLOYS_KEPT: usize = 32;
 const MODELS_KEPT: usize = 3;
+/// A folder that lacks any patch nearly always lacks the latest.
+const PATCHED_ROWS_KEPT: usize = 1_000;
 const LINEAGE_ENTRY_BYTES: usize = 12;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -21,6 +23,8 @@ pub struct Content {
     /// Oldest first. The last is in force.
     pub deploys: Vec<Deploy>,
     pub(super) models: BTreeMap<ModelHash, Arc<GridModel>>,
+    /// The last rows that patches have added to the grid model or taken from it, oldest first.
+    pub patched: Arc<[PatchedRow]>,
     /// Kept apart from the grid model so that they outlast it. Later ones cover earlier ones.
     pub facts: Facts,
     pub shadow: Option<(Revision, Arc<ProgramText>)>,
@@ -40,13 +44,18 @@ pub struct Deploy {
     pub revision: Revision,
     pub program: Arc<ProgramText>,
     pub(super) model: ModelHash,
+    /// It only dates the last of a run of patches. Like facts, those outlast a rollback, so the deploys before it have them too.
+    pub is_patch: bool,
     #[serde(skip)]
     checked: Arc<OnceLock<Result<Program, Diagnostics>>>,
 }
 
+/// A hash of a row, and of whether it came or went.
+pub type PatchedRow = u64;
+
 impl Deploy {
     pub(super) fn new(revision: Revision, program: Arc<ProgramText>, model: ModelHash) -> Deploy {
-        Deploy { revision, program, model, checked: Arc::default() }
+        Deploy { revision, program, model, is_patch: false, checked: Arc::default() }
     }
 
     pub fn checked(&self) -> Result<Program, Diagnostics> {
@@ -125,6 +134,11 @@ pub enum Edit {
         output: String,
         delivery: poletop_plan::write::Delivery,
     },
+    /// Of some rows of the grid model.
+    Patch {
+        patch: Arc<ModelPatch>,
+        rows: Vec<PatchedRow>,
+    },
 }
 
 /// The few scopes and slices that one revision touches, out of thousands.
@@ -173,6 +187,7 @@ impl Content {
                 let model = self.model().and_then(|in_force| in_force.patched_once(&patch));
                 self.edit(Edit::Deploy { program, model }, revision);
             }
+            Edit::Patch { patch, rows } => self.patch(&patch, &rows, revision),
             Edit::Restore(old) => {
                 if let Some(old) = self.deploys.iter().find(|deploy| deploy.revision == old).cloned() {
                     self.deploy(revision, old.program, old.model);
@@ -212,12 +227,35 @@ impl Content {
 
     pub fn new_grids(&self) -> Vec<Revision> {
         let pairs = self.deploys.iter().zip(self.deploys.iter().skip(1));
-        pairs.filter(|(old, new)| old.model != new.model).map(|(_, new)| new.revision).collect()
+        pairs.filter(|(old, new)| old.model != new.model || new.is_patch).map(|(_, new)| new.revision).collect()
+    }
+
+    fn patch(&mut self, patch: &ModelPatch, rows: &[PatchedRow], revision: Revision) {
+        let Some((last, old)) = self.in_force() else { return };
+        let (program, base, Some(new)) = (last.program.clone(), old.hash, old.patched_once(patch)) else { return };
+        self.deploys.iter_mut().filter(|deploy| deploy.model == base).for_each(|deploy| deploy.model = new.hash);
+        let earlier = self.deploys.pop_if(|last| last.is_patch);
+        self.models.insert(new.hash, new.clone());
+        self.deploy(revision, program, new.hash);
+        if let Some(last) = self.deploys.last_mut() {
+            last.is_patch = true;
+            last.share_with(earlier.as_ref());
+        }
+        let all = [&self.patched, rows].concat();
+        self.patched = all[all.len().saturating_sub(PATCHED_ROWS_KEPT)..].into();
+    }
+
+    /// Newest first.
+    pub fn deploys_but_for_patches(&self) -> impl Iterator<Item = &Deploy> {
+        self.deploys.iter().rev().filter(|deploy| !deploy.is_patch)
     }
 
     fn deploy(&mut self, revision: Revision, program: Arc<ProgramText>, model: ModelHash) {
         let mut deploy = Deploy::new(revision, program, model);
         deploy.share_with(self.deploys.last());
+        if self.deploys.last().is_some_and(|last| last.model != model) {
+            self.patched = Arc::default();
+        }
         self.deploys.push(deploy);
         let models = |deploys: &[Deploy]| deploys.iter().map(|deploy| deploy.model).collect::<BTreeSet<_>>();
         while self.deploys.len() > DEPLOYS_KEPT || models(&self.deploys).len() > MODELS_KEPT {
@@ -317,6 +355,7 @@ impl Edit {
             self,
             Edit::Deploy { .. }
                 | Edit::Remodel { .. }
+                | Edit::Patch { .. }
                 | Edit::Restore(_)
                 | Edit::Promote
                 | Edit::Recover(_)

@@ -18,7 +18,7 @@ mod upgrade;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-pub use content::{Content, Edit, LineageChange};
+pub use content::{Content, Edit, LineageChange, PatchedRow};
 pub use custody::{Custody, Hold, LONGEST_OUTPUT};
 pub use dropped::{DroppedOutput, LeftDevice};
 pub use fact_store::{Buckets, Facts, FactsChange, bucket_hash};

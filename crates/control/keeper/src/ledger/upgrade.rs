@@ -59,6 +59,7 @@ fn content(old: old::Content) -> Option<Content> {
     Some(Content {
         deploys: old.deploys.into_iter().map(deploy).collect(),
         models: old.models.into_iter().map(model).collect(),
+        patched: Arc::default(),
         facts: old.facts.into_iter().map(fact).collect(),
         shadow: old.shadow.map(|(revision, text)| (Revision(revision), program(text))),
         dropped: all(old.dropped, |(name, output)| Some((name, Arc::new(dropped(output)?))))?,

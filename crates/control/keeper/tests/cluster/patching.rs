@@ -18,7 +18,7 @@ fn text_of(cluster: &mut Cluster, table: &str) -> String {
 }
 
 #[test]
-fn a_patch_changes_only_its_own_rows_and_cells_and_can_be_rolled_back() {
+fn a_patch_changes_only_its_own_rows_and_cells() {
     let mut cluster = Cluster::of(3);
     let before = "Id;Owner;Note\r\na;Ann;\"x; y\"\r\nb;Bob;\r\nc;Cy;last";
     cluster.save(grid_with("customer", |_| before.into()));
@@ -26,8 +26,36 @@ fn a_patch_changes_only_its_own_rows_and_cells_and_can_be_rolled_back() {
     assert_eq!(text_of(&mut cluster, "customer"), "Id;Owner;Note\r\na;Ada;\"x; y\"\nc;Cy;last\nd;\"D;i\";\n");
     let what = cluster.read().history().last().unwrap().what;
     assert_eq!(what, "in the grid model, delete customer id=b, and put 2 rows of customer");
-    cluster.save(Change::rollback(None));
-    assert_eq!(text_of(&mut cluster, "customer"), before);
+}
+
+fn add_inverter(id: usize) -> Change {
+    patch(&[("inverter", &format!("id,bus,rated_kw\nnew{id},f1b1,5\n"))], &[])
+}
+
+#[test]
+fn a_program_can_be_rolled_back_after_any_number_of_patches_and_they_stay() {
+    let mut cluster = Cluster::of(3);
+    let bad = cluster.save(deploy("bad.rules", &CURTAIL.replace("0.003", "0.3")));
+    (0..40).for_each(|id| _ = cluster.save(add_inverter(id)));
+    let patched = text_of(&mut cluster, "inverter");
+    cluster.save(Change::rollback(None).based_on(Some(bad)));
+    assert_eq!(cluster.read().program().unwrap().name, "curtail.rules");
+    assert_eq!(text_of(&mut cluster, "inverter"), patched);
+}
+
+#[test]
+fn a_whole_model_that_would_undo_a_patch_needs_consent() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(add_inverter(1));
+    let stale = grid_with("feeder", |text| text.replace("12.47", "13.2"));
+    cluster.assert_refuses(stale.clone(), "`grid put inverter bus=f1b1 id=new1 rated_kw=5` would be undone");
+    let current = grid_with("inverter", |text| format!("{text}new2,f1b1,5\nnew1,f1b1,5\n"));
+    cluster.save(current.clone());
+    cluster.save(patch(&[], &[("inverter", "id\nnew2\n")]));
+    cluster.assert_refuses(current.clone(), "`grid delete inverter bus=f1b1 id=new2 rated_kw=5` would be undone");
+    let answer = cluster.try_change(current.shelving(vec!["inverter".into()]));
+    assert!(matches!(answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("would be undone")));
+    cluster.save(stale);
 }
 
 #[test]
