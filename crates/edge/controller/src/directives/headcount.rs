@@ -12,6 +12,7 @@ use poletop_protocol::Message;
 use poletop_protocol::directives::{Directives, HeadcountTalk, Tally};
 use poletop_protocol::link::Sender;
 
+use super::has_lost_its_depots;
 use crate::outside::Outside;
 use crate::stock::{Stock, first_stops};
 use crate::{Action, Instant};
@@ -129,6 +130,12 @@ impl Headcounts {
     }
 }
 
+/// The sites that a controller answers to the keepers for: a depot's area, or those that a pole hosts.
+fn counted_by(node: NodeId, stock: &Stock) -> Vec<&SealedSlice> {
+    let area = Vec::from_iter(stock.current().filter(|slice| first_stops(&slice.label).contains(&node)));
+    if area.is_empty() { stock.current().filter(|slice| slice.label.hosts.contains(&node)).collect() } else { area }
+}
+
 /// Whom to ask, and for which gateways.
 fn branches(
     (headcount, level, asker): (Headcount, Level, NodeId),
@@ -141,15 +148,24 @@ fn branches(
     let named = BTreeSet::from_iter(pieces.filter_map(|piece| piece.gateways()).flatten());
     let slices: Vec<&SealedSlice> = match level {
         Level::Grid => stock.published().collect(),
-        Level::Area => stock.current().filter(|slice| first_stops(&slice.label).contains(&me)).collect(),
-        Level::Sites => stock.current().filter(|slice| first_stops(&slice.label).contains(&asker)).collect(),
+        Level::Area => counted_by(me, stock),
+        Level::Sites => counted_by(asker, stock),
     };
+    let silent = directives.silent_peers().collect();
+    let depots = BTreeSet::from_iter(slices.iter().flat_map(|slice| first_stops(&slice.label)));
     let mut branches = BTreeMap::<NodeId, Branch>::new();
     for SealedSlice { label, gateways, .. } in slices {
         let in_turn = if level == Level::Grid { first_stops(label) } else { &label.hosts };
+        let poles = label
+            .hosts
+            .iter()
+            .filter(|host| level == Level::Grid && has_lost_its_depots(label, &silent) && !depots.contains(host));
         for &gateway in gateways.iter().filter(|gateway| is_for_all || named.contains(gateway)) {
-            for (&node, turn) in
-                in_turn.iter().zip(0..u8::MAX).filter(|&(&node, _)| level != Level::Sites || node == me)
+            for (&node, turn) in in_turn
+                .iter()
+                .zip(0..u8::MAX)
+                .chain(poles.clone().zip(0..u8::MAX))
+                .filter(|&(&node, _)| level != Level::Sites || node == me)
             {
                 let asked = if level == Level::Sites { gateway } else { node };
                 branches.entry(asked).or_default().gateways.insert(gateway, turn);

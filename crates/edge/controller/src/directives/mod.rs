@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use headcount::Headcounts;
 use poletop_plan::directive::{DirectiveId, FromTheField, Headcount, SealedDirective};
-use poletop_plan::{NodeId, SealedSlice, Signatures};
+use poletop_plan::{Label, NodeId, SealedSlice, Signatures};
 use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, TURN};
 use poletop_protocol::link::Sender;
 
@@ -27,6 +27,8 @@ pub struct Carrier {
     headcounts: Headcounts,
     /// Those that the keeper on this board may not know of.
     found: BTreeSet<DirectiveId>,
+    /// On a keeper's board, the peers that did not answer as of the last round.
+    silent: BTreeSet<NodeId>,
     has_new_pieces: bool,
     has_new_peers: bool,
 }
@@ -61,10 +63,22 @@ fn turn_among(nodes: &[NodeId], me: NodeId) -> Option<Duration> {
     nodes.iter().position(|&node| node == me).map(|place| TURN * place as u32)
 }
 
+/// The keepers then deal with the site's hosts themselves.
+fn has_lost_its_depots(label: &Label, silent: &BTreeSet<NodeId>) -> bool {
+    first_stops(label).iter().all(|depot| silent.contains(depot))
+}
+
 impl Default for Carrier {
     fn default() -> Carrier {
         let (directives, headcounts) = (Directives::new(LIFTS_KEPT), Headcounts::default());
-        Carrier { directives, headcounts, found: BTreeSet::new(), has_new_pieces: false, has_new_peers: false }
+        Carrier {
+            directives,
+            headcounts,
+            found: BTreeSet::new(),
+            silent: BTreeSet::new(),
+            has_new_pieces: false,
+            has_new_peers: false,
+        }
     }
 }
 
@@ -127,6 +141,10 @@ impl Carrier {
     }
 
     pub fn advance(&mut self, stock: &Stock, out: &mut Outside) {
+        if out.round.is_some() && stock.published().next().is_some() {
+            let before = std::mem::replace(&mut self.silent, self.directives.silent_peers().collect());
+            self.has_new_peers |= !self.silent.is_subset(&before);
+        }
         // Slices may change many times a second, and a keeper's board has all of them to look through.
         if self.has_new_pieces || self.has_new_peers && (out.round.is_some() || stock.published().next().is_none()) {
             (self.has_new_pieces, self.has_new_peers) = (false, false);
@@ -155,7 +173,11 @@ impl Carrier {
             }
         };
         for SealedSlice { label, gateways, .. } in stock.published() {
-            owe(first_stops(label), &addressed.to(gateways), if stock.is_pushing() { Duration::ZERO } else { TURN });
+            let (ids, wait) = (addressed.to(gateways), if stock.is_pushing() { Duration::ZERO } else { TURN });
+            owe(first_stops(label), &ids, wait);
+            if has_lost_its_depots(label, &self.silent) {
+                owe(&label.hosts, &ids, wait);
+            }
         }
         for SealedSlice { label, gateways, .. } in stock.current() {
             // Hosts offer them to each other too, in case one has lost its depots.
@@ -167,5 +189,7 @@ impl Carrier {
         // Those that poll a keeper's board are the depots, even before it has a plan, and the poles that have lost theirs.
         owe(&Vec::from_iter(stock.pollers()), &addressed.to(&[]), LAST_TURN / 2);
         owe(stock.sources.upstream(), &all, LAST_TURN);
+        let in_touch = stock.sources.keepers().iter().copied().filter(|&keeper| out.links.heard(keeper).is_some());
+        owe(&Vec::from_iter(in_touch), &all, LAST_TURN);
     }
 }

@@ -136,6 +136,11 @@ impl Directives {
         self.peers.get(&peer).is_some_and(|peer| peer.is_owed(subject))
     }
 
+    /// Those that have ignored two offers running.
+    pub fn silent_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(|(_, peer)| peer.is_silent()).map(|(&id, _)| id)
+    }
+
     /// It changes nothing if the directive is known. `from` is the peer that gave it.
     pub fn add(&mut self, held: Held, from: Option<NodeId>, now: Instant) {
         let id = held.sealed.directive.id();

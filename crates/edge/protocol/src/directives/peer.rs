@@ -43,11 +43,16 @@ impl Peer {
         self.owed.range(subject.pieces()).next().is_some()
     }
 
+    pub fn is_silent(&self) -> bool {
+        !self.owed.is_empty() && self.unanswered > 2
+    }
+
     pub fn owe(&mut self, id: DirectiveId, wait: Duration, now: Instant) {
         self.wait = self.wait.min(wait);
         if !self.has.contains(&id) && self.owed.insert(id) {
             self.wanted.extend(wait.is_zero().then_some(id));
-            (self.due, self.unanswered) = (self.due.min(now + wait), 0);
+            self.due = self.due.min(now + wait);
+            self.unanswered = if self.owed.len() == 1 { 0 } else { self.unanswered.min(MOST_CALLS - 1) };
         }
     }
 
