@@ -6,6 +6,7 @@
 mod disk;
 mod growth;
 mod merge;
+mod overrides;
 mod plant;
 mod quality;
 mod record;
@@ -18,6 +19,7 @@ mod traces;
 
 pub use growth::make_room;
 pub use merge::Share;
+pub use overrides::{Obedience, OverrideRequest};
 pub use plant::{
     ByDevice, CommandLine, CommandSpell, Episode, FieldRecord, InputRecord, Lag, Offer, PlantRecord, Source, Totals,
     Write,
@@ -26,8 +28,8 @@ pub use quality::{Customer, Moment, Peak, Quality};
 pub use record::{Answer, Fault, FaultKind, HistoryEntry, Operation, Record, Run, Saved, Usage};
 pub use replay::Replay;
 pub use report::{
-    Apart, Change, Costs, FeederHosts, GatewayBytes, Hosts, Memory, Offered, Promises, Reached, Reaction, Reactions,
-    Report, Servable, Slowest, Spread,
+    Apart, Change, Costs, FeederHosts, GatewayBytes, Hosts, Memory, Offered, OverrideTimes, Promises, Reached,
+    Reaction, Reactions, Report, Servable, Slowest, Spread,
 };
 pub use series::{Sample, Series};
 pub use spans::Spans;

@@ -10,7 +10,7 @@ use poletop_plan::{NodeId, Revision};
 use poletop_scenario::{Burst, Conditions, Traffic};
 use serde::{Deserialize, Serialize};
 
-use crate::{Fault, Quality, Series, Spans, Time, Traces};
+use crate::{Fault, Obedience, Quality, Series, Spans, Time, Traces};
 
 /// By device id.
 pub type ByDevice<T> = BTreeMap<Arc<str>, T>;
@@ -25,6 +25,7 @@ pub struct PlantRecord {
     pub commands: Vec<CommandSpell>,
     /// The `hold` commands that gateways withheld, each for as long as the keepers had an alarm for it.
     pub commands_in_doubt: Vec<CommandSpell>,
+    pub obedience: Obedience,
     pub field: FieldRecord,
     /// Those of gateways, in order of time. On disk they are with the controllers'.
     pub faults: Vec<Fault>,
@@ -248,6 +249,7 @@ impl PlantRecord {
         }
         self.commands.extend(other.commands);
         self.commands_in_doubt.extend(other.commands_in_doubt);
+        self.obedience.merge(other.obedience);
         self.field.merge(other.field);
         self.faults.extend(other.faults);
         self.faults.sort_by_key(|fault| fault.at);

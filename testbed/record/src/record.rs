@@ -7,7 +7,7 @@ use poletop_plan::Revision;
 use poletop_scenario::{Action, Burst, Conditions, Network, NetworkChange, ProgramText, Request, Roster, Traffic};
 use serde::{Deserialize, Serialize};
 
-use crate::{Lag, PlantRecord, Share, Time, Traces};
+use crate::{Lag, OverrideRequest, PlantRecord, Share, Time, Traces};
 
 #[derive(Clone, Debug, Default)]
 pub struct Record {
@@ -42,6 +42,9 @@ pub struct Run {
     pub bursts: Vec<Burst>,
     /// The keepers' history after the end, when all faults had been lifted; `None` if they did not answer.
     pub history: Option<Vec<HistoryEntry>>,
+    /// In the order they were sent.
+    #[serde(default)]
+    pub overrides: Vec<OverrideRequest>,
     /// By controller.
     pub usage: BTreeMap<String, Usage>,
     /// What went wrong with the run itself, such as a controller that died unasked. Any of these makes it void.
@@ -66,12 +69,12 @@ pub struct HistoryEntry {
 }
 
 /// One request of an operator, retries included.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Operation {
     pub sent: Time,
     /// Or when the client gave up.
     pub answered: Time,
-    /// `deploy`, `put` or `delete`.
+    /// As the `do` of a scenario.
     pub verb: String,
     pub what: String,
     /// The id under which the keepers' history lists it.
@@ -87,7 +90,7 @@ impl Operation {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     Saved(Revision),
     Refused,

@@ -24,7 +24,7 @@ fn change(fact: &Request, program: &Program, grid: &mut Grid) {
         Request::Put { relation, row } => grid.put(program, relation, row),
         Request::PutFile { relation, file } => grid.put_all(program, relation, file),
         Request::Delete { relation, row } => grid.delete(program, relation, row),
-        Request::Deploy { .. } => return,
+        Request::Deploy { .. } | Request::Overriding(_) => return,
     };
     if let Ok(changed) = changed {
         *grid = changed;
@@ -32,7 +32,7 @@ fn change(fact: &Request, program: &Program, grid: &mut Grid) {
 }
 
 impl Replay {
-    /// What is in force after this request; `None` if no valid program is.
+    /// What is in force after this request; `None` if no valid program is, or if it makes no revision of its own.
     pub fn apply(&mut self, request: &Request) -> Option<&Saved> {
         match request.clone() {
             Request::Deploy { mut program, grid, leave } => {
@@ -46,6 +46,7 @@ impl Replay {
                     (checked, Saved { program, grid })
                 });
             }
+            Request::Overriding(_) => return None,
             fact => self.add(fact),
         }
         self.in_force.as_ref().map(|(_, saved)| saved)
@@ -62,6 +63,7 @@ impl Replay {
 impl Record {
     /// Fills in `revisions` from the requests, by id, that the keepers answered as saved or list in their history.
     pub fn replay(&mut self, requests: &BTreeMap<String, Request>) {
+        self.set_overrides_apart(requests);
         let mut saved: BTreeMap<Revision, &str> = BTreeMap::new();
         saved.extend(self.run.history.iter().flatten().map(|entry| (entry.revision, entry.request.as_str())));
         for operation in &self.operator {

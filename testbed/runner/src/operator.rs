@@ -150,11 +150,11 @@ fn watch(desk: Weak<Desk>, learn: fn(&Desk)) {
 impl Desk {
     fn ask(&self, id: String, request: &Request) {
         let mut operation = Operation::sent(self.clock.now(), request, id.clone());
-        let mut outcome = self.client.change_as(id.clone(), request.clone().into());
+        let mut outcome = self.client.change_as(id.clone(), request.clone().into_change(&id));
         for _ in 1..if Operator::is_first(&operation) { FIRST_DEPLOY_TRIES } else { 1 } {
             if let Outcome::Unknown { reason, .. } = &outcome {
                 self.unanswered_tries.lock().expect("nothing panics holding it").push(reason.clone());
-                outcome = self.client.change_as(id.clone(), request.clone().into());
+                outcome = self.client.change_as(id.clone(), request.clone().into_change(&id));
             }
         }
         operation.answered = self.clock.now();

@@ -1,13 +1,15 @@
 //! Turns a scenario's request into the change that is sent to the keepers, in a real run and in the simulator alike.
 
 use poletop_keeper::{Change, ProgramText};
+use poletop_language::Number;
 use poletop_language::leave::{ALL_OTHERS, UNWRITTEN};
 
-use crate::Request;
+use crate::{Override, Overriding, Request};
 
-impl From<Request> for Change {
-    fn from(request: Request) -> Change {
-        match request {
+impl Request {
+    /// An override's reason is the request's id, by which a record tells it from others of its name.
+    pub fn into_change(self, id: &str) -> Change {
+        match self {
             Request::Deploy { program, grid, mut leave } => {
                 // A scenario's operator accepts that an output which it does not name is left at its fail-safe.
                 leave.insert(ALL_OTHERS.into(), UNWRITTEN.into());
@@ -22,6 +24,12 @@ impl From<Request> for Change {
                 Change::PutFile { name: format!("{relation}.csv"), relation, text: file.text().to_owned(), for_s: None }
             }
             Request::Delete { relation, row } => Change::delete(relation, row),
+            Request::Overriding(Overriding::Override(it)) if it.is_a_stop() => Change::Stop { reason: id.into() },
+            Request::Overriding(Overriding::Override(Override { name, output, allowed, on, for_s })) => {
+                let (at_least, at_most) = (allowed.at_least.map(Number::short), allowed.at_most.map(Number::short));
+                Change::Override { name, output, at_most, at_least, on, for_s, reason: id.into() }
+            }
+            Request::Overriding(Overriding::Lift { name }) => Change::Lift { name, force: false },
         }
     }
 }

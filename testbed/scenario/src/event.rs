@@ -7,7 +7,7 @@ use std::time::Duration;
 use poletop_language::leave::Leave;
 use poletop_language::{Grid, NamedRow, Sheet};
 
-use crate::{ConditionsChange, ProgramText};
+use crate::{ConditionsChange, Overriding, ProgramText};
 
 #[derive(Clone, Debug)]
 pub struct Event {
@@ -147,6 +147,7 @@ pub enum Request {
         relation: String,
         row: NamedRow,
     },
+    Overriding(Overriding),
 }
 
 impl Request {
@@ -156,6 +157,7 @@ impl Request {
             Request::Deploy { .. } => "deploy",
             Request::Put { .. } | Request::PutFile { .. } => "put",
             Request::Delete { .. } => "delete",
+            Request::Overriding(it) => it.verb(),
         }
     }
 }
@@ -165,6 +167,7 @@ impl fmt::Display for Request {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Request::Deploy { program, .. } => f.write_str(&program.name),
+            Request::Overriding(it) => it.fmt(f),
             Request::PutFile { relation, file } => write!(f, "{relation}, {} rows", file.row_count()),
             Request::Put { relation, row } | Request::Delete { relation, row } => {
                 f.write_str(relation)?;

@@ -6,6 +6,7 @@ mod demands;
 mod draws;
 mod faults;
 mod field;
+mod overrides;
 mod panics;
 mod radios;
 mod ranges;

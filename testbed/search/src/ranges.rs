@@ -12,6 +12,9 @@ const FIRST_THAT_SPARES_NOTHING: u64 = 20_000_000;
 /// Seeds from here on also have gateways that stay out of service through deploys and facts.
 const FIRST_WITH_LONG_ABSENCES: u64 = 30_000_000;
 
+/// These seeds also have overrides, stops and lifts.
+pub const WITH_OVERRIDES: std::ops::Range<u64> = 70_000_000..80_000_000;
+
 pub fn is_in_the_field(seed: u64) -> bool {
     seed >= FIRST_IN_THE_FIELD
 }

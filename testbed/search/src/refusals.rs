@@ -32,7 +32,7 @@ fn requests_of(scenario: &Scenario) -> Vec<Request> {
     let mut events: Vec<_> = scenario.events.iter().collect();
     events.sort_by_key(|event| event.at);
     let later = events.into_iter().filter_map(|event| match &event.happening {
-        Happening::Operator(request) => Some(request.clone()),
+        Happening::Operator(request) if !matches!(request, Request::Overriding(_)) => Some(request.clone()),
         _ => None,
     });
     let (program, grid) = (scenario.program.clone(), Some(scenario.grid.clone()));

@@ -6,9 +6,9 @@ use poletop_scenario::{Conditions, Devices, Happening, PlantEvent, Request, Scen
 
 use crate::draws::Draws;
 use crate::faults::Faults;
-use crate::ranges::{has_long_absences, is_frantic, is_in_the_field, spares_nothing};
+use crate::ranges::{WITH_OVERRIDES, has_long_absences, is_frantic, is_in_the_field, spares_nothing};
 use crate::subject::Subject;
-use crate::{absences, field};
+use crate::{absences, field, overrides};
 
 /// For a request to be answered, keepers who all lost power having first to find each other; and then to converge.
 const LULL: Duration = Duration::from_secs(20);
@@ -91,6 +91,9 @@ impl Trial {
             absences::add(&mut scenario, &mut subject, &faults, draws);
             add_lull(&mut scenario);
         }
+        if temper == Temper::Rough && WITH_OVERRIDES.contains(&seed) {
+            overrides::add(&mut scenario, &mut subject, &faults, draws);
+        }
         Trial { scenario, temper, may_be_refused: subject.is_second_edition }
     }
 }
@@ -155,6 +158,12 @@ fn add_moves(scenario: &mut Scenario, subject: &mut Subject, faults: &Faults, dr
         let within_ms = draws.pick(&[300, 4_000]);
         scenario.length += draws.ms(1..within_ms);
     }
+    add_trouble(began, scenario, faults, draws);
+    add_lull(scenario);
+}
+
+/// From then until just after the scenario's present end.
+pub fn add_trouble(began: Duration, scenario: &mut Scenario, faults: &Faults, draws: &mut Draws) {
     let span = scenario.length - began + Duration::from_secs(2);
     (0..draws.0.u32(..3)).for_each(|_| faults.add_any(began + draws.before(span), scenario, draws));
     (0..draws.0.u32(..5)).for_each(|_| field::add_fault(began + draws.before(span), scenario, draws));
@@ -163,7 +172,6 @@ fn add_moves(scenario: &mut Scenario, subject: &mut Subject, faults: &Faults, dr
         faults.add_amnesia(at, scenario, draws);
         field::add_amnesia(at, scenario, draws);
     }
-    add_lull(scenario);
 }
 
 fn add_save_and_power_cut(scenario: &mut Scenario, subject: &mut Subject, faults: &Faults, draws: &mut Draws) {
@@ -190,7 +198,7 @@ fn moment(scenario: &Scenario, draws: &mut Draws) -> Duration {
     draws.pick(&times) + draws.ms(0..within_ms)
 }
 
-fn add_lull(scenario: &mut Scenario) {
+pub fn add_lull(scenario: &mut Scenario) {
     let ends = scenario.events.iter().map(|event| match event.happening {
         Happening::Fault { lasting: Some(lasting), .. }
         | Happening::Plant(PlantEvent::Field { lasting: Some(lasting), .. }) => event.at + lasting,

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use poletop_keeper::{Answer as KeeperAnswer, Snapshot, Ticket, Unavailable};
+use poletop_keeper::{Answer as KeeperAnswer, Change, Snapshot, Ticket, Unavailable};
 use poletop_plan::Revision;
 use poletop_record::{Answer, HistoryEntry, Operation, Time};
 use poletop_scenario::Request;
@@ -79,7 +79,11 @@ impl Operator {
     pub fn send(&mut self, now: Time, request: Request, patience: Duration) {
         let (index, id) = (self.operations.len(), format!("request-{}", self.operations.len()));
         self.operations.push(Operation::sent(now, &request, id.clone()));
-        self.call(now, patience, Some((index, poletop_keeper::Request::unsigned(&id, request.clone().into()))));
+        self.call(
+            now,
+            patience,
+            Some((index, poletop_keeper::Request::unsigned(&id, request.clone().into_change(&id)))),
+        );
         self.requests.insert(id, request);
     }
 
@@ -172,8 +176,23 @@ impl Operator {
 }
 
 impl Call {
+    /// As a real client does, it gives a stop to every keeper. Nobody waits for the others' answers.
+    fn copy_a_stop<'a>(&self, others: impl Iterator<Item = &'a usize>, world: &mut World) {
+        let Some((_, stop @ poletop_keeper::Request { change: Change::Stop { .. }, .. })) = &self.change else {
+            return;
+        };
+        for &row in others {
+            let (board, around) = world.seat(row);
+            if board.is_up() {
+                board.tell_keeper(WAY_THERE, KeeperInput::Submit(Ticket(0), stop.clone()), around);
+            }
+        }
+    }
+
     fn attempt(&mut self, ticket: Ticket, keepers: &[usize], world: &mut World) {
-        let (board, around) = world.seat(keepers[self.keeper % keepers.len()]);
+        let asked = keepers[self.keeper % keepers.len()];
+        self.copy_a_stop(keepers.iter().filter(|&&row| row != asked), world);
+        let (board, around) = world.seat(asked);
         self.keeper += 1;
         self.ticket = board.is_up().then_some((ticket, board.me));
         self.next_attempt = around.agenda.now + if board.is_up() { ATTEMPT } else { BETWEEN_ATTEMPTS };

@@ -14,6 +14,7 @@ use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use crate::overrides::Overrides;
 use crate::starts::{Answer, Chosen, Part, Reading, Serving, Start};
 
 /// No tree is this deep, so a longer chain of traces is a circle.
@@ -22,6 +23,7 @@ const DEEPEST: usize = 64;
 pub struct Cuts<'a> {
     pub record: &'a Record,
     pub starts: Vec<Start<'a>>,
+    pub overrides: Overrides<'a>,
     by_boot: FxHashMap<(NodeId, u64), usize>,
     /// These may not have written down the last that they did.
     killed: FxHashSet<NodeId>,
@@ -103,7 +105,13 @@ impl<'a> Cuts<'a> {
         starts.sort_by_key(|start| (start.node, start.boot));
         let by_boot = starts.iter().enumerate().map(|(index, start)| ((start.node, start.boot), index)).collect();
         let kills = record.faults.iter().filter(|fault| fault.kind == FaultKind::Kill);
-        Cuts { record, starts, by_boot, killed: kills.map(|kill| NodeId::of(&kill.controller)).collect() }
+        Cuts {
+            record,
+            starts,
+            overrides: Overrides::new(record),
+            by_boot,
+            killed: kills.map(|kill| NodeId::of(&kill.controller)).collect(),
+        }
     }
 
     /// Those of gateways.

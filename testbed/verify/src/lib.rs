@@ -7,6 +7,7 @@ mod checks;
 mod cuts;
 mod grants;
 mod history;
+mod overrides;
 mod reach;
 mod revisions;
 mod starts;
@@ -15,7 +16,8 @@ mod verdict;
 
 use std::collections::BTreeMap;
 
-use poletop_record::Record;
+use poletop_plan::Revision;
+use poletop_record::{Record, Time};
 use rayon::prelude::*;
 
 use checks::in_force::Changes;
@@ -38,6 +40,7 @@ pub fn verify_with(record: &Record, effort: Effort) -> Verdict {
     let cuts = Cuts::new(record);
     let mut tallies = check_devices(record, &cuts).merged(commands::check(&cuts));
     lost_save::check(record, &mut tallies.lost_save);
+    checks::overrides::check(record, &cuts.overrides, &mut tallies.overrides);
     tallies = tallies.merged(check_against_reference(record, &cuts, effort));
     Verdict::new(record, tallies)
 }
@@ -55,6 +58,11 @@ pub fn times_in_force(record: &Record) -> Vec<InForce> {
     changes.times().into_iter().flatten().collect()
 }
 
+/// Those that had been saved by this time of a run, and that nothing can have lifted.
+pub fn overrides_at(record: &Record, at: Time, revision: Revision) -> Vec<poletop_reference::Override> {
+    overrides::Overrides::new(record).throughout((at, at), revision)
+}
+
 /// All that can be told of each device's writes without running the program. Nothing here is sampled.
 fn check_devices(record: &Record, cuts: &Cuts) -> Tallies {
     let (grants, probe, reversals) = (Grants::new(cuts), probe::Probe::new(record), Reversals::new(cuts));
@@ -62,9 +70,9 @@ fn check_devices(record: &Record, cuts: &Cuts) -> Tallies {
     let check = |history: &History| {
         let mut tallies = Tallies::default();
         order::check(history, &mut tallies.order);
-        duplicate::check(record, history, &grants, &mut tallies.duplicate);
+        duplicate::check(cuts, history, &grants, &mut tallies.duplicate);
         duplicate::check_resumptions(history, &grants, cuts, &mut tallies.duplicate);
-        probe.check(history, &mut tallies);
+        probe.check(history, &cuts.overrides.of(history), &mut tallies);
         let computed = Vec::from_iter(grants.computed(history));
         reversals.check(history, &computed, &mut tallies.reversal);
         for computed in computed {
@@ -80,7 +88,7 @@ fn check_devices(record: &Record, cuts: &Cuts) -> Tallies {
 /// The checks that run the reference, revision by revision.
 fn check_against_reference(record: &Record, cuts: &Cuts, effort: Effort) -> Tallies {
     let (lulls, changes) = (convergence::Lulls::new(cuts), Changes::new(cuts));
-    let (served, failsafes) = (phantom::Served::new(cuts), failsafe::Failsafes::new(record));
+    let (served, failsafes) = (phantom::Served::new(cuts), failsafe::Failsafes::new(cuts));
     let needed = |revision| lulls.may_come_under(revision);
     let mut tallies = revisions::judge_each(record, effort, &served.runs_wanted(), needed, |revision| {
         let mut tallies = Tallies::default();

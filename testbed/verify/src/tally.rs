@@ -15,7 +15,8 @@ pub struct Tally {
     pub violations: u64,
     /// The earliest.
     pub examples: Vec<Finding>,
-    /// Each fail-safe that lost packets account for, and each command that was withheld with an alarm. Only convergence has any.
+    /// Each fail-safe that lost packets account for, and each command that was withheld with an alarm. And each
+    /// override that a gateway with no disk lifted for a moment.
     pub excused: Vec<Finding>,
 }
 
@@ -95,11 +96,12 @@ pub struct Tallies {
     pub reversal: Tally,
     pub in_force: Tally,
     pub omission: Tally,
+    pub overrides: Tally,
 }
 
 impl Tallies {
     /// In the order of `Promises::named`.
-    pub fn each(&mut self) -> [&mut Tally; 10] {
+    pub fn each(&mut self) -> [&mut Tally; 11] {
         let Tallies {
             convergence,
             stale,
@@ -111,8 +113,21 @@ impl Tallies {
             reversal,
             in_force,
             omission,
+            overrides,
         } = self;
-        [convergence, stale, mixed_revision, phantom, lost_save, order, duplicate, reversal, in_force, omission]
+        [
+            convergence,
+            stale,
+            mixed_revision,
+            phantom,
+            lost_save,
+            order,
+            duplicate,
+            reversal,
+            in_force,
+            omission,
+            overrides,
+        ]
     }
 
     pub fn merged(mut self, mut other: Tallies) -> Tallies {

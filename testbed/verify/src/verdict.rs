@@ -22,7 +22,7 @@ pub struct Verdict {
     /// The earliest few of each check.
     pub examples: Vec<Violation>,
     /// Each fail-safe or short value in a lull that is not held against promise 1, with the burst of lost packets that caused it.
-    /// And each command that was withheld with an alarm.
+    /// And each command that was withheld with an alarm, and each override that a gateway with no disk lifted for a moment.
     pub excused: Vec<String>,
     /// As in [`poletop_record::Totals`]. They are not held against promise 4, but equipment that took them would break it.
     pub late_failsafes: u64,
@@ -55,6 +55,7 @@ impl Verdict {
                 reversal,
                 in_force,
                 omission,
+                overrides,
             ] = tallies.each().map(|it| of(it));
             Promises {
                 convergence,
@@ -67,10 +68,12 @@ impl Verdict {
                 reversal,
                 in_force,
                 omission,
+                overrides,
             }
         };
         let (violations, checked, unchecked) =
             (count(|it| it.violations), count(|it| it.checked), count(|it| it.unchecked));
+        tallies.convergence.excused.append(&mut tallies.overrides.excused);
         tallies.convergence.excused.sort();
         let excused = tallies.convergence.excused.iter().map(|it| format!("at {} s {}", it.at, it.told())).collect();
         let examples = violations.named().into_iter().zip(tallies.each()).flat_map(|((check, _), tally)| {
@@ -91,7 +94,8 @@ impl Violation {
         let recent = |time: Time| at - LEAD_UP <= time && time <= at;
         let writes = subject.as_ref().map_or(&[][..], |(output, device)| History::of(record, output, device).until(at));
         let faults = record.all_faults().into_iter().filter(|fault| recent(fault.at));
-        let operations = record.operator.iter().filter(|operation| recent(operation.sent));
+        let operations = record.operator.iter().chain(record.run.overrides.iter().map(|it| &it.operation));
+        let operations = operations.filter(|operation| recent(operation.sent));
 
         let mut events = latest(writes.iter().map(|write| (write.at, tell_write(record, write))));
         events.extend(latest(faults.map(|fault| (fault.at, format!("fault: {:?} {}", fault.kind, fault.controller)))));
@@ -144,7 +148,7 @@ impl fmt::Display for Verdict {
             writeln!(f, "{check:<15}{violations:>12}{checked:>12}{unchecked:>12}")?;
         }
         if !self.excused.is_empty() {
-            writeln!(f, "\nExcused, by lost packets or by an alarm: {}", self.excused.len())?;
+            writeln!(f, "\nExcused, by lost packets, an alarm or a lost disk: {}", self.excused.len())?;
         }
         self.excused.iter().try_for_each(|line| writeln!(f, "  {line}"))?;
         if self.late_failsafes > 0 {

@@ -5,8 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use poletop_language::{Grid, Kind, Program, Sheet, Type};
 use rustc_hash::FxHashMap;
+
+use crate::{Grid, Kind, Program, Sheet, Type};
 
 /// A table and an id. The table need not have a file, as `substation` has none.
 pub type Row<'a> = (&'a str, &'a str);

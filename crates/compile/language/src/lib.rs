@@ -5,6 +5,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+pub mod belonging;
 mod checks;
 mod diagnostic;
 mod files;

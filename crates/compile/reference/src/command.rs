@@ -85,10 +85,14 @@ impl<'p> Run<'_, 'p> {
                 _ => vec![relation.name.clone()],
             };
             for device in self.reference.devices(output) {
+                let failsafe = self.reference.failsafe(&relation.name, device);
+                let bounded = |value| self.bounded(&relation.name, device, value);
                 let (values, source) = match self.command_of(output, device) {
-                    Command::Failsafe => (Vec::from_iter(self.reference.failsafe(&relation.name, device)), "failsafe"),
+                    Command::Failsafe => (Vec::from_iter(failsafe.map(bounded)), "failsafe"),
+                    // An override never actuates an output that is declared `hold`, but it withholds what it does not allow.
+                    Command::Set(value) if failsafe.is_none() && bounded(value) != value => (Vec::new(), "failsafe"),
                     Command::Hold => (Vec::new(), "hold"),
-                    Command::Set(value) => (vec![value], "rule"),
+                    Command::Set(value) => (vec![bounded(value)], "rule"),
                     Command::Next(values) => (values, "next"),
                     Command::Rate(values) => (values, "rate"),
                 };

@@ -7,7 +7,7 @@ use poletop_language::{Kind, Number, Readings, RelationId, Row};
 
 use crate::derive::{Derivation, Faulted};
 use crate::table::{Cell, Tables};
-use crate::{Reference, choose};
+use crate::{Override, Reference, choose};
 
 pub struct Run<'r, 'p> {
     pub(crate) reference: &'r Reference<'p>,
@@ -15,6 +15,7 @@ pub struct Run<'r, 'p> {
     marks: Vec<Mark<'p>>,
     /// By skeleton node: one of the marks that it could depend on.
     pub(crate) marked: Vec<Option<u32>>,
+    pub(crate) overrides: Vec<Override>,
 }
 
 pub(crate) enum Mark<'p> {
@@ -73,7 +74,7 @@ impl<'p> Reference<'p> {
             Mark::Missing { input, device } => self.skeleton.node(*input, &[Cell::Text(device)]),
             Mark::Fault(faulted) => self.skeleton.node(self.program.rules[faulted.rule].head, &faulted.head),
         }));
-        Run { reference: self, tables: derivation.tables, marks, marked }
+        Run { reference: self, tables: derivation.tables, marks, marked, overrides: Vec::new() }
     }
 }
 
@@ -87,7 +88,7 @@ impl<'p> Run<'_, 'p> {
             Ok(value) if self.mark(relation, device).is_none() => (value, Source::Rule),
             _ => (failsafe, Source::Failsafe),
         };
-        Some(Setpoint { output, device, value, source })
+        Some(Setpoint { output, device, value: self.bounded(output, device, value), source })
     }
 
     /// One for each device of each output that has fail-safes, sorted by output and then device.

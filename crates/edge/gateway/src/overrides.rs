@@ -60,11 +60,11 @@ impl Overrides {
     }
 
     /// Those that bound one output, each once.
-    pub fn of(&self, port: &Port) -> Vec<(Subject, &Override)> {
+    pub fn of(&self, port: &Port) -> Vec<&Override> {
         let its = self.pieces().filter(|(_, piece)| piece.bounds(&port.device, &port.name));
         let mut found = Vec::from_iter(its.map(|(subject, piece)| (subject, &*piece.of)));
         found.dedup_by_key(|(subject, _)| *subject);
-        found
+        found.into_iter().map(|(_, terms)| terms).collect()
     }
 }
 
@@ -75,10 +75,10 @@ impl Gateway {
     }
 
     /// Each override that the gateway would now confirm for a device.
-    pub fn confirmed_overrides(&self) -> impl Iterator<Item = (Subject, &DeviceName)> {
+    pub fn confirmed_overrides(&self) -> impl Iterator<Item = (&Override, &DeviceName)> {
         let is_on_disk = self.out.disk.has_synced(self.overrides.edition);
         let ports = self.devices.outputs.ports().iter().filter(move |port| is_on_disk && self.obeys_overrides(port));
-        ports.flat_map(|port| self.overrides.of(port).into_iter().map(|(subject, _)| (subject, &port.device)))
+        ports.flat_map(|port| self.overrides.of(port).into_iter().map(|terms| (terms, &port.device)))
     }
 
     fn obeys_overrides(&self, port: &Port) -> bool {
@@ -141,7 +141,7 @@ impl Gateway {
         self.discard_void_directives();
         let Gateway { overrides, devices, assignment, out, .. } = self;
         overrides.has_news = false;
-        devices.outputs.bound(|port| overrides.of(port).into_iter().map(|(_, it)| it.allowed).collect(), out);
+        devices.outputs.bound(|port| overrides.of(port).into_iter().map(|it| it.allowed).collect(), out);
         let pieces = Vec::from_iter(overrides.directives.pieces().map(|(id, _)| id));
         for host in assignment.iter().flat_map(|it| &it.hosts).map(Contact::id) {
             pieces.iter().for_each(|&id| overrides.directives.owe(host, id, LAST_TURN, out.now));

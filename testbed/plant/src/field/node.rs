@@ -7,12 +7,13 @@ use poletop_gateway::{Action, Calendar, Gateway, Instant, Saved, SensorId, Trace
 use poletop_language::Number;
 use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{DeviceName, NodeId, Output, Revision};
-use poletop_record::{PlantRecord, Time, Traces};
+use poletop_record::{Obedience, PlantRecord, Time, Traces};
 use poletop_scenario::{Disk, Scenario};
 use rand::RngExt;
 
 use super::clock::Clock;
 use super::commands::CommandWatch;
+use super::obedience::note_confirmations;
 use super::radio::Radio;
 use super::service::Service;
 use super::{Configure, GatewayInfo, Rival};
@@ -56,6 +57,7 @@ pub struct FieldGateway {
     /// One for each start, if it traces.
     traces: Vec<Traces>,
     commands: CommandWatch,
+    pub obedience: Obedience,
 }
 
 struct Process {
@@ -98,6 +100,7 @@ impl FieldGateway {
             has_numbered_a_write: false,
             traces,
             commands: CommandWatch::default(),
+            obedience: Obedience::default(),
         }
     }
 
@@ -250,6 +253,7 @@ impl FieldGateway {
         }
         let due = process.gateway.advance(self.clock.at(now));
         self.commands.look(now, &process.gateway);
+        note_confirmations(&mut self.obedience, now, &process.gateway);
         let due = if due == Instant::NEVER { Time::NEVER } else { self.clock.time_of(due) };
         let due = process.saving.as_ref().map_or(due, |(.., synced)| due.min(*synced));
         self.wake_by(now, due)
@@ -335,5 +339,6 @@ impl FieldGateway {
     pub fn finish(self, record: &mut PlantRecord) {
         record.traces.extend(self.traces);
         self.commands.finish(record);
+        record.obedience.merge(self.obedience);
     }
 }

@@ -32,12 +32,14 @@ impl Record {
         let path = folder.join("run.json");
         let file: RunFile =
             serde_json::from_str(&read(&path)?).with_context(|| format!("{} is damaged", path.display()))?;
-        let RunFile { run, commands, commands_in_doubt, field, episodes, offers, totals, revisions, .. } = file;
+        let RunFile { run, commands, commands_in_doubt, obedience, field, episodes, offers, totals, revisions, .. } =
+            file;
         Ok(Record {
             run,
             plant: PlantRecord {
                 commands,
                 commands_in_doubt,
+                obedience,
                 field,
                 episodes,
                 offers,

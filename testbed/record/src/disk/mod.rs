@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use poletop_plan::Revision;
 use serde::{Deserialize, Serialize};
 
-use crate::{CommandSpell, Episode, FaultKind, FieldRecord, Offer, Run, Source, Totals};
+use crate::{CommandSpell, Episode, FaultKind, FieldRecord, Obedience, Offer, Run, Source, Totals};
 
 /// `run.json`: all that has no file of its own.
 #[derive(Serialize, Deserialize)]
@@ -21,6 +21,8 @@ struct RunFile {
     commands: Vec<CommandSpell>,
     #[serde(default)]
     commands_in_doubt: Vec<CommandSpell>,
+    #[serde(default)]
+    obedience: Obedience,
     #[serde(default)]
     field: FieldRecord,
     episodes: Vec<Episode>,

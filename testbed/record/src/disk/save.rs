@@ -54,6 +54,7 @@ impl Record {
             run: self.run.clone(),
             commands: self.plant.commands.clone(),
             commands_in_doubt: self.plant.commands_in_doubt.clone(),
+            obedience: self.plant.obedience.clone(),
             field: self.plant.field.clone(),
             episodes: self.plant.episodes.clone(),
             offers: self.plant.offers.clone(),

@@ -2,6 +2,7 @@
 
 mod cost;
 mod hosts;
+mod overrides;
 mod reached;
 mod reaction;
 mod service;
@@ -11,6 +12,7 @@ use std::collections::BTreeMap;
 
 pub use cost::{Costs, GatewayBytes, Memory, Spread};
 pub use hosts::{FeederHosts, Hosts};
+pub use overrides::OverrideTimes;
 use poletop_plan::Revision;
 use poletop_scenario::{Traffic, cells};
 pub use reached::Reached;
@@ -62,6 +64,7 @@ pub struct Report {
     /// From the plant's start until every device had had a computed setpoint; `None` if that never came.
     pub startup_s: Option<f64>,
     pub changes: Vec<Change>,
+    pub overrides: Vec<OverrideTimes>,
     pub memory: Vec<Memory>,
     /// The highest voltage and the total power through the run, in moments that each last `moment_s`.
     pub moment_s: f64,
@@ -81,10 +84,11 @@ pub struct Promises {
     pub reversal: u64,
     pub in_force: u64,
     pub omission: u64,
+    pub overrides: u64,
 }
 
 impl Promises {
-    pub fn named(&self) -> [(&'static str, u64); 10] {
+    pub fn named(&self) -> [(&'static str, u64); 11] {
         [
             ("convergence", self.convergence),
             ("stale", self.stale),
@@ -96,6 +100,7 @@ impl Promises {
             ("reversal", self.reversal),
             ("in_force", self.in_force),
             ("omission", self.omission),
+            ("overrides", self.overrides),
         ]
     }
 
@@ -168,6 +173,7 @@ impl Report {
             relay_lag_p99_ms: run.relay_lag.p99_ms(),
             startup_s: startup(record).map(Time::seconds),
             changes: changes(record),
+            overrides: OverrideTimes::all(record),
             memory: Memory::over_time(run),
             moment_s: totals.quality.moment_s,
             course: totals.quality.course.clone(),

@@ -19,7 +19,7 @@ pub struct Reached {
 }
 
 impl Reached {
-    fn of(mut times: Vec<f64>) -> Option<Reached> {
+    pub(super) fn of(mut times: Vec<f64>) -> Option<Reached> {
         times.sort_by(f64::total_cmp);
         let [p50, p99, max] = [50, 99, 100].map(|percent| percentile(&times, percent));
         Some(Reached { count: times.len(), p50: p50?, p99: p99?, max: max? })

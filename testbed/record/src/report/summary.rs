@@ -122,6 +122,7 @@ impl Report {
             let in_force = in_force_ms.map(|ms| format!(", in force after {ms:.0} ms")).unwrap_or_default();
             writeln!(f, "  {at_s:6.1} s  {verb} {what}: {outcome} after {answered_ms:.0} ms{in_force}")?;
         }
+        self.overrides.iter().take(MOST_CHANGES_SHOWN).try_for_each(|it| writeln!(f, "  {it}"))?;
         match self.changes.len().saturating_sub(MOST_CHANGES_SHOWN) {
             0 => Ok(()),
             more => writeln!(f, "  and {more} more"),
@@ -134,8 +135,8 @@ impl Report {
             row(f, &format!("  {}", name.replace('_', " ")), [checked, broken])?;
         }
         writeln!(f)?;
-        // A run in which no value returns, nothing is changed or no reading is optional has no case for these.
-        let is_always_due = |name| !matches!(name, "reversal" | "in_force" | "omission");
+        // A run in which no value returns, nothing is changed or overridden, or no reading is optional has no case for these.
+        let is_always_due = |name| !matches!(name, "reversal" | "in_force" | "omission" | "overrides");
         let untested = self.checked.named().into_iter().filter(|&(name, checked)| checked == 0 && is_always_due(name));
         let untested: Vec<_> = untested.map(|(name, _)| name.replace('_', " ")).collect();
         match (self.violations.total(), &untested[..]) {

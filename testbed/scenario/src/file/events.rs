@@ -8,11 +8,11 @@ use poletop_language::{Grid, NamedRow};
 use super::Files;
 use super::fields::Fields;
 use super::measurements::Measurements;
-use crate::{Disk, Event, Fault, Happening, PlantEvent, Quantity, Request, Who, cells};
+use crate::{Disk, Event, Fault, Happening, Override, Overriding, PlantEvent, Quantity, Request, Who, cells};
 
 type Read = fn(&mut Reader, &mut Fields) -> Option<Happening>;
 
-const EVENTS: [(&str, Read); 19] = [
+const EVENTS: [(&str, Read); 22] = [
     ("sun", |reader, fields| reader.ramp(fields, "sun", Quantity::Sun, 0.0..=1.0)),
     ("load", |reader, fields| reader.ramp(fields, "load", Quantity::Load, 0.0..=100.0)),
     ("source", |reader, fields| reader.ramp(fields, "source", Quantity::Source, 0.1..=2.0)),
@@ -32,6 +32,9 @@ const EVENTS: [(&str, Read); 19] = [
     ("deploy", |reader, fields| reader.deploy(fields)),
     ("put", |reader, fields| reader.put(fields).map(Happening::Operator)),
     ("delete", |_, fields| fact(fields).map(|(relation, row)| Happening::Operator(Request::Delete { relation, row }))),
+    ("override", |_, fields| super::overrides::read(fields)),
+    ("stop", |_, _| Some(Overriding::Override(Override::stop()).into())),
+    ("lift", |_, fields| super::overrides::read_lift(fields)),
 ];
 
 pub fn read(sections: Vec<Fields>, files: &Files, grid: Option<&Grid>) -> Vec<Event> {

@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_language::{Diagnostic, NamedRow, Source, Span, closest};
+use poletop_language::{Diagnostic, NamedRow, Number, Source, Span, closest};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
@@ -79,6 +79,10 @@ impl<'a> Fields<'a> {
     pub fn number(&mut self, key: &'static str, range: RangeInclusive<f64>) -> Option<f64> {
         let wanted = format!("a number from {} to {}", range.start(), range.end());
         self.take(key, &wanted, |value| number(value).filter(|number| range.contains(number)))
+    }
+
+    pub fn exact(&mut self, key: &'static str) -> Option<Number> {
+        self.take(key, "a number with at most six decimal places", |value| cell(value)?.parse().ok())
     }
 
     pub fn share(&mut self, key: &'static str) -> Option<f64> {

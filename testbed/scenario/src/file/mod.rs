@@ -3,6 +3,7 @@
 mod events;
 mod fields;
 mod measurements;
+mod overrides;
 mod save;
 
 use std::cell::RefCell;

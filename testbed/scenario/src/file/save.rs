@@ -4,12 +4,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use poletop_language::{Grid, NamedRow};
+use poletop_language::{Grid, NamedRow, Number};
 use toml::{Table, Value};
 
 use crate::{
-    Conditions, ConditionsChange, Curves, Devices, Disk, Event, Fault, GatewayLinks, Happening, PlantEvent,
-    ProgramText, Quantity, Request, Scenario, Spells, Who,
+    Conditions, ConditionsChange, Curves, Devices, Disk, Event, Fault, GatewayLinks, Happening, Override, Overriding,
+    PlantEvent, ProgramText, Quantity, Request, Scenario, Spells, Who,
 };
 
 impl Scenario {
@@ -155,6 +155,7 @@ impl Files<'_> {
                 Fields::doing("put").with("relation", &**relation).with("from", format!("{folder}/rows.csv"))
             }
             Happening::Operator(Request::Delete { relation, row }) => Fields::doing("delete").fact(relation, row),
+            Happening::Operator(Request::Overriding(overriding)) => override_fields(overriding),
         };
         Ok(fields.with("at", at.as_secs_f64()).0)
     }
@@ -202,6 +203,21 @@ impl Files<'_> {
 
 fn seconds(time: Duration) -> f64 {
     time.as_secs_f64()
+}
+
+fn override_fields(overriding: &Overriding) -> Fields {
+    let fields = Fields::doing(overriding.verb());
+    match overriding.clone() {
+        Overriding::Override(it) if it.is_a_stop() => fields,
+        Overriding::Override(Override { name, output, allowed, on, for_s }) => fields
+            .with("name", name)
+            .with("output", output)
+            .maybe("at_least", allowed.at_least.map(Number::short))
+            .maybe("at_most", allowed.at_most.map(Number::short))
+            .with("on", on)
+            .maybe("for", for_s),
+        Overriding::Lift { name } => fields.with("name", name),
+    }
 }
 
 fn fault_fields(fault: Fault) -> Fields {

@@ -8,13 +8,13 @@ use crate::field::with_fault;
 use crate::outcome::Outcome;
 use crate::stage::{CUT, KILL, Stage, named};
 
-fn edited(grid: &Grid, table: &str, old: &str, new: &str) -> Grid {
+pub fn edited(grid: &Grid, table: &str, old: &str, new: &str) -> Grid {
     let (text, mut grid) = (grid.sheets[table].text().replace(old, new), grid.clone());
     grid.sheets.insert(table.to_owned(), Sheet::parse(format!("{table}.csv"), text).unwrap().into());
     grid
 }
 
-fn remodel(stage: Stage, at: f64, grid: Grid) -> Stage {
+pub fn remodel(stage: Stage, at: f64, grid: Grid) -> Stage {
     let program = stage.0.program.clone();
     stage.ask(at, Request::Deploy { program, grid: Some(grid), leave: Default::default() })
 }

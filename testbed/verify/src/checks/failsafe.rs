@@ -5,16 +5,21 @@
 use std::collections::BTreeMap;
 
 use poletop_plan::Revision;
-use poletop_record::{Record, Source, Write};
+use poletop_record::{Source, Write};
 
+use crate::cuts::Cuts;
 use crate::history::History;
+use crate::overrides::Overrides;
 use crate::revisions::Prepared;
 use crate::tally::Tally;
 
-pub struct Failsafes<'a>(BTreeMap<Revision, Vec<(History<'a>, &'a Write)>>);
+pub struct Failsafes<'a> {
+    cases: BTreeMap<Revision, Vec<(History<'a>, &'a Write)>>,
+    overrides: &'a Overrides<'a>,
+}
 
 impl<'a> Failsafes<'a> {
-    pub fn new(record: &'a Record) -> Self {
+    pub fn new(Cuts { record, overrides, .. }: &'a Cuts) -> Self {
         let mut cases: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for history in History::all(record) {
             let mut writes = history.writes.iter().peekable();
@@ -26,18 +31,18 @@ impl<'a> Failsafes<'a> {
                 }
             }
         }
-        Failsafes(cases)
+        Failsafes { cases, overrides }
     }
 
     pub fn count(&self) -> u64 {
-        self.0.values().map(|cases| cases.len() as u64).sum()
+        self.cases.values().map(|cases| cases.len() as u64).sum()
     }
 
     pub fn check(&self, prepared: &Prepared, tally: &mut Tally) {
-        for (history, write) in self.0.get(&prepared.revision).into_iter().flatten() {
+        for (history, write) in self.cases.get(&prepared.revision).into_iter().flatten() {
             let wrong = match prepared.reference.failsafe(history.output, history.device) {
                 _ if write.source == Source::Rule => Some(format!("did not lapse at {}", write.expires)),
-                Some(declared) if declared == write.value => None,
+                Some(declared) if self.overrides.of(history).may_turn(declared, write) => None,
                 Some(declared) => Some(format!("fell back to {}, but its fail-safe is {declared}", write.value)),
                 None => Some(format!("is no output of revision {}", write.revision)),
             };

@@ -8,7 +8,8 @@ use poletop_record::{Answer, HistoryEntry, Operation, Record};
 use crate::tally::{Finding, Tally};
 
 pub fn check(record: &Record, tally: &mut Tally) {
-    for operation in record.operator.iter().filter(|operation| operation.answer != Answer::Unknown) {
+    let requests = record.operator.iter().chain(record.run.overrides.iter().map(|it| &it.operation));
+    for operation in requests.filter(|operation| operation.answer != Answer::Unknown) {
         let Some(history) = &record.run.history else {
             tally.unchecked += 1;
             continue;
@@ -28,6 +29,8 @@ fn judge(operation: &Operation, history: &[HistoryEntry], all: &[Operation]) -> 
         (Answer::Saved(revision), []) => {
             Some(format!("was saved as revision {revision}, and is gone from the history"))
         }
+        // An override is given its line of the history after it has been answered.
+        (Answer::Saved(_), [_]) if !all.contains(operation) => None,
         (Answer::Saved(revision), &[only]) if only == revision => {
             let overtook = |earlier: &&Operation| {
                 earlier.answered < operation.sent && matches!(earlier.answer, Answer::Saved(its) if its >= revision)

@@ -11,6 +11,7 @@ pub mod lost_save;
 pub mod mixed_revision;
 pub mod omission;
 pub mod order;
+pub mod overrides;
 pub mod phantom;
 pub mod probe;
 pub mod reversal;

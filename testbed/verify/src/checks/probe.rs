@@ -10,6 +10,7 @@ use poletop_record::{Record, Time, Write};
 
 use super::MAX_AGE;
 use crate::history::History;
+use crate::overrides::Bounds;
 use crate::tally::Tallies;
 
 const OUTPUTS: [&str; 3] = ["oldest", "drift", "edition"];
@@ -42,7 +43,7 @@ impl Probe {
         probe
     }
 
-    pub fn check(&self, history: &History, tallies: &mut Tallies) {
+    pub fn check(&self, history: &History, bounds: &Bounds, tallies: &mut Tallies) {
         let (tally, judge): (_, fn(&Probe, &Write) -> Option<String>) = match history.output {
             _ if !self.is_probe => return,
             "oldest" => (&mut tallies.stale, Probe::oldest),
@@ -50,7 +51,8 @@ impl Probe {
             "edition" => (&mut tallies.mixed_revision, Probe::edition),
             _ => return,
         };
-        history.computed().for_each(|write| tally.case(history, write.at, judge(self, write)));
+        let untouched = history.computed().filter(|write| bounds.count_by(write.at) == 0);
+        untouched.for_each(|write| tally.case(history, write.at, judge(self, write)));
     }
 
     fn oldest(&self, write: &Write) -> Option<String> {

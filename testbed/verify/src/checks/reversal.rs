@@ -27,7 +27,9 @@ impl<'c, 'a> Reversals<'c, 'a> {
 
     /// `computed` has all the output's computed setpoints, in order.
     pub fn check(&self, history: &History, computed: &[Computed], tally: &mut Tally) {
-        for (at, back) in computed.iter().enumerate() {
+        // An override moves a value with no new readings.
+        let bounds = self.cuts.overrides.of(history);
+        for (at, back) in computed.iter().enumerate().take_while(|(_, it)| bounds.count_by(it.write.at) == 0) {
             let value = back.write.value;
             let mut recent = computed[..=at].windows(2).rev().take_while(|it| back.write.at - it[1].write.at < MAX_AGE);
             // A new revision, or the end of a fail-safe, writes the same value again. That is no return.

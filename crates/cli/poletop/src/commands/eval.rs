@@ -70,7 +70,9 @@ fn on_record(program: Option<Program>, grid: Option<Grid>, record: &Record, seco
     let saved = saved.with_context(|| format!("no program had been confirmed as saved by second {seconds}"))?;
     let program = program.map_or_else(|| poletop_language::check(&saved.program.name, &saved.program.text), Ok)?;
     let model = Model::bind(&program, grid.as_ref().unwrap_or(&saved.grid))?;
-    print!("{}", Reference::prepare(&program, &model)?.evaluate(&recorded_readings(&program, record, at)).to_csv());
+    let (reference, readings) = (Reference::prepare(&program, &model)?, recorded_readings(&program, record, at));
+    let overrides = poletop_verify::overrides_at(record, at, newest.unwrap_or_default());
+    print!("{}", reference.evaluate(&readings).under(overrides).to_csv());
     Ok(())
 }
 

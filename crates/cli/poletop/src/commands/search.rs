@@ -76,7 +76,7 @@ impl Search {
 }
 
 struct Totals {
-    cases: [(&'static str, u64); 10],
+    cases: [(&'static str, u64); 11],
     /// Of seeds.
     failed: usize,
     only_relapsed: usize,

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use poletop_language::belonging::{Belonging, ids_of};
 use poletop_language::{Gateways, Grid, Program, Relation, Role};
 use poletop_plan::directive::Subject;
 use poletop_plan::overrides::{Cover, Override, Piece, Reach};
 use poletop_plan::permit::in_batches;
 use poletop_plan::{NodeId, Revision};
 
-use super::belonging::{Belonging, ids_of};
 use crate::ledger::{Content, Pieces, SavedOverride, terms_of};
 
 /// With its terms and its seal, a piece then usually fits one datagram.

@@ -4,7 +4,6 @@
 //! the controller on this board. `adopting` saves what only the field knows of, and `listing` is for operators.
 
 mod adopting;
-mod belonging;
 mod covering;
 mod listing;
 mod requests;

@@ -100,9 +100,10 @@ impl Port {
         }
     }
 
-    /// Has the driver say when the equipment of an overridden output has its value.
+    /// Has the driver say when the equipment of an overridden output has its value. A write with no version does not
+    /// count, since equipment may rightly ignore it.
     pub(super) fn await_arrival(&mut self, out: &mut Outside) {
-        if self.last.as_ref().is_none_or(|last| last.lease.is_none()) || self.is_left_alone {
+        if self.last.as_ref().is_none_or(|last| last.lease.is_none() || last.is_unnumbered()) || self.is_left_alone {
             self.bounding.arrival = Arrival::Unknown;
         } else if self.bounding.is_overridden() && self.bounding.arrival == Arrival::Unknown {
             self.bounding.arrival = Arrival::Awaited;

@@ -1,0 +1,126 @@
+//! Overrides and the stop. Most of each test is in the judges, which every outcome must pass.
+
+use poletop_language::Number;
+use poletop_record::{Answer, Record, Report};
+use poletop_scenario::{Disk, Fault, Override, Overriding, Request, Who};
+
+use crate::field::with_fault;
+use crate::moves::{edited, remodel};
+use crate::outcome::Outcome;
+use crate::stage::{KILL, Stage, named, seconds};
+
+impl Stage {
+    /// Its fail-safe is full power, so that any lapse of an override shows.
+    fn generous(length: f64) -> Stage {
+        let mut stage = Stage::village("curtail", length);
+        let lines = stage.0.program.text.lines().filter(|line| !line.starts_with("failsafe"));
+        stage.0.program.text =
+            lines.chain(["failsafe limit(I, R) if inverter(I, _, R)."]).collect::<Vec<_>>().join("\n");
+        stage
+    }
+
+    fn impose(self, at: f64, terms: Override) -> Stage {
+        self.ask(at, Request::Overriding(Overriding::Override(terms)))
+    }
+
+    fn lift(self, at: f64, name: &str) -> Stage {
+        self.ask(at, Request::Overriding(Overriding::Lift { name: name.into() }))
+    }
+}
+
+fn tag(row: &str) -> Override {
+    Override { name: "tag".into(), on: vec![row.into()], ..Override::stop() }
+}
+
+fn ends_at_zero(outcome: &Outcome, inverter: &str) -> bool {
+    outcome.record.plant.writes["limit"][inverter].last().unwrap().value == Number::ZERO
+}
+
+#[test]
+fn a_stop_is_in_force_within_a_second_with_or_without_a_leader() {
+    for dead in [0, 2] {
+        let stage = Stage::generous(8.0).impose(4.0, Override::stop());
+        let keepers = stage.keepers();
+        let Outcome { record, verdict } = stage.fault(1.0, KILL, named(&keepers[..dead]), 6.0).play();
+        let report = Report::new(&record, verdict.violations, verdict.checked);
+        let confirmed = report.overrides[0].confirmed_ms.clone().unwrap();
+        assert!(confirmed.count == report.inverters && confirmed.p99 < 1_000.0, "{dead} dead: {confirmed:?}");
+        assert!(matches!(record.run.overrides[0].operation.answer, Answer::Saved(_)));
+    }
+}
+
+#[test]
+fn an_override_covers_a_device_that_joins_its_row_and_one_that_leaves() {
+    let stage = Stage::generous(6.0).impose(1.0, tag("bus/f1b5"));
+    let grid = edited(&stage.0.grid, "inverter", "f1i1,f1b5,", "f1i1,f1b9,");
+    let outcome = remodel(stage, 3.0, edited(&grid, "inverter", "f1i2,f1b3,", "f1i2,f1b5,")).play();
+    assert_eq!(["f1i1", "f1i2", "f1i4"].map(|it| ends_at_zero(&outcome, it)), [true, true, false]);
+}
+
+#[test]
+fn an_override_ends_when_its_time_is_up() {
+    let outcome = Stage::generous(8.0).impose(1.0, Override { for_s: Some(3), ..tag("feeder/f1") }).play();
+    let mut writes = outcome.writes("limit", "f1i1").skip_while(|write| write.value != Number::ZERO);
+    let ended = outcome.seconds(writes.find(|write| write.value != Number::ZERO).unwrap().at);
+    assert!((4.0..5.0).contains(&ended), "{ended}");
+}
+
+#[test]
+fn an_old_disk_lifts_an_override_only_at_equipment_that_cannot_be_read_and_the_judges_list_that() {
+    for (disk, read_back, is_lifted) in
+        [(Disk::Empty, true, false), (Disk::Old, true, false), (Disk::Keep, false, false), (Disk::Old, false, true)]
+    {
+        let mut stage = Stage::generous(14.0).impose(1.0, tag("inverter/f1i1")).fault(3.0, KILL, Who::All, 6.0);
+        stage.0.devices.read_back = read_back;
+        let outcome = with_fault(stage, 3.0, Fault::Kill { disk }, 1.0).play();
+        assert_eq!(outcome.verdict.excused.len(), usize::from(is_lifted), "{disk:?}, {read_back}");
+        assert!(ends_at_zero(&outcome, "f1i1"));
+    }
+}
+
+#[test]
+fn the_judges_find_an_override_that_is_exceeded_lost_or_never_lifted() {
+    let honest = Stage::generous(12.0).impose(1.0, tag("feeder/f1")).lift(10.0, "tag").play().record;
+    let broken = |spoil: &dyn Fn(&mut Record)| {
+        let mut record = honest.clone();
+        spoil(&mut record);
+        poletop_verify::verify(&record).violations
+    };
+    let move_to = |record: &mut Record, row| record.run.overrides[0].asked = Overriding::Override(tag(row));
+    assert!(broken(&|record| record.run.overrides[1].operation.sent = record.run.zero + seconds(12.0)).overrides > 0);
+    assert!(broken(&|record| record.run.overrides.truncate(1)).convergence > 0);
+    assert!(broken(&|record| record.run.overrides[0].operation.answer = Answer::Refused).overrides > 0);
+    assert!(broken(&|record| record.run.history.as_mut().unwrap().truncate(1)).lost_save > 0);
+    assert!(broken(&|record| move_to(record, "bus/f1b5")).phantom > 0);
+    let never_delivered = |record: &mut Record| {
+        record.plant.obedience.confirmed.clear();
+        move_to(record, "feeder/f2");
+    };
+    assert!(broken(&never_delivered).overrides > 0);
+
+    let mut never_lifted = Stage::generous(12.0).impose(1.0, tag("feeder/f1")).play().record;
+    never_lifted.run.overrides.push(honest.run.overrides[1].clone());
+    assert!(poletop_verify::verify(&never_lifted).violations.convergence > 0);
+}
+
+#[test]
+fn overrides_and_lifts_reach_an_area_whose_depots_are_all_down() {
+    for terms in [Override::stop(), tag("feeder/f3")] {
+        let mut stage = Stage::generous(10.0).impose(3.0, terms.clone()).lift(6.0, &terms.name);
+        let (keepers, roster) = (stage.keepers(), poletop_scenario::Roster::of(&stage.0.grid));
+        let depots = Vec::from_iter(roster.0.iter().map(|it| &it.name).filter(|name| name.starts_with("s3")));
+        assert!(keepers.iter().filter(|it| depots.contains(it)).count() * 2 < keepers.len());
+        stage = stage.fault(0.0, KILL, named(&depots), 9.5);
+        let outcome = stage.play();
+        for inverter in outcome.inverters("controller", "p9") {
+            let is_zero_at = |at| {
+                outcome
+                    .writes("limit", inverter)
+                    .filter(|it| outcome.seconds(it.at) < at)
+                    .last()
+                    .is_some_and(|it| it.value == Number::ZERO)
+            };
+            assert_eq!([5.5, 7.5].map(is_zero_at), [true, false], "{inverter} under {}", terms.name);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! No device holds a value beyond an override, from when its gateway confirms it until it is lifted. One that is saved is
+//! in force within 5 s wherever it can reach, and one that is refused is in force nowhere.
+//!
+//! A case is one device of one override. It is unchecked if the override can never have reached it. A fail-safe from a gateway that
+//! has lost its disk and has no permit yet is excused, and listed.
+
+use itertools::Itertools;
+use poletop_record::{Answer, Record, Time, Write};
+
+use super::convergence::{LinkQuality, worst_links};
+use crate::history::History;
+use crate::overrides::{Imposed, Overrides, WITHIN};
+use crate::reach::{Reach, Span};
+use crate::tally::{Finding, Tally};
+
+pub fn check(record: &Record, overrides: &Overrides, tally: &mut Tally) {
+    check_confirmations(record, overrides, tally);
+    let reach = Reach::new(record);
+    for imposed in &overrides.0 {
+        for device in imposed.devices().unique() {
+            let history = History::of(record, &imposed.terms.output, device);
+            let (bounds, spans) = (overrides.of(&history), binding_spans(record, &reach, imposed, device));
+            let is_beyond = |write: &&Write| {
+                imposed.terms.allowed.at_most.is_some_and(|most| write.value > most)
+                    || Some(write.value) < imposed.terms.allowed.at_least && !bounds.may_cap_at(write)
+            };
+            *(if spans.is_empty() { &mut tally.unchecked } else { &mut tally.checked }) += 1;
+            for (from, to) in spans {
+                for write in history.held(from, to).flatten().filter(is_beyond) {
+                    let what = format!("held {} in spite of the override {}", write.value, imposed.terms.name);
+                    let finding = Finding::new(write.at.max(from), what).about(history.output, device);
+                    if is_forgetful(record, &history, write) {
+                        tally.excused.push(finding)
+                    } else {
+                        tally.found(finding)
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// When the device had to be within its bounds.
+fn binding_spans(record: &Record, reach: &Reach, imposed: &Imposed, device: &str) -> Vec<Span> {
+    let (confirmed, end) = (imposed.confirmed_by(device), imposed.lifted.0.min(record.run.end));
+    let gateway = imposed.only_gateway_of(device).filter(|_| matches!(imposed.operation.answer, Answer::Saved(_)));
+    let unconfirmed = (imposed.operation.answered, confirmed.unwrap_or(Time::NEVER).min(end));
+    let overdue = gateway.into_iter().flat_map(|gateway| reach.clear(gateway, unconfirmed)).map(|(from, to)| {
+        let is_good = worst_links(record, from, from + WITHIN) == LinkQuality::Good;
+        (from + if is_good { WITHIN } else { 2 * WITHIN }, to)
+    });
+    overdue.chain(confirmed.map(|confirmed| (confirmed, end))).filter(|(from, to)| from < to).collect()
+}
+
+fn is_forgetful(record: &Record, history: &History, write: &Write) -> bool {
+    let mut all = record.plant.obedience.forgetful_failsafes.iter();
+    all.any(|(output, device, at)| (&**output, &**device, *at) == (history.output, history.device, write.at))
+}
+
+fn check_confirmations(record: &Record, overrides: &Overrides, tally: &mut Tally) {
+    for (request, devices) in &record.plant.obedience.confirmed {
+        let imposed = overrides.0.iter().find(|it| it.operation.request == *request);
+        for (device, &at) in devices {
+            if imposed.is_none_or(|it| !it.may_cover(&it.terms.output, device)) {
+                tally.found(Finding::new(
+                    at,
+                    format!("{device} confirmed {request}, which was refused or is for others"),
+                ));
+            }
+        }
+    }
+}

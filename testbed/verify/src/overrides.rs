@@ -1,0 +1,181 @@
+//! When each override of a run may have been in force, when it must have been, and at which devices.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_language::belonging::Belonging;
+use poletop_language::{Gateways, Number, Role};
+use poletop_plan::Revision;
+use poletop_record::{Answer, FaultKind, Operation, OverrideRequest, Record, Saved, Time, Write};
+use poletop_scenario::{Override, Overriding, cells};
+
+use crate::checks::convergence::{Unrest, saved_as};
+use crate::history::History;
+use crate::reach::{Reach, Span};
+
+/// For an override or a lift to be in force wherever it can reach, as for any other change.
+pub const WITHIN: Duration = Duration::from_secs(5);
+/// By how much the keepers may overrun a `for`.
+const OVERRUN: Duration = Duration::from_secs(2);
+
+pub struct Overrides<'a>(pub Vec<Imposed<'a>>);
+
+/// An override that was not refused.
+pub struct Imposed<'a> {
+    pub operation: &'a Operation,
+    pub terms: &'a Override,
+    /// The earliest and the latest that the keepers can have lifted it.
+    pub lifted: Span,
+    /// For each deploy that it may have met: the leased devices that belonged to its rows, each with its gateway.
+    members: BTreeMap<Revision, BTreeMap<String, String>>,
+    confirmed: Option<&'a BTreeMap<Arc<str>, Time>>,
+}
+
+/// The overrides that may ever have covered one output of one device.
+pub struct Bounds<'o, 'a>(Vec<&'o Imposed<'a>>);
+
+impl<'a> Overrides<'a> {
+    pub fn new(record: &'a Record) -> Self {
+        let imposed = record.run.overrides.iter().filter_map(|OverrideRequest { operation, asked }| match asked {
+            Overriding::Override(terms) if operation.answer != Answer::Refused => Some(Imposed {
+                operation,
+                terms,
+                lifted: lifted(record, operation, terms),
+                members: deploys_since(record, operation.sent).map(|(it, saved)| (it, members(saved, terms))).collect(),
+                confirmed: record.plant.obedience.confirmed.get(&operation.request),
+            }),
+            _ => None,
+        });
+        Overrides(imposed.collect())
+    }
+
+    pub fn of(&self, history: &History) -> Bounds<'_, 'a> {
+        Bounds(self.0.iter().filter(|it| it.may_cover(history.output, history.device)).collect())
+    }
+
+    pub fn unrest(&self) -> impl Iterator<Item = Unrest> {
+        let spans = self.0.iter().flat_map(|Imposed { operation, lifted: (from, to), .. }| {
+            [(operation.sent, operation.answered), (*from, if *to == Time::NEVER { *from } else { *to })]
+        });
+        spans.filter(|(from, _)| *from != Time::NEVER).map(|(from, to)| Unrest { from, deadline: to + WITHIN })
+    }
+
+    /// Those that had been saved before this span, and that nothing can have lifted until its end.
+    pub fn throughout(&self, span: Span, revision: Revision) -> Vec<poletop_reference::Override> {
+        let for_the_reference = |it: &Imposed| poletop_reference::Override {
+            output: it.terms.output.clone(),
+            devices: it.devices().filter(|device| it.must_cover(device, revision, span.0)).cloned().collect(),
+            at_least: it.terms.allowed.at_least,
+            at_most: it.terms.allowed.at_most,
+        };
+        self.0.iter().filter(|it| it.must_last(span)).map(for_the_reference).collect()
+    }
+
+    /// Whether the record cannot tell if some override had to be in force at a device during a lull.
+    pub fn are_in_doubt(&self, output: &str, device: &str, span @ (from, to): Span, revision: Revision) -> bool {
+        let may_last = |it: &&Imposed| it.operation.sent <= to && from - WITHIN < it.lifted.1;
+        let mut possible = self.0.iter().filter(may_last).filter(|it| it.may_cover(output, device));
+        possible.any(|it| !it.must_last(span) || !it.must_cover(device, revision, from))
+    }
+}
+
+impl Imposed<'_> {
+    /// Some come more than once.
+    pub fn devices(&self) -> impl Iterator<Item = &String> {
+        self.members.values().flat_map(BTreeMap::keys)
+    }
+
+    pub fn confirmed_by(&self, device: &str) -> Option<Time> {
+        self.confirmed?.get(device).copied()
+    }
+
+    /// The gateway of a device that belonged all along, and never had another.
+    pub fn only_gateway_of(&self, device: &str) -> Option<&String> {
+        itertools::Itertools::all_equal_value(&mut self.members.values().map(|members| members.get(device))).ok()?
+    }
+
+    pub fn may_cover(&self, output: &str, device: &str) -> bool {
+        self.terms.output == output
+            && (self.terms.is_a_stop() || self.members.values().any(|members| members.contains_key(device)))
+    }
+
+    fn must_cover(&self, device: &str, revision: Revision, at: Time) -> bool {
+        self.members.range(..=revision).next_back().is_some_and(|(_, members)| members.contains_key(device))
+            || self.confirmed_by(device).is_some_and(|confirmed| confirmed <= at)
+    }
+
+    fn must_last(&self, (from, to): Span) -> bool {
+        matches!(self.operation.answer, Answer::Saved(_)) && self.operation.answered <= from && to < self.lifted.0
+    }
+}
+
+impl Bounds<'_, '_> {
+    fn asked_for_by(&self, at: Time) -> impl Iterator<Item = &Override> + Clone {
+        self.0.iter().filter(move |it| it.operation.sent <= at).map(|it| it.terms)
+    }
+
+    /// How many may have reached the device by then.
+    pub fn count_by(&self, at: Time) -> usize {
+        self.asked_for_by(at).count()
+    }
+
+    pub fn may_cap_at(&self, write: &Write) -> bool {
+        self.asked_for_by(write.at).any(|it| it.allowed.at_most == Some(write.value))
+    }
+
+    /// Whether any of them, or none, would turn what the program gave into what was written.
+    pub fn may_turn(&self, given: Number, write: &Write) -> bool {
+        let floors = self.asked_for_by(write.at).filter_map(|it| it.allowed.at_least).filter(|&least| least > given);
+        floors.chain([given]).any(|raised| raised == write.value || raised > write.value && self.may_cap_at(write))
+    }
+}
+
+fn lifted(record: &Record, imposing: &Operation, terms: &Override) -> Span {
+    let is_saved = |operation: &Operation| matches!(operation.answer, Answer::Saved(_));
+    let (mut earliest, mut latest) = (Time::NEVER, Time::NEVER);
+    for OverrideRequest { operation: lift, asked } in &record.run.overrides {
+        let is_void = lift.answer == Answer::Refused || is_saved(lift) && lift.answered < imposing.sent;
+        if !is_void && matches!(asked, Overriding::Lift { name } if *name == terms.name) {
+            earliest = earliest.min(lift.sent);
+            if is_saved(lift) && imposing.answered <= lift.sent {
+                latest = latest.min(lift.answered);
+            }
+        }
+    }
+    if let Some(lifetime) = terms.for_s.map(|seconds| Duration::from_secs(seconds.into())) {
+        // Keepers who find it in the field have only their calendars to go by.
+        let may_be_early = record.faults.iter().any(|fault| fault.kind == FaultKind::Clock);
+        earliest = earliest.min(imposing.sent + if may_be_early { Duration::ZERO } else { lifetime.mul_f64(0.999) });
+        // Their clock stands still while they have no leader.
+        let led = Reach::new(record).clear("", (imposing.answered, record.run.end));
+        let ends = led.into_iter().map(|(from, to)| (from + lifetime + OVERRUN, to)).find(|(ends, to)| ends <= to);
+        latest = latest.min(ends.filter(|_| !may_be_early).map_or(Time::NEVER, |(ends, _)| ends));
+    }
+    (earliest, if is_saved(imposing) { latest } else { Time::NEVER })
+}
+
+/// The last that had been acknowledged by then, and all later ones.
+fn deploys_since(record: &Record, at: Time) -> impl Iterator<Item = (Revision, &Saved)> {
+    let deploys = record.operator.iter().filter(|it| it.verb == "deploy");
+    let earlier = deploys.clone().filter(|it| it.answered < at && it.answer != Answer::Unknown);
+    let first = earlier.filter_map(|it| saved_as(record, it)).max();
+    let revisions = deploys.filter_map(|it| saved_as(record, it)).filter(move |&revision| Some(revision) >= first);
+    revisions.filter_map(|revision| Some((revision, record.revisions.get(&revision)?)))
+}
+
+fn members(Saved { program, grid }: &Saved, terms: &Override) -> BTreeMap<String, String> {
+    let Ok(program) = poletop_language::check(&program.name, &program.text) else { return BTreeMap::new() };
+    let output = program.relation_named(&terms.output).map(|output| &program.relations[output]);
+    let table = output.filter(|it| it.has_setpoints() && it.role != Role::Hold).and_then(|it| it.device_table());
+    let Some(table) = table.map(|table| &*program.relations[table].name) else { return BTreeMap::new() };
+    let ids = if terms.is_a_stop() {
+        cells(grid, table, ["id"]).concat()
+    } else {
+        let mut belonging = Belonging::of(&program, grid);
+        let rows = terms.on.iter().filter_map(|row| belonging.rows_of(row)).flatten();
+        rows.filter(|row| row.0 == table).map(|(_, id)| id).collect()
+    };
+    let gateways = Gateways::of(grid);
+    ids.into_iter().map(|id| (id.to_owned(), gateways.name(table, id))).collect()
+}
