@@ -388,6 +388,21 @@ test("a timed row covers a lasting one, and both are shown and deleted one at a 
   await see("There are none.", panel("Facts in force"));
 });
 
+test("a stop is given, confirmed by every inverter, named as the reason, and lifted", async () => {
+  await follow("Overrides");
+  await page.getByPlaceholder("Reason").fill("<b>an order</b>");
+  await confirm("Stop");
+  await see("is in force: <b>an order</b>");
+  await see(/^(\d+) of \1 devices$/, panel("Overrides in force"));
+  await photograph(page, "overrides");
+  await page.evaluate(() => (location.hash = "#/grid/f1/f1i1"));
+  await see("is held at 0 by an override");
+  await see("keeps it at most 0: <b>an order</b>");
+  await follow("Overrides (1)");
+  await confirm("Lift");
+  await see("There are none.", panel("Overrides in force"));
+});
+
 test("an open account keeps the limit of its own moment", async (t) => {
   const rule = { rule: { line: 1, text: "limit." }, value: 1, variables: [] };
   const voltage = { input: "voltage", device: "f1b1", site: "p1", values: [{ name: "pu", value: 1.045 }], age_ms: 1 };

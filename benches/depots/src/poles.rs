@@ -121,7 +121,10 @@ impl Devices {
             let written = Some(Written { value, source: Source::Rule, revision, version: fastrand::u64(..1 << 48) });
             let obeyed = Some(Obeyed { command: Command::Set(value), revision, answer: None });
             let device = output.device.id.clone();
-            report.add_output(&output.name, OutputReport { device, written, obeyed, failure: None });
+            report.add_output(
+                &output.name,
+                OutputReport { device, written, obeyed, failure: None, overrides: Vec::new() },
+            );
         }
         report
     }

@@ -10,6 +10,8 @@ export type Role = "view" | "operate" | "administer";
 export type Operator = { name: string; role: Role; demo: boolean };
 
 export type Status = {
+  overrides?: Override[];
+  override_count?: number;
   role: string;
   leader: string | null;
   revision: number;
@@ -29,7 +31,14 @@ export type Change =
   | { do: "delete"; relation: string; row: NamedRow; revision: number }
   | ({ do: "rollback"; to: number } & Terms)
   | ({ do: "promote"; fingerprint: string; insist?: boolean } & Terms)
-  | { do: "drop" };
+  | { do: "drop" }
+  | { do: "stop"; reason: string }
+  | { do: "lift"; name: string; force: boolean };
+
+export type Override = Record<"id" | "name" | "owner" | "reason" | "output", string> &
+  Record<"at_least" | "at_most", string | null> &
+  Record<"since_unix_s" | "ends_in_s", number | null> & { on: string[] };
+export type Confirmations = { devices: number; confirmed: number; unconfirmed: string[] };
 
 export type Outcome =
   | { outcome: "saved"; revision: number; warnings: string }
@@ -92,7 +101,7 @@ export type Diagnostic = {
 };
 export type Checked = { accepted: boolean; diagnostics: Diagnostic[]; rendered: string; plan_text: string | null };
 
-export type Source = "rule" | "hold" | "failsafe" | "lapsed" | "presumed" | "unwritten" | "dropped";
+export type Source = "rule" | "override" | "hold" | "failsafe" | "lapsed" | "presumed" | "unwritten" | "dropped";
 export type Computed = { value: number; source: Source };
 export type Totals = { sum: number; failsafes: number };
 export type Comparison = {
@@ -142,6 +151,7 @@ export type Reason =
   | { kind: "unwritable" }
   | { kind: "untraced"; why: string };
 export type Account = {
+  overrides?: Record<"name" | "owner" | "reason" | "allows", string>[];
   output: string;
   site: string;
   holder: string | null;

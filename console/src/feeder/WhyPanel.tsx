@@ -12,6 +12,7 @@ import { PastWhy } from "./PastWhy";
 
 const SOURCES = {
   rule: "by rule",
+  override: "by override",
   hold: "left as it was",
   failsafe: "fail-safe",
   lapsed: "lease lapsed: fail-safe",
@@ -100,7 +101,7 @@ function Explanation({ account, sentence, at }: { account: Account; sentence: st
 }
 
 /** What is so at the device now: a state's row and its command, or a setpoint and its source. */
-function Standing({ account: { output, setpoint, holds, state, command, reason } }: { account: Account }) {
+function Standing({ account: { output, setpoint, holds, state, command, reason, overrides } }: { account: Account }) {
   const values = (all: Variable[]) => all.map(({ name, value }) => `${name} ${cell(value)}`).join(", ");
   if (state) {
     const isWell = command && command.kind !== "failsafe";
@@ -112,12 +113,18 @@ function Standing({ account: { output, setpoint, holds, state, command, reason }
     );
   }
   const source = setpoint?.source ?? (reason.kind === "write_failed" ? "unwritten" : undefined);
-  const isFailsafe = source !== "rule" && source !== "hold";
+  const isFailsafe = source !== "rule" && source !== "override" && source !== "hold";
   return (
     <p class="setpoint">
       {output} = <b>{setpoint && source !== "presumed" ? number(setpoint.value, 3, 0) : "unknown"}</b>{" "}
       {source && <Tag tone={isFailsafe && "warning"}>{SOURCES[source]}</Tag>}
       {holds && isFailsafe && " The device is left as it was."}
+      {overrides?.map((it) => (
+        <>
+          <br />
+          The override <b>{it.name}</b>, by {it.owner}, keeps it {it.allows}: {it.reason}
+        </>
+      ))}
     </p>
   );
 }

@@ -14,6 +14,7 @@ export function headline(device: string, account: Account, feeder: Feeder, ceili
   if (reason.kind === "unreachable" || reason.kind === "gateway_silent") {
     return `${device}'s ${output} is not known, because ${cause(account)}.`;
   }
+  if (setpoint?.source === "override") return `${device}'s ${output} is held at ${setpoint.value} by an override.`;
   if (reason.kind !== "rule") {
     const isLeft = account.holds || account.state;
     return reason.kind === "untraced"

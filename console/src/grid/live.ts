@@ -93,7 +93,7 @@ export function inverterState({ id, ratedKw }: Inverter, live: Live): keyof type
   if (sources.length === 0) return live.freshness.unheard.length > 0 ? "unheard" : "normal";
   if (sources.includes("presumed")) return "presumed";
   if (sources.includes("unwritten")) return "unwritten";
-  if (sources.some((source) => source !== "rule" && source !== "hold")) return "failsafe";
+  if (sources.some((source) => !["rule", "override", "hold"].includes(source))) return "failsafe";
   return (live.limitKw?.get(id) ?? Infinity) < (ratedKw ?? 0) - ROUNDING_KW ? "curtailed" : "normal";
 }
 

@@ -9,6 +9,8 @@ const ROLE_NEEDED: Record<Change["do"], Role> = {
   delete: "operate",
   shadow: "operate",
   drop: "operate",
+  stop: "operate",
+  lift: "operate",
   deploy: "administer",
   promote: "administer",
   rollback: "administer",
@@ -21,7 +23,7 @@ export function ChangeButton({ change, what, disabled, primary, children }: Prop
   const { operator, save } = useCluster();
   // The change is kept as it was at the click, so that it cannot become another while the question is open.
   const [asked, setAsked] = useState<{ change: Change; what: string }>();
-  const needed = ROLE_NEEDED[change.do];
+  const needed = change.do === "lift" && change.force ? "administer" : ROLE_NEEDED[change.do];
   return (
     <>
       <button

@@ -4,7 +4,12 @@ import type { Outcome } from "../api/types";
 const GOOD_NEWS_MS = 8000;
 
 /** With no outcome, the change is on its way. An `Error` means that the browser itself got no answer. */
-export type Receipt = { what: string; outcome?: Outcome | Error; repeat?: (id: string) => void };
+export type Receipt = {
+  what: string;
+  hasNoRevision?: boolean;
+  outcome?: Outcome | Error;
+  repeat?: (id: string) => void;
+};
 
 /** Only a plain success goes away by itself. */
 export function ReceiptNotice({ receipt, dismiss }: { receipt: Receipt; dismiss: () => void }) {
@@ -25,13 +30,17 @@ export function ReceiptNotice({ receipt, dismiss }: { receipt: Receipt; dismiss:
   );
 }
 
-function describe({ outcome }: Receipt): { tone: string; news: string; detail?: string; id?: string } {
+function describe({ outcome, hasNoRevision }: Receipt): { tone: string; news: string; detail?: string; id?: string } {
   if (!outcome) return { tone: "", news: "Saving" };
   if (outcome instanceof Error) return { tone: "warning", news: "Unknown; see the history", detail: outcome.message };
   switch (outcome.outcome) {
     case "saved": {
       const detail = outcome.warnings;
-      return { tone: detail ? "warning" : "good", news: `Saved as revision ${outcome.revision}`, detail };
+      return {
+        tone: detail ? "warning" : "good",
+        news: hasNoRevision ? "Saved" : `Saved as revision ${outcome.revision}`,
+        detail,
+      };
     }
     case "refused":
       return { tone: "alarm", news: "Refused, and nothing has changed", detail: outcome.reason };

@@ -8,6 +8,7 @@ import { FactsView } from "../facts/FactsView";
 import { FeederView } from "../feeder/FeederView";
 import { GridView } from "../grid/GridView";
 import { WithTopology } from "../grid/WithTopology";
+import { OverridesView, StopNotices } from "../overrides/OverridesView";
 import { Notice, Tag } from "../parts/basics";
 import { ProgramView } from "../program/ProgramView";
 import { ClusterContext, may, useHash } from "./context";
@@ -15,7 +16,7 @@ import { DemoBar } from "./DemoBar";
 import { type Receipt, ReceiptNotice } from "./ReceiptNotice";
 
 const STATUS_EVERY_MS = 2000;
-const TABS = ["Grid", "Alarms", "Controllers", "Program", "Facts"];
+const TABS = ["Grid", "Alarms", "Controllers", "Program", "Facts", "Overrides"];
 
 export function Shell({ operator }: { operator: Operator }) {
   const [, named, ...path] = useHash().split("/");
@@ -27,7 +28,8 @@ export function Shell({ operator }: { operator: Operator }) {
   const save = async (change: Change, what: string, id?: string) => {
     setReceipt({ what });
     const outcome = await call<Outcome>("POST", "/local/changes", { change, id }).catch((error: Error) => error);
-    setReceipt({ what, outcome, repeat: (id) => save(change, what, id) });
+    const hasNoRevision = change.do === "stop" || change.do === "lift";
+    setReceipt({ what, outcome, hasNoRevision, repeat: (id) => save(change, what, id) });
   };
 
   return (
@@ -41,6 +43,7 @@ export function Shell({ operator }: { operator: Operator }) {
             <a href={`#/${tab.toLowerCase()}`} aria-current={view === tab.toLowerCase() ? "page" : undefined}>
               {tab}
               {tab === "Alarms" && <AlarmBadge list={alarms} />}
+              {tab === "Overrides" && Boolean(status.value?.override_count) && ` (${status.value?.override_count})`}
             </a>
           ))}
         </nav>
@@ -56,6 +59,7 @@ export function Shell({ operator }: { operator: Operator }) {
         {status.value?.alarms.map((alarm) => (
           <Notice tone="alarm">{alarm}</Notice>
         ))}
+        {status.value && <StopNotices status={status.value} />}
         {view === "alarms" && <AlarmsView list={alarms} mayAcknowledge={may(operator, "operate")} />}
         {status.value && view !== "alarms" && (
           <ClusterContext.Provider value={{ operator, status: status.value, alarms, save }}>
@@ -79,6 +83,7 @@ function View({ view, path, isDeployed }: { view: string; path: string[]; isDepl
   if (view === "controllers") return <ControllersView />;
   if (view === "program") return <ProgramView />;
   if (view === "facts") return <FactsView />;
+  if (view === "overrides") return <OverridesView />;
   const parts = view === "grid" ? decoded(path) : undefined;
   if (!parts) {
     return (

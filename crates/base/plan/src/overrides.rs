@@ -69,6 +69,11 @@ impl Allowed {
         self.at_most.map_or(raised, |most| raised.min(most))
     }
 
+    /// Whether an output that has this value is held there.
+    pub fn is_bounded_at(self, value: Number) -> bool {
+        [self.at_least, self.at_most].contains(&Some(value))
+    }
+
     pub fn includes(self, value: Number) -> bool {
         self.bound(value) == value
     }

@@ -62,7 +62,7 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
             let (figures, source) =
                 (feeders.entry(feeder(place)).or_default(), row.last().map(Cell::to_string).unwrap_or_default());
             // An output that the program has dropped is where its operator chose to leave it.
-            if !["rule", "hold", "dropped"].contains(&&*source) {
+            if !["rule", "override", "hold", "dropped"].contains(&&*source) {
                 figures.failsafes.push(id.to_owned());
                 figures.has_a_known_failsafe |= source != "presumed";
             }
@@ -74,7 +74,7 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
                 continue;
             };
             let rated = place.rated_kw.unwrap_or(0.0);
-            if source == "rule" && limit < rated - ROUNDING_KW {
+            if ["rule", "override"].contains(&&*source) && limit < rated - ROUNDING_KW {
                 (figures.curtailed, figures.withheld_kw) = (figures.curtailed + 1, figures.withheld_kw + rated - limit);
             }
             match powers.get(id).filter(|_| source != "presumed" && source != "dropped") {

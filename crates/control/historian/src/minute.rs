@@ -280,6 +280,7 @@ fn setpoint_row(device: &DeviceRow, output: &str, summary: &OutputSummary) -> Se
     let source = match summary.last.1 {
         Control::Rule => "rule",
         Control::Hold => "hold",
+        Control::Override => "override",
         Control::Failsafe => "failsafe",
         Control::Lapsed => "lapsed",
         Control::Unwritten => "unwritten",

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use poletop_plan::overrides::{Allowed, Override};
 use poletop_plan::{Command, Label, OutputKind};
 use poletop_protocol::report::{self, OutputReport, Report};
 
-use crate::api::{Setpoint, Source};
+use crate::api::{Bound, Setpoint, Source};
 use crate::survey::Picture;
 use crate::world::{Gateway, Output, Port, SiteIndex};
 
@@ -30,6 +31,17 @@ impl From<Setpoint> for Standing {
     }
 }
 
+fn allowed(reported: &OutputReport) -> Allowed {
+    reported.overrides.iter().map(|it| it.allowed).collect()
+}
+
+impl From<&Override> for Bound {
+    fn from(it: &Override) -> Bound {
+        let Override { name, owner, reason, allowed, .. } = it.clone();
+        Bound { name, owner, reason, allows: allowed.to_string() }
+    }
+}
+
 impl Output {
     pub fn reported<'r>(&self, report: &'r Report) -> Option<&'r OutputReport> {
         report.output(&self.port.0, &self.port.1)
@@ -41,11 +53,12 @@ impl Output {
         let failsafe = self.kind.failsafe().map(|failsafe| failsafe.to_f64());
         let mut standing =
             Standing { value: failsafe, source: Source::Presumed, version: 0, revision: self.revision.0 };
-        let Some(OutputReport { written, obeyed, failure, .. }) = reported else {
+        let Some(reported @ OutputReport { written, obeyed, failure, .. }) = reported else {
             return (!self.is_state()).then_some(standing);
         };
         if let Some(written) = written {
             let source = match written.source {
+                report::Source::Rule if allowed(reported).is_bounded_at(written.value) => Source::Override,
                 report::Source::Rule => Source::Rule,
                 report::Source::Failsafe => Source::Failsafe,
                 report::Source::Lapse => Source::Lapsed,
@@ -77,7 +90,7 @@ impl Gateway {
         let is_outdated = |&(name, reported): &(&str, &OutputReport)| {
             let output = planned.get(&(name, &*reported.device));
             let revision = output.map_or(slice.revision, |output| output.revision);
-            let failsafe = output.and_then(|output| output.kind.failsafe());
+            let failsafe = output.and_then(|output| output.kind.failsafe()).map(|it| allowed(reported).bound(it));
             reported.obeyed.as_ref().is_some_and(|obeyed| obeyed.revision < revision)
                 || reported.written.zip(failsafe).is_some_and(|(it, new)| it.revision < revision && it.value != new)
         };

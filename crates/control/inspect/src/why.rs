@@ -116,7 +116,9 @@ impl Inspector {
         else {
             return match output.standing(reported).map(|standing| standing.source) {
                 Some(Source::Presumed) => untraced("its gateway has yet to give it a setpoint"),
-                Some(Source::Rule) => untraced("no answer reaches its gateway, so the lease is running out"),
+                Some(Source::Rule | Source::Override) => {
+                    untraced("no answer reaches its gateway, so the lease is running out")
+                }
                 _ => account(lapse(&self.survey(world, world.scopes[&output.plan].sites()))),
             };
         };
@@ -157,6 +159,7 @@ fn dropped_accounts(world: &World, device: &str) -> Vec<Account> {
             readings,
             missing,
             disagreement,
+            overrides: Vec::new(),
         }
     };
     all.filter(|(_, (port, _))| *port.1 == *device).map(account).collect()
@@ -215,6 +218,7 @@ impl Subject<'_> {
             readings: Vec::new(),
             missing: Vec::new(),
             disagreement: None,
+            overrides: reported.iter().flat_map(|it| &it.overrides).map(Into::into).collect(),
         }
     }
 

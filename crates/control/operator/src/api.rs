@@ -3,6 +3,7 @@
 pub use poletop_keeper::{
     Answer, Change, Deployed, FactRow, OverrideInForce, ProgramText, Record, SeatStatus, Status, Unavailable,
 };
+pub use poletop_plan::overrides::STOP;
 use poletop_trust::{Access, Credentials, Purpose};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};

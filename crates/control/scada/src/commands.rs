@@ -10,6 +10,7 @@ use poletop_operator::{Change, Client, Outcome, printable};
 
 use crate::lock;
 use crate::points::{Point, PointId, Points};
+use crate::stop::{self, Stop};
 
 /// What commands need of the cluster. Tests of the protocols put a record in its place.
 pub trait Keepers: Send + Sync {
@@ -17,9 +18,17 @@ pub trait Keepers: Send + Sync {
     fn save(&self, change: Change, deadline: Instant) -> Outcome;
     /// How the program in force declares a fact, and its rows as the leader has them. `None` if that cannot be learnt.
     fn fact(&self, name: &str, deadline: Instant) -> Option<(Relation, Vec<FactRow>)>;
+    /// `None` if that cannot be learnt.
+    fn stops(&self, _deadline: Instant) -> Option<Vec<Stop>> {
+        None
+    }
 }
 
 impl Keepers for Client {
+    fn stops(&self, deadline: Instant) -> Option<Vec<Stop>> {
+        stop::in_force(&self.until(deadline)).ok()
+    }
+
     fn save(&self, change: Change, deadline: Instant) -> Outcome {
         self.until(deadline).change(change)
     }
@@ -63,7 +72,7 @@ pub struct Commands {
 #[derive(Default)]
 struct Last {
     received: Option<Instant>,
-    /// `None` unless it was saved.
+    /// `None` unless it was saved, or is a stop that may have been passed on.
     saved: Option<Change>,
     /// The revision of the row that the point last put.
     own: Option<u64>,
@@ -104,6 +113,7 @@ impl Commands {
         }
         last.received = Some(received);
         match change {
+            _ if point.is_the_stop => self.stop_or_lift(change, &mut last, master, deadline),
             Change::Delete { .. } => self.turn_off(change, &mut last, master, deadline),
             // Many masters write every output on each scan. Each would be a revision, and a line of the history.
             _ if last.saved.as_ref() == Some(&change)
@@ -113,6 +123,16 @@ impl Commands {
             }
             _ => self.put(change, &mut last, master, deadline),
         }
+    }
+
+    fn stop_or_lift(&self, change: Change, last: &mut Last, master: SocketAddr, deadline: Instant) -> Verdict {
+        let halfway = deadline - deadline.saturating_duration_since(Instant::now()) / 2;
+        let verdict = stop::settled(&change, last.saved.as_ref() == Some(&change), || self.keepers.stops(halfway))
+            .unwrap_or_else(|| self.save(&change, master, deadline).err().unwrap_or(Verdict::Saved));
+        if let (Verdict::Saved, _) | (Verdict::Unknown, Change::Stop { .. }) = (verdict, &change) {
+            last.saved = Some(change);
+        }
+        verdict
     }
 
     /// Whether putting it again would change nothing. A row with a lifetime is always saved, since that renews it.
@@ -231,6 +251,9 @@ fn as_saved(value: f32) -> Option<f64> {
 /// `None` if the value is out of the point's range, or cannot be saved as it was sent.
 pub fn change_for(point: &Point, value: f32) -> Option<Change> {
     let number = as_saved(value)?;
+    if point.is_the_stop {
+        return Some(stop::change_for(point, number != 0.0));
+    }
     if point.range.is_some_and(|[low, high]| !(low..=high).contains(&number)) {
         return None;
     }

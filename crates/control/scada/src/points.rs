@@ -65,9 +65,12 @@ pub(crate) enum Bank {
 pub(crate) struct Point {
     #[serde(skip)]
     pub kind: Kind,
+    /// A toggle that has no fact.
+    #[serde(skip)]
+    pub is_the_stop: bool,
     pub name: String,
     /// Any relation, for a point that masters read. A fact, for one that they set.
-    #[serde(alias = "fact")]
+    #[serde(alias = "fact", default)]
     pub relation: String,
     /// The first cells of the row that is read, as `watch` takes them.
     #[serde(default)]
@@ -109,6 +112,8 @@ struct File {
     command: Vec<Point>,
     #[serde(default)]
     toggle: Vec<Point>,
+    #[serde(default)]
+    stop: Vec<Point>,
 }
 
 fn one() -> u16 {
@@ -140,6 +145,7 @@ impl Points {
             (Kind::Indication, file.indication),
             (Kind::Command, file.command),
             (Kind::Toggle, file.toggle),
+            (Kind::Toggle, file.stop.into_iter().map(|point| Point { is_the_stop: true, ..point }).collect()),
         ];
         for (kind, section) in sections {
             for point in section {
@@ -217,6 +223,17 @@ impl Point {
     fn check(&self) -> anyhow::Result<()> {
         ensure!(self.ioa.is_some() || self.modbus.is_some(), "give it an `ioa`, a `modbus` address, or both");
         ensure!(self.ioa.is_none_or(|ioa| IOAS.contains(&ioa)), "an `ioa` must be from 1 to {}", IOAS.end());
+        if self.is_the_stop {
+            let is_plain =
+                self.relation.is_empty() && self.row.is_empty() && self.column.is_none() && self.for_s.is_none();
+            ensure!(is_plain, "a stop has no `fact`, `row`, `column` or `for_s`");
+        } else {
+            ensure!(
+                !self.relation.is_empty(),
+                "name its `{}`",
+                if self.is_set_by_masters() { "fact" } else { "relation" }
+            );
+        }
         let is_number = matches!(self.kind, Kind::Measurement | Kind::Command);
         ensure!(self.column.is_some() || !is_number, "name the `column` that has its value");
         ensure!(self.deadband >= 0.0, "`deadband` must not be negative");

@@ -64,7 +64,7 @@ impl Query {
     fn poll(&self, station: &Station, client: &Client) {
         let found = match self.try_to_ask(&station.points, client) {
             Ok(found) => found,
-            Err(reason) => return tracing::warn!("cannot read {}: {}", self.relation, printable(&reason)),
+            Err(reason) => return tracing::warn!("cannot read {}: {}", self.subject(), printable(&reason)),
         };
         for (id, found) in found.iter().filter(|(id, found)| station.image.update(*id, found)) {
             match found {
@@ -74,12 +74,20 @@ impl Query {
         }
     }
 
+    fn subject(&self) -> &str {
+        if self.relation.is_empty() { "the stop" } else { &self.relation }
+    }
+
     pub fn ask(&self, points: &Points, client: &Client) -> Found {
         let none = |reason: String| self.points.iter().map(|&id| (id, Err(reason.clone()))).collect();
         self.try_to_ask(points, client).unwrap_or_else(none)
     }
 
     fn try_to_ask(&self, points: &Points, client: &Client) -> Result<Found, String> {
+        if self.points.iter().all(|&id| points.all[id].is_the_stop) {
+            let sample = crate::stop::read(client)?;
+            return Ok(self.points.iter().map(|&id| (id, Ok(sample))).collect());
+        }
         let keys = self.keys(points, client)?;
         let asked = Instant::now();
         let rows = client.rows_with_any(&self.relation, &keys.iter().map(Vec::as_slice).unique().collect_vec());

@@ -160,7 +160,7 @@ impl History {
             let Some((value, control)) = port.control(self.tallied) else { continue };
             let control = if inspection.failure(port).is_some() { Control::Unwritten } else { control };
             tally.values.add(value, watched);
-            tally.times[control as usize] += watched;
+            tally.times[control.place()] += watched;
             tally.last = Some((value, control));
         }
         self.tallied = now;

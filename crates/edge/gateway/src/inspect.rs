@@ -131,6 +131,7 @@ impl Gateway {
                 written: port.last.as_ref().map(written),
                 obeyed: obeyed.map(|it| Obeyed { answer: it.answer.filter(|_| wants_answers), ..it }),
                 failure: self.inspection.failure(port).cloned(),
+                overrides: self.overrides.reported_for(port, wants_answers),
             };
             report.add_output(&port.name, output);
         }

@@ -59,8 +59,13 @@ impl Overrides {
         self.directives.pieces().filter_map(|(id, directive)| Some((id.subject, &**directive.piece()?)))
     }
 
+    pub fn reported_for(&self, port: &Port, in_full: bool) -> Vec<Override> {
+        let brief = |it: Override| Override { owner: String::new(), reason: String::new(), ..it };
+        self.of(port).into_iter().cloned().map(|it| if in_full { it } else { brief(it) }).collect()
+    }
+
     /// Those that bound one output, each once.
-    pub fn of(&self, port: &Port) -> Vec<&Override> {
+    fn of(&self, port: &Port) -> Vec<&Override> {
         let its = self.pieces().filter(|(_, piece)| piece.bounds(&port.device, &port.name));
         let mut found = Vec::from_iter(its.map(|(subject, piece)| (subject, &*piece.of)));
         found.dedup_by_key(|(subject, _)| *subject);

@@ -116,7 +116,7 @@ pub struct OutputSummary {
     pub values: Spread,
     /// As the period ended.
     pub last: (Number, Control),
-    /// The milliseconds under each [`Control`], in the order of its variants.
+    /// The milliseconds under each [`Control`], by its [place](Control::place).
     pub ms: [u32; 5],
 }
 
@@ -132,4 +132,13 @@ pub enum Control {
     Lapsed,
     /// The driver could not get the value to the equipment.
     Unwritten,
+    /// The rules gave a value, and an override held it at a bound.
+    Override,
+}
+
+impl Control {
+    /// In [`OutputSummary::ms`]. Time under an override counts as the rules', since they are being computed.
+    pub fn place(self) -> usize {
+        (if self == Control::Override { Control::Rule } else { self }) as usize
+    }
 }

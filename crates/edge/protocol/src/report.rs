@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_number::Number;
+use poletop_plan::overrides::Override;
 pub use poletop_plan::write::Source;
 use poletop_plan::{Command, DeviceName, Memory, NodeId, Revision, deflate};
 use serde::{Deserialize, Serialize};
@@ -114,6 +115,8 @@ pub struct OutputReport {
     pub obeyed: Option<Obeyed>,
     /// Why the driver cannot get writes through to the equipment.
     pub failure: Option<String>,
+    /// Those that bound it. Their owners and reasons are left out unless [`Query::wants_answers`].
+    pub overrides: Vec<Override>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

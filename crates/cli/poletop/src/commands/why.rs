@@ -1,7 +1,7 @@
 use std::process::ExitCode;
 
 use poletop_inspect::api::{
-    self, Account, Candidate, Command, CommandKind, Missing, Reading, Reason, Rule, Setpoint, Source, Variable,
+    self, Account, Bound, Candidate, Command, CommandKind, Missing, Reading, Reason, Rule, Setpoint, Source, Variable,
 };
 
 use crate::cluster::Cluster;
@@ -46,6 +46,9 @@ impl Why {
             lines.push(format!("Its gateway is {gateway}, and its site {} is served by {holder}.", account.site));
         }
         lines.extend(account.disagreement.iter().map(|what| format!("WRONG: {what}. Please report this.")));
+        for Bound { name, owner, reason, allows } in &account.overrides {
+            lines.push(format!("OVERRIDE {name}, by {owner}, keeps it {allows}: {reason}"));
+        }
         lines.extend(reason(&why.program, account));
         if let Some(oldest) = account.readings.iter().map(|reading| reading.age_ms).max() {
             lines.push(format!("Readings behind it: {}, at most {oldest} ms old when chosen.", account.readings.len()));
@@ -85,7 +88,9 @@ fn standing(account: &Account) -> String {
         Some(Setpoint { value, source, version, revision }) => {
             let remark = match source {
                 Source::Rule => String::new(),
+                Source::Override => ", by an override".to_owned(),
                 _ if account.holds => format!(", left as it was ({source})"),
+                _ if !account.overrides.is_empty() => ", its fail-safe as far as overrides allow".to_owned(),
                 _ => ", its fail-safe".to_owned(),
             };
             format!("is {value}{remark} (version {version}, revision {revision})")

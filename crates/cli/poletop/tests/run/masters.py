@@ -188,6 +188,11 @@ def every_kind_of_command():
     until(lambda: coil() == [True])
     assert not modbus.client.write_coil(0, False).isError()
     until(lambda: coil() == [False])
+    assert iec.set(6100, True)
+    until(lambda: modbus.client.read_coils(100).bits[:1] == [True])
+    assert not modbus.client.write_coil(100, True).isError()
+    assert not modbus.client.write_coil(100, False).isError()
+    until(lambda: modbus.client.read_coils(100).bits[:1] == [False])
 
 
 iec, modbus = Iec(), Modbus()

@@ -42,6 +42,9 @@ fn an_override_outlasts_a_lost_disk_a_move_a_rollback_and_a_restore_and_ends_by_
     rig.expect(&format!("lift wo-12 {AS_AN_OPERATOR}"), 1, "Only they can lift it");
     rig.expect(&format!("lift wo-12 --force {AS_AN_OPERATOR}"), 1, "needs the role administer");
     let since = rig.wait_for(&["i1", "i2"], 0.0, 0.0);
+    rig.await_words("why i1", "is 0, by an override");
+    rig.await_words("why i1", "OVERRIDE wo-12, by administer, keeps it at most 0: crew");
+    rig.await_words("watch limit i2 --once", "override");
 
     // `i1` would revert to full power. Its gateway comes back with nothing, and so do the keepers.
     for node in CONTROLLERS.into_iter().chain(["bus/b1"]) {

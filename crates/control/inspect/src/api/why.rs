@@ -49,6 +49,19 @@ pub struct Account {
     pub missing: Vec<Missing>,
     /// Set if the reference run on the cut gives something else than was served: a bug. `reason` is the reference's.
     pub disagreement: Option<String>,
+    /// Those that its gateway has for it. `reason` and `command` are as the rules gave them, before these.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub overrides: Vec<Bound>,
+}
+
+/// What one override allows a setpoint.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Bound {
+    pub name: String,
+    pub owner: String,
+    pub reason: String,
+    /// Such as `at most 0`.
+    pub allows: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -64,6 +77,8 @@ pub struct Setpoint {
 #[serde(rename_all = "snake_case")]
 pub enum Source {
     Rule,
+    /// The rules give a value, and an override holds it at a bound.
+    Override,
     /// The output is declared `hold` and no rule gives it a value, so the device is left as it is.
     Hold,
     /// The rules gave no value that can be trusted.
@@ -79,9 +94,9 @@ pub enum Source {
 }
 
 impl Source {
-    /// Whether the device is out of the rules' control, for any reason.
+    /// Whether the device lacks an answer from the rules, for any reason.
     pub fn is_failsafe(self) -> bool {
-        !matches!(self, Source::Rule | Source::Hold)
+        !matches!(self, Source::Rule | Source::Override | Source::Hold)
     }
 }
 

@@ -7,6 +7,7 @@ use std::thread;
 use poletop_inspect::api::Column;
 
 use super::*;
+use crate::stop::Stop;
 
 const POINTS: &str = r#"
 save_within_s = 0.5
@@ -251,4 +252,38 @@ fn a_timed_command_replaces_its_own_earlier_value_and_covers_an_operators() {
         assert_eq!(station.execute(0, value, just_now()), Verdict::Saved);
     }
     assert_eq!(keepers.revisions(), [1, 5]);
+}
+
+/// Keepers that have these stops.
+struct Stopping(Record, Arc<Mutex<Vec<Stop>>>);
+
+impl Keepers for Stopping {
+    fn save(&self, change: Change, deadline: Instant) -> Outcome {
+        match change {
+            Change::Stop { .. } => self.1.lock().unwrap().push(Stop { is_own: true, is_saved: true }),
+            _ => self.1.lock().unwrap().retain(|it| !it.is_own),
+        }
+        self.0.save(change, deadline)
+    }
+
+    fn fact(&self, _: &str, _: Instant) -> Option<(Relation, Vec<FactRow>)> {
+        None
+    }
+
+    fn stops(&self, _: Instant) -> Option<Vec<Stop>> {
+        Some(self.1.lock().unwrap().clone())
+    }
+}
+
+#[test]
+fn a_master_that_repeats_itself_gives_one_stop_and_lifts_no_later_one() {
+    let (changes, stops) = Default::default();
+    let points = "modbus = { listen = '127.0.0.1:0' }\nstop = [{ name = 'all off', modbus = 0 }]";
+    let station = station_with(points, Stopping(Record(Arc::clone(&changes), saved()), Arc::clone(&stops)));
+    for value in [0.0, 1.0, 1.0, 0.0, 0.0] {
+        assert_eq!(station.execute(0, value, just_now()), Verdict::Saved);
+    }
+    stops.lock().unwrap().push(Stop { is_own: true, is_saved: true });
+    assert_eq!(station.execute(0, 0.0, just_now()), Verdict::Refused);
+    assert_eq!(*changes.lock().unwrap(), ["stop (the SCADA point `all off`)", "lift stop"]);
 }
