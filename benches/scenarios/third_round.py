@@ -179,3 +179,18 @@ def blackout(scenario: Scenario, at: float) -> None:
     scenario.add(at + TROUBLE_S, "links", RETURN_S, controllers=controllers, loss=0.1)
     scenario.add(at + TROUBLE_S, "device_links", RETURN_S, gateways=gateways, loss=0.1)
     scenario.add(at, "leave_out", TROUBLE_S + RETURN_S, gateways=gateways)
+
+
+@listed
+def stops(scenario: Scenario) -> None:
+    """A stop in every 20 s, in full sun, just after a new program and an upload of a row for every other inverter."""
+    scenario.put_in_the_field()
+    scenario.sun = 1.0
+    rows = (scenario.grid.folder / "inverter.csv").read_text().splitlines()[1:]
+    for number, at in enumerate(catalogue.every(20, scenario), 1):
+        upload = scenario.folder / f"{scenario.name}-exempt-{number}.csv"
+        upload.write_text("inverter\n" + "".join(row.split(",")[0] + "\n" for row in rows[number % 2 :: 2]))
+        scenario.add(at, "deploy", program=scenario.edition(number))
+        scenario.events.append({"at": at + 0.05, "do": "put", "relation": "exempt", "from": upload.name})
+        scenario.add(at + 0.2 * number, "stop")
+        scenario.add(at + 10, "lift", name="stop")

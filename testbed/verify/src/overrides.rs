@@ -120,14 +120,16 @@ impl Bounds<'_, '_> {
         self.asked_for_by(at).count()
     }
 
-    pub fn may_cap_at(&self, write: &Write) -> bool {
-        self.asked_for_by(write.at).any(|it| it.allowed.at_most == Some(write.value))
+    pub fn may_cap_at(&self, value: Number, at: Time) -> bool {
+        self.asked_for_by(at).any(|it| it.allowed.at_most == Some(value))
     }
 
     /// Whether any of them, or none, would turn what the program gave into what was written.
     pub fn may_turn(&self, given: Number, write: &Write) -> bool {
         let floors = self.asked_for_by(write.at).filter_map(|it| it.allowed.at_least).filter(|&least| least > given);
-        floors.chain([given]).any(|raised| raised == write.value || raised > write.value && self.may_cap_at(write))
+        floors
+            .chain([given])
+            .any(|raised| raised == write.value || raised > write.value && self.may_cap_at(write.value, write.at))
     }
 }
 

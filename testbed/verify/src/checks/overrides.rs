@@ -20,13 +20,14 @@ pub fn check(record: &Record, overrides: &Overrides, tally: &mut Tally) {
         for device in imposed.devices().unique() {
             let history = History::of(record, &imposed.terms.output, device);
             let (bounds, spans) = (overrides.of(&history), binding_spans(record, &reach, imposed, device));
-            let is_beyond = |write: &&Write| {
+            let is_beyond = |write: &Write, from: Time| {
                 imposed.terms.allowed.at_most.is_some_and(|most| write.value > most)
-                    || Some(write.value) < imposed.terms.allowed.at_least && !bounds.may_cap_at(write)
+                    || Some(write.value) < imposed.terms.allowed.at_least
+                        && !bounds.may_cap_at(write.value, write.at.max(from))
             };
             *(if spans.is_empty() { &mut tally.unchecked } else { &mut tally.checked }) += 1;
             for (from, to) in spans {
-                for write in history.held(from, to).flatten().filter(is_beyond) {
+                for write in history.held(from, to).flatten().filter(|write| is_beyond(write, from)) {
                     let what = format!("held {} in spite of the override {}", write.value, imposed.terms.name);
                     let finding = Finding::new(write.at.max(from), what).about(history.output, device);
                     if is_forgetful(record, &history, write) {

@@ -59,7 +59,7 @@ class Iec:
         station = connection.add_station(common_address=1)
         types = {ioa: c104.Type.M_ME_NC_1 for ioa in (1001, 1002, 1003, 1004)}
         types |= {ioa: c104.Type.C_SE_NC_1 for ioa in (5001, 5002)}
-        types |= {2001: c104.Type.M_SP_NA_1, 6001: c104.Type.C_SC_NA_1}
+        types |= {2001: c104.Type.M_SP_NA_1, 6001: c104.Type.C_SC_NA_1, 6100: c104.Type.C_SC_NA_1}
         self.points = {ioa: station.add_point(io_address=ioa, type=type) for ioa, type in types.items()}
         self.client.start()
         # Left to do this by itself, c104 queues it for a thread that can miss its wake-up.
@@ -180,6 +180,12 @@ def bad_commands_and_malformed_traffic():
 
 
 def every_kind_of_command():
+    stop = lambda: getattr(modbus.client.read_coils(100), "bits", [])[:1]
+    assert iec.set(6100, True)
+    until(lambda: stop() == [True])
+    assert not modbus.client.write_coil(100, True).isError()
+    assert not modbus.client.write_coil(100, False).isError()
+    until(lambda: stop() == [False])
     for _ in range(5):
         assert modbus.set(0, 1.06) == 0
     assert iec.set(5002, 1.04, select=True)
@@ -188,11 +194,6 @@ def every_kind_of_command():
     until(lambda: coil() == [True])
     assert not modbus.client.write_coil(0, False).isError()
     until(lambda: coil() == [False])
-    assert iec.set(6100, True)
-    until(lambda: modbus.client.read_coils(100).bits[:1] == [True])
-    assert not modbus.client.write_coil(100, True).isError()
-    assert not modbus.client.write_coil(100, False).isError()
-    until(lambda: modbus.client.read_coils(100).bits[:1] == [False])
 
 
 iec, modbus = Iec(), Modbus()

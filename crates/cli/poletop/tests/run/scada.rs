@@ -105,12 +105,12 @@ fn bad_commands_and_malformed_traffic_change_nothing_and_good_ones_are_saved_onc
     assert_eq!(village.saved(), [""; 0]);
     village.play("every_kind_of_command", "operate");
     let expected = [
+        "stop (the SCADA point `stop every inverter`)",
+        "lift stop",
         "put ceiling feeder=f1 pu=1.06",
         "put ceiling feeder=f2 pu=1.04 for 3600 s",
         "put exempt inverter=f1i0",
         "delete exempt inverter=f1i0",
-        "stop (the SCADA point `stop every inverter`)",
-        "lift stop",
     ];
     assert_eq!(village.saved(), expected);
 
