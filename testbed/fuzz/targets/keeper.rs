@@ -56,6 +56,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                         disks[at].push(record);
                         keepers[at].handle_written(Ok(()));
                     }
+                    Action::Chore(chore) => keepers[at].handle_done(chore.run()),
                     Action::Compile(job) => keepers[at].handle_compiled(job.run(&mut Default::default())),
                     _ => {}
                 }

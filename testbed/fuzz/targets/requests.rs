@@ -87,6 +87,7 @@ impl Cluster {
                     self.disks[at].push(record);
                     self.keepers[at].handle_written(Ok(()));
                 }
+                Action::Chore(chore) => self.keepers[at].handle_done(chore.run()),
                 Action::Compile(job) => self.keepers[at].handle_compiled(job.run(&mut Default::default())),
                 Action::Answer { answer, .. } => self.answers.push(answer),
                 _ => {}

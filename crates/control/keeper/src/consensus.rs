@@ -1,17 +1,20 @@
 //! Drives raft-rs: its ticks, its messages, and the writing and applying that it asks for.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use poletop_plan::NodeId;
+use poletop_controller::Instant;
+use poletop_plan::{NodeId, Unread};
 use raft::eraftpb::{ConfChangeV2, Entry, Message, MessageType};
-use raft::{ProgressState, RawNode, Ready, SnapshotStatus, StateRole};
+use raft::{ProgressState, RawNode, ReadState, Ready, SnapshotStatus, StateRole};
 
+use crate::chores::cost;
 use crate::clock::Source;
 use crate::ledger::{Incarnation, Ledger, Seats, Step};
 use crate::log::Log;
-use crate::wire::{RaftMessage, Standing};
-use crate::{Action, Keeper};
+use crate::wire::{Body, Piece, RaftMessage, Standing};
+use crate::{Action, Keeper, TICK};
 
 const HEARTBEAT_TICKS: usize = 5;
 /// Long enough for a heartbeat to be lost and sent again twice on a link with a round trip of 400 ms.
@@ -60,6 +63,46 @@ impl Keeper {
         if self.is_leader() {
             self.led_at = Some(self.now);
             self.retry_snapshots();
+        }
+    }
+
+    /// Raft may not be driven during a pause, so these are sent for it. Neither a heartbeat nor its answer promises anything
+    /// that is not yet on disk. Says when to call again.
+    pub(crate) fn beat_while_paused(&mut self) -> Option<Instant> {
+        if !self.keeps_beating() || self.outside.is_some() {
+            return None;
+        }
+        let gap = TICK * HEARTBEAT_TICKS as u32;
+        if self.now >= self.next_tick + TICK && self.now - self.beat_at >= gap {
+            self.beat_at = self.now;
+            for message in self.beats() {
+                self.send_raft(&message);
+            }
+        }
+        Some(self.now + TICK)
+    }
+
+    fn beats(&self) -> Vec<Message> {
+        let raft = &self.raft.raft;
+        let beat = |msg_type, to, commit| Message {
+            msg_type,
+            to,
+            from: raft.id,
+            term: raft.term,
+            commit,
+            ..Message::default()
+        };
+        if self.is_leader() {
+            let followers = raft.prs().iter().filter(|&(&id, _)| id != raft.id);
+            followers
+                .map(|(&to, it)| beat(MessageType::MsgHeartbeat, to, it.matched.min(raft.raft_log.committed)))
+                .collect()
+        } else {
+            // Only while it is hearing its leader, or one that it cannot hear would go on leading.
+            let is_heard = self
+                .address_of(Incarnation(raft.leader_id))
+                .is_some_and(|leader| self.inbox.iter().any(|it| it.0 == leader));
+            Vec::from_iter(is_heard.then(|| beat(MessageType::MsgHeartbeatResponse, raft.leader_id, 0)))
         }
     }
 
@@ -131,10 +174,37 @@ impl Keeper {
         if message.to != self.incarnation() || keeper.is_some_and(|keeper| keeper != from) {
             return;
         }
-        if !message.fits(self.memory) {
-            return self.lack_room(from);
-        }
-        let Some(mut message) = message.check(self.raft.raft.raft_log.last_index(), self.ledger()) else { return };
+        let (memory, last_index, own) =
+            (self.memory, self.raft.raft.raft_log.last_index(), self.ledger().content.clone());
+        let cost = cost::of(message.load.bytes(), cost::DECODING);
+        let check = move || message.load.fits(memory).then(|| message.check(last_index, &own));
+        self.pause_for(cost, check, move |keeper, checked| match checked {
+            Some(Some(message)) => keeper.step_raft(from, time, message),
+            Some(None) => {}
+            None => keeper.lack_room(from),
+        });
+    }
+
+    pub(crate) fn receive_piece(&mut self, from: NodeId, piece: Piece) {
+        let memory = self.memory;
+        let (receipt, parcel) = self.parcels.handle_piece(self.now, from, piece, memory);
+        self.send(from, Body::Receipt(receipt));
+        let Some(parcel) = parcel.transpose() else { return };
+        let cost = cost::of(parcel.as_ref().map_or(0, Vec::len), cost::INFLATING);
+        self.pause_for(
+            cost,
+            move || RaftMessage::unpack(&parcel?, memory),
+            move |keeper, message| match message {
+                Ok(message) => keeper.receive_raft(from, message),
+                Err(Unread::NoRoom) => keeper.lack_room(from),
+                Err(Unread::Damaged) => {}
+            },
+        );
+    }
+
+    /// `time` is the sender's.
+    fn step_raft(&mut self, from: NodeId, time: Duration, mut message: Message) {
+        let sender = Incarnation(message.from);
         skip_committed(&mut message, self.raft.raft.raft_log.committed);
         let from_leader =
             matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot);
@@ -171,12 +241,21 @@ impl Keeper {
     }
 
     /// All that `ready` asked to have written is synced.
-    pub(crate) fn finish_ready(&mut self, mut ready: Ready) {
-        if !ready.snapshot().is_empty() {
-            let ledger = Ledger::decode(&ready.snapshot().data).expect("it was decoded when it arrived");
-            self.come_in(&ledger);
-            *self.raft.mut_store() = Log::new(ledger);
+    pub(crate) fn finish_ready(&mut self, ready: Ready) {
+        if ready.snapshot().is_empty() {
+            return self.append_and_apply(ready);
         }
+        let data = ready.snapshot().data.clone();
+        let cost = cost::of(data.len(), cost::DECODING);
+        let decode = move || Ledger::decode(&data).expect("it was decoded when it arrived");
+        self.pause_for(cost, decode, |keeper, ledger| {
+            keeper.come_in(&ledger);
+            *keeper.raft.mut_store() = Log::new(ledger);
+            keeper.append_and_apply(ready);
+        });
+    }
+
+    fn append_and_apply(&mut self, mut ready: Ready) {
         for entry in ready.take_entries() {
             assert!(self.raft.mut_store().append(entry), "Raft left a gap in the log");
         }
@@ -187,29 +266,49 @@ impl Keeper {
         committed.append(&mut rest.take_committed_entries());
 
         messages.iter().for_each(|message| self.send_raft(message));
-        if !committed.iter().all(|entry| self.apply(entry)) {
-            return self.step_out();
+        self.apply_all(committed.into(), reads);
+    }
+
+    /// A large entry is applied to a copy of the ledger, on another thread.
+    fn apply_all(&mut self, mut committed: VecDeque<Entry>, reads: Vec<ReadState>) {
+        while let Some(entry) = committed.pop_front() {
+            let cost = cost::of(entry.context.len(), cost::DECODING);
+            if !self.is_brief(cost) {
+                let mut ledger = self.ledger().clone();
+                return self.pause_for(
+                    cost,
+                    move || (apply(&mut ledger, &entry), ledger),
+                    |keeper, (applied, ledger)| {
+                        keeper.raft.mut_store().ledger = ledger;
+                        if keeper.follow(applied) { keeper.apply_all(committed, reads) } else { keeper.step_out() }
+                    },
+                );
+            }
+            let applied = apply(&mut self.raft.mut_store().ledger, &entry);
+            if !self.follow(applied) {
+                return self.step_out();
+            }
         }
         self.raft.advance_apply();
         self.raft.mut_store().trim();
+        reads.iter().for_each(|read| self.finish_read(&read.request_ctx));
+    }
+
+    fn archive_old_records(&mut self) {
         let had_archive = self.has_archive();
-        let trimmed = if committed.is_empty() { Vec::new() } else { self.raft.mut_store().ledger.trim_history() };
+        let trimmed = self.raft.mut_store().ledger.trim_history();
         if !trimmed.is_empty() {
             self.actions.push_back(Action::Archive(trimmed));
             if had_archive {
                 self.archived = self.archived.max(self.history_begins());
             }
         }
-        reads.iter().for_each(|read| self.finish_read(&read.request_ctx));
     }
 
     /// False if the entry leaves this incarnation without a seat.
-    fn apply(&mut self, entry: &Entry) -> bool {
-        let step = Step::decode(&entry.context);
-        let change = conf_change(&self.ledger().seats, &step);
-        let is_loss = matches!(step, Step::Lose { .. });
-        self.raft.mut_store().ledger.apply(entry.term, entry.index, step);
-        self.note_applied(entry.index);
+    fn follow(&mut self, Applied { change, is_loss }: Applied) -> bool {
+        self.note_applied(self.ledger().tip.index);
+        self.archive_old_records();
         if let Some(loss) = self.ledger().loss.filter(|_| is_loss) {
             self.actions.push_back(Action::Alarm(loss.to_string()));
         }
@@ -218,6 +317,19 @@ impl Keeper {
         let is_seated = seats.are_valid() && seats.keeper_of(self.incarnation()).is_some();
         is_seated && self.raft.apply_conf_change(&change).is_ok()
     }
+}
+
+/// What follows from an entry, beyond the ledger.
+struct Applied {
+    change: Option<ConfChangeV2>,
+    is_loss: bool,
+}
+
+fn apply(ledger: &mut Ledger, entry: &Entry) -> Applied {
+    let step = Step::decode(&entry.context);
+    let applied = Applied { change: conf_change(&ledger.seats, &step), is_loss: matches!(step, Step::Lose { .. }) };
+    ledger.apply(entry.term, entry.index, step);
+    applied
 }
 
 /// Raft ignores a whole message that begins before what is committed, as a batch does if copies of its first entries

@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use poletop_controller::Instant;
 use poletop_plan::{Contact, NodeId};
-use raft::Ready;
+use raft::{Ready, eraftpb};
 use serde::{Deserialize, Serialize};
 
+use crate::chores::cost;
 use crate::clock::Mark;
 use crate::ledger::Ledger;
 use crate::log::Log;
 use crate::wire::{Entry, Question};
-use crate::{Action, Keeper};
+use crate::{Action, Keeper, TICK};
 
 /// Raise it, with [`KEY`], in each release that changes the form or the meaning of a ledger or a step. See `formats`.
 pub const DISK_FORMAT: u32 = 4;
@@ -25,11 +26,14 @@ const KEY: &str = "poletop keeper disk 4";
 const RETRY: Duration = Duration::from_secs(1);
 /// The log is compacted once it is longer than the ledger, and than this. So a byte is written about twice at most.
 const MIN_LOG_BYTES: usize = 64 * 1024;
+/// A disk that takes longer than this for each byte is taken to have hung.
+const SLOWEST_WRITE: Duration = Duration::from_nanos(500);
 
 #[derive(Serialize, Deserialize)]
 struct DiskRecord {
     promised: u64,
     mark: Option<Mark>,
+    #[serde(with = "serde_bytes")]
     ledger: Option<Vec<u8>>,
     entries: Vec<Entry>,
 }
@@ -42,6 +46,8 @@ pub struct Disk {
     pub failure: Option<(String, Instant)>,
     /// How many more bytes may be appended before the log is compacted.
     room: usize,
+    /// Of all its records, which is no less than the ledger's.
+    pub bytes: usize,
 }
 
 pub enum AfterWrite {
@@ -52,6 +58,12 @@ pub enum AfterWrite {
         founder: NodeId,
         question: Question,
     },
+}
+
+/// A whole ledger, to take the place of all that is on the disk.
+enum Whole {
+    Own(Box<Ledger>),
+    Sent(eraftpb::Snapshot),
 }
 
 pub struct Found {
@@ -113,6 +125,10 @@ impl DiskRecord {
 }
 
 impl Disk {
+    pub fn with(records: &[Vec<u8>]) -> Disk {
+        Disk { bytes: records.iter().map(Vec::len).sum(), ..Disk::default() }
+    }
+
     pub fn is_busy(&self) -> bool {
         self.waiting.is_some()
     }
@@ -125,31 +141,52 @@ impl Disk {
 impl Keeper {
     pub(crate) fn write_ready(&mut self, ready: Ready) {
         let log = self.raft.store();
-        let mut entries: Vec<Entry> = ready.entries().iter().map(Entry::from).collect();
-        let ledger = if !ready.snapshot().is_empty() {
-            Some(ready.snapshot().data.to_vec())
+        let mut entries = ready.entries().clone();
+        let whole = if !ready.snapshot().is_empty() {
+            Some(Whole::Sent(ready.snapshot().clone()))
         } else if self.disk.room == 0 {
             let kept = log.unapplied().filter(|entry| entries.first().is_none_or(|first| entry.index < first.index));
-            entries.splice(..0, kept.map(Entry::from).collect::<Vec<_>>());
-            Some(log.ledger.encode())
+            entries.splice(..0, Vec::from_iter(kept.cloned()));
+            Some(Whole::Own(Box::new(log.ledger.clone())))
         } else {
             None
         };
-        self.write(ledger, entries, AfterWrite::Ready(Box::new(ready)));
+        self.write(whole, entries, AfterWrite::Ready(Box::new(ready)));
     }
 
     /// The whole of it, since what is on the disk may end in a torn record.
     pub(crate) fn write_remnant(&mut self, after: AfterWrite) {
-        self.write(Some(self.ledger().encode()), Vec::new(), after);
+        self.write(Some(Whole::Own(Box::new(self.ledger().clone()))), Vec::new(), after);
     }
 
-    fn write(&mut self, ledger: Option<Vec<u8>>, entries: Vec<Entry>, after: AfterWrite) {
-        let replace = ledger.is_some();
-        let record = DiskRecord { promised: self.promised, mark: self.clock.mark_to_write(), ledger, entries }.encode();
-        self.disk.room =
-            if replace { record.len().max(MIN_LOG_BYTES) } else { self.disk.room.saturating_sub(record.len()) };
-        self.disk.waiting = Some(after);
-        self.actions.push_back(Action::Write { record, replace });
+    fn write(&mut self, whole: Option<Whole>, entries: Vec<eraftpb::Entry>, after: AfterWrite) {
+        let bytes = match &whole {
+            Some(Whole::Own(_)) => self.disk.bytes,
+            Some(Whole::Sent(snapshot)) => snapshot.data.len(),
+            None => 0,
+        };
+        let bytes = bytes + entries.iter().map(|entry| entry.context.len()).sum::<usize>();
+        let (replace, promised, mark) = (whole.is_some(), self.promised, self.clock.mark_to_write());
+        let encode = move || {
+            let ledger = whole.map(|whole| match whole {
+                Whole::Own(ledger) => ledger.encode(),
+                Whole::Sent(snapshot) => snapshot.data.to_vec(),
+            });
+            DiskRecord { promised, mark, ledger, entries: entries.iter().map(Entry::from).collect() }.encode()
+        };
+        self.pause_for(cost::of(bytes, cost::ENCODING), encode, move |keeper, record| {
+            let (disk, bytes) = (&mut keeper.disk, record.len());
+            (disk.room, disk.bytes) = match replace {
+                true => (bytes.max(MIN_LOG_BYTES), bytes),
+                // One that doubles the disk is mostly ledger, so compacting would gain little.
+                false if bytes > disk.bytes.max(MIN_LOG_BYTES) => (bytes, disk.bytes + bytes),
+                false => (disk.room.saturating_sub(bytes), disk.bytes + bytes),
+            };
+            disk.waiting = Some(after);
+            let patience = cost::of(bytes, SLOWEST_WRITE);
+            keeper.chores.beats_until = (patience > TICK).then_some(keeper.now + patience);
+            keeper.actions.push_back(Action::Write { record, replace });
+        });
     }
 
     pub(crate) fn finish_write(&mut self) {

@@ -7,7 +7,7 @@ use poletop_plan::{Contact, NodeId, Revision, SealedSlice};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CoverJob, Job, Record, Snapshot};
+use crate::{Chore, CoverJob, Job, Record, Snapshot};
 
 /// Signs the body of a slice, or permits.
 pub type Seal = Arc<dyn Fn(&[u8]) -> Vec<u8> + Send + Sync>;
@@ -49,6 +49,8 @@ pub enum Action {
     Compile(Job),
     /// Run it on another thread, without waiting for any compile, and answer with `handle_covered`. There is one at a time.
     Cover(CoverJob),
+    /// Run it on another thread, behind no other, and answer with `handle_done`.
+    Chore(Chore),
     /// For `Controller::publish`: every slice of a saved revision.
     Publish { revision: Revision, slices: poletop_controller::Publication, push: bool },
     /// For `Controller::begin_canvass`: some slices of a first plan, which is not saved. They must not be handed out.

@@ -13,13 +13,13 @@
 
 mod backup;
 mod change;
+mod chores;
 mod clock;
 mod consensus;
 mod desk;
 mod disk;
 mod driver;
 mod drivers;
-mod effort;
 mod formats;
 mod founding;
 mod job;
@@ -44,20 +44,21 @@ use std::time::Duration;
 
 pub use backup::{Backup, BackupDraft};
 pub use change::{Change, ProgramText, Request, spell};
+pub use chores::{Chore, Done};
 pub use disk::{DISK_FORMAT, has_request, setting_aside};
 pub use driver::{Action, Administrator, Answer, Config, Seal, Signer, Ticket, Unavailable};
 pub use drivers::cannot_write;
-pub use effort::{Effort, ParcelEffort, PermitEffort};
 pub use formats::{Migrated, migrate};
 pub use job::{Compiled, Job, Planner, Sealed, Shelved, Transfer, Work, check_central_run};
 pub use ledger::{DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
 pub use overrides::{Census, CensusJob, CoverJob, Covered, OverrideInForce};
 use poletop_controller::Instant;
-use poletop_plan::{Contact, Memory, NodeId, Revision, SealedSlice, Unread};
+use poletop_plan::{Contact, Memory, NodeId, Revision, SealedSlice};
 use raft::RawNode;
 pub use status::{CommandInDoubt, Compiling, Deployed, Held, Role, SeatStatus, Status};
 pub use text::{printable, shortened};
 
+use crate::chores::Chores;
 use crate::clock::Clock;
 use crate::desk::Desk;
 use crate::disk::Disk;
@@ -71,7 +72,7 @@ use crate::seating::Outside;
 use crate::wire::{Application, Body, Envelope, Parcels, Report};
 
 const TICK: Duration = Duration::from_millis(100);
-/// Messages wait only while the disk is busy. Any of them may be lost, so the rest are dropped.
+/// Messages wait only during a pause. Any of them may be lost, so the rest are dropped.
 const MAX_INBOX: usize = 256;
 /// Revisions appear in JSON, whose integers end here. A claim of more is nonsense.
 const MAX_REVISION: Revision = Revision(1 << 52);
@@ -82,6 +83,8 @@ pub struct Keeper {
     random: fastrand::Rng,
     now: Instant,
     next_tick: Instant,
+    /// When it last sent heartbeats during a pause.
+    beat_at: Instant,
     clock: Clock,
     /// Its log is empty while `outside` is there.
     raft: RawNode<Log>,
@@ -94,6 +97,7 @@ pub struct Keeper {
     /// The highest era that this keeper has pledged itself to, or been in.
     promised: u64,
     disk: Disk,
+    chores: Chores,
     desk: Desk,
     overrides: OverrideDesk,
     parcels: Parcels,
@@ -168,6 +172,7 @@ impl Keeper {
             me,
             now,
             next_tick: now,
+            beat_at: now,
             clock: Clock::new(now, wall, found.mark),
             raft: consensus::member(Incarnation::draw(&mut random), Log::default()),
             random,
@@ -176,7 +181,8 @@ impl Keeper {
             could_found_since: None,
             favourite: None,
             promised: found.promised,
-            disk: Disk::default(),
+            disk: Disk::with(&disk),
+            chores: Chores::default(),
             desk: Desk::new(config.seal, config.signer),
             overrides: OverrideDesk::default(),
             parcels: Parcels::default(),
@@ -252,7 +258,13 @@ impl Keeper {
         self.clock.advance(now, wall);
         self.finish_write();
         // One thing at a time, each synced before the next. So the log in memory is always the log on disk.
-        while !self.disk.is_busy() {
+        loop {
+            if self.finish_chore() {
+                continue;
+            }
+            if self.is_paused() {
+                return self.beat_while_paused();
+            }
             self.notice_leadership();
             if self.raft.has_ready() {
                 self.begin_ready();
@@ -265,7 +277,6 @@ impl Keeper {
                 return (!self.is_dormant()).then_some(self.next_tick);
             }
         }
-        None
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
@@ -281,7 +292,7 @@ impl Keeper {
         self.tick_overrides();
         self.tell_alarms();
         self.tick_disk();
-        if !self.disk.is_busy() {
+        if !self.is_paused() {
             self.tick_asking();
             self.tick_founding();
         }
@@ -306,15 +317,7 @@ impl Keeper {
             Body::Receipt(receipt) => self.parcels.handle_receipt(self.now, from, receipt),
             Body::WhatIsSaved(number) => self.read_for_follower(from, number),
             Body::Saved { number, revision } => self.finish_following_read(from, number, revision),
-            Body::Piece(piece) => {
-                let (receipt, message) = self.parcels.handle_piece(self.now, from, piece, self.memory);
-                self.send(from, Body::Receipt(receipt));
-                match message {
-                    Ok(Some(message)) => self.receive_raft(from, message),
-                    Err(Unread::NoRoom) => self.lack_room(from),
-                    Ok(None) | Err(Unread::Damaged) => {}
-                }
-            }
+            Body::Piece(piece) => self.receive_piece(from, piece),
             Body::Spare(bytes) => self.peers.entry(from).or_default().spare = Some((self.now, bytes)),
             Body::Alarms(alarms) => self.hear_alarms(from, &alarms),
             Body::NoRoom => self.hear_no_room(from),

@@ -9,8 +9,9 @@ use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
 
 use crate::Keeper;
-use crate::ledger::Incarnation;
-use crate::wire::{Body, RaftMessage};
+use crate::chores::cost;
+use crate::ledger::{Incarnation, ModelHash, Tip};
+use crate::wire::{Body, Contents, Entry, Load, RaftMessage};
 
 /// About what one packet holds.
 const PACKET_BYTES: usize = 1_100;
@@ -19,24 +20,47 @@ impl Keeper {
     pub(crate) fn send_raft(&mut self, message: &Message) {
         let Some(to) = self.address_of(Incarnation(message.to)) else { return };
         let is_snapshot = message.msg_type == MessageType::MsgSnapshot;
-        let ledger = if is_snapshot { self.snapshot_for(to, Incarnation(message.to)) } else { Vec::new() };
-        let bytes = message.entries.iter().map(|entry| entry.context.len()).sum::<usize>() + ledger.len();
-        let is_large = bytes > PACKET_BYTES;
-        if is_large {
-            self.tick_parcels();
+        let (receiver, mut load) = (Incarnation(message.to), Load::default());
+        let mut bytes = message.entries.iter().map(|entry| entry.context.len()).sum();
+        if is_snapshot && self.ledger().content.model().is_none() {
+            load.ledger = self.ledger().encode();
+            bytes = load.ledger.len();
+        } else if is_snapshot {
+            bytes = PACKET_BYTES + self.disk.bytes.max(1);
         }
-        if is_large && self.parcels.is_carrying_to(to) {
+        if bytes <= PACKET_BYTES {
+            load.entries = message.entries.iter().map(Entry::from).collect();
+            if let Some(encoded) = RaftMessage::new(message, self.clock.time, load) {
+                self.send(to, Body::Raft(encoded));
+            }
+            return;
+        }
+        self.tick_parcels();
+        if self.parcels.is_carrying_to(to) {
             self.ask_if_it_has(message);
-            return self.hold_back(Incarnation(message.to));
-        }
-        let Some(encoded) = RaftMessage::new(message, self.clock.time, ledger) else { return };
-        if is_large {
-            let last = message.entries.last().map_or(self.ledger().tip.index, |entry| entry.index);
-            self.parcels.send(self.now, to, self.random.u64(..), &encoded, last);
-            self.send_pieces();
+            self.hold_back(receiver);
         } else {
-            self.send(to, Body::Raft(encoded));
+            self.send_parcel(to, message, bytes);
         }
+    }
+
+    fn send_parcel(&mut self, to: NodeId, message: &Message, bytes: usize) {
+        let Some(head) = RaftMessage::new(message, self.clock.time, Load::default()) else { return };
+        let (entries, tip, parcel) = (message.entries.to_vec(), self.ledger().tip, self.random.u64(..));
+        let ledger = entries.is_empty().then(|| self.ledger().clone());
+        let models = if ledger.is_some() { self.models_of(to, head.to) } else { Vec::new() };
+        let last = entries.last().map_or(tip, |last| Tip { term: last.term, index: last.index, ..tip });
+        let contents = Contents { last, first_index: entries.first().map(|first| first.index), models: models.clone() };
+        let packed = self.parcels.begin(to, parcel, head.to, contents);
+        let load = move || Load {
+            entries: entries.iter().map(Entry::from).collect(),
+            ledger: ledger.map(|ledger| ledger.encode_without(&models)).unwrap_or_default(),
+        };
+        let pack = move || head.pack(packed.get_or_init(|| load().pack()));
+        self.chore(cost::of(bytes, cost::DEFLATING), pack, move |keeper, bytes| {
+            keeper.parcels.fill(keeper.now, to, parcel, bytes);
+            keeper.send_pieces();
+        });
     }
 
     /// Sends an append with no entries that follows on from these. A follower that has them acknowledges it, so an
@@ -59,16 +83,17 @@ impl Keeper {
         }
     }
 
-    fn snapshot_for(&self, keeper: NodeId, holder: Incarnation) -> Vec<u8> {
+    /// Those that a snapshot need not bring it.
+    fn models_of(&self, keeper: NodeId, holder: Incarnation) -> Vec<ModelHash> {
         // What an incarnation reported from outside holds only until it comes in.
         let is_outside = self.raft.raft.prs().get(holder.0).is_some_and(|progress| progress.matched == 0);
         let report = self.peers.get(&keeper).and_then(|peer| peer.report.as_ref()).map(|(_, report)| report);
         let report = report.filter(|report| is_outside && report.incarnation == holder);
-        self.ledger().encode_without(report.map_or(&[], |report| &report.models))
+        report.map(|report| report.models.clone()).unwrap_or_default()
     }
 
     /// A keeper that lags may have to answer an incarnation that its own seats do not yet show.
-    fn address_of(&self, incarnation: Incarnation) -> Option<NodeId> {
+    pub(crate) fn address_of(&self, incarnation: Incarnation) -> Option<NodeId> {
         let seated = self.raft.store().ledger.seats.keeper_of(incarnation).map(|keeper| keeper.id());
         seated.or_else(|| self.peers.iter().find(|(_, peer)| peer.speaks_as == Some(incarnation)).map(|(&id, _)| id))
     }

@@ -1,26 +1,19 @@
 //! The thread that drives a keeper. While it is behind, what comes for it waits in a queue that can fill, and what it has
 //! asked for is not yet done. That is how a real leader of a large grid misses its heartbeats.
 //!
-//! The costs are those of real keepers on one core of a server: journal/simulator-at-scale.md has the measurements.
+//! The costs are the keeper's own estimates, for one core of a server: journal/simulator-at-scale.md has the measurements.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use poletop_keeper::{Effort, Keeper};
+use poletop_keeper::Keeper;
 use poletop_record::Time;
 
 use super::KeeperInput;
 
-const DEFLATED_BYTE_NS: u64 = 15;
-const INFLATED_BYTE_NS: u64 = 23;
-const REQUEST_HEARD_NS: u64 = 1_100;
-const GATEWAY_REVIEWED_NS: u64 = 430;
-const REQUEST_REVIEWED_NS: u64 = 620;
-const SEAL_NS: u64 = 85_000;
-
 /// A backlog shorter than a tick of Raft delays nothing. A small grid never has more, so its seeds play as they would for free.
 const SLACK: Duration = Duration::from_millis(100);
-/// As in the keeper's service.
+/// Of each kind, as in the keeper's service.
 const MOST_QUEUED: usize = 2_048;
 
 pub struct KeeperThread {
@@ -30,25 +23,16 @@ pub struct KeeperThread {
     charged: Duration,
     busy_until: Time,
     queue: VecDeque<KeeperInput>,
+    /// Requests for permits wait behind all else.
+    requests: VecDeque<KeeperInput>,
     /// Whether it fell behind before its actions were carried out.
     pub owes_actions: bool,
-}
-
-fn cost(Effort { parcels, permits }: Effort) -> Duration {
-    Duration::from_nanos(
-        parcels.deflated * DEFLATED_BYTE_NS
-            + parcels.inflated * INFLATED_BYTE_NS
-            + permits.requests_heard * REQUEST_HEARD_NS
-            + permits.gateways_reviewed * GATEWAY_REVIEWED_NS
-            + permits.requests_reviewed * REQUEST_REVIEWED_NS
-            + permits.seals * SEAL_NS,
-    )
 }
 
 impl KeeperThread {
     pub fn new(keeper: Keeper, is_charged: bool) -> KeeperThread {
         let (charged, busy_until, queue) = (Duration::ZERO, Time(0), VecDeque::new());
-        KeeperThread { keeper, is_charged, charged, busy_until, queue, owes_actions: false }
+        KeeperThread { keeper, is_charged, charged, busy_until, queue, requests: VecDeque::new(), owes_actions: false }
     }
 
     /// When it can go on, unless it can now.
@@ -58,24 +42,25 @@ impl KeeperThread {
 
     /// Gives the input back if the keeper can take it at once.
     pub fn offer(&mut self, now: Time, input: KeeperInput) -> Option<KeeperInput> {
-        if self.queue.is_empty() && !self.owes_actions && self.behind_until(now).is_none() {
+        if self.queue.is_empty() && self.requests.is_empty() && !self.owes_actions && self.behind_until(now).is_none() {
             return Some(input);
         }
         let may_be_lost = matches!(input, KeeperInput::Message(..) | KeeperInput::PermitRequests(..));
-        if self.queue.len() < MOST_QUEUED || !may_be_lost {
-            self.queue.push_back(input);
+        let queue = if let KeeperInput::PermitRequests(..) = input { &mut self.requests } else { &mut self.queue };
+        if queue.len() < MOST_QUEUED || !may_be_lost {
+            queue.push_back(input);
         }
         None
     }
 
     pub fn next_queued(&mut self) -> Option<KeeperInput> {
-        self.queue.pop_front()
+        self.queue.pop_front().or_else(|| self.requests.pop_front())
     }
 
     /// For what the keeper has done since the last time.
     pub fn charge(&mut self, now: Time) {
         if self.is_charged {
-            let total = cost(self.keeper.effort());
+            let total = self.keeper.effort();
             // Time is in whole microseconds, and the rest is left for the next charge.
             let owed = Duration::from_micros((total - self.charged).as_micros() as u64);
             (self.charged, self.busy_until) = (self.charged + owed, self.busy_until.max(now) + owed);
@@ -94,7 +79,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn requests_for_permits_put_a_keeper_behind_and_then_crowd_out_what_other_keepers_send() {
+    fn requests_for_permits_put_a_keeper_behind_and_crowd_out_nothing_that_other_keepers_send() {
         let keepers = vec![Contact { name: "k".into(), address: "".into() }];
         let (seal, signer) = (Arc::new(super::super::seal), Box::new(crate::gateways::signer));
         let config = poletop_keeper::Config { name: "k".into(), boot: 1, keepers, seal, signer };
@@ -119,6 +104,7 @@ mod tests {
         thread.offer(Time(0), KeeperInput::Message(NodeId(2), Vec::new()));
         thread.offer(Time(0), KeeperInput::Synced);
         let queued = Vec::from_iter(std::iter::from_fn(|| thread.next_queued()));
-        assert!(matches!(queued[MOST_QUEUED - 1..], [KeeperInput::PermitRequests(..), KeeperInput::Synced]));
+        assert!(matches!(queued[..2], [KeeperInput::Message(..), KeeperInput::Synced]));
+        assert_eq!(queued.len(), 2 + MOST_QUEUED);
     }
 }

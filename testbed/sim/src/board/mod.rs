@@ -48,6 +48,7 @@ pub enum KeeperInput {
     Message(NodeId, Vec<u8>),
     Synced,
     Compiled(Outcome),
+    Done(poletop_keeper::Done),
     Submit(Ticket, Request),
     Read(Ticket),
     Found(Vec<poletop_plan::directive::Directive>),

@@ -218,6 +218,10 @@ impl Board {
                 self.tell_keeper(takes, KeeperInput::Compiled(outcome), around);
             }
             KeeperAction::Cover(job) => self.tell_keeper(COVERING, KeeperInput::Covered(job.run()), around),
+            KeeperAction::Chore(chore) => {
+                let takes = if around.options.keepers_work_for_free { Duration::ZERO } else { chore.cost };
+                self.tell_keeper(BETWEEN_THREADS + takes, KeeperInput::Done(chore.run()), around);
+            }
             KeeperAction::Publish { slices, push, .. } => {
                 controller.publish(self.clock.monotonic(around.agenda.now), slices, push);
             }
@@ -238,6 +242,7 @@ fn hand_over(input: KeeperInput, keeper: &mut Keeper, disk: &mut Disk) {
         KeeperInput::Message(from, bytes) => keeper.handle_message(from, bytes),
         KeeperInput::Synced => keeper.handle_written(disk.sync_record()),
         KeeperInput::Compiled(outcome) => keeper.handle_compiled(outcome.get().expect("a job outlasts a step").clone()),
+        KeeperInput::Done(done) => keeper.handle_done(done),
         KeeperInput::Submit(ticket, request) => keeper.submit(ticket, request),
         KeeperInput::Found(found) => keeper.handle_found(found),
         KeeperInput::Covered(covered) => keeper.handle_covered(covered),

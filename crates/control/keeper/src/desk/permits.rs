@@ -15,8 +15,9 @@ use poletop_plan::permit::{
 use poletop_plan::{Label, NodeId};
 
 use super::directory::Directory;
+use crate::chores::cost;
 use crate::ledger::{LONGEST_OUTPUT, Step};
-use crate::{Action, Keeper, PermitEffort};
+use crate::{Action, Keeper};
 
 /// A request is forgotten this long after it was last heard. A gateway repeats it twice a second.
 const REQUEST_LIFE: Duration = Duration::from_secs(2);
@@ -44,7 +45,6 @@ pub struct Permits {
     /// Whether a request or the ledger has changed since the requests were last gone through.
     must_review: bool,
     office: Office,
-    effort: PermitEffort,
 }
 
 /// What is of use only for as long as this keeper leads in one term.
@@ -158,7 +158,7 @@ impl Keeper {
             }
         }
         let (now, permits) = (self.now, &mut self.desk.permits);
-        permits.effort.requests_heard += requests.len() as u64;
+        self.chores.effort += cost::of(requests.len(), Duration::from_micros(1));
         let (known, mut again) = (permits.requests.entry(relay).or_default(), Vec::new());
         for (gateway, request) in requests {
             if let Some(asked) = known.get_mut(&gateway).filter(|asked| asked.request == request) {
@@ -173,10 +173,6 @@ impl Keeper {
             }
         }
         again.into_iter().for_each(|sealed| self.send_to_gateways(ForGateways::Permits { relay, sealed }));
-    }
-
-    pub(crate) fn permit_effort(&self) -> PermitEffort {
-        self.desk.permits.effort
     }
 
     /// Does one thing, if there is one to do.
@@ -229,9 +225,7 @@ impl Keeper {
     fn note_who_has_work(&mut self) {
         let slices = self.newest_plan().into_iter().flat_map(|slices| slices.values());
         let working: BTreeSet<NodeId> = slices.flat_map(|slice| slice.gateways.iter().copied()).collect();
-        let Permits { requests, effort, .. } = &mut self.desk.permits;
-        effort.gateways_reviewed += working.len() as u64;
-        effort.requests_reviewed += requests.values().map(BTreeMap::len).sum::<usize>() as u64;
+        let Permits { requests, .. } = &mut self.desk.permits;
         for (gateway, asked) in requests.values_mut().flatten() {
             asked.has_work = working.contains(gateway);
         }
@@ -386,7 +380,7 @@ impl Keeper {
             }
             for batch in in_batches(permits, PERMIT_BYTES) {
                 let sealed = SealedPermits::new(batch, &*self.desk.seal);
-                self.desk.permits.effort.seals += 1;
+                self.chores.effort += cost::SEALING;
                 for permit in sealed.permits.iter() {
                     self.desk.permits.note_progress(relay, permit, Progress::Answered(sealed.clone()));
                 }

@@ -213,9 +213,9 @@ impl Ledger {
         ledger.encode()
     }
 
-    pub fn decode_with(bytes: &[u8], own: &Ledger) -> Option<Ledger> {
+    pub fn decode_with(bytes: &[u8], own: &Content) -> Option<Ledger> {
         let mut ledger = Ledger::decode(bytes)?;
-        Arc::make_mut(&mut ledger.content).fill_in(&own.content)?;
+        Arc::make_mut(&mut ledger.content).fill_in(own)?;
         Some(ledger)
     }
 

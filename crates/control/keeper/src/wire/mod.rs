@@ -1,19 +1,20 @@
 //! What keepers say to each other.
 
+mod packing;
 mod parcels;
 mod raft_message;
 
 use std::time::Duration;
 
-pub use parcels::{Parcels, Piece, Receipt};
+pub use parcels::{Contents, Parcels, Piece, Receipt};
 use poletop_plan::{AnyRevocation, Memory, NodeId, Revision};
-pub use raft_message::{Entry, RaftMessage};
+pub use raft_message::{Entry, Load, RaftMessage};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Source;
 use crate::ledger::{Incarnation, ModelHash, Tip};
 
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 
 #[derive(Serialize, Deserialize)]
 pub struct Envelope {

@@ -9,7 +9,7 @@ use poletop_plan::{Memory, Unread};
 use raft::eraftpb::{self, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{Incarnation, Ledger, Step};
+use crate::ledger::{Content, Incarnation, Ledger, Step};
 use crate::log::snapshot_of;
 
 /// The kinds that travel. Proposals and reads are made only at the leader.
@@ -41,8 +41,16 @@ pub struct RaftMessage {
     commit_term: u64,
     reject_hint: Option<u64>,
     context: Vec<u8>,
-    entries: Vec<Entry>,
-    ledger: Vec<u8>,
+    pub load: Load,
+}
+
+/// All of a message that can be large.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Load {
+    pub entries: Vec<Entry>,
+    /// The content of a snapshot.
+    #[serde(with = "serde_bytes")]
+    pub ledger: Vec<u8>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,12 +58,13 @@ pub struct Entry {
     term: u64,
     pub index: u64,
     changes_seats: bool,
+    #[serde(with = "serde_bytes")]
     step: Vec<u8>,
 }
 
 impl RaftMessage {
-    /// `ledger` is the content of a snapshot.
-    pub fn new(message: &Message, time: Duration, ledger: Vec<u8>) -> Option<RaftMessage> {
+    /// The message's own entries are ignored.
+    pub fn new(message: &Message, time: Duration, load: Load) -> Option<RaftMessage> {
         Some(RaftMessage {
             kind: KINDS.iter().position(|&kind| kind == message.msg_type)?,
             to: Incarnation(message.to),
@@ -68,20 +77,12 @@ impl RaftMessage {
             commit_term: message.commit_term,
             reject_hint: message.reject.then_some(message.reject_hint),
             context: message.context.to_vec(),
-            entries: message.entries.iter().map(Entry::from).collect(),
-            ledger,
+            load,
         })
     }
 
-    /// Whether there is the memory to decode its snapshot and each of its steps. Once they are logged it is too late to ask.
-    pub fn fits(&self, memory: Memory) -> bool {
-        let steps = self.entries.iter().map(|entry| memory.decode::<Step>(&entry.step).err());
-        let snapshot = memory.decode::<Ledger>(&self.ledger).err();
-        steps.chain([snapshot]).all(|failure| failure != Some(Unread::NoRoom))
-    }
-
     /// The message for a receiver whose log ends at `last_index`, if it could have come from Raft.
-    pub fn check(self, last_index: u64, own: &Ledger) -> Option<Message> {
+    pub fn check(self, last_index: u64, own: &Content) -> Option<Message> {
         let msg_type = *KINDS.get(self.kind)?;
         let mut snapshot = None;
         let sensible = (1..HUGE).contains(&self.term) && self.index < HUGE && self.from != self.to;
@@ -89,13 +90,13 @@ impl RaftMessage {
         let fits = match msg_type {
             _ if !sensible => false,
             MessageType::MsgAppend => {
-                let mut entries = self.entries.iter().zip(self.index + 1..);
+                let mut entries = self.load.entries.iter().zip(self.index + 1..);
                 in_term(self.log_term) && entries.all(|(entry, index)| entry.index == index && in_term(entry.term))
             }
             MessageType::MsgAppendResponse => self.index.max(self.reject_hint.unwrap_or(0)) <= last_index,
             MessageType::MsgHeartbeat => self.commit <= last_index,
             MessageType::MsgSnapshot => {
-                let ledger = Ledger::decode_with(&self.ledger, own)?;
+                let ledger = Ledger::decode_with(&self.load.ledger, own)?;
                 snapshot = Some(snapshot_of(&ledger, ledger.encode()));
                 ledger.seats.are_valid() && in_term(ledger.tip.term) && (1..HUGE).contains(&ledger.tip.index)
             }
@@ -113,10 +114,23 @@ impl RaftMessage {
             reject: self.reject_hint.is_some(),
             reject_hint: self.reject_hint.unwrap_or(0),
             context: self.context.into(),
-            entries: self.entries.into_iter().map(Into::into).collect(),
+            entries: self.load.entries.into_iter().map(Into::into).collect(),
             snapshot: snapshot.into(),
             ..Message::default()
         })
+    }
+}
+
+impl Load {
+    pub fn bytes(&self) -> usize {
+        self.entries.iter().map(|entry| entry.step.len()).sum::<usize>() + self.ledger.len()
+    }
+
+    /// Whether there is the memory to decode its snapshot and each of its steps. Once they are logged it is too late to ask.
+    pub fn fits(&self, memory: Memory) -> bool {
+        let steps = self.entries.iter().map(|entry| memory.decode::<Step>(&entry.step).err());
+        let snapshot = memory.decode::<Ledger>(&self.ledger).err();
+        steps.chain([snapshot]).all(|failure| failure != Some(Unread::NoRoom))
     }
 }
 

@@ -77,6 +77,7 @@ enum Event {
     Written,
     Compile(Job),
     Cover(poletop_keeper::CoverJob),
+    Chore(poletop_keeper::Chore),
 }
 
 pub struct Cluster {
@@ -93,6 +94,8 @@ pub struct Cluster {
     pub first_keepers: usize,
     /// Added to each compile.
     pub compile_time: Duration,
+    /// If set, keepers that start hand over every chore, and each takes this many times its estimate.
+    pub chore_factor: Option<u32>,
     /// Until then no keeper hears what the controllers have seen.
     pub unheard_until: Duration,
     /// How the witnesses of a first deploy are doing until then.
@@ -127,6 +130,7 @@ impl Cluster {
             now, random, boards, links, cuts, first_keepers: keepers, plans, pushes, answers, reads, requests, alarms,
             messages, bytes, events, scheduled, link_free_at, compile_time, planner: Default::default(), for_gateways: Vec::new(),
             unheard_until: Duration::ZERO, canvass: Canvass::Silent, permits: BTreeMap::new(), pipe: Default::default(),
+            chore_factor: None,
         };
         cluster.start(0..NAMES.len());
         cluster
@@ -145,11 +149,20 @@ impl Cluster {
             };
             if self.boards[at].keeper.is_none() {
                 let (now, wall) = self.clocks(at);
-                let keeper = Keeper::new(now, wall, config, self.boards[at].disk.clone());
+                let mut keeper = Keeper::new(now, wall, config, self.boards[at].disk.clone());
+                if self.chore_factor.is_some() {
+                    keeper.hand_over_every_chore();
+                }
                 self.boards[at].keeper.insert(keeper).trust_administrators(Box::new(administrator));
                 self.drive(at);
             }
         }
+    }
+
+    /// As if the grid were so many times as large.
+    pub fn slow_chores(&mut self, factor: u32) {
+        self.chore_factor = Some(factor);
+        self.boards.iter_mut().filter_map(|board| board.keeper.as_mut()).for_each(Keeper::hand_over_every_chore);
     }
 
     /// A write under way is lost, torn or done.
@@ -220,6 +233,7 @@ impl Cluster {
                 keeper.handle_compiled(compiled);
             }
             Event::Cover(job) => keeper.handle_covered(job.run()),
+            Event::Chore(chore) => keeper.handle_done(chore.run()),
             Event::Written => {
                 let (record, replace) = board.writing.take().expect("one write at a time");
                 let has_failed = board.disk_is_full || board.syncs_fail;
@@ -262,6 +276,10 @@ impl Cluster {
             Action::Write { record, replace } => {
                 assert!(self.boards[at].writing.replace((record, replace)).is_none(), "two writes at once");
                 self.schedule(soon, at, boot, Event::Written);
+            }
+            Action::Chore(chore) => {
+                let takes = chore.cost * self.chore_factor.unwrap_or(1);
+                self.schedule(self.now + takes, at, boot, Event::Chore(chore));
             }
             Action::Compile(job) => {
                 self.boards[at].compiles += 1;

@@ -52,6 +52,11 @@ fn the_last_predecessor_waits_for_a_successor_that_has_only_just_been_seated() {
     run_with(7_005_201, true, Search::tend_archives).judge(Duration::ZERO);
 }
 
+#[test]
+fn nothing_saved_is_lost_when_every_chore_is_done_on_another_thread() {
+    search(|seed| run_with(seed, true, |search, _| search.cluster.slow_chores(300)).judge(Duration::ZERO));
+}
+
 /// A trial gives how long the first save took once the faults were over. `--nocapture` shows those times.
 fn search(trial: fn(u64) -> Duration) {
     let seeds = std::env::var("KEEPER_SEEDS").unwrap_or("0..120".to_owned());

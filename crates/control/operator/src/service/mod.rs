@@ -1,6 +1,6 @@
 //! The keeper as a daemon runs it, away from the thread that controls devices.
 //!
-//! One thread drives the [`Keeper`](poletop_keeper::Keeper) and writes to its store. The API has another, and
+//! One thread drives the [`Keeper`](poletop_keeper::Keeper). Its disk, its chores and the API have others, and
 //! compiling has processes of its own. On a controller that is not a keeper there is only the first, asleep, with no port or file.
 
 mod archive;
@@ -16,6 +16,7 @@ mod heap;
 mod history;
 mod inspect;
 mod overrides;
+mod queues;
 mod routes;
 mod server;
 mod store;
@@ -25,7 +26,6 @@ mod worker;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 
@@ -47,10 +47,8 @@ use poletop_trust::Credentials;
 pub use routes::openapi;
 
 use self::overrides::Headcounts;
+use self::queues::Inputs;
 use self::worker::Input;
-
-/// Mostly controllers' replies, of which a look at a large grid brings hundreds at once.
-const MAX_QUEUED: usize = 2_048;
 
 pub struct ServiceConfig {
     /// Of the substation controller on this board.
@@ -73,7 +71,7 @@ type Observed = (Revision, Option<(SiteId, Revision)>, Vec<NodeId>, Canvass);
 
 /// No method waits. Dropping it stops the service.
 pub struct Service {
-    inputs: SyncSender<Input>,
+    inputs: Inputs,
     observed: Mutex<Observed>,
     headcounts: Arc<Headcounts>,
     worker: Option<JoinHandle<()>>,
@@ -82,7 +80,7 @@ pub struct Service {
 impl Service {
     /// `output` is called on the service's thread.
     pub fn start(config: ServiceConfig, output: impl Fn(Output) + Send + 'static) -> io::Result<Service> {
-        let (inputs, queue) = mpsc::sync_channel(MAX_QUEUED);
+        let (inputs, queue) = queues::open();
         let headcounts = Arc::<Headcounts>::default();
         let (own_inputs, own_headcounts) = (inputs.clone(), headcounts.clone());
         let run = move || worker::run(config, Box::new(output), own_inputs, own_headcounts, &queue);
@@ -110,20 +108,20 @@ pub fn start_keeper(
 
 impl Keeper for Service {
     fn deliver(&self, from: NodeId, bytes: Vec<u8>) {
-        self.inputs.try_send(Input::Message { from, bytes }).ok();
+        self.inputs.offer(Input::Message { from, bytes });
     }
 
     fn deliver_replies(&self, relay: NodeId, replies: Vec<Letter<Vec<u8>>>) {
-        self.inputs.try_send(Input::Replies { relay, replies }).ok();
+        self.inputs.offer(Input::Replies { relay, replies });
     }
 
     fn deliver_permit_requests(&self, relay: NodeId, requests: PermitRequests) {
-        self.inputs.try_send(Input::PermitRequests { relay, requests }).ok();
+        self.inputs.offer(Input::PermitRequests { relay, requests });
     }
 
     fn deliver_from_the_field(&self, news: FromTheField) {
         match news {
-            FromTheField::Found(found) => _ = self.inputs.try_send(Input::Found(found)),
+            FromTheField::Found(found) => _ = self.inputs.offer(Input::Found(found)),
             FromTheField::Confirmations(headcount, answers) => self.headcounts.deliver(headcount, answers),
         }
     }
@@ -132,10 +130,12 @@ impl Keeper for Service {
         let slice = newest.map(|slice| (slice.label.site, slice.label.revision));
         if let Ok(mut observed) = self.observed.lock()
             && (observed.0, observed.1, &observed.2[..], observed.3) != (seen, slice, keepers, canvass)
-            && self
-                .inputs
-                .try_send(Input::Controller { seen, newest: newest.cloned(), keepers: keepers.to_vec(), canvass })
-                .is_ok()
+            && self.inputs.offer(Input::Controller {
+                seen,
+                newest: newest.cloned(),
+                keepers: keepers.to_vec(),
+                canvass,
+            })
         {
             *observed = (seen, slice, keepers.to_vec(), canvass);
         }
@@ -144,7 +144,7 @@ impl Keeper for Service {
 
 impl Drop for Service {
     fn drop(&mut self) {
-        self.inputs.send(Input::Stop).ok();
+        self.inputs.send(Input::Stop);
         self.worker.take().map(JoinHandle::join);
     }
 }

@@ -1,18 +1,18 @@
 //! The thread that drives the keeper with real clocks, a real disk and other threads.
 
 mod archiving;
+mod writing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::{self, Duration, SystemTime};
 use std::{io, thread};
 
 use poletop_controller::inspect::{Errand, Letter};
 use poletop_controller::{Canvass, Instant};
 use poletop_keeper::{
-    Action, Answer, BackupDraft, CensusJob, Compiled, Config, CoverJob, Covered, Job, Keeper, OverrideInForce, Record,
-    Request, Snapshot, Status, Ticket, Unavailable,
+    Action, Answer, BackupDraft, CensusJob, Chore, Compiled, Config, CoverJob, Covered, Done, Job, Keeper,
+    OverrideInForce, Record, Request, Snapshot, Status, Ticket, Unavailable,
 };
 use poletop_plan::directive::{Directive, Headcount};
 use poletop_plan::permit::PermitRequests;
@@ -20,10 +20,12 @@ use poletop_plan::{NodeId, Revision, SealedSlice};
 use poletop_trust::Purpose;
 use tokio::sync::oneshot;
 
+use self::writing::Writer;
 use super::archive::{Archive, Copying, Finding, Message};
 use super::body::Share;
 use super::compiler::{Launcher, Process};
 use super::overrides::Headcounts;
+use super::queues::{Inputs, Queues};
 use super::server::Server;
 use super::store::RecordStore;
 use super::viewers::Inspectors;
@@ -33,6 +35,8 @@ use crate::api::{History, HistoryQuery};
 const RETRY: Duration = Duration::from_secs(2);
 /// How often the log repeats that a store cannot be opened.
 const REMINDER: Duration = Duration::from_secs(60);
+/// The log tells of a turn that takes this long, since a few in a row would cost an election.
+const LONG_TURN: Duration = Duration::from_millis(250);
 const SET_ASIDE: &str = "an earlier release has saved changes since this one last ran, and the keeper goes on from those. \
     What this release had saved before is SET ASIDE: `poletop history` lists it, so that it can be saved again";
 
@@ -48,6 +52,11 @@ pub enum Input {
         canvass: Canvass,
     },
     Compiled(Compiled),
+    Done(Done),
+    /// With any alarm that the store has raised.
+    Written(io::Result<()>, Option<String>),
+    /// Another queue has something.
+    Wake,
     Change(Box<Asked>),
     /// Of the request with this id, if this keeper knows that it is saved.
     Record(String, oneshot::Sender<Option<Record>>),
@@ -88,11 +97,11 @@ pub struct Asked {
 struct Worker {
     config: ServiceConfig,
     output: Box<dyn Fn(Output) + Send>,
-    inputs: SyncSender<Input>,
+    inputs: Inputs,
     inspectors: Arc<Inspectors>,
     headcounts: Arc<Headcounts>,
     keeper: Keeper,
-    store: RecordStore,
+    writer: Writer,
     archive: Archive,
     copying: Copying,
     findings: Vec<(Finding, Asked)>,
@@ -111,9 +120,9 @@ struct Worker {
 pub fn run(
     config: ServiceConfig,
     output: Box<dyn Fn(Output) + Send>,
-    inputs: SyncSender<Input>,
+    inputs: Inputs,
     headcounts: Arc<Headcounts>,
-    queue: &Receiver<Input>,
+    queue: &Queues,
 ) {
     heap::keep_little();
     let mut store = RecordStore::new(&config.folder);
@@ -138,12 +147,12 @@ pub fn run(
     keeper.trust_administrators(Box::new(move |statement, signature| {
         trust.administrator_who_signed(statement, signature)
     }));
-    let errands = inputs.clone();
+    let (errands, writer) = (inputs.clone(), Writer::new(store, inputs.clone()));
     let launcher = Launcher {
         program: config.compiler.clone(),
         limits: config.limits,
         credentials: config.credentials.clone(),
-        send_errands: Arc::new(move |all| drop(errands.try_send(Input::Errands(all)))),
+        send_errands: Arc::new(move |all| _ = errands.offer(Input::Errands(all))),
     };
     let (planner, inspectors) = (Arc::new(Process::new(launcher.clone())), Arc::new(Inspectors::new(&launcher)));
     let (server, refused_at, tickets, changes, reads) = Default::default();
@@ -155,7 +164,7 @@ pub fn run(
         inspectors,
         headcounts,
         keeper,
-        store,
+        writer,
         archive,
         copying: Copying::default(),
         findings: Vec::new(),
@@ -168,23 +177,21 @@ pub fn run(
         changes,
         reads,
     };
+    let mut patience = worker.settle();
     loop {
-        let input = match worker.settle() {
-            Some(wait) => queue.recv_timeout(wait).ok(),
-            None => queue.recv().ok(),
-        };
+        let (input, began) = (queue.wait(patience), time::Instant::now());
         if input.is_some_and(|input| !worker.take(input)) {
             return;
+        }
+        patience = worker.settle();
+        if began.elapsed() >= LONG_TURN {
+            tracing::info!(ms = began.elapsed().as_millis(), "the keeper's thread was held up");
         }
     }
 }
 
 /// A store that is sound but cannot be opened now, or by this build, is waited for: to go on without it would throw a good disk away.
-fn open_patiently<T>(
-    mut open: impl FnMut() -> io::Result<T>,
-    alarm: impl Fn(String),
-    queue: &Receiver<Input>,
-) -> Option<T> {
+fn open_patiently<T>(mut open: impl FnMut() -> io::Result<T>, alarm: impl Fn(String), queue: &Queues) -> Option<T> {
     let mut told_at: Option<time::Instant> = None;
     loop {
         match open() {
@@ -196,7 +203,7 @@ fn open_patiently<T>(
             Err(_) => {}
         }
         thread::sleep(RETRY);
-        if queue.try_iter().any(|input| matches!(input, Input::Stop)) {
+        if std::iter::from_fn(|| queue.poll()).any(|input| matches!(input, Input::Stop)) {
             return None;
         }
     }
@@ -219,6 +226,14 @@ impl Worker {
                 self.keeper.handle_canvass(canvass);
             }
             Input::Compiled(compiled) => self.keeper.handle_compiled(compiled),
+            Input::Done(done) => self.keeper.handle_done(done),
+            Input::Written(result, alarm) => {
+                if let Some(alarm) = alarm {
+                    self.keeper.alarm(alarm);
+                }
+                self.keeper.handle_written(result);
+            }
+            Input::Wake => {}
             Input::Change(asked) => self.take_change(*asked),
             Input::Record(id, reply) => drop(reply.send(self.record_of(&id))),
             Input::History(now, query, reply) => {
@@ -298,13 +313,11 @@ impl Worker {
             // An error comes up again at the next write, which must not take unarchived records off the disk.
             Action::Archive(records) => drop(self.archive.add(records)),
             Action::Write { record, replace } => {
-                let alarm = |alarm| self.keeper.alarm(alarm);
-                let written = self.archive.add(Vec::new()).and_then(|()| self.store.write(&record, replace, alarm));
-                self.keeper.handle_written(written);
-                if replace {
-                    heap::trim();
+                if let Err(error) = self.archive.add(Vec::new()).and_then(|()| self.writer.begin(record, replace)) {
+                    self.keeper.handle_written(Err(error));
                 }
             }
+            Action::Chore(chore) => self.run_chore(chore),
             Action::Compile(job) => self.compile(job),
             Action::Cover(job) => self.cover(job),
             Action::Answer { ticket, answer } => {
@@ -314,12 +327,22 @@ impl Worker {
         }
     }
 
+    /// With no thread to be had, it is done on this one.
+    fn run_chore(&mut self, chore: Chore) {
+        let (inputs, (hand_over, handed)) = (self.inputs.clone(), std::sync::mpsc::channel::<Chore>());
+        let run = move || handed.iter().for_each(|chore| inputs.send(Input::Done(chore.run())));
+        thread::Builder::new().name("chore".to_owned()).spawn(run).ok();
+        if let Err(unsent) = hand_over.send(chore) {
+            self.keeper.handle_done(unsent.0.run());
+        }
+    }
+
     /// A shadow program gets a process of its own, which ends with the job.
     fn compile(&mut self, job: Job) {
         let process =
             if job.is_of_a_shadow() { Arc::new(Process::new(self.launcher.clone())) } else { self.planner.clone() };
         let (inputs, no_thread) = (self.inputs.clone(), job.failed("error: the keeper cannot start a thread".into()));
-        let wait = move || drop(inputs.send(Input::Compiled(process.compile(&job))));
+        let wait = move || inputs.send(Input::Compiled(process.compile(&job)));
         if thread::Builder::new().name("job".to_owned()).spawn(wait).is_err() {
             self.keeper.handle_compiled(no_thread);
         }
@@ -329,7 +352,7 @@ impl Worker {
     fn cover(&mut self, job: CoverJob) {
         let (inputs, job) = (self.inputs.clone(), Arc::new(job));
         let theirs = job.clone();
-        let run = move || drop(inputs.send(Input::Covered(theirs.run())));
+        let run = move || inputs.send(Input::Covered(theirs.run()));
         if thread::Builder::new().name("cover".to_owned()).spawn(run).is_err() {
             self.keeper.handle_covered(job.run());
         }
@@ -348,7 +371,7 @@ impl Worker {
         match Server::start(
             self.config.api,
             &self.config.credentials,
-            self.inputs.clone(),
+            self.inputs.operators.clone(),
             self.inspectors.clone(),
             self.headcounts.clone(),
         ) {
