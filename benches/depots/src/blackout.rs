@@ -1,5 +1,5 @@
 //! The depots after a blackout. Each gateway asks all those of its area for a permit, twice a second until it has one,
-//! and each depot passes that on to every keeper in batches, as the controller's `relay.rs` does. Poles pass nothing on,
+//! and each depot passes that on to every keeper through the controller's own `Window`. Poles pass nothing on,
 //! so this is kinder than a real start.
 
 use std::collections::BTreeMap;
@@ -8,9 +8,10 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
+use poletop_controller::Window;
 use poletop_edge::noise::Noise;
 use poletop_plan::NodeId;
-use poletop_plan::permit::{PermitRequest, in_batches};
+use poletop_plan::permit::PermitRequest;
 use poletop_protocol::link::{Event, Links};
 use poletop_protocol::{Instant, Message};
 
@@ -19,14 +20,13 @@ use crate::progress::{Progress, Total};
 use crate::turns::{Socket, StandIn, now};
 
 const BATCH_GAP: Duration = Duration::from_millis(50);
-const BATCH_BYTES: usize = 1_000;
 /// A gateway asks once in this many batches.
 const BATCHES_TO_A_REPEAT: u64 = 10;
 
 pub struct Relay {
     socket: Socket,
     links: Links,
-    keepers: Vec<NodeId>,
+    keepers: Vec<(NodeId, Window)>,
     /// The nonce of each of the area's gateways that has no permit yet.
     waiting: Arc<Mutex<BTreeMap<NodeId, u64>>>,
     batches: u64,
@@ -50,7 +50,7 @@ impl Relay {
                 relays.push(Relay {
                     socket: Socket::bind((Ipv4Addr::new(127, 0, 0, 2), 0).into())?,
                     links,
-                    keepers,
+                    keepers: keepers.into_iter().map(|keeper| (keeper, Window::new(id))).collect(),
                     waiting: Arc::clone(&waiting),
                     batches: 0,
                     next_batch: now(),
@@ -75,8 +75,11 @@ impl Relay {
             rows_taken: None,
             inventory: None,
         };
-        for batch in in_batches(asking.map(|(&gateway, &nonce)| (gateway, request(nonce))), BATCH_BYTES) {
-            self.keepers.iter().for_each(|&keeper| self.links.send(keeper, Message::PermitRequests(batch.clone())));
+        let asking = Vec::from_iter(asking.map(|(&gateway, &nonce)| (gateway, request(nonce))));
+        for (keeper, window) in &mut self.keepers {
+            for batch in window.pass(now(), asking.iter().cloned()) {
+                self.links.send(*keeper, Message::PermitRequests(batch));
+            }
         }
     }
 }
@@ -90,7 +93,8 @@ impl StandIn for Relay {
         self.links.set_time(now(), Instant::NEVER);
         self.links.handle_datagram(from, bytes);
         while let Some(event) = self.links.poll_event() {
-            let Event::Message(_, Message::Permits(sealed)) = event else { continue };
+            let Event::Message(sender, Message::Permits(sealed)) = event else { continue };
+            self.keepers.iter_mut().for_each(|(keeper, window)| window.hear_answer(&sealed, *keeper == sender.id));
             let mut waiting = self.waiting.lock().expect("no thread panics");
             for permit in sealed.permits.iter() {
                 if waiting.get(&permit.gateway) == Some(&permit.nonce) {

@@ -132,6 +132,11 @@ pub struct PermitRequest {
 }
 
 impl PermitRequest {
+    /// Whether it has anything that the gateway has signed.
+    pub fn has_a_word(&self) -> bool {
+        self.let_go.is_some() || self.sent.is_some() || self.rows_taken.is_some() || self.inventory.is_some()
+    }
+
     /// Whether it is from a gateway with nothing to do, which is to be told its hosts when a deploy gives it work.
     pub fn is_an_idle_search(&self) -> bool {
         self.search.is_some_and(|search| !search.has_duties) && self.let_go.is_none()
@@ -226,7 +231,7 @@ pub fn number_at(index: u64) -> u64 {
 pub fn in_batches<T: Serialize>(items: impl IntoIterator<Item = T>, bytes: usize) -> Vec<Vec<T>> {
     let (mut batches, mut room) = (Vec::<Vec<T>>::new(), 0);
     for item in items {
-        let size = encode(&item).len();
+        let size = postcard::experimental::serialized_size(&item).expect("permits and requests always encode");
         match batches.last_mut().filter(|_| size <= room) {
             Some(batch) => batch.push(item),
             None => {

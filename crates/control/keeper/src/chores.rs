@@ -19,7 +19,12 @@ pub(crate) mod cost {
     pub const INFLATING: Duration = Duration::from_nanos(20);
     pub const DECODING: Duration = Duration::from_nanos(10);
     pub const ENCODING: Duration = Duration::from_nanos(3);
-    pub const SEALING: Duration = Duration::from_micros(85);
+    /// For each byte of a grid model.
+    pub const INDEXING: Duration = Duration::from_nanos(15);
+    /// For each request or permit.
+    pub const HEARING: Duration = Duration::from_nanos(300);
+    pub const GRANTING: Duration = Duration::from_micros(3);
+    pub const SEALING: Duration = Duration::from_micros(8);
 
     pub fn of(count: usize, each: Duration) -> Duration {
         each * u32::try_from(count).unwrap_or(u32::MAX)

@@ -1,7 +1,7 @@
 //! What travels over the API, as JSON. `docs/keepers.md` is the guide to it.
 
 pub use poletop_keeper::{
-    Answer, Change, Deployed, FactRow, OverrideInForce, ProgramText, Record, SeatStatus, Status, Unavailable,
+    Answer, Change, Deployed, FactRow, Held, OverrideInForce, ProgramText, Record, SeatStatus, Status, Unavailable,
 };
 pub use poletop_plan::overrides::STOP;
 use poletop_trust::{Access, Credentials, Purpose};

@@ -6,6 +6,8 @@
 //! An idle gateway asks only now and then, and must still be told of work at once. The keepers may restart meanwhile,
 //! so a depot repeats its last search for as long as it checks in with the same assignment.
 
+mod window;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -13,6 +15,7 @@ use poletop_plan::permit::{ForGateways, PermitRequest, PermitRequests, SealedPer
 use poletop_plan::{NodeId, Revision};
 use poletop_protocol::message::{CheckIn, Message};
 
+pub use self::window::Window;
 use crate::outside::Outside;
 use crate::{Action, Controller, Instant};
 
@@ -30,6 +33,8 @@ pub struct Relay {
     /// The gateways that have asked since they were last sent a permit.
     asking: BTreeSet<NodeId>,
     last_batch: Option<Instant>,
+    /// What each keeper has yet to be sent.
+    windows: BTreeMap<NodeId, Window>,
     /// The nonce of the last permit that each gateway was sent.
     answered: BTreeMap<NodeId, u64>,
     /// The unanswered search of each idle gateway, with the revision of its assignment.
@@ -42,6 +47,9 @@ pub struct Relay {
 impl Relay {
     pub fn hear_check_in(&mut self, gateway: NodeId, check_in: CheckIn, is_depot: bool) {
         let standing = self.standing.remove(&gateway);
+        if check_in.request.is_none() && standing.is_none() {
+            self.windows.values_mut().for_each(|window| window.withdraw(gateway));
+        }
         let standing = match check_in.request {
             Some(request) if is_depot || check_in.lacks_a_depot => {
                 self.requests.insert(gateway, request.clone());
@@ -65,7 +73,8 @@ impl Relay {
 
     /// Sends permits on to those of their gateways that are asking. Each checks the seal for itself. The leader repeats
     /// them all for any one gateway, which must not fill the link with copies for the others.
-    pub fn hand_over(&mut self, sealed: &SealedPermits, out: &mut Outside) {
+    pub fn hand_over(&mut self, keeper: NodeId, sealed: &SealedPermits, out: &mut Outside) {
+        self.windows.iter_mut().for_each(|(&to, window)| window.hear_answer(sealed, to == keeper));
         for permit in sealed.permits.iter().filter(|permit| self.asking.remove(&permit.gateway)) {
             self.answered.insert(permit.gateway, permit.nonce);
             send_if_connected(permit.gateway, Message::Permits(sealed.clone()), out);
@@ -82,18 +91,26 @@ impl Relay {
                 }
             }
         }
-        if self.requests.is_empty() {
+        if self.requests.is_empty() && self.windows.values().all(Window::is_empty) {
             return;
         }
         if let Some(due) = self.last_batch.map(|last| last + BATCH_GAP).filter(|&due| out.now < due) {
             return out.wake_by(due);
         }
         self.last_batch = Some(out.now);
+        let requests = std::mem::take(&mut self.requests);
+        self.windows.retain(|keeper, _| keepers.contains(keeper));
         // Any keeper may be the leader, or be about to become it. This board may have one too.
-        for batch in in_batches(std::mem::take(&mut self.requests), BATCH_BYTES) {
-            for &keeper in keepers {
-                out.links.send(keeper, Message::PermitRequests(batch.clone()));
+        for &keeper in keepers {
+            let window = self.windows.entry(keeper).or_insert_with(|| Window::new(out.me));
+            for batch in window.pass(out.now, requests.iter().map(|(&gateway, request)| (gateway, request.clone()))) {
+                out.links.send(keeper, Message::PermitRequests(batch));
             }
+            if !window.is_empty() {
+                out.wake_by(out.now + BATCH_GAP);
+            }
+        }
+        for batch in in_batches(requests, BATCH_BYTES) {
             out.actions.push_back(Action::PermitRequests { relay: out.me, requests: batch });
         }
     }

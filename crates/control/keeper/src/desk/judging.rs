@@ -83,9 +83,9 @@ impl Keeper {
             )),
             Change::Release { devices } => {
                 let held = ahead.custody.holds().map(|(device, _)| device).chain(ahead.custody.roll_call.missing());
-                let absent = self.absentees().map(|(_, name)| name.to_owned());
-                let held = BTreeSet::from_iter(held.map(ToString::to_string).chain(absent));
-                let free = devices.iter().find(|device| !held.contains(*device))?;
+                let held = BTreeSet::from_iter(held.map(ToString::to_string));
+                let is_absent = |gateway: NodeId| self.absentees(gateway..=gateway).next().is_some();
+                let free = devices.iter().find(|name| !held.contains(*name) && !is_absent(NodeId::of(name)))?;
                 Some(format!("no gateway holds {free}. `poletop status` lists the devices that wait to be let go"))
             }
             Change::SendCommand { device, output } | Change::DismissCommand { device, output }
@@ -180,7 +180,9 @@ impl Keeper {
             answers.extend(ticket.map(|ticket| (ticket, Answer::Saved { revision, warnings: warnings.clone() })));
             changes.push(Saved { id, record: Record { revision, ..record }, edit });
         }
-        self.propose_for(answers, Step::Save(Box::new(Saving { changes, lineage, keepers, warned })), slices);
+        let before = self.newest_plan().filter(|_| self.ahead().roster.planned == self.ahead().content.planned);
+        let roster = slices.as_ref().map(|slices| self.ahead().roster.change_to(slices, before));
+        self.propose_for(answers, Step::Save(Box::new(Saving { roster, changes, lineage, keepers, warned })), slices);
     }
 
     pub(crate) fn refuse(&mut self, (ticket, Request { id, change, .. }): Asked, reason: String) {

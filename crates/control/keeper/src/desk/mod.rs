@@ -7,7 +7,6 @@
 
 mod canvassing;
 mod deadlines;
-mod directory;
 mod judging;
 mod lifetimes;
 mod permits;
@@ -16,7 +15,6 @@ mod publishing;
 mod reads;
 mod requests;
 mod retry;
-mod roll_call;
 mod shadows;
 
 use std::time::Duration;

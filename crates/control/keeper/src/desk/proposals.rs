@@ -58,12 +58,12 @@ impl Keeper {
             answers.into_iter().for_each(|(ticket, _)| self.answer(ticket, Answer::Unavailable(self.unavailable())));
             return false;
         };
+        self.desk.permits.note_new_entry(&step);
         let proposals = &mut self.desk.proposals;
         let ahead = proposals.ahead.get_or_insert_with(|| self.raft.store().ledger.without_history());
         ahead.apply(ahead.tip.term, index, step);
         proposals.uncommitted.push_back(Proposal { index, answers, slices });
         proposals.latest_at = Some(self.now);
-        self.desk.permits.note_new_entry();
         true
     }
 

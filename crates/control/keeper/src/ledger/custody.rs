@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use imbl::OrdSet;
 use poletop_language::Number;
 use poletop_plan::permit::{Later, LetGo, SavedState, SentCommand};
 use poletop_plan::write::{Delivery, Sending};
@@ -25,7 +26,7 @@ const MOST_REMOVED: usize = 1_000;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Custody {
     /// The gateways that have ever been permitted a device. No other has written to one, so no other need let go.
-    pub(super) writers: BTreeSet<NodeId>,
+    pub(super) writers: OrdSet<NodeId>,
     pub(super) holds: BTreeMap<DeviceName, Hold>,
     /// The `kept` states that each device had when its last holder let go of it, until its new gateway has them.
     pub(super) states: BTreeMap<DeviceName, Vec<(u64, SavedState)>>,
@@ -94,20 +95,24 @@ impl Custody {
         }
     }
 
-    /// Of the devices that are neither `in_the_model` nor held, those last heard of longest ago, once there are too many.
-    pub fn to_forget<'a>(&self, count: usize, in_the_model: impl Iterator<Item = &'a DeviceName>) -> Vec<DeviceName> {
+    /// Of the devices that are neither in the model nor held, those last heard of longest ago, once there are too many.
+    /// The model has `count` devices, and `lacking` picks out those that it does not have.
+    pub fn to_forget(
+        &self,
+        count: usize,
+        lacking: impl FnOnce(BTreeSet<DeviceName>) -> BTreeSet<DeviceName>,
+    ) -> Vec<DeviceName> {
         if self.commands.len().max(self.states.len()) <= count + self.holds.len() + MOST_REMOVED {
             return Vec::new();
         }
-        let present = BTreeSet::from_iter(in_the_model);
-        let known = BTreeSet::from_iter(self.commands.keys().chain(self.states.keys()));
-        let mut removed = Vec::from_iter(known.into_iter().filter(|it| !present.contains(it) && !self.is_held(it)));
+        let known = self.commands.keys().chain(self.states.keys()).filter(|it| !self.is_held(it));
+        let mut removed = Vec::from_iter(lacking(known.cloned().collect()));
         removed.sort_by_cached_key(|device| {
             let stamp = self.commands_of(device).iter().map(|command| command.stamp).max();
             (stamp, self.states_of(device).iter().map(|&(number, _)| number).max())
         });
         removed.truncate(removed.len().saturating_sub(MOST_REMOVED / 2));
-        removed.into_iter().cloned().collect()
+        removed
     }
 
     pub fn forget(&mut self, devices: &[DeviceName]) {

@@ -9,6 +9,7 @@ mod model;
 mod overrides;
 mod recovery;
 mod roll_call;
+mod roster;
 mod seats;
 mod set_aside;
 mod snapshot;
@@ -31,6 +32,7 @@ use poletop_plan::permit::{LetGo, SentCommand};
 use poletop_plan::{AnyRevocation, Contact, DeviceName, NodeId, OperatorRevocation, Revision};
 pub use recovery::{Past, Recovery, add_operator_revocations};
 pub use roll_call::{Account, RollCallNews};
+pub use roster::{Roster, RosterChange};
 pub use seats::{Incarnation, Seat, Seats};
 use serde::{Deserialize, Serialize};
 pub use snapshot::{FactRow, Record, Snapshot};
@@ -68,6 +70,7 @@ pub struct Ledger {
     saved: BTreeMap<String, usize>,
     refusals: VecDeque<Refusal>,
     pub custody: Arc<Custody>,
+    pub roster: Roster,
     /// Each with its revision, for the slices to carry. Those of the first releases may be missing.
     pub operator_revocations: Vec<(Revision, OperatorRevocation)>,
     /// Added to an entry's index to number its permits. Restores raise it.
@@ -130,6 +133,8 @@ pub enum Step {
     RowsTaken(Vec<DeviceName>),
     RollCall(RollCallNews),
     Override(Box<OverrideStep>),
+    /// Brings the roster up to the plan in force.
+    Roster(RosterChange),
 }
 
 /// Changes that were compiled together. Being one step, they are only ever planned together.
@@ -137,6 +142,8 @@ pub enum Step {
 pub struct Saving {
     pub changes: Vec<Saved>,
     pub lineage: LineageChange,
+    /// `None` if the plan stays as it is.
+    pub roster: Option<RosterChange>,
     /// With their addresses in the grid model that is now in force.
     pub keepers: Vec<Contact>,
     /// For a deploy, the titles of all its warnings.
@@ -188,6 +195,7 @@ impl Ledger {
             warned,
             custody: self.custody.clone(),
             overrides: self.overrides.clone(),
+            roster: self.roster.clone(),
             operator_revocations: self.operator_revocations.clone(),
             ..Ledger::default()
         }
@@ -272,6 +280,7 @@ impl Ledger {
             Step::Sent(sent) => Arc::make_mut(&mut self.custody).note_sent(sent),
             Step::Forget(devices) => Arc::make_mut(&mut self.custody).forget(&devices),
             Step::RowsTaken(devices) => Arc::make_mut(&mut self.custody).note_rows_taken(&devices),
+            Step::Roster(change) => self.roster.apply(change, self.content.planned),
             Step::RollCall(news) => {
                 let number = self.permit_number(index);
                 Arc::make_mut(&mut self.custody).hear_roll_call(news, number);
@@ -280,7 +289,7 @@ impl Ledger {
         }
     }
 
-    fn save(&mut self, Saving { changes, lineage, keepers, warned }: Saving) {
+    fn save(&mut self, Saving { changes, lineage, roster, keepers, warned }: Saving) {
         let had_a_loss = self.loss.is_some();
         // During a loss the leader plans again only if a restore has answered it.
         self.loss.take_if(|_| changes.iter().any(|change| matches!(change.edit, Edit::Replan)));
@@ -305,6 +314,9 @@ impl Ledger {
         let content = Arc::make_mut(&mut self.content);
         content.keepers = keepers;
         lineage.apply(Arc::make_mut(&mut content.lineage));
+        if let Some(change) = roster {
+            self.roster.apply(change, content.planned);
+        }
     }
 
     fn lose(&mut self, seen: Revision, unix_s: u64) {

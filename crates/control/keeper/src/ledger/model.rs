@@ -70,9 +70,8 @@ impl GridModel {
         if errors.is_empty() { Ok(grid) } else { Err(errors) }
     }
 
-    /// As [`GridModel::grid`], but what is read is not kept. A keeper's own process seldom has a use for it.
-    pub fn read_afresh(&self) -> Result<Grid, Diagnostics> {
-        Grid::parse(self.files.iter().map(|(name, file)| (name.clone(), file.text.to_string())))
+    pub fn bytes(&self) -> usize {
+        self.files.values().map(|file| file.text.bytes()).sum()
     }
 
     pub fn into_texts(self) -> BTreeMap<String, String> {

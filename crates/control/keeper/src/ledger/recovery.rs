@@ -95,7 +95,7 @@ impl Ledger {
         // A gateway that is running asks for no new permit, so nothing else would show that it has had one.
         if had_a_loss || recovery.past.is_some() {
             let custody = Arc::make_mut(&mut self.custody);
-            custody.writers.extend(&recovery.gateways);
+            custody.writers.extend(recovery.gateways.iter().copied());
             custody.unclaimed.clear();
             self.call_the_roll_afresh(recovery.known_to);
         }
@@ -146,7 +146,7 @@ impl Content {
 
 impl Custody {
     fn take_in(&mut self, Past { custody: theirs, is_ahead, .. }: &Past) {
-        self.writers.extend(&theirs.writers);
+        self.writers.extend(theirs.writers.iter().copied());
         if *is_ahead {
             (self.holds, self.states) = (theirs.holds.clone(), theirs.states.clone());
         }

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use imbl::OrdSet;
 use poletop_plan::{DeviceName, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -19,10 +20,10 @@ pub struct RollCall {
     stage: Stage,
     /// The log accounts for the permits up to this number.
     known_to: u64,
-    answered: BTreeSet<NodeId>,
+    answered: OrdSet<NodeId>,
     /// The gateways that an administrator has said are gone.
     released: BTreeSet<NodeId>,
-    accounted_for: BTreeSet<DeviceName>,
+    accounted_for: OrdSet<DeviceName>,
     /// The devices that are not accounted for, though their gateways in the grid model have answered.
     missing: BTreeMap<DeviceName, Missing>,
 }
@@ -113,7 +114,7 @@ impl RollCall {
 
     fn end(&mut self) {
         self.missing.retain(|_, why| *why == Missing::Taken);
-        (self.stage, self.accounted_for, self.released) = (Stage::Over, BTreeSet::new(), BTreeSet::new());
+        (self.stage, self.accounted_for, self.released) = (Stage::Over, OrdSet::new(), BTreeSet::new());
         if self.missing.is_empty() {
             self.answered.clear();
         }

@@ -23,6 +23,7 @@ pub fn upgrade(old: old::Ledger) -> Option<Ledger> {
         (Revision(revision), OperatorRevocation { operator: name, request, signature })
     };
     let mut ledger = Ledger {
+        roster: Default::default(),
         tip: Tip { era: old.era, term: old.term, index: old.index },
         founder: incarnation(old.founder),
         seats: Seats { voters: seats(old.voters), outgoing: seats(old.outgoing) },

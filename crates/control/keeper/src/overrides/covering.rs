@@ -70,7 +70,7 @@ fn members(pieces: &Pieces) -> impl Iterator<Item = (NodeId, Member<'_>)> {
 
 /// What is read is not kept, since the keeper's own process has no other use for it.
 fn open(content: &Content) -> Option<(Program, Grid)> {
-    Some((content.program()?, content.model()?.read_afresh().ok()?))
+    Some((content.program()?, content.model()?.grid().ok()?))
 }
 
 fn leased_output<'a>(program: &'a Program, name: &str) -> Result<&'a Relation, String> {

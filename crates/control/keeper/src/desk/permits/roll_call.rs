@@ -1,59 +1,57 @@
 //! After a loss, the leader asks each gateway which devices it has. `ledger/roll_call.rs` says what follows from the answers.
 
 use std::collections::BTreeSet;
+use std::ops::RangeBounds;
 
 use poletop_language::counted;
 use poletop_plan::permit::Inventory;
 use poletop_plan::{DeviceName, NodeId};
 
+use super::directory::Directory;
+use super::requests::Taken;
 use crate::Keeper;
 use crate::ledger::{Account, RollCallNews, Step};
 use crate::text::printable;
 
-/// Of one entry, since each has a signature to check.
-const MOST_ACCOUNTS: usize = 128;
 const NAMES_SHOWN: usize = 5;
 
 impl Keeper {
-    /// Logs what the waiting requests add to the roll call.
-    pub(super) fn log_roll_call(&mut self) -> bool {
+    /// Logs what the requests add to the roll call.
+    pub(super) fn log_roll_call(&mut self, batch: &[Taken], directory: &Directory) {
         let (custody, mut news) = (&self.ahead().custody, RollCallNews::default());
         let (roll_call, mut heard) = (&custody.roll_call, BTreeSet::new());
-        let Some(directory) = self.desk.permits.directory() else { return false };
         if !roll_call.is_calling() && roll_call.missing().len() == 0 {
-            return false;
+            return;
         }
         let holders = custody.holders();
-        for (_, gateway, request) in self.desk.permits.waiting() {
+        for &Taken { gateway, ref request, .. } in batch {
             let own = directory.devices_of(gateway);
             if !roll_call.awaits(gateway) {
-                let is_added = |it: &&_| roll_call.withholds(it) && !roll_call.misses(it) && !custody.is_held(it);
-                news.added.extend(own.filter(is_added).cloned());
+                news.added
+                    .extend(own.filter(|it| roll_call.withholds(it) && !roll_call.misses(it) && !custody.is_held(it)));
             } else if let Some(word) = &request.inventory
-                && heard.len() < MOST_ACCOUNTS
                 && !heard.contains(&gateway)
                 && NodeId::of(&word.gateway) == gateway
                 && self.ahead().content.revoked_names().all(|name| *name != *word.gateway)
                 && (self.desk.signer)(&word.text(), &word.signature) == Some(gateway)
             {
                 heard.insert(gateway);
-                let held = holders.get(&gateway).into_iter().flat_map(|(_, devices)| devices);
+                let held = holders.get(&gateway).into_iter().flat_map(|(_, devices)| devices).cloned();
                 news.accounts.push(account(word, own.chain(held).collect()));
             }
         }
-        news.is_over = roll_call.is_calling() && self.absentees().all(|(gateway, _)| heard.contains(&gateway));
-        let is_news = news.is_over || !news.accounts.is_empty() || !news.added.is_empty();
-        is_news && self.propose_for(Vec::new(), Step::RollCall(news), None)
+        news.is_over = roll_call.is_calling() && self.absentees(..).all(|gateway| heard.contains(&gateway));
+        if news.is_over || !news.accounts.is_empty() || !news.added.is_empty() {
+            self.propose_for(Vec::new(), Step::RollCall(news), None);
+        }
     }
 
-    /// The gateways with work that the roll call waits for, in the order of their ids. Only a leader knows them.
-    pub(super) fn absentees(&self) -> impl Iterator<Item = (NodeId, &str)> {
-        let (roll_call, content) = (&self.ahead().custody.roll_call, &self.ahead().content);
-        let directory = self.desk.permits.directory().filter(|_| roll_call.is_calling());
-        let absent = directory.into_iter().flat_map(|it| it.gateways()).filter(|it| roll_call.is_held_up_by(it.0));
-        absent.filter(|&(id, name)| {
-            self.desk.permits.has_work(id) && content.revoked_names().all(|revoked| revoked != name)
-        })
+    /// Of the gateways with work, those that the roll call waits for, in the order of their ids.
+    pub(crate) fn absentees(&self, among: impl RangeBounds<NodeId>) -> impl Iterator<Item = NodeId> {
+        let (ledger, roll_call) = (self.ahead(), &self.ahead().custody.roll_call);
+        let revoked = BTreeSet::from_iter(ledger.content.revoked_names().map(NodeId::of));
+        let working = ledger.roster.gateways(among).take_while(|_| roll_call.is_calling());
+        working.filter(move |gateway| roll_call.is_held_up_by(*gateway) && !revoked.contains(gateway))
     }
 
     pub(crate) fn alarm_of_missing_devices(&self) -> Option<String> {
@@ -63,7 +61,11 @@ impl Keeper {
              Once you are sure that no other gateway can reach one, `poletop release` it",
             counted(missing, "device")
         );
-        let absent = Vec::from_iter(self.absentees().take(NAMES_SHOWN).map(|(_, name)| printable(name)));
+        let absent = Vec::from_iter(
+            self.absentees(..)
+                .take(NAMES_SHOWN)
+                .filter_map(|it| Some(printable(&self.desk.permits.directory.as_ref()?.name_of(it)?))),
+        );
         if !absent.is_empty() {
             alarm += &format!(". Start or release the gateways that have not answered, such as {}", absent.join(", "));
         }
@@ -71,8 +73,8 @@ impl Keeper {
     }
 }
 
-fn account(word: &Inventory, mut own: BTreeSet<&DeviceName>) -> Account {
+fn account(word: &Inventory, mut own: BTreeSet<DeviceName>) -> Account {
     let (expected, unexpected) = word.devices.iter().cloned().partition(|device| own.remove(device));
-    let lacking = own.into_iter().cloned().collect();
+    let lacking = own.into_iter().collect();
     Account { gateway: word.gateway.clone(), number: word.number, expected, unexpected, lacking }
 }
