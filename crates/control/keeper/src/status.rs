@@ -77,6 +77,10 @@ pub struct Held {
     pub holder: String,
 }
 
+impl Held {
+    pub const UNKNOWN: &str = "(unknown)";
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Compiling {
     pub what: String,
@@ -160,7 +164,7 @@ impl Keeper {
             holder: hold.gateway.to_string(),
         };
         let missing = ledger.custody.roll_call.missing().filter(|device| !ledger.custody.is_held(device));
-        let missing = missing.map(|device| Held { device: device.to_string(), holder: "(unknown)".to_owned() });
+        let missing = missing.map(|device| Held { device: device.to_string(), holder: Held::UNKNOWN.to_owned() });
         let in_doubt = ledger.custody.commands_in_doubt().map(|(command, value)| CommandInDoubt {
             device: command.device.to_string(),
             output: command.output.to_string(),

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use poletop_inspect::api::Trouble;
 use poletop_operator::Role;
-use poletop_operator::api::{self, Deployed, SeatStatus};
+use poletop_operator::api::{self, Deployed, Held, SeatStatus};
 
 use super::sites;
 use crate::cluster::Cluster;
@@ -68,9 +68,10 @@ fn lines(Shown { status, sites, overdue, outdated, troubles, .. }: &Shown) -> Ve
     lines.extend(outdated.iter().map(|outdated| format!("BEHIND    {outdated}")));
     lines.extend(overdue.iter().map(|overdue| format!("OVERDUE   {overdue}")));
     lines.extend(sites::unread_devices(troubles));
-    lines.extend(
-        status.held.iter().map(|it| format!("held      {}, until gateway {} lets go of it", it.device, it.holder)),
-    );
+    lines.extend(status.held.iter().map(|Held { device, holder }| match holder.as_str() {
+        Held::UNKNOWN => format!("held      {device}, until some gateway accounts for it"),
+        _ => format!("held      {device}, until gateway {holder} lets go of it"),
+    }));
     lines.extend(status.revoked.iter().map(|controller| format!("revoked   {controller}")));
     lines.extend(status.revoked_operators.iter().map(|operator| format!("revoked   the operator {operator}")));
     lines.extend(status.commands_in_doubt.iter().map(|command| format!("ALARM     {command}")));

@@ -98,6 +98,9 @@ impl Ledger {
             custody.writers.extend(recovery.gateways.iter().copied());
             custody.unclaimed.clear();
             self.call_the_roll_afresh(recovery.known_to);
+            if let Some(past) = &recovery.past {
+                Arc::make_mut(&mut self.custody).roll_call.carry_on(&past.custody.roll_call);
+            }
         }
     }
 

@@ -69,9 +69,20 @@ impl RollCall {
         self.stage == Stage::Calling
     }
 
+    pub fn is_open(&self) -> bool {
+        self.is_calling() || !self.missing.is_empty()
+    }
+
+    pub(super) fn carry_on(&mut self, earlier: &RollCall) {
+        if earlier.is_open() {
+            self.known_to = self.known_to.min(earlier.known_to);
+            self.missing.extend(earlier.missing.clone().into_iter().filter(|(_, why)| *why == Missing::Taken));
+        }
+    }
+
     /// Whether it must say what it has before it is given a permit, which would make it forget.
     pub fn awaits(&self, gateway: NodeId) -> bool {
-        (self.is_calling() || !self.missing.is_empty()) && !self.answered.contains(&gateway)
+        self.is_open() && !self.answered.contains(&gateway)
     }
 
     pub fn is_held_up_by(&self, gateway: NodeId) -> bool {
@@ -129,9 +140,12 @@ impl Ledger {
         }
     }
 
+    /// What an unfinished one has not accounted for is still unknown.
     pub(super) fn call_the_roll_afresh(&mut self, known_to: u64) {
-        let roll_call = RollCall { era: Some(self.tip.era), stage: Stage::Calling, known_to, ..RollCall::default() };
-        Arc::make_mut(&mut self.custody).roll_call = roll_call;
+        let roll_call = &mut Arc::make_mut(&mut self.custody).roll_call;
+        let new = RollCall { era: Some(self.tip.era), stage: Stage::Calling, known_to, ..RollCall::default() };
+        let earlier = std::mem::replace(roll_call, new);
+        roll_call.carry_on(&earlier);
     }
 }
 

@@ -60,6 +60,16 @@ fn a_device_that_moved_after_the_backup_goes_back_once_its_later_gateway_has_let
 }
 
 #[test]
+fn so_it_does_if_a_backup_that_was_taken_meanwhile_is_restored_too() {
+    let (mut cluster, backup) = backed_up();
+    cluster.move_the_inverter();
+    cluster.lose_all_and_restore(&backup);
+    let backup = cluster.backup();
+    cluster.lose_all_and_restore(&backup);
+    cluster.assert_waits_for(NEW);
+}
+
+#[test]
 fn so_does_one_whose_move_was_lost_with_old_disks() {
     let mut cluster = Cluster::of(3);
     let disks = Vec::from_iter(cluster.boards.iter().map(|board| board.disk.clone()));

@@ -20,7 +20,7 @@ impl Keeper {
     pub(super) fn log_roll_call(&mut self, batch: &[Taken], directory: &Directory) {
         let (custody, mut news) = (&self.ahead().custody, RollCallNews::default());
         let (roll_call, mut heard) = (&custody.roll_call, BTreeSet::new());
-        if !roll_call.is_calling() && roll_call.missing().len() == 0 {
+        if !roll_call.is_open() {
             return;
         }
         let holders = custody.holders();
