@@ -18,6 +18,7 @@ pub struct Poles {
     slices: BTreeMap<SiteId, SealedSlice>,
     /// Real poles work side by side, so each one's survey is made only once for each plan.
     surveys: HashMap<NodeId, Vec<u8>>,
+    checkups: HashMap<NodeId, Vec<u8>>,
     progress: Progress,
 }
 
@@ -33,12 +34,14 @@ struct Devices {
 
 impl Poles {
     pub fn new(progress: Progress) -> Poles {
-        Poles { slices: BTreeMap::new(), surveys: HashMap::new(), progress }
+        Poles { slices: BTreeMap::new(), surveys: HashMap::new(), checkups: HashMap::new(), progress }
     }
 
     pub fn take(&mut self, slice: SealedSlice) {
         slice.label.hosts.iter().for_each(|host| drop(self.surveys.remove(host)));
+        let hosts = slice.label.hosts.clone();
         self.slices.insert(slice.label.site, slice);
+        hosts.iter().for_each(|host| drop(self.checkups.remove(host)));
     }
 
     pub fn answer(&mut self, Letter { controller, id, content }: Letter<Question>) -> Letter<Vec<u8>> {
@@ -49,6 +52,14 @@ impl Poles {
                 let report = |(gateway, after)| (gateway, gateways.get(&gateway).map(|it| it.past(pace, after)));
                 packed(Vec::new(), cursors.into_iter().map(report).collect())
             }
+            Question::Checkup(_) => {
+                let checkup = self
+                    .checkups
+                    .remove(&controller)
+                    .unwrap_or_else(|| packed(self.sites_of(controller, true), BTreeMap::new()));
+                self.checkups.insert(controller, checkup.clone());
+                checkup
+            }
             Question::Survey | Question::Gateways(_) | Question::Recall(..) => {
                 let survey = self.surveys.remove(&controller).unwrap_or_else(|| self.survey(controller));
                 self.surveys.insert(controller, survey.clone());
@@ -58,17 +69,22 @@ impl Poles {
         Letter { controller, id, content }
     }
 
-    fn survey(&self, host: NodeId) -> Vec<u8> {
+    fn sites_of(&self, host: NodeId, is_summed_up: bool) -> Vec<SiteSurvey> {
         let labels = self.slices.values().map(|slice| &slice.label).filter(|label| label.hosts.contains(&host));
         let sites = labels.map(|label| SiteSurvey {
             site: label.site,
             revision: label.revision,
             is_computing: label.hosts[0] == host,
             silent: Vec::new(),
+            is_well: is_summed_up && label.hosts[0] == host,
         });
+        sites.collect()
+    }
+
+    fn survey(&self, host: NodeId) -> Vec<u8> {
         let reports =
             self.gateways_of(host).into_iter().map(|(gateway, devices)| (gateway, Some(devices.present(host))));
-        packed(sites.collect(), reports.collect())
+        packed(self.sites_of(host, false), reports.collect())
     }
 
     /// Of the sites that it is the first host of.
@@ -91,8 +107,7 @@ impl Poles {
 
 /// As a controller packs it.
 fn packed(sites: Vec<SiteSurvey>, reports: BTreeMap<NodeId, Option<Report>>) -> Vec<u8> {
-    let reply = Reply::Surveyed(Survey { sites, reports, living: Vec::new() });
-    miniz_oxide::deflate::compress_to_vec(&encode(&reply), 1)
+    Reply::Surveyed(Survey { sites, reports, living: Vec::new() }).pack()
 }
 
 /// It passes for a voltage or for a power, and compresses as badly as a real one.

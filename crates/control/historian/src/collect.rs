@@ -11,6 +11,7 @@ use jiff::civil::Date;
 use poletop_inspect::api::{Periods, PeriodsQuery};
 use poletop_protocol::history::{PERIODS_KEPT, Page, Period, USUAL_PERIOD};
 use poletop_protocol::message::encode;
+use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 
 use crate::deployed::Deployed;
@@ -23,6 +24,8 @@ const CURSORS: &str = "cursors.json";
 const STORING: &str = "storing.json";
 /// It bounds what a keeper holds in memory for one question.
 const GATEWAYS_IN_A_QUESTION: usize = 2_000;
+/// Each mostly waits for its slowest gateway. A keeper works on 16 questions at once, and operators need some of those.
+const QUESTIONS_AT_ONCE: usize = 8;
 /// After a period's end, for the gateways whose idea of the time is a little late.
 const SETTLING_MS: i64 = 1_500;
 const RETRY: Duration = Duration::from_secs(5);
@@ -140,7 +143,7 @@ pub fn fetch(
     deployed: &Deployed,
     cursors: &Cursors,
     (began_ms, period_s): (i64, u16),
-    ask: impl Fn(&PeriodsQuery) -> Result<Periods>,
+    ask: impl Fn(&PeriodsQuery) -> Result<Periods> + Sync,
     rest: impl Fn(Duration) -> bool,
     mut keep: impl FnMut(Time, Vec<Collected>) -> Result<()>,
 ) -> Result<()> {
@@ -152,9 +155,17 @@ pub fn fetch(
     // A gateway that still has more after this is lying or very slow, and must not hold up the others' next minutes.
     for _ in 0..PERIODS_KEPT {
         let (asked, mut rest_ms, mut whole_before) = (Instant::now(), 0, Time(i64::MAX));
-        for some in std::mem::take(&mut wanted).chunks(GATEWAYS_IN_A_QUESTION) {
-            let (after, former) = (some.iter().cloned().collect(), former.clone());
-            let answer = ask(&PeriodsQuery { unix_ms: now_ms(), period_s, after, former })?;
+        let all = std::mem::take(&mut wanted);
+        let batches = Vec::from_iter(all.chunks(GATEWAYS_IN_A_QUESTION));
+        let answers = ask_side_by_side(&batches, |some| {
+            ask(&PeriodsQuery {
+                unix_ms: now_ms(),
+                period_s,
+                after: some.iter().cloned().collect(),
+                former: former.clone(),
+            })
+        })?;
+        for (some, answer) in batches.into_iter().zip(answers) {
             rest_ms = rest_ms.max(answer.rest_ms);
             deployed.note_assignments(&answer);
             for (gateway, text) in answer.pages {
@@ -194,6 +205,12 @@ pub fn fetch(
         }
     }
     fetched.into_iter().try_for_each(|(time, collected)| keep(time, collected))
+}
+
+/// The answers are in the order of the batches. After an error no more are asked.
+fn ask_side_by_side<T: Sync>(batches: &[T], ask: impl Fn(&T) -> Result<Periods> + Sync + Send) -> Result<Vec<Periods>> {
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(batches.len().clamp(1, QUESTIONS_AT_ONCE)).build()?;
+    threads.install(|| batches.par_iter().with_max_len(1).map(ask).collect())
 }
 
 /// The minute that most of a period is in, and whether it ended when that minute did. One from before the gateway was

@@ -45,14 +45,14 @@ pub struct Opened {
 impl Inspector {
     /// Has every host in the scope remember its steps for a few seconds. It does not wait for them.
     pub(crate) fn capture(&self, world: &World, plan: PlanName) {
-        let hosts: BTreeSet<_> = world.scopes[&plan].sites().flat_map(|site| &world.sites[site].label.hosts).collect();
+        let hosts: BTreeSet<_> = world.scope(plan).sites().flat_map(|site| &world.sites[site].label.hosts).collect();
         hosts.into_iter().for_each(|&host| _ = self.post.ask(host, Question::Recall(plan, Vec::new()), PATIENCE));
     }
 
     /// `None` if some step was made before the capture began, or its controller does not reply. The plan says where
     /// each step must come from, so a controller can make up nothing but the readings below it.
     pub(crate) fn follow(&self, world: &World, plan: PlanName, position: Position, answer: Remote) -> Option<Cut> {
-        let (scope, mut cut) = (&world.scopes[&plan], Cut::default());
+        let (scope, mut cut) = (world.scope(plan), Cut::default());
         let mut wanted = vec![Wanted { remote: answer, position, lanes: None }];
         while !wanted.is_empty() {
             let is_a_host =

@@ -5,6 +5,7 @@
 //! Every method of [`Inspector`] may block for seconds, and any number may run at once.
 
 pub mod api;
+mod atlas;
 mod cut;
 mod doubts;
 mod drafts;
@@ -40,11 +41,12 @@ pub use world::Prepared;
 
 use crate::post::Post;
 use crate::survey::Surveys;
-use crate::world::World;
+use crate::world::{Atlas, World};
 
 pub struct Inspector {
     post: Post,
     surveys: Surveys,
+    atlas: Mutex<Option<Arc<Atlas>>>,
     world: Mutex<Option<Arc<World>>>,
 }
 
@@ -73,16 +75,32 @@ impl Inspector {
     /// `me` is the controller on this board. `send` is to give it the errands, and its replies go in the mailbox.
     pub fn new(me: NodeId, send: impl Fn(Vec<Errand>) + Send + Sync + 'static) -> (Inspector, Mailbox) {
         let (post, mailbox) = Post::new(me, Box::new(send));
-        (Inspector { post, surveys: Surveys::default(), world: Mutex::default() }, mailbox)
+        (Inspector { post, surveys: Surveys::default(), atlas: Mutex::default(), world: Mutex::default() }, mailbox)
     }
 
     /// Prepared once for each revision, while the other callers wait.
+    fn atlas(&self, snapshot: &Snapshot) -> Result<Arc<Atlas>, Error> {
+        let mut known = lock(&self.atlas);
+        if let Some(atlas) = known.as_ref().filter(|it| it.copy == snapshot.copy && it.revision >= snapshot.revision) {
+            return Ok(atlas.clone());
+        }
+        let atlas = Atlas::prepare(snapshot, known.as_deref())?;
+        Ok(known.insert(Arc::new(atlas)).clone())
+    }
+
+    /// The same. It takes far longer, since the reference must be made ready for the whole grid.
     fn world(&self, snapshot: &Snapshot) -> Result<Arc<World>, Error> {
         let mut known = lock(&self.world);
-        match known.take().filter(|world| world.copy == snapshot.copy && world.revision >= snapshot.revision) {
-            Some(world) => Ok(known.insert(world).clone()),
-            None => Ok(known.insert(Arc::new(World::prepare(snapshot)?)).clone()),
+        if let Some(world) = known.take().filter(|it| it.copy == snapshot.copy && it.revision >= snapshot.revision) {
+            return Ok(known.insert(world).clone());
         }
+        let ((program, grid), newest) = (snapshot.in_force()?, self.atlas(snapshot)?);
+        let atlas = if newest.revision == snapshot.revision {
+            newest
+        } else {
+            Arc::new(Atlas::prepare(snapshot, Some(&newest))?)
+        };
+        Ok(known.insert(Arc::new(World::new(atlas, program, grid)?)).clone())
     }
 }
 

@@ -20,7 +20,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 impl Inspector {
     /// Each gateway is asked through its site's first host, and if that brings nothing, through all the others.
     pub fn periods(&self, snapshot: &Snapshot, query: &PeriodsQuery, arrived: SystemTime) -> Result<Periods, Error> {
-        let world = self.world(snapshot)?;
+        let world = self.atlas(snapshot)?;
         let (mut wanted, mut periods) =
             (FxHashMap::default(), Periods { revision: world.revision.0, ..Periods::default() });
         for (name, site) in &query.former {
@@ -28,10 +28,11 @@ impl Inspector {
                 wanted.insert(NodeId::of(name), (name.as_str(), &site.label.hosts, Cursor { boot, number }));
             }
         }
-        for (site, gateway) in world.sites.iter().flat_map(|site| site.gateways.iter().map(move |it| (site, it))) {
-            if let Some(&[boot, number]) = query.after.get(&*gateway.name) {
-                wanted.insert(gateway.id, (&*gateway.name, &site.label.hosts, Cursor { boot, number }));
-                periods.assignments.insert(gateway.name.to_string(), site.label.revision.0);
+        for (name, &[boot, number]) in &query.after {
+            let gateway = NodeId::of(name);
+            if let Some(site) = world.site_with(gateway) {
+                wanted.insert(gateway, (name.as_str(), &site.label.hosts, Cursor { boot, number }));
+                periods.assignments.insert(name.clone(), site.label.revision.0);
             }
         }
         let (began, unix_ms) = (std::time::Instant::now(), time_now(query.unix_ms, arrived, SystemTime::now()));
@@ -46,9 +47,8 @@ impl Inspector {
             }
             let unix_ms = unix_ms.saturating_add(began.elapsed().as_millis() as i64);
             let pace = Pace { unix_ms, period_s: query.period_s };
-            let ask = |(host, gateways)| {
-                self.post.ask(host, Question::History(pace, gateways), self.surveys.patience(&world, host))
-            };
+            let ask =
+                |(host, gateways)| self.post.ask(host, Question::History(pace, gateways), self.surveys.patience(host));
             let inquiries: Vec<_> = by_host.into_iter().map(ask).collect();
             self.post.wait(&world, || !inquiries.iter().any(|inquiry| inquiry.is_awaited()));
             for inquiry in inquiries {

@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 
 use poletop_controller::inspect::{Errand, Letter, Question, Reply};
 use poletop_plan::NodeId;
+use poletop_protocol::report::LONGEST_REST;
+use rayon::prelude::*;
 
 use crate::lock;
-use crate::survey::full_patience;
-use crate::world::World;
+use crate::world::Atlas;
 
 /// Two round trips on mesh radio.
 pub const PATIENCE: Duration = Duration::from_millis(2_500);
@@ -19,7 +20,9 @@ const RELAY_PATIENCE: Duration = Duration::from_millis(700);
 const AVOID_RELAY_FOR: Duration = Duration::from_secs(15);
 /// Waiters look in the mailbox, so that the control thread never has to take a lock or wake anybody.
 const LOOK_EVERY: Duration = Duration::from_millis(5);
-const MAX_BATCHES: usize = 1_024;
+/// Fewer are opened by the waiter itself.
+const REPLIES_FOR_A_CORE: usize = 64;
+const MAX_BATCHES: usize = 16_384;
 
 type Batch = (NodeId, Instant, Vec<Letter<Vec<u8>>>);
 
@@ -38,6 +41,9 @@ pub struct Inquiry {
     pub asked: Instant,
     /// Nobody waits past it, though a later reply is still taken.
     deadline: Instant,
+    /// Added to that, and worked out only as it nears. A large gateway rests after each reply, and may just have given another.
+    rest: OnceLock<Duration>,
+    pub is_a_checkup: bool,
     /// With its size on the way.
     reply: OnceLock<(Reply, usize)>,
 }
@@ -52,11 +58,11 @@ impl Inquiry {
     }
 
     pub fn patience(&self) -> Duration {
-        self.deadline - self.asked
+        self.deadline + self.rest.get().copied().unwrap_or_default() - self.asked
     }
 
     pub fn is_awaited(&self) -> bool {
-        self.reply().is_none() && Instant::now() < self.deadline
+        self.reply().is_none() && self.asked.elapsed() < self.patience()
     }
 }
 
@@ -95,7 +101,14 @@ impl Post {
     /// It leaves with the next [`Post::wait`].
     pub fn ask(&self, controller: NodeId, question: Question, patience: Duration) -> Arc<Inquiry> {
         let (mut state, asked) = (lock(&self.state), Instant::now());
-        let inquiry = Arc::new(Inquiry { controller, asked, deadline: asked + patience, reply: OnceLock::new() });
+        let inquiry = Arc::new(Inquiry {
+            controller,
+            asked,
+            deadline: asked + patience,
+            rest: OnceLock::new(),
+            is_a_checkup: matches!(question, Question::Checkup(_)),
+            reply: OnceLock::new(),
+        });
         state.last_id += 1;
         let (id, relays) = (state.last_id, Vec::new());
         state.pending.insert(id, Pending { inquiry: inquiry.clone(), question, relays, due: Some(asked) });
@@ -103,14 +116,14 @@ impl Post {
     }
 
     /// Returns when each has replied or is overdue.
-    pub fn ask_all(&self, world: &World, questions: impl IntoIterator<Item = (NodeId, Question)>) -> Vec<Arc<Inquiry>> {
-        let all: Vec<_> = questions.into_iter().map(|(to, it)| self.ask(to, it, full_patience(world, to))).collect();
+    pub fn ask_all(&self, world: &Atlas, questions: impl IntoIterator<Item = (NodeId, Question)>) -> Vec<Arc<Inquiry>> {
+        let all: Vec<_> = questions.into_iter().map(|(to, it)| self.ask(to, it, PATIENCE)).collect();
         self.wait(world, || !all.iter().any(|inquiry| inquiry.is_awaited()));
         all
     }
 
     /// Carries questions and replies until `is_done`, which may ask more.
-    pub fn wait(&self, world: &World, mut is_done: impl FnMut() -> bool) {
+    pub fn wait(&self, world: &Atlas, mut is_done: impl FnMut() -> bool) {
         loop {
             lock(&self.state).collect();
             let is_done = is_done();
@@ -128,31 +141,43 @@ impl Post {
 
 impl State {
     fn collect(&mut self) {
-        let mut heard = BTreeMap::new();
+        let (mut heard, mut packed) = (BTreeMap::new(), Vec::new());
         for (relay, arrived, replies) in self.mailbox.try_iter() {
             heard.insert(relay, arrived);
             self.avoided.remove(&relay);
             for Letter { controller, id, content } in replies {
                 let is_asked = |it: &Pending| it.inquiry.controller == controller && it.relays.contains(&relay);
                 if self.pending.get(&id).is_some_and(is_asked)
-                    && let Some(reply) = Reply::unpack(&content)
                     && let Some(pending) = self.pending.remove(&id)
                 {
-                    pending.inquiry.reply.set((reply, content.len())).ok();
+                    packed.push((pending.inquiry, content));
                 }
             }
         }
-        for pending in self.pending.values_mut() {
+        packed.into_par_iter().with_min_len(REPLIES_FOR_A_CORE).for_each(|(inquiry, content)| {
+            if let Some(reply) = Reply::unpack(&content) {
+                inquiry.reply.set((reply, content.len())).ok();
+            }
+        });
+        for pending in self.pending.values_mut().filter(|pending| pending.due.is_some()) {
             let has_spoken = |relay| heard.get(relay).is_some_and(|&at| at > pending.inquiry.asked);
             pending.due = pending.due.filter(|_| !pending.relays.iter().any(has_spoken));
         }
     }
 
     /// With no depot left to try, this board's own controller calls each one directly.
-    fn dispatch(&mut self, me: NodeId, world: &World) -> Vec<Errand> {
+    fn dispatch(&mut self, me: NodeId, world: &Atlas) -> Vec<Errand> {
         let (now, mut errands) = (Instant::now(), BTreeMap::new());
         self.avoided.retain(|_, since| now - *since < AVOID_RELAY_FOR);
         self.pending.retain(|_, pending| now - pending.inquiry.asked < PATIENCE * 2);
+        for inquiry in self
+            .pending
+            .values()
+            .map(|it| &it.inquiry)
+            .filter(|it| now - it.asked > PATIENCE / 2 && it.patience() >= PATIENCE)
+        {
+            inquiry.rest.get_or_init(|| LONGEST_REST * u32::from(world.hosts_a_large_gateway(inquiry.controller)));
+        }
         for (&id, pending) in self.pending.iter_mut().filter(|(_, it)| it.due.is_some_and(|due| due <= now)) {
             let controller = pending.inquiry.controller;
             let Some(site) = world.site_of(controller) else { continue };

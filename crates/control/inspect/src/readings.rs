@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_controller::inspect::Question;
-use poletop_language::{Readings, Relation, RelationId};
+use poletop_language::{Program, Readings, Relation, RelationId};
 use poletop_plan::NodeId;
 use poletop_protocol::report::{Reading, Report};
 
@@ -25,17 +25,13 @@ pub struct Device<'w> {
 impl Prepared {
     /// The reading that this program would get from a gateway that reports this. One that is out of its range is missing.
     pub fn reading(&self, report: &Report, input: RelationId, device: &Arc<str>) -> Option<Reading> {
-        let relations = &self.program().relations;
-        let (input, table) = (&relations[input], &relations[relations[input].device_table()?].name);
-        let reading =
-            report.reading(&input.name, (table, device), input.columns[1..].iter().map(|it| it.name.as_str()));
-        reading.filter(|reading| input.admits(&reading.values))
+        reading(self.program(), report, input, device)
     }
 
     /// The state that the gateway would have under this program. It stays if its name and columns do, clamped to its new
     /// ranges, and otherwise begins at its starts.
-    fn state(&self, in_force: &Prepared, report: &Report, state: RelationId, device: &Arc<str>) -> Option<Reading> {
-        let (relations, before) = (&self.program().relations, in_force.program());
+    fn state(&self, in_force: &Program, report: &Report, state: RelationId, device: &Arc<str>) -> Option<Reading> {
+        let (relations, before) = (&self.program().relations, in_force);
         let (state, table) = (&relations[state], &relations[relations[state].device_table()?].name);
         let (columns, old) = (&state.columns[1..], before.relation_named(&state.name).map(|id| &before.relations[id]));
         let names = |it: &Relation| BTreeSet::from_iter(it.columns.iter().skip(1).map(|it| it.name.clone()));
@@ -116,7 +112,7 @@ impl Inspector {
             };
             let input = &relations[relation];
             let reading = match input.is_state() {
-                true => prepared.state(&world.in_force, report, relation, id),
+                true => prepared.state(&world.program, report, relation, id),
                 false => prepared.reading(report, relation, id),
             };
             // Counted from the question, so that an age errs old.
@@ -126,4 +122,16 @@ impl Inspector {
         }
         live
     }
+}
+
+/// `None` if it is missing, or out of its range.
+fn reading(program: &Program, report: &Report, input: RelationId, device: &Arc<str>) -> Option<Reading> {
+    let relations = &program.relations;
+    let (input, table) = (&relations[input], &relations[relations[input].device_table()?].name);
+    let reading = report.reading(&input.name, (table, device), input.columns[1..].iter().map(|it| it.name.as_str()));
+    reading.filter(|reading| input.admits(&reading.values))
+}
+
+pub fn is_missing(program: &Program, report: &Report, input: &poletop_plan::Input) -> bool {
+    program.relation_named(&input.name).and_then(|id| reading(program, report, id, &input.device.id)).is_none()
 }

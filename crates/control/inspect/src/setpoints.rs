@@ -102,9 +102,9 @@ impl Gateway {
 impl Picture<'_> {
     pub fn setpoints(&self, index: SiteIndex) -> Vec<(&Port, Standing)> {
         let (site, mut all) = (&self.world.sites[index], Vec::new());
-        for gateway in &site.gateways {
+        for gateway in site.gateways() {
             let report = self.report(index, gateway.id).map(|told| told.report);
-            for output in gateway.outputs.iter().filter(|output| !self.world.unwritable.contains(&output.port)) {
+            for output in gateway.outputs.iter().filter(|output| !self.world.is_unwritable(&output.port)) {
                 let standing = output.standing(report.and_then(|report| output.reported(report)));
                 all.extend(standing.map(|standing| (&output.port, standing)));
             }

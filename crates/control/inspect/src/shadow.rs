@@ -58,7 +58,7 @@ impl Inspector {
         let outlook =
             |side: usize| programs[side].with_reference(|it| Outlook::of(it, live[side].for_reference(programs[side])));
         let pairs = pair_up([0, 1].map(outlook));
-        let stranded = self.stranded(&picture, other);
+        let stranded = self.stranded(world, &picture, other);
         let mut unseen = BTreeSet::new();
         for ((prepared, live), stranded) in programs.into_iter().zip(&live).zip([&[][..], &stranded]) {
             let relations = &prepared.program().relations;
@@ -75,8 +75,7 @@ impl Inspector {
     }
 
     /// The devices that another grid model moves to a gateway that is not heard, as one that has yet to be installed.
-    fn stranded<'p>(&self, picture: &Picture, other: &'p Prepared) -> Vec<Device<'p>> {
-        let world = picture.world;
+    fn stranded<'p>(&self, world: &World, picture: &Picture, other: &'p Prepared) -> Vec<Device<'p>> {
         let now = BTreeMap::from_iter(
             devices_as_placed_now(world, other).into_iter().map(|it| ((it.relation, it.id), it.gateway)),
         );
@@ -85,7 +84,7 @@ impl Inspector {
         );
         if !moved.is_empty() {
             let with_work =
-                world.sites.iter().enumerate().flat_map(|(at, site)| site.gateways.iter().map(move |it| (at, it.id)));
+                world.sites.iter().enumerate().flat_map(|(at, site)| site.gateways().iter().map(move |it| (at, it.id)));
             let heard = BTreeSet::from_iter(
                 with_work.filter(|&(site, it)| picture.report(site, it).is_some()).map(|(_, it)| it),
             );

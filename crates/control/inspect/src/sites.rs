@@ -1,25 +1,41 @@
 //! Which host serves each site, and how it is doing.
 
+use std::collections::BTreeMap;
+
 use poletop_keeper::Snapshot;
-use poletop_plan::{Input, Label, NodeId, Revision};
+use poletop_plan::{Label, NodeId, Revision};
 use poletop_protocol::report::Report;
+use rayon::prelude::*;
 
 use crate::api::{Site, SiteState, Sites, Source};
+use crate::readings::is_missing;
 use crate::survey::{Holder, Picture};
 use crate::world::{Gateway, SiteIndex};
 use crate::{Error, Inspector};
 
 impl Inspector {
-    pub fn sites(&self, snapshot: &Snapshot) -> Result<Sites, Error> {
-        let world = self.world(snapshot)?;
-        let picture = self.survey(&world, 0..world.sites.len());
-        picture.wait_for_all(self);
-        let sites = picture.sites.iter().map(|&site| describe(&picture, site, snapshot.due)).collect();
+    /// With `only_troubled`, the sites of which there is nothing to tell are only counted.
+    pub fn sites(&self, snapshot: &Snapshot, only_troubled: bool) -> Result<Sites, Error> {
+        let world = self.atlas(snapshot)?;
+        let checked = self.check_up(&world);
+        checked.wait_for_all(self);
+        // A host's word that all is well is by its own slice, which may not be the keepers'.
+        let has_another_slice = |&site: &SiteIndex| {
+            checked.vouched_for(&world.sites[site]).is_some_and(|it| it.revision != world.sites[site].label.revision)
+        };
+        let surveyed = self.survey(&world, (0..world.sites.len()).filter(has_another_slice));
+        let whole = checked.overlaid_with(surveyed);
+        let mut sites: Vec<_> = whole.sites.par_iter().map(|&site| describe(&whole, site, snapshot.due)).collect();
+        let mut omitted = BTreeMap::new();
+        for site in sites.extract_if(.., |site| only_troubled && site.is_untroubled()) {
+            *omitted.entry(site.state).or_default() += 1;
+        }
         Ok(Sites {
             not_current: None,
             revision: world.revision.0,
             sites,
-            refresh_ms: picture.refresh.as_millis() as u32,
+            omitted,
+            refresh_ms: whole.refresh.as_millis() as u32,
         })
     }
 }
@@ -31,7 +47,13 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
     let home = hosts.first().copied().filter(|_| world.is_hub(index) || hosts.contains(&namesake)).unwrap_or(namesake);
     let at_home = picture.surveys_by(home);
     let own = at_home.and_then(|surveys| surveys.iter().find(|survey| survey.site == site.label.site));
-    let gateways = site.gateways.iter().map(|it| (it, picture.report(index, it.id).map(|told| told.report)));
+    let is_well = picture.vouched_for(site).is_some_and(|it| it.revision == site.label.revision);
+    let in_question = if is_well { &[] } else { site.gateways() };
+    let count = |is_wanted: fn(Source) -> bool| match is_well {
+        true => site.dropped.iter().filter(|(_, setpoint)| is_wanted(setpoint.source)).count(),
+        false => picture.count_setpoints(index, is_wanted),
+    };
+    let gateways = in_question.iter().map(|it| (it, picture.report(index, it.id).map(|told| told.report)));
     let gateways: Vec<_> = gateways.collect();
     let at_host = holder.as_ref().map(|holder| holder.survey).or(own).map(|survey| survey.revision);
     let assigned = gateways.iter().filter_map(|&(gateway, report)| Some((report?.revision, &gateway.name)));
@@ -45,7 +67,7 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
             Some(format!("its host has the slice, but the gateway {gateway} has not taken its assignment"))
         }
         // Its hosts may only be cut off from the keepers, and go on with an older slice.
-        _ if site.has_work && site.label.hosts.iter().all(|&host| picture.surveys_by(host).is_none()) => {
+        _ if site.label.hosts.iter().all(|&host| picture.surveys_by(host).is_none()) && site.has_work() => {
             Some("none of its hosts answers".to_owned())
         }
         _ if outdated_devices > 0 && revision == Some(site.label.revision) => {
@@ -55,19 +77,19 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
     };
     let state = match &holder {
         None if at_home.is_none() => SiteState::Unreachable,
-        None if site.has_work => SiteState::Unheld,
+        None if !is_well && site.has_work() => SiteState::Unheld,
         _ if revision < Some(site.label.revision) || outdated_devices > 0 => SiteState::Stale,
         Some(holder) if holder.controller != home => SiteState::Rehomed,
         Some(_) => SiteState::Home,
         None => SiteState::Idle,
     };
     let unread = gateways.iter().flat_map(|&(gateway, report)| {
-        let read = move |it: &Input| {
-            world.in_force.reading(report?, world.in_force.program().relation_named(&it.name)?, &it.device.id)
-        };
-        gateway.inputs.iter().filter(move |(input, _)| read(input).is_none())
+        gateway
+            .inputs
+            .iter()
+            .filter(move |(input, _)| report.is_none_or(|report| is_missing(&world.program, report, input)))
     });
-    let silent_gateways = || site.gateways.iter().filter(|gateway| picture.is_silent(index, gateway.id));
+    let silent_gateways = || in_question.iter().filter(|gateway| picture.is_silent(index, gateway.id));
     let unasked =
         gateways.iter().filter(|(it, report)| holder.is_none() && report.is_none() && !picture.is_silent(index, it.id));
     let silent = holder.iter().flat_map(|holder| silent_neighbours(picture, holder));
@@ -81,15 +103,15 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
         slice_revision: revision.map(|revision| revision.0),
         latest_revision: site.label.revision.0,
         silent_neighbours: itertools::Itertools::unique(silent).map(|site| world.name(site)).collect(),
-        gateways: site.gateways.len(),
+        gateways: site.gateway_count(),
         silent_gateways: itertools::sorted(silent_gateways().map(|gateway| gateway.name.to_string())).collect(),
         silent_optional_gateways: silent_gateways().filter(|gateway| gateway.is_optional()).count(),
         unasked_gateways: itertools::sorted(unasked.map(|(gateway, _)| gateway.name.to_string())).collect(),
         missing_readings: unread.clone().count(),
         missing_optional_readings: unread.filter(|&&(_, is_optional)| is_optional).count(),
         troubles: crate::troubles::at_site(picture, index),
-        failsafes: picture.count_setpoints(index, Source::is_failsafe),
-        presumed: picture.count_setpoints(index, |source| source == Source::Presumed),
+        failsafes: count(Source::is_failsafe),
+        presumed: count(|source| source == Source::Presumed),
         outdated_devices,
         overdue: overdue.filter(|_| site.label.revision <= due),
     }

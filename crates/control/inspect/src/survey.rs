@@ -1,15 +1,16 @@
 //! Finds which host serves each site, and what its gateways report. One controller's survey serves everyone who is looking.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use poletop_controller::inspect::{Question, Reply, SiteSurvey, Survey};
 use poletop_plan::{NodeId, SiteId};
-use poletop_protocol::report::{LONGEST_REST, Report};
+use poletop_protocol::report::Report;
+use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::post::{Inquiry, PATIENCE};
-use crate::world::{Site, SiteIndex, World};
+use crate::world::{Atlas, Site, SiteIndex};
 use crate::{Inspector, lock};
 
 /// So that a dead board does not hold up every look at its feeder.
@@ -28,36 +29,28 @@ const REST_FOR_EACH_GATEWAY: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub struct Surveys {
     /// The latest to each controller.
-    latest: Mutex<BTreeMap<NodeId, Arc<Inquiry>>>,
+    latest: Mutex<FxHashMap<NodeId, Arc<Inquiry>>>,
     /// The sites that had a holder when they were last looked at.
-    held: Mutex<BTreeSet<SiteId>>,
+    held: Mutex<FxHashSet<SiteId>>,
 }
 
 impl Surveys {
     /// How long to wait for a reply from this controller: not long, if it left its last survey unanswered.
-    pub fn patience(&self, world: &World, controller: NodeId) -> Duration {
+    pub fn patience(&self, controller: NodeId) -> Duration {
         let is_silent = |last: &Arc<Inquiry>| last.reply().is_none() && !last.is_awaited();
-        if lock(&self.latest).get(&controller).is_some_and(is_silent) {
-            PATIENCE_WITH_THE_SILENT
-        } else {
-            full_patience(world, controller)
-        }
+        if lock(&self.latest).get(&controller).is_some_and(is_silent) { PATIENCE_WITH_THE_SILENT } else { PATIENCE }
     }
-}
-
-/// A large gateway rests after each reply, and the historian's question may come before a viewer's, or the reverse.
-pub fn full_patience(world: &World, controller: NodeId) -> Duration {
-    if world.hosts_of_the_large.contains(&controller) { PATIENCE + LONGEST_REST } else { PATIENCE }
 }
 
 /// What the hosts of some sites have said.
 pub struct Picture<'w> {
-    pub world: &'w World,
+    pub world: &'w Atlas,
     pub sites: Vec<SiteIndex>,
     /// How often it is worth taking again.
     pub refresh: Duration,
     began: Instant,
-    inquiries: BTreeMap<NodeId, Arc<Inquiry>>,
+    question: Question,
+    inquiries: FxHashMap<NodeId, Arc<Inquiry>>,
 }
 
 /// The host that serves most of a site's gateways. If none does, it is the first host that is computing the site.
@@ -90,13 +83,32 @@ impl Inquiry {
 }
 
 impl Inspector {
-    pub(crate) fn survey<'w>(&self, world: &'w World, sites: impl IntoIterator<Item = SiteIndex>) -> Picture<'w> {
-        let mut sites = Vec::from_iter(sites);
+    pub(crate) fn survey<'w>(&self, world: &'w Atlas, sites: impl IntoIterator<Item = SiteIndex>) -> Picture<'w> {
+        let sites = Vec::from_iter(sites);
+        // They will all be needed, and nothing is awaited yet.
+        sites.par_iter().for_each(|&site| _ = world.sites[site].gateways());
+        self.take_picture(world, sites, Question::Survey)
+    }
+
+    /// Of every site. It lacks the reports from those that are [vouched for](Picture::vouched_for).
+    pub(crate) fn check_up<'w>(&self, world: &'w Atlas) -> Picture<'w> {
+        let inputs = world
+            .program
+            .relations
+            .iter()
+            .filter(|it| it.kind.is_input() && it.columns.iter().any(|it| it.range.is_some()));
+        let ranges =
+            inputs.map(|input| (input.name.as_str().into(), input.columns[1..].iter().map(|it| it.range).collect()));
+        self.take_picture(world, Vec::from_iter(0..world.sites.len()), Question::Checkup(ranges.collect()))
+    }
+
+    fn take_picture<'w>(&self, world: &'w Atlas, mut sites: Vec<SiteIndex>, question: Question) -> Picture<'w> {
         sites.sort_unstable();
         sites.dedup();
         let refresh = (REFRESH_FOR_EACH_SITE * sites.len() as u32).clamp(FASTEST_REFRESH, SLOWEST_REFRESH);
         let mut unsettled: Vec<&Site> = sites.iter().map(|&site| &world.sites[site]).collect();
-        let mut picture = Picture { world, sites, refresh, began: Instant::now(), inquiries: BTreeMap::new() };
+        let mut picture =
+            Picture { world, sites, refresh, began: Instant::now(), question, inquiries: FxHashMap::default() };
         self.post.wait(world, || {
             unsettled.retain(|site| !self.settle(site, &mut picture));
             unsettled.is_empty()
@@ -118,9 +130,12 @@ impl Inspector {
         if first.is_awaited() && first.asked.elapsed() < HOME_FIRST {
             return false;
         }
+        if picture.vouched_for(site).is_some() {
+            return true;
+        }
         // A standby may hear a gateway that the first host does not.
-        let is_whole = || site.gateways.iter().all(|gateway| first.report(gateway.id).is_some());
-        if first.reply().is_some() && (!site.has_work || is_whole() && picture.holder_of(site).is_some()) {
+        let is_whole = || site.gateways().iter().all(|gateway| first.report(gateway.id).is_some());
+        if first.reply().is_some() && (!site.has_work() || is_whole() && picture.holder_of(site).is_some()) {
             return true;
         }
         let hosts: Vec<_> = site.label.hosts.iter().map(|&host| self.include(host, picture)).collect();
@@ -139,21 +154,26 @@ impl Inspector {
         let is_enough = |inquiry: &Inquiry| inquiry.asked >= picture.began && inquiry.patience() >= PATIENCE;
         if !is_enough(inquiry) {
             let mut surveys = lock(&self.surveys.latest);
-            let shared = surveys.get(&inquiry.controller).filter(|last| is_enough(last)).cloned();
-            let patience = full_patience(picture.world, inquiry.controller);
-            let again = shared.unwrap_or_else(|| self.post.ask(inquiry.controller, Question::Survey, patience));
+            let shared = surveys
+                .get(&inquiry.controller)
+                .filter(|last| is_enough(last) && last.is_a_checkup == inquiry.is_a_checkup)
+                .cloned();
+            let again = shared.unwrap_or_else(|| self.post.ask(inquiry.controller, picture.question.clone(), PATIENCE));
             surveys.insert(inquiry.controller, again.clone());
             picture.inquiries.insert(inquiry.controller, again);
         }
     }
 
     fn include(&self, controller: NodeId, picture: &mut Picture) -> Arc<Inquiry> {
+        if let Some(included) = picture.inquiries.get(&controller) {
+            return included.clone();
+        }
         // Under a whole period, or a viewer who asks once a period would get each survey twice.
         let period = picture.refresh * 3 / 4;
         let is_depot = picture.world.site_of(controller).is_some_and(|site| site.label.depots.contains(&controller));
-        let patience = full_patience(picture.world, controller);
+        let wants_reports = matches!(picture.question, Question::Survey);
         let serves_for = |last: &Inquiry| {
-            let Some(survey) = last.survey() else { return patience };
+            let Some(survey) = last.survey() else { return last.patience().max(PATIENCE) };
             let on_the_link = Duration::from_secs_f64(last.reply_bytes() as f64 / POLE_BYTES_PER_S);
             let rest = REST_FOR_EACH_GATEWAY * survey.reports.len() as u32;
             period.max(rest).max(if is_depot { Duration::ZERO } else { on_the_link })
@@ -161,11 +181,13 @@ impl Inspector {
         let shared = || {
             let mut surveys = lock(&self.surveys.latest);
             let patience = match surveys.get(&controller) {
-                Some(last) if last.asked.elapsed() < serves_for(last) => return last.clone(),
-                Some(last) if last.reply().is_none() => PATIENCE_WITH_THE_SILENT,
-                _ => patience,
+                Some(last) if last.asked.elapsed() < serves_for(last) && !(wants_reports && last.is_a_checkup) => {
+                    return last.clone();
+                }
+                Some(last) if last.reply().is_none() && !last.is_awaited() => PATIENCE_WITH_THE_SILENT,
+                _ => PATIENCE,
             };
-            let inquiry = self.post.ask(controller, Question::Survey, patience);
+            let inquiry = self.post.ask(controller, picture.question.clone(), patience);
             surveys.insert(controller, inquiry.clone());
             inquiry
         };
@@ -174,6 +196,16 @@ impl Inspector {
 }
 
 impl Picture<'_> {
+    /// What the site's first host has said of it, if that is that all is well.
+    pub fn vouched_for(&self, site: &Site) -> Option<&SiteSurvey> {
+        self.surveys_by(*site.label.hosts.first()?)?.iter().find(|it| it.site == site.label.site && it.is_well)
+    }
+
+    pub fn overlaid_with(mut self, later: Picture) -> Self {
+        self.inquiries.extend(later.inquiries);
+        self
+    }
+
     /// `None` if the controller has not replied.
     pub fn surveys_by(&self, controller: NodeId) -> Option<&[SiteSurvey]> {
         Some(&self.inquiries.get(&controller)?.survey()?.sites)
@@ -205,7 +237,8 @@ impl Picture<'_> {
 
     /// `None` too if the gateways name a host that has not replied.
     fn holder_of(&self, site: &Site) -> Option<Holder<'_>> {
-        let reports = site.gateways.iter().filter_map(|gateway| self.report_at(site, gateway.id));
+        let gateways = if self.vouched_for(site).is_some() { &[] } else { site.gateways() };
+        let reports = gateways.iter().filter_map(|gateway| self.report_at(site, gateway.id));
         let servers: Vec<NodeId> = reports.filter_map(|told| told.report.served_by).collect();
         let served = |host: &NodeId| servers.iter().filter(|&server| server == host).count();
         let most = site.label.hosts.iter().map(served).max()?;
@@ -223,7 +256,7 @@ impl Picture<'_> {
 
     /// Sites with work to do whose gateways nobody could ask.
     pub fn unheard(&self) -> impl Iterator<Item = SiteIndex> {
-        self.sites.iter().copied().filter(|&site| self.world.sites[site].has_work && !self.is_heard(site))
+        self.sites.iter().copied().filter(|&site| self.world.sites[site].has_work() && !self.is_heard(site))
     }
 
     /// Waits for the homes that a standby has answered for.

@@ -84,7 +84,7 @@ impl Inspector {
 
     fn attempt(&self, subject: &Subject) -> Account {
         let &Subject { world, site, gateway, output } = subject;
-        if world.unwritable.contains(&output.port) {
+        if world.is_unwritable(&output.port) {
             return Account { setpoint: None, ..subject.account(None, Reason::Unwritable) };
         }
         let picture = self.survey(world, [site]);
@@ -119,7 +119,7 @@ impl Inspector {
                 Some(Source::Rule | Source::Override) => {
                     untraced("no answer reaches its gateway, so the lease is running out")
                 }
-                _ => account(lapse(&self.survey(world, world.scopes[&output.plan].sites()))),
+                _ => account(lapse(&self.survey(world, world.scope(output.plan).sites()))),
             };
         };
         if *revision != output.revision {
@@ -224,7 +224,7 @@ impl Subject<'_> {
 
     fn explain(&self, report: Option<&Report>, obeyed: &Command, cut: &Cut) -> Account {
         let (prepared, (name, device)) = (&self.world.in_force, &self.output.port);
-        let scope = &self.world.scopes[&self.output.plan];
+        let scope = self.world.scope(self.output.plan);
         let Opened { live, mut readings, mut missing } = cut.open(self.world, scope, self.output.position);
         readings.sort_by_key(|reading| reading.device != **device);
         missing.sort_by_key(|missing| missing.device != **device);

@@ -12,6 +12,8 @@ use crate::text::{printable, shortened};
 use crate::wire::{Body, Standing};
 use crate::{Action, Keeper, OverrideInForce, ProgramText, Record, Snapshot, Unavailable};
 
+/// Several seconds of a poor link.
+const LONG_PARCEL_BYTES: usize = 100_000;
 const ALARMS_KEPT: usize = 8;
 const OVERRIDES_SHOWN: usize = 8;
 const TELL_ALARMS_EVERY: Duration = Duration::from_secs(10);
@@ -36,6 +38,9 @@ pub struct Status {
     /// What this keeper has been compiling for two seconds or more.
     #[serde(default)]
     pub compiling: Vec<Compiling>,
+    /// Other long work of this keeper's, and how much of it is left.
+    #[serde(default)]
+    pub under_way: Vec<String>,
     /// The devices that no gateway may write to, until the one that had them has let go.
     #[serde(default)]
     pub held: Vec<Held>,
@@ -179,6 +184,7 @@ impl Keeper {
             shadow: content.shadow.as_ref().map(|(revision, program)| deployed(*revision, program)),
             keepers: ledger.everyone().filter(|keeper| listed.insert(&keeper.name)).map(seat).collect(),
             compiling: self.desk.compiling(self.now),
+            under_way: self.under_way(),
             held: ledger.custody.holds().map(held).chain(missing).collect(),
             commands_in_doubt: in_doubt.collect(),
             overrides: self.overrides(OVERRIDES_SHOWN),
@@ -189,11 +195,28 @@ impl Keeper {
         }
     }
 
+    fn under_way(&self) -> Vec<String> {
+        let parcels = self.parcels.progress().filter(|&(.., total)| total >= LONG_PARCEL_BYTES).filter_map(
+            |(to, sent, total)| {
+                Some(format!(
+                    "sending {:.1} MB to {}, {}% done",
+                    total as f64 / 1e6,
+                    self.contact_of(to)?.name,
+                    100 * sent / total
+                ))
+            },
+        );
+        let permits = self.permits_backlog().map(|requests| format!("giving permits, with {requests} requests to go"));
+        parcels.chain(permits).collect()
+    }
+
     /// What this keeper has, with no check that it is the newest. It is for looking at a grid that has no leader.
     pub fn snapshot(&self) -> Snapshot {
         // An incarnation's ledger is replaced only as it comes in.
         let copy = self.incarnation().0 ^ u64::from(self.outside.is_some());
-        self.ledger().snapshot(self.clock.time, self.rollout.due, copy)
+        let mut snapshot = self.ledger().snapshot(self.clock.time, self.rollout.due, copy);
+        snapshot.sealed = self.published_plan().cloned().unwrap_or_default();
+        snapshot
     }
 
     /// The records before this revision are only in the keepers' archives.

@@ -32,10 +32,10 @@ impl Sites {
 
 /// How many are in each state, naming those that are not well.
 pub fn summary(answer: &api::Sites) -> String {
-    let mut by_state: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    let mut by_state = BTreeMap::from_iter(answer.omitted.keys().map(|&state| (state, Vec::new())));
     answer.sites.iter().for_each(|site| by_state.entry(site.state).or_default().push(site.name.clone()));
     let part = |(&state, names): (&SiteState, &Vec<String>)| match is_well(state) {
-        true => format!("{} {state}", names.len()),
+        true => format!("{} {state}", names.len() + answer.omitted.get(&state).unwrap_or(&0)),
         false => format!("{} {state} ({})", names.len(), some_of(names)),
     };
     let failsafes = failsafes(&answer.sites);

@@ -37,7 +37,7 @@ impl Status {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let client = self.cluster.client()?;
         let status = client.status()?;
-        let sites = status.program.is_some().then(|| client.with_patience(SITES_PATIENCE).sites());
+        let sites = status.program.is_some().then(|| client.with_patience(SITES_PATIENCE).troubled_sites());
         let overdue = sites.iter().flatten().flat_map(sites::overdue).collect();
         let known = sites.iter().flatten().next();
         let outdated_devices = known.map(|it| it.sites.iter().map(|site| site.outdated_devices).sum());
@@ -64,6 +64,7 @@ fn lines(Shown { status, sites, overdue, outdated, troubles, .. }: &Shown) -> Ve
     lines.extend((unlisted > 0).then(|| format!("OVERRIDE  {unlisted} more, which `poletop overrides` lists")));
     lines.extend(status.keepers.iter().map(|keeper| format!("keeper    {}", seat(keeper))));
     lines.extend(status.compiling.iter().map(|job| format!("compiling {}, since {} s ago", job.what, job.for_s)));
+    lines.extend(status.under_way.iter().map(|work| format!("under way {work}")));
     lines.extend(sites.iter().map(|sites| format!("sites     {sites}")));
     lines.extend(outdated.iter().map(|outdated| format!("BEHIND    {outdated}")));
     lines.extend(overdue.iter().map(|overdue| format!("OVERDUE   {overdue}")));

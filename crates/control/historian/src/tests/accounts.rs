@@ -236,13 +236,13 @@ fn a_gateway_that_has_lost_all_its_work_is_fetched_for_as_long_as_it_may_have_mi
     deployed(PROGRAM, &grid).following(&store, &[1, 2], Time(NOON));
     let after_a_restart = deployed(PROGRAM, &grid).following(&store, &[1, 2], Time(NOON + MINUTE));
     let is_asked = |now| {
-        let was_asked = std::cell::Cell::new(false);
+        let was_asked = std::sync::Mutex::new(false);
         let ask = |query: &PeriodsQuery| {
-            was_asked.set(query.after.contains_key("bus/f1b1") && query.former.contains_key("bus/f1b1"));
+            *was_asked.lock().unwrap() = query.after.contains_key("bus/f1b1") && query.former.contains_key("bus/f1b1");
             Ok(Periods { pages: BTreeMap::new(), ..Periods::default() })
         };
         fetch(&after_a_restart, &Cursors::new(), (now, 60), ask, |_| true, |_, _| Ok(())).unwrap();
-        was_asked.get()
+        was_asked.into_inner().unwrap()
     };
     assert_eq!([NOON + 60 * MINUTE, NOON + 120 * MINUTE].map(is_asked), [true, false]);
 }

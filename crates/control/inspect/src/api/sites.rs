@@ -1,7 +1,17 @@
 //! Who runs what.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct SitesQuery {
+    /// Only count the sites of which there is nothing to tell.
+    #[serde(default)]
+    pub troubled: bool,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Sites {
@@ -11,6 +21,9 @@ pub struct Sites {
     pub revision: u64,
     /// One for each controller, in the order of `controller.csv`.
     pub sites: Vec<Site>,
+    /// With `troubled`, how many sites in each state have been left out.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub omitted: BTreeMap<SiteState, usize>,
     /// Asking again sooner brings the same answer.
     pub refresh_ms: u32,
 }
@@ -64,6 +77,20 @@ pub struct Site {
     /// If the site still lacks a slice that was saved ten seconds ago, or may since no host answers: why, as far as can be told.
     #[serde(default)]
     pub overdue: Option<String>,
+}
+
+impl Site {
+    pub(crate) fn is_untroubled(&self) -> bool {
+        let lists = self.silent_neighbours.len()
+            + self.silent_gateways.len()
+            + self.unasked_gateways.len()
+            + self.troubles.len();
+        let counts = self.missing_readings + self.failsafes + self.outdated_devices;
+        matches!(self.state, SiteState::Home | SiteState::Idle)
+            && self.home_answers
+            && self.overdue.is_none()
+            && lists + counts == 0
+    }
 }
 
 /// Why a device's readings are missing, at least at times.

@@ -44,7 +44,7 @@ impl Village {
 
     #[track_caller]
     fn site(&self, name: &str, is_wanted: impl Fn(&Site) -> bool) -> Site {
-        let all = || self.inspector.sites(&self.snapshot).unwrap().sites;
+        let all = || self.inspector.sites(&self.snapshot, false).unwrap().sites;
         until(|| all().into_iter().find(|site| site.name == name).unwrap(), is_wanted)
     }
 
@@ -179,6 +179,36 @@ fn a_revision_that_has_not_arrived_is_overdue_and_makes_no_gateway_silent() {
     // Only the new program has work for the gateways of its two feeder heads, so nobody has asked them.
     let site = village.site("s1a", |it| it.overdue.is_some());
     assert_eq!((site.gateways, site.silent_gateways.len()), (2, 0));
+}
+
+#[test]
+fn a_look_at_the_sites_brings_reports_only_from_those_that_are_in_trouble() {
+    let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
+    let atlas = village.inspector.atlas(&village.snapshot).unwrap();
+    let reporting = || {
+        let picture = village.inspector.check_up(&atlas);
+        let has_any =
+            |&site: &usize| atlas.sites[site].gateways().iter().any(|it| picture.report(site, it.id).is_some());
+        Vec::from_iter((0..atlas.sites.len()).filter(has_any).map(|site| atlas.name(site)))
+    };
+    let troubled = || village.inspector.sites(&village.snapshot, true).unwrap();
+    assert_eq!(until(troubled, |it| it.sites.is_empty()).omitted.values().sum::<usize>(), atlas.sites.len());
+    until(reporting, Vec::is_empty);
+
+    let device = DeviceName { table: "inverter".into(), id: "f1i11".into() };
+    village.network().gateway("bus/f1b5").handle_status(&device, &"limit".into(), Err("no route".to_owned()));
+    until(troubled, |it| matches!(&it.sites[..], [site] if site.name == "p2" && site.failsafes == 1));
+    until(reporting, |sites| *sites == ["p2"]);
+}
+
+#[test]
+fn a_site_is_not_well_if_a_reading_is_out_of_its_range() {
+    let ranged = "input voltage(bus; pu: 5..6) at bus optional.";
+    let village = Village::start(&format!(
+        "{LIMIT} {ranged} high(B) if voltage(B, V), V > 1. limit(I, 2) if inverter(I, B, _), not high(B)."
+    ));
+    let site = village.site("p2", |it| it.state == SiteState::Home && it.failsafes == 0);
+    assert!(site.missing_optional_readings > 0);
 }
 
 #[test]

@@ -107,7 +107,7 @@ impl Village {
         let (to_network, errands) = mpsc::channel();
         let (inspector, mailbox) = Inspector::new(NodeId::of(KEEPER), move |all| _ = to_network.send(all));
         let nodes = slices.iter().map(|own| Node::controller(own, &slices)).chain(gateways(&grid, &slices)).collect();
-        *lock(&inspector.world) = Some(Arc::new(World::new(Revision(1), program, grid, slices.clone()).unwrap()));
+        show(&inspector, Revision(1), program, grid, slices.clone());
 
         let (now, random, (on_the_way, cut_off, broken_link, starved, unasked, questions)) =
             (Instant(0), fastrand::Rng::with_seed(1), <_>::default());
@@ -145,13 +145,20 @@ impl Village {
     /// As if the keepers had saved these rules long ago, as revision 2, and no controller had been sent them.
     pub fn save_unsent(&mut self, rules: &str) {
         let (program, grid, slices) = compile(rules, Revision(2));
-        *lock(&self.inspector.world) = Some(Arc::new(World::new(Revision(2), program, grid, slices).unwrap()));
+        show(&self.inspector, Revision(2), program, grid, slices);
         (self.snapshot.revision, self.snapshot.due) = (Revision(2), Revision(2));
     }
 
     pub fn network(&self) -> MutexGuard<'_, Network> {
         lock(&self.network)
     }
+}
+
+fn show(inspector: &Inspector, revision: Revision, program: Program, grid: Grid, slices: Vec<Slice>) {
+    let sealed = slices.iter().map(|slice| slice.seal(|_| Vec::new())).collect();
+    let atlas = Arc::new(crate::atlas::Atlas::new(revision, program.clone(), grid.clone(), sealed));
+    *lock(&inspector.atlas) = Some(atlas.clone());
+    *lock(&inspector.world) = Some(Arc::new(World::new(atlas, program, grid).unwrap()));
 }
 
 pub fn compile(rules: &str, revision: Revision) -> (Program, Grid, Vec<Slice>) {

@@ -109,6 +109,13 @@ impl Keeper {
         true
     }
 
+    /// The slices of the ledger's plan, if this keeper has made them.
+    pub(crate) fn published_plan(&self) -> Option<&Sealed> {
+        let publishing = &self.desk.publishing;
+        (publishing.planned == self.ledger().content.planned && self.ledger().loss.is_none())
+            .then_some(&publishing.sealed)
+    }
+
     /// The slices of all that this leader has logged, if it has them, and its log is not known to lack anything.
     pub(super) fn newest_plan(&self) -> Option<&Sealed> {
         let (ahead, publishing) = (self.ahead(), &self.desk.publishing);

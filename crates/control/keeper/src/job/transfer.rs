@@ -61,11 +61,14 @@ impl Transfer {
 
     /// The history is left out.
     pub fn pack_snapshot(&mut self, snapshot: &Snapshot) -> Vec<u8> {
-        encode(&(snapshot, self.pack_content(&snapshot.content)))
+        let slices = pack_slices(&snapshot.sealed, &std::mem::replace(&mut self.slices, snapshot.sealed.clone()));
+        encode(&(snapshot, self.pack_content(&snapshot.content), slices))
     }
 
     pub fn unpack_snapshot(&mut self, bytes: &[u8]) -> Option<Snapshot> {
-        let (mut snapshot, content): (Snapshot, _) = postcard::from_bytes(bytes).ok()?;
+        let (mut snapshot, content, slices): (Snapshot, _, _) = postcard::from_bytes(bytes).ok()?;
+        self.slices = unpack_slices(slices, &self.slices);
+        snapshot.sealed = self.slices.clone();
         snapshot.content = self.unpack_content(content)?;
         Some(snapshot)
     }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use poletop_compiler::Plan;
 use poletop_language::{Diagnostics, Grid, NamedRow, Program};
-use poletop_plan::Revision;
+use poletop_plan::{Revision, SealedSlice};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -29,6 +30,9 @@ pub struct Snapshot {
     pub has_lost_changes: bool,
     #[serde(skip)]
     pub(crate) content: Arc<Content>,
+    /// The slices of the plan in force. There are none if this keeper has yet to compile it.
+    #[serde(skip)]
+    pub(crate) sealed: crate::job::Sealed,
     #[serde(skip)]
     history: Vec<Arc<Line>>,
     #[serde(skip)]
@@ -99,6 +103,7 @@ impl Ledger {
             copy,
             has_lost_changes: self.loss.is_some(),
             content: self.content.clone(),
+            sealed: Default::default(),
             history,
             certificates,
             time,
@@ -151,7 +156,17 @@ impl Snapshot {
         let mut content = Content::clone(&self.content);
         content.edit(edit, revision);
         let (history, certificates, due, copy, has_lost_changes) = Default::default();
-        Ok(Snapshot { revision, content: Arc::new(content), history, certificates, time, due, copy, has_lost_changes })
+        Ok(Snapshot {
+            sealed: Default::default(),
+            revision,
+            content: Arc::new(content),
+            history,
+            certificates,
+            time,
+            due,
+            copy,
+            has_lost_changes,
+        })
     }
 
     pub fn has_the_model_of(&self, other: &Snapshot) -> bool {
@@ -173,6 +188,19 @@ impl Snapshot {
         let (stored, _) = self.content.shadow.as_ref()?;
         let changes = self.content.deploys.windows(2).filter(|pair| pair[0].program.text != pair[1].program.text);
         changes.map(|pair| pair[1].revision).next_back().filter(|changed| changed > stored)
+    }
+
+    /// All of the plan's, in no order. It is compiled only if the keeper has not done so, and they then have no signatures.
+    pub fn slices(&self) -> Result<Vec<SealedSlice>, Diagnostics> {
+        match self.sealed.is_empty() {
+            true => Ok(self.plan()?.slices.into_par_iter().map(|slice| slice.seal(|_| Vec::new())).collect()),
+            false => Ok(self.sealed.values().cloned().collect()),
+        }
+    }
+
+    /// The program in force, and its grid model as it was deployed.
+    pub fn as_deployed(&self) -> Result<(Program, Grid), Diagnostics> {
+        self.content.open()
     }
 
     /// The very plan that the controllers are given, compiled again.

@@ -85,6 +85,11 @@ struct Incoming {
 }
 
 impl Parcels {
+    /// For each that is on its way: to whom, the bytes that have arrived, and all of them.
+    pub fn progress(&self) -> impl Iterator<Item = (NodeId, usize, usize)> {
+        self.outgoing.iter().map(|(&to, out)| (to, out.received, out.bytes.len()))
+    }
+
     pub fn is_carrying_to(&self, peer: NodeId) -> bool {
         self.outgoing.contains_key(&peer)
     }

@@ -72,6 +72,11 @@ impl Client {
         self.look(&Call::get("/v1/sites"))
     }
 
+    /// The others are only counted.
+    pub fn troubled_sites(&self) -> Result<Sites, Error> {
+        self.look(&Call::get("/v1/sites?troubled=true"))
+    }
+
     /// Lists at most so many differences.
     pub fn shadow(&self, most: usize) -> Result<Comparison, Error> {
         self.look(&Call::get(format!("/v1/shadow?most={most}")))

@@ -115,6 +115,7 @@ mod tests {
 
     fn heard(name: &str, role: Role, revision: u64, alarms: &[&str]) -> Result<Status, NoStatus> {
         Ok(Status {
+            under_way: Vec::new(),
             overrides: Vec::new(),
             override_count: 0,
             name: name.into(),

@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use poletop_inspect::api::{
     Checked, Comparison, Deploys, Devices, DevicesQuery, Draft, GridModel, ModelQuery, Periods, PeriodsQuery, Preview,
-    Relations, Rows, RowsQuery, ShadowQuery, Sites, Why,
+    Relations, Rows, RowsQuery, ShadowQuery, Sites, SitesQuery, Why,
 };
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -89,9 +89,9 @@ async fn why(State(api): State<Api>, _: Caller, Path(device): Path<String>) -> L
 }
 
 /// Who holds each site, and what is stale or unreachable.
-#[utoipa::path(get, path = "/v1/sites", responses((status = 200, body = Sites), (status = 422, body = Answer)))]
-async fn sites(State(api): State<Api>, _: Caller) -> Looked {
-    look(api, Question::Sites).await
+#[utoipa::path(get, path = "/v1/sites", params(SitesQuery), responses((status = 200, body = Sites), (status = 422, body = Answer)))]
+async fn sites(State(api): State<Api>, _: Caller, Query(query): Query<SitesQuery>) -> Looked {
+    look(api, Question::Sites { troubled: query.troubled }).await
 }
 
 /// How the shadow program's setpoints would differ, on live readings.

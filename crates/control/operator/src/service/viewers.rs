@@ -36,6 +36,7 @@ pub struct Encoded {
     /// For how long it is as good as a new one.
     good_ms: u32,
     code: u16,
+    #[serde(with = "serde_bytes")]
     json: Vec<u8>,
 }
 

@@ -323,7 +323,7 @@ impl Worker {
             Action::Answer { ticket, answer } => {
                 drop(self.changes.remove(&ticket).map(|(reply, _)| reply.send(answer)))
             }
-            Action::Read { ticket, result } => drop(self.reads.remove(&ticket).map(|reply| reply.send(result))),
+            Action::Read { ticket, result } => _ = self.reads.remove(&ticket).map(|reply| reply.send(result).is_ok()),
         }
     }
 

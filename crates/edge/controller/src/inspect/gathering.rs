@@ -18,7 +18,7 @@ use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{LONGEST_REST, Query, REPLY_BYTES_PER_S, Report};
 use poletop_protocol::timing::{LEASE, REPEAT};
 
-use super::{SiteSurvey, Survey};
+use super::{InputRanges, SiteSurvey, Survey};
 use crate::Instant;
 use crate::outside::Outside;
 
@@ -57,6 +57,8 @@ pub struct Gathering {
     /// The keeper's number for its question.
     pub id: u64,
     pub survey: Survey,
+    /// Set if the survey is to be summed up.
+    pub checkup: Option<InputRanges>,
     /// Questions with higher numbers were sent after it began.
     number: u64,
     wants_answers: bool,
@@ -83,7 +85,18 @@ impl Gathering {
         let awaited = gateways.into_iter().zip(0..).map(|(gateway, place)| (gateway, (out.now + gap * place, 0)));
         let survey = Survey { sites: sites.unwrap_or_default(), reports, living: Vec::new() };
         let (began, awaited) = (out.now, awaited.collect());
-        Gathering { asker, id, survey, number, wants_answers, history, began, is_lingering: false, awaited }
+        Gathering {
+            asker,
+            id,
+            survey,
+            checkup: None,
+            number,
+            wants_answers,
+            history,
+            began,
+            is_lingering: false,
+            awaited,
+        }
     }
 
     fn ends(&self) -> Instant {
@@ -219,7 +232,8 @@ impl Gatherings {
             awaited.retain(|gateway, _| !self.all.iter().any(|it| it.is_lingering && it.awaited.contains_key(gateway)));
             let survey = Survey { sites: Vec::new(), reports: BTreeMap::new(), living: Vec::new() };
             let history = self.all[at].history.clone();
-            self.all.insert(at, Gathering { survey, history, is_lingering: true, awaited, ..self.all[at] });
+            self.all
+                .insert(at, Gathering { checkup: None, survey, history, is_lingering: true, awaited, ..self.all[at] });
         }
     }
 

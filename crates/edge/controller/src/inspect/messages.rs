@@ -40,11 +40,13 @@ pub enum Question {
     Recall(PlanName, Vec<Remote>),
     /// For what these gateways remember of the periods after these.
     History(Pace, Vec<(NodeId, Cursor)>),
+    /// As `Survey`, but each site that is well is only said to be so.
+    Checkup(super::InputRanges),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
-    /// To `Survey`, `Gateways` and `History`.
+    /// To all but `Recall`.
     Surveyed(Survey),
     /// Without those that are not remembered.
     Recalled(Vec<(Remote, Step)>),
@@ -68,6 +70,8 @@ pub struct SiteSurvey {
     pub is_computing: bool,
     /// The parents and children that those parts do not hear.
     pub silent: Vec<SiteId>,
+    /// See [`Survey::sum_up`].
+    pub is_well: bool,
 }
 
 /// A choice or an answer of one part. The cut behind an answer is found as in [`Trace`](crate::Trace).
@@ -84,11 +88,14 @@ pub struct Step {
 }
 
 impl Reply {
+    /// Anything shorter is only wrapped, which is far quicker to open.
+    const SHORT: usize = 128;
     const LARGEST: usize = 16 << 20;
 
     /// Deflated, at the fastest level: a survey says much the same of each device.
-    pub(crate) fn pack(&self) -> Vec<u8> {
-        miniz_oxide::deflate::compress_to_vec(&poletop_protocol::message::encode(self), 1)
+    pub fn pack(&self) -> Vec<u8> {
+        let plain = poletop_protocol::message::encode(self);
+        miniz_oxide::deflate::compress_to_vec(&plain, u8::from(plain.len() > Reply::SHORT))
     }
 
     pub fn unpack(bytes: &[u8]) -> Option<Reply> {

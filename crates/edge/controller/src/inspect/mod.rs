@@ -4,6 +4,7 @@
 //! reports. For `why`, a `capture` remembers which frames were behind each choice and answer.
 
 mod capture;
+mod checkup;
 mod gathering;
 mod messages;
 #[cfg(test)]
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub(crate) use capture::Capture;
+pub use checkup::InputRanges;
 use gathering::{Gathering, Gatherings};
 pub use messages::*;
 use poletop_plan::{NodeId, PlanName};
@@ -125,6 +127,7 @@ impl Controller {
 
     fn hear_question(&mut self, asker: NodeId, id: u64, question: Question) {
         let mut history = None;
+        let checkup = if let Question::Checkup(ranges) = &question { Some(ranges.clone()) } else { None };
         let (sites, gateways) = match question {
             Question::Recall(plan, wanted) => {
                 let reply = self.recall(plan, wanted);
@@ -136,12 +139,14 @@ impl Controller {
                 let (_, cursors) = history.insert((pace, BTreeMap::from_iter(cursors)));
                 (None, cursors.keys().copied().collect())
             }
-            Question::Survey => {
+            Question::Survey | Question::Checkup(_) => {
                 let (sites, gateways) = self.survey_sites();
                 (Some(sites), gateways)
             }
         };
-        self.inquiries.gatherings.add(Gathering::new((asker, id), sites, gateways, history, &mut self.out));
+        let mut gathering = Gathering::new((asker, id), sites, gateways, history, &mut self.out);
+        gathering.checkup = checkup;
+        self.inquiries.gatherings.add(gathering);
     }
 
     /// Over its budget it tells no step, and the keeper tries again a little later.
@@ -167,7 +172,7 @@ impl Controller {
             let is_computing = self.parts.awake_at(site).next().is_some();
             let current = self.parts.awake_at(site).filter(|&(_, is_current)| is_current);
             let silent = current.flat_map(|(running, _)| running.silent_neighbours(self.out.now)).collect();
-            sites.push(SiteSurvey { site, revision: slice.label.revision, is_computing, silent });
+            sites.push(SiteSurvey { site, revision: slice.label.revision, is_computing, silent, is_well: false });
             if is_computing || slice.label.hosts.first() == Some(&self.out.me) {
                 let leaves = slice.parts.iter().flat_map(|part| &part.gateways);
                 gateways.extend(leaves.map(|leaf| NodeId::of(&leaf.name)));
@@ -204,7 +209,10 @@ impl Controller {
             inquiries.awaited.retain(|_, (_, since)| out.now - *since < REPLY_WITHIN);
             out.capture.forget_the_old(out.now);
         }
-        for Gathering { asker, id, survey, .. } in inquiries.gatherings.advance(out) {
+        for Gathering { asker, id, mut survey, checkup, .. } in inquiries.gatherings.advance(out) {
+            if let Some(ranges) = checkup {
+                self.slices.values().for_each(|slice| survey.sum_up(self.out.me, slice, &ranges));
+            }
             self.send_inspection(asker, Inspection::Reply(id, Reply::Surveyed(survey).pack()));
         }
         let due = self.inquiries.batches.extract_if(.., |_, batch| batch.due <= self.out.now);

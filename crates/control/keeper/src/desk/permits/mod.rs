@@ -109,6 +109,11 @@ impl Keeper {
         }
     }
 
+    /// How many requests wait their turn, if the leader is behind with them.
+    pub(crate) fn permits_backlog(&self) -> Option<usize> {
+        self.desk.permits.office.backlog.as_ref().map(|_| self.desk.permits.requests.count_due())
+    }
+
     /// Does one thing, if there is one to do.
     pub(super) fn serve_gateways(&mut self) -> bool {
         self.read_the_model()

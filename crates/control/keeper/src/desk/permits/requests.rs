@@ -109,6 +109,10 @@ impl Requests {
         !self.turns.is_empty()
     }
 
+    pub fn count_due(&self) -> usize {
+        self.turns.iter().map(|relay| self.relays[relay].due.len()).sum()
+    }
+
     /// With whether the batch is full.
     pub fn take_batch(&mut self) -> (Vec<Taken>, bool) {
         let (mut batch, mut room) = (Vec::new(), BATCH);

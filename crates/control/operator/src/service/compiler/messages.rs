@@ -22,24 +22,24 @@ pub struct Setup {
 pub enum ToCompiler {
     Job {
         id: u64,
+        #[serde(with = "serde_bytes")]
         job: Vec<u8>,
     },
     Question {
         id: u64,
+        #[serde(with = "serde_bytes")]
         snapshot: Vec<u8>,
         question: Question,
     },
     /// Controllers' replies to its errands.
-    Replies {
-        relay: NodeId,
-        replies: Vec<Letter<Vec<u8>>>,
-    },
+    Replies { relay: NodeId, replies: Vec<Letter<Vec<u8>>> },
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum FromCompiler {
     Done {
         id: u64,
+        #[serde(with = "serde_bytes")]
         result: Vec<u8>,
     },
     /// Questions for controllers, which only the keeper's own process can reach.

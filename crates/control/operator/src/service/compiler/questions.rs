@@ -29,7 +29,9 @@ pub enum Question {
     Why {
         device: String,
     },
-    Sites,
+    Sites {
+        troubled: bool,
+    },
     Shadow {
         most: Option<usize>,
     },
@@ -52,7 +54,7 @@ impl Question {
             }
             Question::Model { only } => encode(inspector.model(now, only.as_deref()), |_| STATIC_MS),
             Question::Why { device } => encode(inspector.why(now, device), |_| WHY_MS),
-            Question::Sites => encode(inspector.sites(now), |sites| sites.refresh_ms),
+            Question::Sites { troubled } => encode(inspector.sites(now, *troubled), |sites| sites.refresh_ms),
             Question::Shadow { most } => encode(inspector.shadow(now, *most), |it| it.freshness.refresh_ms),
             Question::Periods(query, arrived) => encode(inspector.periods(now, query, *arrived), |_| 0),
             Question::Check(draft) => encode(Ok(poletop_inspect::check(now, draft)), |_| 0),

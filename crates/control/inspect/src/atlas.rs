@@ -1,0 +1,279 @@
+//! The sites of one revision, as its sealed slices give them. Nothing is compiled, and a slice is opened only if it is needed.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use poletop_keeper::{DroppedOutput, Snapshot, cannot_write};
+use poletop_language::{Diagnostics, Grid, Program};
+use poletop_plan::{Contact, Input, Label, NodeId, OutputKind, Part, PlanName, Revision, SealedSlice, SiteId, Slice};
+use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::api::{Setpoint, Source};
+use crate::scope::Position;
+
+/// In inputs and outputs.
+const LARGE_GATEWAY: usize = 50;
+
+/// An index into [`Atlas::sites`], and a row of `controller.csv`.
+pub type SiteIndex = usize;
+/// The name of an input or output, and a device's id.
+pub type Port = (Arc<str>, Arc<str>);
+
+pub struct Atlas {
+    pub revision: Revision,
+    /// See [`Snapshot::copy`].
+    pub copy: u64,
+    pub program: Program,
+    pub sites: Vec<Site>,
+    /// How many of them are not hubs.
+    controllers: usize,
+    by_id: FxHashMap<SiteId, SiteIndex>,
+    by_gateway: OnceLock<FxHashMap<NodeId, SiteIndex>>,
+    by_host: OnceLock<FxHashMap<NodeId, Vec<SiteIndex>>>,
+    /// Without the facts that operators have put.
+    deployed: Grid,
+    unwritable: OnceLock<FxHashSet<Port>>,
+    /// The outputs that an earlier program set, and that nothing writes now.
+    pub dropped: Vec<Arc<DroppedOutput>>,
+}
+
+pub struct Site {
+    pub home: Contact,
+    pub label: Label,
+    sealed: SealedSlice,
+    /// Revisions share it for as long as the slice stays the same.
+    work: Arc<OnceLock<Work>>,
+    /// Its devices' share of [`Atlas::dropped`].
+    pub dropped: Vec<(Port, Setpoint)>,
+}
+
+struct Work {
+    has_parts: bool,
+    gateways: Vec<Gateway>,
+}
+
+pub struct Gateway {
+    pub id: NodeId,
+    pub name: Arc<str>,
+    /// Each with whether it is optional.
+    pub inputs: Vec<(Input, bool)>,
+    pub outputs: Vec<Output>,
+}
+
+/// One output or state of one device.
+pub struct Output {
+    pub port: Port,
+    pub kind: OutputKind,
+    pub plan: PlanName,
+    /// At which that plan last changed.
+    pub revision: Revision,
+    /// Of the part that computes it.
+    pub position: Position,
+}
+
+impl Site {
+    pub fn open(&self) -> Option<Slice> {
+        self.sealed.open()
+    }
+
+    fn work(&self) -> &Work {
+        self.work.get_or_init(|| {
+            let parts = self.open().map(|slice| slice.parts).unwrap_or_default();
+            Work { has_parts: !parts.is_empty(), gateways: Gateway::of_site(&parts) }
+        })
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.gateway_count() > 0 || self.work().has_parts
+    }
+
+    pub fn gateway_count(&self) -> usize {
+        self.sealed.gateways.len()
+    }
+
+    /// Those that the program in force has work for, in order of id.
+    pub fn gateways(&self) -> &[Gateway] {
+        if self.gateway_count() == 0 { &[] } else { &self.work().gateways }
+    }
+
+    pub fn gateway(&self, id: NodeId) -> Option<&Gateway> {
+        Some(&self.gateways()[self.gateways().binary_search_by_key(&id, |gateway| gateway.id).ok()?])
+    }
+}
+
+impl Gateway {
+    /// One with only optional inputs may be for a bus that has no meter.
+    pub fn is_optional(&self) -> bool {
+        self.outputs.is_empty() && self.inputs.iter().all(|&(_, is_optional)| is_optional)
+    }
+
+    fn of_site(parts: &[Arc<Part>]) -> Vec<Gateway> {
+        let mut gateways = BTreeMap::new();
+        for (part, leaf) in parts.iter().flat_map(|part| part.gateways.iter().map(move |leaf| (part, leaf))) {
+            let (id, name) = (NodeId::of(&leaf.name), leaf.name.clone());
+            let gateway = gateways.entry(id).or_insert(Gateway { id, name, inputs: Vec::new(), outputs: Vec::new() });
+            let input = |&at: &u32| (part.inputs[at as usize].clone(), part.circuit.optional[at as usize]);
+            gateway.inputs.extend(leaf.inputs.iter().map(input));
+            gateway.outputs.extend(leaf.outputs.iter().map(|&at| &part.outputs[at as usize]).map(|it| Output {
+                port: (it.name.clone(), it.device.id.clone()),
+                kind: it.kind.clone(),
+                plan: part.plan,
+                revision: part.revision,
+                position: part.position,
+            }));
+        }
+        gateways.into_values().collect()
+    }
+}
+
+impl Output {
+    pub fn is_state(&self) -> bool {
+        matches!(self.kind, OutputKind::State(_))
+    }
+}
+
+impl Atlas {
+    pub fn prepare(snapshot: &Snapshot, earlier: Option<&Atlas>) -> Result<Atlas, Diagnostics> {
+        let (program, grid) = snapshot.as_deployed()?;
+        let mut atlas =
+            Atlas { copy: snapshot.copy, ..Atlas::new(snapshot.revision, program, grid, snapshot.slices()?) };
+        for site in &mut atlas.sites {
+            let before = earlier.and_then(|earlier| earlier.site_of(site.label.site.home()));
+            if let Some(same) = before.filter(|before| Arc::ptr_eq(&before.sealed.body, &site.sealed.body)) {
+                site.work = same.work.clone();
+            }
+        }
+        snapshot.dropped_outputs().for_each(|output| atlas.add_dropped(output));
+        Ok(atlas)
+    }
+
+    pub fn new(revision: Revision, program: Program, deployed: Grid, slices: Vec<SealedSlice>) -> Atlas {
+        let homes = homes(&deployed).unwrap_or_default();
+        let place = |sealed: SealedSlice| {
+            let hub = || {
+                (
+                    usize::MAX,
+                    Contact { name: sealed.open().map(|it| it.name()).unwrap_or_default().into(), address: "".into() },
+                )
+            };
+            let (row, home) = homes.get(&sealed.label.site).cloned().unwrap_or_else(hub);
+            (row, Site { home, label: sealed.label.clone(), sealed, work: Arc::default(), dropped: Vec::new() })
+        };
+        let mut placed: Vec<_> = slices.into_par_iter().map(place).collect();
+        placed.par_sort_unstable_by(|one, other| {
+            one.0.cmp(&other.0).then_with(|| one.1.home.name.cmp(&other.1.home.name))
+        });
+        let sites = Vec::from_iter(placed.into_iter().map(|(_, site)| site));
+        Atlas {
+            revision,
+            copy: 0,
+            program,
+            controllers: homes.len(),
+            by_id: sites.iter().map(|site| site.label.site).zip(0..).collect(),
+            sites,
+            by_gateway: OnceLock::new(),
+            by_host: OnceLock::new(),
+            deployed,
+            unwritable: OnceLock::new(),
+            dropped: Vec::new(),
+        }
+    }
+
+    /// A device that has since left the grid model is left out. One whose site has left is shown with the first.
+    fn add_dropped(&mut self, output: &Arc<DroppedOutput>) {
+        if self.program.relations.iter().any(|it| it.has_setpoints() && it.name == output.name) {
+            return;
+        }
+        let Some((sheet, id)) = self.deployed.sheets.get(&output.table).and_then(|it| Some((it, it.column("id")?)))
+        else {
+            return;
+        };
+        let present: FxHashSet<&str> = (0..sheet.row_count()).map(|row| sheet.cell(row, id)).collect();
+        let name: Arc<str> = output.name.as_str().into();
+        for device in output.devices.iter().filter(|device| present.contains(&*device.id)) {
+            let (value, site) = (device.failsafe.to_f64(), self.index_of(device.site).unwrap_or(0));
+            let setpoint = Setpoint { value, source: Source::Dropped, version: 0, revision: output.since.0 };
+            self.sites[site].dropped.push(((name.clone(), device.id.clone()), setpoint));
+        }
+        self.dropped.push(output.clone());
+    }
+
+    /// Every output and state of every device, each with its site and gateway.
+    pub fn outputs(&self) -> impl Iterator<Item = (SiteIndex, &Gateway, &Output)> {
+        let gateways =
+            self.sites.iter().enumerate().flat_map(|(at, site)| site.gateways().iter().map(move |it| (at, it)));
+        gateways.flat_map(|(site, gateway)| gateway.outputs.iter().map(move |output| (site, gateway, output)))
+    }
+
+    /// Whether the device's driver cannot write the output.
+    pub fn is_unwritable(&self, port: &Port) -> bool {
+        self.unwritable.get_or_init(|| unwritable(&self.program, &self.deployed)).contains(port)
+    }
+
+    pub fn site_with(&self, gateway: NodeId) -> Option<&Site> {
+        let each =
+            || self.sites.iter().zip(0..).flat_map(|(site, at)| site.sealed.gateways.iter().map(move |&it| (it, at)));
+        Some(&self.sites[*self.by_gateway.get_or_init(|| each().collect()).get(&gateway)?])
+    }
+
+    /// Whether it may host a gateway whose replies are long enough to need a rest.
+    pub fn hosts_a_large_gateway(&self, host: NodeId) -> bool {
+        let by_host = self.by_host.get_or_init(|| {
+            let mut by_host = FxHashMap::<_, Vec<_>>::default();
+            for (at, site) in self.sites.iter().enumerate() {
+                site.label.hosts.iter().for_each(|&host| by_host.entry(host).or_default().push(at));
+            }
+            by_host
+        });
+        let mut gateways = by_host.get(&host).into_iter().flatten().flat_map(|&site| self.sites[site].gateways());
+        gateways.any(|gateway| gateway.inputs.len() + gateway.outputs.len() > LARGE_GATEWAY)
+    }
+
+    /// Hubs are the sites that have no controller of their own. They come last.
+    pub fn is_hub(&self, site: SiteIndex) -> bool {
+        site >= self.controllers
+    }
+
+    pub fn index_of(&self, site: SiteId) -> Option<SiteIndex> {
+        self.by_id.get(&site).copied()
+    }
+
+    pub fn site_of(&self, controller: NodeId) -> Option<&Site> {
+        Some(&self.sites[self.index_of(controller.home_site())?])
+    }
+
+    pub fn name(&self, site: SiteIndex) -> String {
+        self.sites[site].home.name.to_string()
+    }
+
+    /// Those that the grid model no longer has are left out.
+    pub fn names<'a>(&self, controllers: impl IntoIterator<Item = &'a NodeId>) -> Vec<String> {
+        controllers.into_iter().filter_map(|&controller| self.name_of(controller)).collect()
+    }
+
+    pub fn name_of(&self, controller: NodeId) -> Option<String> {
+        Some(self.site_of(controller)?.home.name.to_string())
+    }
+}
+
+fn unwritable(program: &Program, grid: &Grid) -> FxHashSet<Port> {
+    let outputs = program.relations.iter().filter(|relation| relation.has_setpoints());
+    let ports = outputs.filter_map(|output| {
+        let devices = cannot_write(grid, &program.relations[output.device_table()?].name, &output.name);
+        Some(devices.into_iter().map(|id| (output.name.as_str().into(), id.into())))
+    });
+    ports.flatten().collect()
+}
+
+/// The controller of each site that has one, with its row.
+fn homes(grid: &Grid) -> Option<FxHashMap<SiteId, (usize, Contact)>> {
+    let sheet = grid.sheets.get("controller")?;
+    let (id, address) = (sheet.column("id")?, sheet.column("address"));
+    let home = |row| {
+        let home =
+            Contact { name: sheet.cell(row, id).into(), address: address.map_or("", |it| sheet.cell(row, it)).into() };
+        (home.id().home_site(), (row, home))
+    };
+    Some((0..sheet.row_count()).into_par_iter().map(home).collect())
+}
