@@ -14,6 +14,8 @@ use crate::Instant;
 
 const MOST_TOKENS: u32 = 8;
 const TOKEN_EVERY: Duration = Duration::from_millis(500);
+/// Only one or two signed requests fit a datagram, and one answer does for several of those. So a token pays for this many.
+const WORDS_TO_A_TOKEN: u32 = 8;
 /// A gateway that still wants a permit has repeated its request by then.
 const REQUEST_LIFE: Duration = Duration::from_secs(2);
 /// No request is shorter.
@@ -68,11 +70,12 @@ impl Window {
                 .take(BATCH_BYTES / LEAST_BYTES)
                 .map(|(key, (request, _))| (NodeId(key ^ me.0), request.clone()));
             let Some(batch) = in_batches(some, BATCH_BYTES).into_iter().next() else { break };
+            let has_words = batch.iter().any(|(_, request)| request.has_a_word());
             for &(gateway, _) in &batch {
                 self.withdraw(gateway);
                 self.next = (gateway.0 ^ me.0).wrapping_add(1);
             }
-            self.full_at = self.full_at.max(now) + TOKEN_EVERY;
+            self.full_at = self.full_at.max(now) + if has_words { TOKEN_EVERY / WORDS_TO_A_TOKEN } else { TOKEN_EVERY };
             batches.push(batch);
         }
         batches
