@@ -47,10 +47,14 @@ class Site:
         subprocess.run([poletop, *generate], cwd=self.folder, check=True, stdout=subprocess.DEVNULL)
         sheet = self.folder / "grid/controller.csv"
         header, *rows = sheet.read_text().splitlines(keepends=True)
+        # With only this file, `init` makes no folder for each gateway.
+        sheet.unlink()
+        sheet = self.folder / "controllers/controller.csv"
+        sheet.parent.mkdir()
         sheet.write_text("".join([header, *(f"{name},{name},substation\n" for name in KEEPERS), *rows]))
-        init = ["init", "grid", "--first-port", "1100"]
+        init = ["init", "controllers", "--first-port", "1100"]
         subprocess.run([poletop, *init], cwd=self.folder, check=True, stdout=subprocess.DEVNULL)
-        shutil.rmtree(self.folder / "cluster/gateways")
+        shutil.copytree(self.folder / "grid", self.grid, dirs_exist_ok=True)
         for name in KEEPERS:
             self.config(name).write_text(LIMITS + self.config(name).read_text())
 
