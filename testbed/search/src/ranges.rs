@@ -19,6 +19,9 @@ pub fn has_flat_trees(seed: u64) -> bool {
     seed >= FIRST_WITH_FLAT_TREES
 }
 
+/// These seeds also have overrides, stops and lifts.
+pub const WITH_OVERRIDES: std::ops::Range<u64> = 70_000_000..80_000_000;
+
 pub fn is_in_the_field(seed: u64) -> bool {
     seed >= FIRST_IN_THE_FIELD
 }

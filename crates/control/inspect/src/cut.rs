@@ -64,7 +64,7 @@ pub struct Opened {
 impl Inspector {
     /// Has every host in the scope remember its steps for a few seconds. It does not wait for them.
     pub(crate) fn capture(&self, world: &World, plan: PlanName) {
-        let hosts: BTreeSet<_> = world.scopes[&plan].sites().flat_map(|site| &world.sites[site].label.hosts).collect();
+        let hosts: BTreeSet<_> = world.scope(plan).sites().flat_map(|site| &world.sites[site].label.hosts).collect();
         hosts.into_iter().for_each(|&host| _ = self.post.ask(host, Question::Recall(plan, Vec::new()), PATIENCE));
     }
 
@@ -80,7 +80,7 @@ impl Inspector {
         answer: Remote,
     ) -> Option<Cut> {
         let (plan, position) = (output.plan, output.position);
-        let (scope, mut cut, mut answer) = (&world.scopes[&plan], Cut::default(), Some(answer));
+        let (scope, mut cut, mut answer) = (world.scope(plan), Cut::default(), Some(answer));
         if let Some(own) = answer.filter(|answer| answer.controller == gateway) {
             let step = self.recall_readings(world, [(host, own)]).remove(&own)?;
             (answer, cut.is_local) = (step.parent, step.parent.is_none());

@@ -84,7 +84,7 @@ impl Inspector {
 
     fn attempt(&self, subject: &Subject) -> Account {
         let &Subject { world, site, gateway, output } = subject;
-        if world.unwritable.contains(&output.port) {
+        if world.is_unwritable(&output.port) {
             return Account { setpoint: None, ..subject.account(None, Reason::Unwritable) };
         }
         let picture = self.survey(world, [site]);
@@ -116,8 +116,10 @@ impl Inspector {
         else {
             return match output.standing(reported).map(|standing| standing.source) {
                 Some(Source::Presumed) => untraced("its gateway has yet to give it a setpoint"),
-                Some(Source::Rule) => untraced("no answer reaches its gateway, so the lease is running out"),
-                _ => account(lapse(&self.survey(world, world.scopes[&output.plan].sites()))),
+                Some(Source::Rule | Source::Override) => {
+                    untraced("no answer reaches its gateway, so the lease is running out")
+                }
+                _ => account(lapse(&self.survey(world, world.scope(output.plan).sites()))),
             };
         };
         if *revision != output.revision {
@@ -162,6 +164,7 @@ fn dropped_accounts(world: &World, device: &str) -> Vec<Account> {
             readings,
             missing,
             disagreement,
+            overrides: Vec::new(),
         }
     };
     all.filter(|(_, (port, _))| *port.1 == *device).map(account).collect()
@@ -220,12 +223,13 @@ impl Subject<'_> {
             readings: Vec::new(),
             missing: Vec::new(),
             disagreement: None,
+            overrides: reported.iter().flat_map(|it| &it.overrides).map(Into::into).collect(),
         }
     }
 
     fn explain(&self, report: Option<&Report>, obeyed: &Command, cut: &Cut) -> Account {
         let (prepared, (name, device)) = (&self.world.in_force, &self.output.port);
-        let scope = &self.world.scopes[&self.output.plan];
+        let scope = self.world.scope(self.output.plan);
         let Opened { live, mut readings, mut missing } =
             cut.open(self.world, scope, self.output.position, self.gateway.id);
         readings.sort_by_key(|reading| reading.device != **device);

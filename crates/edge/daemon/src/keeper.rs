@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use mio::Waker;
 use poletop_controller::Canvass;
 use poletop_controller::inspect::{Errand, Letter};
+use poletop_plan::directive::FromTheField;
 use poletop_plan::permit::{ForGateways, PermitRequests};
 use poletop_plan::{Contact, NodeId, Revision, SealedSlice};
 use poletop_trust::{Credentials, Role};
@@ -29,6 +30,9 @@ pub trait Keeper: Send {
     /// The controller's `Action::PermitRequests`. If the keeper is far behind, they are dropped.
     fn deliver_permit_requests(&self, relay: NodeId, requests: PermitRequests);
 
+    /// The controller's `Action::FromTheField`.
+    fn deliver_from_the_field(&self, news: FromTheField);
+
     /// The controller's `highest_revision_seen`, `newest_slice_seen`, `keepers` and `canvass`. It costs next to nothing while
     /// they stay the same.
     fn observe(&self, seen: Revision, newest: Option<&SealedSlice>, keepers: &[NodeId], canvass: Canvass);
@@ -42,7 +46,7 @@ pub enum Output {
     /// Where a keeper is. Comes before the first message to it, unless it called first.
     Contact(Contact),
     /// For `Controller::publish`.
-    Publish { slices: Vec<SealedSlice>, push: bool },
+    Publish { slices: poletop_controller::Publication, push: bool },
     /// For `Controller::begin_canvass`.
     Canvass(Vec<SealedSlice>),
     /// For `Controller::send_to_gateways`.

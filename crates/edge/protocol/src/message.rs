@@ -4,6 +4,7 @@ use poletop_plan::permit::{PermitRequest, PermitRequests, SealedPermits};
 use poletop_plan::{NodeId, Revision, SealedAssignment, SignedRevocation, SiteId};
 use serde::{Deserialize, Serialize};
 
+use crate::directives::{DirectiveTalk, HeadcountTalk};
 use crate::edge::Unaddressed;
 pub use crate::edge::{Channel, Note};
 use crate::host::Mirror;
@@ -59,6 +60,11 @@ pub enum Message {
     NoSuchDuty(Channel, Revision),
     /// With the receipt to a gateway that has no permit: the newest stamp in the last word of its commands that the sender has seen.
     LastStamp(u64),
+
+    /// Overrides, between any two nodes.
+    Directives(DirectiveTalk),
+    /// Whether they are in force.
+    Headcount(HeadcountTalk),
 }
 
 /// How slices spread. See the controller's `stock`.

@@ -7,12 +7,13 @@ use poletop_gateway::{Action, Calendar, Gateway, Instant, Saved, SensorId, Trace
 use poletop_language::Number;
 use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{DeviceName, NodeId, Output, Revision};
-use poletop_record::{PlantRecord, Time, Traces};
+use poletop_record::{Obedience, PlantRecord, Time, Traces};
 use poletop_scenario::{Disk, Scenario};
 use rand::RngExt;
 
 use super::clock::Clock;
 use super::commands::CommandWatch;
+use super::obedience::note_confirmations;
 use super::radio::Radio;
 use super::service::Service;
 use super::{Configure, GatewayInfo, Rival};
@@ -57,6 +58,7 @@ pub struct FieldGateway {
     /// One for each start, if it traces.
     traces: Vec<Traces>,
     commands: CommandWatch,
+    pub obedience: Obedience,
 }
 
 struct Process {
@@ -100,6 +102,7 @@ impl FieldGateway {
             traces,
             commands: CommandWatch::default(),
             wrong_bands: scenario.wrong_bands,
+            obedience: Obedience::default(),
         }
     }
 
@@ -263,6 +266,7 @@ impl FieldGateway {
         }
         let due = process.gateway.advance(self.clock.at(now));
         self.commands.look(now, &process.gateway);
+        note_confirmations(&mut self.obedience, now, &process.gateway);
         let due = if due == Instant::NEVER { Time::NEVER } else { self.clock.time_of(due) };
         let due = process.saving.as_ref().map_or(due, |(.., synced)| due.min(*synced));
         self.wake_by(now, due)
@@ -318,6 +322,15 @@ impl FieldGateway {
         self.wake_by(now, now)
     }
 
+    /// The equipment takes the last write in this very turn.
+    pub fn report_arrival(&mut self, device: &DeviceName, output: &str) {
+        let Some(Process { gateway, .. }) = self.running() else { return };
+        let value = gateway.in_force().find(|it| it.device == *device && *it.output == *output).map(|it| it.value);
+        if let Some(value) = value {
+            gateway.handle_arrival(device, output, value);
+        }
+    }
+
     /// Gives a time to be woken, as [`Node::advance`] does.
     pub fn save(&mut self, now: Time, edition: u64, saved: Saved) -> Option<Time> {
         self.newest_save.clone_from(&saved);
@@ -339,5 +352,6 @@ impl FieldGateway {
     pub fn finish(self, record: &mut PlantRecord) {
         record.traces.extend(self.traces);
         self.commands.finish(record);
+        record.obedience.merge(self.obedience);
     }
 }

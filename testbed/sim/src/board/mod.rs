@@ -47,8 +47,11 @@ pub enum KeeperInput {
     Message(NodeId, Vec<u8>),
     Synced,
     Compiled(Outcome),
+    Done(poletop_keeper::Done),
     Submit(Ticket, Request),
     Read(Ticket),
+    Found(Vec<poletop_plan::directive::Directive>),
+    Covered(poletop_keeper::Covered),
     PermitRequests(NodeId, PermitRequests),
 }
 

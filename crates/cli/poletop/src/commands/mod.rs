@@ -17,6 +17,7 @@ mod explain;
 mod facts;
 mod gateway;
 mod generate;
+mod grid;
 mod historian;
 mod history;
 mod import;
@@ -24,6 +25,7 @@ mod init;
 mod keeper;
 mod merge;
 mod node;
+mod overrides;
 mod plant;
 mod promote;
 mod put;
@@ -124,6 +126,9 @@ commands! {
     "Change what it runs" {
         /// Save a program, a grid model or both, and roll them out
         Deploy(deploy::Deploy),
+        /// Add, change or remove rows of the grid model, without sending all of it
+        #[command(subcommand)]
+        Grid(grid::GridCommand),
         /// Deploy the shadow program
         Promote(promote::Promote),
         /// Forget the shadow program
@@ -137,6 +142,16 @@ commands! {
         /// Send or dismiss a `hold` command that may or may not have reached its device
         #[command(subcommand, name = "command")]
         Settlement(command::Settlement),
+    }
+    "Overrule the program" {
+        /// Hold every limit at zero, at once. It is no substitute for isolating a line
+        Stop(overrides::Stop),
+        /// Bound an output of some devices, whatever the program and its fail-safe say
+        Override(overrides::Override),
+        /// End an override or a stop
+        Lift(overrides::Lift),
+        /// List the overrides in force, or ask the devices to confirm one
+        Overrides(overrides::Overrides),
     }
     "Set up and keep up controllers" {
         /// Make the certificates, operators' profiles and each controller's configuration for a grid

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use poletop_inspect::api::Trouble;
 use poletop_operator::Role;
-use poletop_operator::api::{self, Deployed, SeatStatus};
+use poletop_operator::api::{self, Deployed, Held, SeatStatus};
 
 use super::sites;
 use crate::cluster::Cluster;
@@ -37,7 +37,7 @@ impl Status {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let client = self.cluster.client()?;
         let status = client.status()?;
-        let sites = status.program.is_some().then(|| client.with_patience(SITES_PATIENCE).sites());
+        let sites = status.program.is_some().then(|| client.with_patience(SITES_PATIENCE).troubled_sites());
         let overdue = sites.iter().flatten().flat_map(sites::overdue).collect();
         let known = sites.iter().flatten().next();
         let outdated_devices = known.map(|it| it.sites.iter().map(|site| site.outdated_devices).sum());
@@ -59,15 +59,20 @@ fn lines(Shown { status, sites, overdue, outdated, troubles, .. }: &Shown) -> Ve
     lines.push(format!("revision  {}", status.revision));
     lines.push(format!("program   {}", status.program.as_ref().map_or("none yet".to_owned(), deployed)));
     lines.extend(status.shadow.as_ref().map(|shadow| format!("shadow    {}", deployed(shadow))));
+    lines.extend(status.overrides.iter().map(|it| format!("OVERRIDE  {}", super::overrides::describe(it))));
+    let unlisted = status.override_count.saturating_sub(status.overrides.len());
+    lines.extend((unlisted > 0).then(|| format!("OVERRIDE  {unlisted} more, which `poletop overrides` lists")));
     lines.extend(status.keepers.iter().map(|keeper| format!("keeper    {}", seat(keeper))));
     lines.extend(status.compiling.iter().map(|job| format!("compiling {}, since {} s ago", job.what, job.for_s)));
+    lines.extend(status.under_way.iter().map(|work| format!("under way {work}")));
     lines.extend(sites.iter().map(|sites| format!("sites     {sites}")));
     lines.extend(outdated.iter().map(|outdated| format!("BEHIND    {outdated}")));
     lines.extend(overdue.iter().map(|overdue| format!("OVERDUE   {overdue}")));
     lines.extend(sites::unread_devices(troubles));
-    lines.extend(
-        status.held.iter().map(|it| format!("held      {}, until gateway {} lets go of it", it.device, it.holder)),
-    );
+    lines.extend(status.held.iter().map(|Held { device, holder }| match holder.as_str() {
+        Held::UNKNOWN => format!("held      {device}, until some gateway accounts for it"),
+        _ => format!("held      {device}, until gateway {holder} lets go of it"),
+    }));
     lines.extend(status.revoked.iter().map(|controller| format!("revoked   {controller}")));
     lines.extend(status.revoked_operators.iter().map(|operator| format!("revoked   the operator {operator}")));
     lines.extend(status.commands_in_doubt.iter().map(|command| format!("ALARM     {command}")));

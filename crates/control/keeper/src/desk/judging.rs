@@ -24,16 +24,14 @@ impl Keeper {
             let step = Step::Lose { seen: self.seen, unix_s: self.clock.wall.as_secs() };
             return self.desk.proposals.is_empty() && self.propose_for(Vec::new(), step, None);
         }
-        if (self.ahead().loss.is_some() || self.ahead().is_restored())
-            && let Some(revocation) = self.lost_revocations().into_iter().find(|it| self.ahead().should_take_back(it))
-        {
+        if let Some(revocation) = self.lost_revocations().into_iter().find(|it| self.ahead().should_take_back(it)) {
             let step = Step::Recall { revocation, unix_s: self.clock.wall.as_secs() };
             return self.propose_for(Vec::new(), step, None);
         }
         if self.is_hearing_controllers() {
             return false;
         }
-        if self.stand_by_the_restore() || self.end_facts() || self.finish_shadow() {
+        if self.stand_by_the_restore() || self.number_overrides() || self.end_facts() || self.finish_shadow() {
             return true;
         }
         // Seats that are on their way into the ledger might be for the very controller that is to be revoked.
@@ -64,13 +62,16 @@ impl Keeper {
         true
     }
 
+    /// A reason to refuse it, whatever its change.
+    pub(crate) fn objection_to_anything(&self, request: &Request) -> Option<String> {
+        let is_alone = self.ledger().seats.voters.len() < 2;
+        if is_alone { Some(ALONE.to_owned()) } else { self.ahead().content.bars(&request.operator) }
+    }
+
     /// A reason to refuse it that needs no compile.
     pub(super) fn objection(&self, request: &Request) -> Option<String> {
         let ahead = self.ahead();
-        if self.ledger().seats.voters.len() < 2 {
-            return Some(ALONE.to_owned());
-        }
-        ahead.content.bars(&request.operator).or_else(|| match &request.change {
+        self.objection_to_anything(request).or_else(|| match &request.change {
             // So that someone is always left to administer.
             Change::RevokeOperator { operator } if *operator == request.operator => {
                 Some("an operator cannot revoke themselves: use another administrator's profile".to_owned())
@@ -82,9 +83,9 @@ impl Keeper {
             )),
             Change::Release { devices } => {
                 let held = ahead.custody.holds().map(|(device, _)| device).chain(ahead.custody.roll_call.missing());
-                let absent = self.absentees().map(|(_, name)| name.to_owned());
-                let held = BTreeSet::from_iter(held.map(ToString::to_string).chain(absent));
-                let free = devices.iter().find(|device| !held.contains(*device))?;
+                let held = BTreeSet::from_iter(held.map(ToString::to_string));
+                let is_absent = |gateway: NodeId| self.absentees(gateway..=gateway).next().is_some();
+                let free = devices.iter().find(|name| !held.contains(*name) && !is_absent(NodeId::of(name)))?;
                 Some(format!("no gateway holds {free}. `poletop status` lists the devices that wait to be let go"))
             }
             Change::SendCommand { device, output } | Change::DismissCommand { device, output }
@@ -153,7 +154,7 @@ impl Keeper {
 
     /// Which row a delete ends needs saying only if a key can have several.
     fn describe(&self, change: &Change) -> String {
-        let has_layers = |name| self.ahead().content.facts.iter().any(|fact| fact.is_timed() && fact.relation == name);
+        let has_layers = |name| self.ahead().content.facts.lifetimes().any(|(_, fact)| fact.relation == name);
         match change {
             Change::Delete { relation, row, .. } if !has_layers(relation.as_str()) => {
                 Change::delete(relation.clone(), row.clone()).to_string()
@@ -163,13 +164,13 @@ impl Keeper {
     }
 
     /// It gets its revision when it is saved.
-    pub(super) fn record(&self, what: String) -> Record {
+    pub(crate) fn record(&self, what: String) -> Record {
         Record::by_keepers(Revision(0), self.clock.wall.as_secs(), shortened(&what, WHAT_BYTES))
     }
 
     /// For each of the product's edits: who asked for it, with which id, and its line in the history.
     pub(super) fn save(&mut self, entries: Vec<(Option<(Ticket, String)>, Record)>, product: Product) {
-        let Product { edits, lineage, keepers, slices, warnings, warned, unfit: _ } = product;
+        let Product { edits, lineage, keepers, slices, warnings, warned, unfit: _, is_afresh: _ } = product;
         let (mut answers, mut changes) = (Vec::new(), Vec::new());
         for (((request, record), edit), revision) in
             entries.into_iter().zip(edits).zip(self.ahead().next_revision().0..)
@@ -179,10 +180,12 @@ impl Keeper {
             answers.extend(ticket.map(|ticket| (ticket, Answer::Saved { revision, warnings: warnings.clone() })));
             changes.push(Saved { id, record: Record { revision, ..record }, edit });
         }
-        self.propose_for(answers, Step::Save(Box::new(Saving { changes, lineage, keepers, warned })), slices);
+        let before = self.newest_plan().filter(|_| self.ahead().roster.planned == self.ahead().content.planned);
+        let roster = slices.as_ref().map(|slices| self.ahead().roster.change_to(slices, before));
+        self.propose_for(answers, Step::Save(Box::new(Saving { roster, changes, lineage, keepers, warned })), slices);
     }
 
-    fn refuse(&mut self, (ticket, Request { id, change, .. }): Asked, reason: String) {
+    pub(crate) fn refuse(&mut self, (ticket, Request { id, change, .. }): Asked, reason: String) {
         let answer = Answer::Refused { reason: reason.clone() };
         let refusal = Refusal::new(id.clone(), &change.statement(&id), &reason);
         self.propose_for(vec![(ticket, answer)], Step::Refuse(refusal), None);

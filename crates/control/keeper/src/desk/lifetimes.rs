@@ -15,7 +15,7 @@ use crate::change::spell;
 use crate::job::{Product, Task};
 use crate::ledger::Step;
 
-/// While a fact has a lifetime, this much of it at most is forgotten when boards with no calendar all lose power.
+/// While a fact or an override has a lifetime, this much of it at most is forgotten when boards with no calendar all lose power.
 const MARK_EVERY: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -44,14 +44,13 @@ impl Keeper {
     /// Goes before operators' changes.
     pub(super) fn end_facts(&mut self) -> bool {
         let ledger = self.ahead();
-        let mut mortal = ledger.content.facts.iter().filter_map(|fact| Some((fact.ends?, fact.revision))).peekable();
-        if mortal.peek().is_none() || ledger.loss.is_some() {
+        let mortal = ledger.content.facts.lifetimes().map(|(ends, fact)| (ends, fact.revision)).collect::<Vec<_>>();
+        if mortal.is_empty() || ledger.loss.is_some() {
             self.desk.lifetimes = Lifetimes::default();
             return false;
         }
-        let (over, running): (Vec<_>, Vec<_>) = mortal.partition(|(ends, _)| *ends <= self.clock.time);
-        let mut over: Vec<_> = over.into_iter().map(|(_, revision)| revision).collect();
-        over.dedup();
+        let (over, running): (Vec<_>, Vec<_>) = mortal.into_iter().partition(|(ends, _)| *ends <= self.clock.time);
+        let over: Vec<_> = over.into_iter().map(|(_, revision)| revision).collect();
         let case = (ledger.content.planned, over);
         let lifetimes = &mut self.desk.lifetimes;
         if lifetimes.case != case {
@@ -65,8 +64,11 @@ impl Keeper {
             self.start_job(Task::End(facts.clone()), Purpose::End(facts));
             return true;
         }
-        let needs_mark = !running.is_empty() && !self.is_within(self.desk.proposals.latest_at, MARK_EVERY);
-        needs_mark && self.propose_for(Vec::new(), Step::Mark, None)
+        !running.is_empty() && self.mark_the_time_if_due()
+    }
+
+    pub(crate) fn mark_the_time_if_due(&mut self) -> bool {
+        !self.is_within(self.desk.proposals.latest_at, MARK_EVERY) && self.propose_for(Vec::new(), Step::Mark, None)
     }
 
     /// Goes after operators' changes, since it is tried again after each of them and most likely fails again.
@@ -77,10 +79,8 @@ impl Keeper {
     }
 
     pub(super) fn finish_ending(&mut self, facts: Vec<Revision>, result: Result<Product, String>) {
-        let ending = self.ahead().content.facts.iter().filter(|fact| facts.contains(&fact.revision));
-        let ending: Vec<_> = ending.collect();
-        // The rows of one file have one revision, and lie together.
-        let puts = ending.chunk_by(|a, b| a.revision == b.revision).map(|rows| match rows {
+        let ending = facts.iter().map(|&put| Vec::from_iter(self.ahead().content.facts.timed_rows(put)));
+        let puts = ending.filter(|rows| !rows.is_empty()).map(|rows| match rows[..] {
             [row] => spell(&row.relation, &row.key),
             _ => format!("{} rows of {}", rows.len(), rows[0].relation),
         });

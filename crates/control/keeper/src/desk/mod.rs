@@ -7,7 +7,6 @@
 
 mod canvassing;
 mod deadlines;
-mod directory;
 mod judging;
 mod lifetimes;
 mod permits;
@@ -16,7 +15,6 @@ mod publishing;
 mod reads;
 mod requests;
 mod retry;
-mod roll_call;
 mod shadows;
 
 use std::time::Duration;
@@ -43,7 +41,7 @@ const MAX_WAITING: usize = 64;
 const LONG_COMPILE: Duration = Duration::from_secs(2);
 
 pub struct Desk {
-    seal: Seal,
+    pub seal: Seal,
     signer: Signer,
     /// The term in which this keeper leads.
     office: Option<u64>,
@@ -143,6 +141,9 @@ impl Desk {
 impl Keeper {
     /// Does one thing, if there is one to do.
     pub(crate) fn serve(&mut self) -> bool {
+        if self.serve_overrides() {
+            return true;
+        }
         if let Some(compiled) = self.desk.compiled.take() {
             self.finish_job(compiled);
             return true;
@@ -187,7 +188,7 @@ impl Keeper {
     }
 
     /// Why one more cannot join so many that are waiting.
-    fn why_not(&self, waiting: usize) -> Option<Unavailable> {
+    pub(crate) fn why_not(&self, waiting: usize) -> Option<Unavailable> {
         if self.desk.office.is_none() {
             return Some(self.unavailable());
         }

@@ -3,10 +3,13 @@
 mod content;
 mod custody;
 mod dropped;
+mod fact_store;
 pub mod facts;
 mod model;
+mod overrides;
 mod recovery;
 mod roll_call;
+mod roster;
 mod seats;
 mod set_aside;
 mod snapshot;
@@ -16,15 +19,20 @@ mod upgrade;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-pub use content::{Content, Edit, LineageChange};
+pub use content::{Content, Edit, LineageChange, PatchedRow};
 pub use custody::{Custody, Hold, LONGEST_OUTPUT};
 pub use dropped::{DroppedOutput, LeftDevice};
+pub use fact_store::{Buckets, Facts, FactsChange, bucket_hash};
 pub use facts::Fact;
+use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
 pub use model::{GridModel, ModelHash, ModelPatch};
+pub use overrides::{OverrideStep, Overrides, Pieces, SavedOverride, terms_of};
 use poletop_plan::permit::{LetGo, SentCommand};
 use poletop_plan::{AnyRevocation, Contact, DeviceName, NodeId, OperatorRevocation, Revision};
 pub use recovery::{Past, Recovery, add_operator_revocations};
 pub use roll_call::{Account, RollCallNews};
+pub use roster::{Roster, RosterChange};
 pub use seats::{Incarnation, Seat, Seats};
 use serde::{Deserialize, Serialize};
 pub use snapshot::{FactRow, Record, Snapshot};
@@ -62,12 +70,14 @@ pub struct Ledger {
     saved: BTreeMap<String, usize>,
     refusals: VecDeque<Refusal>,
     pub custody: Arc<Custody>,
+    pub roster: Roster,
     /// Each with its revision, for the slices to carry. Those of the first releases may be missing.
     pub operator_revocations: Vec<(Revision, OperatorRevocation)>,
     /// Added to an entry's index to number its permits. Restores raise it.
     permit_offset: u64,
     /// The era in which a backup was last restored.
     restored_in: Option<u64>,
+    pub overrides: Arc<Overrides>,
 }
 
 /// The end of a log. The greatest is the best.
@@ -122,6 +132,9 @@ pub enum Step {
     /// Drops the states that were handed over for these devices, whose gateways now have them.
     RowsTaken(Vec<DeviceName>),
     RollCall(RollCallNews),
+    Override(Box<OverrideStep>),
+    /// Brings the roster up to the plan in force.
+    Roster(RosterChange),
 }
 
 /// Changes that were compiled together. Being one step, they are only ever planned together.
@@ -129,6 +142,8 @@ pub enum Step {
 pub struct Saving {
     pub changes: Vec<Saved>,
     pub lineage: LineageChange,
+    /// `None` if the plan stays as it is.
+    pub roster: Option<RosterChange>,
     /// With their addresses in the grid model that is now in force.
     pub keepers: Vec<Contact>,
     /// For a deploy, the titles of all its warnings.
@@ -179,6 +194,8 @@ impl Ledger {
             content,
             warned,
             custody: self.custody.clone(),
+            overrides: self.overrides.clone(),
+            roster: self.roster.clone(),
             operator_revocations: self.operator_revocations.clone(),
             ..Ledger::default()
         }
@@ -204,9 +221,9 @@ impl Ledger {
         ledger.encode()
     }
 
-    pub fn decode_with(bytes: &[u8], own: &Ledger) -> Option<Ledger> {
+    pub fn decode_with(bytes: &[u8], own: &Content) -> Option<Ledger> {
         let mut ledger = Ledger::decode(bytes)?;
-        Arc::make_mut(&mut ledger.content).fill_in(&own.content)?;
+        Arc::make_mut(&mut ledger.content).fill_in(own)?;
         Some(ledger)
     }
 
@@ -245,6 +262,7 @@ impl Ledger {
         (self.tip.term, self.tip.index) = (term, index);
         match step {
             Step::Mark => {}
+            Step::Override(step) => self.apply_to_overrides(*step),
             Step::Save(saving) => self.save(*saving),
             Step::Refuse(refusal) => {
                 self.refusals.truncate(REFUSALS_KEPT - 1);
@@ -262,6 +280,7 @@ impl Ledger {
             Step::Sent(sent) => Arc::make_mut(&mut self.custody).note_sent(sent),
             Step::Forget(devices) => Arc::make_mut(&mut self.custody).forget(&devices),
             Step::RowsTaken(devices) => Arc::make_mut(&mut self.custody).note_rows_taken(&devices),
+            Step::Roster(change) => self.roster.apply(change, self.content.planned),
             Step::RollCall(news) => {
                 let number = self.permit_number(index);
                 Arc::make_mut(&mut self.custody).hear_roll_call(news, number);
@@ -270,7 +289,7 @@ impl Ledger {
         }
     }
 
-    fn save(&mut self, Saving { changes, lineage, keepers, warned }: Saving) {
+    fn save(&mut self, Saving { changes, lineage, roster, keepers, warned }: Saving) {
         let had_a_loss = self.loss.is_some();
         // During a loss the leader plans again only if a restore has answered it.
         self.loss.take_if(|_| changes.iter().any(|change| matches!(change.edit, Edit::Replan)));
@@ -295,6 +314,9 @@ impl Ledger {
         let content = Arc::make_mut(&mut self.content);
         content.keepers = keepers;
         lineage.apply(Arc::make_mut(&mut content.lineage));
+        if let Some(change) = roster {
+            self.roster.apply(change, content.planned);
+        }
     }
 
     fn lose(&mut self, seen: Revision, unix_s: u64) {
@@ -353,13 +375,15 @@ impl Ledger {
     }
 
     pub fn record_of(&self, id: &str) -> Option<Record> {
-        Some(self.history.get(*self.saved.get(id)?)?.whole(&self.certificates))
+        let Some(&place) = self.saved.get(id) else { return self.unnumbered_line(id).cloned() };
+        Some(self.history.get(place)?.whole(&self.certificates))
     }
 
     /// What became of a request, if its id has been here before.
     pub fn answer(&self, id: &str, statement: impl FnOnce() -> String) -> Option<Answer> {
-        if let Some(line) = self.saved.get(id).and_then(|&line| self.history.get(line)) {
-            return Some(line.record.answer_to(id, &statement()));
+        let line = self.saved.get(id).and_then(|&line| self.history.get(line));
+        if let Some(record) = line.map(|line| &line.record).or_else(|| self.unnumbered_line(id)) {
+            return Some(record.answer_to(id, &statement()));
         }
         let refusal = self.refusals.iter().find(|refusal| refusal.id == id)?;
         let is_same = refusal.statement_hash == hash_of(&statement());
@@ -379,6 +403,16 @@ impl Refusal {
     pub fn new(id: String, statement: &str, reason: &str) -> Refusal {
         Refusal { id, statement_hash: hash_of(statement), reason: shortened(reason, REASON_BYTES) }
     }
+}
+
+/// Those whose values differ, or that only one has. It does not look into what the two share.
+pub fn changed_keys<K: Copy + Ord, V: PartialEq>(old: &OrdMap<K, V>, new: &OrdMap<K, V>) -> impl Iterator<Item = K> {
+    old.diff(new)
+        .map(|(DiffItem::Add(key, _) | DiffItem::Remove(key, _) | DiffItem::Update { new: (key, _), .. })| *key)
+}
+
+pub fn encoded_size(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("a ledger and its edits always encode")
 }
 
 fn reused(id: &str) -> Answer {

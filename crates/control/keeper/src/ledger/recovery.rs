@@ -1,7 +1,7 @@
 //! What a restore does to the ledger. `job/restoring.rs` has decided it all.
 //!
 //! The program, the grid model, the facts and the shadow become the backup's. Nothing else goes back: not the keepers, a
-//! revocation, the history, or what is known of the gateways.
+//! revocation, an override, the history, or what is known of the gateways.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use poletop_plan::{NodeId, OperatorRevocation, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::content::Deploy;
-use super::{Content, Custody, Edit, GridModel, Ledger, Record};
+use super::{Content, Custody, Edit, GridModel, Ledger, Overrides, Record};
 
 /// With the most that eras leap, this leaves a tenth of the permits' numbers.
 const GREATEST_OFFSET: u64 = 400_000_000;
@@ -33,6 +33,8 @@ pub struct Recovery {
     /// `None` if the keepers have it already.
     pub past: Option<Past>,
     pub operator_revocations: Vec<(Revision, OperatorRevocation)>,
+    /// The backup's. They are added to the keepers' own.
+    pub overrides: Overrides,
 }
 
 /// What the backup knows of the time up to it.
@@ -84,6 +86,7 @@ impl Ledger {
     pub(super) fn recover(&mut self, recovery: &Recovery, had_a_loss: bool) {
         self.raise_permits_to(recovery.permit_number);
         self.restored_in = Some(self.tip.era);
+        Arc::make_mut(&mut self.overrides).merge(&recovery.overrides);
         add_operator_revocations(&mut self.operator_revocations, &recovery.operator_revocations);
         if let Some(past) = &recovery.past {
             self.take_history(&past.records);
@@ -92,9 +95,12 @@ impl Ledger {
         // A gateway that is running asks for no new permit, so nothing else would show that it has had one.
         if had_a_loss || recovery.past.is_some() {
             let custody = Arc::make_mut(&mut self.custody);
-            custody.writers.extend(&recovery.gateways);
+            custody.writers.extend(recovery.gateways.iter().copied());
             custody.unclaimed.clear();
             self.call_the_roll_afresh(recovery.known_to);
+            if let Some(past) = &recovery.past {
+                Arc::make_mut(&mut self.custody).roll_call.carry_on(&past.custody.roll_call);
+            }
         }
     }
 
@@ -143,7 +149,7 @@ impl Content {
 
 impl Custody {
     fn take_in(&mut self, Past { custody: theirs, is_ahead, .. }: &Past) {
-        self.writers.extend(&theirs.writers);
+        self.writers.extend(theirs.writers.iter().copied());
         if *is_ahead {
             (self.holds, self.states) = (theirs.holds.clone(), theirs.states.clone());
         }

@@ -23,6 +23,7 @@ pub fn upgrade(old: old::Ledger) -> Option<Ledger> {
         (Revision(revision), OperatorRevocation { operator: name, request, signature })
     };
     let mut ledger = Ledger {
+        roster: Default::default(),
         tip: Tip { era: old.era, term: old.term, index: old.index },
         founder: incarnation(old.founder),
         seats: Seats { voters: seats(old.voters), outgoing: seats(old.outgoing) },
@@ -39,6 +40,7 @@ pub fn upgrade(old: old::Ledger) -> Option<Ledger> {
         operator_revocations: old.operator_revocations.into_iter().map(of_an_operator).collect(),
         permit_offset: 0,
         restored_in: None,
+        overrides: Arc::default(),
     };
     for (record, certificate) in old.history {
         let old::Record { revision, previous, unix_s, operator, what, statement, mut signature } = record;
@@ -50,8 +52,7 @@ pub fn upgrade(old: old::Ledger) -> Option<Ledger> {
 
 fn content(old: old::Content) -> Option<Content> {
     let program = |(name, text)| Arc::new(ProgramText { name, text });
-    let deploy =
-        |it: old::Deploy| Deploy { revision: Revision(it.revision), program: program(it.program), model: it.model };
+    let deploy = |it: old::Deploy| Deploy::new(Revision(it.revision), program(it.program), it.model);
     let model = |(hash, old::Model { files, .. })| (hash, Arc::new(GridModel::with_hash(hash, files)));
     let fact = |old::Fact { revision, relation, key, row, ends }| {
         Arc::new(Fact { revision: Revision(revision), relation, key, row, ends, operator: String::new() })
@@ -59,6 +60,7 @@ fn content(old: old::Content) -> Option<Content> {
     Some(Content {
         deploys: old.deploys.into_iter().map(deploy).collect(),
         models: old.models.into_iter().map(model).collect(),
+        patched: Arc::default(),
         facts: old.facts.into_iter().map(fact).collect(),
         shadow: old.shadow.map(|(revision, text)| (Revision(revision), program(text))),
         dropped: all(old.dropped, |(name, output)| Some((name, Arc::new(dropped(output)?))))?,

@@ -60,6 +60,7 @@ pub struct Board {
     pub calendar_ahead_s: i64,
     pub paused_until: Duration,
     pub published: Revision,
+    stock: BTreeMap<poletop_plan::SiteId, SealedSlice>,
     pub compiles: usize,
     /// How many of its next compiles are cut short, as by a deadline.
     pub stalls: usize,
@@ -75,11 +76,15 @@ enum Event {
     Message(usize, Vec<u8>),
     Written,
     Compile(Job),
+    Cover(poletop_keeper::CoverJob),
+    Chore(poletop_keeper::Chore),
 }
 
 pub struct Cluster {
     /// One for all the keepers, so that it meets their jobs in every order.
     pub planner: poletop_keeper::Planner,
+    /// Jobs reach it as they would reach another process.
+    pipe: [poletop_keeper::Transfer; 2],
     pub now: Duration,
     pub random: fastrand::Rng,
     pub boards: Vec<Board>,
@@ -89,6 +94,8 @@ pub struct Cluster {
     pub first_keepers: usize,
     /// Added to each compile.
     pub compile_time: Duration,
+    /// If set, keepers that start hand over every chore, and each takes this many times its estimate.
+    pub chore_factor: Option<u32>,
     /// Until then no keeper hears what the controllers have seen.
     pub unheard_until: Duration,
     /// How the witnesses of a first deploy are doing until then.
@@ -122,7 +129,8 @@ impl Cluster {
         let mut cluster = Cluster {
             now, random, boards, links, cuts, first_keepers: keepers, plans, pushes, answers, reads, requests, alarms,
             messages, bytes, events, scheduled, link_free_at, compile_time, planner: Default::default(), for_gateways: Vec::new(),
-            unheard_until: Duration::ZERO, canvass: Canvass::Silent, permits: BTreeMap::new(),
+            unheard_until: Duration::ZERO, canvass: Canvass::Silent, permits: BTreeMap::new(), pipe: Default::default(),
+            chore_factor: None,
         };
         cluster.start(0..NAMES.len());
         cluster
@@ -141,11 +149,20 @@ impl Cluster {
             };
             if self.boards[at].keeper.is_none() {
                 let (now, wall) = self.clocks(at);
-                let keeper = Keeper::new(now, wall, config, self.boards[at].disk.clone());
+                let mut keeper = Keeper::new(now, wall, config, self.boards[at].disk.clone());
+                if self.chore_factor.is_some() {
+                    keeper.hand_over_every_chore();
+                }
                 self.boards[at].keeper.insert(keeper).trust_administrators(Box::new(administrator));
                 self.drive(at);
             }
         }
+    }
+
+    /// As if the grid were so many times as large.
+    pub fn slow_chores(&mut self, factor: u32) {
+        self.chore_factor = Some(factor);
+        self.boards.iter_mut().filter_map(|board| board.keeper.as_mut()).for_each(Keeper::hand_over_every_chore);
     }
 
     /// A write under way is lost, torn or done.
@@ -208,7 +225,15 @@ impl Cluster {
                 board.stalls -= 1;
                 keeper.handle_compiled(job.failed("the compiler stalled".to_owned()));
             }
-            Event::Compile(job) => keeper.handle_compiled(job.run(&mut self.planner)),
+            Event::Compile(job) => {
+                let [near, far] = &mut self.pipe;
+                let result = far.unpack_job(&near.pack_job(&job), Arc::new(|_| vec![])).unwrap().run(&mut self.planner);
+                let compiled = job.unpack_result(&far.pack_result(&result)).unwrap();
+                near.expect_saving(&compiled);
+                keeper.handle_compiled(compiled);
+            }
+            Event::Cover(job) => keeper.handle_covered(job.run()),
+            Event::Chore(chore) => keeper.handle_done(chore.run()),
             Event::Written => {
                 let (record, replace) = board.writing.take().expect("one write at a time");
                 let has_failed = board.disk_is_full || board.syncs_fail;
@@ -252,11 +277,22 @@ impl Cluster {
                 assert!(self.boards[at].writing.replace((record, replace)).is_none(), "two writes at once");
                 self.schedule(soon, at, boot, Event::Written);
             }
+            Action::Chore(chore) => {
+                let takes = chore.cost * self.chore_factor.unwrap_or(1);
+                self.schedule(self.now + takes, at, boot, Event::Chore(chore));
+            }
             Action::Compile(job) => {
                 self.boards[at].compiles += 1;
                 self.schedule(soon + self.compile_time, at, boot, Event::Compile(job));
             }
+            Action::Cover(job) => self.schedule(soon, at, boot, Event::Cover(job)),
             Action::Publish { revision, slices, push } => {
+                let stock = &mut self.boards[at].stock;
+                if matches!(slices, poletop_controller::Publication::All(_)) {
+                    stock.clear();
+                }
+                stock.extend(slices.slices().iter().map(|slice| (slice.label.site, slice.clone())));
+                let slices = Vec::from_iter(stock.values().cloned());
                 let first = self.plans.entry(revision).or_insert_with(|| slices.clone());
                 assert!(*first == slices, "two plans for revision {revision}");
                 self.boards[at].published = revision;

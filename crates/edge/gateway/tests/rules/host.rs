@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use poletop_number::Number;
+use poletop_plan::directive::{Confirmation, DirectiveId};
 use poletop_plan::permit::{Permit, PermitRequest, SavedState, SealedPermits, SentCommand, Terms, number_at};
 use poletop_plan::{
     Assignments, Contact, DeviceName, Input, Label, Leaf, NodeId, Output, OutputKind, Part, PlanName, Revision,
     SealedAssignment, Shape, Signatures, SignedRevocation, Slice,
 };
+use poletop_protocol::directives::HeadcountTalk;
 use poletop_protocol::edge::Header;
 use poletop_protocol::link::{Event, Links, Unsecured};
 use poletop_protocol::message::{Claim, Message, Note, Receipt};
@@ -134,6 +136,7 @@ pub struct Keepers {
     pub hosts: Vec<Contact>,
     pub states: Vec<(u64, SavedState)>,
     pub commands: Vec<SentCommand>,
+    pub directives: Vec<DirectiveId>,
     /// The last request that reached them.
     pub request: Option<PermitRequest>,
     pub last_granted: Option<SealedPermits>,
@@ -153,6 +156,7 @@ impl Keepers {
             terms,
             states: Vec::new(),
             commands: Vec::new(),
+            directives: Vec::new(),
             request: None,
             last_granted: None,
         }
@@ -177,7 +181,7 @@ impl Keepers {
             number,
             revision,
             terms,
-            is_assigned: self.is_assigned,
+            standing: poletop_plan::permit::Standing::of(self.is_assigned, self.directives.clone()),
             hosts: self.hosts.clone(),
             states: self.states.clone(),
             commands: self.commands.clone(),
@@ -211,6 +215,7 @@ pub struct Host {
     pub only_receipt: Option<Option<Receipt>>,
     /// How many of its questions have been answered.
     pub replies: usize,
+    pub confirmation: Option<Confirmation>,
 }
 
 impl Host {
@@ -234,6 +239,7 @@ impl Host {
             is_strained: false,
             only_receipt: None,
             replies: 0,
+            confirmation: None,
         }
     }
 
@@ -269,6 +275,7 @@ impl Host {
                     };
                     self.links.send(id(GATEWAY), Message::Receipt(receipt));
                 }
+                Event::Message(_, Message::Headcount(HeadcountTalk::Gateway(_, it))) => self.confirmation = Some(it),
                 Event::Message(_, Message::Reply(_)) => self.replies += 1,
                 Event::Message(_, Message::Note(note)) => {
                     self.readings = note.frame.clone().map(|dated| dated.frame).or(self.readings.take());
