@@ -6,7 +6,7 @@
 pub const FRAMES_PER_S: f64 = 5.0;
 pub const FRAME_PERIOD_MS: f64 = 1000.0 / FRAMES_PER_S;
 /// How often a busy edge sends each way.
-pub const SENDS_PER_S: f64 = 5.0;
+pub const SENDS_PER_S: f64 = 5.6;
 /// The same between a gateway on a harsh link and each of its first three hosts.
 pub const HARSH_SENDS_PER_S: f64 = 8.0;
 /// The most that a child's tokens let it send to one host, that a host's let it send back, and that a host mirrors of it.
@@ -19,10 +19,10 @@ pub const LINK_HEADROOM: f64 = 2.0;
 pub const CALM_SHARE: f64 = 0.2;
 pub const CALM_MIRRORED_SHARE: f64 = 0.35;
 /// What a packet costs on the wire beyond its rows: the headers of IP, UDP and the frame, and its authentication.
-pub const PACKET_OVERHEAD_BYTES: f64 = 56.0;
+pub const PACKET_OVERHEAD_BYTES: f64 = 60.0;
 /// The same for a mirror, for each frame in it, and for the choice that it tells of.
-pub const MIRROR_OVERHEAD_BYTES: f64 = 56.0;
-pub const MIRRORED_FRAME_BYTES: f64 = 16.0;
+pub const MIRROR_OVERHEAD_BYTES: f64 = 62.0;
+pub const MIRRORED_FRAME_BYTES: f64 = 20.0;
 pub const CHOICE_BYTES: f64 = 12.0;
 pub const CHOICE_BYTES_PER_CHILD: f64 = 3.0;
 /// A host sends its twins a batch this often, while frames keep coming.
@@ -86,8 +86,8 @@ pub const SITE_BYTES_PER_S: f64 = 160_000.0;
 /// A site that asks more than this of its first host goes to a substation if it can, and takes in no second feeder.
 pub const POLE_BYTES_PER_S: f64 = 60_000.0;
 /// Under an ordinary program: a packet to or from a gateway, and one of its frames in a mirror.
-pub const USUAL_PACKET_BYTES: f64 = 68.0;
-pub const USUAL_MIRRORED_BYTES: f64 = 25.0;
+pub const USUAL_PACKET_BYTES: f64 = 70.0;
+pub const USUAL_MIRRORED_BYTES: f64 = 29.0;
 
 /// From a reading to its last setpoint.
 pub const DEADLINE_MS: f64 = 1_000.0;
