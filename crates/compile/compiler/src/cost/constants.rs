@@ -80,9 +80,9 @@ pub const MOST_FRAMES_IN_PER_S: f64 = 700.0;
 /// What any board should carry at most, in and out on all its links, over all that it hosts.
 pub const BOARD_BYTES_PER_S: f64 = 200_000.0;
 /// Hosts are chosen to stay within this, which leaves room for news.
-pub const PLANNED_BYTES_PER_S: f64 = 175_000.0;
+pub const PLANNED_BYTES_PER_S: f64 = 160_000.0;
 /// The most of that for one site, since its first host is a twin for others.
-pub const SITE_BYTES_PER_S: f64 = 160_000.0;
+pub const SITE_BYTES_PER_S: f64 = 150_000.0;
 /// A site that asks more than this of its first host goes to a substation if it can, and takes in no second feeder.
 pub const POLE_BYTES_PER_S: f64 = 60_000.0;
 /// Under an ordinary program: a packet to or from a gateway, and one of its frames in a mirror.

@@ -138,7 +138,7 @@ fn an_attachment_that_is_unknown_or_contradicted_is_refused_at_its_cell() {
 #[test]
 fn a_small_feeder_is_computed_at_a_pole_and_a_large_one_at_the_substation() {
     assert_eq!(kinds_of_hosts(&peak(&feeder(20, ",,standard"))), ["ppss"]);
-    assert_eq!(kinds_of_hosts(&peak(&feeder(120, ",,standard"))), ["sspp"]);
+    assert_eq!(kinds_of_hosts(&peak(&feeder(100, ",,standard"))), ["sspp"]);
 }
 
 #[test]
