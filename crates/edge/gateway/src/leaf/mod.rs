@@ -19,7 +19,7 @@ use poletop_protocol::edge::{Child, Heard, Post, Role, Stranger};
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Note};
 use poletop_protocol::report::GatewayStep;
-use poletop_protocol::timing::{HANDOVER, LEASE};
+use poletop_protocol::timing::{HANDOVER, LEASE, TICK};
 use running::{Answer, Running, Served};
 
 use crate::devices::Devices;
@@ -194,10 +194,17 @@ impl Leaf {
     /// host's answer with the same news may still replace the last.
     pub fn serve(&mut self, devices: &mut Devices, out: &mut Outside) {
         for answer in std::mem::take(&mut self.arrived) {
+            // A twin's answer is often refused only for being a sample behind, which is no reason to stir the whole scope.
+            let adds_nothing = |held: &Heard| {
+                held.frame.news == answer.frame.news && answer.frame.oldest - held.frame.oldest < 2 * TICK
+            };
+            let matters = !self.edge.answer().is_some_and(adds_nothing);
             if self.edge.prefers(&answer, &out.links) && self.obey(&answer, devices, out) == Served::Taken {
                 self.edge.take(answer);
             }
-            self.ask_for_what_is_awaited(out);
+            if matters {
+                self.ask_for_what_is_awaited(out);
+            }
         }
         if let Some(answer) = self.edge.answer().cloned() {
             self.obey(&answer, devices, out);

@@ -219,10 +219,11 @@ impl Host {
         let author = self.table.held(place).and_then(|held| self.caller(place, held.host)).filter(|&it| it != at);
         let wins_a_tie =
             up.counts_on_us() && author.is_some_and(|it| is_urgent_again || !self.callers[it].has_chosen_us(now));
+        // A child that sends to several hosts needs only one of them to pass that on, unless its frames have been getting lost.
+        let before = self.oldest_of(place);
         if let Some(dated) = note.frame
             && self.merge(at, sender.boot, dated.arrive(sender), None, wins_a_tie, now)
-            // A child that sends to several hosts needs only one of them to pass that on.
-&& (up.is_chosen || up.kind == Kind::News)
+            && (up.is_chosen || up.kind == Kind::News || self.oldest_of(place) - before > 3 * TICK)
         {
             self.outbox.add(place, now);
         }
@@ -244,6 +245,10 @@ impl Host {
         }
         self.arm(self.places[place].callers.clone(), now);
         Ok(())
+    }
+
+    fn oldest_of(&self, place: usize) -> Instant {
+        self.table.held(place).map_or(Instant::LONG_AGO, |held| held.frame.oldest)
     }
 
     pub fn hear_mirror(&mut self, sender: Sender, mirror: Mirror, now: Instant) -> Result<(), Stranger> {
