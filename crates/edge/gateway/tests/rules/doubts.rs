@@ -1,4 +1,4 @@
-//! Answers that lack a gateway which may only have lost some packets.
+//! Answers that lack a gateway.
 
 use poletop_gateway::Source::Rule;
 use poletop_plan::Command;
@@ -37,13 +37,13 @@ fn an_answer_that_lacks_a_gateway_still_renews_what_the_last_whole_one_said() {
 }
 
 #[test]
-fn nothing_is_doubted_on_good_links_or_that_could_not_depend_on_what_is_missing() {
+fn a_command_is_taken_whether_or_not_it_could_depend_on_what_is_missing() {
     assert_eq!(after_a_gateway_is_given_up(true, 5.0).written(), [(9.0, Rule), (5.0, Rule)]);
     assert_eq!(after_a_gateway_is_given_up(false, 5.0).written(), [(9.0, Rule), (5.0, Rule)]);
 }
 
 #[test]
-fn a_new_plan_does_not_doubt_a_silence_afresh() {
+fn a_new_plan_does_without_the_same_gateway_at_once() {
     let mut rig = after_a_gateway_is_given_up(true, 5.0);
     keep_answering(&mut rig, true, 5.0, ms(3_000));
     rig.written();
@@ -53,7 +53,7 @@ fn a_new_plan_does_not_doubt_a_silence_afresh() {
 }
 
 #[test]
-fn links_that_turn_out_to_be_poor_cast_no_doubt_on_what_has_been_taken() {
+fn a_value_that_lacks_a_gateway_is_only_renewed_by_the_next() {
     let mut rig = after_a_gateway_is_given_up(true, 5.0);
     rig.answer(1, Answer { missing: 1, is_partial: true, ..[set(5.0)].into() });
     assert_eq!(rig.written(), [(9.0, Rule), (5.0, Rule)]);

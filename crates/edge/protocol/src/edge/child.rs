@@ -253,7 +253,7 @@ impl Child {
         let is_as_good = held.is_none_or(|held| new.as_ref().is_some_and(|new| is_no_worse(&new.frame, &held.frame)));
         if let Some(echo) = down.echo.filter(|_| is_as_good) {
             let chosen = self.chosen;
-            self.hear_echo(rank, echo, &schedule, post.hop(sender.id));
+            self.hear_echo(rank, echo, &schedule, post);
             if self.chosen != chosen {
                 // The new host must be told so, once a better one has had time to echo the same frame.
                 self.owed = self.owed.min(now + schedule.trip / 2);
@@ -282,7 +282,7 @@ impl Child {
         self.answer.as_ref().is_none_or(|held| held.yields_to(new, post.now() - self.schedule(post).late))
     }
 
-    fn hear_echo(&mut self, rank: usize, echo: u8, schedule: &Schedule, hop: Duration) {
+    fn hear_echo(&mut self, rank: usize, echo: u8, schedule: &Schedule, post: &impl Post) {
         let later_notes = usize::from(self.number.wrapping_sub(echo));
         let Some(&sent) = self.sent_times.get(later_notes) else { return };
         let is_first = self.unechoed.take_if(|unechoed| sent >= unechoed.since).is_some();
@@ -293,7 +293,8 @@ impl Child {
         let is_timely = |sent: Instant| sent + schedule.patience + TICK >= self.sent_at();
         // Where several hosts get every frame, any of them may be the first to echo one.
         let has_failed = !is_timely(self.echoed);
-        let is_as_good = if hop.abs_diff(schedule.hop) > TICK { hop < schedule.hop } else { rank <= self.chosen };
+        let [hop, chosen_hop] = [rank, self.chosen].map(|rank| post.hop(self.hosts[rank]));
+        let is_as_good = if hop.abs_diff(chosen_hop) > TICK { hop < chosen_hop } else { rank <= self.chosen };
         if is_as_good && (is_first || is_timely(sent)) || is_first && has_failed {
             (self.chosen, self.echoed) = (rank, sent);
         }
@@ -331,7 +332,14 @@ impl Child {
     /// The hop to its host, and the sum of those to its own farthest gateway.
     fn way(&self, post: &impl Post) -> (Duration, Duration) {
         let descent = self.offered.as_ref().map(|frame| frame.descent());
-        (self.host().map(|host| post.hop(host)).unwrap_or_default(), descent.unwrap_or_default())
+        let hop_to = |rank: usize| self.hosts.get(rank).map(|&host| post.hop(host)).unwrap_or_default();
+        // It may be a host of its parent itself, but its frames must be in time for the next host too.
+        let next = if self.role == Role::Aggregator {
+            hop_to(usize::from(self.chosen == 0)).min(2 * TICK)
+        } else {
+            Duration::ZERO
+        };
+        (hop_to(self.chosen).max(next), descent.unwrap_or_default())
     }
 
     /// Its hosts'. Until one has told it, it takes them for the root.

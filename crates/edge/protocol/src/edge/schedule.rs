@@ -76,7 +76,7 @@ impl Rhythm {
             aggregators.clone().chain(median).max_by_key(|&(hop, descent)| hop + descent).unwrap_or_default();
         let (way, last_hop) = (hop + descent, if descent.is_zero() { hop } else { descent });
         // If giving a child up could not save the others' leases, there is no haste.
-        let least = LEAST_LIMIT + way - last_hop;
+        let least = LEAST_LIMIT + way - last_hop + (way - last_hop).min(TICK);
         let limit = if least + way > LEASE { LEASE } else { (LEASE - TICK).saturating_sub(way).max(least) };
         let linger = (trip_of(last_hop + depth - way) * 2).clamp(TICK, TICK * 3 / 2);
         let beat_at = last.map_or(now, |last| last.beat_after(now));

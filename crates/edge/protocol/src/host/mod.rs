@@ -381,7 +381,9 @@ impl Host {
     /// For each child that is not missing: the hop to it, and the sum of those from it to its farthest gateway.
     pub fn ways(&self) -> impl Iterator<Item = (Duration, Duration)> + Clone {
         let way = |(place, held): (usize, Option<&Heard>)| {
-            Some((self.callers[self.caller(place, held?.host)?].hop, held?.frame.descent()))
+            // A child's twin may be on this very node, and yet have its frames from the first host.
+            let first = self.callers[self.places[place].callers.clone()].first()?.hop.min(2 * TICK);
+            Some((self.callers[self.caller(place, held?.host)?].hop.max(first), held?.frame.descent()))
         };
         self.frames().enumerate().filter_map(way)
     }
@@ -538,8 +540,9 @@ impl Host {
     fn mirror(&mut self, post: &mut impl Post) {
         // The round trip to a silent twin is not measured, and one slow twin must not hold the others up.
         let farthest = self.twins.iter().map(|&twin| post.hop(twin)).max().unwrap_or_default();
-        self.mirror_from =
-            post.now() + self.rhythm.of_child(farthest.min(self.rhythm.depth), Duration::ZERO).hold_off();
+        self.mirror_from = post.now()
+            + self.rhythm.of_child(farthest.min(self.rhythm.depth), Duration::ZERO).hold_off()
+                * self.twins.len() as u32;
         let (now, mut is_telling) = (post.now(), std::mem::take(&mut self.has_told));
         let mut terms = self.is_used(now).then(|| self.rhythm.terms(now));
         for batch in self.outbox.take(&self.table, now) {

@@ -814,3 +814,16 @@ fn a_peer_that_has_missed_more_datagrams_than_a_short_counter_tells_is_reached_a
         assert_they_talk(&mut a, &mut b, [0, 0]);
     }
 }
+
+#[test]
+fn an_answer_to_the_frame_of_a_last_start_names_no_frame_of_this_one() {
+    let (mut a, mut b) = connected();
+    let last = crate::Remote { controller: B, boot: b.boot() + 1, number: 7 }.name();
+    let frame = Frame { answers: [b.name_of(7), last, 0][..].into(), ..Frame::empty(1, Instant(0)) };
+    let (channel, dated) = (Channel { plan: PlanName(1), child: 1 }, Dated { age_ms: 0, frame: frame.into() });
+    a.send(B, Message::Note(Note::new(channel, Header::Down(Down::default()), Some(dated))));
+    deliver(&mut b, &datagrams(&mut a));
+    let Some(Event::Message(_, Message::Note(note))) = b.poll_event() else { panic!("no note came") };
+    assert_eq!(note.frame.unwrap().frame.answers[..], [b.name_of(7), last, 0]);
+    assert!((0..1_000_000).all(|id| b.name_of(id) != last));
+}

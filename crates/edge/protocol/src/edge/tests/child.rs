@@ -222,3 +222,26 @@ fn a_retiring_child_sends_only_while_it_is_called() {
     rig.run(LEASE);
     assert_eq!(rig.run(SECOND * 5), [0; 4]);
 }
+
+/// Has the first host say this, as if sent a second ago. Gives the oldest reading of the answer, if it would be held.
+fn hear_from_the_first(rig: &mut Rig, boot: u64, id: u64, age_ms: u16) -> Option<Instant> {
+    let sender = Sender { id: NodeId(0), is_gateway: false, boot, sent: rig.wire.now - SECOND };
+    let answer = Some(Dated { age_ms, frame: Arc::new(Frame::empty(id, Instant::NEVER)) });
+    let heard = rig.child.hear(sender, Note::new(CHANNEL, Header::Down(Down::default()), answer), &rig.wire);
+    heard.unwrap().map(|answer| answer.frame.oldest)
+}
+
+#[test]
+fn a_frame_is_dated_no_later_than_its_sender_says_even_if_that_clock_is_slow() {
+    let mut rig = Rig::new();
+    let oldest = hear_from_the_first(&mut rig, 1, u64::MAX, 500).unwrap();
+    assert_eq!(rig.wire.now - oldest, Duration::from_micros(1_500_500));
+}
+
+#[test]
+fn a_frame_that_was_overtaken_is_dropped_unless_its_sender_has_restarted() {
+    let mut rig = Rig::new();
+    rig.hosts.fill(Host::Dead);
+    rig.run(LEASE);
+    assert_eq!([1, 2].map(|boot| hear_from_the_first(&mut rig, boot, 1, 0).is_some()), [false, true]);
+}
