@@ -219,10 +219,11 @@ impl Host {
         let author = self.table.held(place).and_then(|held| self.caller(place, held.host)).filter(|&it| it != at);
         let wins_a_tie =
             up.counts_on_us() && author.is_some_and(|it| is_urgent_again || !self.callers[it].has_chosen_us(now));
+        // A child that sends to several hosts needs only one of them to pass that on, unless its frames have been getting lost.
+        let before = self.oldest_of(place);
         if let Some(dated) = note.frame
             && self.merge(at, sender.boot, dated.arrive(sender), None, wins_a_tie, now)
-            // A child that sends to several hosts needs only one of them to pass that on.
-&& (up.is_chosen || up.kind == Kind::News)
+            && (up.is_chosen || up.kind == Kind::News || self.oldest_of(place) - before > 3 * TICK)
         {
             self.outbox.add(place, now);
         }
@@ -244,6 +245,10 @@ impl Host {
         }
         self.arm(self.places[place].callers.clone(), now);
         Ok(())
+    }
+
+    fn oldest_of(&self, place: usize) -> Instant {
+        self.table.held(place).map_or(Instant::LONG_AGO, |held| held.frame.oldest)
     }
 
     pub fn hear_mirror(&mut self, sender: Sender, mirror: Mirror, now: Instant) -> Result<(), Stranger> {
@@ -376,7 +381,9 @@ impl Host {
     /// For each child that is not missing: the hop to it, and the sum of those from it to its farthest gateway.
     pub fn ways(&self) -> impl Iterator<Item = (Duration, Duration)> + Clone {
         let way = |(place, held): (usize, Option<&Heard>)| {
-            Some((self.callers[self.caller(place, held?.host)?].hop, held?.frame.descent()))
+            // A child's twin may be on this very node, and yet have its frames from the first host.
+            let first = self.callers[self.places[place].callers.clone()].first()?.hop.min(2 * TICK);
+            Some((self.callers[self.caller(place, held?.host)?].hop.max(first), held?.frame.descent()))
         };
         self.frames().enumerate().filter_map(way)
     }
@@ -533,8 +540,9 @@ impl Host {
     fn mirror(&mut self, post: &mut impl Post) {
         // The round trip to a silent twin is not measured, and one slow twin must not hold the others up.
         let farthest = self.twins.iter().map(|&twin| post.hop(twin)).max().unwrap_or_default();
-        self.mirror_from =
-            post.now() + self.rhythm.of_child(farthest.min(self.rhythm.depth), Duration::ZERO).hold_off();
+        self.mirror_from = post.now()
+            + self.rhythm.of_child(farthest.min(self.rhythm.depth), Duration::ZERO).hold_off()
+                * self.twins.len() as u32;
         let (now, mut is_telling) = (post.now(), std::mem::take(&mut self.has_told));
         let mut terms = self.is_used(now).then(|| self.rhythm.terms(now));
         for batch in self.outbox.take(&self.table, now) {
