@@ -29,6 +29,7 @@ that day, and [docs/](../docs) says what is true now.
 ## The gateway, and failover
 
 - [Failover with no owner](hedging.md)
+- [Twins: the child's end, the wire and the gateway](twins.md)
 - [Making hedging cheap to start and to stop](cheap-hedging.md)
 - [What a gateway believes, and how its versions survive](gateway-versions.md). *Continued in [boot-records](boot-records.md).*
 - [Why versions went back, and what a restarted gateway now waits for](boot-records.md)

@@ -36,7 +36,7 @@ The states hold the real `Outputs`, `Boots`, `Hosts` and `Belief`. The few lines
 | `gateway/src/models/answers.rs` | One output, two plans of any kind, 3 s, four writes, any answer at any time | 8,874 | Versions rise. Revisions never fall. Nothing in force is written again. Nothing outlives its readings. |
 | `gateway/src/models/restarts.rs` | Two hosts, two revisions, two starts, lost replies, one lost disk at a time | 21,002 | Versions rise, and revisions never fall. |
 | the same with `GATEWAY_STARTS=3` | Three starts; about 12 s | 181,777 | The same. |
-| `protocol/src/edge/tests/model.rs` | Two hosts and four steps; three hosts and three | 64,074; 289,009 | No going back to before believed news. It settles with no new frames. A stale frame gives way to the freshest. |
+| The old edge's, since [replaced](twins.md) by `protocol/src/edge/tests/choice.rs` | Two hosts and four steps; three hosts and three | 64,074; 289,009 | No going back to before believed news. It settles with no new frames. A stale frame gives way to the freshest. |
 
 Each model has flaws that are required to fail, ten in all. We also broke the real code by hand, once for each row:
 
