@@ -66,3 +66,4 @@ Apart from the two that say so, nobody else has yet looked for a more general ru
   In its trace the gateways still keep the short links' beat of 1,010 ms when the root gives a branch up.
 - One run with a stopped clock held a value 31 ms beyond its lease. It has not come back, and the cause was not found.
 - In deep trees the route changes with nearly every answer, so a return to a value waits about 450 ms for younger readings.
+- Three of the 54 tests in `seeds.rs` fail: an omission in seed 14388, another in seed 8, and late convergence in the flat seed 50000019. The last two stop at their first failure, so there may be more.

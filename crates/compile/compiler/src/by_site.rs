@@ -29,10 +29,6 @@ impl<T> BySite<T> {
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (Site, &mut T)> {
         self.values.iter_mut().map(|(site, value)| (*site, value))
     }
-
-    pub fn into_values(self) -> Vec<T> {
-        self.values.into_iter().map(|(_, value)| value).collect()
-    }
 }
 
 impl<T> Index<usize> for BySite<T> {
