@@ -76,7 +76,7 @@ fn with_every_keeper_down_a_controller_reboots_with_a_bad_disk_and_takes_its_sit
                 spells[1..].iter().any(|&(host, back)| host == "p3" && (10.0..25.0).contains(&back)),
                 "{disk:?}: {spells:?}"
             );
-            assert!(outcome.share_of(inverter, "p3", 24.0) > 0.7, "{disk:?}: {spells:?}");
+            assert!(outcome.share_of(inverter, "p3", 20.0) > 0.7, "{disk:?}: {spells:?}");
             assert_eq!(outcome.writes("edition", inverter).last().unwrap().value.to_string(), "222.000000");
         }
     }

@@ -70,13 +70,12 @@ impl Outcome {
         spells.split_off(spells.iter().rposition(|&(writer, at)| writer == host && at < time).expect("it has served"))
     }
 
-    /// The share of a device's computed setpoints that are this host's, from this time on. Too few to judge count as ten.
+    /// The share of a device's computed setpoints that are this host's, from this time on. It is 0 if there are none.
     pub fn share_of(&self, device: &str, host: &str, from: f64) -> f64 {
         let computed =
             self.writes("oldest", device).filter(|it| it.source == Source::Rule && self.seconds(it.at) > from);
         let writers = Vec::from_iter(computed.map(|write| name_of(&self.record.run.roster, write.controller)));
-        let others = writers.iter().filter(|&&writer| writer != host).count();
-        1.0 - others as f64 / writers.len().max(10) as f64
+        writers.iter().filter(|&&writer| writer == host).count() as f64 / writers.len().max(1) as f64
     }
 
     pub fn writers(&self, device: &str) -> Vec<&str> {

@@ -83,7 +83,7 @@ struct Telling {
 pub struct Host {
     part: Channel,
     twins: Vec<NodeId>,
-    /// When each of them last sent a mirror.
+    /// When each of them last sent a mirror while children counted on it.
     twins_heard: Vec<Instant>,
     rank: usize,
     rhythm: Rhythm,
@@ -253,7 +253,9 @@ impl Host {
 
     pub fn hear_mirror(&mut self, sender: Sender, mirror: Mirror, now: Instant) -> Result<(), Stranger> {
         let twin = self.twins.iter().position(|&twin| twin == sender.id).ok_or(Stranger)?;
-        self.twins_heard[twin] = now;
+        if mirror.terms.is_some() {
+            self.twins_heard[twin] = now;
+        }
         if let Some(terms) = mirror.terms.filter(|_| twin < self.rank || !self.is_used(now)) {
             let theirs @ Rhythm { beat, beat_at, .. } = Rhythm::from_terms(terms, now);
             self.rhythm = if self.is_used(now) { Rhythm { beat, beat_at, ..self.rhythm } } else { theirs };
@@ -323,6 +325,11 @@ impl Host {
     /// Somebody needs what this host computes, so it calls each child whose frame is overdue.
     pub fn need_until(&mut self, until: Instant, now: Instant) {
         let was_needed = now < self.needed_until;
+        // A gateway that nobody has called, or mirrored, has had no reason to send.
+        if now < until && self.twins_heard.iter().chain([&self.needed_until]).all(|&time| now - time > LEASE) {
+            self.expire(now);
+            self.table.wait_for_missing(now + LEAST_LIMIT, |place| self.places[place].is_gateway);
+        }
         self.needed_until = self.needed_until.max(until);
         if !was_needed && now < until {
             self.arm(0..self.callers.len(), now);

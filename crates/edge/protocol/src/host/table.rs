@@ -121,6 +121,15 @@ impl Table {
         }
     }
 
+    /// Waits for each of these children that it has no frame of.
+    pub fn wait_for_missing(&mut self, until: Instant, is_awaited: impl Fn(usize) -> bool) {
+        for place in 0..self.rows.len() {
+            if self.held(place).is_none() && is_awaited(place) {
+                self.wait_for(place, until);
+            }
+        }
+    }
+
     /// A host that has lost every child has more likely been cut off. So when one is heard again, it waits for the rest.
     pub fn wait_if_empty(&mut self, until: Instant) {
         if self.oldest.time() == Instant::NEVER {
