@@ -341,7 +341,7 @@ fn assert_it_outlives(sabotage: impl FnOnce(&mut Circuit) + Send) {
 fn a_controller_outlives_a_stored_slice_with_a_very_deep_formula() {
     assert_it_outlives(|circuit| {
         let deep = (0..300_000).fold(Formula::Literal(1), |it, _| Formula::Unary(Unary::Negate, it.into()));
-        Arc::make_mut(&mut circuit.templates[0]).head = vec![deep];
+        add_step(circuit, Fold::Max, 0, [(Template { head: vec![deep], ..Template::default() }, Vec::new())]);
     });
 }
 

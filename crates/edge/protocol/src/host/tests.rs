@@ -73,7 +73,13 @@ impl Rig {
 
     fn hear_from(&mut self, twin: NodeId, place: u32, id: u64) -> Result<(), Stranger> {
         let frames = vec![Mirrored { place, host: None, boot: 1, frame: self.frame(id), due_in: (TICK * 5).into() }];
-        let mirror = Mirror { part: PART, frames, choice: None, is_telling: false, terms: None };
+        let mirror = Mirror {
+            part: PART,
+            frames,
+            choice: None,
+            is_telling: false,
+            terms: Some(self.host.rhythm().terms(self.out.now)),
+        };
         self.host.hear_mirror(self.sender(twin), mirror, self.out.now)
     }
 
@@ -186,4 +192,19 @@ fn a_twin_tells_news_though_its_answer_is_the_same_as_at_the_last() {
         rig.wait(TICK * 5);
         assert!(GATEWAYS.iter().all(|gateway| rig.out.notes.iter().any(|(to, _)| to == gateway)), "turn {turn}");
     }
+}
+
+#[test]
+fn an_overtaken_frame_is_dropped_unless_its_sender_has_restarted_and_none_looks_younger_than_it_is() {
+    let mut rig = Rig::new();
+    rig.hear(0, 5);
+    rig.wait(TICK * 3);
+    let up = Header::Up(Up { number: 1, kind: Kind::Plain, is_chosen: true, due_in: TICK.into() });
+    for (boot, held) in [(1, 5), (2, 4)] {
+        let sender = Sender { boot, sent: rig.out.now - TICK / 2, ..rig.sender(GATEWAYS[0]) };
+        let note = Note::new(PART, up, Some(Dated { age_ms: 100, ..rig.frame(4) }));
+        rig.host.hear(0, sender, note, &rig.out).unwrap();
+        assert_eq!(rig.ids(), [Some(held), None]);
+    }
+    assert!(rig.host.frames().flatten().all(|heard| rig.out.now - heard.frame.oldest >= TICK));
 }
