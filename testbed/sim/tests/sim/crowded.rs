@@ -3,7 +3,7 @@
 use poletop_lakeshore::Size;
 use poletop_plan::Slice;
 use poletop_record::Report;
-use poletop_scenario::{Conditions, Fault, Roster};
+use poletop_scenario::{Fault, Roster};
 
 use crate::outcome::Outcome;
 use crate::stage::{CUT, KILL, SILENCE, Stage, example, named};
