@@ -19,10 +19,10 @@ pub const LINK_HEADROOM: f64 = 2.0;
 pub const CALM_SHARE: f64 = 0.2;
 pub const CALM_MIRRORED_SHARE: f64 = 0.35;
 /// What a packet costs on the wire beyond its rows: the headers of IP, UDP and the frame, and its authentication.
-pub const PACKET_OVERHEAD_BYTES: f64 = 60.0;
+pub const PACKET_OVERHEAD_BYTES: f64 = 54.0;
 /// The same for a mirror, for each frame in it, and for the choice that it tells of.
 pub const MIRROR_OVERHEAD_BYTES: f64 = 62.0;
-pub const MIRRORED_FRAME_BYTES: f64 = 20.0;
+pub const MIRRORED_FRAME_BYTES: f64 = 17.0;
 pub const CHOICE_BYTES: f64 = 12.0;
 pub const CHOICE_BYTES_PER_CHILD: f64 = 3.0;
 /// A host sends its twins a batch this often, while frames keep coming.
