@@ -59,6 +59,7 @@ A scenario whose gateways have links with no delay is planned as `local`. Flat, 
 **A state's cap.** A million inverters are on 13,700 feeders in 1,300 areas. A node for each area gives four levels. With 128 children to a node, and hubs over runs of areas, there are three.
 `check` accepts that on cellular links, in 2.6 GB, with 920 ms at worst. It warns that 60 boards could pass 200 kB/s, up to 292. Hubs' twins are not chosen by load.
 In simulation, a step in one reading reached 99% of 38,000 setpoints in 803 ms, and the last in 872. With 76,000 those were 822 and **1,219, which misses 1 s.** Six hops need only 250 ms, so most of that is waiting. Where was not found.
+Deep trees with standbys took 734 and 1,103 ms for 38,000.
 
 ## Wrong guesses
 
@@ -67,7 +68,7 @@ In simulation, a step in one reading reached 99% of 38,000 setpoints in 803 ms, 
 - **That a twin costs a gateway 83 B/s,** as the model had it. It was nearer 200 before gateways ran their own rules, and is about 130 now. So a board holds about 120 gateways, and not 200.
 - **That planning to 175 kB/s left enough room.** The branch above an area's feeders then took a board to 204 under `two-teams`. It is 160.
 - **That a fourth host for a substation's site was harmless.** With standbys it changed the outcome of four marginal tests, so it waited for twins. There it showed a short count: with both substation controllers dead and
-  two poles left, `a_gateway_that_has_skipped_a_plan_does_not_count_as_dead_in_it` failed 7 draws of 40, and none with one pole left.
+  two poles left, `a_gateway_that_has_skipped_a_plan_does_not_count_as_dead_in_it` failed 7 draws of 40, and none with one pole left. A later build of twins passed all 40.
 
 ## What `explain` says
 
