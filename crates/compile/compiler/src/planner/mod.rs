@@ -130,7 +130,10 @@ impl Planner {
         let (rows, grid, plan) = (Rows::default(), Grid::default(), Plan::default());
         let mut fresh = Last { program, can_go_on, links, rows, grid, plan, compiled_scopes: 0 };
         fresh.follow(request, request.site_list.all_areas())?;
-        self.last = Some(fresh);
+        if let Some(old) = self.last.replace(fresh) {
+            // Freeing the plan of a million inverters takes a second.
+            rayon::spawn(move || drop(old));
+        }
         Ok(())
     }
 

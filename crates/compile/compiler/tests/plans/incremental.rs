@@ -268,3 +268,31 @@ fn changes_to_buses_controllers_and_ties_between_areas_are_planned_as_if_afresh(
         assert!(series.partial > 20, "{}", series.partial);
     });
 }
+
+#[test]
+fn a_change_reaches_the_rows_that_only_mention_it() {
+    let text = "table tariff(id; kw: number) everywhere.
+        table contract(id; tariff) everywhere.
+        table bus(id; controller, contract) at controller.
+        table switch(id; near: bus, far: bus, closed: number) at near.
+        input voltage(bus; pu: number) at bus.
+        output limit(bus; kw: number) at bus take min.
+        failsafe limit(B, 0) if bus(B, _, _).
+        limit(B, Kw * V) if voltage(B, V), bus(B, _, C), contract(C, T), tariff(T, Kw).
+        limit(A, V) if switch(_, A, B, 1), voltage(B, V).";
+    let files = [
+        ("controller", "id,substation p,1 q,2"),
+        ("tariff", "id,kw day,1 night,2"),
+        ("contract", "id,tariff c,day d,night"),
+        ("bus", "id,controller,contract a,p,c b,q,d"),
+        ("switch", "id,near,far,closed s,a,b,0"),
+    ];
+    let with = |grid, (name, rows): (&str, &str)| with_sheet(grid, name, &rows.replace(' ', "\n"));
+    let program = check("mentions.rules", text).unwrap();
+    let grid = files.into_iter().fold(Grid::default(), with);
+    let mut series = Series::new(&program, &grid, FAN_IN);
+    series.try_out(with(grid, ("tariff", "id,kw day,3 night,2")), true, "a tariff");
+    assert_eq!((series.planner.compiled_scopes(), series.partial), (1, 1));
+    series.try_out(with(series.grid.clone(), ("bus", "id,controller,contract a,p,c")), true, "a tie's far end goes");
+    assert_eq!(series.grid.sheets["bus"].row_count(), 2);
+}
