@@ -112,7 +112,11 @@ class Steps:
         return self._save("grid", "put", "bus", f"id={bus}", f"controller={pole}", is_grid_wide=False)
 
     def envelope(self) -> str:
-        return self._save("put", "envelope", f"inverter={self.inverters[-1]}", "kw=1", is_grid_wide=False)
+        """The first change after a large file still pays for comparing its rows."""
+        puts = (
+            self._save("put", "envelope", f"inverter={it}", "kw=1", is_grid_wide=False) for it in self.inverters[-2:]
+        )
+        return "; then ".join(puts)
 
     def _stream_facts(self, client: int, until: float) -> int:
         """One client's, one after another. Says how many were saved."""

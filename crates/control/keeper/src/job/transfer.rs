@@ -121,14 +121,14 @@ impl Transfer {
         bytes
     }
 
-    /// A result is nearly always saved. So both ends keep its slices and its grid model, which the next job would bring back.
+    /// A result is nearly always saved. So both ends keep its slices and its edits, which the next job would bring back.
     pub fn expect_saving(&mut self, compiled: &Compiled) {
         let (Some(revision), Ok(product)) = (self.revision.take(), &compiled.result) else { return };
         if let Some(slices) = &product.slices {
             self.slices = slices.clone();
         }
         let content = Arc::make_mut(&mut self.content);
-        product.edits.iter().filter(|edit| edit.is_deploy()).for_each(|edit| content.edit(edit.clone(), revision));
+        product.edits.iter().for_each(|edit| content.edit(edit.clone(), revision));
         product.lineage.clone().apply(Arc::make_mut(&mut content.lineage));
     }
 }
