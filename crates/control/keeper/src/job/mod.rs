@@ -34,6 +34,8 @@ pub use self::transfer::Transfer;
 use crate::ledger::{Content, Edit, LineageChange, facts};
 use crate::{Change, Request, Seal};
 
+/// The reference's limits are on the whole grid, so batches that each pass may not together. Past this it takes too long to see.
+const MOST_ROWS_TRIED_WHOLE: usize = 500_000;
 const UNTRIED: &str = "warning: this program ranks rows, and so as not to hold up the rollback it was not tried on today's \
     facts. If a rank has grown too large, nobody can look at what rests on it: `watch`, `why` and the alarms then say so.\n";
 
@@ -250,11 +252,13 @@ impl Job {
                 };
                 // With a sort the reference does far more than the compiler, and only the whole grid shows if that is too much.
                 let (is_tried, has_a_sort) = (edits.iter().any(is_tried), poletop_compiler::has_a_sort(&program));
+                let is_a_patch = content.deploys.last().is_some_and(|last| last.is_patch);
+                let is_tried_whole = has_a_sort || !is_a_patch && grid.row_count() <= MOST_ROWS_TRIED_WHOLE;
                 let of_a_batch =
-                    |model: &Model| if is_tried && !has_a_sort { run_centrally(&program, model) } else { Ok(()) };
+                    |model: &Model| if is_tried && !is_tried_whole { run_centrally(&program, model) } else { Ok(()) };
                 let (plan, central_run) = rayon::join(
                     || planner.compiler.plan_and_check(&program, &grid, &options, &of_a_batch),
-                    || if is_tried && has_a_sort { check_central_run(&program, &grid) } else { Ok(()) },
+                    || if is_tried && is_tried_whole { check_central_run(&program, &grid) } else { Ok(()) },
                 );
                 let (plan, mut blindness) = (plan?, String::new());
                 if let Err(errors) = central_run {

@@ -584,3 +584,13 @@ fn a_change_that_too_few_of_the_living_keepers_have_memory_for_is_never_logged()
         assert_eq!((cluster.save(put("exempt inverter=f1i0")), cluster.alarms.len()), (2, 0));
     }
 }
+
+#[test]
+fn a_program_whose_feeders_could_each_be_inspected_but_not_all_together_is_refused() {
+    let mut cluster = Cluster::of(3);
+    let feeders = grid().sheets["feeder"].clone();
+    let rows = (0..24_000).map(|row| format!("{},{row}\n", feeders.cell(row % 4, 0)));
+    cluster.save(grid_with("meter", |_| "feeder,number\n".to_owned() + &rows.collect::<String>()));
+    let pairs = "table meter(feeder, number: number) at feeder. twins(F) if meter(F, A), meter(F, B), A * B = -1.";
+    cluster.assert_refuses(deploy("pairs.rules", &format!("{CURTAIL}{pairs}")), "pairs too many rows");
+}
