@@ -11,8 +11,8 @@ from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 
-from cluster import KEEPERS, Cluster
-from processes import Depots, wait_until
+from cluster import Cluster
+from processes import KEEPERS, Depots, wait_until
 
 PROGRAM = Path(__file__).parent / "program.rules"
 SWITCHING = Path(__file__).resolve().parents[2] / "examples/programs/switching.rules"
