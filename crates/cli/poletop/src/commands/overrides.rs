@@ -119,7 +119,9 @@ fn save_and_confirm(Saving { cluster, id, .. }: Saving, change: Change) -> anyho
 
 fn confirmation_lines(Confirmations { devices, confirmed, unconfirmed, .. }: &Confirmations) -> Vec<String> {
     let heading = match unconfirmed.len() {
-        _ if *devices == 0 => "IT BOUNDS NO DEVICE: none that it is on has that output under a lease".to_owned(),
+        _ if *devices == 0 => {
+            "NOTHING CAN BE CONFIRMED: the keepers know of no device that it is on with that output".to_owned()
+        }
         0 => format!("{confirmed} of {devices} devices have confirmed it"),
         _ => format!("{confirmed} of {devices} devices have confirmed it. These have NOT:"),
     };

@@ -79,8 +79,10 @@ impl Port {
         let Some(lease) = last.lease else { return };
         let Bounding { allowed, unbounded: (computed, declared), .. } = self.bounding;
         let failsafe = allowed.bound(declared);
+        // The lease may be an earlier answer's, whose value was the same only within the old bounds.
+        let fresh_until = lease.expires.min(self.basis.expires);
         let (value, source, expires) = match last.source {
-            Source::Rule if out.now < lease.expires => (allowed.bound(computed), Source::Rule, lease.expires),
+            Source::Rule if out.now < fresh_until => (allowed.bound(computed), Source::Rule, fresh_until),
             _ => (failsafe, Source::Failsafe, out.now + LEASE),
         };
         if last.is_unnumbered() {

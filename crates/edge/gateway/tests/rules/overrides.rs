@@ -15,7 +15,7 @@ use poletop_protocol::timing::LEASE;
 use crate::assignments::after_revoking;
 use crate::host::{GATEWAY, Plan, id, leased, output, seal_of};
 use crate::leases::{limited, long_limited_to};
-use crate::rig::{Rig, START, ms, set};
+use crate::rig::{Answer, Rig, START, ms, set};
 
 fn piece(subject: u64, (at_least, at_most): (Option<f64>, Option<f64>), device: &str) -> Directive {
     let allowed = Allowed { at_least: at_least.map(Number::from_f64), at_most: at_most.map(Number::from_f64) };
@@ -76,6 +76,19 @@ fn an_override_and_its_lift_act_at_once_and_lengthen_no_lease() {
     assert_eq!((rig.equipment(), rig.last().expires()), ([1.0, 1.0], expires));
     rig.give(lift(1));
     assert_eq!((rig.equipment(), rig.last().expires()), ([5.0, 1.5], expires));
+}
+
+#[test]
+fn a_value_that_a_lift_sets_free_lasts_no_longer_than_its_own_readings_allow() {
+    let mut rig = stopped();
+    rig.answer(0, [set(9.0)]);
+    rig.answer(0, Answer { age: ms(1_000), ..[set(8.0)].into() });
+    let ends = rig.now - ms(1_000) + LEASE;
+    rig.give(lift(1));
+    assert_eq!(rig.equipment(), [8.0, 1.5]);
+    rig.wait(LEASE);
+    rig.assert_written_by(ends);
+    assert_eq!(rig.last().source, Lapse);
 }
 
 #[test]
