@@ -25,7 +25,7 @@ too. Otherwise its gateway knows nothing, and it is free once all gateways have 
 and the roll call could never end. It is now those that have work in the plan.
 
 Nor does a backup always know of every permit before it. One that was taken during a roll call was restored, the absent gateway's claim was ignored as old, and a tripped latch
-was lifted with no hand-over. A roll call now carries on any that is unfinished.
+was lifted with no hand-over. A roll call now carries on any that is unfinished. The cost is that a device which was between two gateways at that backup needs a release.
 
 **Limits.** The gateways' disks are the only record left. So there can still be two writers if the first gateway's disk is also from before the move, or if it is empty
 and the second gateway has no work in the restored plan. Either ends when the second gateway is heard. A stolen gateway can claim a device that is not yet accounted for. That holds the
