@@ -26,13 +26,14 @@ pub type Ranges = Arc<[Option<Bounds>]>;
 /// Everything that one part computes. It runs in two passes: up, from readings and children to the parent, and then
 /// down, from the parent's answer to children and setpoints.
 ///
-/// For example, take `peak(F, max V) if on(B, F), voltage(B, V)`. A pole with three buses has three cells of readings,
-/// and one step up with three derivations. That step's cell is the pole's *share* of the peak, and is in `to_parent`.
+/// For example, take `peak(F, max V) if on(B, F), voltage(B, V)`. A gateway with three buses has three cells of readings,
+/// and one step up with three derivations. That step's cell is the gateway's *share* of the peak, and is in `to_parent`.
+/// Only a gateway's circuit has readings and setpoints, and only a controller's has children.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Circuit {
-    /// For each input of the part: whether a missing reading leaves its cell empty, not marked.
+    /// For each input of the duty: whether a missing reading leaves its cell empty, not marked.
     pub optional: Vec<bool>,
-    /// For each input of the part: the ranges of its columns. A reading outside them is missing.
+    /// For each input of the duty: the ranges of its columns. A reading outside them is missing.
     pub reading_ranges: Vec<Ranges>,
     /// The cells that depend on no reading. The compiler has worked them out.
     pub constants: Vec<Cell>,
@@ -43,7 +44,7 @@ pub struct Circuit {
     pub from_parent: Vec<Field>,
     /// The steps of the pass down, which may also read any cell of the pass up.
     pub down: Vec<Step>,
-    /// For each output of the part, the cell of its candidates.
+    /// For each output of the duty, the cell of its candidates.
     pub setpoints: Vec<CellId>,
     /// The rows of declared views that live here. Only tests read them: `watch` works rows out from readings.
     pub views: Vec<View>,

@@ -18,6 +18,7 @@ pub mod permit;
 pub mod repeats;
 mod revocations;
 mod rows;
+mod shape;
 mod slice;
 pub mod write;
 
@@ -31,4 +32,5 @@ pub use names::{Contact, DeviceName, NodeId, PlanName, Revision, SiteId};
 pub use packing::FEWEST_PACKED;
 pub use part::{DEEPEST, Input, Lane, Leaf, Neighbour, Output, Part};
 pub use revocations::{AnyRevocation, OperatorRevocation, Revocations, RevokedDigest, Signatures, SignedRevocation};
+pub use shape::Shape;
 pub use slice::{Label, SealedSlice, Slice};

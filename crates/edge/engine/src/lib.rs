@@ -13,7 +13,6 @@ mod evaluator;
 mod frame;
 mod fuel;
 mod merge;
-mod origins;
 mod pass;
 mod search;
 mod soundness;
@@ -25,9 +24,8 @@ pub use dependents::dependents;
 pub use derive::{bind, known_column};
 pub use evaluator::Evaluator;
 pub use merge::Merger;
-pub use origins::self_contained_states;
-pub use soundness::is_sound;
-pub use timed::timed_part;
+pub use soundness::{is_sound, is_sound_for};
+pub use timed::timed_circuit;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the rows in a frame do not fit the plan")]

@@ -4,6 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use poletop_part::Node;
+use poletop_plan::Memory;
+use poletop_protocol::edge::Post;
 use poletop_protocol::link::Links;
 
 use crate::timekeeping::Timekeeping;
@@ -26,6 +29,7 @@ pub struct Outside {
     /// That of the latest permit of this start.
     pub permit_number: Option<u64>,
     pub links: Links,
+    pub memory: Memory,
     pub disk: Disk,
     pub actions: VecDeque<Action>,
     pub counters: Counters,
@@ -79,6 +83,7 @@ impl Outside {
             awaits_the_leader: false,
             permit_number: None,
             links,
+            memory: Memory::UNLIMITED,
             disk,
             actions: VecDeque::new(),
             counters: Counters::default(),
@@ -117,5 +122,23 @@ impl Outside {
         if self.is_tracing {
             self.actions.push_back(Action::Trace(event()));
         }
+    }
+}
+
+impl Node for Outside {
+    fn now(&self) -> Instant {
+        self.now
+    }
+
+    fn next_number(&mut self) -> u64 {
+        self.links.next_number()
+    }
+
+    fn trace(&mut self, event: impl FnOnce() -> Trace) {
+        Outside::trace(self, event);
+    }
+
+    fn note_malformed(&mut self) {
+        self.counters.malformed += 1;
     }
 }

@@ -348,8 +348,7 @@ fn a_pole_that_dies_behind_long_lossy_links_ends_no_lease() {
 
 /// The atom holds from the first stamp of 10 or more. Nothing fails.
 #[test]
-#[should_panic(expected = " s late")]
-fn known_issue_a_timer_behind_long_links_is_at_most_a_second_late() {
+fn a_timer_behind_long_links_is_at_most_a_second_late() {
     let program = "table bus(id; controller) at controller.
         table inverter(id; bus) at bus.
         input stamp(inverter; at_s: number) at inverter.

@@ -45,6 +45,8 @@ pub struct Report {
     pub most_cpu: Option<Peak>,
     pub largest_slice: Option<Peak>,
     pub median_pole_bytes_per_s: Option<f64>,
+    /// The one whose rules take most operations.
+    pub busiest_gateway: Option<GatewayLoad>,
     /// `None` if no setpoint needs the network.
     pub slowest: Option<Slowest>,
     pub overloaded: Vec<Overload>,
@@ -68,6 +70,15 @@ pub struct Channel {
     pub scope: String,
     pub child: String,
     pub parent: String,
+    pub up_bytes: usize,
+    pub down_bytes: usize,
+}
+
+/// What one gateway does for one scope in each round.
+#[derive(Clone, Debug, Serialize)]
+pub struct GatewayLoad {
+    pub gateway: String,
+    pub operations: f64,
     pub up_bytes: usize,
     pub down_bytes: usize,
 }
@@ -131,6 +142,7 @@ impl Report {
             most_cpu: outlook.peak(Resource::Cpu, |load| load.cpu_share),
             largest_slice: outlook.peak(Resource::Memory, |load| load.slice_bytes),
             median_pole_bytes_per_s: poles.get(poles.len() / 2).copied().filter(|_| only.is_none()),
+            busiest_gateway: outlook.busiest_gateway(),
             slowest: outlook.slowest(),
             overloaded: outlook.overloaded(),
         })
@@ -160,6 +172,14 @@ impl<'a> Outlook<'a> {
 
     fn sites(&self) -> impl Iterator<Item = (Site, &Load)> {
         self.loads.iter().filter(|&(site, _)| self.shows(site))
+    }
+
+    fn busiest_gateway(&self) -> Option<GatewayLoad> {
+        let nodes = self.scopes.iter().flat_map(|scope| scope.nodes.iter().zip(&scope.tree.sites));
+        let gateways = nodes.filter(|(_, site)| self.shows(**site)).flat_map(|(node, _)| &node.gateways);
+        let busiest = gateways.max_by(|a, b| a.operations.total_cmp(&b.operations))?;
+        let [up_bytes, down_bytes] = [Pass::Up, Pass::Down].map(|it| busiest.frame(it).likely_bytes.ceil() as usize);
+        Some(GatewayLoad { gateway: busiest.name.to_string(), operations: busiest.operations, up_bytes, down_bytes })
     }
 
     fn channels(&self) -> Vec<Channel> {

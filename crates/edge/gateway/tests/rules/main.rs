@@ -10,6 +10,7 @@ mod moves;
 mod overload;
 mod overrides;
 mod questions;
+mod relay;
 mod restarts;
 mod rig;
 mod sensors;

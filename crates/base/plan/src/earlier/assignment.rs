@@ -1,0 +1,72 @@
+//! Makes today's assignment from one that an earlier release sealed.
+//!
+//! Its duties have no rules. So they say which outputs and states the gateway has, and with which fail-safes, until it is sent another.
+
+use std::sync::Arc;
+
+use super::{all, assignment3 as old, device, node, number, whole};
+use crate::{
+    Assignment, Contact, Duty, Input, Output, OutputKind, PlanName, Revision, RevokedDigest, StateColumn, StateKind,
+    StateSpec, TimedAtom,
+};
+
+pub fn read(bytes: &[u8]) -> Option<Assignment> {
+    let old: old::Assignment = whole(bytes)?;
+    Some(Assignment {
+        gateway: old.gateway.into(),
+        site: node(old.site).home_site(),
+        revision: Revision(old.revision),
+        hosts: all(old.hosts, |(name, address)| Some(Contact { name: name.into(), address: address.into() }))?,
+        duties: all(old.duties, duty)?,
+        revocations: RevokedDigest(old.revocations),
+    })
+}
+
+fn duty(old: old::Duty) -> Option<Duty> {
+    Some(Duty {
+        plan: PlanName(u64::from_le_bytes(old.plan)),
+        revision: Revision(old.revision),
+        position: old.position,
+        inputs: old.inputs.into_iter().map(input).collect(),
+        outputs: all(old.outputs, output)?,
+        ..Duty::default()
+    })
+}
+
+fn input(old: old::Input) -> Input {
+    Input {
+        device: device(old.device),
+        name: old.name.into(),
+        columns: old.columns.into_iter().map(Arc::from).collect(),
+        lane: 0,
+        is_optional: false,
+        is_timed: false,
+        is_held: false,
+    }
+}
+
+fn output(old: old::Output) -> Option<Output> {
+    let kind = match old.kind {
+        old::OutputKind::Leased { failsafe } => OutputKind::Leased { failsafe: number(failsafe)? },
+        old::OutputKind::Hold { reads_optional } => OutputKind::Hold { reads_optional },
+        old::OutputKind::State { columns, kind } => {
+            OutputKind::State(Arc::new(StateSpec { columns: all(columns, column)?, kind: state_kind(kind) }))
+        }
+    };
+    Some(Output { device: device(old.device), name: old.name.into(), kind })
+}
+
+fn column(old::StateColumn { name, low, high, start }: old::StateColumn) -> Option<StateColumn> {
+    Some(StateColumn { name: name.into(), low: number(low)?, high: number(high)?, start: number(start)? })
+}
+
+fn state_kind(old: old::StateKind) -> StateKind {
+    match old {
+        old::StateKind::Plain => StateKind::Plain,
+        old::StateKind::Kept => StateKind::Kept,
+        old::StateKind::Timer => StateKind::Timer,
+        old::StateKind::TimerOf { digest, thresholds } => {
+            StateKind::TimerOf(TimedAtom { digest: u64::from_le_bytes(digest), thresholds })
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Runs a duty's rules: from readings to the frame for its site, and from the site's answer to its outputs.
+//!
+//! It knows nothing of sending, or of which host to believe. But no output is served without some host's fresh answer, even one that
+//! needs nothing in it. Otherwise a gateway that is cut off would run an old program for ever.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_part::{Computation, Coverage, Received, Sight, Unusable};
+use poletop_plan::{Band, NodeId};
+use poletop_protocol::budget::Budget;
+use poletop_protocol::timing::LEASE;
+use poletop_protocol::{Frame, Remote};
+
+use super::Charge;
+use super::obeying::{Moved, Obedience, Origin, Outcome};
+use super::reading::Reader;
+use crate::Trace;
+use crate::devices::Devices;
+use crate::outputs::Outputs;
+use crate::outside::Outside;
+
+pub struct Running {
+    /// This gateway.
+    me: NodeId,
+    computation: Computation,
+    pub reader: Reader,
+    pub obedience: Obedience,
+    /// The last answer that every output has had its chance to take.
+    served: Option<Remote>,
+    /// What the readings have done since then.
+    stirred: Stirred,
+    /// Commands that no answer has prompted are paid for from these, so that a reading or a state that oscillates cannot wear a device out.
+    news_budget: Budget<8, 1_500>,
+    moves_budget: Budget<3, 200>,
+    /// On the words of the last frame of readings.
+    bands: Vec<Band>,
+    /// The site's bands that those were worked out from. `None` if they must be worked out again.
+    allowed: Option<Vec<Band>>,
+    has_joined: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stirred {
+    Not,
+    ByAMove,
+    ByNews,
+}
+
+/// The frame that the gateway believes.
+pub struct Answer<'a> {
+    pub received: Received,
+    /// The name of the host that sent it, and how far away that is.
+    pub host: &'a Arc<str>,
+    pub round_trip: Duration,
+}
+
+impl Running {
+    /// `None` if the duty has no rules that can be run. Its outputs then keep their fail-safes.
+    pub fn new(Charge { duty, .. }: &Charge, outputs: &mut Outputs, out: &Outside) -> Option<Running> {
+        Some(Running {
+            me: NodeId::of(&out.name),
+            computation: Computation::of_duty(duty, out.memory)?,
+            reader: Reader::new(duty),
+            obedience: Obedience::new(duty, outputs, out.now),
+            served: None,
+            stirred: Stirred::Not,
+            news_budget: Budget::FULL,
+            moves_budget: Budget::FULL,
+            bands: Vec::new(),
+            allowed: None,
+            has_joined: false,
+        })
+    }
+
+    /// The most words and bytes of shape in an answer.
+    pub fn most_words(&self) -> usize {
+        self.computation.most_words_from_parent()
+    }
+
+    /// An output may have entered service since the last answer came, and need not wait for the next.
+    pub fn serve_again(&mut self) {
+        self.served = None;
+    }
+
+    /// At the deadline, takes each of its outputs off older plans.
+    pub fn roll_out(&mut self, charge: &Charge, outputs: &mut Outputs, out: &mut Outside) {
+        if self.obedience.roll_out(charge.duty.revision, outputs, out) == Moved::Yes {
+            self.serve_again();
+        }
+    }
+
+    /// Takes the newest readings, and gives the frame to offer the site. Call [`Running::note_sent`] if that is sent.
+    pub fn read(&mut self, charge: &Charge, devices: &Devices, out: &mut Outside) -> Arc<Frame> {
+        let last = self.reader.last().cloned();
+        let frame = self.reader.read(charge, &self.bands, self.obedience.awaits_own, devices, out);
+        let stirred = match last {
+            Some(last) if last.stirs == frame.stirs && last.unread == frame.unread => Stirred::Not,
+            Some(last) if last.news == frame.news => Stirred::ByAMove,
+            _ => Stirred::ByNews,
+        };
+        if stirred > Stirred::Not {
+            self.allowed = None;
+            if self.computation.has_local_outputs() || self.computation.has_own_lane() {
+                self.stirred = self.stirred.max(stirred);
+                out.wake_by(out.now);
+            }
+        }
+        let frames = vec![Some(Received { sender: self.me, boot: out.links.boot(), frame })];
+        self.computation.see(Sight { frames, coverage: Coverage::default(), depth: Duration::ZERO }, out.now);
+        self.computation.choose(out).expect("a gateway has a parent, and now a view").frame
+    }
+
+    /// The last frame that was offered has been sent, so it may be answered.
+    pub fn note_sent(&mut self, charge: &Charge, out: &mut Outside) {
+        if let Some((choice, _)) = self.computation.keep_choice(out) {
+            self.reader.record(charge, choice, None, out);
+        }
+    }
+
+    /// Deals the room that the site has `allowed` the last frame out to the readings. If that was due, gives the bands that the site
+    /// is to be told, on the words of its last answer.
+    pub fn share_bands(&mut self, allowed: &[Band], out: &mut Outside) -> Option<Vec<Band>> {
+        if self.allowed.as_deref() == Some(allowed) {
+            return None;
+        }
+        self.allowed = Some(allowed.to_vec());
+        self.bands.clear();
+        let mut wishes = self.computation.bands(allowed, Vec::new(), out)?;
+        self.bands = wishes.below.pop()??;
+        self.has_joined.then_some(wishes.parent)
+    }
+
+    /// Gives each output its command, if the answer is new or the readings have left their bands.
+    pub fn serve(&mut self, charge: &Charge, answer: &Answer, devices: &mut Devices, out: &mut Outside) {
+        let is_new = self.served.replace(answer.received.remote()) != Some(answer.received.remote());
+        let is_paid_for = match self.stirred {
+            _ if is_new => true,
+            Stirred::Not => return,
+            Stirred::ByAMove => self.moves_budget.take(out.now),
+            Stirred::ByNews => self.news_budget.take(out.now) || self.moves_budget.take(out.now),
+        };
+        if !is_paid_for {
+            return out.wake_by(self.moves_budget.ready_at());
+        }
+        self.stirred = Stirred::Not;
+        if answer.received.frame.oldest < out.time.lost_before {
+            out.counters.late_answers += u64::from(is_new);
+            return;
+        }
+        self.obedience.hear(charge, &answer.received.frame, &mut devices.outputs, out.now);
+        if is_new || self.computation.has_own_lane() {
+            let joined = self.pass_down(charge, answer, Some(answer.received.clone()), devices, out);
+            out.counters.late_answers += u64::from(joined == Err(Unusable::Late) && is_new);
+            out.counters.malformed += u64::from(joined == Err(Unusable::Malformed) && is_new);
+            (self.has_joined, self.allowed) = (joined.is_ok(), None);
+        }
+        if self.computation.has_local_outputs() && self.pass_down(charge, answer, None, devices, out).is_ok() {
+            // Bands are worked out around the answer.
+            self.has_joined &= self.computation.join(Some(answer.received.clone()), out.now).is_ok();
+        }
+    }
+
+    /// Serves the outputs that need the parent's frame or, with none, those that do not.
+    fn pass_down(
+        &mut self,
+        charge: &Charge,
+        answer: &Answer,
+        parent: Option<Received>,
+        devices: &mut Devices,
+        out: &mut Outside,
+    ) -> Result<(), Unusable> {
+        let joined = self.computation.join(parent, out.now)?;
+        let basis = self.computation.pass_down(joined, out);
+        let (commands, parent) = (self.computation.commands(&basis), basis.joined.parent());
+        if commands.cut.oldest < out.time.lost_before {
+            return Err(Unusable::Late);
+        }
+        // The site's answer fixes the whole cut, unless readings that it never saw have been added.
+        let own = Remote { controller: self.me, boot: out.links.boot(), number: basis.id };
+        let cut = parent.filter(|_| !self.computation.has_own_lane()).unwrap_or(own);
+        let Received { frame, .. } = &answer.received;
+        let origin = Origin {
+            cut,
+            way: parent.map_or(Remote { number: 0, ..own }, |parent| Remote { number: frame.route, ..parent }),
+            is_local: parent.is_none(),
+            host: answer.host,
+            expires: commands.cut.oldest.min(frame.oldest) + LEASE,
+            dating_error: parent.map_or(Duration::ZERO, |_| frame.patience().dating_error() + answer.round_trip),
+        };
+        let Outcome { obeyed, is_put_off } = self.obedience.obey(charge, commands, &origin, devices, out);
+        if cut == own {
+            self.reader.record(charge, own.number, parent, out);
+            out.trace(|| Trace::Answered { answer: own.number, lane: charge.duty.depth, parent });
+        }
+        if !obeyed.is_empty() {
+            let (part, host, expires) = (charge.number, answer.received.sender, origin.expires);
+            out.trace(|| Trace::Served { part, host, answer: cut, expires, outputs: obeyed });
+        }
+        if is_put_off {
+            self.serve_again();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,70 @@
+//! Those that a part takes frames from: a controller's children and gateways, or a gateway's own devices.
+
+use std::collections::BTreeSet;
+
+use poletop_plan::{Child, Duty, Lane, Part};
+use poletop_protocol::Absence;
+
+pub struct Below {
+    pub kind: Kind,
+    /// A bit for each lane in which it sends anything, and for each in which it sends anything that a timer could depend on.
+    lanes: u32,
+    timed_lanes: u32,
+    /// How many gateways it stands for.
+    pub gateways: u32,
+    /// What its silence hides from outputs that are declared `hold`.
+    pub hidden: Vec<(Lane, Absence)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Site,
+    Gateway,
+    /// Their frames have readings, and not cells.
+    Devices,
+}
+
+impl Below {
+    pub fn of_part(part: &Part) -> Vec<Below> {
+        let (of_sites, of_gateways) = part.circuit.children.split_at(part.children.len());
+        let sent = |child: &'_ Child| Vec::from_iter(child.up.iter().map(|field| (field.lane, field.is_timed)));
+        let sites = part.children.iter().zip(of_sites).map(|(neighbour, child)| {
+            let held = BTreeSet::from_iter(child.up.iter().filter(|field| field.is_held).map(|field| field.lane));
+            let hidden = held.into_iter().map(|lane| (lane, Absence::of_site(neighbour.site))).collect();
+            Below::new(Kind::Site, &sent(child), neighbour.gateways, hidden)
+        });
+        let gateways = part.gateways.iter().zip(of_gateways).map(|(leaf, child)| {
+            let held = leaf.inputs.iter().filter(|it| it.is_held && it.is_optional && it.lane <= part.depth);
+            Below::new(Kind::Gateway, &sent(child), 1, held.map(|it| (it.lane, Absence::of_reading(it))).collect())
+        });
+        sites.chain(gateways).collect()
+    }
+
+    pub fn of_duty(duty: &Duty) -> Below {
+        Below::new(Kind::Devices, &Vec::from_iter(duty.inputs.iter().map(|it| (it.lane, it.is_timed))), 0, Vec::new())
+    }
+
+    /// `sent` has the lane of each thing that it sends, and whether that is timed.
+    fn new(kind: Kind, sent: &[(Lane, bool)], gateways: u32, hidden: Vec<(Lane, Absence)>) -> Below {
+        let lanes = sent.iter().fold(0, |bits, &(lane, _)| bits | 1 << lane);
+        let timed_lanes = sent.iter().fold(0, |bits, &(lane, is_timed)| bits | u32::from(is_timed) << lane);
+        Below { kind, lanes, timed_lanes, gateways, hidden }
+    }
+
+    pub fn lanes(&self) -> impl Iterator<Item = Lane> + use<> {
+        let lanes = self.lanes;
+        (0..(u32::BITS - lanes.leading_zeros()) as Lane).filter(move |lane| lanes >> lane & 1 == 1)
+    }
+
+    pub fn sends_in(&self, lane: Lane) -> bool {
+        self.lanes.unbounded_shr(lane.into()) & 1 == 1
+    }
+
+    pub fn is_timed(&self) -> bool {
+        self.timed_lanes != 0
+    }
+
+    pub fn is_timed_in(&self, lane: usize) -> bool {
+        self.timed_lanes >> lane & 1 == 1
+    }
+}
