@@ -10,7 +10,7 @@ use poletop_number::{Bounds, Compare};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Formula, Lane, Rows};
+use crate::{Formula, Lane, Limit, Rows};
 
 /// A number's millionths, or a text's rank among the texts of its scope.
 pub type Word = i64;
@@ -101,6 +101,8 @@ pub struct Child {
     pub down: Vec<Field>,
     /// The rows that it would send with no readings in its subtree.
     pub silent: Rows,
+    /// For each field that comes up from a gateway. A site has none.
+    pub limits: Arc<[Limit]>,
 }
 
 /// One cell's place in a frame.

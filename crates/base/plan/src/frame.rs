@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use poletop_number::Bounds;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
@@ -121,7 +122,7 @@ pub struct Band {
 }
 
 /// Both ends are included.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Interval {
     pub low: Word,
     pub high: Word,
@@ -137,6 +138,12 @@ impl Interval {
 
     pub fn contains(self, word: Word) -> bool {
         self.low <= word && word <= self.high
+    }
+}
+
+impl From<Bounds> for Interval {
+    fn from(Bounds { low, high }: Bounds) -> Interval {
+        Interval { low: low.millionths(), high: high.millionths() }
     }
 }
 

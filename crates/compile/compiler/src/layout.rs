@@ -54,6 +54,8 @@ pub struct GatewayLayout {
     frames: [FrameSize; 2],
     /// To run its rules once.
     pub operations: f64,
+    /// The rule that takes most of those.
+    pub costliest: Option<RuleId>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -168,7 +170,13 @@ impl NodeLayout {
             self.gateways_sends.entry(what).and_modify(add).or_insert((1, send));
         }
         self.effort.bytes += gateway.effort.bytes;
-        self.gateways.push(GatewayLayout { name, frames: gateway.frames, operations: gateway.effort.pass_operations });
+        let costliest = gateway.effort.by_rule.iter().max_by(|a, b| a.1.total_cmp(b.1)).map(|(&rule, _)| rule);
+        self.gateways.push(GatewayLayout {
+            name,
+            frames: gateway.frames,
+            operations: gateway.effort.pass_operations,
+            costliest,
+        });
     }
 
     /// The frame to the parent, or from it.

@@ -8,7 +8,7 @@
 //! 3. `split` divides that graph into scopes, at the sites that `seats` gives their gateways, and `clusters` finds what is local in each.
 //! 4. `tree` gives each scope a tree of sites, and `leaves` hangs the gateways on it.
 //! 5. `place` and `localize` give each node its work and its sends, guided by `cost`.
-//! 6. `lower` writes those as parts, with their `lanes` and their timers' `atoms`.
+//! 6. `lower` writes those as parts, with their `lanes`, their timers' `atoms`, and the `limits` on what gateways send.
 //! 7. `slices` gathers the parts by site, and gives each site the hosts that `standbys` chooses and `ranks` orders.
 //!
 //! `planner` runs the passes on a few areas at a time, and only on what a change can reach. `explain` and `warnings` tell the
@@ -25,6 +25,7 @@ mod ground;
 mod lanes;
 mod layout;
 mod leaves;
+mod limits;
 mod lists;
 mod localize;
 mod lower;

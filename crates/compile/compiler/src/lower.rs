@@ -13,7 +13,6 @@ use rustc_hash::FxHashMap;
 
 use crate::atoms::Digests;
 use crate::ground::Ground;
-use crate::lanes;
 use crate::leaves::{Nodes, Shapes};
 use crate::localize::{Local, Task};
 use crate::place::{Crossing, Way};
@@ -21,6 +20,7 @@ use crate::scope::{Scope, renamed};
 use crate::site_list::SiteList;
 use crate::syntax::{measured, read_by};
 use crate::tree::Position;
+use crate::{lanes, limits};
 
 pub struct Lowering<'a> {
     ground: &'a Ground<'a>,
@@ -111,6 +111,7 @@ impl<'a> Lowering<'a> {
     fn add_leaf(&self, part: &mut Part, (name, position): (Arc<str>, Position), draft: Draft, ends: &mut Child) {
         let circuit = Arc::new(draft.circuit);
         ends.silent = Evaluator::new(circuit.clone()).rows_up();
+        ends.limits = limits::of_frames(&circuit).into();
         let (shape, constants) = Shape::of(Arc::unwrap_or_clone(circuit));
         let place = part.shapes.iter().position(|known| *known == shape).unwrap_or_else(|| {
             part.shapes.push(self.shapes.share(shape));
@@ -142,7 +143,7 @@ impl<'a> Lowering<'a> {
         let child = |(at, child): (usize, &&Local)| Child {
             up: fields(&child.to_parent, &|field, _| numbering.children[at] + field as CellId),
             down: fields(&child.from_parent, &|_, crossing| numbering.whole[&crossing.cell]),
-            silent: Default::default(),
+            ..Child::default()
         };
         let inputs = Vec::from_iter(local.readings.iter().map(|cell| self.input(id(cell))));
         let mut steps =

@@ -10,6 +10,7 @@ use crate::bands::{self, Allowances, Bands};
 use crate::command::{command, reading_cell};
 use crate::derive::{Scratch, further_rows};
 use crate::fuel::Fuel;
+use crate::limits::are_within_limits;
 use crate::pass::Pass;
 use crate::{Malformed, frame};
 
@@ -81,6 +82,13 @@ impl Evaluator {
         }
         self.incoming = incoming;
         Ok(())
+    }
+
+    /// Whether the cells of a child that a timer could depend on, as they were last set in this lane, are within their limits.
+    pub fn has_a_credible_moment(&self, child: usize, lane: Lane) -> bool {
+        let child = &self.circuit.children[child];
+        let cells = child.up.first().map_or(&[][..], |first| &self.cells[first.cell as usize..]);
+        are_within_limits(child, cells, |field| field.is_timed && field.lane == lane)
     }
 
     /// Marks a reading of which it is not even known whether it was missing.

@@ -72,7 +72,7 @@ impl Disk {
 }
 
 impl Outside {
-    pub fn new(now: Instant, name: Arc<str>, links: Links, saved: Saved, is_tracing: bool) -> Outside {
+    pub fn new(now: Instant, name: Arc<str>, links: Links, saved: Saved, memory: Memory, is_tracing: bool) -> Outside {
         let disk = Disk { saved, edition: 0, asked: (0, now), synced: 0 };
         Outside {
             name,
@@ -83,7 +83,7 @@ impl Outside {
             awaits_the_leader: false,
             permit_number: None,
             links,
-            memory: Memory::UNLIMITED,
+            memory,
             disk,
             actions: VecDeque::new(),
             counters: Counters::default(),

@@ -129,6 +129,9 @@ impl Computation {
             None => (now, 0, Coverage { missing: orphaned, unreached: orphaned, ..Coverage::default() }),
         };
         let own = joined.own_view();
+        if own.has_refused {
+            node.note_malformed();
+        }
         let unread_above = above.iter().flat_map(|frame| frame.unread.within(|lane| lane < rules.depth));
         let unread = unread_above.chain(own.unread.within(|lane| lane == rules.depth || parent.is_none())).collect();
         let views_up = || rules.circuit.to_parent.iter().map(|field| view_of(field.lane));

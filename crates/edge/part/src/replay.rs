@@ -196,7 +196,8 @@ impl Replay {
             };
             let lane = lane as Lane;
             if !rules.are_a_gateways() {
-                if !is_known || evaluator.set_child(place, lane, rows).is_err() {
+                let is_set = is_known && evaluator.set_child(place, lane, rows).is_ok();
+                if !is_set || !evaluator.has_a_credible_moment(place, lane) {
                     evaluator.mark_child(place, lane);
                 }
             } else if is_known {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use poletop_engine::is_credible;
 use poletop_plan::{NodeId, Rows};
 use poletop_protocol::past::{Cut, Moment, line_up};
 use poletop_protocol::timing::{FRESHER, RECOVERY, REMEMBERED};
@@ -28,6 +29,8 @@ pub struct View {
     pub oldest: Instant,
     pub coverage: Coverage,
     pub unread: Unread,
+    /// Whether it lacks a frame that it was given, because no readings could have made that.
+    pub(crate) has_refused: bool,
     /// The sum of their counts of news.
     pub news: u32,
     /// As [`Sight::depth`].
@@ -57,7 +60,8 @@ impl View {
     /// It takes the place of `last`.
     pub(crate) fn new(sight: Sight, last: Option<&View>, rules: &Rules, now: Instant) -> View {
         let below = &rules.below;
-        let Sight { frames, mut coverage, depth } = sight;
+        let Sight { mut frames, mut coverage, depth } = sight;
+        let has_refused = refuse_the_incredible(&mut frames, last, rules) > 0;
         let unread = find_unread(&frames, rules);
         let (mut departed, mut cuts) = (Vec::new(), Vec::new());
         if below.iter().any(Below::is_timed) {
@@ -88,7 +92,7 @@ impl View {
         }
         let oldest = frames.iter().flatten().map(|heard| heard.frame.oldest).fold(now, Instant::min);
         let news = frames.iter().flatten().map(|heard| heard.frame.news).fold(0, u32::wrapping_add);
-        View { frames, oldest, coverage, unread, news, depth, departed, cuts }
+        View { frames, oldest, coverage, unread, has_refused, news, depth, departed, cuts }
     }
 
     /// For a gateway whose site has answered without it.
@@ -136,6 +140,18 @@ impl View {
     pub(crate) fn remotes(&self) -> Vec<Remote> {
         self.frames.iter().flatten().map(Received::remote).collect()
     }
+}
+
+/// Takes out each frame of a gateway that is not within its limits, and says how many that was. The gateway is then missing, as
+/// it is told in its answer. The frames of the `last` view have passed already.
+fn refuse_the_incredible(frames: &mut [Option<Received>], last: Option<&View>, rules: &Rules) -> usize {
+    let mut refused = 0;
+    for (place, child) in rules.circuit.children.iter().enumerate().filter(|(_, child)| !child.limits.is_empty()) {
+        let passed = last.and_then(|last| last.frames[place].as_ref());
+        let is_new = |heard: &Received| passed.is_none_or(|passed| !Arc::ptr_eq(&passed.frame, &heard.frame));
+        refused += usize::from(frames[place].take_if(|it| is_new(it) && !is_credible(child, &it.frame.rows)).is_some());
+    }
+    refused
 }
 
 /// The moments that are taken from a frame. The last of a gateway that has just started shows nothing, and a departure takes its place.

@@ -79,6 +79,8 @@ pub struct Channel {
 pub struct GatewayLoad {
     pub gateway: String,
     pub operations: f64,
+    /// The rule that takes most of them.
+    pub blame: Option<Origin>,
     pub up_bytes: usize,
     pub down_bytes: usize,
 }
@@ -174,12 +176,18 @@ impl<'a> Outlook<'a> {
         self.loads.iter().filter(|&(site, _)| self.shows(site))
     }
 
-    fn busiest_gateway(&self) -> Option<GatewayLoad> {
+    pub fn busiest_gateway(&self) -> Option<GatewayLoad> {
         let nodes = self.scopes.iter().flat_map(|scope| scope.nodes.iter().zip(&scope.tree.sites));
         let gateways = nodes.filter(|(_, site)| self.shows(**site)).flat_map(|(node, _)| &node.gateways);
         let busiest = gateways.max_by(|a, b| a.operations.total_cmp(&b.operations))?;
         let [up_bytes, down_bytes] = [Pass::Up, Pass::Down].map(|it| busiest.frame(it).likely_bytes.ceil() as usize);
-        Some(GatewayLoad { gateway: busiest.name.to_string(), operations: busiest.operations, up_bytes, down_bytes })
+        Some(GatewayLoad {
+            gateway: busiest.name.to_string(),
+            operations: busiest.operations,
+            up_bytes,
+            down_bytes,
+            blame: busiest.costliest.map(|rule| Origin::of(self.program, rule)),
+        })
     }
 
     fn channels(&self) -> Vec<Channel> {

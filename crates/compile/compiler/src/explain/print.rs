@@ -65,7 +65,7 @@ impl Report {
         if let Some(bytes) = self.median_pole_bytes_per_s {
             writeln!(f, "  The median pole: {bytes:.0} bytes a second, in and out.")?;
         }
-        if let Some(GatewayLoad { gateway, operations, up_bytes, down_bytes }) = &self.busiest_gateway {
+        if let Some(GatewayLoad { gateway, operations, up_bytes, down_bytes, .. }) = &self.busiest_gateway {
             writeln!(
                 f,
                 "  The busiest gateway: {gateway}, {operations:.0} operations a round, {up_bytes} B of rows up and {down_bytes} down."

@@ -1,8 +1,10 @@
 //! What the engine promises a controller beyond the right setpoints. The compiler is the only maker of its parts.
 
+use std::sync::Arc;
+
 use poletop_engine::{Allowances, Evaluator, Malformed};
 use poletop_language::{Grid, check};
-use poletop_plan::{Band, Command, OutputKind, Rows, Word};
+use poletop_plan::{Band, Circuit, Command, OutputKind, Rows, Word};
 
 use crate::plan;
 use crate::wired::circuit_of;
@@ -21,12 +23,16 @@ excess(B, Top - V + N) if voltage(B, V), top(Top), over(N).
 ";
 
 /// A site and the first of its two gateways, each of which has this many buses.
-fn ends(program: &str, buses: usize) -> [Evaluator; 2] {
+fn circuits(program: &str, buses: usize) -> [Arc<Circuit>; 2] {
     let rows: String = (0..buses).map(|bus| format!("c{bus},root,child\no{bus},root,other\n")).collect();
     let files = [("controller", "id\nroot\n".into()), ("bus", format!("id,controller,gateway\n{rows}"))];
     let grid = Grid::parse(files.map(|(name, text): (&str, String)| (name.to_owned(), text))).unwrap();
     let part = &plan(&check("test.rules", program).unwrap(), &grid).slices[0].parts[0];
-    [part.circuit.clone(), circuit_of(part, 0)].map(Evaluator::new)
+    [part.circuit.clone(), circuit_of(part, 0)]
+}
+
+fn ends(program: &str, buses: usize) -> [Evaluator; 2] {
+    circuits(program, buses).map(Evaluator::new)
 }
 
 fn root_and_child() -> [Evaluator; 2] {
@@ -173,5 +179,37 @@ fn a_frame_with_more_rows_than_any_readings_could_give_is_refused() {
         let (up, down) = frames(buses);
         assert_eq!(root.set_child(0, 0, Some(&up)).is_ok(), fits);
         assert_eq!(child.set_parent(Some(&down)).is_ok(), fits);
+    }
+}
+
+/// A thief runs the gateway's rules without their ranges and guards.
+#[test]
+fn a_gateway_can_claim_no_more_than_its_devices_could_have_read() {
+    let program = |column: &str, rule: &str| {
+        format!(
+            "table bus(id; controller) at controller. input load(bus; kw: {column}) at bus optional.
+             output share(bus; kw: number) at bus take max. failsafe share(B, 0) if bus(B, _).
+             {rule}. share(B, X) if bus(B, _), all(X)."
+        )
+    };
+    let sum = "all(sum P) if load(_, P)";
+    let cases = [
+        ("0..10", sum, sum, ["10", "10"], ["10", "10.1"]),
+        ("0..10", sum, sum, ["0", "0"], ["0", "-0.1"]),
+        ("0..10", "all(max P) if load(_, P)", "all(max P) if load(_, P)", ["1", "10"], ["1", "10.1"]),
+        ("0..10", "all(avg P) if load(_, P)", "all(avg P) if load(_, P)", ["10", "10"], ["10", "10.1"]),
+        ("number", "all(sum P) if load(_, P), P < 5", sum, ["4.9", "4.9"], ["5", "5"]),
+        ("number", "all(sum Q) if load(_, P), Q = min(P, 5)", sum, ["5", "5"], ["5", "5.1"]),
+        // A mark would send the whole scope to its fail-safe, which no optional reading in range can.
+        ("0..10", sum, "all(sum Q) if load(_, P), Q = 1 / P", ["1", "1"], ["1", "0"]),
+    ];
+    for (column, rule, thiefs_rule, possible, impossible) in cases {
+        let [site, _] = circuits(&program(column, rule), 2);
+        let [_, mut thief] = ends(&program("number", thiefs_rule), 2);
+        let is_believed = |values: [&str; 2]| {
+            (0..2).for_each(|input| read(&mut thief, input, values[input]));
+            poletop_engine::is_credible(&site.children[0], &thief.rows_up())
+        };
+        assert_eq!([possible, impossible].map(is_believed), [true, false], "{rule}");
     }
 }

@@ -207,6 +207,8 @@ impl Passes<'_> {
             let [node, below] = self.nodes.get_disjoint_mut([at, child]).unwrap();
             for lane in 0..=part.depth {
                 let rows = is_heard.then(|| &below.reports[set_of(lane)]);
+                let is_credible = |rows| poletop_engine::is_credible(&part.circuit.children[index], rows);
+                assert!(rows.is_none_or(is_credible), "an honest frame is beyond its limits");
                 node.evaluator.set_child(index, lane, rows).unwrap();
             }
         }

@@ -26,10 +26,10 @@ const BLINK: Duration = Duration::from_millis(2);
 pub struct Obedience {
     /// The port of each output.
     pub ports: Vec<usize>,
-    /// The soonest that any local state needs the gateway's own readings from.
+    /// The soonest that any local output needs the gateway's own readings from.
     pub awaits_own: Option<Instant>,
-    /// The soonest that any other output needs the whole scope's from: one that is joined with answers, and one that is local.
-    awaits_all: [Option<Instant>; 2],
+    /// The soonest that any other output needs the whole scope's from.
+    awaits_all: Option<Instant>,
     /// By output.
     wholes: Vec<Whole>,
     rollout: Rollout,
@@ -75,7 +75,7 @@ impl Obedience {
         Obedience {
             ports,
             awaits_own: None,
-            awaits_all: [None; 2],
+            awaits_all: None,
             wholes,
             rollout: Rollout::new(now),
             is_half_delivered: false,
@@ -95,7 +95,7 @@ impl Obedience {
     }
 
     pub fn awaits_all(&self) -> Option<Instant> {
-        self.awaits_all.into_iter().flatten().min()
+        self.awaits_all
     }
 
     /// Notes what an answer of the site says of the plan's delivery.
@@ -115,10 +115,17 @@ impl Obedience {
         out: &mut Outside,
     ) -> Outcome {
         let (frame, revision, Origin { is_local, host, expires, .. }) = (&commands.cut, charge.duty.revision, *origin);
-        let grant =
-            Grant { revision, host, missing: frame.missing, unread: &frame.unread, rests_on_a_ramp: false, expires };
+        let grant = Grant {
+            revision,
+            host,
+            missing: frame.missing,
+            unread: &frame.unread,
+            rests_on_a_ramp: false,
+            oldest: frame.oldest,
+            expires,
+        };
         let route = Route { plan: revision, way: origin.way };
-        let (mut awaits_own, mut awaits_all, mut outcome) = (None, None, Outcome::default());
+        let (mut awaits, mut outcome) = (None, Outcome::default());
         for Order { output: place, command, spell } in commands.orders {
             let (output, port) = (&charge.duty.outputs[place], self.ports[place]);
             // It rests on a timer that is about to start again, so it may confirm the last command and change nothing.
@@ -126,7 +133,7 @@ impl Obedience {
             let has_lapsed = matches!(output.kind, OutputKind::Leased { .. }) && basis.expires <= out.now;
             let last = last.as_ref().filter(|_| !has_lapsed);
             if frame.premature.has(place) && last.is_none_or(|last| last.command != command) {
-                awaits_all = awaits_all.or(Some(out.now));
+                awaits = awaits.or(Some(out.now));
                 continue;
             }
             let lacks_a_living_site = devices.outputs.port(port).reach.exceeds(grant.revision, frame);
@@ -166,7 +173,7 @@ impl Obedience {
             } else if let Some(replaced) =
                 step.and_then(|it| devices.outputs.port(port).trail.goes_back(it, route, frame.oldest))
             {
-                awaits_all = awaits_all.into_iter().chain([replaced]).min();
+                awaits = awaits.into_iter().chain([replaced]).min();
             } else if command == Command::Failsafe && is_for_want_of_a_gateway && out.now < basis.expires - BLINK {
                 // The missing gateway may yet be heard before the lease ends.
                 outcome.is_put_off = true;
@@ -187,12 +194,7 @@ impl Obedience {
                     OutputKind::Hold { .. } => devices.outputs.port(port).asking.awaits(),
                     OutputKind::Leased { .. } => None,
                 };
-                let awaits = if is_local && matches!(output.kind, OutputKind::State(_)) {
-                    &mut awaits_own
-                } else {
-                    &mut awaits_all
-                };
-                *awaits = needed.into_iter().chain(*awaits).min();
+                awaits = needed.into_iter().chain(awaits).min();
                 // A state, or an output that is declared `hold`, may find that the readings were too old to change it.
                 let needs_young_readings = matches!(
                     (&output.kind, &command),
@@ -207,10 +209,7 @@ impl Obedience {
                     .extend(version.filter(|_| command != Command::Failsafe).map(|it| (place as u32, it, command)));
             }
         }
-        self.awaits_all[usize::from(is_local)] = awaits_all;
-        if is_local {
-            self.awaits_own = awaits_own;
-        }
+        *(if is_local { &mut self.awaits_own } else { &mut self.awaits_all }) = awaits;
         outcome
     }
 }

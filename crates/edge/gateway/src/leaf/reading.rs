@@ -9,7 +9,7 @@ use poletop_protocol::edge::Post;
 use poletop_protocol::leaf::{encode_readings, split_readings};
 use poletop_protocol::past::{Cut, Moment, Moments, Past, Since, line_up};
 use poletop_protocol::report::GatewayStep;
-use poletop_protocol::timing::{LEASE, REMEMBERED, REPEAT, TICK};
+use poletop_protocol::timing::{REMEMBERED, REPEAT, TICK};
 use poletop_protocol::{Absence, Frame, Reading, Remote, Stir};
 use smallvec::{SmallVec, smallvec};
 
@@ -75,15 +75,7 @@ impl Reader {
     }
 
     /// A frame of the newest readings, with counts of what has happened since the last one, whose words have these `bands`.
-    /// An output may have `awaited` readings from some time on.
-    pub fn read(
-        &mut self,
-        charge: &Charge,
-        bands: &[Band],
-        awaited: Option<Instant>,
-        devices: &Devices,
-        out: &mut Outside,
-    ) -> Arc<Frame> {
+    pub fn read(&mut self, charge: &Charge, bands: &[Band], devices: &Devices, out: &mut Outside) -> Arc<Frame> {
         let now = out.now;
         let inputs = charge.duty.inputs.iter().zip(&mut self.sensors);
         let readings: SmallVec<[_; 8]> =
@@ -98,10 +90,6 @@ impl Reader {
             stirs.clone_from(&last.stirs);
             news =
                 last.news.wrapping_add(count_stirs(&charge.duty.inputs, &last.rows, &rows, bands, &mut stirs).into());
-        }
-        // Readings that an output of this gateway is waiting for are hurried along like any that have moved.
-        if awaited.is_some_and(|after| (after..after + LEASE).contains(&oldest)) {
-            stirs.iter_mut().for_each(|stir| *stir = stir.plus(Stir { news: 0, moves: 1 }));
         }
         let absence = |input: &Input| input.is_held.then(|| devices.states.absence(input, charge.as_of)).flatten();
         let unread = charge.duty.inputs.iter().filter_map(|input| Some((input.lane, absence(input)?))).collect();

@@ -93,9 +93,11 @@ impl Running {
     /// Takes the newest readings, and gives the frame to offer the site. Call [`Running::note_sent`] if that is sent.
     pub fn read(&mut self, charge: &Charge, devices: &Devices, out: &mut Outside) -> Arc<Frame> {
         let last = self.reader.last().cloned();
-        let frame = self.reader.read(charge, &self.bands, self.obedience.awaits_own, devices, out);
+        let frame = self.reader.read(charge, &self.bands, devices, out);
+        // Readings that a local output is waiting for count like any that have moved.
+        let is_awaited = self.obedience.awaits_own.is_some_and(|after| (after..after + LEASE).contains(&frame.oldest));
         let stirred = match last {
-            Some(last) if last.stirs == frame.stirs && last.unread == frame.unread => Stirred::Not,
+            Some(last) if last.stirs == frame.stirs && last.unread == frame.unread && !is_awaited => Stirred::Not,
             Some(last) if last.news == frame.news => Stirred::ByAMove,
             _ => Stirred::ByNews,
         };

@@ -42,6 +42,7 @@ fn outside(now: Instant, saved: Saved) -> Outside {
         "gateway".into(),
         Links::new(now, me, 0, Box::new(Unsecured { me, is_gateway: true })),
         saved,
+        poletop_plan::Memory::UNLIMITED,
         false,
     )
 }

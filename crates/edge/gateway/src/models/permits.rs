@@ -204,6 +204,7 @@ impl Story {
                     host: &"host".into(),
                     missing: 0,
                     unread: &Default::default(),
+                    oldest: NOW,
                     expires: NOW + LEASE,
                 };
                 let is_in_service = gateway.outputs.ports().first()?.right.covers(&kind);

@@ -106,6 +106,7 @@ fn start(now: Instant, boot: u32, disk: Saved) -> Gateway {
     let config = Config {
         name: GATEWAY.into(),
         boot: u64::from(boot) << 32,
+        memory: poletop_plan::Memory::UNLIMITED,
         sign: Box::new(<[u8]>::to_vec),
         contacts: HOSTS.into_iter().chain(["thief"]).map(contact).collect(),
         trace: false,
