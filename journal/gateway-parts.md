@@ -42,7 +42,7 @@ and every link is standard. They are of test builds, on a machine that was overl
 
 `probe` loses. It needs every raw reading at the root, so its gateways send those and their shares, and now bands on the answer too.
 
-**Reaction.** A local output is written in the same microsecond as its sample, where it took two hops. A local timer behind round trips of 450 ms is no longer late, which was a known issue.
+**Reaction.** A local output is written in the same millisecond as its sample, where it took two hops. A local timer behind round trips of 450 ms is no longer late, which was a known issue.
 For anything else the hops are the same: under `probe` a reading reached its feeder's setpoints in 552 ms at the median and 824 at p99 before, and 533 and 865 after (four seeds).
 
 **Compiling.** `check` of `curtail` on Lakeshore took 1.3 and 1.4 CPU-seconds before, and 1.7 and 2.0 after. Each shape is *stored* once, but each gateway is still lowered by itself and then found
@@ -56,3 +56,13 @@ to be the same. Finding that out first would cost a walk over the same derivatio
 - **Tests of `probe` sit at 0.95 s of their 1 s**, before and after, so two or three of them failed with each change of luck. Answers reach a site once a tick, and its edge to a gateway was paced at exactly that, so
   a budget that was once spent never refilled. That pace is now 180 ms.
 - Splitting the computation from the edge dropped one flag of an orphan's answer. Four scenarios gave identical records, and none of them had an orphan. Reading found it.
+
+## Open
+
+Three simulated tests passed before this change and fail with it. Each is now a `known_issue_`, with its limits and seeds as they were.
+
+- **`a_feeder_of_small_poles_hardly_ever_ends_a_lease_on_harsh_links` is a real loss.** It allows 0.02% of the time in fail-safe, and got 0.058%. Over 30 new seeds of a like scenario, some lease ended in 8 runs before and in 20
+  after, for 0.012% and 0.026% of the time. The cause was not found. Traffic is within 1%. Keeping the old pace on lossy links was a wrong guess, and gave 0.14% in the test.
+- `a_site_that_lacks_a_change_and_then_dies_holds_up_no_other`: a gateway still has the old fail-safe 5 s after the save. In a like scenario that happened in two seeds of eight before, and in two of eight after. So it
+  seems to be an older fault in the delivery of assignments, which the test's one seed had missed. It has not been traced.
+- `a_host_that_is_cut_off_alone_disturbs_no_site_of_a_live_host`: two of 1,500 inverters failed safe. It passed under two of the four builds of this work that ran it. Its rate before was not measured.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_language::Sheet;
 use poletop_protocol::Trace;
-use poletop_record::Source;
+use poletop_record::{Source, Time};
 use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, ProgramText, Request};
 
 use crate::outcome::Outcome;
@@ -925,7 +925,9 @@ fn an_output_that_needs_only_its_own_gateways_readings_reacts_with_no_hop() {
         let voltages = &outcome.record.plant.readings["voltage"].devices["f1b5"];
         let cuts = Vec::from_iter(outcome.writes("limit", "f1i1").filter(|write| write.value.to_f64() == 0.0));
         assert_eq!(cuts.len(), 6);
-        assert!(cuts.iter().all(|cut| voltages.taken_at(cut.at).is_some()), "one came after its reading: {cuts:?}");
+        // Samples are taken at whole milliseconds.
+        let is_at_once = |at: Time| voltages.taken_at(Time(at.0 / 1_000 * 1_000)).is_some();
+        assert!(cuts.iter().all(|cut| is_at_once(cut.at)), "one came after its reading: {cuts:?}");
     }
 }
 
