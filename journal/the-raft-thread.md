@@ -23,7 +23,7 @@ The service has three queues, served in this order: consensus, operators, and th
 
 **A queue that we had not counted.** With all that done, a first deploy at ten times Lakeshore still cost a leader in 4 runs of 5, though no turn of the keeper's thread took 250 ms. `/proc/net/udp` showed why. When 1,249 depots
 called at once, the kernel dropped 19,000 packets at the leader's socket in 10 s, its followers' among them. Each other keeper now has a connected socket on the same port, with its own buffer, which is read first (`daemon/src/socket/reserved.rs`).
-Its test shows a keeper heard through a full buffer. Its effect on elections has yet to be measured.
+With that, none of 4 runs lost its leader. The slices still reach the depots only after about 48 s, as they did before any of this, and once took 35 s at three times Lakeshore. That looks like a stall of 30 s, and was not traced.
 
 ## What it gained by itself
 
@@ -47,4 +47,4 @@ Its test shows a keeper heard through a full buffer. Its effect on elections has
 
 A small entry still waits behind a large one that is already in the log.
 
-**Tests.** `keeper/tests/cluster/large.rs` slows the chores until one deploy takes over 20 s, and kills leaders amid a deploy, a blackout and a move of 2,200 devices. One of the random searches hands over every chore.
+**Tests.** `keeper/tests/cluster/large.rs` slows the chores until one deploy takes over 20 s, and kills leaders amid a deploy, a blackout and a move of 2,200 devices. One of the random searches hands over every chore. All four searches passed seeds 9100000 to 9104999, which is 20,000 trials.
