@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use poletop_engine::is_credible;
 use poletop_plan::{Lane, Rows};
 use poletop_protocol::host::Lineup;
 use poletop_protocol::past::{Cut, MOST_MOMENTS, Moment, Since, line_up};
@@ -32,6 +33,8 @@ pub struct View {
     pub oldest: Instant,
     pub coverage: Coverage,
     pub unread: Unread,
+    /// Whether it lacks a frame that it was given, because no readings could have made that.
+    pub(crate) has_refused: bool,
     /// The sum of their counts of news.
     pub news: u32,
     /// As [`Sight::depth`].
@@ -58,9 +61,11 @@ pub enum Said<'a> {
 }
 
 impl View {
-    pub(crate) fn new(sight: Sight, rules: &Rules, now: Instant) -> View {
+    /// The frames of the `last` view need not be checked again.
+    pub(crate) fn new(sight: Sight, last: Option<&View>, rules: &Rules, now: Instant) -> View {
         let below = &rules.below;
-        let Sight { frames, departures, mut coverage, depth } = sight;
+        let Sight { mut frames, departures, mut coverage, depth } = sight;
+        let has_refused = refuse_the_incredible(&mut frames, last, rules) > 0;
         let unread = find_unread(&frames, rules);
         let (mut departed, mut cuts) = (Vec::new(), Vec::new());
         if below.iter().any(Below::is_timed) {
@@ -94,7 +99,7 @@ impl View {
         }
         let oldest = frames.iter().flatten().map(|heard| heard.frame.oldest).fold(now, Instant::min);
         let news = frames.iter().flatten().map(|heard| heard.frame.news).fold(0, u32::wrapping_add);
-        View { frames, oldest, coverage, unread, news, depth, departed, cuts }
+        View { frames, oldest, coverage, unread, has_refused, news, depth, departed, cuts }
     }
 
     /// For a twin to [adopt](Computation::adopt) it, with the lanes above this depth. `None` if a twin could not, since its
@@ -107,7 +112,7 @@ impl View {
 
     /// For a gateway whose site has answered without it.
     pub(crate) fn of_no_readings(rules: &Rules, at: Instant) -> View {
-        View::new(Sight { frames: vec![None], ..Sight::default() }, rules, at)
+        View::new(Sight { frames: vec![None], ..Sight::default() }, None, rules, at)
     }
 
     /// Each picks one moment from each frame. The present comes first.
@@ -143,6 +148,18 @@ impl View {
     pub(crate) fn remotes(&self) -> Vec<Remote> {
         self.frames.iter().flatten().map(Received::remote).collect()
     }
+}
+
+/// Takes out each frame of a gateway that is not within its limits, and says how many that was. The gateway is then missing, as
+/// it is told in its answer. The frames of the `last` view have passed already.
+fn refuse_the_incredible(frames: &mut [Option<Received>], last: Option<&View>, rules: &Rules) -> usize {
+    let mut refused = 0;
+    for (place, child) in rules.circuit.children.iter().enumerate().filter(|(_, child)| !child.limits.is_empty()) {
+        let passed = last.and_then(|last| last.frames[place].as_ref());
+        let is_new = |heard: &Received| passed.is_none_or(|passed| !Arc::ptr_eq(&passed.frame, &heard.frame));
+        refused += usize::from(frames[place].take_if(|it| is_new(it) && !is_credible(child, &it.frame.rows)).is_some());
+    }
+    refused
 }
 
 /// The moments that are taken from a frame. The last of a gateway that has just started shows nothing, and a departure takes its place.
@@ -203,7 +220,7 @@ impl Computation {
     /// Lets answers that give this name be joined with a choice that a twin has made of these frames.
     pub fn adopt(&mut self, name: u64, frames: Vec<Option<Received>>, lineup: &Lineup, now: Instant) {
         let sight = Sight { frames, ..Sight::default() };
-        let mut view = View::new(sight, &self.rules, now);
+        let mut view = View::new(sight, self.view.as_deref(), &self.rules, now);
         for (cuts, theirs) in view.cuts.iter_mut().zip(lineup) {
             let whole = theirs.iter().take(MOST_MOMENTS).take_while(|(_, picks)| picks.len() == view.frames.len());
             *cuts = whole.map(|(since, picks)| Cut { since: since.time(view.oldest), picks: picks.clone() }).collect();
@@ -213,7 +230,7 @@ impl Computation {
 
     /// Makes the newest view.
     pub fn see(&mut self, sight: Sight, now: Instant) -> &View {
-        let view = View::new(sight, &self.rules, now);
+        let view = View::new(sight, self.view.as_deref(), &self.rules, now);
         self.view.insert(Arc::new(view))
     }
 }

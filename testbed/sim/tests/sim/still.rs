@@ -116,7 +116,7 @@ fn a_feeder_of_small_poles_hardly_ever_ends_a_lease_on_harsh_links() {
             (stage.0.links, stage.0.device_links) = (links, Conditions::HARSH);
             stage
         });
-        assert!(share < most, "{share}");
+        assert!(share < most, "{share} of the time in fail-safe");
     }
 }
 

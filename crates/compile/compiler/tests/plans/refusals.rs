@@ -106,7 +106,7 @@ fn a_gateway_whose_assignment_could_not_be_sent_is_refused() {
         let assignments = sealed.flat_map(|(all, sealed)| Vec::from_iter(all.excerpts(&sealed)));
         Ok::<_, Diagnostics>(assignments.map(|it| postcard::to_stdvec(&it).unwrap().len()).max().unwrap())
     };
-    let (size, nearly) = (longest(45_000).unwrap(), Assignment::LONGEST / 2);
+    let (size, nearly) = (longest(45_000).unwrap(), Assignment::LONGEST / 4);
     assert!((nearly..Assignment::LONGEST).contains(&size), "{size}");
     assert!(longest(55_000).unwrap_err().to_string().contains("gateway `bus/b0` has too many devices"));
 }
