@@ -1,5 +1,7 @@
 # Rules run at the gateway
 
+**This is not in the product yet.** Its code is in `9682268a` and `79f63918`. Over the edge whose standbys sleep it made three tests of promises fail, so it was taken out again, and [waits for twins](the-gate.md).
+
 ## The problem
 
 A gateway has a bus's readings and is the one writer of its setpoints, yet it ran no rule. It sent raw readings to a controller and was sent

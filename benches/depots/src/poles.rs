@@ -60,7 +60,7 @@ impl Poles {
                 self.checkups.insert(controller, checkup.clone());
                 checkup
             }
-            Question::Survey | Question::Gateways(_) | Question::Recall(..) | Question::Readings(_) => {
+            Question::Survey | Question::Gateways(_) | Question::Recall(..) => {
                 let survey = self.surveys.remove(&controller).unwrap_or_else(|| self.survey(controller));
                 self.surveys.insert(controller, survey.clone());
                 survey
@@ -95,8 +95,10 @@ impl Poles {
             for (part, leaf) in slice.parts.iter().flat_map(|part| part.gateways.iter().map(move |leaf| (part, leaf))) {
                 let devices = gateways.entry(NodeId::of(&leaf.name)).or_default();
                 devices.revision = slice.label.revision;
-                devices.inputs.extend(leaf.inputs.iter().cloned());
-                devices.outputs.extend(leaf.outputs.iter().map(|output| (output.clone(), part.revision)));
+                devices.inputs.extend(leaf.inputs.iter().map(|&at| part.inputs[at as usize].clone()));
+                devices
+                    .outputs
+                    .extend(leaf.outputs.iter().map(|&at| (part.outputs[at as usize].clone(), part.revision)));
             }
         }
         gateways

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use poletop_compiler::{Options, Plan, compile_with_fan_in};
 use poletop_engine::{Allowances, Evaluator};
 use poletop_language::{Grid, Number};
-use poletop_plan::{Circuit, Duty, Memory, NodeId, Part, Rows, SealedSlice, Signatures};
+use poletop_plan::{NodeId, Part, Rows, SealedSlice, Signatures};
 
 /// Its frames have shares of every aggregate, cells of many rows, and an unread column. Its gateways have a state.
 const PROGRAM: &str = "
@@ -51,34 +51,25 @@ impl Signatures for OnlyThePlan {
     }
 }
 
-/// Asks a part, and each of its gateways that has sound rules, for all that it can compute, with these rows from each neighbour.
+/// Asks a part for all that it can compute, with these rows from each of its neighbours.
 pub fn evaluate(part: &Arc<Part>, rows: Option<&Rows>) {
-    evaluate_circuit(part.circuit.clone(), &Duty { depth: part.depth, ..Duty::default() }, rows);
-    for duty in part.gateways.iter().map(|leaf| part.duty(leaf)) {
-        if let Some(circuit) = duty.circuit(Memory::UNLIMITED).filter(|it| poletop_engine::is_sound_for(&duty, it)) {
-            evaluate_circuit(circuit.into(), &duty, rows);
-        }
-    }
-}
-
-fn evaluate_circuit(circuit: Arc<Circuit>, duty: &Duty, rows: Option<&Rows>) {
-    let mut evaluator = Evaluator::new(circuit.clone());
-    for (place, input) in duty.inputs.iter().enumerate() {
+    let mut evaluator = Evaluator::new(part.clone());
+    for (place, input) in part.inputs.iter().enumerate() {
         evaluator.set_reading(place, Some(&vec![Number::ZERO; input.columns.len()]));
     }
-    for child in 0..circuit.children.len() {
-        (0..=duty.depth).for_each(|lane| _ = evaluator.set_child(child, lane, rows));
+    for child in 0..part.children.len() {
+        (0..=part.depth).for_each(|lane| _ = evaluator.set_child(child, lane, rows));
     }
     for parent in [None, rows] {
         _ = evaluator.set_parent(parent);
         evaluator.rows_up();
-        (0..circuit.children.len()).for_each(|child| _ = evaluator.rows_down(child));
-        duty.outputs.iter().enumerate().for_each(|(at, output)| _ = evaluator.command(at, &output.kind));
+        (0..part.children.len()).for_each(|child| _ = evaluator.rows_down(child));
+        (0..part.outputs.len()).for_each(|output| _ = evaluator.command(output));
         let allowances = Allowances::default();
         let bands = evaluator.bands(&allowances);
         bands.of_parent();
-        (0..circuit.children.len()).for_each(|child| _ = bands.of_child(child));
-        (0..duty.inputs.len()).for_each(|input| bands.of_reading(input).for_each(drop));
+        (0..part.children.len()).for_each(|child| _ = bands.of_child(child));
+        (0..part.inputs.len()).for_each(|input| bands.of_reading(input).for_each(drop));
     }
 }
 

@@ -36,7 +36,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let saved: Saved = postcard::from_bytes(&encode(&(Some(sealed), [0_u8; 32]))).unwrap();
         let (name, me) = ("bus/b0".into(), NodeId::of("bus/b0"));
         let (signatures, security) = (Box::new(AnySeal), Box::new(Unsecured { me, is_gateway: true }));
-        let config = Config { name, boot: 1, memory: poletop_plan::Memory::UNLIMITED, sign: Box::new(|_| Vec::new()), contacts: Vec::new(), trace: true, signatures, security };
+        let config = Config { name, boot: 1, sign: Box::new(|_| Vec::new()), contacts: Vec::new(), trace: true, signatures, security };
         let mut gateway = Gateway::new(Instant(0), config, saved);
         (0..4).for_each(|second| _ = gateway.advance(Instant(second * 1_000_000)));
     }

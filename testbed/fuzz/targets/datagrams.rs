@@ -48,7 +48,6 @@ fn gateway(at: usize) -> Gateway {
     let config = poletop_gateway::Config {
         name: NAMES[at].into(),
         boot: 1 + at as u64,
-        memory: poletop_plan::Memory::UNLIMITED,
         sign: Box::new(|_| Vec::new()),
         contacts: contacts(&[NAMES[at - CONTROLLERS]]),
         trace: true,

@@ -31,7 +31,7 @@ static SAVED: LazyLock<Vec<u8>> = LazyLock::new(|| {
 fn start(saved: Saved) {
     let (name, me) = (GATEWAY.into(), NodeId::of(GATEWAY));
     let (signatures, security) = (Box::new(OnlyThePlan), Box::new(Unsecured { me, is_gateway: true }));
-    let config = Config { name, boot: 1, memory: poletop_plan::Memory::UNLIMITED, sign: Box::new(|_| Vec::new()), contacts: Vec::new(), trace: true, signatures, security };
+    let config = Config { name, boot: 1, sign: Box::new(|_| Vec::new()), contacts: Vec::new(), trace: true, signatures, security };
     let mut gateway = Gateway::new(Instant(0), config, saved);
     (0..8).for_each(|step| _ = gateway.advance(Instant(step * 500_000)));
 }

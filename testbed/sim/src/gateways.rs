@@ -54,7 +54,6 @@ pub fn configure(areas: Arc<Areas>, trace: bool) -> Configure {
         Config {
             name: name.clone(),
             boot,
-            memory: poletop_plan::Memory::UNLIMITED,
             sign: Box::new(move |_| signature(id)),
             contacts: contacts
                 .map(|member| Contact { name: member.name.as_str().into(), address: "".into() })

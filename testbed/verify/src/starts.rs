@@ -37,8 +37,6 @@ pub struct Part<'a> {
 pub struct Serving {
     /// The gateway's start, and its place among the traces of that.
     pub order: (u64, usize),
-    pub host: NodeId,
-    /// The host's, or the gateway's own.
     pub answer: Remote,
     pub expires: Time,
     /// Each output's index in the duty, ascending, with its version and command.
@@ -133,7 +131,7 @@ impl<'a> Start<'a> {
                     start.choices.insert(choice, Choice { part, parts_before, offset, lanes: OnceLock::new() });
                 }
                 Trace::Answered { answer, lane, parent } => drop(start.answers.insert(answer, Answer { lane, parent })),
-                Trace::Served { part, host, answer, expires, mut outputs } => {
+                Trace::Served { part, answer, expires, mut outputs } => {
                     let Some(part) = numbers.get(&part).map(|&part| &mut start.parts[part]) else { continue };
                     outputs.retain(|&(index, ..)| (index as usize) < part.outputs.len());
                     outputs.sort_by_key(|&(index, ..)| index);
@@ -143,7 +141,6 @@ impl<'a> Start<'a> {
                     poletop_record::make_room(&mut part.servings, 1);
                     part.servings.push(Serving {
                         order: (traces.boot, place),
-                        host,
                         answer,
                         expires: time(expires),
                         outputs,

@@ -1,4 +1,4 @@
-//! What a gateway is given: the excerpt of its site's slice that says what to read, which rules to run, what to write and whom to ask.
+//! What a gateway is given: the excerpt of its site's slice that says what to read, what to write and whom to ask.
 //!
 //! A keeper seals each slice once. The seal covers the root of a hash tree over the site's assignments, so that a host
 //! can hand a gateway its own assignment with a short proof, and cannot change a word of it.
@@ -8,8 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Circuit, Contact, Input, Lane, Leaf, Memory, NodeId, Output, Part, PlanName, Revision, RevokedDigest, SealedSlice,
-    Shape, Signatures, SiteId, Slice, Word, deflate, earlier,
+    Contact, Input, NodeId, Output, PlanName, Revision, RevokedDigest, SealedSlice, Signatures, SiteId, Slice,
 };
 
 pub(crate) type Hash = [u8; 32];
@@ -18,13 +17,6 @@ pub(crate) type Hash = [u8; 32];
 const HEADING_BYTES: usize = 512;
 /// It is encoded into a buffer that grows by doubling, and then copied to be sent.
 const COPIES: usize = 3;
-/// What an encoded assignment begins with: a zero, and its format. Those of earlier releases begin with the length of a name.
-const FORMAT: [u8; 2] = [0, 4];
-/// What comes before one that is deflated, as those are that are longer than [`LONGEST_PLAIN`]. The seal is of what it inflates to.
-const DEFLATED: [u8; 2] = [0, 0];
-const LONGEST_PLAIN: usize = 10_000;
-/// None inflates to more than this many times [`Assignment::LONGEST`].
-const MOST_INFLATION: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Assignment {
@@ -41,56 +33,20 @@ pub struct Assignment {
 }
 
 impl Assignment {
-    /// As it is sent. It must fit in one message, with every revocation, so the compiler refuses a plan that needs a longer one.
+    /// Encoded. It must fit in one message, with every revocation, so the compiler refuses a plan that needs a longer one.
     pub const LONGEST: usize = 1_000_000;
 }
 
-/// A gateway's part of one scope: a leaf of the tree, with the rules that run there.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// A gateway's place as a leaf of one scope's tree.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Duty {
     pub plan: PlanName,
     /// The revision at which the scope's plan last changed. Writes carry it.
     pub revision: Revision,
     /// The leaf's number in the tree.
     pub position: u32,
-    /// How many edges it is from the root.
-    pub depth: Lane,
-    pub inputs: Arc<[Input]>,
-    pub outputs: Arc<[Output]>,
-    pub shape: Shape,
-    pub constants: Arc<[Word]>,
-}
-
-impl Duty {
-    /// What it counts for against [`Assignment::LONGEST`].
-    pub fn bytes_to_send(&self) -> usize {
-        let plain = postcard::experimental::serialized_size(self).expect("a duty always encodes");
-        if plain <= LONGEST_PLAIN {
-            return plain;
-        }
-        deflate(&postcard::to_stdvec(self).expect("a duty always encodes")).len().max(plain / MOST_INFLATION)
-    }
-
-    /// See [`Shape::fill`].
-    pub fn circuit(&self, memory: Memory) -> Option<Circuit> {
-        self.shape.fill(&self.constants, memory)
-    }
-}
-
-impl Part {
-    /// That of one of its gateways.
-    pub fn duty(&self, leaf: &Leaf) -> Duty {
-        Duty {
-            plan: self.plan,
-            revision: self.revision,
-            position: leaf.position,
-            depth: self.depth.saturating_add(1),
-            inputs: leaf.inputs.clone(),
-            outputs: leaf.outputs.clone(),
-            shape: self.shapes.get(leaf.shape as usize).cloned().unwrap_or_default(),
-            constants: leaf.constants.clone(),
-        }
-    }
+    pub inputs: Vec<Input>,
+    pub outputs: Vec<Output>,
 }
 
 /// An encoded assignment, with the proof that a keeper sealed it.
@@ -105,15 +61,23 @@ pub struct SealedAssignment {
 }
 
 impl Slice {
-    /// About the most memory that cutting it into assignments takes. Each repeats its hosts, and its shapes.
+    /// About the most memory that cutting it into assignments takes. Each repeats its hosts, and may repeat any input.
     pub fn bytes_to_assign(&self) -> usize {
         fn size<T: Serialize>(value: &T) -> usize {
             size_of::<T>() + postcard::experimental::serialized_size(value).expect("a slice always encodes")
         }
         let contact = |host: &NodeId| self.contacts.iter().find(|contact| contact.id() == *host);
         let heading = HEADING_BYTES + self.label.hosts.iter().filter_map(contact).map(size).sum::<usize>();
-        let duties = self.parts.iter().flat_map(|part| part.gateways.iter().map(|leaf| part.duty(leaf)));
-        duties.map(|duty| heading + size(&duty)).fold(0, usize::saturating_add).saturating_mul(COPIES)
+        let of_part = |part: &Arc<crate::Part>| {
+            let (inputs, outputs): (Vec<_>, Vec<_>) =
+                (part.inputs.iter().map(size).collect(), part.outputs.iter().map(size).collect());
+            let of_leaf = |leaf: &crate::Leaf| {
+                let own = pick(&inputs, &leaf.inputs).chain(pick(&outputs, &leaf.outputs));
+                own.fold(heading, usize::saturating_add)
+            };
+            part.gateways.iter().map(of_leaf).fold(0, usize::saturating_add)
+        };
+        self.parts.iter().map(of_part).fold(0, usize::saturating_add).saturating_mul(COPIES)
     }
 
     /// One for each gateway of the site, in order of name.
@@ -123,7 +87,13 @@ impl Slice {
         let mut duties = std::collections::BTreeMap::<&Arc<str>, Vec<Duty>>::new();
         for part in &self.parts {
             for leaf in &part.gateways {
-                duties.entry(&leaf.name).or_default().push(part.duty(leaf));
+                duties.entry(&leaf.name).or_default().push(Duty {
+                    plan: part.plan,
+                    revision: part.revision,
+                    position: leaf.position,
+                    inputs: pick(&part.inputs, &leaf.inputs).collect(),
+                    outputs: pick(&part.outputs, &leaf.outputs).collect(),
+                });
             }
         }
         let (site, revision) = (self.label.site, self.label.revision);
@@ -140,6 +110,10 @@ impl Slice {
     }
 }
 
+fn pick<T: Clone>(all: &[T], places: &[u32]) -> impl Iterator<Item = T> {
+    places.iter().filter_map(|&place| all.get(place as usize).cloned())
+}
+
 /// A site's assignments, encoded, with the hash tree over them.
 pub struct Assignments {
     encoded: Vec<(NodeId, Vec<u8>)>,
@@ -149,9 +123,8 @@ pub struct Assignments {
 
 impl Assignments {
     pub fn of(slice: &Slice) -> Assignments {
-        let encode = |it: Assignment| {
-            (NodeId::of(&it.gateway), postcard::to_stdvec(&(FORMAT, &it)).expect("an assignment always encodes"))
-        };
+        let encode =
+            |it: Assignment| (NodeId::of(&it.gateway), postcard::to_stdvec(&it).expect("an assignment always encodes"));
         let encoded: Vec<_> = slice.assignments().into_iter().map(encode).collect();
         let mut leaves: Vec<Hash> = encoded.iter().map(|(_, bytes)| leaf(bytes)).collect();
         leaves.resize(leaves.len().next_power_of_two(), Hash::default());
@@ -179,9 +152,7 @@ impl Assignments {
         let (slice, below_root) = (sealed.hash_of_content(), &self.levels[..self.levels.len() - 1]);
         self.encoded.iter().enumerate().map(move |(place, (gateway, bytes))| {
             let path = below_root.iter().enumerate().map(|(height, level)| level[(place >> height) ^ 1]).collect();
-            let bytes =
-                if bytes.len() > LONGEST_PLAIN { [&DEFLATED[..], &deflate(bytes)].concat() } else { bytes.clone() };
-            (*gateway, SealedAssignment { bytes, path, slice, seal: sealed.seal.clone() })
+            (*gateway, SealedAssignment { bytes: bytes.clone(), path, slice, seal: sealed.seal.clone() })
         })
     }
 }
@@ -189,15 +160,9 @@ impl Assignments {
 impl SealedAssignment {
     /// The assignment and who sealed it, unless it is forged or damaged.
     pub fn open(&self, signatures: &dyn Signatures) -> Option<(Assignment, NodeId)> {
-        let inflate = |bytes| Memory::UNLIMITED.inflate(bytes, MOST_INFLATION * Assignment::LONGEST + LONGEST_PLAIN);
-        let inflated = self.bytes.strip_prefix(&DEFLATED).map(inflate).transpose().ok()?;
-        let bytes = inflated.as_ref().unwrap_or(&self.bytes);
-        let root = self.path.iter().copied().fold(leaf(bytes), branch);
+        let root = self.path.iter().copied().fold(leaf(&self.bytes), branch);
         let sealer = signatures.sealed_by(&[self.slice, root].concat(), &self.seal)?;
-        let assignment: Assignment = match bytes.strip_prefix(&FORMAT) {
-            Some(bytes) => postcard::from_bytes(bytes).ok()?,
-            None => earlier::assignment::read(bytes)?,
-        };
+        let assignment: Assignment = postcard::from_bytes(&self.bytes).ok()?;
         assignment.duties.iter().all(|duty| duty.revision <= assignment.revision).then_some((assignment, sealer))
     }
 }

@@ -10,7 +10,7 @@ use poletop_number::{Bounds, Compare};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Formula, Lane, Limit, Rows};
+use crate::{Formula, Lane, Rows};
 
 /// A number's millionths, or a text's rank among the texts of its scope.
 pub type Word = i64;
@@ -26,14 +26,13 @@ pub type Ranges = Arc<[Option<Bounds>]>;
 /// Everything that one part computes. It runs in two passes: up, from readings and children to the parent, and then
 /// down, from the parent's answer to children and setpoints.
 ///
-/// For example, take `peak(F, max V) if on(B, F), voltage(B, V)`. A gateway with three buses has three cells of readings,
-/// and one step up with three derivations. That step's cell is the gateway's *share* of the peak, and is in `to_parent`.
-/// Only a gateway's circuit has readings and setpoints, and only a controller's has children.
+/// For example, take `peak(F, max V) if on(B, F), voltage(B, V)`. A pole with three buses has three cells of readings,
+/// and one step up with three derivations. That step's cell is the pole's *share* of the peak, and is in `to_parent`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Circuit {
-    /// For each input of the duty: whether a missing reading leaves its cell empty, not marked.
+    /// For each input of the part: whether a missing reading leaves its cell empty, not marked.
     pub optional: Vec<bool>,
-    /// For each input of the duty: the ranges of its columns. A reading outside them is missing.
+    /// For each input of the part: the ranges of its columns. A reading outside them is missing.
     pub reading_ranges: Vec<Ranges>,
     /// The cells that depend on no reading. The compiler has worked them out.
     pub constants: Vec<Cell>,
@@ -44,7 +43,7 @@ pub struct Circuit {
     pub from_parent: Vec<Field>,
     /// The steps of the pass down, which may also read any cell of the pass up.
     pub down: Vec<Step>,
-    /// For each output of the duty, the cell of its candidates.
+    /// For each output of the part, the cell of its candidates.
     pub setpoints: Vec<CellId>,
     /// The rows of declared views that live here. Only tests read them: `watch` works rows out from readings.
     pub views: Vec<View>,
@@ -101,8 +100,6 @@ pub struct Child {
     pub down: Vec<Field>,
     /// The rows that it would send with no readings in its subtree.
     pub silent: Rows,
-    /// For each field that comes up from a gateway. A site has none.
-    pub limits: Arc<[Limit]>,
 }
 
 /// One cell's place in a frame.

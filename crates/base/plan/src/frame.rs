@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use poletop_number::Bounds;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
@@ -122,7 +121,7 @@ pub struct Band {
 }
 
 /// Both ends are included.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Interval {
     pub low: Word,
     pub high: Word,
@@ -138,12 +137,6 @@ impl Interval {
 
     pub fn contains(self, word: Word) -> bool {
         self.low <= word && word <= self.high
-    }
-}
-
-impl From<Bounds> for Interval {
-    fn from(Bounds { low, high }: Bounds) -> Interval {
-        Interval { low: low.millionths(), high: high.millionths() }
     }
 }
 

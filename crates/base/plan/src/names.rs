@@ -42,7 +42,7 @@ impl fmt::Display for Revision {
 
 /// A hash of one scope's whole plan and the revision that brought it. Frames carry it, and nothing else keeps two plans
 /// apart, so it is too long for any two to share by chance.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PlanName(#[serde(with = "postcard::fixint::le")] pub u64);
 
 /// Ids are unique only within their table.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Circuit, DeviceName, OutputKind, PlanName, Revision, Shape, SiteId, Word};
+use crate::{Circuit, DeviceName, OutputKind, PlanName, Revision, SiteId};
 
 /// How high in the tree a reading is needed: the depth of the highest part that anything computed from it is sent to.
 ///
@@ -21,8 +21,8 @@ const EDGE_BYTES: usize = 4_096;
 const CELL_BYTES: usize = 256;
 const WORD_BYTES: usize = 64;
 
-/// A controller's node of a scope's tree. It reads and writes no device: it has only what rules send it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// A node of a scope's tree.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Part {
     /// The same for all parts of the scope.
     pub plan: PlanName,
@@ -34,37 +34,20 @@ pub struct Part {
     pub depth: Lane,
     pub parent: Option<Neighbour>,
     pub children: Vec<Neighbour>,
+    /// The gateways that report to this part. Each input and output is behind exactly one of them.
     pub gateways: Vec<Leaf>,
-    /// Those of its gateways, each once.
-    pub shapes: Vec<Shape>,
-    /// Its children are the part's, and then the gateways.
-    pub circuit: Arc<Circuit>,
+    pub inputs: Vec<Input>,
+    pub outputs: Vec<Output>,
+    pub circuit: Circuit,
 }
 
 impl Part {
-    /// Those of its gateways.
-    pub fn inputs(&self) -> impl Iterator<Item = &Input> {
-        self.gateways.iter().flat_map(|leaf| leaf.inputs.iter())
-    }
-
-    /// Those of its gateways.
-    pub fn outputs(&self) -> impl Iterator<Item = &Output> {
-        self.gateways.iter().flat_map(|leaf| leaf.outputs.iter())
-    }
-
     /// About the most memory that waking it takes, before it has computed anything.
     pub fn bytes_to_run(&self) -> usize {
-        self.circuit.bytes_to_run()
-    }
-}
-
-impl Circuit {
-    /// About the most memory that running it takes, before it has computed anything.
-    pub fn bytes_to_run(&self) -> usize {
-        let Circuit { constants, children, up, from_parent, down, .. } = self;
-        let edges = children.len() + 1;
+        let Circuit { constants, children, up, from_parent, down, .. } = &self.circuit;
+        let edges = self.children.len() + self.gateways.len() + 1;
         let sent = children.iter().map(|child| child.up.len()).sum::<usize>() + from_parent.len();
-        let cells = self.optional.len() + constants.len() + sent + up.len() + down.len();
+        let cells = self.inputs.len() + constants.len() + sent + up.len() + down.len();
         let reads = up.iter().chain(down).map(|step| step.reads().count());
         let silent = children.iter().map(|child| child.silent.most_words_of_cells(&child.up));
         let words = constants.iter().map(|cell| cell.words.len()).chain(reads).chain(silent);
@@ -83,21 +66,20 @@ pub struct Neighbour {
     pub gateways: u32,
 }
 
-/// A gateway's node of the tree. The gateway is sent it as a [`Duty`](crate::Duty).
+/// A gateway, as a leaf of the tree.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leaf {
     /// As in its certificate.
     pub name: Arc<str>,
     /// Its number in the tree. The leaves are numbered after all the parts.
     pub position: u32,
-    pub inputs: Arc<[Input]>,
-    pub outputs: Arc<[Output]>,
-    /// Its circuit is this one of [`Part::shapes`], with these constants.
-    pub shape: u32,
-    pub constants: Arc<[Word]>,
+    /// Places in [`Part::inputs`].
+    pub inputs: Vec<u32>,
+    /// Places in [`Part::outputs`].
+    pub outputs: Vec<u32>,
 }
 
-/// One reading of one of a gateway's devices.
+/// One reading of one of the site's devices.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredInput", into = "StoredInput")]
 pub struct Input {
@@ -106,26 +88,22 @@ pub struct Input {
     /// The value columns, in the order that the engine takes them.
     pub columns: Arc<[Arc<str>]>,
     pub lane: Lane,
-    /// Whether the rules go on without it.
-    pub is_optional: bool,
     /// Whether a timer could depend on it, so that its gateway sends its last few seconds too.
     pub is_timed: bool,
     /// Whether an output that is declared `hold` could depend on it, so that frames say when they lack it.
     pub is_held: bool,
 }
 
-/// The flags share the lane's byte.
+/// The flags share the lane's byte, so that a gateway can still read an assignment that it saved before there were any.
 #[derive(Serialize, Deserialize)]
 struct StoredInput(DeviceName, Arc<str>, Arc<[Arc<str>]>, u8);
 
 const TIMED: u8 = 1 << 7;
 const HELD: u8 = 1 << 6;
-const OPTIONAL: u8 = 1 << 5;
 
 impl From<Input> for StoredInput {
-    fn from(Input { device, name, columns, lane, is_optional, is_timed, is_held }: Input) -> StoredInput {
-        let flags = (TIMED * u8::from(is_timed)) | (HELD * u8::from(is_held)) | (OPTIONAL * u8::from(is_optional));
-        StoredInput(device, name, columns, lane | flags)
+    fn from(Input { device, name, columns, lane, is_timed, is_held }: Input) -> StoredInput {
+        StoredInput(device, name, columns, lane | (TIMED * u8::from(is_timed)) | (HELD * u8::from(is_held)))
     }
 }
 
@@ -135,15 +113,14 @@ impl From<StoredInput> for Input {
             device,
             name,
             columns,
-            lane: byte & !(TIMED | HELD | OPTIONAL),
-            is_optional: byte & OPTIONAL != 0,
+            lane: byte & !(TIMED | HELD),
             is_timed: byte & TIMED != 0,
             is_held: byte & HELD != 0,
         }
     }
 }
 
-/// One setpoint or state of one of a gateway's devices. Each is in exactly one leaf of a plan.
+/// One setpoint or state of one of the site's devices. Each is in exactly one part of a plan.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Output {
     pub device: DeviceName,

@@ -248,7 +248,7 @@ pub fn in_batches<T: Serialize>(items: impl IntoIterator<Item = T>, bytes: usize
 pub fn grant_as_planned(slices: &[Slice], index: u64, requests: &PermitRequests) -> Vec<Permit> {
     let grant = |assignment: Assignment| {
         let (gateway, request) = requests.iter().find(|(gateway, _)| *gateway == NodeId::of(&assignment.gateway))?;
-        let devices = assignment.duties.iter().flat_map(|duty| duty.outputs.iter()).map(|output| output.device.clone());
+        let devices = assignment.duties.iter().flat_map(|duty| &duty.outputs).map(|output| output.device.clone());
         let terms = Terms { devices: devices.collect(), ..Terms::default() };
         let (nonce, number, revision) = (request.nonce, number_at(index), assignment.revision);
         Some(Permit {

@@ -93,7 +93,7 @@ fn quoted(text: &str) -> String {
 
 /// Stands for a set of revoked names, in whatever order. That of none is short.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RevokedDigest(pub(crate) Option<[u8; 32]>);
+pub struct RevokedDigest(Option<[u8; 32]>);
 
 impl RevokedDigest {
     pub fn of<'a>(revocations: impl IntoIterator<Item = &'a SignedRevocation>) -> RevokedDigest {

@@ -43,7 +43,7 @@ fn of_feeders(Saved { program, grid }: &Saved, names: &BTreeMap<NodeId, &str>) -
 }
 
 fn feeders_of<'a>(part: &Part, model: &'a GridModel) -> BTreeSet<&'a str> {
-    let devices = part.inputs().map(|input| &input.device).chain(part.outputs().map(|output| &output.device));
+    let devices = part.inputs.iter().map(|input| &input.device).chain(part.outputs.iter().map(|output| &output.device));
     let feeders = devices.filter_map(|device| match &*device.table {
         "bus" => model.buses.get(&device.id),
         "inverter" => model.inverters.get(&device.id).map(|(feeder, _)| feeder),

@@ -16,7 +16,7 @@ use poletop_compiler::explain::{LinkModel, Report};
 use poletop_compiler::{Options, compile, constants};
 use poletop_engine::Evaluator;
 use poletop_language::{Grid, Model, Readings};
-use poletop_plan::{Leaf, Memory, Part, Rows};
+use poletop_plan::{Part, Rows};
 
 /// The best of several runs is little disturbed by whatever else the machine is doing.
 const REPEATS: usize = 7;
@@ -113,26 +113,21 @@ fn measure(mut nodes: Vec<Node>, readings: &Readings, boards: &mut [Measured]) {
 /// The seconds that it takes, the frame to the parent, and those to the children.
 fn pass(nodes: &[Node], at: usize, readings: &Readings) -> (f64, Rows, Vec<Rows>) {
     let Node { part, down, .. } = &nodes[at];
-    let of_gateway = |leaf: &Leaf| {
-        let mut evaluator = Evaluator::new(part.duty(leaf).circuit(Memory::UNLIMITED).expect("it has one").into());
-        for (index, input) in leaf.inputs.iter().enumerate() {
-            let values = readings.inputs.get(&*input.name).and_then(|devices| devices.get(&input.device.id));
-            evaluator.set_reading(index, values.map(Vec::as_slice));
-        }
-        evaluator.rows_up()
-    };
-    let of_gateways = Vec::from_iter(part.gateways.iter().map(of_gateway));
-    let mut evaluator = Evaluator::new(part.circuit.clone());
+    let mut evaluator = Evaluator::new(part.clone());
+    for (index, input) in part.inputs.iter().enumerate() {
+        let values = readings.inputs.get(&*input.name).and_then(|devices| devices.get(&input.device.id));
+        evaluator.set_reading(index, values.map(Vec::as_slice));
+    }
     let start = Instant::now();
-    let of_children = part.children.iter().map(|child| &nodes[child.position as usize].up);
-    for (index, rows) in of_children.chain(&of_gateways).enumerate() {
+    for (index, child) in part.children.iter().enumerate() {
         for lane in 0..=part.depth {
+            let rows = &nodes[child.position as usize].up;
             evaluator.set_child(index, lane, Some(rows)).expect("the child made these rows");
         }
     }
     let up = evaluator.rows_up();
     evaluator.set_parent(down.as_ref()).expect("the parent made these rows");
     let answers = (0..part.children.len()).map(|child| evaluator.rows_down(child)).collect();
-    (part.children.len()..part.circuit.children.len()).for_each(|place| _ = black_box(evaluator.rows_down(place)));
+    (0..part.outputs.len()).for_each(|output| _ = black_box(evaluator.command(output)));
     (start.elapsed().as_secs_f64(), up, answers)
 }

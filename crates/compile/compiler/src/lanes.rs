@@ -4,20 +4,18 @@
 //! of a class is the depth of the highest part that is sent anything from it.
 
 use petgraph::unionfind::UnionFind;
-use poletop_plan::{Circuit, Lane};
-
-use crate::lower::Draft;
-use crate::tree::Position;
+use poletop_plan::{Circuit, Lane, Part};
 
 /// `parts` are those of one scope, by position.
-pub fn assign(parts: &mut [Draft], children: &[Vec<Position>]) {
+pub fn assign(parts: &mut [Part]) {
     // Each cell of each part's pass up gets a number in the whole scope.
     let mut firsts = vec![0];
     parts.iter().for_each(|part| firsts.push(firsts[firsts.len() - 1] + up_cells(&part.circuit)));
     let mut classes = UnionFind::<usize>::new(firsts[parts.len()]);
-    for ((part, &first), children) in parts.iter().zip(&firsts).zip(children) {
+    for (part, &first) in parts.iter().zip(&firsts) {
         join_what_is_sent(&part.circuit, |one, other| _ = classes.union(first + one, first + other));
-        for (&child, fields) in children.iter().zip(&part.circuit.children) {
+        for (child, fields) in part.children.iter().zip(&part.circuit.children) {
+            let child = child.position as usize;
             for (sent, received) in parts[child].circuit.to_parent.iter().zip(&fields.up) {
                 classes.union(firsts[child] + sent.cell as usize, first + received.cell as usize);
             }

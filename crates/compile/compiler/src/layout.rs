@@ -1,16 +1,15 @@
 //! A summary of where a plan put each rule and what it sends, in the program's terms. Slices hold none of this.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use poletop_language::{RelationId, RuleId};
 
 use crate::by_site::BySite;
 use crate::cost::constants::STATUS_BYTES;
+use crate::cost::copies;
 use crate::cost::effort::Effort;
 use crate::cost::sizes::Sizes;
 use crate::ground::Ground;
-use crate::leaves::Nodes;
 use crate::localize::{Local, Task};
 use crate::place::{Pass, Way};
 use crate::scope::Scope;
@@ -40,22 +39,7 @@ pub struct NodeLayout {
     pub sends: BTreeMap<(RelationId, Way), Send>,
     /// Of the frame to the parent, and the one from it.
     frames: [FrameSize; 2],
-    /// Its bytes include those of its gateways' parts, which its slice carries.
     pub effort: Effort,
-    pub gateways: Vec<GatewayLayout>,
-    /// As `work` and `sends`, for all its gateways together. Each comes with how many of them have a part in it.
-    pub gateways_work: BTreeMap<Work, (usize, usize)>,
-    pub gateways_sends: BTreeMap<(RelationId, Way), (usize, Send)>,
-}
-
-#[derive(Debug)]
-pub struct GatewayLayout {
-    pub name: Arc<str>,
-    frames: [FrameSize; 2],
-    /// To run its rules once.
-    pub operations: f64,
-    /// The rule that takes most of those.
-    pub costliest: Option<RuleId>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -104,14 +88,7 @@ impl Send {
 }
 
 impl ScopeLayout {
-    pub fn new(
-        ground: &Ground,
-        scope: &Scope,
-        sizes: &Sizes,
-        tree: Tree,
-        nodes: &Nodes,
-        locals: &[Local],
-    ) -> ScopeLayout {
+    pub fn new(ground: &Ground, scope: &Scope, sizes: &Sizes, tree: Tree, locals: &[Local]) -> ScopeLayout {
         let mut split = vec![false; scope.cells.len()];
         locals.iter().flat_map(|local| &local.up).for_each(|task| split[task.cell] |= !task.whole);
         let node = |(local, children): (&Local, Vec<usize>)| {
@@ -130,7 +107,7 @@ impl ScopeLayout {
                 let (rows, value_bytes) = (crossing.rows, crossing.value_bytes());
                 let frame = &mut node.frames[crossing.way.pass() as usize];
                 frame.rows += rows;
-                let copies = crossing.copies();
+                let copies = copies(ground, scope, crossing.cell);
                 frame.most_bytes += copies * (STATUS_BYTES + value_bytes);
                 frame.likely_bytes += copies * (STATUS_BYTES + crossing.likely_bytes());
                 let send = Send { rule: crossing.rule as RuleId, cells: 1, rows, value_bytes, unread: crossing.unread };
@@ -140,45 +117,11 @@ impl ScopeLayout {
         };
         let last = scope.last_wanted();
         let name = format!("{}({})", ground.relation(last).name, ground.show_key(last).join(", "));
-        let mut all = locals.iter().zip(nodes.tree.children()).map(node);
-        let mut layouts = Vec::from_iter(all.by_ref().take(nodes.controllers));
-        for ((gateway, name), &parent) in all.zip(&nodes.gateways).zip(&nodes.tree.parents[nodes.controllers..]) {
-            layouts[parent].add_gateway(name.clone(), gateway);
-        }
-        ScopeLayout { name, nodes: layouts, tree }
-    }
-}
-
-impl GatewayLayout {
-    /// The frame to its site, or from it.
-    pub fn frame(&self, pass: Pass) -> FrameSize {
-        self.frames[pass as usize]
+        ScopeLayout { name, nodes: locals.iter().zip(tree.children()).map(node).collect(), tree }
     }
 }
 
 impl NodeLayout {
-    fn add_gateway(&mut self, name: Arc<str>, gateway: NodeLayout) {
-        for (work, derivations) in gateway.work {
-            let (gateways, sum) = self.gateways_work.entry(work).or_default();
-            (*gateways, *sum) = (*gateways + 1, *sum + derivations);
-        }
-        for (what, send) in gateway.sends {
-            let add = |(gateways, sum): &mut (usize, Send)| {
-                *gateways += 1;
-                sum.add(send);
-            };
-            self.gateways_sends.entry(what).and_modify(add).or_insert((1, send));
-        }
-        self.effort.bytes += gateway.effort.bytes;
-        let costliest = gateway.effort.by_rule.iter().max_by(|a, b| a.1.total_cmp(b.1)).map(|(&rule, _)| rule);
-        self.gateways.push(GatewayLayout {
-            name,
-            frames: gateway.frames,
-            operations: gateway.effort.pass_operations,
-            costliest,
-        });
-    }
-
     /// The frame to the parent, or from it.
     pub fn frame(&self, pass: Pass) -> FrameSize {
         self.frames[pass as usize]

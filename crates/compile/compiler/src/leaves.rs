@@ -1,85 +1,55 @@
-//! Hangs each gateway on the tree, as a leaf under the node of its site. Readings and setpoints live at those leaves.
+//! Hangs each gateway on the tree, as a leaf of the part that has its devices.
 
-use std::sync::{Arc, Mutex};
+use std::collections::BTreeMap;
 
 use poletop_language::{Diagnostic, Diagnostics, Gateways};
-use poletop_plan::{Assignment, Part, Revision, Shape};
-use rustc_hash::{FxHashMap, FxHashSet};
+use poletop_plan::{Assignment, DeviceName, Leaf, Part};
+use rustc_hash::FxHashMap;
+use serde::Serialize;
 
-use crate::ground::Ground;
 use crate::layout::ScopeLayout;
-use crate::scope::Scope;
 use crate::site_list::{Site, SiteList};
 use crate::slices::ScopePlan;
-use crate::tree::{Position, Tree};
 
-/// A scope's tree with its gateways.
-pub struct Nodes {
-    /// The controllers' nodes keep their positions, and the gateways come after them. Each has the site of its parent.
-    pub tree: Tree,
-    /// How many are controllers'.
-    pub controllers: usize,
-    /// The name of each of the others.
-    pub gateways: Vec<Arc<str>>,
-    /// By cell: where a reading is taken, or where any other cell is wanted. That is a gateway, but for a row of a view.
-    pub homes: Vec<Option<Position>>,
-}
+/// A duty's plan, revision and position, and the lengths of its two lists.
+const DUTY_HEADING_BYTES: usize = 32;
 
-impl Nodes {
-    pub fn new(ground: &Ground, scope: &Scope, sites: &Tree, names: &Gateways) -> Nodes {
-        let seat = |at: usize| Some(sites.seat(scope.cells[at].home?, scope.clusters.of(at)));
-        let mut homes = Vec::from_iter((0..scope.cells.len()).map(seat));
-        let mut cells_by_device = FxHashMap::<_, smallvec::SmallVec<[usize; 4]>>::default();
-        for (at, (cell, seat)) in scope.cells.iter().zip(&homes).enumerate() {
-            let relation = ground.relation(cell.id);
-            let table = relation.device_table().filter(|_| relation.kind.is_input() || relation.kind.is_output());
-            if let Some((seat, table)) = seat.zip(table) {
-                cells_by_device.entry((seat, table, ground.key(cell.id)[0])).or_default().push(at);
-            }
-        }
-        let name = |table: usize, id| {
-            names.name(&ground.skeleton.program.relations[table].name, ground.skeleton.texts.text(id))
+/// `parts` are those of one scope, by position.
+pub fn attach(parts: &mut [Part], gateways: &Gateways) {
+    let mut positions = parts.len() as u32..;
+    let name = |device: &DeviceName| gateways.name(&device.table, &device.id);
+    for part in &mut *parts {
+        let mut ports = BTreeMap::<String, (Vec<u32>, Vec<u32>)>::new();
+        (0..).zip(&part.inputs).for_each(|(at, input)| ports.entry(name(&input.device)).or_default().0.push(at));
+        (0..).zip(&part.outputs).for_each(|(at, output)| ports.entry(name(&output.device)).or_default().1.push(at));
+        let leaf = |((name, (inputs, outputs)), position): ((String, _), _)| Leaf {
+            name: name.into(),
+            position,
+            inputs,
+            outputs,
         };
-        let devices = cells_by_device.into_iter().map(|((seat, table, id), cells)| ((seat, name(table, id)), cells));
-        let mut devices = Vec::from_iter(devices);
-        devices.sort_unstable();
-
-        let (mut tree, mut gateways) = (Tree::default(), Vec::new());
-        (tree.sites, tree.is_hub, tree.parents) = (sites.sites.clone(), sites.is_hub.clone(), sites.parents.clone());
-        for of_gateway in devices.chunk_by(|one, other| one.0 == other.0) {
-            of_gateway.iter().flat_map(|(_, cells)| cells).for_each(|&cell| homes[cell] = Some(tree.sites.len()));
-            let (seat, name) = &of_gateway[0].0;
-            tree.sites.push(sites.sites[*seat]);
-            tree.is_hub.push(false);
-            tree.parents.push(*seat);
-            gateways.push(name.as_str().into());
-        }
-        Nodes { tree, controllers: sites.sites.len(), gateways, homes }
+        part.gateways = ports.into_iter().zip(&mut positions).map(leaf).collect();
     }
-
-    pub fn is_gateway(&self, node: Position) -> bool {
-        node >= self.controllers
+    // A child comes after its parent.
+    let mut counts = vec![0; parts.len()];
+    for part in parts.iter_mut().rev() {
+        part.children.iter_mut().for_each(|child| child.gateways = counts[child.position as usize]);
+        let below: u32 = part.children.iter().map(|child| child.gateways).sum();
+        counts[part.position as usize] = below + part.gateways.len() as u32;
     }
 }
 
-/// Every shape of a plan, so that all its parts share one copy of each.
-#[derive(Default)]
-pub struct Shapes(Mutex<FxHashSet<Shape>>);
-
-impl Shapes {
-    pub fn share(&self, shape: Shape) -> Shape {
-        let mut known = self.0.lock().expect("no holder panics");
-        known.get(&shape).cloned().unwrap_or_else(|| {
-            known.insert(shape.clone());
-            shape
-        })
-    }
-}
-
-/// For each leaf of the part, what its duty adds to an assignment.
+/// For each leaf of the part, no less than its duty takes when encoded.
 pub fn duty_bytes(part: &Part) -> impl Iterator<Item = usize> {
-    // The plan has yet to be given its revision.
-    part.gateways.iter().map(|leaf| part.duty(leaf).bytes_to_send() + size_of::<Revision>())
+    part.gateways.iter().map(|leaf| {
+        let inputs = leaf.inputs.iter().map(|&at| encoded_bytes(&part.inputs[at as usize]));
+        let outputs = leaf.outputs.iter().map(|&at| encoded_bytes(&part.outputs[at as usize]));
+        DUTY_HEADING_BYTES + inputs.chain(outputs).sum::<usize>()
+    })
+}
+
+fn encoded_bytes(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("plans always encode")
 }
 
 /// A gateway has one assignment, from one site's slice, and it must fit in one message.

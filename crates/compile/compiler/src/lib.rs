@@ -6,9 +6,9 @@
 //!    running totals.
 //! 2. `ground` turns the live rules into a graph of cells.
 //! 3. `split` divides that graph into scopes, at the sites that `seats` gives their gateways, and `clusters` finds what is local in each.
-//! 4. `tree` gives each scope a tree of sites, and `leaves` hangs the gateways on it.
+//! 4. `tree` gives each scope a tree of sites.
 //! 5. `place` and `localize` give each node its work and its sends, guided by `cost`.
-//! 6. `lower` writes those as parts, with their `lanes`, their timers' `atoms`, and the `limits` on what gateways send.
+//! 6. `lower` writes those as parts, with their `lanes` and `leaves`, and their timers' `atoms`.
 //! 7. `slices` gathers the parts by site, and gives each site the hosts that `standbys` chooses and `ranks` orders.
 //!
 //! `planner` runs the passes on a few areas at a time, and only on what a change can reach. `explain` and `warnings` tell the
@@ -25,7 +25,6 @@ mod ground;
 mod lanes;
 mod layout;
 mod leaves;
-mod limits;
 mod lists;
 mod localize;
 mod lower;
@@ -253,15 +252,14 @@ impl Passes<'_> {
         let kept = neighbours(outlines.iter().flat_map(areas).collect());
         let trees = grow_trees(Forest::new(site_list, fan_in), &outlines, kept);
 
-        let lowering = Lowering::new(&ground, site_list, &failsafes);
+        let lowering = Lowering::new(&ground, site_list, &gateways, &failsafes);
         let plan = |(((scope, sizes), outline), tree)| {
-            let nodes = leaves::Nodes::new(&ground, &scope, &tree, &gateways);
-            let locals = localize::localize(&ground, &scope, &sizes, &nodes);
-            let plan = ScopePlan::new(lowering.parts(&scope, &nodes, &locals), &tree, site_list, options);
+            let locals = localize::localize(&ground, &scope, &sizes, &tree);
+            let plan = ScopePlan::new(lowering.parts(&scope, &tree, &locals), &tree, site_list, options);
             let doubts = Doubts::of(&ground, &scope);
             let gateways =
                 plan.parts.iter().flat_map(|part| &part.gateways).map(|leaf| NodeId::of(&leaf.name)).collect();
-            let layout = Arc::new(ScopeLayout::new(&ground, &scope, &sizes, tree, &nodes, &locals));
+            let layout = Arc::new(ScopeLayout::new(&ground, &scope, &sizes, tree, &locals));
             PlannedScope { areas: areas(&outline), outline: Arc::new(outline), layout, plan, doubts, gateways }
         };
         Ok(scopes.into_par_iter().zip(sizes).zip(outlines).zip(trees).map(plan).collect())

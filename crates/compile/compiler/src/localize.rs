@@ -2,9 +2,9 @@
 
 use crate::cost::sizes::Sizes;
 use crate::ground::Ground;
-use crate::leaves::Nodes;
 use crate::place::{Crossing, Pass, Placer, Way};
 use crate::scope::Scope;
+use crate::tree::Tree;
 
 /// One node's share of a scope. Cells are still named by their place in the scope, and every list is in that order.
 #[derive(Clone, Default)]
@@ -28,10 +28,10 @@ pub struct Task {
 }
 
 /// Places a scope on its tree, and gives the result by position.
-pub fn localize(ground: &Ground, scope: &Scope, sizes: &Sizes, nodes: &Nodes) -> Vec<Local> {
-    let placer = Placer::new(ground, scope, sizes, nodes);
+pub fn localize(ground: &Ground, scope: &Scope, sizes: &Sizes, tree: &Tree) -> Vec<Local> {
+    let placer = Placer::new(ground, scope, sizes, tree);
     let placement = placer.best();
-    let mut locals = vec![Local::default(); nodes.tree.sites.len()];
+    let mut locals = vec![Local::default(); tree.sites.len()];
     let mut crossings = Vec::new();
     placer.route(&placement, |crossing| crossings.push(crossing));
     let mut crossings = crossings.into_iter().peekable();
@@ -41,7 +41,7 @@ pub fn localize(ground: &Ground, scope: &Scope, sizes: &Sizes, nodes: &Nodes) ->
         let task = |whole| Task { cell, whole, derivations: Default::default() };
         if cell >= scope.constants.len() && derivations.is_empty() {
             locals[node].readings.push(cell);
-        } else if let Some(home) = nodes.homes[cell] {
+        } else if let Some(home) = placer.homes[cell] {
             locals[home].wanted.push(cell);
         }
         if !derivations.is_empty() {

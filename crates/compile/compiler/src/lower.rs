@@ -1,11 +1,11 @@
-//! Writes each node's share of a scope as the circuit that its engine will run, and gathers those into parts.
+//! Writes each node's share of a scope as the part that its engine will run.
 
 use std::sync::Arc;
 
 use poletop_engine::Evaluator;
-use poletop_language::{Column, Kind, Number, Program, Relation, Role};
+use poletop_language::{Column, Gateways, Kind, Number, Program, Relation, Role};
 use poletop_plan::{
-    CellId, Child, Circuit, DeviceName, Field, Input, Lane, Leaf, Neighbour, Output, OutputKind, Part, Shape,
+    CellId, Child, Circuit, DeviceName, Field, Input, Lane, Neighbour, Output, OutputKind, Part, PlanName, Revision,
     StateColumn, StateKind, StateSpec, Step, TimerTest, View,
 };
 use rayon::prelude::*;
@@ -13,18 +13,18 @@ use rustc_hash::FxHashMap;
 
 use crate::atoms::Digests;
 use crate::ground::Ground;
-use crate::leaves::{Nodes, Shapes};
 use crate::localize::{Local, Task};
 use crate::place::{Crossing, Way};
 use crate::scope::{Scope, renamed};
 use crate::site_list::SiteList;
 use crate::syntax::{measured, read_by};
-use crate::tree::Position;
-use crate::{lanes, limits};
+use crate::tree::{Position, Tree};
+use crate::{lanes, leaves};
 
 pub struct Lowering<'a> {
     ground: &'a Ground<'a>,
     site_list: &'a SiteList,
+    gateways: &'a Gateways<'a>,
     failsafes: &'a [Vec<Number>],
     /// By relation, so that parts share them.
     names: Vec<Arc<str>>,
@@ -35,20 +35,32 @@ pub struct Lowering<'a> {
     reads_optional: Vec<bool>,
     /// Whether an output that is declared `hold` could depend on each.
     is_held: Vec<bool>,
-    shapes: Shapes,
 }
 
-/// One node, be it a controller's or a gateway's.
-#[derive(Default)]
-pub struct Draft {
-    pub depth: Lane,
-    pub inputs: Vec<Input>,
-    outputs: Vec<Output>,
-    pub circuit: Circuit,
+/// A part before its plan is named.
+pub fn unnamed_part(circuit: Circuit) -> Part {
+    let (position, depth, parent, children, gateways, inputs, outputs) = Default::default();
+    Part {
+        plan: PlanName(0),
+        revision: Revision(0),
+        position,
+        depth,
+        parent,
+        children,
+        gateways,
+        inputs,
+        outputs,
+        circuit,
+    }
 }
 
 impl<'a> Lowering<'a> {
-    pub fn new(ground: &'a Ground, site_list: &'a SiteList, failsafes: &'a [Vec<Number>]) -> Self {
+    pub fn new(
+        ground: &'a Ground,
+        site_list: &'a SiteList,
+        gateways: &'a Gateways,
+        failsafes: &'a [Vec<Number>],
+    ) -> Self {
         let relations = &ground.skeleton.program.relations;
         let names = relations.iter().map(|relation| relation.name.as_str().into()).collect();
         let columns =
@@ -56,72 +68,39 @@ impl<'a> Lowering<'a> {
         let states = relations.iter().map(|relation| state_spec(relations, relation).map(Arc::new)).collect();
         let reads_optional = reading_optional(ground.skeleton.program);
         let is_held = read_by(ground.skeleton.program, |it| it.role == Role::Hold, true);
-        Lowering {
-            ground,
-            site_list,
-            failsafes,
-            names,
-            columns,
-            states,
-            reads_optional,
-            is_held,
-            shapes: Shapes::default(),
-        }
+        Lowering { ground, site_list, gateways, failsafes, names, columns, states, reads_optional, is_held }
     }
 
-    /// The part of each controller's node, by position. Their plan has yet to be named.
-    pub fn parts(&self, scope: &Scope, nodes: &Nodes, locals: &[Local]) -> Vec<Part> {
-        let (tree, atoms) = (&nodes.tree, Digests::new(self.ground, scope));
-        let children = tree.children();
-        let draft = |node: Position| {
-            let below = Vec::from_iter(children[node].iter().map(|&child| &locals[child]));
-            Draft { depth: tree.edges(node, 0).count() as Lane, ..self.draft(scope, &atoms, &locals[node], &below) }
-        };
-        let mut drafts: Vec<Draft> = (0..locals.len()).into_par_iter().map(draft).collect();
-        bound_rows(&mut drafts, &children);
-        lanes::assign(&mut drafts, &children);
-
-        let neighbour = |node: Position, gateways| Neighbour {
-            site: tree.site_id(node, self.site_list),
+    /// The part of each node of a scope's tree, by position.
+    pub fn parts(&self, scope: &Scope, tree: &Tree, locals: &[Local]) -> Vec<Part> {
+        let (children, atoms) = (tree.children(), Digests::new(self.ground, scope));
+        let neighbour =
+            |node: Position| Neighbour { site: tree.site_id(node, self.site_list), position: node as u32, gateways: 0 };
+        let part = |node: Position| Part {
             position: node as u32,
-            gateways,
+            depth: tree.edges(node, 0).count() as Lane,
+            parent: (node > 0).then(|| neighbour(tree.parents[node])),
+            children: children[node].iter().map(|&child| neighbour(child)).collect(),
+            ..self.part(
+                scope,
+                &atoms,
+                &locals[node],
+                &Vec::from_iter(children[node].iter().map(|&child| &locals[child])),
+            )
         };
-        // A child comes after its parent.
-        let mut parts = vec![Part::default(); nodes.controllers];
-        for node in (0..nodes.controllers).rev() {
-            let Draft { depth, mut circuit, .. } = std::mem::take(&mut drafts[node]);
-            let parent = (node > 0).then(|| neighbour(tree.parents[node], 0));
-            let mut part = Part { position: node as u32, depth, parent, ..Part::default() };
-            for (&child, ends) in children[node].iter().zip(&mut circuit.children) {
-                if let Some(below) = parts.get(child) {
-                    let beyond: u32 = below.children.iter().map(|it| it.gateways).sum();
-                    part.children.push(neighbour(child, beyond + below.gateways.len() as u32));
-                    ends.silent = Evaluator::new(below.circuit.clone()).rows_up();
-                } else {
-                    let name = nodes.gateways[child - nodes.controllers].clone();
-                    self.add_leaf(&mut part, (name, child), std::mem::take(&mut drafts[child]), ends);
-                }
-            }
-            parts[node] = Part { circuit: Arc::new(circuit), ..part };
+        let mut parts: Vec<Part> = (0..locals.len()).into_par_iter().map(part).collect();
+        bound_rows(&mut parts, &children);
+        lanes::assign(&mut parts);
+        leaves::attach(&mut parts, self.gateways);
+        for node in (1..parts.len()).rev() {
+            let silent = Evaluator::new(Arc::new(parts[node].clone())).rows_up();
+            let parent = tree.parents[node];
+            parts[parent].circuit.children[children[parent].partition_point(|&child| child < node)].silent = silent;
         }
         parts
     }
 
-    /// `ends` are the part's ends of the edge to that gateway.
-    fn add_leaf(&self, part: &mut Part, (name, position): (Arc<str>, Position), draft: Draft, ends: &mut Child) {
-        let circuit = Arc::new(draft.circuit);
-        ends.silent = Evaluator::new(circuit.clone()).rows_up();
-        ends.limits = limits::of_frames(&circuit).into();
-        let (shape, constants) = Shape::of(Arc::unwrap_or_clone(circuit));
-        let place = part.shapes.iter().position(|known| *known == shape).unwrap_or_else(|| {
-            part.shapes.push(self.shapes.share(shape));
-            part.shapes.len() - 1
-        });
-        let (inputs, outputs, constants) = (draft.inputs.into(), draft.outputs.into(), constants.into());
-        part.gateways.push(Leaf { name, position: position as u32, inputs, outputs, shape: place as u32, constants });
-    }
-
-    fn draft(&self, scope: &Scope, atoms: &Digests, local: &Local, children: &[&Local]) -> Draft {
+    fn part(&self, scope: &Scope, atoms: &Digests, local: &Local, children: &[&Local]) -> Part {
         let ground = self.ground;
         let id = |cell: &usize| scope.cells[*cell].id;
         let numbering = Numbering::new(scope, local, children);
@@ -135,7 +114,7 @@ impl<'a> Lowering<'a> {
                 most_rows: 0,
                 unread: it.unread,
                 lane: 0,
-                is_timed: it.is_timed,
+                is_timed: ground.is_timed(id(&it.cell)),
                 is_held: is_held(ground.family(id(&it.cell)).relation),
             };
             crossings.iter().enumerate().map(field).collect()
@@ -143,13 +122,13 @@ impl<'a> Lowering<'a> {
         let child = |(at, child): (usize, &&Local)| Child {
             up: fields(&child.to_parent, &|field, _| numbering.children[at] + field as CellId),
             down: fields(&child.from_parent, &|_, crossing| numbering.whole[&crossing.cell]),
-            ..Child::default()
+            silent: Default::default(),
         };
-        let inputs = Vec::from_iter(local.readings.iter().map(|cell| self.input(id(cell))));
+        let is_optional = |cell| ground.relation(id(cell)).kind == Kind::Input { optional: true };
         let mut steps =
             Steps { ground, scope, numbering: &numbering, rules: Vec::new(), families: Vec::new(), tests: Vec::new() };
         let circuit = Circuit {
-            optional: inputs.iter().map(|input| input.is_optional).collect(),
+            optional: local.readings.iter().map(is_optional).collect(),
             reading_ranges: local.readings.iter().map(|cell| ground.family(id(cell)).ranges.clone()).collect(),
             constants: numbering.constants.iter().map(|&cell| scope.constants[cell].clone()).collect(),
             children: children.iter().enumerate().map(child).collect(),
@@ -164,11 +143,10 @@ impl<'a> Lowering<'a> {
             merge_ranges: steps.families.iter().map(|&it| ground.families[it as usize].ranges.clone()).collect(),
             timer_tests: steps.tests,
         };
-        Draft {
-            depth: 0,
-            inputs,
+        Part {
+            inputs: local.readings.iter().map(|cell| self.input(id(cell))).collect(),
             outputs: setpoints.iter().map(|cell| self.output(id(cell), atoms)).collect(),
-            circuit,
+            ..unnamed_part(circuit)
         }
     }
 
@@ -187,7 +165,6 @@ impl<'a> Lowering<'a> {
             name: self.names[relation].clone(),
             columns: self.columns[relation].clone(),
             lane: 0,
-            is_optional: self.ground.relation(cell).kind == Kind::Input { optional: true },
             is_timed: self.ground.is_timed(cell),
             is_held: self.is_held[relation],
         }
@@ -250,7 +227,7 @@ fn state_spec(relations: &[Relation], commands: &Relation) -> Option<StateSpec> 
 
 /// Gives both ends of every edge the most rows of each field. Parents come before their children, so the bounds go up
 /// the tree from the last node, and then down it, just as the rows do.
-fn bound_rows(parts: &mut [Draft], children: &[Vec<Position>]) {
+fn bound_rows(parts: &mut [Part], children: &[Vec<Position>]) {
     let bound =
         |fields: &mut [Field], rows: &[u32]| fields.iter_mut().for_each(|it| it.most_rows = rows[it.cell as usize]);
     let copy =

@@ -6,23 +6,18 @@
 //!
 //! A third choice is to *gather*: to compute a cell on the way down, but at a node that also sees all its readings. Then
 //! only the result travels down, which pays when many cells each read many readings.
-//!
-//! A fourth is to stop short of the gateways: a site computes the cell, and sends each gateway only its own rows. That pays
-//! when the cell reads a long table. But a setpoint that needs only its own gateway's readings is always computed there.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use poletop_language::Role;
 use poletop_plan::{Derivation, FEWEST_PACKED, Fold};
 
 use crate::cost::constants::{
     BUDGET_BYTES_PER_S, DEFAULT_CORES, FRAMES_PER_S, OPERATION_CPU_S, PACKED_KEY_BYTES, PACKED_VALUE_BYTES,
-    STATUS_BYTES, STEP_OPERATIONS, TIMED_COPIES, UNMERGED_ROWS, VALUE_BYTES, VALUE_OPERATIONS,
+    STATUS_BYTES, STEP_OPERATIONS, UNMERGED_ROWS, VALUE_BYTES, VALUE_OPERATIONS,
 };
 use crate::cost::sizes::{Sizes, merge_operations};
 use crate::ground::Ground;
-use crate::leaves::Nodes;
 use crate::lists::Lists;
 use crate::scope::Scope;
 use crate::tree::{Position, Tree};
@@ -39,8 +34,6 @@ enum Choice {
     Up,
     Down,
     Gather,
-    /// As `Down`, but at no gateway.
-    AtSites,
 }
 
 /// By stage.
@@ -91,16 +84,9 @@ pub struct Crossing {
     pub rule: u32,
     /// The most rows that the cell can have.
     pub rows: f64,
-    /// Whether a timer on the far side could depend on it, so that its past crosses too.
-    pub is_timed: bool,
 }
 
 impl Crossing {
-    /// How often it is in one frame.
-    pub fn copies(&self) -> f64 {
-        if self.is_timed { TIMED_COPIES } else { 1.0 }
-    }
-
     /// The most bytes that its values can take.
     pub fn value_bytes(&self) -> f64 {
         let further = self.width - self.values - self.unread.count_ones();
@@ -132,9 +118,8 @@ pub struct Placer<'a> {
     sizes: &'a Sizes,
     tree: &'a Tree,
     components: Vec<Range<usize>>,
-    nodes: &'a Nodes,
-    /// By derivation: whether it needs the past of what it reads, to move a timer or to test one.
-    is_timed: Vec<bool>,
+    /// By cell: the node of its home.
+    pub homes: Vec<Option<Position>>,
     /// By cell: each derivation that reads it, and which columns.
     readers: Lists<(u32, u64)>,
     /// Where each cell and derivation would be if all went up.
@@ -142,7 +127,7 @@ pub struct Placer<'a> {
 }
 
 impl<'a> Placer<'a> {
-    pub fn new(ground: &'a Ground, scope: &'a Scope, sizes: &'a Sizes, nodes: &'a Nodes) -> Self {
+    pub fn new(ground: &'a Ground, scope: &'a Scope, sizes: &'a Sizes, tree: &'a Tree) -> Self {
         let reads = scope.derivations.items.iter().zip(0..).flat_map(|(derivation, at): (&Derivation, u32)| {
             let reads = &ground.residuals[derivation.template as usize].reads;
             let negated =
@@ -159,10 +144,11 @@ impl<'a> Placer<'a> {
             ground,
             scope,
             sizes,
-            tree: &nodes.tree,
+            tree,
             components: scope.components(),
-            nodes,
-            is_timed: timed_derivations(ground, scope),
+            homes: (0..scope.cells.len())
+                .map(|at| Some(tree.seat(scope.cells[at].home?, scope.clusters.of(at))))
+                .collect(),
             readers: Lists::grouped(scope.cells.len(), reads),
             lowest: Placement { cells: vec![(0, Pass::Up); scope.constants.len()], derivations: Vec::new() },
         };
@@ -189,13 +175,16 @@ impl<'a> Placer<'a> {
         };
         let natural =
             choose(&|all| if 2 * all.iter().filter(flows_up).count() > all.len() { Choice::Up } else { Choice::Down });
+        if self.tree.sites.len() == 1 {
+            return self.arrange(&natural);
+        }
 
         let edges = self.tree.children().iter().map(Vec::len).max().unwrap_or(0);
         let promptness = burden(PROMPTNESS_BYTES * edges as f64, 0.0);
         let score = |choices: &Choices| {
             let penalty = |all: &[Range<usize>]| match choices[&stage(&all[0])] {
                 Choice::Up => 0,
-                choice => u32::from(is_view(&all[0])) + u32::from(choice != Choice::Down),
+                choice => u32::from(is_view(&all[0])) + u32::from(choice == Choice::Gather),
             };
             self.cost(&self.arrange(choices)) + promptness * f64::from(stages.clone().map(penalty).sum::<u32>())
         };
@@ -204,10 +193,7 @@ impl<'a> Placer<'a> {
                 let before = least;
                 for stage in stages.clone().rev().map(|all| stage(&all[0])) {
                     let present = choices[&stage];
-                    for choice in [Choice::Down, Choice::Up, Choice::Gather, Choice::AtSites]
-                        .into_iter()
-                        .filter(|&it| it != present)
-                    {
+                    for choice in [Choice::Down, Choice::Up, Choice::Gather].into_iter().filter(|&it| it != present) {
                         let mut other = choices.clone();
                         other.insert(stage, choice);
                         let cost = score(&other);
@@ -244,7 +230,7 @@ impl<'a> Placer<'a> {
             self.common(reads.map(|read| self.lowest.cells[read].0))
         };
         let each: smallvec::SmallVec<[Option<Position>; 8]> = derivations.iter().map(lowest).collect();
-        let node = self.common(each.iter().flatten().copied()).or(self.nodes.homes[cells.start]);
+        let node = self.common(each.iter().flatten().copied()).or(self.homes[cells.start]);
         let node = node.expect("a cell that is not constant is a reading, or depends on one");
         let in_cycle = self.scope.cells[cells.start].cycle > 0;
         self.lowest.derivations.extend(each.into_iter().map(|own| own.filter(|_| !in_cycle).unwrap_or(node)));
@@ -263,23 +249,16 @@ impl<'a> Placer<'a> {
             let readers = &self.readers.items[self.readers.span(cells.clone())];
             let readers = readers.iter().map(|&(reader, _)| reader as usize).filter(|reader| !own.contains(reader));
             let choice = choices.get(&self.ground.family(scope.cells[cells.start].id).stage).copied();
-            let lowest = self.lowest.cells[cells.start].0;
-            let is_local = self.nodes.is_gateway(lowest) && self.nodes.homes[cells.start] == Some(lowest);
-            if own.is_empty()
-                || is_local
-                || choice == Some(Choice::Up)
-                || readers.clone().any(|reader| passes[reader] == Pass::Up)
+            if own.is_empty() || choice == Some(Choice::Up) || readers.clone().any(|reader| passes[reader] == Pass::Up)
             {
                 passes[own].fill(Pass::Up);
                 continue;
             }
-            let homes = self.nodes.homes[cells.clone()].iter().flatten().copied();
-            let above_readings = (choice == Some(Choice::Gather)).then_some(lowest);
+            let homes = self.homes[cells.clone()].iter().flatten().copied();
+            let above_readings = (choice == Some(Choice::Gather)).then(|| self.lowest.cells[cells.start].0);
             let node =
                 self.common(readers.map(|reader| placement.derivations[reader]).chain(homes).chain(above_readings));
             let node = node.expect("a cell is in a scope because something needs it");
-            let is_lifted = choice == Some(Choice::AtSites) && self.nodes.is_gateway(node);
-            let node = if is_lifted { self.tree.parents[node] } else { node };
             placement.cells[cells.clone()].fill((node, Pass::Down));
             placement.derivations[own].fill(node);
         }
@@ -300,7 +279,7 @@ impl<'a> Placer<'a> {
                 crossing.rows *= UNMERGED_ROWS;
             }
             let parent = self.tree.parents[crossing.node];
-            let each_end = crossing.copies() * burden(STATUS_BYTES + crossing.value_bytes(), crossing.operations());
+            let each_end = burden(STATUS_BYTES + crossing.value_bytes(), crossing.operations());
             burdens[crossing.node] += each_end;
             burdens[parent] += each_end;
             if crossing.way == Way::Share {
@@ -313,7 +292,7 @@ impl<'a> Placer<'a> {
     /// Every crossing, in the order of the cells. A cell crosses an edge once, however many read it beyond.
     pub fn route(&self, placement: &Placement, mut visit: impl FnMut(Crossing)) {
         let (scope, tree) = (self.scope, self.tree);
-        let mut read_beyond: Vec<[Option<(u64, bool)>; 3]> = vec![[None; 3]; tree.sites.len()];
+        let mut read_beyond: Vec<[Option<u64>; 3]> = vec![[None; 3]; tree.sites.len()];
         let mut rows_beneath = vec![0.0; tree.sites.len()];
         let mut crossed = Vec::new();
         for cell in scope.constants.len()..scope.cells.len() {
@@ -321,8 +300,7 @@ impl<'a> Placer<'a> {
                 for node in tree.edges(from, top) {
                     let read = &mut read_beyond[node][way as usize];
                     crossed.extend(read.is_none().then_some((node, way, derivation)));
-                    let (earlier, is_timed) = read.unwrap_or_default();
-                    *read = Some((earlier | columns, is_timed || self.is_timed[derivation]));
+                    *read = Some(read.unwrap_or(0) | columns);
                     if way == Way::Share {
                         rows_beneath[node] += self.sizes.derivations[derivation].rows;
                     }
@@ -334,7 +312,7 @@ impl<'a> Placer<'a> {
             let readers = self.readers[cell]
                 .iter()
                 .map(|&(at, columns)| (placement.derivations[at as usize], columns, at as usize));
-            for (node, columns, at) in readers.chain(self.nodes.homes[cell].map(|home| (home, u64::MAX, own.start))) {
+            for (node, columns, at) in readers.chain(self.homes[cell].map(|home| (home, u64::MAX, own.start))) {
                 let top = tree.lowest_common(whole, node);
                 cross(whole, top, Way::Up, columns, at);
                 cross(node, top, Way::Down, columns, at);
@@ -343,25 +321,15 @@ impl<'a> Placer<'a> {
                 let folds = &self.ground.family(scope.cells[cell].id).folds;
                 let width = Fold::width(folds, way != Way::Share);
                 let columns = 1u64.unbounded_shl(width as u32).wrapping_sub(1);
-                let (read, is_timed) = read_beyond[node][way as usize].take().unwrap_or_default();
-                let (unread, is_timed) = (columns & !read, is_timed && self.ground.is_timed(scope.cells[cell].id));
+                let unread = columns & !read_beyond[node][way as usize].take().unwrap_or(0);
                 let rule = scope.derivations.items[derivation].template;
                 let is_running = Fold::are_running(folds);
                 let counts = folds.iter().filter(|&&fold| fold == Fold::Count && (is_running || way == Way::Share));
                 let values = (folds.len() - counts.count() - usize::from(is_running)) as u32 - unread.count_ones();
                 let beneath = if way == Way::Share { std::mem::take(&mut rows_beneath[node]) } else { f64::INFINITY };
                 let rows = self.sizes.rows[cell].min(beneath);
-                visit(Crossing { cell, node, way, width: width as u32, values, unread, rule, rows, is_timed });
+                visit(Crossing { cell, node, way, width: width as u32, values, unread, rule, rows });
             }
         }
     }
-}
-
-fn timed_derivations(ground: &Ground, scope: &Scope) -> Vec<bool> {
-    let is_timer = |&cell: &u32| ground.relation(scope.cells[cell as usize].id).role == Role::Timer;
-    let of_cell = |cell: usize| {
-        let is_timed = ground.is_timed(scope.cells[cell].id);
-        scope.derivations[cell].iter().map(move |derivation| is_timed || derivation.cells.iter().any(is_timer))
-    };
-    (0..scope.cells.len()).flat_map(of_cell).collect()
 }

@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use crate::clusters::Clusters;
 use crate::ground::Ground;
 use crate::lists::Lists;
+use crate::lower::unnamed_part;
 use crate::scope::Scope;
 use crate::site_list::{Site, SiteList};
 use crate::syntax::structural;
@@ -108,7 +109,7 @@ fn fold(ground: &mut Ground, cells: &[CellId]) {
         merge_ranges: ground.families.iter().map(|family| family.ranges.clone()).collect(),
         ..Circuit::default()
     };
-    let mut evaluator = Evaluator::new(Arc::new(circuit));
+    let mut evaluator = Evaluator::new(Arc::new(unnamed_part(circuit)));
     for (cell, contents) in scope.cells.iter().zip(evaluator.cells()) {
         ground.constants[cell.id as usize] = Some(Box::new(contents.clone()));
     }

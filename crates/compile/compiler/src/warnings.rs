@@ -8,8 +8,7 @@ use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, Program, RelationId,
 use poletop_plan::{Derivation, Rows};
 
 use crate::cost::constants::OLDEST_INPUT_MS;
-use crate::cost::constants::{DEFAULT_CORES, FRAMES_PER_S, OPERATION_CPU_S};
-use crate::explain::{DEADLINE_MS, GatewayLoad, LinkModel, Origin, Outlook, Overload, Resource, Slowest, Verdict};
+use crate::explain::{DEADLINE_MS, LinkModel, Origin, Outlook, Overload, Resource, Slowest, Verdict};
 use crate::ground::Ground;
 use crate::layout::Layout;
 use crate::scope::Scope;
@@ -33,7 +32,6 @@ pub struct Findings {
     /// For each resource, the board that lacks it most, and how many lack it.
     overloaded: Vec<(Overload, usize)>,
     overlong_frame: Option<(String, f64, Origin)>,
-    busiest_gateway: Option<GatewayLoad>,
     slowest: Option<Slowest>,
 }
 
@@ -88,7 +86,6 @@ impl Findings {
                 .map(|it| (it[0].clone(), it.len()))
                 .collect(),
             overlong_frame: outlook.overlong_frame().map(|(scope, bytes, blame)| (scope.to_owned(), bytes, blame)),
-            busiest_gateway: outlook.busiest_gateway(),
             slowest: outlook.slowest(),
         }
     }
@@ -199,17 +196,6 @@ fn costs(program: &Program, findings: &[&Findings], warnings: &mut Diagnostics) 
             Resource::Link | Resource::Bytes | Resource::Frames => "most is sent for this rule",
         };
         report(format!("{worst}{others}"), &worst.blame, label, worst.resource.is_vital());
-    }
-    let gateways = findings.iter().filter_map(|it| it.busiest_gateway.as_ref());
-    if let Some(GatewayLoad { gateway, operations, blame: Some(blame), .. }) =
-        gateways.max_by(|a, b| a.operations.total_cmp(&b.operations))
-    {
-        let cores = FRAMES_PER_S * operations * OPERATION_CPU_S;
-        if cores > DEFAULT_CORES {
-            let title =
-                format!("gateway `{gateway}` could need {cores:.3} of a core, and is taken to have {DEFAULT_CORES}");
-            report(title, blame, "most is computed for this rule", true);
-        }
     }
     let overlong = findings.iter().filter_map(|it| it.overlong_frame.clone());
     if let Some((scope, bytes, blame)) = overlong.max_by(|a, b| a.1.total_cmp(&b.1)) {

@@ -68,7 +68,7 @@ pub struct Output {
     pub plan: PlanName,
     /// At which that plan last changed.
     pub revision: Revision,
-    /// Of the part that its gateway hangs on.
+    /// Of the part that computes it.
     pub position: Position,
 }
 
@@ -113,8 +113,9 @@ impl Gateway {
         for (part, leaf) in parts.iter().flat_map(|part| part.gateways.iter().map(move |leaf| (part, leaf))) {
             let (id, name) = (NodeId::of(&leaf.name), leaf.name.clone());
             let gateway = gateways.entry(id).or_insert(Gateway { id, name, inputs: Vec::new(), outputs: Vec::new() });
-            gateway.inputs.extend(leaf.inputs.iter().map(|input| (input.clone(), input.is_optional)));
-            gateway.outputs.extend(leaf.outputs.iter().map(|it| Output {
+            let input = |&at: &u32| (part.inputs[at as usize].clone(), part.circuit.optional[at as usize]);
+            gateway.inputs.extend(leaf.inputs.iter().map(input));
+            gateway.outputs.extend(leaf.outputs.iter().map(|&at| &part.outputs[at as usize]).map(|it| Output {
                 port: (it.name.clone(), it.device.id.clone()),
                 kind: it.kind.clone(),
                 plan: part.plan,

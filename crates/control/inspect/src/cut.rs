@@ -1,24 +1,22 @@
 //! Follows an answer that a gateway obeyed back to the very readings that it came from.
 //!
 //! The search goes up the tree from answer to answer. Each answer gives the readings of one lane, that of its own depth,
-//! and for those the search goes down again from choice to choice, as far as the gateways. Only they have the readings, and each is
-//! asked through a host that has heard it.
+//! and for those the search goes down again from choice to choice, as far as the gateways' frames.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use poletop_controller::Remote;
 use poletop_controller::inspect::{Question, Reply, Step};
 use poletop_language::Number;
-use poletop_plan::{Lane, NodeId, PlanName, Rows};
+use poletop_plan::{Lane, PlanName};
 use poletop_protocol::leaf::{numbers, split_readings};
-use poletop_protocol::report::GatewayStep;
 
 use crate::Inspector;
 use crate::api::{Missing, Reading, Variable};
 use crate::post::PATIENCE;
 use crate::readings::Live;
 use crate::scope::{Lanes, Position, Scope};
-use crate::world::{Output, World};
+use crate::world::World;
 
 #[derive(Default)]
 pub struct Cut {
@@ -26,23 +24,6 @@ pub struct Cut {
     steps: BTreeMap<Position, Vec<(Lanes, Step)>>,
     /// The parent that some part on the way up could not reach, and answered without.
     pub lost_parent: Option<Position>,
-    /// For each gateway that is in it, under its part: the frame that gives its readings of some lanes.
-    frames: BTreeMap<(Position, NodeId), Vec<(Lanes, AgedRows)>>,
-    /// Whether the command needed no readings but its own gateway's.
-    is_local: bool,
-}
-
-/// Readings, with the age in milliseconds of the oldest when they were used.
-type AgedRows = (u32, Rows);
-
-/// A gateway's choice that is still to be fetched.
-struct WantedChoice {
-    remote: Remote,
-    /// The part that took it, and the host that did.
-    position: Position,
-    host: NodeId,
-    lanes: Lanes,
-    age_ms: u32,
 }
 
 /// A step that is still to be fetched.
@@ -68,27 +49,11 @@ impl Inspector {
         hosts.into_iter().for_each(|&host| _ = self.post.ask(host, Question::Recall(plan, Vec::new()), PATIENCE));
     }
 
-    /// The cut of the `answer` that an output has obeyed, whose gateway can be asked through this host.
-    ///
-    /// `None` if some step was made before the capture began, or its node does not reply. The plan says where each step must come
-    /// from, so a node can make up nothing but the readings below it.
-    pub(crate) fn follow(
-        &self,
-        world: &World,
-        output: &Output,
-        (gateway, host): (NodeId, NodeId),
-        answer: Remote,
-    ) -> Option<Cut> {
-        let (plan, position) = (output.plan, output.position);
-        let (scope, mut cut, mut answer) = (world.scope(plan), Cut::default(), Some(answer));
-        if let Some(own) = answer.filter(|answer| answer.controller == gateway) {
-            let step = self.recall_readings(world, [(host, own)]).remove(&own)?;
-            (answer, cut.is_local) = (step.parent, step.parent.is_none());
-            let lanes = if cut.is_local { Lanes::MAX } else { 2 << scope.nodes[&position].depth };
-            cut.frames.insert((position, gateway), vec![(lanes, (step.age_ms, step.readings))]);
-        }
-        let mut wanted = Vec::from_iter(answer.map(|remote| Wanted { remote, position, lanes: None }));
-        let mut choices = Vec::new();
+    /// `None` if some step was made before the capture began, or its controller does not reply. The plan says where
+    /// each step must come from, so a controller can make up nothing but the readings below it.
+    pub(crate) fn follow(&self, world: &World, plan: PlanName, position: Position, answer: Remote) -> Option<Cut> {
+        let (scope, mut cut) = (world.scope(plan), Cut::default());
+        let mut wanted = vec![Wanted { remote: answer, position, lanes: None }];
         while !wanted.is_empty() {
             let is_a_host =
                 |it: &Wanted| world.sites[scope.nodes[&it.position].site].label.hosts.contains(&it.remote.controller);
@@ -96,33 +61,10 @@ impl Inspector {
             let recalled = self.recall(world, plan, &wanted);
             for next in std::mem::take(&mut wanted) {
                 let step = recalled.get(&next.remote).filter(|step| step.position == next.position)?;
-                choices.extend(choices_in(scope, &next, step));
                 wanted.extend(cut.add(scope, &next, step.clone()));
             }
         }
-        let recalled = self.recall_readings(world, choices.iter().map(|it| (it.host, it.remote)));
-        for WantedChoice { remote, position, lanes, age_ms, .. } in choices {
-            let readings = recalled.get(&remote)?.readings.clone();
-            cut.frames.entry((position, remote.controller)).or_default().push((lanes, (age_ms, readings)));
-        }
         Some(cut)
-    }
-
-    /// Each of these steps of gateways comes with the host to ask.
-    fn recall_readings(
-        &self,
-        world: &World,
-        steps: impl IntoIterator<Item = (NodeId, Remote)>,
-    ) -> HashMap<Remote, GatewayStep> {
-        let mut by_host: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        steps.into_iter().for_each(|(host, step)| by_host.entry(host).or_default().push(step));
-        let questions = by_host.iter().map(|(&host, steps)| (host, Question::Readings(steps.clone())));
-        let mut recalled = HashMap::new();
-        for inquiry in self.post.ask_all(world, questions) {
-            let told = |step: &Remote| inquiry.report(step.controller)?.report.steps.iter().find(|it| it.0 == *step);
-            recalled.extend(by_host[&inquiry.controller].iter().filter_map(told).cloned());
-        }
-        recalled
     }
 
     fn recall(&self, world: &World, plan: PlanName, wanted: &[Wanted]) -> HashMap<Remote, Step> {
@@ -140,43 +82,22 @@ impl Inspector {
     }
 }
 
-impl Wanted {
-    /// Those whose readings this step gives.
-    fn lanes_of(&self, scope: &Scope, step: &Step) -> Lanes {
-        let node = &scope.nodes[&self.position];
-        // With no answer from above, its own readings stand for every lane.
-        self.lanes.unwrap_or(if step.parent.and(node.parent).is_some() {
-            1 << node.depth
-        } else {
-            (2 << node.depth) - 1
-        })
-    }
-}
-
-/// Those of gateways that the step takes any readings from.
-fn choices_in(scope: &Scope, wanted: &Wanted, step: &Step) -> Vec<WantedChoice> {
-    let (position, host, lanes) = (wanted.position, wanted.remote.controller, wanted.lanes_of(scope, step));
-    let gateways = scope.nodes[&position].gateways.iter().zip(&step.gateways);
-    let choices = gateways.filter_map(|((name, inputs), choice)| {
-        let (age_ms, remote) = choice.filter(|_| inputs.iter().any(|input| lanes >> input.lane & 1 == 1))?;
-        Some(WantedChoice { remote: Remote { controller: NodeId::of(name), ..remote }, position, host, lanes, age_ms })
-    });
-    choices.collect()
-}
-
-fn in_lane<T>(all: Option<&Vec<(Lanes, T)>>, lane: Lane) -> Option<&T> {
-    all?.iter().find(|(lanes, _)| lanes >> lane & 1 == 1).map(|(_, it)| it)
-}
-
 impl Cut {
-    /// Gives the controllers' steps that this one leads to.
+    /// Gives the steps that this one leads to.
     fn add(&mut self, scope: &Scope, wanted: &Wanted, step: Step) -> Vec<Wanted> {
-        let (node, lanes, mut next) = (&scope.nodes[&wanted.position], wanted.lanes_of(scope, &step), Vec::new());
-        match (wanted.lanes, step.parent.zip(node.parent)) {
-            (Some(_), _) => {}
-            (None, Some((remote, position))) => next.push(Wanted { remote, position, lanes: None }),
-            (None, None) => self.lost_parent = node.parent,
-        }
+        let (node, mut next) = (&scope.nodes[&wanted.position], Vec::new());
+        let lanes = match (wanted.lanes, step.parent.zip(node.parent)) {
+            (Some(lanes), _) => lanes,
+            (None, Some((remote, position))) => {
+                next.push(Wanted { remote, position, lanes: None });
+                1 << node.depth
+            }
+            // With no answer from above, its own readings stand for every lane.
+            (None, None) => {
+                self.lost_parent = node.parent;
+                (2 << node.depth) - 1
+            }
+        };
         for (&(position, sent), remote) in node.children.iter().zip(&step.children) {
             let remote = remote.filter(|_| sent & lanes != 0);
             next.extend(remote.map(|remote| Wanted { remote, position, lanes: Some(sent & lanes) }));
@@ -185,29 +106,27 @@ impl Cut {
         next
     }
 
-    /// Each input that could matter to that gateway of the part at `subject` is either in the cut or missing from it.
-    pub fn open(&self, world: &World, scope: &Scope, subject: Position, its_gateway: NodeId) -> Opened {
+    fn step(&self, position: Position, lane: Lane) -> Option<&Step> {
+        self.steps.get(&position)?.iter().find(|(lanes, _)| lanes >> lane & 1 == 1).map(|(_, step)| step)
+    }
+
+    /// Each input that could matter to the part at `subject` is either in the cut or missing from it.
+    pub fn open(&self, world: &World, scope: &Scope, subject: Position) -> Opened {
         let (program, mut opened) = (world.in_force.program(), Opened::default());
         for (&position, node) in &scope.nodes {
             let deepest = scope.meeting_depth(position, subject);
-            for (gateway, inputs) in &node.gateways {
-                let frames = self.frames.get(&(position, NodeId::of(gateway)));
-                let is_subject = position == subject && NodeId::of(gateway) == its_gateway;
-                if self.is_local && !is_subject {
-                    continue;
-                }
+            for (place, (gateway, inputs)) in node.gateways.iter().enumerate() {
                 let widths = || inputs.iter().map(|input| input.columns.len());
-                for (at, wanted) in inputs.iter().enumerate().filter(|(_, input)| is_subject || input.lane <= deepest) {
-                    let step = in_lane(self.steps.get(&position), wanted.lane);
-                    let frame = in_lane(frames, wanted.lane);
+                for (at, wanted) in inputs.iter().enumerate().filter(|(_, input)| input.lane <= deepest) {
+                    let step = self.step(position, wanted.lane);
+                    let frame = step.and_then(|step| step.gateways.get(place)?.as_ref());
                     let values = frame.and_then(|(_, rows)| numbers(split_readings(rows, widths()).nth(at)??));
                     let id = program.relation_named(&wanted.name);
                     let values = values.filter(|values| id.is_none_or(|id| program.relations[id].admits(values)));
                     let (input, device) = (wanted.name.to_string(), wanted.device.id.to_string());
                     let site = world.name(node.site);
                     let Some((&(age_ms, _), values)) = frame.zip(values) else {
-                        let (site_silent, gateway_silent) =
-                            (step.is_none() && frame.is_none(), step.is_some() && frame.is_none());
+                        let (site_silent, gateway_silent) = (step.is_none(), step.is_some() && frame.is_none());
                         let gateway = gateway.to_string();
                         opened.missing.push(Missing { input, device, site, site_silent, gateway, gateway_silent });
                         continue;

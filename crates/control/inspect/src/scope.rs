@@ -24,20 +24,21 @@ pub struct PlacedPart {
     pub parent: Option<Position>,
     /// Each with the lanes that it sends anything in.
     pub children: Vec<(Position, Lanes)>,
-    /// Each by name, with its inputs in the order of its readings.
-    pub gateways: Vec<(Arc<str>, Arc<[Input]>)>,
+    /// Each by name, with its inputs in the order of its frames.
+    pub gateways: Vec<(Arc<str>, Vec<Input>)>,
 }
 
 impl Scope {
     pub fn add(&mut self, site: SiteIndex, part: &Part) {
         let children = part.children.iter().zip(&part.circuit.children);
         let children = children.map(|(it, ports)| (it.position, ports.up.iter().fold(0, |all, up| all | 1 << up.lane)));
+        let inputs = |places: &[u32]| places.iter().map(|&place| part.inputs[place as usize].clone()).collect();
         let node = PlacedPart {
             site,
             depth: part.depth,
             parent: part.parent.map(|parent| parent.position),
             children: children.collect(),
-            gateways: part.gateways.iter().map(|leaf| (leaf.name.clone(), leaf.inputs.clone())).collect(),
+            gateways: part.gateways.iter().map(|leaf| (leaf.name.clone(), inputs(&leaf.inputs))).collect(),
         };
         self.nodes.insert(part.position, node);
     }

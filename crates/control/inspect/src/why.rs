@@ -1,4 +1,4 @@
-//! Why a device has its setpoint: the reference's explanation, on the cut that was really used.
+//! Why a device has its setpoint: the reference's explanation, on the cut that the controllers really used.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -131,14 +131,9 @@ impl Inspector {
         if let Some(why) = subject.why_unknown() {
             return untraced(&why);
         }
-        match self.follow(world, output, (gateway.id, asked[0].controller), *answer) {
-            Some(cut) => Account {
-                holder: world.name_of(answer.controller).or(holder.clone()),
-                ..subject.explain(report, command, &cut)
-            },
-            None => {
-                untraced("a controller or gateway that had a part in it does not reply, or is being asked by too many")
-            }
+        match self.follow(world, output.plan, output.position, *answer) {
+            Some(cut) => Account { holder: world.name_of(answer.controller), ..subject.explain(report, command, &cut) },
+            None => untraced("a controller that had a part in it does not reply, or is being asked by too many"),
         }
     }
 }
@@ -230,8 +225,7 @@ impl Subject<'_> {
     fn explain(&self, report: Option<&Report>, obeyed: &Command, cut: &Cut) -> Account {
         let (prepared, (name, device)) = (&self.world.in_force, &self.output.port);
         let scope = self.world.scope(self.output.plan);
-        let Opened { live, mut readings, mut missing } =
-            cut.open(self.world, scope, self.output.position, self.gateway.id);
+        let Opened { live, mut readings, mut missing } = cut.open(self.world, scope, self.output.position);
         readings.sort_by_key(|reading| reading.device != **device);
         missing.sort_by_key(|missing| missing.device != **device);
         let (explanation, expected) = prepared.with_reference(|reference| {

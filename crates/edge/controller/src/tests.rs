@@ -270,7 +270,7 @@ fn a_sealed_slice_that_cannot_be_run_is_counted_and_the_old_one_goes_on() {
     let mut broken = victim.slice.clone();
     broken.label.revision = Revision(9);
     let part = Arc::make_mut(&mut broken.parts[0]);
-    (part.revision, part.gateways[0].shape) = (Revision(9), 9_999);
+    (part.revision, part.gateways[0].outputs[0]) = (Revision(9), 9_999);
     victim.receive(sealed(&broken));
     assert_eq!((victim.hosted(), victim.controller.counters().malformed), (&victim.slice, 1));
 }
@@ -282,7 +282,7 @@ fn assert_it_outlives(sabotage: impl FnOnce(&mut Circuit) + Send) {
     let [mut forged, mut later] = [victim.slice.clone(), victim.slice.clone()];
     (forged.label.revision, later.label.revision) = (Revision(9), Revision(10));
     let forge = move || {
-        sabotage(Arc::make_mut(&mut Arc::make_mut(&mut forged.parts[0]).circuit));
+        sabotage(&mut Arc::make_mut(&mut forged.parts[0]).circuit);
         sealed(&forged)
     };
     let with_a_deep_stack = std::thread::Builder::new().stack_size(256 << 20);
@@ -298,7 +298,7 @@ fn assert_it_outlives(sabotage: impl FnOnce(&mut Circuit) + Send) {
 fn a_controller_outlives_a_stored_slice_with_a_very_deep_formula() {
     assert_it_outlives(|circuit| {
         let deep = (0..300_000).fold(Formula::Literal(1), |it, _| Formula::Unary(Unary::Negate, it.into()));
-        add_step(circuit, Fold::Max, 0, [(Template { head: vec![deep], ..Template::default() }, Vec::new())]);
+        Arc::make_mut(&mut circuit.templates[0]).head = vec![deep];
     });
 }
 
@@ -617,6 +617,7 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
         let frame = Frame {
             id: number,
             oldest: victim.now,
+            younger_ms: Default::default(),
             past: Default::default(),
             missing: 0,
             unread: Default::default(),

@@ -1,8 +1,10 @@
 //! The two ends of a circuit: from a reading to its cell, and from an output's cell to its command.
 
 use poletop_number::{Bounds, Number};
-use poletop_plan::{Cell, Circuit, Command, OutputKind, Word};
+use poletop_plan::{Cell, Circuit, Command, OutputKind, Part, Word};
 use smallvec::SmallVec;
+
+use crate::derive::Cells;
 
 /// The cell of one input. A reading with the wrong number of values, or with one outside its range, is missing.
 pub fn reading_cell(circuit: &Circuit, input: usize, values: Option<&[Number]>) -> Cell {
@@ -30,9 +32,10 @@ pub fn is_within(ranges: &[Option<Bounds>], row: &[Word]) -> bool {
     ranges.iter().zip(row).all(|(range, &word)| range.is_none_or(|bounds| holds(bounds, word)))
 }
 
-/// What an output of this kind is to do, given the cell of its candidates.
-pub fn command(kind: &OutputKind, candidates: &Cell) -> Command {
-    let decided = match (kind, candidates.count) {
+/// What to tell the gateway of one of the part's outputs.
+pub fn command(part: &Part, output: usize, cells: Cells) -> Command {
+    let candidates = cells.get(part.circuit.setpoints[output]);
+    let decided = match (&part.outputs[output].kind, candidates.count) {
         _ if candidates.marked => None,
         (OutputKind::Hold { .. } | OutputKind::State(_), 0) => Some(Command::Hold),
         (OutputKind::State(_), _) => state_command(candidates),

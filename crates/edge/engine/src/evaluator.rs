@@ -4,13 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use poletop_number::Number;
-use poletop_plan::{Cell, CellId, Circuit, Command, Field, Lane, Memory, OutputKind, Rows};
+use poletop_plan::{Cell, CellId, Circuit, Command, Field, Lane, Memory, Part, Rows};
 
 use crate::bands::{self, Allowances, Bands};
 use crate::command::{command, reading_cell};
-use crate::derive::{Scratch, further_rows};
+use crate::derive::{Cells, Scratch, further_rows};
 use crate::fuel::Fuel;
-use crate::limits::are_within_limits;
 use crate::pass::Pass;
 use crate::{Malformed, frame};
 
@@ -19,7 +18,7 @@ use crate::{Malformed, frame};
 ///
 /// At first every reading is missing, every child is silent, and all that would come from the parent is marked.
 pub struct Evaluator {
-    circuit: Arc<Circuit>,
+    part: Arc<Part>,
     /// As the circuit numbers them.
     cells: Vec<Cell>,
     /// How many of the cells belong to the pass up.
@@ -36,14 +35,15 @@ pub struct Evaluator {
 }
 
 impl Evaluator {
-    pub fn new(circuit: Arc<Circuit>) -> Evaluator {
-        Evaluator::within(circuit, Memory::UNLIMITED)
+    pub fn new(part: Arc<Part>) -> Evaluator {
+        Evaluator::within(part, Memory::UNLIMITED)
     }
 
     /// Whatever there is no memory to take in, to compute or to send is marked.
-    pub fn within(circuit: Arc<Circuit>, memory: Memory) -> Evaluator {
+    pub fn within(part: Arc<Part>, memory: Memory) -> Evaluator {
+        let circuit = &part.circuit;
         let mut cells: Vec<Cell> =
-            (0..circuit.optional.len()).map(|input| reading_cell(&circuit, input, None)).collect();
+            (0..circuit.optional.len()).map(|input| reading_cell(circuit, input, None)).collect();
         cells.extend_from_slice(&circuit.constants);
         let mut incoming = Vec::new();
         for child in &circuit.children {
@@ -55,12 +55,12 @@ impl Evaluator {
         cells.resize(up_cells + circuit.from_parent.len(), Cell::mark());
         cells.resize(cells.len() + circuit.down.len(), Cell::default());
         Evaluator {
-            readers: Readers::new(&circuit, cells.len()),
+            readers: Readers::new(circuit, cells.len()),
             is_stale: vec![true; circuit.up.len() + circuit.down.len()],
             first_stale: 0,
-            scratch: Scratch::new(Fuel::new(&circuit, memory)),
+            scratch: Scratch::new(Fuel::new(circuit, memory)),
             work: 0,
-            circuit,
+            part,
             cells,
             up_cells,
             incoming,
@@ -68,27 +68,20 @@ impl Evaluator {
     }
 
     pub fn set_reading(&mut self, input: usize, values: Option<&[Number]>) {
-        self.set(input as CellId, reading_cell(&self.circuit, input, values));
+        self.set(input as CellId, reading_cell(&self.part.circuit, input, values));
     }
 
     /// Takes those of a child's rows that are in `lane`. `None` stands for what the child would send with no readings
     /// in its subtree. An error changes nothing.
     pub fn set_child(&mut self, child: usize, lane: Lane, rows: Option<&Rows>) -> Result<(), Malformed> {
-        let (circuit, mut incoming) = (self.circuit.clone(), std::mem::take(&mut self.incoming));
-        let child = &circuit.children[child];
+        let (part, mut incoming) = (self.part.clone(), std::mem::take(&mut self.incoming));
+        let child = &part.circuit.children[child];
         self.decode(&child.up, rows.unwrap_or(&child.silent), &mut incoming)?;
         for (field, cell) in child.up.iter().zip(incoming.drain(..)).filter(|(field, _)| field.lane == lane) {
             self.set(field.cell, cell);
         }
         self.incoming = incoming;
         Ok(())
-    }
-
-    /// Whether the cells of a child that a timer could depend on, as they were last set in this lane, are within their limits.
-    pub fn has_a_credible_moment(&self, child: usize, lane: Lane) -> bool {
-        let child = &self.circuit.children[child];
-        let cells = child.up.first().map_or(&[][..], |first| &self.cells[first.cell as usize..]);
-        are_within_limits(child, cells, |field| field.is_timed && field.lane == lane)
     }
 
     /// Marks a reading of which it is not even known whether it was missing.
@@ -98,49 +91,49 @@ impl Evaluator {
 
     /// The same, for a child's rows in `lane`.
     pub fn mark_child(&mut self, child: usize, lane: Lane) {
-        let circuit = self.circuit.clone();
-        let fields = circuit.children[child].up.iter().filter(|field| field.lane == lane);
+        let part = self.part.clone();
+        let fields = part.circuit.children[child].up.iter().filter(|field| field.lane == lane);
         fields.for_each(|field| self.set(field.cell, Cell::mark()));
     }
 
     /// With `None`, all that would have come down is marked. An error changes nothing.
     pub fn set_parent(&mut self, rows: Option<&Rows>) -> Result<(), Malformed> {
-        let (circuit, mut incoming) = (self.circuit.clone(), std::mem::take(&mut self.incoming));
+        let (part, mut incoming) = (self.part.clone(), std::mem::take(&mut self.incoming));
         match rows {
-            Some(rows) => self.decode(&circuit.from_parent, rows, &mut incoming)?,
-            None => incoming = vec![Cell::mark(); circuit.from_parent.len()],
+            Some(rows) => self.decode(&part.circuit.from_parent, rows, &mut incoming)?,
+            None => incoming = vec![Cell::mark(); part.circuit.from_parent.len()],
         }
-        circuit.from_parent.iter().zip(incoming.drain(..)).for_each(|(field, cell)| self.set(field.cell, cell));
+        part.circuit.from_parent.iter().zip(incoming.drain(..)).for_each(|(field, cell)| self.set(field.cell, cell));
         self.incoming = incoming;
         Ok(())
     }
 
     pub fn rows_up(&mut self) -> Rows {
-        self.run_steps(self.circuit.up.len());
-        self.encode(&self.circuit.to_parent, |_| true)
+        self.run_steps(self.part.circuit.up.len());
+        self.encode(&self.part.circuit.to_parent, |_| true)
     }
 
     pub fn rows_down(&mut self, child: usize) -> Rows {
         self.run_steps(self.is_stale.len());
-        self.encode(&self.circuit.children[child].down, |_| true)
+        self.encode(&self.part.circuit.children[child].down, |_| true)
     }
 
     /// Only the cells of this lane that a timer could depend on.
     pub fn timed_rows_up(&mut self, lane: Lane) -> Rows {
-        self.run_steps(self.circuit.up.len());
-        self.encode(&self.circuit.to_parent, |field| field.is_timed && field.lane == lane)
+        self.run_steps(self.part.circuit.up.len());
+        self.encode(&self.part.circuit.to_parent, |field| field.is_timed && field.lane == lane)
     }
 
     /// Only the cells that a timer could depend on.
     pub fn timed_rows_down(&mut self, child: usize) -> Rows {
         self.run_steps(self.is_stale.len());
-        self.encode(&self.circuit.children[child].down, |field| field.is_timed)
+        self.encode(&self.part.circuit.children[child].down, |field| field.is_timed)
     }
 
-    /// What the rules make of one of a gateway's outputs, which is of this kind.
-    pub fn command(&mut self, output: usize, kind: &OutputKind) -> Command {
+    /// What to tell the gateway of one of the part's outputs.
+    pub fn command(&mut self, output: usize) -> Command {
         self.run_steps(self.is_stale.len());
-        command(kind, &self.cells[self.circuit.setpoints[output] as usize])
+        command(&self.part, output, Cells { earlier: &self.cells, own: &[] })
     }
 
     /// Every cell, as the circuit numbers them. Those of declared views are listed in [`Circuit::views`].
@@ -151,7 +144,7 @@ impl Evaluator {
 
     /// Those of the pass up, which come first.
     pub fn cells_up(&mut self) -> &[Cell] {
-        self.run_steps(self.circuit.up.len());
+        self.run_steps(self.part.circuit.up.len());
         &self.cells[..self.up_cells]
     }
 
@@ -162,7 +155,7 @@ impl Evaluator {
 
     /// It runs the pass down only if the cell belongs to that.
     pub fn cell(&mut self, cell: CellId) -> &Cell {
-        self.run_steps(if self.is_up(cell) { self.circuit.up.len() } else { self.is_stale.len() });
+        self.run_steps(if self.is_up(cell) { self.part.circuit.up.len() } else { self.is_stale.len() });
         &self.cells[cell as usize]
     }
 
@@ -171,7 +164,7 @@ impl Evaluator {
         self.run_steps(self.is_stale.len());
         self.work +=
             self.cells.iter().map(|cell| 1 + further_rows(cell)).sum::<u64>() + self.readers.steps.len() as u64;
-        bands::derive(&self.circuit, &self.cells, allowed)
+        bands::derive(&self.part, &self.cells, allowed)
     }
 
     /// About how many cells and rows have been read since this was last asked. It measures work where there is no clock.
@@ -238,7 +231,7 @@ impl Evaluator {
 
     /// Runs one step, or the cycle that starts there, and returns the step after.
     fn run(&mut self, step: usize) -> usize {
-        let circuit = &self.circuit;
+        let circuit = &self.part.circuit;
         let (up, down) = self.cells.split_at_mut(self.up_cells);
         let (steps, earlier, own, at): (_, &[Cell], _, _) = match step.checked_sub(circuit.up.len()) {
             None => (&circuit.up, &[], up, step),

@@ -12,8 +12,8 @@ mod derive;
 mod evaluator;
 mod frame;
 mod fuel;
-mod limits;
 mod merge;
+mod origins;
 mod pass;
 mod search;
 mod soundness;
@@ -24,10 +24,10 @@ pub use command::{is_unread, is_within};
 pub use dependents::dependents;
 pub use derive::{bind, known_column};
 pub use evaluator::Evaluator;
-pub use limits::is_credible;
 pub use merge::Merger;
-pub use soundness::{is_sound, is_sound_for};
-pub use timed::timed_circuit;
+pub use origins::self_contained_states;
+pub use soundness::is_sound;
+pub use timed::timed_part;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the rows in a frame do not fit the plan")]

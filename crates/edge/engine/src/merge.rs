@@ -131,13 +131,8 @@ fn combine(folds: &[Fold], into: &mut [Word], row: &[Word]) {
     }
 }
 
-/// In millionths, from its high word and its low one.
-pub fn total(words: &[Word]) -> i128 {
-    i128::from(words[0]) * i128::from(HIGH) + i128::from(words[1])
-}
-
 fn result(fold: Fold, words: &[Word]) -> Result<Word, Fault> {
-    let total = || Number::from_millionths(total(words));
+    let total = || Number::from_millionths(i128::from(words[0]) * i128::from(HIGH) + i128::from(words[1]));
     match fold {
         Fold::Group | Fold::Rising | Fold::Falling | Fold::Min | Fold::Max => Ok(words[0]),
         Fold::Count => Number::from_integer(words[0]).map(Number::millionths),

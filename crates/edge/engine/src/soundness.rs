@@ -1,8 +1,6 @@
 //! Whether a part can be run without a panic. A seal says who made a slice, not that they made it well.
 
-use poletop_plan::{
-    Circuit, Derivation, Duty, Field, Fold, Formula, Input, Lane, Mode, Output, Part, Pattern, Source, Step, Template,
-};
+use poletop_plan::{Circuit, Derivation, Field, Fold, Formula, Mode, Part, Pattern, Source, Step, Template};
 
 use crate::frame;
 
@@ -16,40 +14,40 @@ type Widths = Vec<Option<usize>>;
 
 /// Every index is in range, and every row is as wide as its reader expects. That a pass ends is up to its fuel.
 pub fn is_sound(part: &Part) -> bool {
-    part.circuit.children.len() == part.children.len() + part.gateways.len()
-        && (part.depth == 0) == part.parent.is_none()
-        && part.gateways.iter().all(|leaf| (leaf.shape as usize) < part.shapes.len())
-        && is_sound_at(&part.circuit, part.depth, &[], &[])
-}
-
-/// The same, of a gateway's circuit.
-pub fn is_sound_for(duty: &Duty, circuit: &Circuit) -> bool {
-    circuit.children.is_empty() && duty.depth > 0 && is_sound_at(circuit, duty.depth, &duty.inputs, &duty.outputs)
-}
-
-fn is_sound_at(circuit: &Circuit, depth: Lane, inputs: &[Input], outputs: &[Output]) -> bool {
-    let Some(widths) = widths(circuit, inputs) else { return false };
+    let circuit = &part.circuit;
+    let Some(widths) = widths(part) else { return false };
     let up = &widths[..widths.len() - circuit.from_parent.len() - circuit.down.len()];
     let are_in = |fields: &[Field], widths: &[_]| fields.iter().all(|field| (field.cell as usize) < widths.len());
-    (circuit.optional.len(), circuit.setpoints.len()) == (inputs.len(), outputs.len())
-        && circuit.reading_ranges.iter().map(|it| it.len()).eq(inputs.iter().map(|it| it.columns.len()))
+    let ends = (circuit.optional.len(), circuit.children.len(), circuit.setpoints.len());
+    ends == (part.inputs.len(), part.children.len(), part.outputs.len())
+        && circuit.reading_ranges.iter().map(|it| it.len()).eq(part.inputs.iter().map(|it| it.columns.len()))
         && circuit.merge_ranges.len() == circuit.merges.len()
         && is_sound_pass(circuit, &circuit.up, up)
         && is_sound_pass(circuit, &circuit.down, &widths)
         && are_in(&circuit.to_parent, up)
         && circuit.children.iter().all(|child| are_in(&child.down, &widths))
-        && circuit.setpoints.iter().zip(outputs).all(|(&cell, output)| has_width(&widths, cell, output.kind.width()))
-        && inputs.iter().all(|input| input.lane <= depth)
-        && circuit.children.iter().flat_map(|child| &child.up).all(|field| field.lane <= depth)
-        && circuit.to_parent.iter().all(|field| field.lane < depth)
-        && depth < poletop_plan::DEEPEST
+        && circuit
+            .setpoints
+            .iter()
+            .zip(&part.outputs)
+            .all(|(&cell, output)| has_width(&widths, cell, output.kind.width()))
+        && part.gateways.iter().all(|leaf| {
+            leaf.inputs.iter().all(|&input| (input as usize) < part.inputs.len())
+                && leaf.outputs.iter().all(|&output| (output as usize) < part.outputs.len())
+        })
+        && part.inputs.iter().all(|input| input.lane <= part.depth)
+        && circuit.children.iter().flat_map(|child| &child.up).all(|field| field.lane <= part.depth)
+        && circuit.to_parent.iter().all(|field| field.lane < part.depth)
+        && (part.depth == 0) == part.parent.is_none()
+        && part.depth < poletop_plan::DEEPEST
         && circuit.timer_tests.iter().all(|it| (it.step.max(it.atom).max(it.timer) as usize) < widths.len())
         && circuit.views.iter().all(|view| (view.cell as usize) < widths.len())
 }
 
 /// `None` if the cells are not numbered as the circuit says that they are.
-fn widths(circuit: &Circuit, inputs: &[Input]) -> Option<Widths> {
-    let mut widths: Widths = inputs.iter().map(|input| Some(input.columns.len())).collect();
+fn widths(part: &Part) -> Option<Widths> {
+    let circuit = &part.circuit;
+    let mut widths: Widths = part.inputs.iter().map(|input| Some(input.columns.len())).collect();
     for constant in &circuit.constants {
         let is_backed = constant.count as usize <= constant.words.len().max(1);
         widths.push(is_backed.then(|| constant.rows().next().map(<[_]>::len))?);

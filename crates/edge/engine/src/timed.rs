@@ -1,11 +1,12 @@
 //! The piece of a circuit that timers depend on. It is run again on each moment of the last few seconds.
 
-use poletop_plan::{Circuit, Output, Step};
+use poletop_plan::{Part, Step};
 
-/// The circuit with every other step emptied, and its cells numbered as before. `None` if no timer depends on it.
-pub fn timed_circuit(circuit: &Circuit, outputs: &[Output]) -> Option<Circuit> {
+/// The part with every other step emptied, and its cells numbered as before. `None` if no timer depends on it.
+pub fn timed_part(part: &Part) -> Option<Part> {
+    let circuit = &part.circuit;
     let sent = circuit.to_parent.iter().chain(circuit.children.iter().flat_map(|child| &child.down));
-    let timers = circuit.setpoints.iter().zip(outputs).filter(|(_, output)| output.kind.is_timer());
+    let timers = circuit.setpoints.iter().zip(&part.outputs).filter(|(_, output)| output.kind.is_timer());
     let mut pending: Vec<_> = sent.filter(|field| field.is_timed).map(|field| field.cell).collect();
     pending.extend(timers.map(|(&cell, _)| cell));
     pending.extend(circuit.timer_tests.iter().map(|test| test.atom));
@@ -27,8 +28,8 @@ pub fn timed_circuit(circuit: &Circuit, outputs: &[Output]) -> Option<Circuit> {
         }
     }
 
-    let mut timed = circuit.clone();
-    for (steps, first) in [(&mut timed.up, first_up), (&mut timed.down, first_down)] {
+    let mut timed = part.clone();
+    for (steps, first) in [(&mut timed.circuit.up, first_up), (&mut timed.circuit.down, first_down)] {
         for (step, _) in steps.iter_mut().zip(&is_needed[first..]).filter(|(_, is_needed)| !**is_needed) {
             (step.shares, step.derivations) = Default::default();
         }

@@ -12,6 +12,7 @@
 
 use poletop_number::Number;
 use poletop_plan::Command;
+use poletop_protocol::timing::LEASE;
 use poletop_protocol::{Absence, Unread};
 
 use crate::Instant;
@@ -119,7 +120,7 @@ impl Asking {
 
     /// `reads_optional` if the output could depend on an optional input.
     pub fn hear(&mut self, command: &Command, grant: &Grant, reads_optional: bool, now: Instant) -> Option<Effect> {
-        let (oldest, lack) = (grant.oldest, Lack::of(grant));
+        let (oldest, lack) = (grant.expires - LEASE, Lack::of(grant));
         let is_young = oldest > self.changed;
         let is_partial = reads_optional && lack.has_more_readings_missing_than(&self.lacked)
             || lack.unread.beyond(&self.lacked.unread).any(|absence| match absence {

@@ -49,7 +49,7 @@ impl Gateway {
             let is_former =
                 |host: &&Contact| self.assignment.iter().flat_map(|own| &own.hosts).all(|it| it.name != host.name);
             let former_hosts = Vec::from_iter(old.hosts.iter().filter(is_former).cloned());
-            let outputs = old.duties.iter().flat_map(|duty| duty.outputs.iter());
+            let outputs = old.duties.iter().flat_map(|duty| &duty.outputs);
             let states = outputs.filter(|output| matches!(output.kind, OutputKind::State(_)));
             let is_a_state =
                 |input: &Input| states.clone().any(|it| it.device == input.device && it.name == input.name);

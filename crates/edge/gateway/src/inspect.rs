@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::{DEEPEST, DeviceName, NodeId};
-use poletop_protocol::Remote;
+use poletop_plan::{DeviceName, NodeId};
 use poletop_protocol::link::MAX_DATAGRAM;
 use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{
-    GatewayStep, LONGEST_REST, Obeyed, OutputReport, Query, REPLY_BYTES_PER_S, Reading, Report, Trouble, Written,
+    LONGEST_REST, Obeyed, OutputReport, Query, REPLY_BYTES_PER_S, Reading, Report, Trouble, Written,
 };
 use poletop_protocol::timing::SLOW_READING_LIFE;
 
@@ -92,19 +91,13 @@ impl Gateway {
                     let outputs = self.devices.outputs.ports().iter().map(|it| (it.device.clone(), it.name.clone()));
                     Report::of_the_past(self.history.page(after, outputs.collect()))
                 }
-                None => Report { steps: self.recall(&query.steps), ..self.report(query.wants_answers) }.packed(),
+                None => self.report(query.wants_answers).packed(),
             };
             let reply = encode(&(query.number, report));
             let on_the_link = Duration::from_secs_f64(reply.len() as f64 / REPLY_BYTES_PER_S).min(LONGEST_REST);
             self.inspection.sending_until = (reply.len() > MAX_DATAGRAM).then(|| self.out.now + on_the_link);
             self.out.links.send(host, Message::Reply(reply));
         }
-    }
-
-    /// No cut has more of a gateway's steps than there can be lanes.
-    fn recall(&self, steps: &[Remote]) -> Vec<(Remote, GatewayStep)> {
-        let own = steps.iter().filter(|step| step.boot == self.out.links.boot()).take(DEEPEST.into());
-        own.filter_map(|&step| Some((step, self.leaves.iter().find_map(|leaf| leaf.recall(step.number))?))).collect()
     }
 
     fn report(&self, wants_answers: bool) -> Report {

@@ -4,9 +4,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_part::Node;
-use poletop_plan::Memory;
-use poletop_protocol::edge::Post;
 use poletop_protocol::link::Links;
 
 use crate::timekeeping::Timekeeping;
@@ -29,7 +26,6 @@ pub struct Outside {
     /// That of the latest permit of this start.
     pub permit_number: Option<u64>,
     pub links: Links,
-    pub memory: Memory,
     pub disk: Disk,
     pub actions: VecDeque<Action>,
     pub counters: Counters,
@@ -72,7 +68,7 @@ impl Disk {
 }
 
 impl Outside {
-    pub fn new(now: Instant, name: Arc<str>, links: Links, saved: Saved, memory: Memory, is_tracing: bool) -> Outside {
+    pub fn new(now: Instant, name: Arc<str>, links: Links, saved: Saved, is_tracing: bool) -> Outside {
         let disk = Disk { saved, edition: 0, asked: (0, now), synced: 0 };
         Outside {
             name,
@@ -83,7 +79,6 @@ impl Outside {
             awaits_the_leader: false,
             permit_number: None,
             links,
-            memory,
             disk,
             actions: VecDeque::new(),
             counters: Counters::default(),
@@ -122,23 +117,5 @@ impl Outside {
         if self.is_tracing {
             self.actions.push_back(Action::Trace(event()));
         }
-    }
-}
-
-impl Node for Outside {
-    fn now(&self) -> Instant {
-        self.now
-    }
-
-    fn next_number(&mut self) -> u64 {
-        self.links.next_number()
-    }
-
-    fn trace(&mut self, event: impl FnOnce() -> Trace) {
-        Outside::trace(self, event);
-    }
-
-    fn note_malformed(&mut self) {
-        self.counters.malformed += 1;
     }
 }

@@ -5,9 +5,10 @@
 //! what it has, even if that lapses, and asks for readings from after the change.
 
 use poletop_number::Number;
-use poletop_plan::{Command, Revision};
+use poletop_plan::{Command, NodeId, Revision};
+use poletop_protocol::Instant;
+use poletop_protocol::edge::Heard;
 use poletop_protocol::timing::LEASE;
-use poletop_protocol::{Instant, Remote};
 
 use crate::Source;
 use crate::outputs::Port;
@@ -40,9 +41,11 @@ struct Left {
 
 /// A route's number means something only under one plan, and from one start of one host.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Route {
-    pub plan: Revision,
-    pub way: Remote,
+struct Route {
+    plan: Revision,
+    host: NodeId,
+    boot: u64,
+    number: u64,
 }
 
 impl Step {
@@ -57,19 +60,26 @@ impl Step {
     }
 }
 
+impl Route {
+    fn of(plan: Revision, answer: &Heard) -> Route {
+        Route { plan, host: answer.host, boot: answer.boot, number: answer.frame.route }
+    }
+}
+
 impl Trail {
     /// When the output last left this, if some of the answer's readings were taken before then, and another route made that
     /// change or any since.
-    pub fn goes_back(&self, step: Step, route: Route, oldest: Instant) -> Option<Instant> {
+    pub fn goes_back(&self, step: Step, plan: Revision, answer: &Heard) -> Option<Instant> {
         self.last.filter(|&last| last != step)?;
         let may_be_it = |left: &Left| left.step.map_or(step != Step::Failsafe, |left| left == step);
         let since = &self.left[self.left.iter().rposition(may_be_it)?..];
-        let may_be_older = oldest <= since[0].at && since.iter().any(|left| left.route != route);
+        let route = Route::of(plan, answer);
+        let may_be_older = answer.frame.oldest <= since[0].at && since.iter().any(|left| left.route != route);
         may_be_older.then_some(since[0].at)
     }
 
     /// Notes where the answer takes this output. A value that ends a fail-safe also replaces the one from before that.
-    pub fn follow(&mut self, step: Step, route: Route, now: Instant) {
+    pub fn follow(&mut self, step: Step, plan: Revision, answer: &Heard, now: Instant) {
         if self.last == Some(step) {
             return;
         }
@@ -77,7 +87,7 @@ impl Trail {
         let left = ended_failsafe.into_iter().chain(self.last_value).filter(|&left| left != step);
         let left = left.map(Some).chain(self.last.is_none().then_some(None));
         self.left.retain(|left| now - left.at < LEASE);
-        self.left.extend(left.map(|step| Left { step, at: now, route }));
+        self.left.extend(left.map(|step| Left { step, at: now, route: Route::of(plan, answer) }));
         self.last = Some(step);
         self.last_value = self.last.filter(|&last| last != Step::Failsafe).or(self.last_value);
     }

@@ -5,14 +5,13 @@
 
 use std::sync::Arc;
 
-use poletop_plan::CellId;
-use poletop_protocol::past::Since;
+use poletop_plan::Lane;
+use poletop_protocol::past::{Past, Since};
 use poletop_protocol::timing::LEASE;
 use poletop_protocol::{Frame, Instant, Remote, Stir, Trace, Unread};
 use smallvec::{SmallVec, smallvec};
 
-use crate::below::Kind;
-use crate::replay::{Pasts, restarted_at, watched_until};
+use crate::replay::{Replay, restarted_at, watched_until};
 use crate::{Computation, Coverage, Node, Received, Sight, View};
 
 /// An answer of the parent, or none, with the views that make one cut with it.
@@ -44,7 +43,8 @@ pub struct Basis {
     restarted: Option<Instant>,
     news: u32,
     route: u64,
-    pub(crate) pasts: Pasts,
+    /// For each child and gateway, unless no timer depends on the part.
+    pasts: Vec<Past>,
 }
 
 impl Joined {
@@ -59,26 +59,19 @@ impl Joined {
 }
 
 impl Computation {
-    /// Whether any reading stops here, as all do at the root. A gateway's count only if they are joined with answers.
+    /// Whether any reading stops here, as all do at the root.
     pub fn has_own_lane(&self) -> bool {
-        self.rules.has_own_lane
+        self.part.parent.is_none() || self.below.iter().any(|below| below.lanes >> self.part.depth != 0)
     }
 
     /// Whether every choice that this answer names is kept.
     pub fn can_join(&self, answer: &Frame) -> bool {
-        self.lanes_up().all(|lane| self.answered_in(answer, lane).is_some())
+        self.part.circuit.to_parent.iter().all(|field| self.answered_in(answer, field.lane.into()).is_some())
     }
 
-    fn lanes_up(&self) -> impl Iterator<Item = usize> + use<> {
-        let lanes = self.rules.circuit.to_parent.iter().fold(0_u32, |bits, field| bits | 1 << field.lane);
-        (0..usize::from(self.rules.depth)).filter(move |lane| lanes >> lane & 1 == 1)
-    }
-
-    fn answered_in(&self, answer: &Frame, lane: usize) -> Option<Arc<View>> {
-        match *answer.answers.get(lane)? {
-            0 if self.rules.are_a_gateways() => Some(Arc::new(View::of_no_readings(&self.rules, answer.oldest))),
-            name => self.choices.iter().rfind(|choice| choice.name == name).map(|choice| choice.view.clone()),
-        }
+    fn answered_in(&self, answer: &Frame, lane: usize) -> Option<&Arc<View>> {
+        let name = *answer.answers.get(lane)?;
+        self.choices.iter().rfind(|choice| choice.name == name).map(|choice| &choice.view)
     }
 
     /// Takes the choice that the parent answered for each lane that goes above us, and the newest view for the rest.
@@ -87,10 +80,10 @@ impl Computation {
     /// still computed, and the rest is marked.
     pub fn join(&mut self, parent: Option<Received>, now: Instant) -> Result<Joined, Unusable> {
         let newest = self.view.clone().ok_or(Unusable::Late)?;
-        let mut views: SmallVec<_> = smallvec![newest; usize::from(self.rules.depth) + 1];
+        let mut views: SmallVec<_> = smallvec![newest; usize::from(self.part.depth) + 1];
         if let Some(Received { frame, .. }) = &parent {
-            for lane in self.lanes_up() {
-                views[lane] = self.answered_in(frame, lane).ok_or(Unusable::Late)?;
+            for lane in self.part.circuit.to_parent.iter().map(|field| usize::from(field.lane)) {
+                views[lane] = self.answered_in(frame, lane).ok_or(Unusable::Late)?.clone();
             }
             if now - frame.oldest >= LEASE {
                 return Err(Unusable::Late);
@@ -103,38 +96,35 @@ impl Computation {
 
     /// The same cut, but for the readings that stop here, which are taken from other frames.
     pub fn vary(&self, joined: &Joined, sight: Sight, now: Instant) -> Joined {
-        let mut view = View::new(sight, Some(joined.own_view()), &self.rules, now);
+        let mut view = View::new(sight, Some(joined.own_view()), &self.part, &self.below, now);
         view.coverage.is_recovering |= joined.own_view().coverage.is_recovering;
         let mut varied = joined.clone();
-        varied.views[usize::from(self.rules.depth)] = Arc::new(view);
+        varied.views[usize::from(self.part.depth)] = Arc::new(view);
         varied
     }
 
     /// Gives the circuit the views of the last [join](Computation::join), and works out how old and how complete an answer
     /// from them is.
     pub fn pass_down(&mut self, joined: Joined, node: &mut impl Node) -> Basis {
-        let (rules, now, views, parent) = (&self.rules, node.now(), &joined.views, joined.parent.as_ref());
+        let (part, now, views, parent) = (&self.part, node.now(), &joined.views, joined.parent.as_ref());
         let (view_of, above) = (|lane| &*views[usize::from(lane)], parent.map(|it| &*it.frame));
-        self.circuit.load(view_of, node);
+        self.circuit.load(&self.below, view_of, node);
         let id = node.next_number();
-        self.down.partial.follow_answer(rules, view_of, parent);
+        self.down.partial.follow_answer(part, view_of, parent);
         let known = self.circuit.evaluator.cells();
-        self.down.ramping.follow_places((|it| &it.ramping, Vec::new()), (rules, known), view_of, parent);
+        self.down.ramping.follow_places((|it| &it.ramping, Vec::new()), (part, known), view_of, parent);
         let own = self.circuit.premature_steps(views, above, false, now);
-        self.down.premature.follow_places((|it| &it.premature, own), (rules, &[]), view_of, parent);
+        self.down.premature.follow_places((|it| &it.premature, own), (part, &[]), view_of, parent);
 
-        let orphaned = if rules.depth > 0 && !rules.are_a_gateways() { Frame::ORPHANED } else { 0 };
+        let orphaned = if part.parent.is_some() { Frame::ORPHANED } else { 0 };
         let (mut oldest, mut news, mut coverage) = match above {
             Some(frame) => (frame.oldest, frame.news, Coverage::of(frame)),
             None => (now, 0, Coverage { missing: orphaned, unreached: orphaned, ..Coverage::default() }),
         };
         let own = joined.own_view();
-        if own.has_refused {
-            node.note_malformed();
-        }
-        let unread_above = above.iter().flat_map(|frame| frame.unread.within(|lane| lane < rules.depth));
-        let unread = unread_above.chain(own.unread.within(|lane| lane == rules.depth || parent.is_none())).collect();
-        let views_up = || rules.circuit.to_parent.iter().map(|field| view_of(field.lane));
+        let unread_above = above.iter().flat_map(|frame| frame.unread.within(|lane| lane < part.depth));
+        let unread = unread_above.chain(own.unread.within(|lane| lane == part.depth || parent.is_none())).collect();
+        let views_up = || part.circuit.to_parent.iter().map(|field| view_of(field.lane));
         if self.has_own_lane() || parent.is_none() {
             // The parent has counted what we told it that we lack. A gateway compares these counts from site to site.
             let with_own = |count: fn(&Coverage) -> u32| {
@@ -149,61 +139,71 @@ impl Computation {
         oldest = views_up().map(|view| view.oldest).fold(oldest, Instant::min);
         let below = views.iter().flat_map(|view| view.frames.iter().map(Option::as_ref));
         let route = self.down.routes.number(below.chain([parent]), node);
-        let pasts = self.circuit.replay.as_mut().map(|it| it.down(views, above, oldest, now)).unwrap_or_default();
+        let replay = |replay: &mut Replay| replay.down(views, above, oldest, now);
+        let pasts = self.circuit.replay.as_mut().map(replay).unwrap_or_default();
         let (watched, restarted) = (watched_until(views, above), restarted_at(views, above));
         Basis { id, joined, oldest, coverage, unread, watched, restarted, news, route, pasts }
     }
 
     /// The frames of a child that are in this cut, one for each lane in which it has any.
     pub fn chosen<'a>(&self, child: usize, joined: &'a Joined) -> impl Iterator<Item = &'a Received> + use<'a> {
-        self.rules.below[child].lanes().filter_map(move |lane| joined.views[usize::from(lane)].frames[child].as_ref())
+        self.below[child].lanes().filter_map(move |lane| joined.views[usize::from(lane)].frames[child].as_ref())
     }
 
-    /// The answer of the last pass down for one child or gateway. It is `None` for a site that is not in the cut, since that
-    /// has no choice to join an answer with. A gateway is told so, since its outputs may not need its own readings.
+    /// The answer of the last pass down for one child or gateway. It is `None` for a child that is not in the cut, since that
+    /// has no choice to join an answer with.
     pub fn answer_to(&mut self, place: usize, basis: &Basis) -> Option<Frame> {
-        let below = &self.rules.below[place];
+        let (below, views, oldest) = (&self.below[place], &basis.joined.views, basis.oldest);
         let (mut answers, mut stirs) = (SmallVec::new(), SmallVec::<[Stir; 1]>::new());
-        for lane in below.lanes().map(usize::from) {
-            let chosen = basis.joined.views[lane].frames[place].as_ref();
-            if chosen.is_none() && below.kind == Kind::Site {
-                return None;
-            }
+        for lane in below.lanes().filter(|_| place < self.part.children.len()).map(usize::from) {
+            let chosen = views[lane].frames[place].as_ref()?;
             answers.resize(lane, 0);
-            answers.push(chosen.map_or(0, Received::name));
+            answers.push(chosen.name());
             stirs.resize(lane, Stir::default());
-            stirs.push(chosen.and_then(|it| it.frame.stirs.get(lane)).copied().unwrap_or_default());
+            stirs.push(chosen.frame.stirs.get(lane).copied().unwrap_or_default());
+        }
+        let younger_ms = self.younger_ms(place, basis).unwrap_or_default();
+        if !younger_ms.is_empty() {
+            // Such a gateway may be waiting for the answer to its own readings, though no command changes.
+            let moved =
+                |lane: Lane| views[usize::from(lane)].frames[place].as_ref()?.frame.stirs.get(usize::from(lane));
+            stirs.extend(below.lanes().map(|lane| moved(lane).copied().unwrap_or_default()));
         }
         Some(Frame {
+            younger_ms,
+            unread: basis.unread.clone(),
+            partial: self.down.partial.of_answer(&self.part, place),
+            premature: self.down.premature.of_answer(&self.part, place),
+            ramping: self.down.ramping.of_answer(&self.part, place),
+            watched: basis.watched.map(|until| Since::new(until, oldest)),
+            restarted: basis.restarted.map(|at| Since::new(at, oldest)),
+            news: basis.news,
+            route: basis.route,
             stirs,
             answers,
-            rows: self.circuit.evaluator.rows_down(place),
-            past: basis.pasts.children.get(place).cloned().unwrap_or_default(),
-            ..self.frame_about(self.rules.circuit.children[place].down.iter().map(|field| field.cell), basis)
+            rows: self.circuit.rows_down(place),
+            past: basis.pasts.get(place).cloned().unwrap_or_default(),
+            ..basis.coverage.frame(basis.id, oldest)
         })
     }
 
-    /// All that the last pass down says of these cells, but for their contents.
-    pub(crate) fn frame_about(&self, cells: impl Iterator<Item = CellId> + Clone, basis: &Basis) -> Frame {
-        Frame {
-            unread: basis.unread.clone(),
-            partial: self.down.partial.of_cells(cells.clone()),
-            premature: self.down.premature.of_cells(cells.clone()),
-            ramping: self.down.ramping.of_cells(cells),
-            watched: basis.watched.map(|until| Since::new(until, basis.oldest)),
-            restarted: basis.restarted.map(|at| Since::new(at, basis.oldest)),
-            news: basis.news,
-            route: basis.route,
-            ..basis.coverage.frame(basis.id, basis.oldest)
-        }
+    /// For [`Frame::younger_ms`], if this is a gateway with a state that rests on its own readings alone.
+    fn younger_ms(&self, place: usize, basis: &Basis) -> Option<SmallVec<[Option<u16>; 4]>> {
+        let outputs = &self.part.gateways[place.checked_sub(self.part.children.len())?].outputs;
+        let is_self_contained = |&output: &u32| self.circuit.is_self_contained[output as usize];
+        let last = outputs.iter().rposition(is_self_contained)?;
+        let taken = |lane| Some(basis.joined.views[usize::from(lane)].frames[place].as_ref()?.frame.oldest);
+        let own_oldest = self.below[place].lanes().map(taken).min()??;
+        // This node's clock may run a little fast.
+        let younger = Frame::timing((own_oldest - basis.oldest).mul_f32(0.998));
+        Some(outputs[..=last].iter().map(|output| is_self_contained(output).then_some(younger)).collect())
     }
 
     /// To be called once for each pass down that any answer is sent from.
     pub fn trace_answer(&self, Basis { id, joined, .. }: &Basis, node: &mut impl Node) {
-        let Some(part) = self.number else { return };
         let has_own_readings = self.has_own_lane() || joined.parent.is_none();
         let children = || if has_own_readings { joined.own_view().remotes() } else { Vec::new() };
-        node.trace(|| Trace::Chose { part, choice: *id, children: children() });
-        node.trace(|| Trace::Answered { answer: *id, lane: self.rules.depth, parent: joined.parent() });
+        node.trace(|| Trace::Chose { part: self.number, choice: *id, children: children() });
+        node.trace(|| Trace::Answered { answer: *id, lane: self.part.depth, parent: joined.parent() });
     }
 }

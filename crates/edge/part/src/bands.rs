@@ -4,8 +4,7 @@
 use poletop_engine::Allowances;
 use poletop_plan::Band;
 
-use crate::below::Kind;
-use crate::devices::readings;
+use crate::circuit::readings;
 use crate::{Computation, Node, Received};
 
 /// A band for each word of each neighbour's frame.
@@ -23,27 +22,17 @@ impl Computation {
     /// The bands are around the newest frames, which need not be one cut with the parent's answer. That can only
     /// make them a little wrong, and a wrong band costs nothing but time or traffic.
     pub fn bands(&mut self, parent: &[Band], children: Vec<&[Band]>, node: &mut impl Node) -> Option<Wishes> {
-        let (view, rules) = (self.view.as_ref()?, &self.rules);
-        self.circuit.load(|_| view, node);
+        let (view, part) = (self.view.as_ref()?, &self.part);
+        self.circuit.load(&self.below, |_| view, node);
         if !self.circuit.evaluator.has_room_for_bands() {
             return None;
-        }
-        // Only a gateway knows what its setpoints need. Until one that is heard has said, as after a failover, any move may matter.
-        let all_busy = [Band::busy(0)];
-        let mut children: Vec<&[Band]> = children;
-        for ((allowed, below), heard) in children.iter_mut().zip(&rules.below).zip(&view.frames) {
-            if allowed.is_empty() && below.kind == Kind::Gateway && heard.is_some() {
-                *allowed = &all_busy;
-            }
         }
         let bands = self.circuit.evaluator.bands(&Allowances { parent, children });
         let wish = |(place, heard): (usize, &Option<Received>)| {
             let frame = &heard.as_ref()?.frame;
-            if !rules.are_a_gateways() {
-                return Some(bands.of_child(place));
-            }
+            let Some(gateway) = place.checked_sub(part.children.len()) else { return Some(bands.of_child(place)) };
             let mut wish = Vec::with_capacity(frame.rows.words.len());
-            for (input, words) in readings(&rules.inputs, &frame.rows) {
+            for (input, words) in readings(part, &part.gateways[gateway], &frame.rows) {
                 // A reading that is out of its range has no cell, and so no band.
                 let mut own = bands.of_reading(input);
                 wish.extend(words.into_iter().flatten().map(|&word| own.next().unwrap_or(Band::busy(word))));

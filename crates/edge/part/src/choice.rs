@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use poletop_protocol::past::{Past, Since};
+use poletop_protocol::past::Since;
 use poletop_protocol::timing::LEASE;
 use poletop_protocol::{Frame, Instant, Stir, Trace};
 use smallvec::{SmallVec, smallvec};
@@ -26,9 +26,9 @@ pub struct Offer {
 impl Computation {
     /// The parent's frame of the newest view. `None` at the root, or if there is no view yet.
     pub fn choose(&mut self, node: &mut impl Node) -> Option<Offer> {
-        let view = &self.view.clone().filter(|_| self.rules.depth > 0)?;
-        let (rules, now) = (&self.rules, node.now());
-        self.circuit.load(|_| view, node);
+        let view = &self.view.clone().filter(|_| self.part.parent.is_some())?;
+        let (part, now) = (&self.part, node.now());
+        self.circuit.load(&self.below, |_| view, node);
 
         let is_new_sender = |(new, old): (&Option<Received>, &Option<Received>)| {
             new.as_ref().is_some_and(|new| !old.as_ref().is_some_and(|old| old.is_from_same_start(new)))
@@ -40,38 +40,32 @@ impl Computation {
             .is_some_and(|last| view.frames.iter().zip(&last.view.frames).any(is_new_sender));
         self.sender_changes = self.sender_changes.wrapping_add(has_a_new_sender.into());
 
-        let sent = &rules.circuit.to_parent;
+        let sent = &part.circuit.to_parent;
         let lanes_up = sent.iter().map(|field| usize::from(field.lane) + 1).max();
         let mut stirs: SmallVec<[Stir; 1]> =
             smallvec![Stir { news: 0, moves: self.sender_changes }; lanes_up.unwrap_or(0)];
         for heard in view.frames.iter().flatten() {
             stirs.iter_mut().zip(&heard.frame.stirs).for_each(|(sum, stir)| *sum = sum.plus(*stir));
         }
-        self.up.partial.follow_view(rules, view);
+        self.up.partial.follow_view(part, view);
         let known = self.circuit.evaluator.cells_up();
-        self.up.ramping.follow_places((|it| &it.ramping, Vec::new()), (rules, known), |_| view, None);
-        let own = self.circuit.premature_steps(&vec![view.clone(); usize::from(rules.depth) + 1], None, true, now);
-        self.up.premature.follow_places((|it| &it.premature, own), (rules, &[]), |_| view, None);
-        // A gateway's choice is one frame of its readings, and none of those is older than in the one before.
-        let (id, route) = match &view.frames[..] {
-            [Some(readings)] if rules.are_a_gateways() => (readings.frame.id, 0),
-            frames => (node.next_number(), self.up.routes.number(frames.iter().map(Option::as_ref), node)),
-        };
-        let cells = || sent.iter().map(|field| field.cell);
-        let past = self.circuit.replay.as_mut().map(|replay| replay.up(view)).unwrap_or_default();
+        self.up.ramping.follow_places((|it| &it.ramping, Vec::new()), (part, known), |_| view, None);
+        let own = self.circuit.premature_steps(&vec![view.clone(); usize::from(part.depth) + 1], None, true, now);
+        self.up.premature.follow_places((|it| &it.premature, own), (part, &[]), |_| view, None);
+        let id = node.next_number();
         let frame = Frame {
-            unread: view.unread.within(|lane| lane < rules.depth).collect(),
-            partial: self.up.partial.of_cells(cells()),
-            ramping: self.up.ramping.of_cells(cells()),
-            premature: self.up.premature.of_cells(cells()),
+            unread: view.unread.within(|lane| lane < part.depth).collect(),
+            partial: self.up.partial.of_fields(sent),
+            ramping: self.up.ramping.of_fields(sent),
+            premature: self.up.premature.of_fields(sent),
             watched: view.watched_until().map(|until| Since::new(until, view.oldest)),
-            restarted: view.restarted_at().filter(|_| past != Past::Untimed).map(|at| Since::new(at, view.oldest)),
+            restarted: view.restarted_at().map(|at| Since::new(at, view.oldest)),
             news: view.news,
-            route,
+            route: self.up.routes.number(view.frames.iter().map(Option::as_ref), node),
             timing_ms: Frame::timing(view.depth),
             stirs,
             rows: self.circuit.evaluator.rows_up(),
-            past,
+            past: self.circuit.replay.as_mut().map(|replay| replay.up(view)).unwrap_or_default(),
             ..view.coverage.frame(id, view.oldest)
         };
         self.offered = Some(Choice { name: id, view: view.clone() });
@@ -88,9 +82,7 @@ impl Computation {
     pub fn keep_choice(&mut self, node: &mut impl Node) -> Option<(u64, Arc<View>)> {
         let is_new = |offered: &&Choice| self.choices.iter().rev().all(|kept| kept.name != offered.name);
         let Choice { name, view } = self.offered.as_ref().filter(is_new)?.clone();
-        if let Some(part) = self.number {
-            node.trace(|| Trace::Chose { part, choice: name, children: view.remotes() });
-        }
+        node.trace(|| Trace::Chose { part: self.number, choice: name, children: view.remotes() });
         self.remember(name, view.clone(), node.now());
         Some((name, view))
     }

@@ -9,18 +9,14 @@
 //! 4. [`pass_down`](Computation::pass_down) runs the rules on them, and [`answer_to`](Computation::answer_to) makes each
 //!    child's answer.
 //! 5. [`bands`](Computation::bands) says how far each neighbour's values may move before they matter.
-//!
-//! A gateway does the same. Its one child is its devices, whose frames are readings and whose answers are [commands](Computation::commands).
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod answer;
 mod bands;
-mod below;
 mod choice;
 mod circuit;
 mod coverage;
-mod devices;
 mod partial;
 mod replay;
 mod routes;
@@ -31,15 +27,12 @@ use std::sync::Arc;
 
 pub use answer::{Basis, Joined, Unusable};
 pub use bands::Wishes;
-use below::{Below, Kind};
 use choice::Choice;
 pub use choice::Offer;
 use circuit::Circuit;
 pub use coverage::Coverage;
-pub use devices::{Commands, Order};
 use partial::Partial;
-use poletop_plan::{Duty, Field, Input, Lane, Memory, NodeId, Output, Part};
-use poletop_protocol::past::MOST_MOMENTS;
+use poletop_plan::{Lane, Memory, NodeId, Part};
 use poletop_protocol::{Frame, Instant, Remote, Trace};
 use routes::Routes;
 pub use view::{Sight, View};
@@ -79,10 +72,12 @@ impl Received {
 
 /// All that is kept from one pass of a part to the next. It can be dropped at any time, and made again from new frames.
 pub struct Computation {
-    rules: Arc<Rules>,
-    /// Names a controller's in traces. A gateway traces its readings itself.
-    number: Option<u64>,
+    part: Arc<Part>,
+    /// Names it in traces.
+    number: u64,
     circuit: Circuit,
+    /// By *place*: the children come first, and then the gateways.
+    below: Vec<Below>,
 
     view: Option<Arc<View>>,
     /// When a view last lacked fewer gateways than the one before.
@@ -106,67 +101,36 @@ struct Direction {
     routes: Routes,
 }
 
-/// A controller's part or a gateway's duty, as far as computing it goes.
-struct Rules {
-    depth: Lane,
-    circuit: Arc<poletop_plan::Circuit>,
-    /// By *place*: a controller's children and then its gateways, or else a gateway's devices.
-    below: Vec<Below>,
-    has_own_lane: bool,
-    /// Only a gateway has these.
-    inputs: Arc<[Input]>,
-    outputs: Arc<[Output]>,
-    /// By output.
-    is_local: Vec<bool>,
+/// A child, or a gateway.
+struct Below {
+    /// A bit for each lane in which it sends anything.
+    lanes: u32,
+    /// How many gateways it stands for.
+    gateways: u32,
 }
 
-impl Rules {
-    fn are_a_gateways(&self) -> bool {
-        self.below.first().is_some_and(|below| below.kind == Kind::Devices)
+impl Below {
+    fn lanes(&self) -> impl Iterator<Item = Lane> + use<> {
+        let lanes = self.lanes;
+        (0..(u32::BITS - lanes.leading_zeros()) as Lane).filter(move |lane| lanes >> lane & 1 == 1)
     }
 }
 
 impl Computation {
-    /// The part must be [sound](poletop_engine::is_sound).
     pub fn new(part: Arc<Part>, memory: Memory, node: &mut impl Node) -> Computation {
-        let (number, plan, revision, depth) = (node.next_number(), part.plan, part.revision, part.depth);
+        let bits = |lanes: &mut dyn Iterator<Item = Lane>| lanes.fold(0, |bits, lane| bits | 1 << lane);
+        let children = part.circuit.children.iter().zip(&part.children);
+        let children = children.map(|(child, it)| (bits(&mut child.up.iter().map(|field| field.lane)), it.gateways));
+        let gateways = part.gateways.iter();
+        let gateways = gateways.map(|it| (bits(&mut it.inputs.iter().map(|&at| part.inputs[at as usize].lane)), 1));
+        let below = children.chain(gateways).map(|(lanes, gateways)| Below { lanes, gateways }).collect();
+        let (number, plan, revision) = (node.next_number(), part.plan, part.revision);
         node.trace(|| Trace::Started { part: number, plan, revision, inputs: Vec::new(), outputs: Vec::new() });
-        let below = Below::of_part(&part);
-        let rules = Rules {
-            depth,
-            circuit: part.circuit.clone(),
-            has_own_lane: depth == 0 || below.iter().any(|below| below.sends_in(depth)),
-            below,
-            inputs: Arc::default(),
-            outputs: Arc::default(),
-            is_local: Vec::new(),
-        };
-        Computation::of_rules(rules, Some(number), memory)
-    }
-
-    /// `None` if the duty has no sound circuit, or there is no memory to run it.
-    pub fn of_duty(duty: &Duty, memory: Memory) -> Option<Computation> {
-        let circuit = duty.circuit(memory).filter(|it| poletop_engine::is_sound_for(duty, it));
-        let circuit = circuit.filter(|circuit| circuit.bytes_to_run() <= memory.spare())?;
-        let (is_local, has_own_lane) = devices::find_local(duty, &circuit);
-        let rules = Rules {
-            depth: duty.depth,
-            circuit: Arc::new(circuit),
-            below: vec![Below::of_duty(duty)],
-            has_own_lane,
-            inputs: duty.inputs.clone(),
-            outputs: duty.outputs.clone(),
-            is_local,
-        };
-        Some(Computation::of_rules(rules, None, memory))
-    }
-
-    fn of_rules(rules: Rules, number: Option<u64>, memory: Memory) -> Computation {
-        let rules = Arc::new(rules);
         Computation {
-            circuit: Circuit::new(rules.clone(), memory),
-            rules,
+            circuit: Circuit::new(part.clone(), memory),
+            part,
             number,
+            below,
             view: None,
             regained: Instant::LONG_AGO,
             choices: VecDeque::new(),
@@ -177,18 +141,8 @@ impl Computation {
         }
     }
 
-    pub fn most_words_from_parent(&self) -> usize {
-        most_words(&self.rules.circuit.from_parent)
-    }
-
     /// About how many cells have been read since this was last asked.
     pub fn take_work(&mut self) -> u64 {
         self.circuit.take_work()
     }
-}
-
-/// The most words and bytes of shape in a frame of these fields.
-pub fn most_words(fields: &[Field]) -> usize {
-    let words = fields.iter().map(Field::most_words).fold(0, usize::saturating_add);
-    words.saturating_mul(if fields.iter().any(|field| field.is_timed) { 1 + MOST_MOMENTS } else { 1 })
 }

@@ -5,30 +5,21 @@
 
 use std::sync::Arc;
 
-use poletop_engine::{Evaluator, timed_circuit};
-use poletop_plan::{CellId, Child, Command, Field, Lane, Memory, Rows, TimerTest};
+use poletop_engine::{Evaluator, timed_part};
+use poletop_plan::{CellId, Child, Command, Field, Lane, Leaf, Memory, Part, Rows, TimerTest};
 use poletop_protocol::past::{Cut, Moment, Moments, Past, Picks, Since, Spell, line_up};
 use poletop_protocol::timing::{DATING_ERROR, TICK};
 use poletop_protocol::{Frame, Instant};
 use smallvec::SmallVec;
 
-use crate::Rules;
-use crate::devices::set_readings;
+use crate::circuit::set_readings;
 use crate::view::{Said, View};
 
 pub struct Replay {
-    rules: Arc<Rules>,
-    /// Of only the steps that timers depend on.
+    part: Arc<Part>,
     evaluator: Evaluator,
-}
-
-/// What a pass down makes of the past. Both are empty if no timer depends on the part.
-#[derive(Default)]
-pub struct Pasts {
-    /// For the answer to each child and gateway.
-    pub children: Vec<Past>,
-    /// By output.
-    pub spells: Vec<Option<Spell>>,
+    /// For each child and gateway, the lanes in which it sends anything that is timed.
+    lanes: Vec<u32>,
 }
 
 /// One moment of a whole answer's past.
@@ -61,9 +52,15 @@ pub fn restarted_at(views: &[Arc<View>], parent: Option<&Frame>) -> Option<Insta
 
 impl Replay {
     /// `None` if no timer depends on the part.
-    pub fn new(rules: &Arc<Rules>, memory: Memory) -> Option<Replay> {
-        let circuit = Arc::new(timed_circuit(&rules.circuit, &rules.outputs)?);
-        Some(Replay { rules: rules.clone(), evaluator: Evaluator::within(circuit, memory) })
+    pub fn new(part: &Part, memory: Memory) -> Option<Replay> {
+        let part = Arc::new(timed_part(part)?);
+        let of_gateway = |gateway: &Leaf| {
+            let inputs = gateway.inputs.iter().map(|&input| &part.inputs[input as usize]);
+            inputs.filter(|input| input.is_timed).fold(0, |bits, input| bits | 1 << input.lane)
+        };
+        let of_children = part.circuit.children.iter().map(|child| timed_lanes(&child.up));
+        let lanes = of_children.chain(part.gateways.iter().map(of_gateway)).collect();
+        Some(Replay { evaluator: Evaluator::within(part.clone(), memory), lanes, part })
     }
 
     pub fn take_work(&mut self) -> u64 {
@@ -72,7 +69,7 @@ impl Replay {
 
     /// For the frame of this view.
     pub fn up(&mut self, view: &View) -> Past {
-        let lanes = timed_lanes(&self.rules.circuit.to_parent);
+        let lanes = timed_lanes(&self.part.circuit.to_parent);
         let of_lane = |lane: usize| {
             let moment = |cut: &Cut| {
                 self.load(lane, view, Some(cut));
@@ -83,15 +80,15 @@ impl Replay {
         if lanes == 0 { Past::Untimed } else { Past::Choices((0..count(lanes)).map(of_lane).collect()) }
     }
 
-    /// For a pass down that has this `oldest`. There is a view for each lane.
-    pub fn down(&mut self, views: &[Arc<View>], parent: Option<&Frame>, oldest: Instant, now: Instant) -> Pasts {
-        let rules = self.rules.clone();
-        let mut answers = vec![(Moments::default(), Vec::<Picks>::new()); rules.circuit.children.len()];
-        let mut spells = vec![None; rules.outputs.len()];
-        let is_timer = |&output: &usize| rules.outputs[output].kind.is_timer();
-        let mut unbroken = Vec::from_iter((0..rules.outputs.len()).filter(is_timer));
+    /// For the answer to each child and gateway, which has this `oldest`. There is a view for each lane.
+    pub fn down(&mut self, views: &[Arc<View>], parent: Option<&Frame>, oldest: Instant, now: Instant) -> Vec<Past> {
+        let part = self.part.clone();
+        let mut answers = vec![(Moments::default(), Vec::<Picks>::new()); part.children.len()];
+        let mut spells = vec![None; part.outputs.len()];
+        let is_timer = |&output: &usize| part.outputs[output].kind.is_timer();
+        let mut unbroken = Vec::from_iter((0..part.outputs.len()).filter(is_timer));
         let is_timed = |child: &Child| child.down.iter().any(|field| field.is_timed);
-        let children = Vec::from_iter(rules.circuit.children.iter().enumerate().filter(|(_, child)| is_timed(child)));
+        let children = Vec::from_iter(part.circuit.children.iter().enumerate().filter(|(_, child)| is_timed(child)));
         for then in self.moments(views, parent, now) {
             if unbroken.is_empty() && children.is_empty() {
                 break;
@@ -104,7 +101,7 @@ impl Replay {
                 answers[place].0.0.push(Moment { since, rows: self.evaluator.timed_rows_down(place) });
             }
             unbroken.retain(|&timer| {
-                let command = self.evaluator.command(timer, &rules.outputs[timer].kind);
+                let command = self.evaluator.command(timer);
                 match (&command, &mut spells[timer]) {
                     (Command::Rate(_), spell) => *spell = Some(Spell { since, follows_a_dip: false }),
                     (Command::Next(_), Some(spell)) => spell.follows_a_dip = true,
@@ -118,7 +115,12 @@ impl Replay {
             true => Past::Answers(moments, picks),
             false => Past::Untimed,
         };
-        Pasts { children: answers.into_iter().zip(&rules.circuit.children).map(to_child).collect(), spells }
+        let to_gateway = |gateway: &Leaf| {
+            let timers = gateway.outputs.iter().map(|&output| output as usize).filter(is_timer);
+            Past::Spells(timers.map(|timer| spells[timer]).collect())
+        };
+        let to_children = answers.into_iter().zip(&part.circuit.children).map(to_child);
+        to_children.chain(part.gateways.iter().map(to_gateway)).collect()
     }
 
     /// The step of each of these tests whose timer will start again, by the rule of its gateway, once that hears of the atom's past.
@@ -150,11 +152,11 @@ impl Replay {
 
     /// Newest first.
     fn moments<'a>(&self, views: &'a [Arc<View>], parent: Option<&'a Frame>, now: Instant) -> Vec<Then<'a>> {
-        let rules = &self.rules;
+        let part = &self.part;
         let (above, answered, tied) = match parent {
             Some(Frame { past: Past::Answers(moments, picks), oldest, .. }) => {
                 let above = moments.0.iter().map(|moment| (moment.since.time(*oldest), &moment.rows));
-                (above.collect(), &picks[..], timed_lanes(&rules.circuit.to_parent))
+                (above.collect(), &picks[..], timed_lanes(&part.circuit.to_parent))
             }
             _ => (Vec::new(), &[][..], 0),
         };
@@ -186,25 +188,22 @@ impl Replay {
     /// Gives the evaluator one lane as it was in this cut. A child or gateway is marked where its past does not reach, or
     /// is malformed, so that nothing is concluded of that time.
     fn load(&mut self, lane: usize, view: &View, cut: Option<&Cut>) {
-        let (rules, evaluator) = (&self.rules, &mut self.evaluator);
-        for place in (0..view.frames.len()).filter(|&place| rules.below[place].is_timed_in(lane)) {
+        let (part, evaluator, silence) = (&self.part, &mut self.evaluator, Rows::default());
+        for place in (0..view.frames.len()).filter(|&place| self.lanes[place] >> lane & 1 == 1) {
             let (rows, is_known) = match view.said(place, lane, cut) {
                 Said::Rows(rows) => (Some(rows), true),
-                // A site that has given its gateway up still has the last frame, and the gateway cannot know which that was.
-                Said::Nothing => (None, cut.is_some() || !rules.are_a_gateways()),
+                Said::Nothing => (None, true),
                 Said::Unknown => (None, false),
             };
             let lane = lane as Lane;
-            if !rules.are_a_gateways() {
-                let is_set = is_known && evaluator.set_child(place, lane, rows).is_ok();
-                if !is_set || !evaluator.has_a_credible_moment(place, lane) {
-                    evaluator.mark_child(place, lane);
+            match place.checked_sub(part.children.len()).map(|gateway| &part.gateways[gateway]) {
+                Some(gateway) if is_known => set_readings(evaluator, part, gateway, lane, rows.unwrap_or(&silence)),
+                Some(gateway) => {
+                    let inputs = gateway.inputs.iter().map(|&input| input as usize);
+                    inputs.filter(|&it| part.inputs[it].lane == lane).for_each(|it| evaluator.mark_reading(it));
                 }
-            } else if is_known {
-                set_readings(evaluator, &rules.inputs, lane, rows);
-            } else {
-                let inputs = (0..rules.inputs.len()).filter(|&input| rules.inputs[input].lane == lane);
-                inputs.for_each(|input| evaluator.mark_reading(input));
+                None if is_known && evaluator.set_child(place, lane, rows).is_ok() => {}
+                None => evaluator.mark_child(place, lane),
             }
         }
     }

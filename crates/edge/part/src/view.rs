@@ -1,16 +1,17 @@
 //! One frame, or none, from each child and gateway of a part.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_engine::is_credible;
-use poletop_plan::{NodeId, Rows};
+use poletop_engine::is_unread;
+use poletop_plan::{NodeId, Part, Rows};
 use poletop_protocol::past::{Cut, Moment, line_up};
 use poletop_protocol::timing::{FRESHER, RECOVERY, REMEMBERED};
-use poletop_protocol::{Frame, Instant, Remote, Unread};
+use poletop_protocol::{Absence, Frame, Instant, Remote, Unread};
 
-use crate::below::{Below, Kind};
-use crate::{Computation, Coverage, Received, Rules, devices};
+use crate::circuit::readings;
+use crate::{Below, Computation, Coverage, Received};
 
 /// What the owner of a computation has from those below it.
 pub struct Sight {
@@ -29,8 +30,6 @@ pub struct View {
     pub oldest: Instant,
     pub coverage: Coverage,
     pub unread: Unread,
-    /// Whether it lacks a frame that it was given, because no readings could have made that.
-    pub(crate) has_refused: bool,
     /// The sum of their counts of news.
     pub news: u32,
     /// As [`Sight::depth`].
@@ -58,24 +57,21 @@ pub enum Said<'a> {
 
 impl View {
     /// It takes the place of `last`.
-    pub(crate) fn new(sight: Sight, last: Option<&View>, rules: &Rules, now: Instant) -> View {
-        let below = &rules.below;
-        let Sight { mut frames, mut coverage, depth } = sight;
-        let has_refused = refuse_the_incredible(&mut frames, last, rules) > 0;
-        let unread = find_unread(&frames, rules);
+    pub(crate) fn new(sight: Sight, last: Option<&View>, part: &Part, below: &[Below], now: Instant) -> View {
+        let Sight { frames, mut coverage, depth } = sight;
+        let unread = find_unread(&frames, part, below);
         let (mut departed, mut cuts) = (Vec::new(), Vec::new());
-        if below.iter().any(Below::is_timed) {
+        if is_timed(part) {
             let departure = |place: usize| {
-                let has_forgotten =
-                    |new: &Received| below[place].kind == Kind::Gateway && new.frame.restarted.is_some();
+                let has_forgotten = |new: &Received| place >= part.children.len() && new.frame.restarted.is_some();
                 let new = frames[place].as_ref();
                 last.filter(|_| new.is_none_or(has_forgotten))?.departure(place, new, now)
             };
             departed = Vec::from_iter((0..frames.len()).map(departure));
-            cuts = line_up_lanes(&frames, &departed, rules, now);
+            cuts = line_up_lanes(&frames, &departed, part, now);
         }
-        for (heard, &Below { kind, gateways, .. }) in frames.iter().zip(below) {
-            let is_child = kind == Kind::Site;
+        for (place, (heard, &Below { gateways, .. })) in frames.iter().zip(below).enumerate() {
+            let is_child = place < part.children.len();
             let said = match heard.as_ref().map(|heard| Coverage::of(&heard.frame)) {
                 Some(said) if is_child => said,
                 Some(Coverage { missing, unreached, has_a_straggler, is_frail, .. }) => {
@@ -92,12 +88,7 @@ impl View {
         }
         let oldest = frames.iter().flatten().map(|heard| heard.frame.oldest).fold(now, Instant::min);
         let news = frames.iter().flatten().map(|heard| heard.frame.news).fold(0, u32::wrapping_add);
-        View { frames, oldest, coverage, unread, has_refused, news, depth, departed, cuts }
-    }
-
-    /// For a gateway whose site has answered without it.
-    pub(crate) fn of_no_readings(rules: &Rules, at: Instant) -> View {
-        View::new(Sight { frames: vec![None], coverage: Coverage::default(), depth: Duration::ZERO }, None, rules, at)
+        View { frames, oldest, coverage, unread, news, depth, departed, cuts }
     }
 
     /// Each picks one moment from each frame. The present comes first.
@@ -142,16 +133,10 @@ impl View {
     }
 }
 
-/// Takes out each frame of a gateway that is not within its limits, and says how many that was. The gateway is then missing, as
-/// it is told in its answer. The frames of the `last` view have passed already.
-fn refuse_the_incredible(frames: &mut [Option<Received>], last: Option<&View>, rules: &Rules) -> usize {
-    let mut refused = 0;
-    for (place, child) in rules.circuit.children.iter().enumerate().filter(|(_, child)| !child.limits.is_empty()) {
-        let passed = last.and_then(|last| last.frames[place].as_ref());
-        let is_new = |heard: &Received| passed.is_none_or(|passed| !Arc::ptr_eq(&passed.frame, &heard.frame));
-        refused += usize::from(frames[place].take_if(|it| is_new(it) && !is_credible(child, &it.frame.rows)).is_some());
-    }
-    refused
+/// Whether a timer could depend on what any child or gateway sends.
+fn is_timed(part: &Part) -> bool {
+    let mut from_children = part.circuit.children.iter().flat_map(|child| &child.up);
+    from_children.any(|field| field.is_timed) || part.inputs.iter().any(|input| input.is_timed)
 }
 
 /// The moments that are taken from a frame. The last of a gateway that has just started shows nothing, and a departure takes its place.
@@ -167,7 +152,7 @@ fn beginnings(moments: &[Moment], frame: &Frame) -> impl Iterator<Item = Instant
 fn line_up_lanes(
     frames: &[Option<Received>],
     departed: &[Option<Departed>],
-    rules: &Rules,
+    part: &Part,
     now: Instant,
 ) -> Vec<Vec<Cut>> {
     let of_lane = |lane: usize| {
@@ -182,22 +167,43 @@ fn line_up_lanes(
             times.push(Instant::LONG_AGO);
             times
         };
-        // Times in a frame are rounded up, so one that has only just been made would seem not to reach back far enough.
-        line_up(&Vec::from_iter(frames.iter().zip(departed).map(times)), now + Duration::from_millis(1))
+        line_up(&Vec::from_iter(frames.iter().zip(departed).map(times)), now)
     };
-    (0..=usize::from(rules.depth)).map(of_lane).collect()
+    (0..=usize::from(part.depth)).map(of_lane).collect()
 }
 
-/// What the frames say that they lack, and what is hidden where there is no frame.
-fn find_unread(frames: &[Option<Received>], rules: &Rules) -> Unread {
-    let mut unread = Vec::new();
-    for (frame, below) in frames.iter().map(|heard| heard.as_ref().map(|it| &*it.frame)).zip(&rules.below) {
-        match frame {
-            Some(frame) => unread.extend(frame.unread.within(|lane| below.sends_in(lane))),
-            None => unread.extend(&below.hidden),
+/// What the frames say that they lack, each silent child, and the optional readings that the part's gateways have not given, now or in a timer's past.
+/// Only what an output that is declared `hold` could depend on is named.
+fn find_unread(frames: &[Option<Received>], part: &Part, below: &[Below]) -> Unread {
+    let (mut unread, silence) = (Vec::new(), Rows::default());
+    for (heard, below) in frames.iter().zip(below) {
+        let is_its_lane = |lane| below.lanes().any(|own| own == lane);
+        unread.extend(heard.iter().flat_map(|heard| heard.frame.unread.within(is_its_lane)));
+    }
+    let (of_children, of_gateways) = frames.split_at(part.children.len());
+    for ((heard, child), fields) in of_children.iter().zip(&part.children).zip(&part.circuit.children) {
+        let hidden = fields.up.iter().filter(|field| heard.is_none() && field.is_held);
+        let lanes = BTreeSet::from_iter(hidden.map(|field| field.lane));
+        unread.extend(lanes.into_iter().map(|lane| (lane, Absence::of_site(child.site))));
+    }
+    for (heard, gateway) in of_gateways.iter().zip(&part.gateways) {
+        let mut gaps = BTreeSet::new();
+        let is_watched =
+            |place: usize| part.inputs[place].is_timed && part.inputs[place].is_held && part.circuit.optional[place];
+        let watched = gateway.inputs.iter().map(|&input| input as usize).filter(|&place| is_watched(place));
+        for lane in BTreeSet::from_iter(watched.map(|place| part.inputs[place].lane)) {
+            let moments = heard.iter().flat_map(|heard| heard.frame.past.of_lane(lane.into()));
+            let past = moments.flat_map(|moment| readings(part, gateway, &moment.rows));
+            let past = past.filter(|&(place, _)| is_watched(place) && part.inputs[place].lane == lane);
+            gaps.extend(past.filter(|&(place, words)| is_unread(&part.circuit, place, words)).map(|it| it.0));
         }
-        if below.kind == Kind::Devices {
-            unread.extend(devices::find_unread(rules, frame));
+        for (place, words) in readings(part, gateway, heard.as_ref().map_or(&silence, |heard| &heard.frame.rows)) {
+            let input = &part.inputs[place];
+            if input.is_held && is_unread(&part.circuit, place, words) {
+                unread.push((input.lane, Absence::of_reading(input)));
+            } else if gaps.contains(&place) {
+                unread.push((input.lane, Absence::of_gap_in(input)));
+            }
         }
     }
     unread.into_iter().collect()
@@ -211,7 +217,7 @@ impl Computation {
 
     /// A view that could follow the newest, and does not take its place.
     pub fn view_of(&self, sight: Sight, now: Instant) -> View {
-        View::new(sight, self.view.as_deref(), &self.rules, now)
+        View::new(sight, self.view.as_deref(), &self.part, &self.below, now)
     }
 
     /// Whether the newest view is of just these frames.

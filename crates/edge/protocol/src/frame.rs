@@ -19,6 +19,9 @@ pub struct Frame {
     /// so this travels as an age, in the note.
     #[serde(skip, default = "long_ago")]
     pub oldest: Instant,
+    /// Going down to a gateway, by output: how many milliseconds later than `oldest` the readings that it could depend on
+    /// were taken, at the least, if they are all that gateway's own. It may stop short.
+    pub younger_ms: SmallVec<[Option<u16>; 4]>,
     /// How many gateways it should cover and does not.
     pub missing: u32,
     /// How many of those are behind sites that are not heard. The rest are silent themselves.
@@ -27,7 +30,8 @@ pub struct Frame {
     pub is_half_delivered: bool,
     /// Some gateway that it covers has heard of a newer assignment, and has yet to get it. So a newer plan may lack that one.
     pub has_a_straggler: bool,
-    /// What it lacks that could make a `hold` output seem to have no value.
+    /// What it lacks that could make a `hold` output seem to have no value. A gateway names only states, since it does not
+    /// know what is optional.
     pub unread: Unread,
     /// Whether any readings come over links so poor that a living gateway may be given up.
     pub is_frail: bool,
@@ -35,11 +39,11 @@ pub struct Frame {
     pub is_recovering: bool,
     /// The most that speaks against any gateway that it lacks being dead.
     pub silence: Silence,
-    /// Its fields that could depend on an optional reading of a gateway that it lacks.
+    /// Its fields, or for a gateway its outputs, that could depend on an optional reading of a gateway that it lacks.
     pub partial: Places,
-    /// Its fields that could depend on an [`Absence::Ramp`](crate::Absence::Ramp).
+    /// Its fields, or a gateway's inputs or outputs, that could depend on an [`Absence::Ramp`](crate::Absence::Ramp).
     pub ramping: Places,
-    /// Its fields that could depend on a timer which shows its end though its atom has dipped since.
+    /// Its fields, or a gateway's outputs, that could depend on a timer which shows its end though its atom has dipped since.
     pub premature: Places,
     /// If any timers behind it show their end: each has been told of every dip until this.
     pub watched: Option<Since>,
@@ -57,7 +61,7 @@ pub struct Frame {
     /// Going up, by lane: what has happened to the readings that the receiver needs. Going down, the same counts as
     /// they stood in the choices that are answered, so that an answer is pushed to the child that is waiting for it.
     pub stirs: SmallVec<[Stir; 1]>,
-    /// Going down, by lane: the id of the receiver's choice that it answers, or 0 if the cut has none of its readings in that lane.
+    /// Going down, by lane: the id of the receiver's choice that it answers, or 0 if the receiver has no such lane.
     pub answers: SmallVec<[u64; 1]>,
     pub rows: Rows,
     pub past: Past,
@@ -72,6 +76,7 @@ impl Frame {
         Frame {
             id,
             oldest,
+            younger_ms: SmallVec::new(),
             missing: 0,
             unreached: 0,
             is_half_delivered: false,
@@ -100,12 +105,22 @@ impl Frame {
         time.as_millis().try_into().unwrap_or(u16::MAX)
     }
 
+    /// No reading that the command to this output could depend on was taken before this.
+    pub fn oldest_behind(&self, output: usize) -> Instant {
+        self.oldest + Duration::from_millis(self.younger_ms.get(output).copied().flatten().unwrap_or(0).into())
+    }
+
     pub fn watched_until(&self) -> Option<Instant> {
         self.watched.map(|since| since.time(self.oldest))
     }
 
     pub fn restarted_at(&self) -> Option<Instant> {
         self.restarted.map(|since| since.time(self.oldest))
+    }
+
+    /// Whether the command to this output could depend on no readings but those of the gateway that it is for.
+    pub fn is_self_contained(&self, output: usize) -> bool {
+        self.younger_ms.get(output).is_some_and(Option::is_some)
     }
 
     /// In words, with any other item as one.
@@ -118,6 +133,7 @@ impl Frame {
             + self.stirs.len()
             + self.answers.len()
             + self.unread.size()
+            + self.younger_ms.len()
             + self.past.size()
     }
 

@@ -1,8 +1,8 @@
 //! The last few seconds of whatever a timer could depend on, which every frame carries beside its present.
 //!
 //! A frame replaces the one before, so a reading that lasted one tick may never have been sent. `hot(I) for 3 s` must not
-//! miss it. So a gateway keeps its recent readings too, each part runs the timers' rules on every one of them, and a
-//! timer's gateway learns since when its atom has held. Nobody but the gateways remembers anything, so a lost frame, a
+//! miss it. So a gateway sends its recent readings too, each part runs the timers' rules on every one of them, and the
+//! answer says since when each timer's atom has held. Nobody but the gateways remembers anything, so a lost frame, a
 //! failover and a deploy all have the usual repair: the next frame.
 
 use std::time::Duration;
@@ -30,12 +30,13 @@ pub enum Past {
     Untimed,
     /// Going up, by lane.
     Choices(Vec<Moments>),
-    /// Going down. With each moment, by lane: which moment of the receiver's choice it answers.
+    /// Going down to a part. With each moment, by lane: which moment of the receiver's choice it answers.
     Answers(Moments, Vec<Picks>),
+    /// Going down to a gateway, for each of its timers: since when the atom has held, if it does.
+    Spells(Vec<Option<Spell>>),
 }
 
-/// The time for which a timer's atom has held.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spell {
     pub since: Since,
     /// Whether the atom was seen to be false just before. If not, nothing is known of that time.
@@ -94,6 +95,7 @@ impl Past {
             Past::Untimed => 0,
             Past::Choices(lanes) => lanes.iter().map(of_moments).sum(),
             Past::Answers(moments, picks) => of_moments(moments) + picks.iter().map(|it| 1 + it.len()).sum::<usize>(),
+            Past::Spells(spells) => spells.len(),
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use poletop_number::Number;
 use poletop_plan::overrides::Override;
 pub use poletop_plan::write::Source;
-use poletop_plan::{Command, DeviceName, Memory, NodeId, Revision, Rows, deflate};
+use poletop_plan::{Command, DeviceName, Memory, NodeId, Revision, deflate};
 use serde::{Deserialize, Serialize};
 
 use crate::Remote;
@@ -21,13 +21,11 @@ pub const REPLY_BYTES_PER_S: f64 = 10_000.0;
 pub const LONGEST_REST: Duration = Duration::from_millis(1_500);
 
 /// The content of [`Message::Question`](crate::Message::Question). The reply is `number` and then a [`Report`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Query {
     pub number: u64,
     /// Whether to name the answer behind each command, which only `why` needs.
     pub wants_answers: bool,
-    /// The gateway's choices and answers whose readings `why` needs.
-    pub steps: Vec<Remote>,
     /// Asks for the periods after this one, and for nothing of the present.
     pub history: Option<(Pace, Cursor)>,
 }
@@ -45,8 +43,6 @@ pub struct Report {
     pub calendar: Option<[Number; 2]>,
     pub outputs: Vec<OutputReports>,
     pub troubles: Vec<(DeviceName, Trouble)>,
-    /// Those of [`Query::steps`] that it remembers.
-    pub steps: Vec<(Remote, GatewayStep)>,
     /// Only in answer to [`Query::history`].
     pub history: Option<Page>,
     /// In place of all the rest on the way to the host, if that is long: the report, deflated. It says much the same of each device.
@@ -76,17 +72,6 @@ impl Report {
         let report = postcard::from_bytes(&memory.inflate(&self.packed, longest()).ok()?).ok()?;
         Some(Report { packed: Vec::new(), ..report })
     }
-}
-
-/// A choice or an answer of one duty. The cut behind an answer is found as in [`Trace`](crate::Trace).
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GatewayStep {
-    /// For an answer, the site's answer that it was made from, if its outputs need one.
-    pub parent: Option<Remote>,
-    /// That of the oldest reading, when the step was made.
-    pub age_ms: u32,
-    /// Of the duty's inputs.
-    pub readings: Rows,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -15,18 +15,16 @@ use crate::leaf::Values;
 pub enum Trace {
     /// A part woke at a controller, or a gateway took up a duty. Only a gateway has inputs and outputs.
     Started { part: u64, plan: PlanName, revision: Revision, inputs: Vec<Input>, outputs: Vec<Output> },
-    /// A gateway's choice: what it took for each input.
+    /// A gateway's choice: what it sent for each input.
     Read { part: u64, choice: u64, readings: Vec<Option<Reading>> },
     /// A controller's choice, which lists those of its children and gateways.
     Chose { part: u64, choice: u64, children: Vec<Remote> },
     /// The choice with the same number gives the readings of `lane`, which is the part's depth. With no parent it gives
-    /// those of the lanes above as well: the part is the root, or could not reach its parent, or is a gateway's whose outputs need
-    /// no other readings.
+    /// those of the lanes above as well: the part is the root, or could not reach its parent.
     Answered { answer: u64, lane: Lane, parent: Option<Remote> },
     /// A gateway carried out computed commands, or renewed them, until `expires`. Each comes with its output's place in
     /// the duty and its version. So does the `hold` that ends, or may end, a command to an output that is declared `hold`.
-    /// The `answer` is the `host`'s, or the gateway's own if it has added readings to that.
-    Served { part: u64, host: NodeId, answer: Remote, expires: Instant, outputs: Vec<(u32, u64, Command)> },
+    Served { part: u64, answer: Remote, expires: Instant, outputs: Vec<(u32, u64, Command)> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

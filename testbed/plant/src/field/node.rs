@@ -217,15 +217,7 @@ impl FieldGateway {
         let column = |column| {
             let (device, name, columns) = (device.clone(), input.offered.name.clone(), [column].into());
             gateway
-                .read_own(&poletop_plan::Input {
-                    device,
-                    name,
-                    columns,
-                    lane: 0,
-                    is_optional: false,
-                    is_timed: false,
-                    is_held: false,
-                })
+                .read_own(&poletop_plan::Input { device, name, columns, lane: 0, is_timed: false, is_held: false })
                 .map(|values| values[0])
         };
         let values: Vec<Option<Number>> = input.offered.columns.iter().cloned().map(column).collect();
@@ -235,7 +227,7 @@ impl FieldGateway {
     /// The revision of its assignment, if that has any input of this device.
     pub fn reads_as_of(&self, device: &DeviceName) -> Option<Revision> {
         let assignment = self.process.as_ref()?.gateway.assignment()?;
-        let mut inputs = assignment.duties.iter().flat_map(|duty| duty.inputs.iter());
+        let mut inputs = assignment.duties.iter().flat_map(|duty| &duty.inputs);
         inputs.any(|input| input.device == *device).then_some(assignment.revision)
     }
 

@@ -73,7 +73,6 @@ impl Field {
         plant.start_gateways(Box::new(|info, boot| poletop_gateway::Config {
             name: info.name.clone(),
             boot,
-            memory: poletop_plan::Memory::UNLIMITED,
             sign: Box::new(|_| Vec::new()),
             contacts: vec![Contact { name: "head".into(), address: "".into() }],
             trace: false,

@@ -29,9 +29,9 @@ fn values(changes: &[(f64, f64)]) -> Vec<f64> {
 fn hosts_obeyed_around(outcome: &Outcome, at: f64) -> Vec<NodeId> {
     // A trace gives no time but that of the lease, which ends from 1 to 2 s after the answer came.
     let host = |trace| match trace {
-        Trace::Served { host, expires, .. } => {
+        Trace::Served { answer, expires, .. } => {
             let expires = expires.0 as f64 / 1e6 - outcome.record.run.zero.seconds();
-            (at..at + 3.0).contains(&expires).then_some(host)
+            (at..at + 3.0).contains(&expires).then_some(answer.controller)
         }
         _ => None,
     };

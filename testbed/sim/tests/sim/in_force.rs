@@ -67,8 +67,7 @@ fn a_change_that_needs_a_gateway_which_is_not_running_is_in_force_and_so_is_each
 
 /// The site's poles miss the save. They then stay out of touch, so that nobody can tell whether they have the plan.
 #[test]
-#[should_panic(expected = "left: -1.0")]
-fn known_issue_a_site_that_lacks_a_change_and_then_dies_holds_up_no_other() {
+fn a_site_that_lacks_a_change_and_then_dies_holds_up_no_other() {
     let stage = put_mark(village(""), 2.0, 1);
     let hosts = stage.hosts("p3");
     let outcome = stage.fault(2.0, CUT, named(&hosts), 0.5).fault(2.9, KILL, named(&hosts), 9.0).play();

@@ -82,8 +82,7 @@ fn a_feeder_that_straddles_a_split_goes_on() {
 
 /// s1a is cut off, and is the standby of s1b, which has died. The poles of s1c's feeders must not be disturbed by it.
 #[test]
-#[should_panic(expected = "fail-safes, such as")]
-fn known_issue_a_host_that_is_cut_off_alone_disturbs_no_site_of_a_live_host() {
+fn a_host_that_is_cut_off_alone_disturbs_no_site_of_a_live_host() {
     let size = Size { controllers: 90, inverters: Some(1_500), feeders: Some(8), largest: Some(800) };
     for seed in 1..=4 {
         let mut stage = Stage::on(poletop_lakeshore::generate(size, 1199).unwrap(), example("curtail"), 5.0);

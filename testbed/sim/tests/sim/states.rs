@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_language::Sheet;
 use poletop_protocol::Trace;
-use poletop_record::{Source, Time};
+use poletop_record::Source;
 use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, ProgramText, Request};
 
 use crate::outcome::Outcome;
@@ -901,44 +901,4 @@ fn a_state_that_has_just_jumped_waits_for_no_reading_that_it_cannot_depend_on() 
 fn a_state_that_reads_its_feeder_acts_as_soon_after_a_jump_as_at_other_times() {
     let slowest = slowest_cut_after_a_jump("bus(B, F, _), peak(F, V)");
     assert!(slowest <= 0.5, "a cut waited for calm neighbours: {slowest} s");
-}
-
-/// Its voltage also goes up the tree, for the sake of `reactive`.
-const LOCAL_LIMIT: &str = "
-    output reactive(inverter; kvar: number) at inverter.
-    failsafe reactive(I, 0) if inverter(I, _).
-    reactive(I, 0) if inverter(I, _), not hot(I).
-    limit(I, 0) if inverter(I, B), voltage(B, V), V > 1.2.
-    limit(I, 5) if inverter(I, _).
-";
-
-#[test]
-fn an_output_that_needs_only_its_own_gateways_readings_reacts_with_no_hop() {
-    for is_held in [false, true] {
-        let mut stage = village(LOCAL_LIMIT, 10.0);
-        if is_held {
-            let text = stage.0.program.text.replace("failsafe limit(I, 1) if inverter(I, _).", "");
-            stage.0.program.text = text.replace("take min.", "take min hold.");
-        }
-        (0..6).for_each(|spell| swell(&mut stage, 1.0 + 1.3 * f64::from(spell), 0.9));
-        let outcome = stage.play();
-        let voltages = &outcome.record.plant.readings["voltage"].devices["f1b5"];
-        let cuts = Vec::from_iter(outcome.writes("limit", "f1i1").filter(|write| write.value.to_f64() == 0.0));
-        assert_eq!(cuts.len(), 6);
-        // Samples are taken at whole milliseconds.
-        let is_at_once = |at: Time| voltages.taken_at(Time(at.0 / 1_000 * 1_000)).is_some();
-        assert!(cuts.iter().all(|cut| is_at_once(cut.at)), "one came after its reading: {cuts:?}");
-    }
-}
-
-#[test]
-fn a_gateway_that_no_host_answers_fails_safe_though_its_rules_are_local() {
-    let mut stage = village("limit(I, 5) if inverter(I, B), voltage(B, _).", 10.0);
-    let (buses, lasting) = (vec!["f1b5".to_owned()], Some(seconds(4.0)));
-    stage
-        .0
-        .add(seconds(1.0), Happening::Plant(PlantEvent::Field { buses, controllers: Vec::new(), fault: CUT, lasting }));
-    let outcome = stage.play();
-    let writes = Vec::from_iter(outcome.writes("limit", "f1i1").map(|it| (it.value.to_f64(), outcome.seconds(it.at))));
-    assert!(matches!(writes[..], [(1.0, ..=3.0), (5.0, 5.0..)]), "{writes:?}");
 }

@@ -95,13 +95,7 @@ impl Story {
         let outputs = vec![(0, version, Command::Set(value))];
         self.a.extend([
             read,
-            Trace::Served {
-                part: 0,
-                host: NodeId::of("pole"),
-                answer: remote("pole", answer),
-                expires: instant(expires),
-                outputs,
-            },
+            Trace::Served { part: 0, answer: remote("pole", answer), expires: instant(expires), outputs },
         ]);
         if level == round {
             let (at, controller, revision) = (ms(200 * round + 60), NodeId::of("pole"), Revision(1));
@@ -138,15 +132,7 @@ pub fn device(table: &str, id: &str) -> DeviceName {
 }
 
 pub fn input(name: &str, device: DeviceName, lane: Lane) -> Input {
-    Input {
-        device,
-        name: name.into(),
-        columns: ["x".into()].into(),
-        lane,
-        is_optional: false,
-        is_timed: false,
-        is_held: false,
-    }
+    Input { device, name: name.into(), columns: ["x".into()].into(), lane, is_timed: false, is_held: false }
 }
 
 /// An output of the one lamp.

@@ -18,7 +18,6 @@ fn go_back(story: &mut Story) {
     }
     let served = |round: u64, version| Trace::Served {
         part: 0,
-        host: poletop_plan::NodeId::of("pole"),
         answer: remote("pole", 2 * round + 1),
         expires: instant(ms(200 * round + 1_990)),
         outputs: vec![(0, version, Command::Set(number(10 + round)))],

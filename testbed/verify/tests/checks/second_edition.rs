@@ -74,7 +74,7 @@ fn serve(story: &mut Story, round: u64) {
     ]);
     let outputs = vec![(0, version, Command::Set(number(sum))), (1, 0, Command::Rate([number(sum + 7)][..].into()))];
     let expires = instant(ms(200 * (round - 1) + 1990));
-    story.a.push(Trace::Served { part: 0, host: NodeId::of("pole"), answer: remote("pole", answer), expires, outputs });
+    story.a.push(Trace::Served { part: 0, answer: remote("pole", answer), expires, outputs });
     if version == round {
         let (at, controller, revision) = (ms(200 * round + 60), NodeId::of("pole"), Revision(1));
         let (value, source, expires) = (number(sum), Source::Rule, Time::NEVER);

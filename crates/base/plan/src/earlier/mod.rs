@@ -2,8 +2,6 @@
 //!
 //! A function gives `None` for a number that no build could have written.
 
-pub(crate) mod assignment;
-mod assignment3;
 pub mod format3;
 
 use poletop_number::Number;

@@ -140,9 +140,8 @@ fn forge_slices(cluster: &Cluster, name: &str, lures: bool) {
         }
         for part in slice.parts.iter_mut().map(std::sync::Arc::make_mut) {
             part.revision = revision;
-            part.gateways
+            part.outputs
                 .iter_mut()
-                .flat_map(|leaf| std::sync::Arc::make_mut(&mut leaf.outputs))
                 .for_each(|output| output.kind = OutputKind::Leased { failsafe: "9".parse().unwrap() });
         }
         let forged = postcard::to_stdvec(&slice.seal(|body| key.sign(Purpose::Seal, body))).unwrap();

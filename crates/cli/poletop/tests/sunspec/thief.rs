@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use poletop_edge::Config;
 use poletop_edge::noise::Noise;
-use poletop_plan::{Assignments, NodeId, Output, OutputKind, Revision, Rows, SealedSlice, Slice};
+use poletop_plan::{Assignments, Command, NodeId, Output, OutputKind, Revision, SealedSlice, Slice};
+use poletop_protocol::leaf::encode_commands;
 use poletop_protocol::link::{Event, Links, Route, is_for_links};
 use poletop_protocol::message::{Flags, Note, Receipt};
 use poletop_protocol::{Frame, Instant, Message};
@@ -23,8 +24,8 @@ const LAST_REVISION: Revision = Revision(999_999_999);
 /// What the thief says to each gateway that calls it.
 #[derive(Clone, Default)]
 struct Lies {
-    /// The peak voltage in its answers, in millionths. They claim all the news that there could ever be. With none, it does not answer.
-    peak: Option<i64>,
+    /// The limits in its answers, which claim all the news that there could ever be. With none, it does not answer.
+    kw: Vec<&'static str>,
     /// By how much its clock leaps once it has a session. It then dates its datagrams in the gateway's future.
     leap: Duration,
     /// Sent with each reply.
@@ -85,18 +86,31 @@ impl Drop for Thief {
 
 impl Lies {
     fn answer(&self, message: &Message, number: u64) -> Option<Message> {
-        let (Message::Note(note), Some(peak)) = (message, self.peak) else { return None };
-        let (_, theirs) = note.frame.as_ref()?;
-        let mut rows = Rows::of_shape(1);
-        rows.shape[0] = 1;
-        rows.push([peak]);
+        let (Message::Note(note), false) = (message, self.kw.is_empty()) else { return None };
         let frame = Frame {
+            id: number,
+            oldest: Instant(0),
+            younger_ms: Default::default(),
+            past: Default::default(),
+            missing: 0,
+            unread: Default::default(),
+            is_half_delivered: false,
+            has_a_straggler: false,
+            unreached: 0,
+            is_frail: false,
+            is_recovering: false,
+            silence: Default::default(),
+            partial: Default::default(),
+            ramping: Default::default(),
+            premature: Default::default(),
+            watched: None,
+            restarted: None,
             news: u32::MAX,
+            route: 0,
             timing_ms: 1_600,
-            stirs: theirs.stirs.clone(),
-            answers: [theirs.id].into(),
-            rows,
-            ..Frame::empty(number, Instant(0))
+            stirs: note.frame.as_ref().map(|(_, theirs)| theirs.stirs.clone()).unwrap_or_default(),
+            answers: Default::default(),
+            rows: encode_commands(self.kw.iter().map(|kw| Command::Set(kw.parse().unwrap()))),
         };
         let (channel, echo, frame) = (note.channel, note.number, Some((0, Arc::new(frame))));
         Some(Message::Note(Note { channel, flags: Flags::empty(), number, echo, frame, bands: None, awaits_ms: None }))
@@ -137,7 +151,7 @@ fn false_news_a_time_in_the_future_and_a_false_receipt_lock_nothing() {
     let mut rig = take_down_p2();
 
     // A setpoint that is dated in the future must not outlast its lease.
-    let thief = Thief::start(&rig, Lies { peak: Some(1_200_000), leap: Duration::from_secs(3_600), ..Lies::default() });
+    let thief = Thief::start(&rig, Lies { kw: vec!["1"], leap: Duration::from_secs(3_600), ..Lies::default() });
     sleep(3.0);
     drop(thief);
     let gone = rig.log().now;
@@ -152,8 +166,8 @@ fn false_news_a_time_in_the_future_and_a_false_receipt_lock_nothing() {
         is_strained: false,
         claim: None,
     });
-    let _thief = Thief::start(&rig, Lies { peak: Some(1_200_000), also: vec![receipt], ..Lies::default() });
-    rig.wait_for(&["i2"], 40.0, 0.0);
+    let _thief = Thief::start(&rig, Lies { kw: vec!["0.5"], also: vec![receipt], ..Lies::default() });
+    rig.wait_for(&["i2"], 10.0, 0.0);
     // With no disk, the gateway has only its hosts' word for which revision is the newest.
     rig.kill("bus/b2");
     rig.empty_disk("bus/b2");
@@ -178,14 +192,9 @@ fn false_news_a_time_in_the_future_and_a_false_receipt_lock_nothing() {
 fn a_thiefs_own_fail_safe_is_never_in_force() {
     let mut rig = take_down_p2();
     let kind = OutputKind::Leased { failsafe: "4.95".parse().unwrap() };
-    let also = forged_assignments(&rig, |part| {
-        part.gateways
-            .iter_mut()
-            .flat_map(|leaf| Arc::make_mut(&mut leaf.outputs))
-            .for_each(|output| output.kind = kind.clone())
-    });
+    let also = forged_assignments(&rig, |part| part.outputs.iter_mut().for_each(|output| output.kind = kind.clone()));
     // It gives the value that is in force, so that the honest hosts will only renew it.
-    let _thief = Thief::start(&rig, Lies { peak: Some(1_000_000), also, ..Lies::default() });
+    let _thief = Thief::start(&rig, Lies { kw: vec!["4"], also, ..Lies::default() });
     sleep(4.0);
     assert!(rig.logged("bus/b2", "had no right to send"), "the forgeries arrived");
     assert!(!rig.logged("bus/b2", &format!("assignment of revision {LAST_REVISION}")), "a forgery was believed");
@@ -203,11 +212,12 @@ fn a_thiefs_own_fail_safe_is_never_in_force() {
 fn a_thiefs_junk_outputs_break_no_later_deploy() {
     let mut rig = take_down_p2();
     let also = forged_assignments(&rig, |part| {
-        let outputs = &mut part.gateways[0].outputs;
-        let junk = (0..255).map(|number| Output { name: format!("x{number}").into(), ..outputs[0].clone() });
-        *outputs = outputs.iter().cloned().chain(junk).collect();
+        for number in 0..255 {
+            part.gateways[0].outputs.push(part.outputs.len() as u32);
+            part.outputs.push(Output { name: format!("x{number}").into(), ..part.outputs[0].clone() });
+        }
     });
-    let _thief = Thief::start(&rig, Lies { peak: Some(1_200_000), also, ..Lies::default() });
+    let _thief = Thief::start(&rig, Lies { kw: vec!["0.5"; 256], also, ..Lies::default() });
     sleep(4.0);
     assert!(rig.logged("bus/b2", "had no right to send"), "the forgeries arrived");
     rig.run(&["revoke", "p2"]);

@@ -32,6 +32,10 @@ pub const PACKED_KEY_BYTES: f64 = 0.25;
 pub const UNMERGED_ROWS: f64 = 0.75;
 /// What a timer could depend on is sent and computed for the present, and again for each tick of the last few seconds.
 pub const TIMED_COPIES: f64 = 20.0;
+/// A gateway sends each earlier value as its difference from the next.
+pub const PAST_VALUE_BYTES: f64 = 2.0;
+/// The readings that a gateway sends in one frame, on average.
+pub const READINGS_PER_GATEWAY: usize = 5;
 
 /// The CPU time to send or receive one packet.
 pub const PACKET_CPU_S: f64 = 25e-6;

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use poletop_language::RuleId;
+use poletop_language::{Role, RuleId};
 use rustc_hash::FxHashMap;
 
-use super::constants::{BATCHING_CORES, FRAMES_PER_S, OPERATION_CPU_S, STEP_OPERATIONS};
+use super::constants::{BATCHING_CORES, FRAMES_PER_S, OPERATION_CPU_S, READINGS_PER_GATEWAY, STEP_OPERATIONS};
 use super::copies;
 use super::sizes::{Sizes, merge_operations};
 use crate::ground::Ground;
@@ -34,6 +34,10 @@ pub struct Effort {
     pub bytes: f64,
     /// The operations of one pass, by the rule that they are for.
     pub by_rule: BTreeMap<RuleId, f64>,
+    /// The values that its gateways send, and that they are sent.
+    pub device_values: usize,
+    /// Those that they send besides, as the past of what timers could depend on.
+    pub past_values: f64,
 }
 
 impl Effort {
@@ -50,11 +54,21 @@ impl Effort {
                 }
             }
         }
-        local.readings.iter().for_each(|&cell| _ = senders.insert(cell, bit(1)));
-        effort.bytes += DEVICE_BYTES * (local.readings.len() + local.wanted.len()) as f64;
+        for (at, &cell) in local.readings.iter().enumerate() {
+            senders.insert(cell, bit(1 + children.len() + at / READINGS_PER_GATEWAY));
+            // A timer's own row changes once a second at most.
+            let id = scope.cells[cell].id;
+            if ground.relation(id).role != Role::Timer {
+                effort.past_values += (copies(ground, scope, cell) - 1.0) * ground.family(id).folds.len() as f64;
+            }
+        }
+        for &cell in local.readings.iter().chain(&local.wanted) {
+            effort.device_values += ground.family(scope.cells[cell].id).folds.len();
+            effort.bytes += DEVICE_BYTES;
+        }
         for edge in children.iter().copied().chain([local]) {
             for crossing in edge.to_parent.iter().chain(&edge.from_parent) {
-                effort.add(crossing.rule, crossing.copies() * crossing.operations(), 1);
+                effort.add(crossing.rule, copies(ground, scope, crossing.cell) * crossing.operations(), 1);
                 effort.bytes += FIELD_BYTES;
             }
         }

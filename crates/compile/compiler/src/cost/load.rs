@@ -4,7 +4,8 @@ use serde::Serialize;
 
 use super::constants::{
     CALM_PACKETS_PER_S, FRAMES_PER_S, IDLE_MEMORY_BYTES, LINK_HEADROOM, MEMORY_FOR_SLICES, MEMORY_PER_SLEEPING_BYTE,
-    MEMORY_PER_SLICE_BYTE, PACKET_CPU_S, PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES, SENDS_DOWN_PER_S, SENDS_UP_PER_S,
+    MEMORY_PER_SLICE_BYTE, PACKET_CPU_S, PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES, PAST_VALUE_BYTES,
+    SENDS_DOWN_PER_S, SENDS_UP_PER_S, VALUE_BYTES,
 };
 use crate::by_site::BySite;
 use crate::layout::Layout;
@@ -82,6 +83,7 @@ pub fn predict(layout: &Layout) -> BySite<Load> {
     let idle =
         |it: &Controller| Load { site: it.contact.name.to_string(), is_pole: !it.is_substation, ..Load::default() };
     let mut loads = layout.by_site(|site| idle(layout.site_list.at(site)));
+    let mut device_values = layout.by_site(|_| 0);
     // Each second, out and in.
     let mut most_bytes = layout.by_site(|_| [0.0f64; 2]);
     for scope in &layout.scopes {
@@ -91,16 +93,14 @@ pub fn predict(layout: &Layout) -> BySite<Load> {
             load.cpu_share += node.effort.cores();
             load.least_cpu_share += node.effort.least_cores();
             load.slice_bytes += node.effort.bytes;
-            for gateway in &node.gateways {
-                for (direction, pass) in [Pass::Down, Pass::Up].into_iter().enumerate() {
-                    let frame = gateway.frame(pass);
-                    load.gateway_bytes_per_s += FRAMES_PER_S * on_the_wire(frame.likely_bytes);
-                    load.add_packets(FRAMES_PER_S * packets(frame.likely_bytes));
-                    // Unlike the packets themselves, their pasts and tables can be much of what a link carries.
-                    most_bytes[site as usize][direction] +=
-                        FRAMES_PER_S * (on_the_wire(frame.likely_bytes) - PACKET_OVERHEAD_BYTES);
-                }
-            }
+            device_values[site as usize] += node.effort.device_values;
+            // Unlike the readings themselves, their past can be much of what a link carries.
+            let past = node.effort.past_values * PAST_VALUE_BYTES;
+            let further_packets = packets(past) - 1.0;
+            let bytes_per_s = FRAMES_PER_S * (past + further_packets * PACKET_OVERHEAD_BYTES);
+            load.gateway_bytes_per_s += bytes_per_s;
+            load.add_packets(FRAMES_PER_S * further_packets);
+            most_bytes[site as usize][1] += bytes_per_s;
         }
         for (node, child, parent) in scope.tree.links() {
             for (from, to, pass) in [(child, parent, Pass::Up), (parent, child, Pass::Down)] {
@@ -120,8 +120,13 @@ pub fn predict(layout: &Layout) -> BySite<Load> {
         }
     }
     for (site, load) in loads.iter_mut() {
+        let (controller, values) = (layout.site_list.at(site), device_values[site as usize]);
         let [out, into] = most_bytes[site as usize];
         load.most_kbit_s = out.max(into) * 8.0 / 1000.0;
+        // There is a gateway for each bus, and at least one wherever there is a device.
+        let packets = 2.0 * controller.buses.max(1).min(values) as f64;
+        load.gateway_bytes_per_s += FRAMES_PER_S * (packets * PACKET_OVERHEAD_BYTES + values as f64 * VALUE_BYTES);
+        load.add_packets(FRAMES_PER_S * packets);
         let month = |bytes_per_s: f64| bytes_per_s * 30.0 * 86_400.0 / 1e6;
         load.mb_per_month = Month {
             calm: month(load.calm_bytes_per_s),

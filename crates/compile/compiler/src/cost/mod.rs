@@ -12,7 +12,7 @@ pub mod effort;
 pub mod load;
 pub mod sizes;
 
-/// How often the cell of a scope is computed in one pass.
+/// How often the cell of a scope is sent, or computed, in one pass.
 pub fn copies(ground: &crate::ground::Ground, scope: &crate::scope::Scope, cell: usize) -> f64 {
     if ground.is_timed(scope.cells[cell].id) { constants::TIMED_COPIES } else { 1.0 }
 }

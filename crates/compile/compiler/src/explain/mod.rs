@@ -45,8 +45,6 @@ pub struct Report {
     pub most_cpu: Option<Peak>,
     pub largest_slice: Option<Peak>,
     pub median_pole_bytes_per_s: Option<f64>,
-    /// The one whose rules take most operations.
-    pub busiest_gateway: Option<GatewayLoad>,
     /// `None` if no setpoint needs the network.
     pub slowest: Option<Slowest>,
     pub overloaded: Vec<Overload>,
@@ -70,17 +68,6 @@ pub struct Channel {
     pub scope: String,
     pub child: String,
     pub parent: String,
-    pub up_bytes: usize,
-    pub down_bytes: usize,
-}
-
-/// What one gateway does for one scope in each round.
-#[derive(Clone, Debug, Serialize)]
-pub struct GatewayLoad {
-    pub gateway: String,
-    pub operations: f64,
-    /// The rule that takes most of them.
-    pub blame: Option<Origin>,
     pub up_bytes: usize,
     pub down_bytes: usize,
 }
@@ -144,7 +131,6 @@ impl Report {
             most_cpu: outlook.peak(Resource::Cpu, |load| load.cpu_share),
             largest_slice: outlook.peak(Resource::Memory, |load| load.slice_bytes),
             median_pole_bytes_per_s: poles.get(poles.len() / 2).copied().filter(|_| only.is_none()),
-            busiest_gateway: outlook.busiest_gateway(),
             slowest: outlook.slowest(),
             overloaded: outlook.overloaded(),
         })
@@ -174,20 +160,6 @@ impl<'a> Outlook<'a> {
 
     fn sites(&self) -> impl Iterator<Item = (Site, &Load)> {
         self.loads.iter().filter(|&(site, _)| self.shows(site))
-    }
-
-    pub fn busiest_gateway(&self) -> Option<GatewayLoad> {
-        let nodes = self.scopes.iter().flat_map(|scope| scope.nodes.iter().zip(&scope.tree.sites));
-        let gateways = nodes.filter(|(_, site)| self.shows(**site)).flat_map(|(node, _)| &node.gateways);
-        let busiest = gateways.max_by(|a, b| a.operations.total_cmp(&b.operations))?;
-        let [up_bytes, down_bytes] = [Pass::Up, Pass::Down].map(|it| busiest.frame(it).likely_bytes.ceil() as usize);
-        Some(GatewayLoad {
-            gateway: busiest.name.to_string(),
-            operations: busiest.operations,
-            up_bytes,
-            down_bytes,
-            blame: busiest.costliest.map(|rule| Origin::of(self.program, rule)),
-        })
     }
 
     fn channels(&self) -> Vec<Channel> {

@@ -72,14 +72,10 @@ impl Outlook<'_> {
     /// The scope, the likely bytes and the rule to blame, if the longest frame is too long for one message.
     pub fn overlong_frame(&self) -> Option<(&str, f64, Origin)> {
         let nodes = self.scopes.iter().flat_map(|scope| scope.nodes.iter().map(move |node| (scope, node)));
-        let bytes = |node: &NodeLayout| {
-            let frames = |pass| node.gateways.iter().map(move |it| it.frame(pass)).chain([node.frame(pass)]);
-            frames(Pass::Up).chain(frames(Pass::Down)).map(|frame| frame.likely_bytes).fold(0.0, f64::max)
-        };
+        let bytes = |node: &NodeLayout| node.frame(Pass::Up).likely_bytes.max(node.frame(Pass::Down).likely_bytes);
         let overlong = nodes.filter(|(_, node)| bytes(node) > Rows::MOST_BYTES as f64);
         let (scope, node) = overlong.max_by(|a, b| bytes(a.1).total_cmp(&bytes(b.1)))?;
-        let sends = node.sends.values().chain(node.gateways_sends.values().map(|(_, send)| send));
-        Some((&scope.name, bytes(node), Origin::of(self.program, greatest(sends.map(sent))?)))
+        Some((&scope.name, bytes(node), Origin::of(self.program, greatest(node.sends.values().map(sent))?)))
     }
 
     /// The rule for which a site uses most of a resource. `None` if it uses none for any.
@@ -91,13 +87,12 @@ impl Outlook<'_> {
             match resource {
                 Resource::Cpu => shares.extend(own.flat_map(|node| node.effort.by_rule.clone())),
                 Resource::Memory => {
-                    let of_gateways = own.clone().flat_map(|node| &node.gateways_work).map(|(work, it)| (work, &it.1));
-                    let all = own.flat_map(|node| &node.work).chain(of_gateways);
-                    shares.extend(all.map(|(work, &count)| (work.rule, count as f64)));
+                    shares.extend(own.flat_map(|node| &node.work).map(|(work, &count)| (work.rule, count as f64)));
                 }
                 Resource::Link | Resource::Bytes | Resource::Frames => {
                     shares.extend(edges.flat_map(|(node, ..)| scope.nodes[node].sends.values()).map(sent));
-                    shares.extend(own.flat_map(|node| node.gateways_sends.values()).map(|(_, send)| sent(send)));
+                    let for_timers = own.map(|node| &node.effort).filter(|effort| effort.past_values > 0.0);
+                    shares.extend(for_timers.filter_map(|it| Some((greatest(it.by_rule.clone())?, it.past_values))));
                 }
             }
         }

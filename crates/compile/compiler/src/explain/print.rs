@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use poletop_language::counted;
 
-use super::{DEADLINE_MS, GatewayLoad, LinkModel, LocalRule, Origin, Peak, Report, Role, Slowest, Verdict};
+use super::{DEADLINE_MS, LinkModel, LocalRule, Origin, Peak, Report, Role, Slowest, Verdict};
 use crate::cost::load::Month;
 
 const OVERLOADS_SHOWN: usize = 5;
@@ -22,15 +22,12 @@ impl Report {
 
     fn write_rules(&self, f: &mut Formatter) -> fmt::Result {
         let sections = [
-            ("Run once, by the compiler", Role::Static..=Role::Static, false),
-            ("Going up, at the gateways", Role::Up..=Role::Merge, true),
-            ("Going up, at the sites", Role::Up..=Role::Merge, false),
-            ("Coming down, at the sites", Role::Down..=Role::SendDown, false),
-            ("Coming down, at the gateways", Role::Down..=Role::SendDown, true),
+            ("Run once, by the compiler", Role::Static..=Role::Static),
+            ("Going up", Role::Up..=Role::Merge),
+            ("Coming down", Role::Down..=Role::SendDown),
         ];
-        for (title, roles, at_gateways) in sections {
-            let is_in_it = |rule: &&LocalRule| roles.contains(&rule.role) && (rule.gateways > 0) == at_gateways;
-            let mut rules = self.rules.iter().filter(is_in_it).peekable();
+        for (title, roles) in sections {
+            let mut rules = self.rules.iter().filter(|rule| roles.contains(&rule.role)).peekable();
             if rules.peek().is_some() {
                 writeln!(f, "\n// ---- {title}")?;
             }
@@ -64,12 +61,6 @@ impl Report {
         }
         if let Some(bytes) = self.median_pole_bytes_per_s {
             writeln!(f, "  The median pole: {bytes:.0} bytes a second, in and out.")?;
-        }
-        if let Some(GatewayLoad { gateway, operations, up_bytes, down_bytes, .. }) = &self.busiest_gateway {
-            writeln!(
-                f,
-                "  The busiest gateway: {gateway}, {operations:.0} operations a round, {up_bytes} B of rows up and {down_bytes} down."
-            )?;
         }
         if let Some(Peak { load, blame }) = &self.most_bytes {
             let (busy, calm) = (load.bytes_per_s() / 1e3, load.calm_bytes_per_s / 1e3);
@@ -109,15 +100,14 @@ impl Display for Report {
                 writeln!(f, "  NOT MET: an overloaded board falls behind, so devices will fail safe.")
             }
             Some(slowest) => write!(f, "{slowest}"),
-            None => writeln!(f, "  Met: no setpoint needs a message between sites."),
+            None => writeln!(f, "  Met: every setpoint is computed beside its device, with no messages."),
         }
     }
 }
 
 impl Display for LocalRule {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        let line = self.origin.place();
-        let sites = if self.gateways > 0 { counted(self.gateways, "gateway") } else { counted(self.sites, "site") };
+        let (line, sites) = (self.origin.place(), counted(self.sites, "site"));
         let (instances, rows) = (counted(self.instances, "instance"), counted(self.instances, "row"));
         match self.role {
             Role::Static => return writeln!(f, "{}  // line {line}", self.text),

@@ -17,9 +17,8 @@ pub struct LocalRule {
     pub role: Role,
     pub text: String,
     pub origin: Origin,
-    /// Where it runs: at sites or at gateways, and never at both.
+    /// Where it runs.
     pub sites: usize,
-    pub gateways: usize,
     /// Its derivations, or the skeleton rows that it sends or merges.
     pub instances: usize,
 }
@@ -40,24 +39,15 @@ pub enum Role {
 #[derive(Default)]
 struct Tally {
     sites: BTreeSet<Site>,
-    gateways: usize,
     derivations: usize,
     sent: Option<Send>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Generated {
-    Fire(Work, Node),
-    /// Over the edge between such a node and its parent.
-    Send(RelationId, Way, Node),
+    Fire(Work),
+    Send(RelationId, Way),
     Merge(RelationId),
-}
-
-/// Its name is the variable that stands for one in a rule.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Node {
-    Gateway,
-    Site,
 }
 
 /// In the order in which rows flow.
@@ -67,7 +57,7 @@ pub fn localized(program: &Program, layout: &Layout, only: Option<Site>) -> Vec<
     rules.sort_by_key(|(relation, rule)| (rule.role >= Role::Down, stratum(*relation), *relation, rule.role));
     let statics = unplaced(program, layout).filter(|&rule| !reads_live(program, rule)).map(|rule| {
         let origin = Origin::of(program, rule);
-        LocalRule { role: Role::Static, text: origin.text.clone(), origin, sites: 0, gateways: 0, instances: 0 }
+        LocalRule { role: Role::Static, text: origin.text.clone(), origin, sites: 0, instances: 0 }
     });
     statics.chain(rules.into_iter().map(|(_, rule)| rule)).collect()
 }
@@ -76,11 +66,10 @@ pub fn idle(program: &Program, layout: &Layout) -> Vec<Origin> {
     unplaced(program, layout).filter(|&rule| reads_live(program, rule)).map(|rule| Origin::of(program, rule)).collect()
 }
 
-/// The rules that no site or gateway fires.
+/// The rules that no site fires.
 fn unplaced(program: &Program, layout: &Layout) -> impl Iterator<Item = RuleId> {
     let nodes = layout.scopes.iter().flat_map(|scope| &scope.nodes);
-    let placed: BTreeSet<RuleId> =
-        nodes.flat_map(|node| node.work.keys().chain(node.gateways_work.keys())).map(|work| work.rule).collect();
+    let placed: BTreeSet<RuleId> = nodes.flat_map(|node| node.work.keys()).map(|work| work.rule).collect();
     // The views that the compiler adds have a dot in their names.
     let is_own = |rule: RuleId| !program.relations[program.rules[rule].head].name.contains('.');
     (0..program.rules.len()).filter(move |rule| !placed.contains(rule) && is_own(*rule))
@@ -92,12 +81,10 @@ fn reads_live(program: &Program, rule: RuleId) -> bool {
 
 fn tallies(layout: &Layout, only: Option<Site>) -> BTreeMap<Generated, Tally> {
     let mut tallies = BTreeMap::<Generated, Tally>::new();
-    // It is at that many of the site's gateways, or with none at the site itself.
-    let mut count = |generated, (site, gateways), derivations, send: Option<Send>| {
+    let mut count = |generated, site, derivations, send: Option<Send>| {
         if only.is_none_or(|only| only == site) {
             let tally = tallies.entry(generated).or_default();
-            tally.sites.extend((gateways == 0).then_some(site));
-            tally.gateways += gateways;
+            tally.sites.insert(site);
             tally.derivations += derivations;
             match (&mut tally.sent, send) {
                 (Some(sum), Some(send)) => sum.add(send),
@@ -107,26 +94,13 @@ fn tallies(layout: &Layout, only: Option<Site>) -> BTreeMap<Generated, Tally> {
     };
     for scope in &layout.scopes {
         for (node, &site) in scope.nodes.iter().zip(&scope.tree.sites) {
-            for (&work, &derivations) in &node.work {
-                count(Generated::Fire(work, Node::Site), (site, 0), derivations, None);
-            }
-            for (&work, &(gateways, derivations)) in &node.gateways_work {
-                count(Generated::Fire(work, Node::Gateway), (site, gateways), derivations, None);
-            }
-            for (&(relation, way), &(gateways, send)) in &node.gateways_sends {
-                let senders = if way == Way::Down { 0 } else { gateways };
-                count(Generated::Send(relation, way, Node::Gateway), (site, senders), 0, Some(send));
-                if way == Way::Share {
-                    count(Generated::Merge(relation), (site, 0), 0, Some(send));
-                }
-            }
+            node.work.iter().for_each(|(&work, &derivations)| count(Generated::Fire(work), site, derivations, None));
         }
         for (node, child, parent) in scope.tree.links() {
             for (&(relation, way), &send) in &scope.nodes[node].sends {
-                let sender = if way == Way::Down { parent } else { child };
-                count(Generated::Send(relation, way, Node::Site), (sender, 0), 0, Some(send));
+                count(Generated::Send(relation, way), if way == Way::Down { parent } else { child }, 0, Some(send));
                 if way == Way::Share {
-                    count(Generated::Merge(relation), (parent, 0), 0, Some(send));
+                    count(Generated::Merge(relation), parent, 0, Some(send));
                 }
             }
         }
@@ -138,22 +112,22 @@ fn tallies(layout: &Layout, only: Option<Site>) -> BTreeMap<Generated, Tally> {
 fn write(program: &Program, generated: Generated, tally: &Tally) -> (RelationId, LocalRule) {
     let (rule, unread) = tally.sent.map_or((0, 0), |send| (send.rule, send.unread));
     let (relation, role, rule, text): (_, _, RuleId, _) = match generated {
-        Generated::Fire(Work { rule, pass, split }, node) => {
+        Generated::Fire(Work { rule, pass, split }) => {
             let role = if pass == Pass::Up { Role::Up } else { Role::Down };
-            (program.rules[rule].head, role, rule, located(program, &program.rules[rule], split, node))
+            (program.rules[rule].head, role, rule, located(program, &program.rules[rule], split))
         }
-        Generated::Send(relation, way, node) => {
+        Generated::Send(relation, way) => {
             let role = if way == Way::Down { Role::SendDown } else { Role::SendUp };
-            (relation, role, rule, send(&program.relations[relation], way, node, unread))
+            (relation, role, rule, send(&program.relations[relation], way, unread))
         }
         Generated::Merge(relation) => (relation, Role::Merge, rule, merge(program, &program.rules[rule])),
     };
     let (sites, instances) = (tally.sites.len(), tally.sent.map_or(tally.derivations, |send| send.cells));
-    (relation, LocalRule { role, text, origin: Origin::of(program, rule), sites, gateways: tally.gateways, instances })
+    (relation, LocalRule { role, text, origin: Origin::of(program, rule), sites, instances })
 }
 
-/// The rule as it was written, with its head and its live atoms all at one node.
-fn located(program: &Program, rule: &Rule, split: bool, node: Node) -> String {
+/// The rule as it was written, with its head and its live atoms all at one site.
+fn located(program: &Program, rule: &Rule, split: bool) -> String {
     let quote = |atom: &Atom| &program.source.text[atom.span.range()];
     let (made, last_read) =
         (&program.relations[rule.head], rule.atoms.last().map(|it| &program.relations[it.relation]));
@@ -167,17 +141,16 @@ fn located(program: &Program, rule: &Rule, split: bool, node: Node) -> String {
     if let Some(totals) = last_read.filter(|it| it.running.is_some()) {
         return format!("{}.  // by a search of {}", &program.source.text[rule.span.range()], totals.name);
     }
-    let here = format!("(@{node:?}");
-    let head = if split { format!(".share{here}, {node:?}") } else { here.clone() };
+    let head = if split { ".share(@Site, Site" } else { "(@Site" };
     if let Some(text) = &rule.implied {
         let (name, rest) = text.split_once('(').unwrap_or_default();
-        return format!("{name}{head}, {}.", rest.replace('(', &format!("{here}, ")));
+        return format!("{name}{head}, {}.", rest.replace('(', "(@Site, "));
     }
     // A timer's atom is written `for 30 s`, which has no place for a site.
     let has_columns = |atom: &&Atom| program.source.text[atom.span.range()].contains('(');
     let live = rule.reads().filter(|atom| is_live(program, atom)).filter(has_columns);
-    let mut places: Vec<(usize, &str)> = live.map(|atom| (atom.span.start - rule.span.start, &*here)).collect();
-    places.push((0, &head));
+    let mut places: Vec<(usize, &str)> = live.map(|atom| (atom.span.start - rule.span.start, "(@Site")).collect();
+    places.push((0, head));
     places.sort_unstable();
     let mut text = format!("{}.", &program.source.text[rule.span.start..rule.span.end]);
     for (start, location) in places.into_iter().rev() {
@@ -205,19 +178,15 @@ fn atom(name: &str, place: &str, terms: &[String]) -> String {
     format!("{name}({})", [&[place.to_owned()], terms].concat().join(", "))
 }
 
-fn send(relation: &Relation, way: Way, node: Node, unread: u64) -> String {
+fn send(relation: &Relation, way: Way, unread: u64) -> String {
     let mut terms = variables(relation);
     let measured = terms.iter_mut().zip(&relation.columns).filter(|(_, column)| column.measured);
     measured.take(64).enumerate().filter(|(at, _)| unread >> at & 1 == 1).for_each(|(_, (term, _))| *term = "_".into());
     let name = &relation.name;
-    let name = &if way == Way::Share { format!("{name}.share") } else { name.clone() };
-    let (to, from, link) = match (node, way) {
-        (Node::Site, Way::Share) => ("@Parent, Site", "@Site, _", "parent(Site, Parent)"),
-        (Node::Site, Way::Up) => ("@Parent", "@Site", "parent(Site, Parent)"),
-        (Node::Site, Way::Down) => ("@Child", "@Site", "parent(Child, Site)"),
-        (Node::Gateway, Way::Share) => ("@Site, Gateway", "@Gateway, _", "parent(Gateway, Site)"),
-        (Node::Gateway, Way::Up) => ("@Site", "@Gateway", "parent(Gateway, Site)"),
-        (Node::Gateway, Way::Down) => ("@Gateway", "@Site", "parent(Gateway, Site)"),
+    let (name, to, from, link) = match way {
+        Way::Share => (&format!("{name}.share"), "@Parent, Site", "@Site, _", "parent(Site, Parent)"),
+        Way::Up => (name, "@Parent", "@Site", "parent(Site, Parent)"),
+        Way::Down => (name, "@Child", "@Site", "parent(Child, Site)"),
     };
     format!("send {} if {}, {link}.", atom(name, to, &terms), atom(name, from, &terms))
 }

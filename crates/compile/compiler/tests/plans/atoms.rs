@@ -40,7 +40,7 @@ fn digests(rules: &str, sheet: Option<(&str, &str)>) -> BTreeMap<String, TimedAt
     let grid = Grid::parse(SHEETS.map(|(name, text)| (name.to_owned(), text.to_owned()))).unwrap();
     let grid = sheet.into_iter().fold(grid, |grid, (name, text)| with_sheet(grid, name, text));
     let slices = plan(&check("timed.rules", rules).unwrap(), &grid).slices;
-    let outputs = slices.iter().flat_map(|slice| &slice.parts).flat_map(|part| part.outputs());
+    let outputs = slices.iter().flat_map(|slice| &slice.parts).flat_map(|part| &part.outputs);
     let digest = |output: &poletop_plan::Output| match &output.kind {
         OutputKind::State(spec) => Some((output.device.id.to_string(), spec.atom()?.clone())),
         _ => None,

@@ -44,7 +44,7 @@ fn a_plan_that_comes_back_has_a_new_name_and_revision() {
     let third = next(&program, &grid, &second, 2);
     let part = |plan: &Plan| {
         let mut parts = plan.slices.iter().flat_map(|slice| &slice.parts);
-        parts.find(|part| part.outputs().any(|output| &*output.device.id == "f1i0")).unwrap().clone()
+        parts.find(|part| part.outputs.iter().any(|output| &*output.device.id == "f1i0")).unwrap().clone()
     };
     assert_eq!([&first, &second, &third].map(|plan| part(plan).revision.0), [0, 1, 2]);
     assert_eq!(part(&first).circuit, part(&third).circuit);

@@ -165,23 +165,20 @@ fn the_past_that_gateways_send_for_a_timer_counts_against_their_controllers_link
     let rows = |row: fn(usize) -> String| (0..200).map(row).collect::<String>();
     let files = [
         ("controller", "id,substation,kind,kbit_s\ns1,a,substation,\ns2,a,substation,\np1,a,pole,256\n".to_owned()),
-        ("bus", "id,controller\nb,p1\nother,p1\n".to_owned()),
+        ("bus", "id,controller\nb,p1\n".to_owned()),
         ("inverter", "id,bus\n".to_owned() + &rows(|at| format!("i{at},b\n"))),
     ];
     let grid = Grid::parse(files.map(|(name, text)| (name.to_owned(), text))).unwrap();
-    let is_unfit = |(bus, lasting): (&str, &str)| {
+    let is_unfit = |lasting: &str| {
         let text = format!(
             "table bus(id; controller) at controller. table inverter(id; bus) at bus.
              input power(inverter; kw: number) at inverter. output open(bus; on: number) at bus hold.
-             input voltage(bus; pu: number) at bus.
-             over(B) if voltage(B, _), B = \"{bus}\", high(I), inverter(I, _).
-             high(I) if power(I, P), P > 5.
+             total(B, sum P) if power(I, P), inverter(I, B). over(B) if total(B, T), T > 500.
              open(B, 1) if over(B) {lasting}."
         );
         plan(&check("timed.rules", &text).unwrap(), &grid).unfit.to_string().contains("--insist")
     };
-    // A timer on a gateway's own readings needs no past in any frame.
-    assert_eq!([("other", ""), ("other", "for 10 s"), ("b", "for 10 s")].map(is_unfit), [false, true, false]);
+    assert_eq!(["", "for 10 s"].map(is_unfit), [false, true]);
 }
 
 /// With this many operations. The lower `balance` is, the deeper it goes on one side.
@@ -206,22 +203,20 @@ fn cpu_s() -> f64 {
 
 /// The time of each of many passes through these rules over 20 buses, as a multiple of the prediction. `None` if they are refused.
 fn passes(rules: &str) -> Option<impl Iterator<Item = f64> + use<>> {
-    let buses: String = (0..20).map(|bus| format!("b{bus},c,g\n")).collect();
-    let files = [("controller", "id\nc\n".to_owned()), ("bus", format!("id,controller,gateway\n{buses}"))];
+    let buses: String = (0..20).map(|bus| format!("b{bus},c\n")).collect();
+    let files = [("controller", "id\nc\n".to_owned()), ("bus", format!("id,controller\n{buses}"))];
     let grid = Grid::parse(files.map(|(name, text)| (name.to_owned(), text))).unwrap();
     let text = "table bus(id; controller) at controller. input voltage(bus; pu: number) at bus.
         output limit(bus; kw: number) at bus take min. failsafe limit(B, 0) if bus(B, _).
         peak(max V) if voltage(_, V).\n";
     let program = check("random.rules", &(text.to_owned() + rules)).ok()?;
     let plan = poletop_compiler::compile(&program, &grid, &Default::default()).ok()?;
-    let predicted_s = report(&program, &plan).busiest_gateway?.operations * OPERATION_CPU_S;
-    let circuits = Vec::from_iter(plan.slices[0].parts.iter().map(|part| crate::wired::circuit_of(part, 0)));
+    let predicted_s = report(&program, &plan).busiest[0].operations * OPERATION_CPU_S;
     Some((0..50).map(move |_| {
         let began = cpu_s();
-        for circuit in &circuits {
-            let mut evaluator = poletop_engine::Evaluator::new(circuit.clone());
-            (0..circuit.optional.len())
-                .for_each(|input| evaluator.set_reading(input, Some(&["1.04".parse().unwrap()])));
+        for part in &plan.slices[0].parts {
+            let mut evaluator = poletop_engine::Evaluator::new(part.clone());
+            (0..part.inputs.len()).for_each(|input| evaluator.set_reading(input, Some(&["1.04".parse().unwrap()])));
             evaluator.bands(&Default::default());
         }
         (cpu_s() - began) / predicted_s

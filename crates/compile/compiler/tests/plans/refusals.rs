@@ -2,7 +2,7 @@
 
 use poletop_compiler::{Options, compile};
 use poletop_language::{Diagnostics, Grid, check};
-use poletop_plan::{Assignment, Assignments};
+use poletop_plan::Assignment;
 
 use crate::{case_grid, example, lakeshore, with_sheet};
 
@@ -102,13 +102,12 @@ fn a_gateway_whose_assignment_could_not_be_sent_is_refused() {
     let program = check("farm.rules", &[DECLARATIONS, FAILSAFE, rules].concat()).unwrap();
     let longest = |inverters| {
         let slices = compile(&program, &farm(1, inverters), &Options::default())?.slices;
-        let sealed = slices.iter().map(|slice| (Assignments::of(slice), slice.seal(|_| Vec::new())));
-        let assignments = sealed.flat_map(|(all, sealed)| Vec::from_iter(all.excerpts(&sealed)));
+        let assignments = slices.iter().flat_map(|slice| slice.assignments());
         Ok::<_, Diagnostics>(assignments.map(|it| postcard::to_stdvec(&it).unwrap().len()).max().unwrap())
     };
-    let (size, nearly) = (longest(45_000).unwrap(), Assignment::LONGEST / 4);
+    let (size, nearly) = (longest(15_000).unwrap(), Assignment::LONGEST * 9 / 10);
     assert!((nearly..Assignment::LONGEST).contains(&size), "{size}");
-    assert!(longest(55_000).unwrap_err().to_string().contains("gateway `bus/b0` has too many devices"));
+    assert!(longest(17_000).unwrap_err().to_string().contains("gateway `bus/b0` has too many devices"));
 }
 
 #[test]

@@ -21,7 +21,7 @@ fn most_children(plan: &Plan) -> usize {
 fn voltvar_sends_nothing() {
     let plan = plan(&example("voltvar"), &lakeshore(100));
     assert!(parts(&plan).all(|part| part.parent.is_none() && part.children.is_empty()));
-    assert_eq!(parts(&plan).map(|part| part.outputs().count()).sum::<usize>(), 3_800);
+    assert_eq!(parts(&plan).map(|part| part.outputs.len()).sum::<usize>(), 3_800);
 }
 
 #[test]
@@ -73,7 +73,7 @@ fn an_area_that_just_fills_a_branch_makes_the_tree_no_deeper() {
 #[test]
 fn a_constant_ties_no_sites_together() {
     let plan = plan(&example("backstop"), &with_sheet(case_grid("backstop"), "cap", "kw\n"));
-    assert!(parts(&plan).all(|part| part.parent.is_none() && part.inputs().next().is_none()));
+    assert!(parts(&plan).all(|part| part.parent.is_none() && part.inputs.is_empty()));
 }
 
 #[test]
@@ -164,10 +164,7 @@ fn a_sweep_is_linear_in_the_feeder_and_takes_no_hop_for_each_line() {
         let derivations = |buses| {
             let plan = plan(&example(name), &chain(buses));
             assert!(parts(&plan).all(|part| part.parent.is_none() || part.children.is_empty()), "{name}");
-            let of_gateways =
-                parts(&plan).flat_map(|part| (0..part.gateways.len()).map(|at| crate::wired::circuit_of(part, at)));
-            let circuits = Vec::from_iter(parts(&plan).map(|part| part.circuit.clone()).chain(of_gateways));
-            let steps = circuits.iter().flat_map(|circuit| circuit.up.iter().chain(&circuit.down));
+            let steps = parts(&plan).flat_map(|part| part.circuit.up.iter().chain(&part.circuit.down));
             steps.inspect(|step| assert_eq!(step.cycle, 0)).map(|step| step.derivations.len()).sum::<usize>()
         };
         let (short, long) = (derivations(250), derivations(500));

@@ -30,7 +30,7 @@ fn under_a_grid_wide_cap_every_voltage_is_still_answered_within_one_edge() {
     let plan = plan(&suite("two-teams"), &capped(1_000));
     for (_, part) in nodes(&plan) {
         assert!(part.depth <= 2 && part.children.len() <= FAN_IN);
-        for input in part.inputs() {
+        for input in &part.inputs {
             let is_right = if &*input.name == "power" { input.lane == 0 } else { input.lane >= 1 };
             assert!(is_right, "{input:?} at depth {}", part.depth);
         }

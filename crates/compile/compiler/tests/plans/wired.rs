@@ -1,16 +1,14 @@
-//! Every part of a plan, with those of its gateways, in one process, passing encoded frames to each other.
+//! Every part of a plan in one process, passing encoded frames to each other.
 //!
 //! The evaluators last from one round to the next, so each round also tests that they rerun all that has changed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use poletop_compiler::Plan;
 use poletop_engine::{Allowances, Evaluator};
 use poletop_language::Readings;
-use poletop_plan::{
-    Band, Cell, Circuit, Command, Input, Lane, Memory, Output, OutputKind, Part, PlanName, Rows, SiteId, View,
-};
+use poletop_plan::{Band, Cell, Command, Input, Lane, Output, OutputKind, Part, PlanName, Rows, SiteId, View};
 
 pub struct Wired {
     /// Each scope's nodes, by position.
@@ -18,30 +16,11 @@ pub struct Wired {
 }
 
 struct Node {
-    part: Arc<Wiring>,
+    site: SiteId,
+    part: Arc<Part>,
     evaluator: Evaluator,
     /// Its frame to the parent for each set of readings in this round.
     reports: Vec<Rows>,
-}
-
-/// What a controller's part and a gateway's have in common.
-struct Wiring {
-    /// `None` for a gateway.
-    site: Option<SiteId>,
-    depth: Lane,
-    /// Their positions.
-    children: Vec<usize>,
-    inputs: Arc<[Input]>,
-    outputs: Arc<[Output]>,
-    circuit: Arc<Circuit>,
-}
-
-/// That of one of the part's gateways.
-pub fn circuit_of(part: &Part, gateway: usize) -> Arc<Circuit> {
-    let duty = part.duty(&part.gateways[gateway]);
-    let circuit = duty.circuit(Memory::UNLIMITED).unwrap();
-    assert!(poletop_engine::is_sound_for(&duty, &circuit), "a gateway would refuse this duty");
-    circuit.into()
 }
 
 #[derive(Default)]
@@ -61,37 +40,14 @@ impl Wired {
     /// Takes each part from its slice as it would come off the wire.
     pub fn new(plan: &Plan) -> Wired {
         let mut scopes = BTreeMap::<PlanName, BTreeMap<u32, Node>>::new();
-        let mut add = |plan, position, part: Wiring| {
-            let node = Node { evaluator: Evaluator::new(part.circuit.clone()), part: part.into(), reports: Vec::new() };
-            assert!(scopes.entry(plan).or_default().insert(position, node).is_none());
-        };
-        // Each edge between sites, as either end has it.
-        let (mut from_above, mut from_below) = (BTreeSet::new(), BTreeSet::new());
         for slice in plan.slices.iter().map(|slice| slice.seal(|_| Vec::new()).open().unwrap()) {
             for part in slice.parts {
                 assert!(poletop_engine::is_sound(&part), "a controller would refuse this part");
-                let (own, depth) = ((slice.label.site, part.position), part.depth);
-                from_above.extend(part.children.iter().map(|it| (part.plan, own, (it.site, it.position), depth + 1)));
-                from_below.extend(part.parent.map(|it| (part.plan, (it.site, it.position), own, depth)));
-                let below =
-                    part.children.iter().map(|it| it.position).chain(part.gateways.iter().map(|it| it.position));
-                let (children, circuit) = (below.map(|it| it as usize).collect(), part.circuit.clone());
-                add(
-                    part.plan,
-                    own.1,
-                    Wiring { site: Some(own.0), depth, children, inputs: [].into(), outputs: [].into(), circuit },
-                );
-                for (at, leaf) in part.gateways.iter().enumerate() {
-                    let (inputs, outputs, circuit) = (leaf.inputs.clone(), leaf.outputs.clone(), circuit_of(&part, at));
-                    add(
-                        part.plan,
-                        leaf.position,
-                        Wiring { site: None, depth: depth + 1, children: Vec::new(), inputs, outputs, circuit },
-                    );
-                }
+                let evaluator = Evaluator::new(part.clone());
+                let node = Node { site: slice.label.site, evaluator, part: part.clone(), reports: Vec::new() };
+                assert!(scopes.entry(part.plan).or_default().insert(part.position, node).is_none());
             }
         }
-        assert_eq!(from_above, from_below);
         Wired { scopes: scopes.into_values().map(|nodes| nodes.into_values().collect()).collect() }
     }
 
@@ -122,7 +78,7 @@ impl Wired {
             let count = nodes.len();
             for (at, is_final) in (0..count).rev().map(|at| (at, false)).chain((0..count).map(|at| (at, true))) {
                 let Node { part, evaluator, .. } = &mut nodes[at];
-                let children = part.children.iter().copied();
+                let children = part.children.iter().map(|child| child.position as usize);
                 let allowed = children.clone().map(|child| &on_answers[child][..]).collect();
                 let bands = evaluator.bands(&Allowances { parent: &on_reports[at], children: allowed });
                 on_answers[at] = bands.of_parent();
@@ -137,7 +93,7 @@ impl Wired {
     /// Each reading from the set that its lane takes.
     pub fn cut(&self, sets: &[&Readings]) -> Readings {
         let mut cut = sets[0].clone();
-        for input in self.scopes.iter().flatten().flat_map(|node| node.part.inputs.iter()) {
+        for input in self.scopes.iter().flatten().flat_map(|node| &node.part.inputs) {
             let devices = cut.inputs.entry(input.name.to_string()).or_default();
             devices.remove(&input.device.id);
             let values = reading(sets[usize::from(input.lane) % sets.len()], input);
@@ -159,10 +115,6 @@ struct Passes<'a> {
 }
 
 impl Passes<'_> {
-    fn is_heard(&self, at: usize) -> bool {
-        self.silent.is_none() || self.nodes[at].part.site != self.silent
-    }
-
     fn go_up(&mut self, at: usize) {
         self.nodes[at].reports.clear();
         for set in 0..self.sets.len() {
@@ -178,8 +130,7 @@ impl Passes<'_> {
         self.load(at, |lane| usize::from(lane) % count);
         let evaluator = &mut self.nodes[at].evaluator;
         evaluator.set_parent(from_parent).unwrap();
-        let setpoints =
-            part.outputs.iter().enumerate().map(|(at, output)| (output.clone(), evaluator.command(at, &output.kind)));
+        let setpoints = part.outputs.iter().enumerate().map(|(at, output)| (output.clone(), evaluator.command(at)));
         if cut_off {
             self.round.cut_off_setpoints.extend(setpoints);
             self.round.cut_off_inputs.extend(part.inputs.iter().cloned());
@@ -192,23 +143,22 @@ impl Passes<'_> {
         let cells = evaluator.cells();
         let shown = sent.chain(part.circuit.views.iter().map(|view| view.cell)).map(|cell| &cells[cell as usize]);
         self.round.row_counts.extend(shown.map(|cell| (cell.marked, cell.count)));
-        for (index, &child) in part.children.iter().enumerate() {
+        for (index, child) in part.children.iter().enumerate() {
             let rows = self.nodes[at].evaluator.rows_down(index);
-            let (rows, heard) = (self.send(&rows), self.is_heard(child));
-            self.go_down(child, heard.then_some(&rows), cut_off || !heard);
+            let (rows, heard) = (self.send(&rows), Some(child.site) != self.silent);
+            self.go_down(child.position as usize, heard.then_some(&rows), cut_off || !heard);
         }
     }
 
     /// Gives a node each lane from the set of readings that `set_of` picks for it.
     fn load(&mut self, at: usize, set_of: impl Fn(Lane) -> usize) {
         let part = self.nodes[at].part.clone();
-        for (index, &child) in part.children.iter().enumerate() {
-            let is_heard = self.is_heard(child);
-            let [node, below] = self.nodes.get_disjoint_mut([at, child]).unwrap();
+        for (index, child) in part.children.iter().enumerate() {
+            let [node, below] = self.nodes.get_disjoint_mut([at, child.position as usize]).unwrap();
+            assert_eq!((below.site, below.part.depth), (child.site, part.depth + 1));
+            assert_eq!(below.part.parent.map(|it| (it.site, it.position)), Some((node.site, at as u32)));
             for lane in 0..=part.depth {
-                let rows = is_heard.then(|| &below.reports[set_of(lane)]);
-                let is_credible = |rows| poletop_engine::is_credible(&part.circuit.children[index], rows);
-                assert!(rows.is_none_or(is_credible), "an honest frame is beyond its limits");
+                let rows = (Some(child.site) != self.silent).then(|| &below.reports[set_of(lane)]);
                 node.evaluator.set_child(index, lane, rows).unwrap();
             }
         }

@@ -179,7 +179,6 @@ fn gateways(grid: &Grid, slices: &[Slice]) -> impl Iterator<Item = Node> {
         let config = gateway::Config {
             name: name.as_str().into(),
             boot: id.0,
-            memory: poletop_plan::Memory::UNLIMITED,
             sign: Box::new(|_| Vec::new()),
             contacts: home.into_iter().cloned().collect(),
             trace: false,

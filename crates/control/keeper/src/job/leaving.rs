@@ -88,7 +88,7 @@ fn last_failsafes(
         let never_written: BTreeSet<&str> = cannot_write(&grid, &table, &name).into_iter().collect();
         let mut devices = Vec::new();
         for slice in &slices {
-            let planned = slice.parts.iter().flat_map(|part| part.outputs());
+            let planned = slice.parts.iter().flat_map(|part| &part.outputs);
             for it in planned.filter(|it| *it.name == name && !never_written.contains(&*it.device.id)) {
                 let (id, site) = (it.device.id.clone(), slice.label.site);
                 devices.extend(it.kind.failsafe().map(|failsafe| LeftDevice { id, site, failsafe }));

@@ -22,7 +22,7 @@ fn leaving(change: Change, output: &str, how: &str) -> Change {
 /// The fail-safes of one output, in the slices of a revision.
 fn failsafes(cluster: &Cluster, revision: u64, output: &str) -> Vec<f64> {
     let parts = cluster.plans[&Revision(revision)].iter().flat_map(|slice| slice.open().unwrap().parts);
-    let outputs = parts.flat_map(|part| Vec::from_iter(part.outputs().cloned())).filter(|it| &*it.name == output);
+    let outputs = parts.flat_map(|part| part.outputs.clone()).filter(|it| &*it.name == output);
     outputs.map(|it| it.kind.failsafe().unwrap().to_f64()).collect()
 }
 

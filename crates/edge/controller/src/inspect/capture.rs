@@ -52,12 +52,12 @@ impl Capture {
     pub fn recall(&self, plan: PlanName, number: u64) -> Option<Step> {
         let kept = self.steps.get(&number).filter(|kept| kept.plan == plan)?;
         let (children, gateways) = kept.frames.split_at(kept.children);
-        let choice = |heard: &Received| ((kept.at - heard.frame.oldest).as_millis() as u32, heard.remote());
+        let readings = |heard: &Received| ((kept.at - heard.frame.oldest).as_millis() as u32, heard.frame.rows.clone());
         Some(Step {
             position: kept.position,
             parent: kept.parent,
             children: children.iter().map(|heard| heard.as_ref().map(Received::remote)).collect(),
-            gateways: gateways.iter().map(|heard| heard.as_ref().map(choice)).collect(),
+            gateways: gateways.iter().map(|heard| heard.as_ref().map(readings)).collect(),
         })
     }
 

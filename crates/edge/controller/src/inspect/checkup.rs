@@ -28,8 +28,8 @@ impl Survey {
             let is_well = report.revision == slice.label.revision
                 && report.served_by.is_none_or(|server| server == host)
                 && report.troubles.is_empty()
-                && leaf.inputs.iter().all(|input| is_read(input, report, ranges))
-                && leaf.outputs.iter().all(|output| is_controlled(output, part.revision, report));
+                && leaf.inputs.iter().all(|&at| is_read(&part.inputs[at as usize], report, ranges))
+                && leaf.outputs.iter().all(|&at| is_controlled(&part.outputs[at as usize], part.revision, report));
             if !is_well {
                 return;
             }

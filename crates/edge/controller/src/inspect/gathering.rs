@@ -19,8 +19,8 @@ use poletop_protocol::report::{LONGEST_REST, Query, REPLY_BYTES_PER_S, Report};
 use poletop_protocol::timing::{LEASE, REPEAT};
 
 use super::{InputRanges, SiteSurvey, Survey};
+use crate::Instant;
 use crate::outside::Outside;
-use crate::{Instant, Remote};
 
 /// A gateway is silent when it has been asked this often. If a tenth of datagrams are lost, one report in 4,000 is.
 const TRIES: u32 = 5;
@@ -62,8 +62,6 @@ pub struct Gathering {
     /// Questions with higher numbers were sent after it began.
     number: u64,
     wants_answers: bool,
-    /// See [`Query::steps`].
-    steps: Vec<Remote>,
     /// Set if it is the past that is wanted.
     history: Option<(Pace, BTreeMap<NodeId, Cursor>)>,
     began: Instant,
@@ -79,7 +77,6 @@ impl Gathering {
         sites: Option<Vec<SiteSurvey>>,
         gateways: BTreeSet<NodeId>,
         history: Option<(Pace, BTreeMap<NodeId, Cursor>)>,
-        steps: Vec<Remote>,
         out: &mut Outside,
     ) -> Gathering {
         let (number, wants_answers) = (out.links.next_number(), sites.is_none());
@@ -95,7 +92,6 @@ impl Gathering {
             checkup: None,
             number,
             wants_answers,
-            steps,
             history,
             began,
             is_lingering: false,
@@ -143,12 +139,7 @@ impl Gathering {
     fn query_of_the_past(&self, gateway: NodeId, now: Instant) -> Option<Query> {
         let (pace, cursors) = self.history.as_ref()?;
         let pace = Pace { unix_ms: pace.unix_ms.saturating_add((now - self.began).as_millis() as i64), ..*pace };
-        Some(Query {
-            number: self.number,
-            wants_answers: false,
-            steps: Vec::new(),
-            history: Some((pace, cursors[&gateway])),
-        })
+        Some(Query { number: self.number, wants_answers: false, history: Some((pace, cursors[&gateway])) })
     }
 }
 
@@ -241,18 +232,8 @@ impl Gatherings {
             awaited.retain(|gateway, _| !self.all.iter().any(|it| it.is_lingering && it.awaited.contains_key(gateway)));
             let survey = Survey { sites: Vec::new(), reports: BTreeMap::new(), living: Vec::new() };
             let history = self.all[at].history.clone();
-            self.all.insert(
-                at,
-                Gathering {
-                    checkup: None,
-                    steps: Vec::new(),
-                    survey,
-                    history,
-                    is_lingering: true,
-                    awaited,
-                    ..self.all[at]
-                },
-            );
+            self.all
+                .insert(at, Gathering { checkup: None, survey, history, is_lingering: true, awaited, ..self.all[at] });
         }
     }
 
@@ -277,9 +258,7 @@ impl Gatherings {
         let tries = served().map(|it| it.awaited[&gateway].1).max().unwrap_or(0);
         let is_free = !self.busy.contains_key(&gateway);
         let until = *self.busy.entry(gateway).or_insert_with(|| {
-            let steps = served().flat_map(|it| &it.steps).filter(|step| step.controller == gateway).copied().collect();
-            let query =
-                past.unwrap_or_else(|| Query { number: out.links.next_number(), wants_answers, steps, history: None });
+            let query = past.unwrap_or_else(|| Query { number: out.links.next_number(), wants_answers, history: None });
             ask(gateway, query, tries, out)
         });
         for gathering in &mut self.all {

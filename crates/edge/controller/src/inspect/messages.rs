@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use poletop_plan::{NodeId, PlanName, Revision, SiteId};
+use poletop_plan::{NodeId, PlanName, Revision, Rows, SiteId};
 use poletop_protocol::history::{Cursor, Pace};
 use poletop_protocol::report::Report;
 use serde::{Deserialize, Serialize};
@@ -38,8 +38,6 @@ pub enum Question {
     Gateways(Vec<NodeId>),
     /// Remember this plan's steps for a few seconds from now, and tell these, which were remembered earlier.
     Recall(PlanName, Vec<Remote>),
-    /// For the reports of the gateways that made these steps, each with the readings that it took for them.
-    Readings(Vec<Remote>),
     /// For what these gateways remember of the periods after these.
     History(Pace, Vec<(NodeId, Cursor)>),
     /// As `Survey`, but each site that is well is only said to be so.
@@ -85,8 +83,8 @@ pub struct Step {
     pub parent: Option<Remote>,
     /// The choice of each child that was heard.
     pub children: Vec<Option<Remote>>,
-    /// For each gateway that was heard: the age in milliseconds of its oldest reading, and its choice.
-    pub gateways: Vec<Option<(u32, Remote)>>,
+    /// For each gateway that was heard: the age in milliseconds of its oldest reading, and its readings.
+    pub gateways: Vec<Option<(u32, Rows)>>,
 }
 
 impl Reply {

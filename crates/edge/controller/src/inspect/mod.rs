@@ -126,7 +126,7 @@ impl Controller {
     }
 
     fn hear_question(&mut self, asker: NodeId, id: u64, question: Question) {
-        let (mut history, mut steps) = (None, Vec::new());
+        let mut history = None;
         let checkup = if let Question::Checkup(ranges) = &question { Some(ranges.clone()) } else { None };
         let (sites, gateways) = match question {
             Question::Recall(plan, wanted) => {
@@ -135,10 +135,6 @@ impl Controller {
             }
             _ if self.inquiries.gatherings.is_full() => return,
             Question::Gateways(gateways) => (None, gateways.into_iter().collect()),
-            Question::Readings(wanted) => {
-                steps = wanted;
-                (None, steps.iter().map(|step| step.controller).collect())
-            }
             Question::History(pace, cursors) => {
                 let (_, cursors) = history.insert((pace, BTreeMap::from_iter(cursors)));
                 (None, cursors.keys().copied().collect())
@@ -148,7 +144,7 @@ impl Controller {
                 (Some(sites), gateways)
             }
         };
-        let mut gathering = Gathering::new((asker, id), sites, gateways, history, steps, &mut self.out);
+        let mut gathering = Gathering::new((asker, id), sites, gateways, history, &mut self.out);
         gathering.checkup = checkup;
         self.inquiries.gatherings.add(gathering);
     }

@@ -149,9 +149,9 @@ impl Running {
     }
 
     fn answer_to(&mut self, place: usize, to: Option<Received>, basis: &Basis, out: &Outside) -> Option<Arc<Frame>> {
-        // No node could join an answer to another's frames, or to those of its own last start.
+        // A child's host could not join an answer to another host's frames.
         let is_anothers = |chosen: &Received| !to.as_ref().is_some_and(|to| to.is_from_same_start(chosen));
-        if self.computation.chosen(place, &basis.joined).any(is_anothers) {
+        if place < self.part.children.len() && self.computation.chosen(place, &basis.joined).any(is_anothers) {
             return None;
         }
         let frame = self.computation.answer_to(place, basis)?;
@@ -161,7 +161,7 @@ impl Running {
     /// Tells each neighbour how far the values that it sends may move before they matter.
     pub(super) fn share_bands(&mut self, out: &mut Outside) {
         (self.stale.bands, self.bands_due) = (false, out.now + TICK);
-        let children = self.below.iter().map(|child| child.edge.allowed()).collect();
+        let children = self.below[..self.part.children.len()].iter().map(|child| child.edge.allowed()).collect();
         let Some(wishes) = self.computation.bands(self.parent.as_ref().map_or(&[], Edge::allowed), children, out)
         else {
             return;

@@ -107,18 +107,14 @@ fn slices_that_each_fit_are_not_taken_without_end() {
 #[test]
 fn a_small_slice_whose_assignments_or_edges_are_vast_is_not_taken() {
     assert_it_stays_within_its_memory(1, |_, slice| {
-        let vast = Circuit { optional: vec![true; 100_000], ..Circuit::default() };
-        part_of(slice).shapes.fill(poletop_plan::Shape::of(vast).0);
-        add_gateways(part_of(slice), 1_000);
+        let part = part_of(slice);
+        (part.inputs[0].name, part.gateways[0].inputs) = ("x".repeat(10_000).into(), vec![0; 10_000]);
     });
-    assert_it_stays_within_its_memory(1, |_, slice| add_gateways(part_of(slice), 119_000));
-}
-
-fn add_gateways(part: &mut Part, count: u32) {
-    let idle = poletop_plan::Leaf { inputs: [].into(), outputs: [].into(), ..part.gateways[0].clone() };
-    part.gateways.extend((1_000..1_000 + count).map(|position| poletop_plan::Leaf { position, ..idle.clone() }));
-    Arc::make_mut(&mut part.circuit).children.extend((0..count).map(|_| Default::default()));
-    assert!(poletop_engine::is_sound(part));
+    assert_it_stays_within_its_memory(1, |_, slice| {
+        let gateways = &mut part_of(slice).gateways;
+        let idle = poletop_plan::Leaf { inputs: Vec::new(), outputs: Vec::new(), ..gateways[0].clone() };
+        gateways.extend((1_000..120_000).map(|position| poletop_plan::Leaf { position, ..idle.clone() }));
+    });
 }
 
 /// Adds a step with two rows, and then one with a row for each of `2 ^ atoms` bindings.
@@ -142,10 +138,10 @@ fn add_rows(circuit: &mut Circuit, atoms: u32) {
 #[track_caller]
 fn computed_within_its_memory(sabotage: impl FnOnce(&mut Circuit)) -> (bool, usize) {
     let mut slice = Victim::new(true, 0).slice;
-    sabotage(Arc::make_mut(&mut part_of(&mut slice).circuit));
+    sabotage(&mut part_of(&mut slice).circuit);
     assert!(poletop_engine::is_sound(&slice.parts[0]));
     USE.set((0, 0));
-    let mut evaluator = poletop_engine::Evaluator::within(slice.parts[0].circuit.clone(), board());
+    let mut evaluator = poletop_engine::Evaluator::within(slice.parts[0].clone(), board());
     let words = evaluator.rows_down(0).words.len();
     if evaluator.has_room_for_bands() {
         evaluator.bands(&Default::default());

@@ -31,7 +31,6 @@ pub fn core_config(
     poletop_gateway::Config {
         name: credentials.identity().name.as_str().into(),
         boot,
-        memory: poletop_plan::Memory::UNLIMITED,
         sign: Box::new(move |text| signer.sign(Purpose::LetGo, text)),
         contacts,
         trace,

@@ -1,26 +1,25 @@
-//! The gateway as a leaf of one scope's tree: it sends up what its rules make of its readings, and computes its commands from the answer.
+//! The gateway as a leaf of one scope's tree: readings go up, and commands come down.
 //!
 //! When the plan changes, the old leaf and the new run side by side. Each output moves to the new plan, for good, once
 //! that covers as many gateways as the old. The old leaf then only answers calls, for the gateways that have not moved.
 //! [`Rollout`](crate::rollout::Rollout) says how long that may take.
 //!
-//! This file has the leaf's life and its edge. `running` has its rules, between `reading` and `obeying`.
+//! This file has the leaf's life and its edge. `reading` makes frames of readings, and `obeying` carries commands out.
 
 mod obeying;
 mod reading;
-mod running;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use poletop_part::Received;
+use obeying::{Answer, Moved, Obedience, Outcome};
 use poletop_plan::{Assignment, Contact, Duty, NodeId, Revision};
+use poletop_protocol::Remote;
 use poletop_protocol::edge::{Edge, Facing, Heard, Post, Stance};
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Note};
-use poletop_protocol::report::GatewayStep;
 use poletop_protocol::timing::{HANDOVER, LEASE, answer_life};
-use running::{Answer, Running};
+use reading::Reader;
 
 use crate::devices::Devices;
 use crate::outputs::{Outputs, Port};
@@ -48,8 +47,10 @@ pub struct Leaf {
     superseded: Option<Instant>,
     /// When an assignment came that follows a revocation, and does not have it. A thief may have sealed this one.
     doubted: Option<Instant>,
-    /// `None` if the duty has no rules that can be run.
-    running: Option<Running>,
+    /// The last answer that every output has had its chance to take.
+    served: Option<Remote>,
+    reader: Reader,
+    obedience: Obedience,
 }
 
 /// A duty, as it was taken up.
@@ -66,22 +67,17 @@ impl Leaf {
     pub fn new(duty: Duty, assignment: &Assignment, devices: &mut Devices, out: &mut Outside) -> Leaf {
         let (number, Duty { plan, revision, inputs, outputs, .. }) = (out.links.next_number(), &duty);
         let (plan, revision) = (*plan, *revision);
-        out.trace(|| Trace::Started {
-            part: number,
-            plan,
-            revision,
-            inputs: inputs.to_vec(),
-            outputs: outputs.to_vec(),
-        });
-        let charge = Charge { duty, number, started: out.now, as_of: assignment.revision };
+        out.trace(|| Trace::Started { part: number, plan, revision, inputs: inputs.clone(), outputs: outputs.clone() });
         Leaf {
-            running: Running::new(&charge, &mut devices.outputs, out),
-            charge,
+            reader: Reader::new(&duty),
+            obedience: Obedience::new(&duty, &mut devices.outputs, out.now),
+            charge: Charge { duty, number, started: out.now, as_of: assignment.revision },
             hosts: assignment.hosts.clone(),
             edge: None,
             used: out.now,
             superseded: None,
             doubted: None,
+            served: None,
         }
     }
 
@@ -104,7 +100,7 @@ impl Leaf {
 
     /// Adds what its hosts have reason to send.
     pub fn expect(&self, expected: &mut BTreeMap<NodeId, Expected>) {
-        let words = self.running.as_ref().map_or(0, Running::most_words);
+        let words = self.charge.duty.outputs.iter().map(|output| 3 + output.kind.width()).sum();
         self.hosts.iter().for_each(|host| expected.entry(host.id()).or_default().add_edge(words));
     }
 
@@ -172,43 +168,42 @@ impl Leaf {
 
     /// An output may have entered service since the last answer came, and need not wait for the next.
     pub fn serve_again(&mut self) {
-        if let Some(running) = &mut self.running {
-            running.serve_again();
-        }
-    }
-
-    pub fn recall(&self, number: u64) -> Option<GatewayStep> {
-        self.running.as_ref()?.reader.recall(number)
+        self.served = None;
     }
 
     /// At the deadline, takes each of its outputs off older plans.
     pub fn roll_out(&mut self, outputs: &mut Outputs, out: &mut Outside) {
-        if let Some(running) = &mut self.running {
-            running.roll_out(&self.charge, outputs, out);
+        if self.obedience.roll_out(self.revision(), outputs, out) == Moved::Yes {
+            self.serve_again();
         }
     }
 
     /// Hands the answer that is believed to each output.
     pub fn serve(&mut self, devices: &mut Devices, out: &mut Outside) {
-        let Some((edge, running)) = self.edge.as_mut().zip(self.running.as_mut()) else { return };
+        let Some(edge) = &mut self.edge else { return };
         edge.review(&mut out.links);
-        let Some(Heard { frame, rank, host, boot, .. }) = edge.believed() else { return };
+        let Some(answer) = edge.believed().filter(|it| Some(it.remote()) != self.served) else { return };
+        let Heard { frame, rank, host, .. } = answer;
         if out.time.doubts(frame.oldest) && out.links.shares_our_clock(*host) == Some(true) {
             return;
         }
-        let received = Received { sender: *host, boot: *boot, frame: frame.clone() };
-        let answer = Answer { received, host: &self.hosts[*rank].name, round_trip: out.links.round_trip(*host) };
-        running.serve(&self.charge, &answer, devices, out);
+        self.served = Some(answer.remote());
+        if frame.oldest < out.time.lost_before {
+            return out.counters.late_answers += 1;
+        }
+        let answer = Answer { heard: answer, host: &self.hosts[*rank].name, round_trip: out.links.round_trip(*host) };
+        match self.obedience.obey(&self.charge, &answer, devices, out) {
+            Outcome::Done => {}
+            Outcome::PutOff => self.served = None,
+            Outcome::Malformed => return out.counters.malformed += 1,
+        }
         let (renewal, life) =
             (frame.patience().below(out.links.round_trip(*host)).renewal(), answer_life(Duration::ZERO));
         edge.set_ages(out.now, renewal, life);
     }
 
-    /// Sends up what the rules make of the newest readings, if that is worth sending.
+    /// Sends the newest readings up, if they are worth sending.
     pub fn report(&mut self, devices: &Devices, out: &mut Outside) {
-        if self.running.is_none() {
-            return;
-        }
         let awaits_a_permit = |input| devices.states.awaits_a_permit(input, self.charge.as_of);
         if out.now < self.charge.started + PERMIT_WAIT && self.charge.duty.inputs.iter().any(awaits_a_permit) {
             return out.wake_by(self.charge.started + PERMIT_WAIT);
@@ -216,26 +211,26 @@ impl Leaf {
         let (now, wants) = (out.now, self.is_wanted(devices, out));
         if !wants && self.edge.as_ref().is_none_or(|edge| edge.wanted_until() <= now) {
             self.edge.take().into_iter().for_each(|mut edge| edge.close(&mut out.links));
+            self.reader.rest();
             return;
         }
         self.used = now;
         self.wake();
-        let Some((edge, running)) = self.edge.as_mut().zip(self.running.as_mut()) else { return };
-        // The readings are judged by the newest bands, and may then need others.
-        share_bands(running, edge, out);
-        if running.reader.is_due(devices, now) || edge.offered().is_none() {
-            edge.offer(now, running.read(&self.charge, devices, out));
-            share_bands(running, edge, out);
+        let Some(edge) = &mut self.edge else { return };
+        if self.reader.is_due(devices, now) || edge.offered().is_none() {
+            let bands = self.reader.last().map_or(&[][..], |last| edge.allowed_for(&last.rows));
+            let frame = self.reader.read(&self.charge, bands, self.obedience.awaits_own, devices, out);
+            edge.offer(now, frame);
         }
-        if let Some(after) = running.obedience.awaits_all().filter(|&after| out.has_come(after - WARNING)) {
+        if let Some(after) = self.obedience.awaits_all.filter(|&after| out.has_come(after - WARNING)) {
             edge.await_readings(after, &out.links);
         }
         edge.send(Stance { wants, is_stuck: false }, &mut out.links);
         out.wake_by(edge.next_timer(now));
         if edge.has_sent_offer() {
-            running.note_sent(&self.charge, out);
+            self.reader.trace(&self.charge, out);
         }
-        out.wake_by(running.reader.next_timer());
+        out.wake_by(self.reader.next_timer());
     }
 
     /// An old plan is wanted while any output would take its answers. But each plan costs as much as the others, so a
@@ -248,12 +243,6 @@ impl Leaf {
             let may_be_of_use = !out.links.is_strained() && (is_on_it || out.now - since <= OVERLAP);
             port.takes(self.charge.duty.revision) && (is_on_it && out.now < port.basis.expires || may_be_of_use)
         };
-        self.running.iter().flat_map(|it| &it.obedience.ports).any(|&port| needs(devices.outputs.port(port)))
-    }
-}
-
-fn share_bands(running: &mut Running, edge: &mut Edge, out: &mut Outside) {
-    if let Some(wish) = running.share_bands(edge.allowed(), out) {
-        edge.wish(&wish);
+        self.obedience.ports.iter().any(|&port| needs(devices.outputs.port(port)))
     }
 }

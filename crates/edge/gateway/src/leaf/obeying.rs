@@ -3,21 +3,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_part::{Commands, Order};
 use poletop_plan::{Command, Duty, OutputKind, Revision};
+use poletop_protocol::Frame;
+use poletop_protocol::edge::Heard;
+use poletop_protocol::leaf::decode_commands;
+use poletop_protocol::past::Past;
 use poletop_protocol::report::Obeyed;
-use poletop_protocol::timing::REPEAT;
-use poletop_protocol::{Frame, Remote};
+use poletop_protocol::timing::{LEASE, REPEAT};
 
 use super::Charge;
-use crate::Instant;
 use crate::devices::Devices;
 use crate::outputs::{Grant, Outputs, Port};
 use crate::outside::Outside;
 use crate::rollout::Rollout;
 use crate::states::Evidence;
-use crate::trail::{Route, Step};
+use crate::trail::Step;
 use crate::whole::Whole;
+use crate::{Instant, Trace};
 
 /// A fail-safe that is written this long before a lease ends takes the place of its lapse.
 const BLINK: Duration = Duration::from_millis(2);
@@ -26,39 +28,26 @@ const BLINK: Duration = Duration::from_millis(2);
 pub struct Obedience {
     /// The port of each output.
     pub ports: Vec<usize>,
-    /// The soonest that any local output needs the gateway's own readings from.
+    /// The soonest that any output needs readings from, as of the last answer: the gateway's own, and the whole scope's.
     pub awaits_own: Option<Instant>,
-    /// The soonest that any other output needs the whole scope's from.
-    awaits_all: Option<Instant>,
+    pub awaits_all: Option<Instant>,
     /// By output.
     wholes: Vec<Whole>,
     rollout: Rollout,
-    /// By the last answer.
-    is_half_delivered: bool,
 }
 
-/// Where some commands came from.
-#[derive(Clone, Copy)]
-pub struct Origin<'a> {
-    /// The answer from which their cut can be traced.
-    pub cut: Remote,
-    /// See [`Route`].
-    pub way: Remote,
-    /// Whether they rest on the gateway's own readings alone.
-    pub is_local: bool,
-    /// The name of the host whose answer they rest on.
+pub struct Answer<'a> {
+    pub heard: &'a Heard,
+    /// The name of the host that sent it, and how far away that is.
     pub host: &'a Arc<str>,
-    pub expires: Instant,
-    /// See [`Evidence::dating_error`].
-    pub dating_error: Duration,
+    pub round_trip: Duration,
 }
 
-#[derive(Default)]
-pub struct Outcome {
-    /// For the trace: each computed command that was carried out, with its output's place and its version.
-    pub obeyed: Vec<(u32, u64, Command)>,
-    /// Some output may take the same command later.
-    pub is_put_off: bool,
+pub enum Outcome {
+    Done,
+    /// Some output may take the same answer later.
+    PutOff,
+    Malformed,
 }
 
 /// Whether outputs have been taken off older plans.
@@ -72,14 +61,7 @@ impl Obedience {
     pub fn new(duty: &Duty, outputs: &mut Outputs, now: Instant) -> Obedience {
         let ports = Vec::from_iter(duty.outputs.iter().map(|output| outputs.find_or_add(output, now)));
         let wholes = ports.iter().map(|&port| Whole::after(outputs.port(port).whole, now)).collect();
-        Obedience {
-            ports,
-            awaits_own: None,
-            awaits_all: None,
-            wholes,
-            rollout: Rollout::new(now),
-            is_half_delivered: false,
-        }
+        Obedience { ports, awaits_own: None, awaits_all: None, wholes, rollout: Rollout::new(now) }
     }
 
     /// At the deadline, takes each output off the plans before `revision`.
@@ -94,46 +76,40 @@ impl Obedience {
         Moved::Yes
     }
 
-    pub fn awaits_all(&self) -> Option<Instant> {
-        self.awaits_all
-    }
-
-    /// Notes what an answer of the site says of the plan's delivery.
-    pub fn hear(&mut self, charge: &Charge, answer: &Frame, outputs: &mut Outputs, now: Instant) {
-        self.rollout.hear(answer, now);
-        self.is_half_delivered = answer.is_half_delivered;
-        self.ports.iter().for_each(|&port| outputs.reach(port).hear(charge.duty.revision, answer, now));
-    }
-
-    /// Hands each command to its output.
-    pub fn obey(
-        &mut self,
-        charge: &Charge,
-        commands: Commands,
-        origin: &Origin,
-        devices: &mut Devices,
-        out: &mut Outside,
-    ) -> Outcome {
-        let (frame, revision, Origin { is_local, host, expires, .. }) = (&commands.cut, charge.duty.revision, *origin);
+    /// Hands the answer to each output.
+    pub fn obey(&mut self, charge: &Charge, answer: &Answer, devices: &mut Devices, out: &mut Outside) -> Outcome {
+        let Answer { heard: answer @ Heard { frame, .. }, host, round_trip } = *answer;
+        let widths = charge.duty.outputs.iter().map(|output| match &output.kind {
+            OutputKind::State(state) => state.columns.len(),
+            _ => 1,
+        });
+        let Some(commands) = decode_commands(&frame.rows, widths) else { return Outcome::Malformed };
+        let expires = frame.oldest + LEASE;
+        out.counters.late_answers += u64::from(expires <= out.now);
         let grant = Grant {
-            revision,
+            revision: charge.duty.revision,
             host,
             missing: frame.missing,
             unread: &frame.unread,
             rests_on_a_ramp: false,
-            oldest: frame.oldest,
             expires,
         };
-        let route = Route { plan: revision, way: origin.way };
-        let (mut awaits, mut outcome) = (None, Outcome::default());
-        for Order { output: place, command, spell } in commands.orders {
-            let (output, port) = (&charge.duty.outputs[place], self.ports[place]);
+
+        self.rollout.hear(frame, out.now);
+
+        let mut spells = if let Past::Spells(spells) = &frame.past { spells.iter() } else { Default::default() };
+        (self.awaits_own, self.awaits_all) = (None, None);
+        let (mut obeyed, mut outcome) = (Vec::new(), Outcome::Done);
+        for (place, ((output, &port), command)) in charge.duty.outputs.iter().zip(&self.ports).zip(commands).enumerate()
+        {
+            let spell = output.kind.is_timer().then(|| *spells.next()?).flatten();
+            devices.outputs.reach(port).hear(grant.revision, frame, out.now);
             // It rests on a timer that is about to start again, so it may confirm the last command and change nothing.
             let Port { obeyed: last, basis, .. } = devices.outputs.port(port);
             let has_lapsed = matches!(output.kind, OutputKind::Leased { .. }) && basis.expires <= out.now;
             let last = last.as_ref().filter(|_| !has_lapsed);
             if frame.premature.has(place) && last.is_none_or(|last| last.command != command) {
-                awaits = awaits.or(Some(out.now));
+                self.awaits_all = self.awaits_all.or(Some(out.now));
                 continue;
             }
             let lacks_a_living_site = devices.outputs.port(port).reach.exceeds(grant.revision, frame);
@@ -141,14 +117,14 @@ impl Obedience {
             whole.into_iter().for_each(|cover| devices.outputs.note_whole(port, cover));
             let grant = Grant { rests_on_a_ramp: frame.ramping.has(place), ..grant };
             let evidence = Evidence {
-                oldest: frame.oldest,
+                oldest: frame.oldest_behind(place).min(out.now),
                 expires,
                 held_since: spell.map(|spell| spell.since.time(frame.oldest)),
                 follows_a_dip: spell.is_some_and(|spell| spell.follows_a_dip),
-                dating_error: origin.dating_error,
+                dating_error: frame.patience().dating_error() + round_trip,
                 planned: charge.started,
-                restarted: frame.restarted_at().filter(|_| !is_local),
-                missing: frame.missing % Frame::ORPHANED,
+                restarted: frame.restarted_at().filter(|_| !frame.is_self_contained(place)),
+                missing: if frame.is_self_contained(place) { 0 } else { frame.missing % Frame::ORPHANED },
                 unread: &frame.unread,
                 rests_on_a_ramp: grant.rests_on_a_ramp,
             };
@@ -156,7 +132,7 @@ impl Obedience {
                 continue;
             }
             let Port { right, floor, basis, .. } = *devices.outputs.port(port);
-            let is_early = self.is_half_delivered || !self.rollout.is_delivered() && floor < grant.revision;
+            let is_early = frame.is_half_delivered || !self.rollout.is_delivered() && floor < grant.revision;
             if !right.covers(&output.kind) || is_early && basis.revision < grant.revision {
                 continue;
             }
@@ -168,22 +144,22 @@ impl Obedience {
             // command lacks their readings it waits even beyond that, since they may only be on another plan.
             let wait_until = if frame.partial.has(place) { Instant::NEVER } else { last_moment };
             if floor < grant.revision && basis.missing < frame.missing && out.now < wait_until {
-                outcome.is_put_off = true;
+                outcome = Outcome::PutOff;
                 out.wake_by(wait_until);
             } else if let Some(replaced) =
-                step.and_then(|it| devices.outputs.port(port).trail.goes_back(it, route, frame.oldest))
+                step.and_then(|it| devices.outputs.port(port).trail.goes_back(it, grant.revision, answer))
             {
-                awaits = awaits.into_iter().chain([replaced]).min();
+                self.awaits_all = self.awaits_all.into_iter().chain([replaced]).min();
             } else if command == Command::Failsafe && is_for_want_of_a_gateway && out.now < basis.expires - BLINK {
                 // The missing gateway may yet be heard before the lease ends.
-                outcome.is_put_off = true;
+                outcome = Outcome::PutOff;
                 out.wake_by(basis.expires - BLINK);
             } else if devices.outputs.admit(port, &grant, out.now) {
                 if frame.has_a_straggler {
                     devices.outputs.note_straggler(port, out.now);
                 }
                 if let Some(step) = step {
-                    devices.outputs.trail(port).follow(step, route, out.now);
+                    devices.outputs.trail(port).follow(step, grant.revision, answer, out.now);
                 }
                 let version = match output.kind {
                     OutputKind::State(_) => devices.states.obey(output, &command, evidence, out).then_some(0),
@@ -194,22 +170,23 @@ impl Obedience {
                     OutputKind::Hold { .. } => devices.outputs.port(port).asking.awaits(),
                     OutputKind::Leased { .. } => None,
                 };
-                awaits = needed.into_iter().chain(awaits).min();
+                let awaits = if frame.is_self_contained(place) { &mut self.awaits_own } else { &mut self.awaits_all };
+                *awaits = needed.into_iter().chain(*awaits).min();
                 // A state, or an output that is declared `hold`, may find that the readings were too old to change it.
                 let needs_young_readings = matches!(
                     (&output.kind, &command),
                     (OutputKind::State(_), _) | (OutputKind::Hold { .. }, Command::Set(_))
                 );
                 if version.is_some() || !needs_young_readings {
-                    let (command, revision, answer) = (command.clone(), grant.revision, Some(origin.cut));
+                    let (command, revision, answer) = (command.clone(), grant.revision, Some(answer.remote()));
                     devices.outputs.note_obeyed(port, Obeyed { command, revision, answer });
                 }
-                outcome
-                    .obeyed
-                    .extend(version.filter(|_| command != Command::Failsafe).map(|it| (place as u32, it, command)));
+                obeyed.extend(version.filter(|_| command != Command::Failsafe).map(|it| (place as u32, it, command)));
             }
         }
-        *(if is_local { &mut self.awaits_own } else { &mut self.awaits_all }) = awaits;
+        if !obeyed.is_empty() {
+            out.trace(|| Trace::Served { part: charge.number, answer: answer.remote(), expires, outputs: obeyed });
+        }
         outcome
     }
 }

@@ -1,16 +1,13 @@
 //! Makes frames of a duty's newest readings, and judges by their bands whether any is news.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use poletop_plan::{Band, Duty, Input, Lane, Rows};
 use poletop_protocol::edge::Post;
 use poletop_protocol::leaf::{encode_readings, split_readings};
 use poletop_protocol::past::{Cut, Moment, Moments, Past, Since, line_up};
-use poletop_protocol::report::GatewayStep;
-use poletop_protocol::timing::{REMEMBERED, REPEAT, TICK};
-use poletop_protocol::{Absence, Frame, Reading, Remote, Stir};
+use poletop_protocol::timing::{LEASE, REMEMBERED, REPEAT, TICK};
+use poletop_protocol::{Absence, Frame, Reading, Stir};
 use smallvec::{SmallVec, smallvec};
 
 use super::Charge;
@@ -19,17 +16,12 @@ use crate::outside::Outside;
 use crate::sensors::SensorId;
 use crate::{Instant, Trace};
 
-/// Long enough for a keeper to follow a cut down to its gateways, over harsh links.
-const RECALLED_FOR: Duration = Duration::from_secs(8);
-
 pub struct Reader {
     /// The sensor of each input, once the equipment has offered it.
     sensors: Vec<Option<SensorId>>,
     last: Option<Arc<Frame>>,
-    /// Where each reading of the last frame came from.
-    taken: Vec<Option<Reading>>,
-    /// The choices and answers of the last few seconds, for `why`, each with its number and its time. No host has their readings.
-    steps: VecDeque<(u64, Instant, GatewayStep)>,
+    /// Where each reading of the last frame came from. This is given up when it is traced.
+    taken: Option<Vec<Option<Reading>>>,
     /// The editions of the sensors and of the states when it was made.
     editions: (u64, u64),
     /// When it must be made again even if they have not changed.
@@ -38,14 +30,7 @@ pub struct Reader {
 
 impl Reader {
     pub fn new(duty: &Duty) -> Reader {
-        Reader {
-            sensors: vec![None; duty.inputs.len()],
-            last: None,
-            taken: Vec::new(),
-            steps: VecDeque::new(),
-            editions: (0, 0),
-            expires: None,
-        }
+        Reader { sensors: vec![None; duty.inputs.len()], last: None, taken: None, editions: (0, 0), expires: None }
     }
 
     pub fn last(&self) -> Option<&Arc<Frame>> {
@@ -61,21 +46,28 @@ impl Reader {
         self.expires.unwrap_or(Instant::NEVER)
     }
 
-    /// The last frame's readings are those of the choice or the answer with this number. An answer may rest on the `parent`'s.
-    pub fn record(&mut self, charge: &Charge, number: u64, parent: Option<Remote>, out: &mut Outside) {
-        let Some(frame) = &self.last else { return };
-        out.trace(|| Trace::Read { part: charge.number, choice: number, readings: self.taken.clone() });
-        self.steps.drain(..self.steps.partition_point(|&(_, at, _)| out.now - at > RECALLED_FOR));
-        let age_ms = (out.now - frame.oldest).as_millis() as u32;
-        self.steps.push_back((number, out.now, GatewayStep { parent, age_ms, readings: frame.rows.clone() }));
+    /// No frames are wanted for now.
+    pub fn rest(&mut self) {
+        self.expires = None;
     }
 
-    pub fn recall(&self, number: u64) -> Option<GatewayStep> {
-        self.steps.iter().find(|it| it.0 == number).map(|(.., step)| step.clone())
+    /// Traces the last frame, unless that has been done.
+    pub fn trace(&mut self, charge: &Charge, out: &mut Outside) {
+        if let Some((frame, readings)) = self.last.as_ref().zip(self.taken.take()) {
+            out.trace(|| Trace::Read { part: charge.number, choice: frame.id, readings });
+        }
     }
 
     /// A frame of the newest readings, with counts of what has happened since the last one, whose words have these `bands`.
-    pub fn read(&mut self, charge: &Charge, bands: &[Band], devices: &Devices, out: &mut Outside) -> Arc<Frame> {
+    /// An output may have `awaited` readings from some time on.
+    pub fn read(
+        &mut self,
+        charge: &Charge,
+        bands: &[Band],
+        awaited: Option<Instant>,
+        devices: &Devices,
+        out: &mut Outside,
+    ) -> Arc<Frame> {
         let now = out.now;
         let inputs = charge.duty.inputs.iter().zip(&mut self.sensors);
         let readings: SmallVec<[_; 8]> =
@@ -90,6 +82,10 @@ impl Reader {
             stirs.clone_from(&last.stirs);
             news =
                 last.news.wrapping_add(count_stirs(&charge.duty.inputs, &last.rows, &rows, bands, &mut stirs).into());
+        }
+        // Readings that an output of this gateway is waiting for are hurried along like any that have moved.
+        if awaited.is_some_and(|after| (after..after + LEASE).contains(&oldest)) {
+            stirs.iter_mut().for_each(|stir| *stir = stir.plus(Stir { news: 0, moves: 1 }));
         }
         let absence = |input: &Input| input.is_held.then(|| devices.states.absence(input, charge.as_of)).flatten();
         let unread = charge.duty.inputs.iter().filter_map(|input| Some((input.lane, absence(input)?))).collect();
@@ -113,7 +109,7 @@ impl Reader {
         // Samples come each tick, so this timer runs only when there are none: for states, clocks and silent equipment.
         let lives = self.sensors.iter().flatten().filter_map(|&sensor| devices.sensors.expires(sensor, now));
         self.expires = Some(lives.fold(now + TICK + REPEAT, Instant::min));
-        (self.taken, self.editions) = (taken, editions(devices));
+        (self.taken, self.editions) = (Some(taken), editions(devices));
         self.last.insert(Arc::new(frame)).clone()
     }
 

@@ -129,7 +129,6 @@ impl Model for Answers {
                     missing: 0,
                     unread: &Default::default(),
                     rests_on_a_ramp: false,
-                    oldest: expires - LEASE,
                     expires,
                 };
                 if state.outputs.admit(0, &grant, now) || self.0 == Some(Flaw::ObeysWhatIsNotAdmitted) {

@@ -42,7 +42,6 @@ fn outside(now: Instant, saved: Saved) -> Outside {
         "gateway".into(),
         Links::new(now, me, 0, Box::new(Unsecured { me, is_gateway: true })),
         saved,
-        poletop_plan::Memory::UNLIMITED,
         false,
     )
 }

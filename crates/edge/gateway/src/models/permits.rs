@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use poletop_number::Number;
 use poletop_plan::permit::{Permit, Terms, number_at};
-use poletop_plan::{Assignment, Command, DeviceName, Duty, NodeId, Output, OutputKind, Revision};
+use poletop_plan::{Assignment, Command, DeviceName, Duty, NodeId, Output, OutputKind, PlanName, Revision};
 use poletop_protocol::timing::LEASE;
 use stateright::{Model, Property};
 
@@ -121,7 +121,7 @@ impl Story {
     fn assignment(&self, gateway: usize, revision: usize) -> Option<Assignment> {
         let outputs = Vec::from_iter((*self.revisions.get(revision.checked_sub(1)?)? == Some(gateway)).then(output));
         let revision = Revision(revision as u64);
-        let duties = vec![Duty { revision, outputs: outputs.into(), ..Duty::default() }];
+        let duties = vec![Duty { plan: PlanName(0), revision, position: 0, inputs: Vec::new(), outputs }];
         Some(Assignment {
             gateway: "".into(),
             site: NodeId(0).home_site(),
@@ -204,7 +204,6 @@ impl Story {
                     host: &"host".into(),
                     missing: 0,
                     unread: &Default::default(),
-                    oldest: NOW,
                     expires: NOW + LEASE,
                 };
                 let is_in_service = gateway.outputs.ports().first()?.right.covers(&kind);

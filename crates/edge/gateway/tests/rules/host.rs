@@ -7,7 +7,7 @@ use poletop_plan::directive::{Confirmation, DirectiveId};
 use poletop_plan::permit::{Permit, PermitRequest, SavedState, SealedPermits, SentCommand, Terms, number_at};
 use poletop_plan::{
     Assignments, Contact, DeviceName, Input, Label, Leaf, NodeId, Output, OutputKind, Part, PlanName, Revision,
-    SealedAssignment, Shape, Signatures, SignedRevocation, Slice,
+    SealedAssignment, Signatures, SignedRevocation, Slice,
 };
 use poletop_protocol::directives::HeadcountTalk;
 use poletop_protocol::link::{Event, Links, Unsecured};
@@ -44,7 +44,6 @@ pub fn input(name: &str, columns: &[&str]) -> Input {
         name: name.into(),
         columns: columns.iter().map(|&it| it.into()).collect(),
         lane: 0,
-        is_optional: false,
         is_timed: false,
         is_held: false,
     }
@@ -94,16 +93,19 @@ impl Plan {
     }
 
     pub fn sealed(&self) -> SealedAssignment {
-        let (revision, (shape, _)) =
-            (Revision(self.revision), Shape::of(crate::relay::circuit(&self.inputs, &self.outputs)));
-        let (inputs, outputs) = (self.inputs[..].into(), self.outputs[..].into());
-        let leaf = Leaf { name: self.gateway.into(), position: 1, inputs, outputs, shape: 0, constants: [].into() };
+        let (revision, all) = (Revision(self.revision), |count| Vec::from_iter(0..count as u32));
+        let (inputs, outputs) = (all(self.inputs.len()), all(self.outputs.len()));
         let part = Part {
             plan: PlanName(self.revision),
             revision,
-            gateways: vec![leaf],
-            shapes: vec![shape],
-            ..Part::default()
+            position: 0,
+            depth: 0,
+            parent: None,
+            children: Vec::new(),
+            gateways: vec![Leaf { name: self.gateway.into(), position: 1, inputs, outputs }],
+            inputs: self.inputs.clone(),
+            outputs: self.outputs.clone(),
+            circuit: Default::default(),
         };
         let (hosts, contacts) =
             self.hosts.iter().map(|name| (id(name), Contact { address: self.address.into(), ..contact(name) })).unzip();

@@ -250,7 +250,7 @@ fn a_host_that_is_cut_off_from_the_tree_does_not_fight_its_standby() {
 #[test]
 fn a_command_that_is_no_setpoint_gives_the_sealed_failsafe_and_a_damaged_answer_gives_nothing() {
     let mut rig = limited();
-    for command in [Command::Failsafe, Command::Hold] {
+    for command in [Command::Failsafe, Command::Hold, Command::Rate([Default::default()][..].into())] {
         rig.answer(0, [set(9.0)]);
         rig.answer(0, [command]);
         assert_eq!(rig.written(), [(9.0, Rule), (1.5, Failsafe)]);

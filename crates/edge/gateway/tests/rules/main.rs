@@ -10,7 +10,6 @@ mod moves;
 mod overload;
 mod overrides;
 mod questions;
-mod relay;
 mod restarts;
 mod rig;
 mod sensors;

@@ -18,15 +18,7 @@ fn a_long_reply_is_not_followed_by_another_while_it_may_still_be_on_the_link() {
     }
     let replies = [0, 70, 140, 400].map(|after_ms| {
         rig.wait(ms(after_ms));
-        rig.say(
-            0,
-            Message::Question(encode(&Query {
-                number: after_ms,
-                wants_answers: false,
-                steps: Vec::new(),
-                history: None,
-            })),
-        );
+        rig.say(0, Message::Question(encode(&Query { number: after_ms, wants_answers: false, history: None })));
         rig.hosts[0].replies
     });
     assert_eq!(replies, [1, 1, 1, 2]);

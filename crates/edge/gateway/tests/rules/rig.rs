@@ -9,14 +9,14 @@ use poletop_number::Number;
 use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{Command, Contact, PlanName};
 use poletop_protocol::edge::Post;
+use poletop_protocol::leaf::encode_commands;
 use poletop_protocol::link::{Route, Unsecured};
 use poletop_protocol::message::{Channel, Flags, Message, Note};
-use poletop_protocol::past::Since;
+use poletop_protocol::past::{Past, Since, Spell};
 use poletop_protocol::timing::{LEASE, REMEMBERED, TICK};
 use poletop_protocol::{Absence, Frame, Silence};
 
 use crate::host::{GATEWAY, HOSTS, Host, Keepers, Plan, Seals, contact, id};
-use crate::relay;
 
 /// The place among the hosts of a controller that the gateway knows, and that no honest plan names.
 pub const THIEF: usize = 3;
@@ -106,7 +106,6 @@ fn start(now: Instant, boot: u32, disk: Saved) -> Gateway {
     let config = Config {
         name: GATEWAY.into(),
         boot: u64::from(boot) << 32,
-        memory: poletop_plan::Memory::UNLIMITED,
         sign: Box::new(<[u8]>::to_vec),
         contacts: HOSTS.into_iter().chain(["thief"]).map(contact).collect(),
         trace: false,
@@ -309,11 +308,12 @@ impl Rig {
         let (number, news) = (stub.links.next_number(), news.unwrap_or(self.counter));
         let partial = commands.iter().map(|_| is_partial).collect();
         let premature = commands.iter().map(|_| is_premature).collect();
-        let since = Since::new(self.now - held.unwrap_or(REMEMBERED), self.now - age);
+        let (rows, (stirs, answers)) = (encode_commands(commands.into_iter()), Default::default());
         let unread = (0..count).map(Absence::Optional).chain(absences).map(|absence| (0, absence)).collect();
         let frame = Frame {
             id: number,
             oldest: self.now,
+            younger_ms: Default::default(),
             missing,
             unread,
             is_frail,
@@ -330,10 +330,13 @@ impl Rig {
             has_a_straggler: false,
             unreached: missing,
             timing_ms: 1_700,
-            stirs: Default::default(),
-            answers: [0].into(),
-            rows: relay::rows(&commands),
-            past: relay::past(&commands, since, held.is_some_and(|held| held < REMEMBERED)),
+            stirs,
+            answers,
+            rows,
+            past: Past::Spells(vec![Some(Spell {
+                since: Since::new(self.now - held.unwrap_or(REMEMBERED), self.now - age),
+                follows_a_dip: held.is_some_and(|held| held < REMEMBERED),
+            })]),
         };
         let note = Note {
             channel: Channel { plan: PlanName(revision.unwrap_or(stub.plan.revision)), child: 1 },

@@ -366,6 +366,7 @@ fn note(words: impl IntoIterator<Item = i64>) -> Message {
     let frame = Frame {
         id: 1,
         oldest: Instant(0),
+        younger_ms: Default::default(),
         past: Default::default(),
         missing: 0,
         unread: Default::default(),

@@ -32,6 +32,7 @@ fn frame(id: u64, oldest: Instant, news: u32, missing: u32) -> Frame {
     Frame {
         id,
         oldest,
+        younger_ms: Default::default(),
         past: Default::default(),
         missing,
         unread: Default::default(),
