@@ -12,6 +12,16 @@ that day, and [docs/](../docs) says what is true now.
 - [The simulator at scale](simulator-at-scale.md)
 - [Finishing the model of twins](twins-model.md)
 - [Sorting the tests before the edge is replaced](sorting-the-tests.md)
+- [The gate between the two edges](the-gate.md)
+- [Rules at the gateways](gateway-parts.md). *It waits for twins.*
+- [Flat trees](flat-trees.md). *They wait for twins.*
+- [Short headers](short-headers.md)
+- [Judging values that lack an optional reading](judging-omissions.md)
+- [Overrides](overrides.md)
+- [The thread that runs Raft](the-raft-thread.md)
+- [Permits by area](permits-by-area.md)
+- [Planning by area](planning-by-area.md)
+- [Looking at a grid by exception](looking-by-exception.md)
 - [Stored formats: numbers, frozen readers and fixtures](stored-formats.md)
 - [Breaking the fixes of W1 to W25](breaking-the-fixes.md)
 - [Changes to tests in the third round, reviewed](test-changes-third-round.md)

@@ -289,3 +289,5 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A new plan's value lacked a site that the old plan still heard](n-new-plan-lacks-a-living-site.md)
 - [A stream of facts costs a fail-safe on boards with little time to spare](n-stream-of-facts-on-busy-boards.md) **Open.**
 - [One stalled gateway was taken for a queue, and a healthy feeder failed safe](n-one-stalled-gateway-slows-its-pole.md)
+- [A repeated serial answer was misread where two registers had been equal](a-repeat-between-equal-registers.md)
+- [After a restore, a device that had moved since the backup had two writers](n-two-writers-after-a-restore.md)

@@ -16,6 +16,7 @@
 //!         Event::Delivery { device, output, sending, .. } => println!("{device} {output}: {sending:?}"),
 //!         Event::Trouble(device, trouble) => println!("{device}: {trouble:?}"),
 //!         Event::WriteOnly(outputs) => println!("{outputs:?} cannot be read back"),
+//!         Event::Arrival { device, output, value } => println!("{device} {output} has {value}"),
 //!         Event::LetGo(device) => println!("{device} is written no more"),
 //!     }
 //! }
