@@ -105,7 +105,7 @@ impl Wired {
     pub fn round_by_lane(&mut self, sets: &[&Readings], silent: Option<SiteId>) -> Round {
         let mut round = Round::default();
         for nodes in &mut self.scopes {
-            let mut passes = Passes { nodes, sets, silent, round: &mut round };
+            let mut passes = Passes { unheard: unheard(nodes, silent), nodes, sets, round: &mut round };
             // A parent's position is before its children's.
             (0..passes.nodes.len()).rev().for_each(|at| passes.go_up(at));
             passes.go_down(0, None, false);
@@ -151,16 +151,28 @@ pub fn reading<'a>(readings: &'a Readings, input: &Input) -> Option<&'a [poletop
     readings.inputs.get(&*input.name)?.get(&input.device.id).map(Vec::as_slice)
 }
 
+/// The site's highest nodes below the root. One site may have another node beneath one of those, which is still heard there.
+fn unheard(nodes: &[Node], silent: Option<SiteId>) -> Vec<usize> {
+    let (mut found, mut pending) = (Vec::new(), nodes[0].part.children.clone());
+    while let Some(at) = pending.pop() {
+        match silent.is_some() && nodes[at].part.site == silent {
+            true => found.push(at),
+            false => pending.extend(&nodes[at].part.children),
+        }
+    }
+    found
+}
+
 struct Passes<'a> {
     nodes: &'a mut [Node],
     sets: &'a [&'a Readings],
-    silent: Option<SiteId>,
+    unheard: Vec<usize>,
     round: &'a mut Round,
 }
 
 impl Passes<'_> {
     fn is_heard(&self, at: usize) -> bool {
-        self.silent.is_none() || self.nodes[at].part.site != self.silent
+        !self.unheard.contains(&at)
     }
 
     fn go_up(&mut self, at: usize) {
