@@ -168,14 +168,6 @@ impl Caller {
 
     /// Takes note of a new answer. If the host `is_first` for any child, then the one that this child counts on may be dead.
     pub fn offer(&mut self, answer: &Frame, has_news: bool, is_first: bool, rhythm: &Rhythm, now: Instant) {
-        let matters = |sent: &Arc<Frame>| {
-            self.banding.allowed(&answer.rows).is_empty() && !sent.rows.words.is_empty()
-                || self.banding.has_left(&sent.rows, &answer.rows, |band| band.firm)
-        };
-        let has_news = has_news
-            && self.sent.as_ref().is_none_or(|sent| {
-                if self.has_chosen_us(now) { matters(sent) } else { sent.rows.shape != answer.rows.shape }
-            });
         let has_moved = |sent: &Arc<Frame>| {
             // A child that counts on another host may have had any answer since.
             let is_news_to_it = has_news && !self.has_chosen_us(now) && now - self.sent_at > TICK;
