@@ -57,6 +57,26 @@ Traces needed no change. A mirrored frame keeps its maker's name, and the choice
 - **That a table should keep to one of a child's hosts until another is a tick younger,** to save routes. Reactions over 1 s rose from 2 tests to 6, and the fail-safes stayed.
 - **That one call should always hold.** False calls made up 30% of a busy scope's frames. A child that has a host of its own now sends copies only after a second call.
 
+## Why `two-teams` is slow
+
+On 300 real controllers `two-teams` had a median of 155 ms, against the old edge's 50, and three times the bytes at the busiest board.
+
+Its cap makes the whole grid one scope, and an answer has one count of news. So one feeder's news is news in every answer, though the cap never binds: three in four answers between controllers had a new count.
+That spends every child's tokens, so its own feeder's news waits as a move. And all four hosts of a parent tell all four of each child: 1,280 pairs were talking on 80 edges.
+
+| 80 controllers and 20 episodes, one run each | p50; worst, ms | answers a second: to controllers; to gateways |
+| --- | --- | --- |
+| the old edge | 48; 137 | |
+| twins, under `one-team` | 0; 2 | 425; 984 |
+| twins | 123; 260 | 2,695; 3,387 |
+| a frame counts only the news of the lanes that go up | 74; 195 | 2,520; 3,441 |
+| the same, with endless tokens for news | 1; 58 | 9,102; 12,060 |
+| a child's own host counts an answer as news only if it leaves that child's firm band | 29; 57 | 2,609; 3,293 |
+| the same, and a twin only if rows have come or gone since it last told that child | **0; 2** | **857; 2,289** |
+
+The last row is the commit "Try telling news only to a child whose firm band it leaves", which is taken back. Its first half is how news is already judged on the way up, and should go in. Its second half would
+lose a twin's news that changes only a value, as when a gateway compares the feeder's peak with a limit. For that, mirrors must carry each child's bands, and a twin must know on which side of them the child was.
+
 ## A wrong answer on the way
 
 A gateway woke from a pause of 11 s, read old calls, and replied by the channel's one-byte alias. Its host had forgotten that plan, and had a newer one with the same alias, so 61 setpoints were computed from
@@ -67,5 +87,5 @@ two plans. An alias was dated by when the note was read, and is now dated by whe
 - **Deep trees have little slack.** Under `probe.rules` an answer is 600 to 700 ms old with no fault, so a failover takes about 1 s, and some tests fail by 10 to 100 ms on some draws.
 - **The guard on returns ends leases in deep trees,** as the model said that it would. Each change of a child's host is a new route, and younger readings take 600 ms over four levels. Twins could continue
   each other's routes, since each knows the others' choices.
-- **One lost packet of a gateway sets three twins of its aggregator sending up.** A parent of 37 poles got 8 frames a second from each at best, where the old edge gave it under 4.7.
+- **One lost packet of a gateway sets three twins of its aggregator sending up.** A parent of 37 poles gets 6.1 frames a second from each, where the old edge gave it under 4.7.
 - A mirrored frame has 8 bytes for its maker's start, which the twin nearly always knows.
