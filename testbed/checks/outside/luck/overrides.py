@@ -13,7 +13,7 @@ from time import sleep
 
 from .bench import Bench, Case, Client, Findings, Readings, Write, needs, now, until, write
 from .sunspec import Inverter
-from .yard import TABLES, Yard, traces
+from .yard import TABLES, Yard, each, traces
 
 PROGRAM = """table feeder(id; controller) at controller.
 table bus(id; feeder, controller) at controller.
@@ -67,6 +67,12 @@ class Overridden(Bench):
     def limits(self) -> dict[str, float | None]:
         return {it: self.clients[f"bus/{bus}"].held(f"inverter/{it}", "limit") for it, bus in self.inverters.items()}
 
+    def soon(self, limit: float, *inverters: str, seconds: float = 3) -> bool:
+        return until(lambda: all(self.limits()[it] == limit for it in inverters or self.inverters), seconds)
+
+    def stays(self, limit: float, *inverters: str) -> bool:
+        return not until(lambda: any(self.limits()[it] != limit for it in inverters or self.inverters), 4)
+
     def standing(self) -> dict[str, Order]:
         return {name: order for name, order in self.orders.items() if order.lifted == inf}
 
@@ -93,7 +99,8 @@ class Overridden(Bench):
             order.owed_from = {it: now() for it in order.covered if not {it, f"inverter/{it}"} & set(answer["confirmations"]["unconfirmed"])}
 
     def lift(self) -> None:
-        for name in self.dice.sample(sorted(self.standing()), (len(self.standing()) + 1) // 2):
+        names = [name for name, order in self.standing().items() if order.covered]  # No gateway would hear of another's lift.
+        for name in self.dice.sample(names, (len(names) + 1) // 2):
             self.orders[name].lifted = now()
             self.save(f"lift {name}")
 
@@ -198,12 +205,7 @@ def at_random(poletop: str, loses_keepers: bool) -> Findings:
 def rules(poletop: str) -> Findings:
     """Who may do what, and what is refused."""
     bench = Overridden(poletop)
-
-    def soon(limit: float, *inverters: str, seconds: float = 3) -> bool:
-        return until(lambda: all(bench.limits()[it] == limit for it in inverters or bench.inverters), seconds)
-
-    def stays(limit: float, *inverters: str) -> bool:
-        return not until(lambda: any(bench.limits()[it] != limit for it in inverters or bench.inverters), 4)
+    soon, stays = bench.soon, bench.stays
 
     def refuses(line: str, role: str = "operate") -> tuple[str, bool, object]:
         done = bench.run(line, role)
@@ -267,6 +269,67 @@ def rules(poletop: str) -> Findings:
     yield "an override outlasts its owner's revocation", stays(3, "i1"), bench.limits()
     yield refuses("stop")
     yield "an administrator lifts it by saying so", bench.run("lift mine --force").returncode == 0 and soon(9), bench.limits()
+
+
+def corners(poletop: str) -> Findings:
+    bench = Overridden(poletop)
+    soon, stays = bench.soon, bench.stays
+    write("slow.rules", PROGRAM.format(most=9, failsafe=4), "n(0).", "n(X + 1) if n(X), X < 440.", "m(count) if n(X), n(Y), n(Z), X * Y + Z != 7.")
+    bench.spawn("slow", "deploy slow.rules --yes --timeout 60s")
+    sleep(5.5)
+    began = now()
+    bench.spawn("stop", "stop")
+    yield "a stop waits behind no deploy", soon(0, seconds=1) and bench.processes["slow"].poll() is None, f"{now() - began:.1f} s"
+    bench.processes.pop("stop").wait()
+    bench.save("lift stop")
+    bench.processes.pop("slow").wait()
+    bench.save("override crew limit --at-most 1 --on feeder/g --reason work")
+    bench.save("grid put inverter id=i10 bus=b2")
+    bench.save("grid put bus id=b5 feeder=g")
+    bench.save("grid put inverter id=i3 bus=b0")
+    bench.inverters |= {"i10": "b2", "i3": "b0"}
+    yield "it follows patches", soon(1, "i10", "i5", "i3") and all(it.value <= 1 for it in bench.writes_to("i10")), bench.limits()
+    bench.save("override past limit --at-most 2 --on inverter/i1 --reason work")
+    sleep(2)
+    nodes = ["bus/b1", "p2"]
+    disks = [bench.copy_disk(node) for node in nodes]
+    bench.save("lift past")
+    for line in ("override n{} limit --at-most 8 --reason work", "lift n{}"):
+        each({str(n): partial(bench.save, line.format(n)) for n in range(50)})
+    bench.kill(*nodes)
+    for put_back in disks:
+        put_back()
+    bench.start(*nodes)
+    sleep(3)
+    yield "old disks bring back none that was lifted, fifty lifts ago", soon(9, "i1") and stays(9, "i1"), bench.must("overrides")
+    bench.kill("bus/b1")
+    bench.limit_disks("bus/b1")
+    bench.start("bus/b1")
+    sleep(4)
+    bench.fill_disk("bus/b1")
+    said = bench.save("override full limit --at-most 2 --on inverter/i1 --reason work")
+    yield "a gateway with a full disk obeys", soon(2, "i1"), said
+    bench.free_disks()
+    leader = next(line.split()[1] for line in bench.must("status").splitlines() if line.endswith("is the leader"))
+    bench.save(f"keeper replace {leader} s3")
+    needs(lambda: bench.run(f"revoke {leader}").returncode == 0, "its revocation")
+    yield f"each outlasts the revocation of {leader}, which sealed it", stays(1, "i2", "i3") and stays(2, "i1") and stays(9, "i0"), bench.limits()
+
+
+def lost_keepers(poletop: str) -> Findings:
+    bench = Overridden(poletop)
+    began = now()
+    bench.save("override brief limit --at-most 3 --on inverter/i0 --for 40s --reason work")
+    bench.kill(*KEEPERS)
+    bench.wipe(*KEEPERS)
+    bench.start(*KEEPERS)
+    sleep(6)
+    done = bench.run("stop")
+    yield "keepers that have lost their log still pass a stop on", bench.soon(0), done.stdout + done.stderr
+    bench.save("restore night.backup --yes")
+    yield "and their restore does not lift it", done.returncode == 1 or bench.stays(0), bench.limits()
+    bench.run("lift stop")
+    yield "a timed one that only the field knew ends, and not early", bench.soon(9, seconds=70) and now() - began > 40, f"{now() - began:.1f} s {bench.run('overrides').stdout}"
 
 
 def sunspec(poletop: str, has_leader: bool) -> Findings:
@@ -337,5 +400,6 @@ def sunspec(poletop: str, has_leader: bool) -> Findings:
 
 CASES: dict[str, Case] = {
     "override_random": partial(at_random, loses_keepers=False), "override_restored": partial(at_random, loses_keepers=True), "override_rules": rules,
+    "override_corners": corners, "override_lost_keepers": lost_keepers,
     "override_sunspec_led": partial(sunspec, has_leader=True), "override_sunspec_leaderless": partial(sunspec, has_leader=False),
 }

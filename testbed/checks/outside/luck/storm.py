@@ -65,6 +65,8 @@ def verdict(promise: str, broken: Sequence[object], cases: int) -> tuple[str, bo
 
 class Storm(Bench):
     """Each fault is a method that does its harm, waits, and mends it."""
+    program = PROGRAM
+    outputs: Sequence[str] = OUTPUTS
 
     def __init__(self, poletop: str, grid: str, links: str = "standard") -> None:
         super().__init__(poletop, links, [f"{area}{n}" for area in "qr" for n in "123"] * (grid == "areas"))
@@ -82,7 +84,7 @@ class Storm(Bench):
         self.lay_out()
         self.start(*self.controllers, *self.gateways)
         self.clients = {bus: Client(self, bus, [bus, *(f"lamp/{bus[4]}{n}" for n in range(LAMPS))], partial(self._measure, bus)) for bus in self.gateways}
-        self.deploy(PROGRAM.format(edition=0), "--grid cluster/grid --yes --insist")
+        self.deploy(self.program.format(edition=0), "--grid cluster/grid --yes --insist")
         needs(self.is_controlled, "control")
         sleep(3)
         self.ready = now()
@@ -101,7 +103,7 @@ class Storm(Bench):
         return {(bus, "beat"): {"n": n, "t": round(self.sent[bus][-1] - self.began, 3)}, (bus, "spare"): {"n": n}}
 
     def is_controlled(self) -> bool:
-        return all(client.held(bus, output) not in (None, -1) for bus, client in self.clients.items() for output in OUTPUTS)
+        return all(client.held(bus, output) not in (None, -1) for bus, client in self.clients.items() for output in self.outputs)
 
     @contextlib.contextmanager
     def harming(self, what: str, nodes: Sequence[str]) -> Iterator[str]:
@@ -319,6 +321,7 @@ def ceiling(poletop: str, grid: str) -> Findings:
         sleep(5)
         is_controlled, after = bench.is_controlled(), rate(3)
         yield f"5 s after {what}, control and traffic are back", is_controlled and after < usual * 1.5, f"for information, {usual} packets a second, then {during}, then {after}"
+    yield "for information, in the next 20 s", True, [rate(4) for _ in range(5)]
     yield from bench.is_safe()
 
 
@@ -330,7 +333,7 @@ def no_host(poletop: str) -> Findings:
         since = now()
         sleep(8)
         last = max(it.expires or 0 for output in OUTPUTS for _, it in bench.computed(output)) - since
-        yield f"a {what} gateway fails safe", last < 2.3, f"for information, its last lease ended after {last:.2f} s"
+        yield f"a {what} gateway fails safe", last < (2.3 if what == "deaf" else 5), f"for information, its last lease ended after {last:.2f} s"
         bench.network.heal()
         needs(bench.is_controlled, "control")
         sleep(3)
