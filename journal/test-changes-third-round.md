@@ -31,3 +31,35 @@ None was loosened to let a fault through. Those that ask something else follow a
 | `no_setpoint_comes_back_when_two_hosts_swap_sites` has other links, and four draws of 20 s for one of 200. | It passed on the old code, so it was wrong. | Stricter, by its author's counts on a planted bug. It seldom meets the old digest's own collision, which a unit test has. |
 
 The `known_issue_` tests of W18, W20 and of late polls only lost their `should_panic`. The rest is renaming, visibility and new fields.
+
+## The third design
+
+A second reader, who wrote none of them, read each hunk that removes or alters a line of a test since ecf12f8e: up to b4297a22, and up to eb199b07 on the new edge's branch.
+Deleted files of tests were judged by their tests' names. Snapshots, planted patches and hunks that only add lines were not read. These are the changes that ask less, or something else.
+
+| change | why | as strict? |
+| --- | --- | --- |
+| `no_value_of_a_new_plan_lacks_a_site…` is a known issue, with 20 draws for 3. | It passed by luck: 8 draws of 30 failed already. | **No.** It now catches only a change that breaks all 20. |
+| Three tests of promises are known issues: `a_site_that_lacks_a_change_and_then_dies…`, `a_host_that_is_cut_off_alone…` and `a_feeder_of_small_poles…`. | They fail once rules run at the gateways. | **No.** Their limits and seeds stand, but each passed before, and now bounds nothing. |
+| The longest assignment need fill only a quarter of the limit, and not 90%. A forged slice has a vast shape in place of vast names. | Assignments have a new form. | Looser. |
+| A thief lies about a peak, and not about a limit. | Hosts no longer send commands. | Yes. |
+| `convergence` excuses a value that lacks a gateway, and `omission` is new. | An `optional` reading is missing once it is too old. | Yes, once [five gaps](breaking-the-third-design.md#the-finds) were narrowed. A silence of 0.5 s still excuses a lack, though a reading is good for 1 s. |
+| `reversal` and the probe's checks stop judging an output once an override has touched it. | An override moves a value with no new reading. | Yes for runs with no override. They do not resume after a lift. |
+| Four tests of leases begin with a value that has stood for 700 ms. | A first value now yields only to later readings. | Yes, with the same assertions. |
+| The keepers' bench answers a roll call, and the simulated keeper queues requests apart. | Each follows the product. | Yes. |
+
+On the new edge's branch:
+
+| change | why | as strict? |
+| --- | --- | --- |
+| `a_crowded_parent_gets_fewer_frames…` is a known issue. | Twins send more. | Its limit of 4.7 was first raised to 10, and is back. **It is a regression,** and this test no longer bounds it. |
+| The simulator's stage, the rigs, the black box, 14 scenarios and the compiler's grids declare their gateways `local`. | Their stories name a pole that computes. | Yes, each of them. **But the default is now flat,** and far fewer tests have that. |
+| Two tests of Lakeshore with `local` gateways want one warning of crowded boards, and not none. | It is over the budget for a board. | **No.** |
+| Tests of failing back want 70% of setpoints from the home, and not the last one. None forbids a standby's setpoint on standard links. | A twin may answer first. | Less exact, but of a mechanism. The share was at first 100% of no setpoints, which is mended. |
+| The tests of belief, hedging and harsh edges, and their model, are deleted. | Their mechanism is gone. | Mostly replaced. Those of an overtaken note and of a frame's date were replaced after this reading. None was found for an answer to a child's last start. |
+| Tests of doubt and of late gateways want a value where they wanted a fail-safe. Two known issues go. | The design's meaning of `optional`. | Yes. They allow no fail-safe, and `omission` judges the values. |
+| `hosts_that_can_do_no_better…` counts packets and flaps, and not wakings. | Nothing wakes. | It asks something else, nearer to a promise. |
+| `links_that_are_too_slow…` slows gateways' links too. A gateway falls behind for four ticks, and not three. | In the first, a substation could serve alone. | The assertions are the same, and the workloads are not. |
+| A band takes five bytes, and not three. Five feeders may be deep, and not four. | New forms and budgets. | A little looser. |
+
+Eleven `known_issue_` tests only lost their `should_panic`, eight of them on that branch. Its authors say that one of those has since failed again.
