@@ -174,8 +174,7 @@ fn the_past_that_gateways_send_for_a_timer_counts_against_their_controllers_link
             "table bus(id; controller) at controller. table inverter(id; bus) at bus.
              input power(inverter; kw: number) at inverter. output open(bus; on: number) at bus hold.
              input voltage(bus; pu: number) at bus.
-             over(B) if voltage(B, _), B = \"{bus}\", high(I), inverter(I, _).
-             high(I) if power(I, P), P > 5.
+             over(B) if voltage(B, V), B = \"{bus}\", power(_, P), P * P > V * P + 500.
              open(B, 1) if over(B) {lasting}."
         );
         plan(&check("timed.rules", &text).unwrap(), &grid).unfit.to_string().contains("--insist")
