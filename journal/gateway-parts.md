@@ -64,5 +64,8 @@ Three simulated tests passed before this change and failed with it, on the secon
 - **`a_feeder_of_small_poles_hardly_ever_ends_a_lease_on_harsh_links` is a real loss.** It allows 0.02% of the time in fail-safe, and got 0.058%. Over 30 new seeds of a like scenario, some lease ended in 8 runs before and in 20
   after, for 0.012% and 0.026% of the time. The cause was not found. Traffic is within 1%. Keeping the old pace on lossy links was a wrong guess, and gave 0.14% in the test.
 - `a_site_that_lacks_a_change_and_then_dies_holds_up_no_other`: a gateway still has the old fail-safe 5 s after the save. In a like scenario that happened in two seeds of eight before, and in two of eight after. So it
-  seems to be an older fault in the delivery of assignments, which the test's one seed had missed. It has not been traced.
+  seems to be an older fault in the delivery of assignments, which the test's one seed had missed. It fails with twins too. In one log, no gateway behind a pole had the change for 9.7 s: both
+  depots had died, and a pole that has seen no sign of a revision asks the keepers only after `LOST_DEPOTS`, which is 7 s.
 - `a_host_that_is_cut_off_alone_disturbs_no_site_of_a_live_host`: two of 1,500 inverters failed safe. It passed under two of the four builds of this work that ran it. Its rate before was not measured.
+
+The first and the last pass with twins. There, 21,000 random programs agreed with the reference, and so did each program of the suite that the language accepts, on 30 controllers with one dead sensor.
