@@ -24,4 +24,5 @@ other nodes ran on. The test sends `s1` neither. Process ids were being reused w
 - Seed 21206160 fails `phantom`: a setpoint rests on a gateway's frame that was never traced. Shrunk, it is four kills of every gateway within two seconds, and the value is the one that the device had before them.
   So the likeliest cause is a frame that is sent and not traced, but that was not shown. Fifteen other draws of that story pass.
 - Seed 31200062 leaves an inverter in fail-safe from its last fault to its end, 20 s later.
-- Ten seeds fail `omission`, such as 21203478, 31201078 and 41200478.
+
+Neither shows on later builds, whose packets differ.
