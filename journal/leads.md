@@ -25,4 +25,4 @@ other nodes ran on. The test sends `s1` neither. Process ids were being reused w
   So the likeliest cause is a frame that is sent and not traced, but that was not shown. Fifteen other draws of that story pass.
 - Seed 31200062 leaves an inverter in fail-safe from its last fault to its end, 20 s later.
 
-Neither shows on later builds, whose packets differ.
+Neither shows on the next build, whose packets differ. Seed 31201941 there is like the second, and is in `known_issue_every_seed_on_good_links_converges_in_time`.
