@@ -15,16 +15,33 @@ never called a standby as it did under the old one. So the answers were not mark
 2. **Have the parent's standbys ask too.** That costs traffic whenever a site is really dead, and some link can still be the wrong one.
 3. **Believe the old plan.** A lagging site keeps its own plan awake, so the gateway still has fresh answers that cover it. This was chosen.
 
-Each output keeps the fresh answer that has the fewest gateways behind unheard sites. While that is of an older plan, a newer plan's command that could depend on what it lacks counts as half delivered, and so as a fail-safe.
+Each output notes how many gateways each plan has behind unheard sites. While an older plan has fewer, a newer plan's command that could depend on what it lacks counts as half delivered, and so as a fail-safe.
 The deadline is untouched: the output is on the new revision, with the new fail-safe. No frame field or duration was added. Silent gateways are not counted, or a deploy that adds one which is not yet installed would cost a fail-safe.
 
-**Cost.** Plans can have different sites. If a change makes an output read a site that is dead, and that it did not read before, it fails safe from the deadline until the old plan's last answer is 2 s old. That is by reading, and was not measured.
+**Cost.** Plans can have different sites. If a change makes an output read a site that is dead, and that it did not read before, it fails safe from the deadline until the old plan's last answer is 3.5 s old. That is by reading, and was not measured.
 
-**Not cured.** If the old plan loses the site too, for a lease, nothing shows that it lives, and the rules go on without it.
+**Not cured.** If the old plan loses the site too, for 3.5 s, nothing shows that it lives, and the rules go on without it.
 
-**Test.** `known_issue_no_value_of_a_new_plan_lacks_a_site_that_the_old_plan_still_hears`, which gives 17 without the rule. It judges only the new plans: in one draw the old plan itself gave 17 for 0.5 s, which is among [the leads](../leads.md).
+**Test.** `no_value_of_a_new_plan_lacks_a_site_that_the_old_plan_still_hears`, which gives 17 without the rule. It judges only the new plans: in one draw the old plan itself gave 17 for 0.5 s, which is among [the leads](../leads.md).
 
 **Its test passed by luck.** It had three draws. A change to when requests for permits are sent altered the random numbers, and it failed. Of 30 draws, 8 fail without that change and 9 with it.
-In four of the nine the old plan had lost the site first. The others were not traced. The test now has 20 draws, and is a known issue.
+In four of the nine the old plan had lost the site first. The test now has 20 draws.
 
-A second engineer read the rule, and saw none more general short of sealed activation. Under that a plan is inert until it has been delivered, and this rule can go.
+## The old plan's word was forgotten too soon
+
+Six of the 20 draws failed. Every answer that the outputs heard was printed, and four of those draws were read. The output kept one answer, the fullest, and dropped it when it was a lease old.
+In two draws the old plan's next answer came 0.4 to 0.7 s after that. In the other two the old plan itself lacked the site, for 0.2 to 0.6 s. Either way the new plans' 17 counted as whole in the gap, and then stood until its lease ended.
+So one late answer was taken for a death.
+
+1. **Doubt every lost site for longer.** Then any real death of a site would cost a fail-safe. Not built.
+2. **Doubt it for longer only in a plan that has never heard it.** That plan has seen nothing fall silent, so it has no evidence of its own. Waiting as for a gateway on poor links, 5 s from the last reading, passed 80 draws of 80.
+   But a site that died just before a deploy then cost a fail-safe at the deadline, which `an_output_whose_old_plan_fails_early_in_a_rollout_takes_no_value_that_lacks_more_optional_readings` forbids.
+3. **The same, for the 3.5 s of a rollout.** A site that was lost before the plan came is then given up by the deadline. This was chosen. The longest gap in the four draws ended 2.7 s after the last reading.
+
+The output now remembers each plan's reach apart. With one answer only, that of a site which has just died would hide a second site that lags. That was found by reading.
+
+**Cost,** by reading. If a whole site is lost after a new plan comes and before that has first heard it, what depends on it fails safe from the deadline until its last reading is 3.5 s old.
+
+**Still open.** The old plan's own 17 was written in 6 of the 20 draws before this change, for up to 0.5 s. This rule does not touch it, and its cause was not traced.
+
+A second engineer read the first rule, and saw none more general short of sealed activation. Under that a plan is inert until it has been delivered, and this rule can go.

@@ -15,7 +15,7 @@ use crate::Instant;
 use crate::outside::Outside;
 
 /// From the assignment to the deadline. The rest of the 5 s is for the assignment to come, past a dead depot and a dead host.
-const ROLLOUT: Duration = Duration::from_millis(3_500);
+pub const ROLLOUT: Duration = Duration::from_millis(3_500);
 /// How long a site that lacked the plan, and has fallen silent, is taken to lack it still. It may have died.
 const UNHEARD: Duration = Duration::from_secs(30);
 

@@ -5,11 +5,13 @@
 //! [partial](Frame::partial) command can only confirm the last whole one. Any other counts as a fail-safe. A command is
 //! *whole* if it lacks only gateways whose silence has outlasted that.
 //! Gateways that are missing only because they or their site lack the plan are doubted for as long as that lasts. So are those
-//! behind a site that an older plan still hears, since the site may be unable to say what it lacks.
+//! behind a site that an older plan has lately heard, since the site may be unable to say what it lacks.
 
 use poletop_plan::{Command, Revision};
 use poletop_protocol::timing::{DOUBT, LEASE};
 use poletop_protocol::{Frame, Instant, Silence};
+
+use crate::rollout::ROLLOUT;
 
 /// What a command was made from.
 #[derive(Clone, Copy, Debug)]
@@ -19,27 +21,40 @@ pub struct Cover {
     pub oldest: Instant,
 }
 
-/// The fresh answer to an output that has heard the most sites, under any plan.
-#[derive(Clone, Copy, Debug)]
-pub struct Reach {
+/// How much of the scope each plan has lately reached, by its answers to one output.
+#[derive(Clone, Debug, Default)]
+pub struct Reach(Vec<Reached>);
+
+/// The answers of one plan that had one number of gateways behind unheard sites.
+#[derive(Clone, Debug)]
+struct Reached {
     revision: Revision,
     unreached: u32,
+    /// The oldest reading of the freshest.
     oldest: Instant,
+    /// The newest plan that has reached as much.
+    matched_by: Revision,
 }
 
 impl Reach {
-    pub const UNKNOWN: Reach = Reach { revision: Revision(0), unreached: 0, oldest: Instant::LONG_AGO };
-
     pub fn hear(&mut self, revision: Revision, answer: &Frame, now: Instant) {
-        let is_as_good = answer.unreached == self.unreached && answer.oldest >= self.oldest;
-        if is_as_good || answer.unreached < self.unreached || now - self.oldest >= LEASE {
-            *self = Reach { revision, unreached: answer.unreached, oldest: answer.oldest };
+        let (unreached, oldest) = (answer.unreached, answer.oldest.min(now));
+        match self.0.iter_mut().find(|it| (it.revision, it.unreached) == (revision, unreached)) {
+            Some(same) => same.oldest = same.oldest.max(oldest),
+            None => self.0.push(Reached { revision, unreached, oldest, matched_by: revision }),
+        }
+        self.0.retain(|it| now - it.oldest < ROLLOUT);
+        for matched in self.0.iter_mut().filter(|it| it.unreached >= unreached) {
+            matched.matched_by = matched.matched_by.max(revision);
         }
     }
 
-    /// Whether an older plan hears sites that this answer, which has been [heard](Reach::hear), does not.
-    pub fn exceeds(&self, revision: Revision, answer: &Frame) -> bool {
-        self.revision < revision && self.unreached < answer.unreached
+    /// Whether an older plan hears sites that this answer, which has been [heard](Reach::hear), does not. That plan may
+    /// be late or lose them for a moment, so one that has never reached them doubts their death for a [`ROLLOUT`].
+    /// Those that were lost before it came are thus given up by its deadline.
+    pub fn exceeds(&self, revision: Revision, answer: &Frame, now: Instant) -> bool {
+        let mut fuller = self.0.iter().filter(|it| it.revision < revision && it.unreached < answer.unreached);
+        fuller.any(|it| now - it.oldest < LEASE || it.matched_by < revision)
     }
 }
 

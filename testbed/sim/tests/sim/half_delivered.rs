@@ -297,8 +297,7 @@ fn feeders_stay_on_their_plans_while_an_area_lacks_the_one_that_is_to_span_them_
 /// The poles p5 and p6 are an area with no depot. They hear every pole and gateway, but only one keeper, which dies.
 /// The old plan goes on hearing them, and no new one does.
 #[test]
-#[should_panic(expected = "some values lack a site")]
-fn known_issue_no_value_of_a_new_plan_lacks_a_site_that_the_old_plan_still_hears() {
+fn no_value_of_a_new_plan_lacks_a_site_that_the_old_plan_still_hears() {
     let mut stage = counting_village(14.0);
     let controllers = stage.0.grid.sheets["controller"].text().replace("p5,s1", "p5,far").replace("p6,s1", "p6,far");
     let inverters = "id,bus,rated_kw\nnear,f1b1,5\nnext,f1b5,5\n".to_owned();

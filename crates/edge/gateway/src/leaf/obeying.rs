@@ -112,7 +112,7 @@ impl Obedience {
                 self.awaits_all = self.awaits_all.or(Some(out.now));
                 continue;
             }
-            let lacks_a_living_site = devices.outputs.port(port).reach.exceeds(grant.revision, frame);
+            let lacks_a_living_site = devices.outputs.port(port).reach.exceeds(grant.revision, frame, out.now);
             let (command, whole) = self.wholes[place].vet(frame, place, command, lacks_a_living_site, out.now);
             whole.into_iter().for_each(|cover| devices.outputs.note_whole(port, cover));
             let grant = Grant { rests_on_a_ramp: frame.ramping.has(place), ..grant };
