@@ -39,8 +39,8 @@ Deleted files of tests were judged by their tests' names. Snapshots, planted pat
 
 | change | why | as strict? |
 | --- | --- | --- |
-| `no_value_of_a_new_plan_lacks_a_site…` is a known issue, with 20 draws for 3. | It passed by luck: 8 draws of 30 failed already. | **No.** It now catches only a change that breaks all 20. |
-| Three tests of promises are known issues: `a_site_that_lacks_a_change_and_then_dies…`, `a_host_that_is_cut_off_alone…` and `a_feeder_of_small_poles…`. | They fail once rules run at the gateways. | **No.** Their limits and seeds stand, but each passed before, and now bounds nothing. |
+| `no_value_of_a_new_plan_lacks_a_site…` is a known issue, with 20 draws for 3. | It passed by luck: 8 draws of 30 failed already. | **No.** It now catches only a change that breaks all 20. It has since been fixed, and is plain with all 20. |
+| Three tests of promises are known issues: `a_site_that_lacks_a_change_and_then_dies…`, `a_host_that_is_cut_off_alone…` and `a_feeder_of_small_poles…`. | They fail once rules run at the gateways. | **No.** Their limits and seeds stand, but each passed before, and now bounds nothing. That change was then taken out, and they are plain again. |
 | The longest assignment need fill only a quarter of the limit, and not 90%. A forged slice has a vast shape in place of vast names. | Assignments have a new form. | Looser. |
 | A thief lies about a peak, and not about a limit. | Hosts no longer send commands. | Yes. |
 | `convergence` excuses a value that lacks a gateway, and `omission` is new. | An `optional` reading is missing once it is too old. | Yes, once [five gaps](breaking-the-third-design.md#the-finds) were narrowed. A silence of 0.5 s still excuses a lack, though a reading is good for 1 s. |

@@ -27,6 +27,9 @@ so this does not say what twins gain by themselves.
 A first host had failed in only 36 to 44 episodes of each run of twins, where the benchmark asks for 100. Once each, twins' gateways used 317 B/s when calm and 789 when busy, with 45 µs for a packet. Those scenarios,
 and `field`, were cut off by a time limit in every other run.
 
+`two-teams` is slow because its cap makes the grid one scope, with one count of news. Each feeder's news then spends every child's tokens. In one simulated run, counting as news only what leaves the child's own firm band took the
+worst reaction from 260 ms to 57. No test has run on that.
+
 ## The search
 
 Both builds have the check [`omission`](judging-omissions.md), and on these seeds the deep trees. The old is `ddabb69a`, and the new `8add8d95`. Each thousand has 150 seeds from 4,200,000, 450 from 21,200,000, and 200 each from 31,200,000 and 41,200,000.

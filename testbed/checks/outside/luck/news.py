@@ -2,6 +2,7 @@
 import os
 import random
 from collections import defaultdict
+from collections.abc import Callable
 from functools import partial
 from math import inf
 from time import sleep
@@ -65,7 +66,8 @@ def hosts_fail(poletop: str, grid: str) -> Findings:
                 bench.fault(what, bench.controllers[3:] * 2 + bench.controllers[:3], [2])
             return []
 
-        times = each({"fault": fail, "step": partial(bench.step, after)})["step"]
+        jobs: dict[str, Callable[[], list[float]]] = {"fault": fail, "step": partial(bench.step, after)}
+        times = each(jobs)["step"]
         took[what] += times
         slow += [f"{max(times):.2f} s, {after} s into {bench.faults[-1]}"] if max(times) > 1 else []
         sleep(2)
