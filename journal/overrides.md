@@ -45,3 +45,7 @@ The only timed real run had 50 controllers on two cores of a busy machine. It wa
 Of the first 200 seeds with overrides, 15 failed. One was a mistake of the judge, since mended. Eleven are relapses on harsh links, and three (26, 52 and 145) fail before any override is given.
 
 The judges take a row's devices from the same code as the keepers. `reversal` and the probe skip an output once an override may have touched it.
+
+## On 300 real processes
+
+`benches/run --size 300 --seed 8301 --seconds 40 stops`, once, on `8614d392`. Two stops were confirmed by 99% of 11,400 inverters in 447 and 377 ms. **The run is void,** since the plant ran 48 ms late at p99.

@@ -121,3 +121,17 @@ None of those is the log. A small entry is about 1.5 kB with its signature, so 2
 
 **An area would need a log of its own** in two cases. One is a new value for every inverter every five minutes as facts: that is 33,000 rows a second, and a whole plan each time. Such values are better sent as data. The other does not
 depend on size: an area that must save changes, or give permits, while it is cut off.
+
+## Real keepers with a million
+
+One run of `8614d392` on an idle machine with 32 cores, which has the keepers' other changes too. It did not run the console, the historian or a switching.
+
+    python3 benches/keepers 26 --seed 226 --limit 60 --only fact status facts inverter program first-permits blackout
+
+| seconds | saved | at the depots | target |
+| --- | --- | --- | --- |
+| the first deploy | 23.1 | **58.9** | 30 |
+| a new program | **25.5** | **39.6** | 15 |
+| a fact; an inverter | 0.06; 0.08 | 0.06; 0.09 | 0.2, and 1 |
+
+Eight clients saved **136** facts a second. The first permits took 5.3 s, and those after a blackout **11.1**. `status` took **6.3**. The new program **cost a leader**, and a keeper grew to 7.5 GB of its 8. Bold misses its target.
