@@ -137,7 +137,7 @@ impl Obedience {
                 awaits = awaits.or(Some(out.now));
                 continue;
             }
-            let lacks_a_living_site = devices.outputs.port(port).reach.exceeds(grant.revision, frame);
+            let lacks_a_living_site = devices.outputs.port(port).reach.exceeds(grant.revision, frame, out.now);
             let (command, is_whole) = self.wholes[place].vet(frame, place, command, lacks_a_living_site);
             let grant = Grant { rests_on_a_ramp: frame.ramping.has(place), ..grant };
             let evidence = Evidence {
