@@ -3,7 +3,10 @@
 use poletop_plan::PlanName;
 
 use super::*;
-use crate::edge::Up;
+use crate::Remote;
+use crate::edge::{Dated, Header, Kind, Note, Stranger, Up};
+use crate::link::Sender;
+use crate::timing::TICK;
 
 const GATEWAYS: [NodeId; 2] = [NodeId(1), NodeId(2)];
 const TWINS: [NodeId; 3] = [NodeId(11), NodeId(12), NodeId(13)];

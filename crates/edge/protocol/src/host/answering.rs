@@ -1,0 +1,143 @@
+//! What a host owes its children: answers, news, bands and calls.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use poletop_plan::Band;
+
+use super::caller::Service;
+use super::table::Table;
+use super::{Host, Place, Post, Telling};
+use crate::edge::Rhythm;
+use crate::timing::{LEASE, TICK};
+use crate::{Frame, Instant};
+
+impl Host {
+    /// Takes an answer for each child. News goes to all whose answer it has moved, if there is a token for that.
+    pub fn offer(&mut self, answers: impl Iterator<Item = Option<Arc<Frame>>>, has_news: bool, now: Instant) {
+        let mut is_telling = false;
+        for (place, answer) in self.places.iter_mut().zip(answers) {
+            place.answer = answer;
+            for caller in &mut self.callers[place.callers.clone()] {
+                if let Some(answer) = &place.answer {
+                    caller.offer(answer, has_news, now < self.first_until, &self.rhythm, now);
+                }
+                is_telling |= caller.told_news >= now;
+            }
+        }
+        if is_telling && self.telling.is_none() {
+            self.telling = Some(Telling { repeat_at: now + TICK / 2, twins: 0 });
+            (self.has_told, self.outbox.due) = (true, now);
+        }
+        self.arm(0..self.callers.len(), now);
+    }
+
+    /// It has no answer to give.
+    pub fn withdraw(&mut self) {
+        self.places.iter_mut().for_each(|place| place.answer = None);
+    }
+
+    /// The bands that the part at this place has put on its answer.
+    pub fn allowed(&self, place: usize) -> Vec<Band> {
+        let Place { callers, answer: Some(answer), .. } = &self.places[place] else { return Vec::new() };
+        let author = self.table.held(place).and_then(|held| self.caller(place, held.host));
+        let all = author.into_iter().chain(callers.clone()).map(|at| self.callers[at].banding.allowed(&answer.rows));
+        all.into_iter().find(|bands| !bands.is_empty()).unwrap_or_default()
+    }
+
+    /// Whether this child works to the host's bands, and has been given none.
+    pub fn owes_bands(&self, place: usize, now: Instant) -> bool {
+        let mut callers = self.callers[self.places[place].callers.clone()].iter().filter(|it| it.takes_our_bands(now));
+        self.table.held(place).is_some_and(|held| callers.any(|it| !it.banding.has_wished_for(&held.frame.rows)))
+    }
+
+    /// Puts these bands on the frame of the child at this place.
+    pub fn wish(&mut self, place: usize, bands: &[Band], now: Instant) {
+        let (Some(held), callers) = (self.table.held(place), self.places[place].callers.clone()) else { return };
+        for caller in self.callers[callers.clone()].iter_mut().filter(|caller| caller.takes_our_bands(now)) {
+            caller.wish(&held.frame, bands);
+        }
+        self.arm(callers, now);
+    }
+
+    /// Some child is waiting for readings from after this.
+    pub fn awaited(&self) -> Instant {
+        self.awaited
+    }
+
+    /// Asks every child that counts on it for readings that were all taken after this. It looks at each only if that is a new time.
+    pub fn await_readings(&mut self, after: Instant, now: Instant) {
+        if after <= self.awaits + TICK / 20 || now - after >= LEASE {
+            return;
+        }
+        self.awaits = after;
+        for caller in &mut self.callers {
+            if let Some(held) = self.table.held(caller.place).filter(|_| caller.has_chosen_us(now)) {
+                caller.await_readings(after, &held.frame);
+            }
+        }
+        self.arm(0..self.callers.len(), now);
+    }
+
+    pub(super) fn arm(&mut self, callers: Range<usize>, now: Instant) {
+        for at in callers {
+            let service = service(&self.table, &self.places, self.callers[at].place, &self.rhythm, self.is_needed(now));
+            self.timers.set(at, self.callers[at].next_timer(service, now));
+        }
+    }
+
+    /// When the next note to a child is due.
+    pub fn next_note(&self) -> Instant {
+        self.timers.time()
+    }
+
+    /// Sends all that is due. Says whether any answer went.
+    pub fn send(&mut self, post: &mut impl Post) -> bool {
+        let (now, mut has_answered) = (post.now(), false);
+        if self.telling.take_if(|it| now >= it.repeat_at).is_some_and(|it| it.twins.count_ones() < 2) {
+            self.callers.iter_mut().filter(|caller| caller.told_news >= now - TICK).for_each(|caller| caller.owe(now));
+            self.arm(0..self.callers.len(), now);
+        }
+        while let Some(at) = self.timers.by(now) {
+            let place = self.callers[at].place;
+            let service = service(&self.table, &self.places, place, &self.rhythm, now < self.needed_until);
+            if self.callers[at].send(service, 1 + self.twins.len(), post) {
+                has_answered = true;
+                // A child that has its echo will not send that frame to a twin.
+                if service.held.is_some_and(|held| self.outbox.is_ahead(place, &held.frame)) {
+                    self.outbox.due = now;
+                }
+            } else if service
+                .answer
+                .is_some_and(|it| self.awaited <= it.oldest && self.callers[at].needs_younger_readings(it, post))
+            {
+                self.awaited = now;
+            }
+            let next = self.callers[at].next_timer(service, now);
+            assert!(next > now, "a note settles all that is due");
+            self.timers.set(at, next);
+        }
+        if now >= self.mirror_due() {
+            self.mirror(post);
+        }
+        has_answered
+    }
+}
+
+fn service<'a>(
+    table: &'a Table,
+    places: &'a [Place],
+    place: usize,
+    rhythm: &'a Rhythm,
+    is_needed: bool,
+) -> Service<'a> {
+    let Place { answer, due, carrier, .. } = &places[place];
+    Service {
+        held: table.held(place),
+        answer: answer.as_ref(),
+        due: *due,
+        is_mirrored: carrier.is_some(),
+        rhythm,
+        is_needed,
+    }
+}

@@ -1,0 +1,104 @@
+//! A host takes its children's notes, and learns from them whether anybody counts on it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_plan::NodeId;
+
+use super::caller::Caller;
+use super::{Host, Post};
+use crate::edge::{Header, Heard, Kind, Note, Stranger};
+use crate::link::Sender;
+use crate::timing::TICK;
+use crate::{Frame, Instant};
+
+impl Host {
+    /// Takes a note from the child at this place.
+    pub fn hear(&mut self, place: usize, sender: Sender, note: Note, post: &impl Post) -> Result<(), Stranger> {
+        let (Some(at), Header::Up(up)) = (self.caller(place, sender.id), note.header) else { return Err(Stranger) };
+        if note.frame.is_none() && !up.counts_on_us() {
+            self.places[place].had_no_frame = post.now();
+            return Ok(());
+        }
+        let is_urgent_again = up.kind == Kind::Urgent && self.callers[at].has_just_been_answered(post.now());
+        let was_ours =
+            self.callers[at].has_chosen_us(post.now()) && self.callers[at].due >= self.places[place].uncalled_due;
+        let (now, until) = (post.now(), self.callers[at].hear(sender, &note, up, &self.rhythm, post));
+        self.awaited = self.awaited.max(self.callers[at].awaiting.theirs());
+        let was_called_for = up.kind == Kind::Reply && !up.counts_on_us();
+        // One of a child's hosts can use the answer to another's frame only if no mirror was lost, so it is better to have its own.
+        let author = self.table.held(place).and_then(|held| self.caller(place, held.host)).filter(|&it| it != at);
+        let wins_a_tie =
+            up.counts_on_us() && author.is_some_and(|it| is_urgent_again || !self.callers[it].has_chosen_us(now));
+        // A child that sends to several hosts needs only one of them to pass that on, unless its frames have been getting lost.
+        let before = self.oldest_of(place);
+        if let Some(dated) = note.frame
+            && self.merge(at, sender.boot, dated.arrive(sender), None, wins_a_tie, now)
+            && (up.is_chosen || up.kind == Kind::News || self.oldest_of(place) - before > 3 * TICK)
+        {
+            self.outbox.add(place, now);
+        }
+        self.used_until = self.used_until.max(until);
+        let is_a_better_twin_alive = self.twins_heard.iter().take(self.rank).any(|&heard| now - heard < 2 * TICK);
+        if (up.is_chosen || up.kind == Kind::Urgent) && !is_a_better_twin_alive {
+            self.first_until = self.first_until.max(until);
+        }
+        self.need_until(until, now);
+        self.places[place].due = self.callers[at].due;
+        if !was_called_for {
+            self.places[place].uncalled_due = self.callers[at].due;
+            self.places[place].carrier.take_if(|_| up.counts_on_us());
+        } else if was_ours || now > self.places[place].uncalled_due + TICK / 2 {
+            self.callers[at].stand_in_for_its_host();
+        }
+        if up.kind == Kind::News {
+            self.heard_news = now;
+        }
+        self.arm(self.places[place].callers.clone(), now);
+        Ok(())
+    }
+
+    fn oldest_of(&self, place: usize) -> Instant {
+        self.table.held(place).map_or(Instant::LONG_AGO, |held| held.frame.oldest)
+    }
+
+    /// Takes a frame that this caller has made. Says whether it is now the one in the table.
+    pub(super) fn merge(
+        &mut self,
+        at: usize,
+        boot: u64,
+        frame: Arc<Frame>,
+        carrier: Option<NodeId>,
+        wins_a_tie: bool,
+        now: Instant,
+    ) -> bool {
+        let (Caller { node, place, hop, .. }, too_old) = (&self.callers[at], now - self.rhythm.limit);
+        let (place, callers) = (*place, self.places[*place].callers.clone());
+        let heard = Heard { host: *node, rank: at - callers.start, boot, frame, came: now };
+        if let Some(choices) = &mut self.choices {
+            choices.note_frame(place, &heard);
+        }
+        let late = now - self.rhythm.of_child(*hop, Duration::ZERO).late;
+        if heard.frame.oldest <= too_old {
+            return false;
+        }
+        self.expire(now);
+        self.table.wait_if_empty(now + self.rhythm.limit);
+        self.table.merge(place, heard, carrier, wins_a_tie, late)
+    }
+
+    /// Whether some child counts on it.
+    pub fn is_used(&self, now: Instant) -> bool {
+        now < self.used_until
+    }
+
+    /// Whether a child has just sent it news, which it is to pass up though nobody counts on it.
+    pub fn has_news_to_pass_up(&self, now: Instant) -> bool {
+        now - self.heard_news < TICK
+    }
+
+    /// Whether it is to tell news in that case. News that had no token comes only in mirrors, and is left to the first host.
+    pub fn has_news_to_tell(&self, now: Instant) -> bool {
+        now - self.heard_news.max(self.twin_told_news) < TICK
+    }
+}
