@@ -1,0 +1,42 @@
+//! Which answer a child holds, and how it asks for a younger one.
+
+use super::Child;
+use crate::Instant;
+use crate::edge::{Heard, Post};
+use crate::timing::TICK;
+
+impl Child {
+    /// Whether this answer should replace the one that is held.
+    pub fn prefers(&self, new: &Heard, post: &impl Post) -> bool {
+        self.answer.as_ref().is_none_or(|held| held.yields_to(new, post.now() - self.schedule(post).late))
+    }
+
+    /// Holds an answer that [`Child::hear`] has given.
+    pub fn take(&mut self, answer: Heard) {
+        if answer.frame.oldest >= self.answers_oldest() + TICK / 4 {
+            self.answered = answer.came;
+        }
+        let held = self.answer.take().map(|held| held.frame).filter(|held| held.missing < answer.frame.missing);
+        self.fuller = held.or(self.fuller.take().filter(|fuller| fuller.missing < answer.frame.missing));
+        self.answer = Some(answer);
+    }
+
+    /// The answer that is held, however old it is.
+    pub fn answer(&self) -> Option<&Heard> {
+        self.answer.as_ref()
+    }
+
+    pub(super) fn answers_oldest(&self) -> Instant {
+        self.answer.as_ref().map_or(Instant::LONG_AGO, |answer| answer.frame.oldest)
+    }
+
+    /// Asks for an answer whose readings were all taken after this.
+    pub fn await_readings(&mut self, after: Instant, post: &impl Post) {
+        self.awaiting.ask(after, self.answers_oldest(), self.way(post).0);
+    }
+
+    /// Some host is waiting for readings from after this.
+    pub fn awaited(&self) -> Instant {
+        self.awaiting.theirs()
+    }
+}

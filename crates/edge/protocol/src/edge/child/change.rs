@@ -1,0 +1,49 @@
+//! Whether the frame on offer has moved or is news, and the bands that say so.
+
+use poletop_plan::{Band, Rows};
+
+use super::{Change, Child, Role};
+use crate::Instant;
+use crate::edge::Heard;
+
+impl Child {
+    /// The bands that its host has put on these rows of its own. There are none if they were for another shape.
+    pub fn allowed_for(&self, rows: &Rows) -> Vec<Band> {
+        self.banding.allowed(rows)
+    }
+
+    /// Those on the frame on offer.
+    pub fn allowed(&self) -> Vec<Band> {
+        self.offered.as_ref().map(|frame| self.allowed_for(&frame.rows)).unwrap_or_default()
+    }
+
+    /// Puts these bands on the words of the answer. A parent takes no bands to mean that nothing is needed, so it must be
+    /// told even those that are all busy.
+    pub fn wish(&mut self, bands: &[Band]) {
+        if let Some(Heard { frame, .. }) = &self.answer {
+            let is_untold = !self.banding.has_wished_for(&frame.rows);
+            if self.banding.wish(&frame.rows, bands) || is_untold {
+                self.owed = Instant::LONG_AGO;
+            }
+        }
+    }
+
+    /// The gateways have judged already whether their readings moved. But one that leaves its share of a sum's slack is
+    /// news to its own part, and often goes no further.
+    pub(super) fn compare(&self) -> Change {
+        let Some((old, new)) = self.sent.as_ref().zip(self.offered.as_ref()) else {
+            // A twin begins to send because news has come to it, or another has failed.
+            return if self.role == Role::Aggregator { Change::News } else { Change::Move };
+        };
+        let has_counted_news = old.stirs.iter().zip(&new.stirs).any(|(old, new)| old.news != new.news);
+        let is_news = has_counted_news && self.allowed().is_empty();
+        // The parent is about to give up the frame that still had that gateway.
+        if is_news || new.missing > old.missing || self.banding.has_left(&old.rows, &new.rows, |band| band.firm) {
+            Change::News
+        } else if new.has_moved_from(old) {
+            Change::Move
+        } else {
+            Change::None
+        }
+    }
+}

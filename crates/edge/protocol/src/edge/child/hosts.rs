@@ -1,0 +1,94 @@
+//! Which host a child counts on, and which others get its frames.
+
+use poletop_plan::NodeId;
+
+use super::{Called, Child, Ranks, Role, Unechoed};
+use crate::Instant;
+use crate::edge::{Heard, Kind, Post, RepairTokens, Schedule};
+use crate::timing::TICK;
+
+/// No copy of a plain frame is sent while this many packets have yet to make their round trip.
+const WINDOW: usize = 6;
+
+impl Child {
+    /// If the hosts have changed, it asks them all. It keeps the answer of a host that stays.
+    pub fn set_hosts(&mut self, hosts: Vec<NodeId>) {
+        if hosts != self.hosts {
+            let keep = |heard: Heard| Some(Heard { rank: hosts.iter().position(|&id| id == heard.host)?, ..heard });
+            self.answer = self.answer.take().and_then(keep);
+            (self.called, self.repairs) = (vec![Called::NEVER; hosts.len()], RepairTokens::FULL);
+            (self.hosts, self.chosen, self.callers) = (hosts, 0, Ranks::new());
+            self.ask_all();
+        }
+    }
+
+    /// Drops the answer of a revoked host.
+    pub fn forget(&mut self, revoked: NodeId) {
+        self.answer.take_if(|answer| answer.host == revoked);
+        self.handle_connected(revoked);
+    }
+
+    /// A session with this node has just begun, so it has nothing that it was sent. Says whether that matters.
+    pub fn handle_connected(&mut self, peer: NodeId) -> bool {
+        let is_chosen = self.host() == Some(peer);
+        if is_chosen {
+            self.ask_all();
+        }
+        is_chosen
+    }
+
+    fn ask_all(&mut self) {
+        self.unechoed = self.sent.as_ref().map(|_| Unechoed { since: self.sent_at(), next_try: Instant::LONG_AGO });
+    }
+
+    pub(super) fn hear_echo(&mut self, rank: usize, echo: u8, schedule: &Schedule, post: &impl Post) {
+        let later_notes = usize::from(self.number.wrapping_sub(echo));
+        let Some(&sent) = self.sent_times.get(later_notes) else { return };
+        let is_first = self.unechoed.take_if(|unechoed| sent >= unechoed.since).is_some();
+        if is_first && later_notes > 0 {
+            let since = self.sent_times[later_notes - 1];
+            self.unechoed = Some(Unechoed { since, next_try: since + schedule.patience });
+        }
+        let is_timely = |sent: Instant| sent + schedule.patience + TICK >= self.sent_at();
+        // Where several hosts get every frame, any of them may be the first to echo one.
+        let has_failed = !is_timely(self.echoed);
+        let [hop, chosen_hop] = [rank, self.chosen].map(|rank| post.hop(self.hosts[rank]));
+        let is_as_good = if hop.abs_diff(chosen_hop) > TICK { hop < chosen_hop } else { rank <= self.chosen };
+        if is_as_good && (is_first || is_timely(sent)) || is_first && has_failed {
+            (self.chosen, self.echoed) = (rank, sent);
+        }
+    }
+
+    /// The host that it counts on.
+    pub fn host(&self) -> Option<NodeId> {
+        self.hosts.get(self.chosen).copied()
+    }
+
+    /// Since when no host has echoed it.
+    pub fn unechoed_since(&self) -> Option<Instant> {
+        self.unechoed.map(|unechoed| unechoed.since)
+    }
+
+    /// Pays for those that are not free. A link that is filling grows longer, and so has room for fewer copies.
+    pub(super) fn choose_hosts(&mut self, kind: Kind, schedule: &Schedule, post: &impl Post) -> Ranks {
+        let now = post.now();
+        let (all, second_try) = (self.hosts.len(), now + schedule.patience + schedule.retry());
+        let last = self.sent.as_ref().filter(|_| self.role == Role::Gateway);
+        let has_no_second_try = last.is_some_and(|last| second_try > last.oldest + schedule.deadline);
+        let reach = match kind {
+            Kind::News => all,
+            _ => schedule.reach().max(1 + usize::from(has_no_second_try)).min(all),
+        };
+        let room = if kind == Kind::Plain { WINDOW } else { 2 * WINDOW }.saturating_sub(self.flying.len()).max(1);
+        let mut ranks = Ranks::from_iter((self.chosen..self.chosen + reach.min(room)).map(|rank| rank % all));
+        ranks.retain(|rank| kind != Kind::Plain || post.hop(self.hosts[*rank]) <= schedule.hop + TICK);
+        let others = Ranks::from_iter((0..all).filter(|rank| kind == Kind::Urgent && !ranks.contains(rank)));
+        for _ in 0..others.len() {
+            if ranks.len() < room.max(2) && self.repairs.take(now) {
+                ranks.push(others[self.turn % others.len()]);
+                self.turn = self.turn.wrapping_add(1);
+            }
+        }
+        ranks
+    }
+}

@@ -1,0 +1,255 @@
+//! The lower end of an edge: when a frame goes up, and to which hosts. Gateways and aggregators use it alike.
+//!
+//! The owner hands over each note with [`Child::hear`], and gives any answer that it can use to [`Child::take`]. It gives
+//! each frame that it makes to [`Child::offer`], and calls [`Child::send`]. It does so again at [`Child::next_timer`].
+
+mod answer;
+mod change;
+mod hosts;
+mod sending;
+mod timers;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_plan::NodeId;
+use smallvec::SmallVec;
+
+use super::{Awaiting, Banding, Channel, Header, Heard, NewsTokens, Note, Post, RepairTokens, Rhythm, TickTokens};
+use crate::link::Sender;
+use crate::timing::{CALL_LIFE, LACK_LIFE, LEASE, TICK};
+use crate::{Frame, Instant};
+
+/// No frame is promised sooner after the last, so that there is a new sample by then.
+const SOONEST: Duration = TICK.saturating_mul(5).checked_div(4).unwrap();
+
+type Ranks = SmallVec<[usize; 4]>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It always has fresher readings, and sends them on the beat.
+    Gateway,
+    /// Its frames get fresher when its children's do.
+    Aggregator,
+}
+
+/// The sender of a note is no host of the parent.
+#[derive(Debug)]
+pub struct Stranger;
+
+/// How the frame on offer differs from the last that was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Change {
+    None,
+    Move,
+    News,
+}
+
+/// Frames that no host has echoed.
+#[derive(Clone, Copy)]
+struct Unechoed {
+    /// When the first of them was sent.
+    since: Instant,
+    next_try: Instant,
+}
+
+#[derive(Clone, Copy)]
+struct Called {
+    at: Instant,
+    is_again: bool,
+}
+
+impl Called {
+    const NEVER: Called = Called { at: Instant::LONG_AGO, is_again: false };
+}
+
+pub struct Child {
+    channel: Channel,
+    role: Role,
+    /// The parent's hosts, best first. A host's place here is its *rank*.
+    hosts: Vec<NodeId>,
+    /// The rank of the best host that has echoed its latest frames.
+    chosen: usize,
+    /// When the last note that it has echoed was sent.
+    echoed: Instant,
+    /// When the hosts before it were last sent a frame.
+    tried_better: Instant,
+    /// As that host last told it.
+    rhythm: Option<Rhythm>,
+    answer: Option<Heard>,
+    /// An earlier answer that lacked fewer gateways. Another host may still have such, and is asked until that lapses.
+    fuller: Option<Arc<Frame>>,
+    /// When its answer last got fresher, or it first asked for one.
+    answered: Instant,
+    /// When a host last said that it does not have the plan.
+    lacked_plan: Instant,
+    is_retiring: bool,
+
+    offered: Option<Arc<Frame>>,
+    change: Change,
+    /// See [`Child::expect_measurement`].
+    measurement: Option<Instant>,
+    /// The last frame that went other than in reply to a call.
+    sent: Option<Arc<Frame>>,
+    /// The number of that note, and when each was sent for a lease before it, newest first.
+    number: u8,
+    sent_times: VecDeque<Instant>,
+    /// When that note said that the next would be sent.
+    due: Instant,
+    unechoed: Option<Unechoed>,
+    /// The hosts whose calls have yet to be replied to.
+    callers: Ranks,
+    /// By rank: when each host last called. One call may be for a lost packet, but after a second it is sent a copy of each
+    /// frame for a while.
+    called: Vec<Called>,
+    /// When a frame last went that had moved.
+    moved: Instant,
+
+    banding: Banding,
+    /// When its host must be sent a note, to learn of new bands or that it is chosen.
+    owed: Instant,
+    awaiting: Awaiting,
+    news: NewsTokens,
+    ticks: TickTokens,
+    repairs: RepairTokens,
+    /// When each packet of the last round trip was sent, other than to a caller.
+    flying: Vec<Instant>,
+    /// Which of the other hosts is next to get a frame, when tokens are short.
+    turn: usize,
+}
+
+impl Child {
+    pub fn new(channel: Channel, hosts: Vec<NodeId>, role: Role) -> Child {
+        Child {
+            channel,
+            role,
+            called: vec![Called::NEVER; hosts.len()],
+            moved: Instant::LONG_AGO,
+            hosts,
+            chosen: 0,
+            echoed: Instant::LONG_AGO,
+            tried_better: Instant::LONG_AGO,
+            rhythm: None,
+            answer: None,
+            fuller: None,
+            answered: Instant::NEVER,
+            lacked_plan: Instant::LONG_AGO,
+            is_retiring: false,
+            offered: None,
+            change: Change::None,
+            measurement: None,
+            sent: None,
+            number: 0,
+            sent_times: VecDeque::new(),
+            due: Instant::LONG_AGO,
+            unechoed: None,
+            callers: Ranks::new(),
+            banding: Banding::default(),
+            owed: Instant::NEVER,
+            awaiting: Awaiting::NOTHING,
+            news: NewsTokens::FULL,
+            ticks: TickTokens::FULL,
+            repairs: RepairTokens::FULL,
+            flying: Vec::new(),
+            turn: 0,
+        }
+    }
+
+    /// This host is alive, and does not have the plan.
+    pub fn hear_no_such_part(&mut self, from: NodeId, now: Instant) {
+        if self.hosts.contains(&from) {
+            self.lacked_plan = now;
+        }
+    }
+
+    /// Whether some host has lately said so, and none has answered since.
+    pub fn lacks_plan(&self, now: Instant) -> bool {
+        now - self.lacked_plan < LACK_LIFE && self.answer.as_ref().is_none_or(|answer| answer.came < self.lacked_plan)
+    }
+
+    /// A child is *retiring* if it needs no answers: it has moved to a newer plan, or is a twin that nobody counts on. It sends
+    /// only to hosts that call it. Its own host counts as having just done so.
+    pub fn set_retiring(&mut self, is_retiring: bool) {
+        if is_retiring && !self.is_retiring && self.sent.is_some() {
+            let sent_at = self.sent_at();
+            if let Some(called) = self.called.get_mut(self.chosen) {
+                *called = Called { at: sent_at.max(called.at), is_again: true };
+            }
+            self.unechoed = None;
+        }
+        self.is_retiring = is_retiring;
+    }
+
+    /// Whether it is retiring, and no host has called it lately.
+    pub fn has_retired(&self, now: Instant) -> bool {
+        self.is_retiring && self.called.iter().all(|&called| now - called.at >= CALL_LIFE)
+    }
+
+    /// Takes a note. Gives its answer, if that should replace the one that is held.
+    pub fn hear(&mut self, sender: Sender, mut note: Note, post: &impl Post) -> Result<Option<Heard>, Stranger> {
+        let rank = self.hosts.iter().position(|&host| host == sender.id).ok_or(Stranger)?;
+        let Header::Down(down) = note.header else { return Err(Stranger) };
+        let (now, schedule) = (post.now(), self.schedule(post));
+        let late = now - schedule.late;
+        let heard = |frame| Heard { host: sender.id, rank, boot: sender.boot, frame, came: now };
+        let new = note.frame.take().map(|dated| heard(dated.arrive(sender)));
+
+        // A host that has less to give than another is no better for being heard.
+        let held = self.answer.as_ref().filter(|held| held.frame.oldest >= late && held.host != sender.id);
+        let is_no_worse =
+            |new: &Frame, held: &Frame| new.fullness_beside(held).is_ge() && new.oldest + 2 * TICK >= held.oldest;
+        let is_as_good = held.is_none_or(|held| new.as_ref().is_some_and(|new| is_no_worse(&new.frame, &held.frame)));
+        if let Some(echo) = down.echo.filter(|_| is_as_good) {
+            let chosen = self.chosen;
+            self.hear_echo(rank, echo, &schedule, post);
+            if self.chosen != chosen {
+                // The new host must be told so, once a better one has had time to echo the same frame.
+                self.owed = self.owed.min(now + schedule.trip / 2);
+            }
+        }
+        if let Some(terms) = down.terms.filter(|_| rank == self.chosen || self.rhythm.is_none()) {
+            self.rhythm = Some(Rhythm::from_terms(terms, sender.sent));
+            if let Some(sent) = self.sent.as_ref().filter(|_| self.role == Role::Gateway) {
+                self.due = self.due.min((sent.oldest + self.schedule(post).renewal).max(self.sent_at() + SOONEST));
+            }
+        }
+        if rank == self.chosen {
+            self.banding.hear(&note);
+            self.change = if note.bands.is_some() { self.compare() } else { self.change };
+        }
+        if down.is_call && !self.callers.contains(&rank) {
+            self.called[rank] = Called { at: now, is_again: now - self.called[rank].at < LEASE };
+            self.callers.push(rank);
+        }
+        self.awaiting.hear(&note, sender);
+        Ok(new.filter(|new| self.prefers(new, post)))
+    }
+
+    pub fn offer(&mut self, frame: Arc<Frame>) {
+        self.offered = Some(frame);
+        self.change = self.compare();
+    }
+
+    /// It has nothing to send for now. What it was told meanwhile would be out of date when it next has.
+    pub fn withdraw(&mut self, now: Instant) {
+        self.callers = (0..self.hosts.len())
+            .filter(|&rank| (self.is_retiring || self.called[rank].is_again) && now - self.called[rank].at < CALL_LIFE)
+            .collect();
+        (self.offered, self.sent, self.unechoed) = (None, None, None);
+        (self.banding, self.answered) = (Banding::default(), Instant::NEVER);
+    }
+
+    /// Its newest frame, sent or not.
+    pub fn offered(&self) -> Option<&Arc<Frame>> {
+        self.offered.as_ref()
+    }
+
+    fn sent_at(&self) -> Instant {
+        self.sent_times.front().copied().unwrap_or(Instant::LONG_AGO)
+    }
+
+    fn sendable(&self, now: Instant) -> Option<&Arc<Frame>> {
+        self.offered.as_ref().filter(|_| !self.hosts.is_empty() && !self.has_retired(now))
+    }
+}

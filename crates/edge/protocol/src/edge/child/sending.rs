@@ -1,0 +1,124 @@
+//! Sending the frame on offer, once a timer has rung.
+
+use std::sync::Arc;
+
+use super::timers::Timer;
+use super::{Change, Child, Ranks, Role, SOONEST, Unechoed};
+use crate::edge::{Dated, Header, Kind, Note, Post, Schedule, Span, Up};
+use crate::timing::{CALL_LIFE, LEASE, PACE, TICK};
+use crate::{Frame, Instant};
+
+impl Child {
+    /// Sends the frame on offer, if that is due. Says whether it went to anyone.
+    pub fn send(&mut self, post: &mut impl Post) -> bool {
+        let (now, schedule) = (post.now(), self.schedule(post));
+        let Some(frame) = self.sendable(now).cloned() else {
+            // A caller is shown that it is alive, and so will soon have a frame.
+            let up =
+                Header::Up(Up { number: self.number, kind: Kind::Reply, is_chosen: false, due_in: Span::default() });
+            for rank in std::mem::take(&mut self.callers) {
+                post.post(self.hosts[rank], Note::new(self.channel, up, None));
+            }
+            return false;
+        };
+        let is_due = |&timer: &Timer| self.time_of(timer, &frame, &schedule).is_some_and(|time| time <= now);
+        let Some(timer) = Timer::ALL.into_iter().find(is_due) else { return false };
+
+        let kind = match timer {
+            Timer::News => Kind::News,
+            Timer::Echo | Timer::Alarm => Kind::Urgent,
+            Timer::Renewal | Timer::Move | Timer::Awaited => Kind::Plain,
+            Timer::Call => Kind::Reply,
+        };
+        self.flying.retain(|&sent| now - sent < schedule.hop);
+        let mut ranks = Ranks::new();
+        if kind != Kind::Reply {
+            self.pay(timer, now);
+            if !self.is_retiring {
+                ranks = self.choose_hosts(kind, &schedule, post);
+            }
+            self.note_sent(&frame, kind, &schedule, now);
+            ranks.iter().for_each(|&rank| self.write(rank, &frame, kind, post));
+            // Those before its host are tried too, so that it goes back to the first when that returns.
+            let (all, before) = (
+                0..self.hosts.len(),
+                if self.is_retiring || now - self.tried_better < 3 * TICK { 0..0 } else { 0..self.chosen },
+            );
+            if !before.is_empty() {
+                self.tried_better = now;
+            }
+            let mut has_called = Ranks::from_iter(all.filter(|&rank| {
+                (self.is_retiring || self.called[rank].is_again) && now - self.called[rank].at < CALL_LIFE
+            }));
+            has_called.sort_by_key(|&rank| self.answer.as_ref().is_none_or(|answer| answer.rank != rank));
+            let free = has_called.iter().copied().find(|rank| !ranks.contains(rank));
+            for rank in has_called.into_iter().chain(before.clone()) {
+                if !ranks.contains(&rank) && (free == Some(rank) || self.repairs.take_spare(now)) {
+                    self.write(rank, &frame, if before.contains(&rank) { kind } else { Kind::Reply }, post);
+                    ranks.push(rank);
+                }
+            }
+        }
+        // The caller has paid for the reply.
+        for rank in std::mem::take(&mut self.callers) {
+            if !ranks.contains(&rank) {
+                self.write(rank, &frame, Kind::Reply, post);
+                ranks.push(rank);
+            }
+        }
+        !ranks.is_empty()
+    }
+
+    /// For the first packet. A renewal needs no token, since readings age only so fast.
+    fn pay(&mut self, timer: Timer, now: Instant) {
+        match timer {
+            Timer::News => self.news.take(now),
+            Timer::Echo | Timer::Alarm | Timer::Awaited if now < self.ticks.ready_at() => self.repairs.take(now),
+            _ => self.ticks.take(now),
+        };
+    }
+
+    fn note_sent(&mut self, frame: &Arc<Frame>, kind: Kind, schedule: &Schedule, now: Instant) {
+        self.unechoed = Some(match (self.unechoed, kind) {
+            (Some(unechoed), Kind::Plain) => unechoed,
+            (Some(unechoed), _) => Unechoed { next_try: now + schedule.retry(), ..unechoed },
+            (None, Kind::Plain) => Unechoed { since: now, next_try: now + schedule.patience },
+            (None, _) => Unechoed { since: now, next_try: now + schedule.trip },
+        });
+        self.unechoed.take_if(|_| self.is_retiring);
+        // The next beat that is a tick away, unless that is too late for this frame or would bring no fresher one.
+        let beat = self.rhythm.map_or(Instant::NEVER, |rhythm| rhythm.beat_after(now + PACE));
+        let renewal = frame.oldest + schedule.renewal;
+        let promised = self.due;
+        self.due = match self.role {
+            Role::Aggregator => (beat + frame.descent() + schedule.trip).min(renewal + schedule.trip),
+            Role::Gateway => self.measurement.unwrap_or(beat.min(renewal)),
+        }
+        .max(now + SOONEST);
+        // While values keep moving, a host must soon see that it has lost sight of them.
+        if self.change != Change::None && now - std::mem::replace(&mut self.moved, now) < 2 * TICK {
+            self.due = self.due.min(now + TICK * 5 / 4);
+        } else if kind == Kind::Urgent && now - self.moved < 2 * TICK && now < promised {
+            self.due = self.due.min(promised);
+        }
+        self.sent_times.retain(|&sent| now - sent < LEASE);
+        self.sent_times.push_front(now);
+        (self.sent, self.number) = (Some(frame.clone()), self.number.wrapping_add(1));
+        (self.change, self.owed, self.answered) = (Change::None, Instant::NEVER, self.answered.min(now));
+    }
+
+    fn write(&mut self, rank: usize, frame: &Arc<Frame>, kind: Kind, post: &mut impl Post) {
+        let (now, host) = (post.now(), self.hosts[rank]);
+        let frame = Dated::new(frame, host, post);
+        // An echo would be taken to mean that the host has the frame.
+        let kind = if frame.is_some() { kind } else { Kind::Reply };
+        let (is_chosen, due_in) = (rank == self.chosen && !self.is_retiring, (self.due - now).into());
+        let up = Up { number: self.number, kind, is_chosen, due_in };
+        let mut note = Note::new(self.channel, Header::Up(up), frame);
+        self.banding.write(&mut note);
+        self.awaiting.write(&mut note, self.answers_oldest(), now);
+        self.flying.extend((kind != Kind::Reply).then_some(now));
+        let copies = if kind == Kind::Reply { 1 } else { self.schedule(post).copies(self.hosts.len()) };
+        post.post_copies(host, note, copies);
+    }
+}

@@ -1,0 +1,121 @@
+//! When a child next sends.
+
+use std::time::Duration;
+
+use super::{Change, Child, Role, SOONEST};
+use crate::edge::{Post, Rhythm, Schedule};
+use crate::timing::{LEASE, PACE, TICK};
+use crate::{Frame, Instant};
+
+/// Every reason to send. Of those that are due, the first counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Timer {
+    News,
+    /// No host has echoed a frame in time.
+    Echo,
+    /// The answer is about to lapse.
+    Alarm,
+    /// The beat, for a gateway. For an aggregator or a slow meter, a frame that is fresher or fuller.
+    Renewal,
+    Move,
+    /// Younger readings are to be asked for, or have come.
+    Awaited,
+    Call,
+}
+
+impl Timer {
+    pub(super) const ALL: [Timer; 7] =
+        [Timer::News, Timer::Echo, Timer::Alarm, Timer::Renewal, Timer::Move, Timer::Awaited, Timer::Call];
+}
+
+impl Child {
+    /// The hop to its host, and the sum of those to its own farthest gateway.
+    pub(super) fn way(&self, post: &impl Post) -> (Duration, Duration) {
+        let descent = self.offered.as_ref().map(|frame| frame.descent());
+        let hop_to = |rank: usize| self.hosts.get(rank).map(|&host| post.hop(host)).unwrap_or_default();
+        // It may be a host of its parent itself, but its frames must be in time for the next host too.
+        let next = if self.role == Role::Aggregator {
+            hop_to(usize::from(self.chosen == 0)).min(2 * TICK)
+        } else {
+            Duration::ZERO
+        };
+        (hop_to(self.chosen).max(next), descent.unwrap_or_default())
+    }
+
+    /// Its hosts'. Until one has told it, it takes them for the root.
+    pub fn rhythm(&self, post: &impl Post) -> Rhythm {
+        self.rhythm.unwrap_or_else(|| Rhythm::at_root([self.way(post)].into_iter(), None, post.now()))
+    }
+
+    /// What an aggregator works to, as a host of its own children, once a host has told it.
+    pub fn rhythm_below(&self, post: &impl Post) -> Option<Rhythm> {
+        let (hop, descent) = self.way(post);
+        Some(self.rhythm?.below(hop, descent))
+    }
+
+    pub fn schedule(&self, post: &impl Post) -> Schedule {
+        let (hop, descent) = self.way(post);
+        self.rhythm(post).of_child(hop, descent)
+    }
+
+    /// For a gateway whose oldest reading is from a meter that is slower than a tick: when that will measure again.
+    /// It then sends each measurement, and not on the beat.
+    pub fn expect_measurement(&mut self, at: Option<Instant>) {
+        self.measurement = at;
+    }
+
+    /// When a timer rings, which may be in the past. One packet a tick is free, and any other waits for a token.
+    pub(super) fn time_of(&self, timer: Timer, frame: &Frame, schedule: &Schedule) -> Option<Instant> {
+        let free = self.ticks.ready_at();
+        // A try that reached only the same host again would gain little.
+        let affordable = free.min(self.repairs.ready_for(2));
+        let time = match timer {
+            Timer::News => (self.change == Change::News).then(|| self.news.ready_at()),
+            Timer::Echo => self.unechoed.map(|unechoed| unechoed.next_try.max(affordable)),
+            Timer::Alarm => (!self.is_retiring).then(|| {
+                let alarm = (self.answers_oldest() + schedule.alarm).max(self.answered + TICK);
+                let next_try = affordable.max(self.sent_at() + schedule.retry());
+                if self.fuller.as_ref().is_some_and(|it| next_try < it.oldest + LEASE) {
+                    next_try
+                } else {
+                    alarm.max(next_try)
+                }
+            }),
+            Timer::Renewal => self.renewal(frame, self.sent.as_ref()?, schedule),
+            Timer::Move if self.change != Change::None => Some(free),
+            Timer::Move => Some(self.owed.max(free).max(self.moved + SOONEST)),
+            Timer::Awaited => {
+                let has_come = self.sent.as_ref()?.oldest < self.awaited() && self.awaited() <= frame.oldest;
+                (has_come || self.awaiting.is_untold()).then_some(affordable)
+            }
+            Timer::Call => (!self.callers.is_empty()).then_some(Instant::LONG_AGO),
+        };
+        Some(time?.max(self.sent_at() + schedule.hold_off()))
+    }
+
+    fn renewal(&self, frame: &Frame, sent: &Frame, schedule: &Schedule) -> Option<Instant> {
+        let worth_from = match self.role {
+            Role::Gateway if self.measurement.is_some() => {
+                return (frame.oldest > sent.oldest).then(|| self.sent_at() + PACE);
+            }
+            // Where every sample is sent, each goes as soon as it has been taken.
+            Role::Gateway if self.due - self.sent_at() <= SOONEST && frame.oldest - sent.oldest >= PACE => {
+                return Some(self.ticks.ready_at().min(self.due));
+            }
+            Role::Gateway => return Some(self.due),
+            Role::Aggregator if frame.missing < sent.missing => Instant::LONG_AGO,
+            Role::Aggregator => {
+                let age = schedule.worth_from(frame.oldest - sent.oldest);
+                age.map_or(self.due, |age| self.due.min(sent.oldest + age - schedule.trip * 2))
+            }
+        };
+        Some(worth_from.max(self.sent_at() + TICK / 4))
+    }
+
+    /// When to call [`Child::send`] again, if nothing is heard or offered first.
+    pub fn next_timer(&self, post: &impl Post) -> Instant {
+        let Some(frame) = self.sendable(post.now()) else { return Instant::NEVER };
+        let schedule = self.schedule(post);
+        Timer::ALL.into_iter().filter_map(|timer| self.time_of(timer, frame, &schedule)).min().unwrap_or(Instant::NEVER)
+    }
+}
