@@ -103,7 +103,7 @@ fn links_that_are_too_slow_do_not_multiply_traffic() {
         let change =
             ConditionsChange { delay_ms: links, jitter_ms: links.map(|delay| delay / 2.0), ..Default::default() };
         let stage = Stage::village("curtail", 20.0).fault(1.0, Fault::Links(change), Who::All, 19.0);
-        let record = poletop_sim::simulate(&stage.0, Default::default()).unwrap();
+        let record = crate::outcome::simulate(&stage.0, Default::default()).unwrap();
         record.run.usage.values().map(|usage| usage.traffic.packets_out).sum::<u64>()
     };
     let (usual, slow) = (packets(None), packets(Some(400.0)));

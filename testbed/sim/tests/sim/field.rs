@@ -94,7 +94,7 @@ fn with_stopped_clocks(seed: u64) -> Stage {
 
 /// Convergence is left out, since with every clock stopped it comes a little late.
 fn assert_nothing_is_stale(Stage(scenario): Stage) {
-    let verdict = poletop_verify::verify(&poletop_sim::simulate(&scenario, Default::default()).unwrap());
+    let verdict = poletop_verify::verify(&crate::outcome::simulate(&scenario, Default::default()).unwrap());
     assert!(verdict.violations.stale == 0 && verdict.checked.stale > 0, "seed {}:\n{verdict}", scenario.seed);
 }
 
@@ -152,7 +152,7 @@ fn misses(mut stage: Stage, links: Conditions, draws: u64) -> impl Iterator<Item
     (stage.0.links, stage.0.device_links) = (links, links);
     stage.0.add(seconds(0.0), Happening::Plant(PlantEvent::Freeze { lasting: None }));
     stage.draws(draws).flat_map(|Stage(scenario)| {
-        let verdict = poletop_verify::verify(&poletop_sim::simulate(&scenario, Default::default()).unwrap());
+        let verdict = poletop_verify::verify(&crate::outcome::simulate(&scenario, Default::default()).unwrap());
         verdict.examples.into_iter().map(|violation| violation.what)
     })
 }

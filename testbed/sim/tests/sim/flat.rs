@@ -146,7 +146,7 @@ fn explain_foretells_the_busiest_boards_bytes_within_one_and_a_half_times() {
         let program = poletop_language::check(&scenario.program.name, &scenario.program.text).unwrap();
         let plan = poletop_compiler::compile(&program, &scenario.grid, &Default::default()).unwrap();
         let foretold = Report::new(&program, &plan, None, LinkModel::STANDARD).unwrap().busiest[0].all_bytes_per_s();
-        let record = poletop_sim::simulate(&scenario, Default::default()).unwrap();
+        let record = crate::outcome::simulate(&scenario, Default::default()).unwrap();
         let report = poletop_record::Report::new(&record, Default::default(), Default::default());
         let ratio = foretold / report.controller.all_bytes_per_s.max.unwrap();
         assert!((1.0 / 1.5..1.5).contains(&ratio), "{attachment:?}: {ratio}");
@@ -157,7 +157,7 @@ fn explain_foretells_the_busiest_boards_bytes_within_one_and_a_half_times() {
 fn links_to_gateways_that_are_too_slow_for_the_deadline_end_in_fail_safe() {
     let Stage(mut scenario) = flat(5.0);
     scenario.device_links = Conditions { delay_ms: 1_100.0, ..Conditions::STANDARD };
-    let record = poletop_sim::simulate(&scenario, Default::default()).unwrap();
+    let record = crate::outcome::simulate(&scenario, Default::default()).unwrap();
     assert!(poletop_verify::verify(&record).promises_kept() && !record.run.all_controlled);
 }
 

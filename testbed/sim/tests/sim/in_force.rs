@@ -87,7 +87,7 @@ fn known_issue_a_stream_of_facts_costs_no_failsafe_on_boards_with_little_time_to
         (stage.0.length, stage.0.board_cores) = (seconds(20.0), 0.004);
         let stage = (1..=facts).fold(stage, |stage, mark| put_mark(stage, 3.0 + 0.45 * f64::from(mark), mark));
         stage.draws(3).any(|stage| {
-            let record = poletop_sim::simulate(&stage.0, Default::default()).unwrap();
+            let record = crate::outcome::simulate(&stage.0, Default::default()).unwrap();
             let mut writes = record.plant.writes["limit"].values().flatten();
             writes.any(|write| write.at.seconds() > record.run.zero.seconds() + 3.0 && write.source != Source::Rule)
         })

@@ -38,7 +38,7 @@ fn a_deploy_takes_effect_though_it_comes_just_as_every_keeper_starts_with_an_emp
         let (program, grid) = (second_probe(), Some(stage.0.grid.clone()));
         let stage = stage.fault(1.0, Fault::Kill { disk: Disk::Empty }, Who::Keepers, 0.2);
         for Stage(scenario) in stage.ask(1.2, Request::Deploy { program, grid, leave: Default::default() }).draws(3) {
-            let record = poletop_sim::simulate(&scenario, Default::default()).unwrap();
+            let record = crate::outcome::simulate(&scenario, Default::default()).unwrap();
             let deploy = &record.operator[1];
             assert!(matches!(deploy.answer, Answer::Saved(it) if it.0 > 1), "seed {}: {deploy:?}", scenario.seed);
             let outcome = Outcome { verdict: poletop_verify::verify(&record), record };

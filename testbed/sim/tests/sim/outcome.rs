@@ -10,6 +10,12 @@ use poletop_verify::{Effort, Verdict};
 
 use crate::stage::name_of;
 
+/// `POLETOP_TEST_LUCK=7` plays each story with other luck, by adding 7,000 to its seed. A test of a promise should pass with any.
+pub fn simulate(scenario: &Scenario, options: Options) -> anyhow::Result<Record> {
+    let luck: u64 = std::env::var("POLETOP_TEST_LUCK").map_or(Ok(0), |luck| luck.parse())?;
+    poletop_sim::simulate(&Scenario { seed: scenario.seed + 1000 * luck, ..scenario.clone() }, options)
+}
+
 pub struct Outcome {
     pub record: Record,
     pub verdict: Verdict,
@@ -29,7 +35,7 @@ impl Outcome {
 
     /// For a program that may have only states, or outputs that its rules leave alone.
     pub fn with_nothing_to_converge(scenario: &Scenario, options: Options) -> Outcome {
-        let record = poletop_sim::simulate(scenario, options).unwrap();
+        let record = simulate(scenario, options).unwrap();
         let verdict = poletop_verify::verify_with(&record, Effort::Everything);
         assert!(verdict.promises_kept() && verdict.checked.lost_save > 0, "seed {}:\n{verdict}", scenario.seed);
         Outcome { record, verdict }

@@ -52,7 +52,7 @@ fn with_links_to_gateways(mut stage: Stage, at: f64, change: ConditionsChange, o
 }
 
 fn simulate(stage: &Stage) -> Record {
-    poletop_sim::simulate(&stage.0, Default::default()).unwrap()
+    crate::outcome::simulate(&stage.0, Default::default()).unwrap()
 }
 
 /// Of 24 inverters, over several draws of two minutes.
