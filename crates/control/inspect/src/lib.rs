@@ -33,7 +33,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 pub use drafts::{check, deploys, program_at};
 pub use poletop_controller::inspect::Errand;
-use poletop_keeper::Snapshot;
+use poletop_keeper::{Bounds, Snapshot};
 use poletop_language::Diagnostics;
 use poletop_plan::NodeId;
 pub use post::Mailbox;
@@ -48,6 +48,8 @@ pub struct Inspector {
     surveys: Surveys,
     atlas: Mutex<Option<Arc<Atlas>>>,
     world: Mutex<Option<Arc<World>>>,
+    /// Those of the last question. They change with no revision.
+    overrides: Mutex<Arc<Bounds>>,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -75,11 +77,13 @@ impl Inspector {
     /// `me` is the controller on this board. `send` is to give it the errands, and its replies go in the mailbox.
     pub fn new(me: NodeId, send: impl Fn(Vec<Errand>) + Send + Sync + 'static) -> (Inspector, Mailbox) {
         let (post, mailbox) = Post::new(me, Box::new(send));
-        (Inspector { post, surveys: Surveys::default(), atlas: Mutex::default(), world: Mutex::default() }, mailbox)
+        let (surveys, atlas, world, overrides) = Default::default();
+        (Inspector { post, surveys, atlas, world, overrides }, mailbox)
     }
 
     /// Prepared once for each revision, while the other callers wait.
     fn atlas(&self, snapshot: &Snapshot) -> Result<Arc<Atlas>, Error> {
+        *lock(&self.overrides) = snapshot.overrides.clone();
         let mut known = lock(&self.atlas);
         if let Some(atlas) = known.as_ref().filter(|it| it.copy == snapshot.copy && it.revision >= snapshot.revision) {
             return Ok(atlas.clone());
@@ -90,6 +94,7 @@ impl Inspector {
 
     /// The same. It takes far longer, since the reference must be made ready for the whole grid.
     fn world(&self, snapshot: &Snapshot) -> Result<Arc<World>, Error> {
+        *lock(&self.overrides) = snapshot.overrides.clone();
         let mut known = lock(&self.world);
         if let Some(world) = known.take().filter(|it| it.copy == snapshot.copy && it.revision >= snapshot.revision) {
             return Ok(known.insert(world).clone());

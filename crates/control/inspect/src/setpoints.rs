@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use poletop_keeper::Bounds;
 use poletop_plan::overrides::{Allowed, Override};
-use poletop_plan::{Command, Label, OutputKind};
+use poletop_plan::{Command, DeviceName, Label, OutputKind};
 use poletop_protocol::report::{self, OutputReport, Report};
 
 use crate::api::{Bound, Setpoint, Source};
 use crate::survey::Picture;
-use crate::world::{Gateway, Output, Port, SiteIndex};
+use crate::world::{Atlas, Gateway, Output, Port, SiteIndex};
 
 /// A [`Setpoint`] whose value may not be known: the driver could not write it, or it is declared `hold` and has had none.
 #[derive(Clone, Copy)]
@@ -47,18 +48,36 @@ impl Output {
         report.output(&self.port.0, &self.port.1)
     }
 
+    /// By its gateway's word, or else by the keepers'.
+    pub fn overrides<'a>(
+        &self,
+        reported: Option<&'a OutputReport>,
+        world: &Atlas,
+        saved: &'a Bounds,
+    ) -> Vec<&'a Override> {
+        if let Some(reported) = reported {
+            return reported.overrides.iter().collect();
+        }
+        let (program, (name, id)) = (&world.program, &self.port);
+        let table = program.relation_named(name).and_then(|output| program.relations[output].device_table());
+        let device =
+            table.map(|table| DeviceName { table: program.relations[table].name.as_str().into(), id: id.clone() });
+        device.map(|device| saved.overrides_of(&device, name)).unwrap_or_default()
+    }
+
     /// A device is under control only if its gateway says so. One that nobody speaks for is presumed to have lapsed.
     /// `None` for a state.
-    pub fn standing(&self, reported: Option<&OutputReport>) -> Option<Standing> {
-        let failsafe = self.kind.failsafe().map(|failsafe| failsafe.to_f64());
+    pub fn standing(&self, reported: Option<&OutputReport>, world: &Atlas, saved: &Bounds) -> Option<Standing> {
+        let bounds = Allowed::from_iter(self.overrides(reported, world, saved).iter().map(|it| it.allowed));
+        let failsafe = self.kind.failsafe().map(|failsafe| bounds.bound(failsafe).to_f64());
         let mut standing =
             Standing { value: failsafe, source: Source::Presumed, version: 0, revision: self.revision.0 };
-        let Some(reported @ OutputReport { written, obeyed, failure, .. }) = reported else {
+        let Some(OutputReport { written, obeyed, failure, .. }) = reported else {
             return (!self.is_state()).then_some(standing);
         };
         if let Some(written) = written {
             let source = match written.source {
-                report::Source::Rule if allowed(reported).is_bounded_at(written.value) => Source::Override,
+                report::Source::Rule if bounds.is_bounded_at(written.value) => Source::Override,
                 report::Source::Rule => Source::Rule,
                 report::Source::Failsafe => Source::Failsafe,
                 report::Source::Lapse => Source::Lapsed,
@@ -105,7 +124,8 @@ impl Picture<'_> {
         for gateway in site.gateways() {
             let report = self.report(index, gateway.id).map(|told| told.report);
             for output in gateway.outputs.iter().filter(|output| !self.world.is_unwritable(&output.port)) {
-                let standing = output.standing(report.and_then(|report| output.reported(report)));
+                let standing =
+                    output.standing(report.and_then(|report| output.reported(report)), self.world, &self.overrides);
                 all.extend(standing.map(|standing| (&output.port, standing)));
             }
         }

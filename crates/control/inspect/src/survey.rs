@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use poletop_controller::inspect::{Question, Reply, SiteSurvey, Survey};
+use poletop_keeper::Bounds;
 use poletop_plan::{NodeId, SiteId};
 use poletop_protocol::report::Report;
 use rayon::prelude::*;
@@ -45,6 +46,7 @@ impl Surveys {
 /// What the hosts of some sites have said.
 pub struct Picture<'w> {
     pub world: &'w Atlas,
+    pub overrides: Arc<Bounds>,
     pub sites: Vec<SiteIndex>,
     /// How often it is worth taking again.
     pub refresh: Duration,
@@ -107,8 +109,15 @@ impl Inspector {
         sites.dedup();
         let refresh = (REFRESH_FOR_EACH_SITE * sites.len() as u32).clamp(FASTEST_REFRESH, SLOWEST_REFRESH);
         let mut unsettled: Vec<&Site> = sites.iter().map(|&site| &world.sites[site]).collect();
-        let mut picture =
-            Picture { world, sites, refresh, began: Instant::now(), question, inquiries: FxHashMap::default() };
+        let mut picture = Picture {
+            world,
+            overrides: lock(&self.overrides).clone(),
+            sites,
+            refresh,
+            began: Instant::now(),
+            question,
+            inquiries: FxHashMap::default(),
+        };
         self.post.wait(world, || {
             unsettled.retain(|site| !self.settle(site, &mut picture));
             unsettled.is_empty()

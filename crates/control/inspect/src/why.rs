@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use poletop_controller::inspect::Question;
-use poletop_keeper::Snapshot;
+use poletop_keeper::{Bounds, Snapshot};
 use poletop_language::{Program, RuleId, Value};
 use poletop_plan::{Command, OutputKind};
 use poletop_protocol::report::{Obeyed, Report};
@@ -27,6 +27,7 @@ const OLD_MS: u32 = 500;
 /// One output or state of one device.
 struct Subject<'w> {
     world: &'w World,
+    overrides: &'w Bounds,
     site: SiteIndex,
     gateway: &'w Gateway,
     output: &'w Output,
@@ -36,8 +37,15 @@ impl Inspector {
     pub fn why(&self, snapshot: &Snapshot, device: &str) -> Result<Why, Error> {
         let world = self.world(snapshot)?;
         let outputs = world.outputs().filter(|(_, _, output)| *output.port.1 == *device);
-        let mut subjects: Vec<_> =
-            outputs.map(|(site, gateway, output)| Subject { world: &world, site, gateway, output }).collect();
+        let mut subjects: Vec<_> = outputs
+            .map(|(site, gateway, output)| Subject {
+                world: &world,
+                overrides: &snapshot.overrides,
+                site,
+                gateway,
+                output,
+            })
+            .collect();
         let dropped = dropped_accounts(&world, device);
         if subjects.is_empty() && dropped.is_empty() {
             return Err(no_setpoint(&world, device));
@@ -83,7 +91,7 @@ impl Inspector {
     }
 
     fn attempt(&self, subject: &Subject) -> Account {
-        let &Subject { world, site, gateway, output } = subject;
+        let &Subject { world, overrides, site, gateway, output } = subject;
         if world.is_unwritable(&output.port) {
             return Account { setpoint: None, ..subject.account(None, Reason::Unwritable) };
         }
@@ -114,7 +122,7 @@ impl Inspector {
         }
         let Some(Obeyed { command, revision, answer: Some(answer) }) = reported.and_then(|it| it.obeyed.as_ref())
         else {
-            return match output.standing(reported).map(|standing| standing.source) {
+            return match output.standing(reported, world, overrides).map(|standing| standing.source) {
                 Some(Source::Presumed) => untraced("its gateway has yet to give it a setpoint"),
                 Some(Source::Rule | Source::Override) => {
                     untraced("no answer reaches its gateway, so the lease is running out")
@@ -215,7 +223,10 @@ impl Subject<'_> {
             site: self.world.name(self.site),
             holder: None,
             gateway: Some(self.gateway.name.to_string()),
-            setpoint: self.output.standing(reported).and_then(|standing| standing.setpoint()),
+            setpoint: self
+                .output
+                .standing(reported, self.world, self.overrides)
+                .and_then(|standing| standing.setpoint()),
             holds: matches!(self.output.kind, OutputKind::Hold { .. }),
             state: self.output.is_state().then(|| row.map(|row| named(columns(), &row.values)).unwrap_or_default()),
             command: command.map(|(kind, values)| api::Command { kind, values: named(columns(), values) }),
@@ -223,7 +234,12 @@ impl Subject<'_> {
             readings: Vec::new(),
             missing: Vec::new(),
             disagreement: None,
-            overrides: reported.iter().flat_map(|it| &it.overrides).map(Into::into).collect(),
+            overrides: self
+                .output
+                .overrides(reported, self.world, self.overrides)
+                .into_iter()
+                .map(Into::into)
+                .collect(),
         }
     }
 

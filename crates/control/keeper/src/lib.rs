@@ -50,7 +50,7 @@ pub use driver::{Action, Administrator, Answer, Config, Seal, Signer, Ticket, Un
 pub use drivers::cannot_write;
 pub use formats::{Migrated, migrate};
 pub use job::{Compiled, Job, Planner, Sealed, Shelved, Transfer, Work, check_central_run};
-pub use ledger::{DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
+pub use ledger::{Bounds, DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
 pub use overrides::{Census, CensusJob, CoverJob, Covered, OverrideInForce};
 use poletop_controller::Instant;
 use poletop_plan::{Contact, Memory, NodeId, Revision, SealedSlice};

@@ -49,6 +49,9 @@ impl Why {
         for Bound { name, owner, reason, allows } in &account.overrides {
             lines.push(format!("OVERRIDE {name}, by {owner}, keeps it {allows}: {reason}"));
         }
+        if !account.overrides.is_empty() && account.setpoint.is_some_and(|it| it.source == Source::Presumed) {
+            lines.push("An override that was given since its gateway was last heard may not have reached it.".into());
+        }
         lines.extend(reason(&why.program, account));
         if let Some(oldest) = account.readings.iter().map(|reading| reading.age_ms).max() {
             lines.push(format!("Readings behind it: {}, at most {oldest} ms old when chosen.", account.readings.len()));
@@ -82,16 +85,17 @@ fn standing(account: &Account) -> String {
             None => format!("has {}, and stands still", values(row)),
         };
     }
+    let failsafe =
+        if account.overrides.is_empty() { "its fail-safe" } else { "its fail-safe as far as overrides allow" };
     match account.setpoint {
-        Some(Setpoint { value, source: Source::Presumed, .. }) => format!("is presumed to be {value}, its fail-safe"),
+        Some(Setpoint { value, source: Source::Presumed, .. }) => format!("is presumed to be {value}, {failsafe}"),
         Some(Setpoint { value, source: Source::Dropped, .. }) => format!("is {value}, its fail-safe"),
         Some(Setpoint { value, source, version, revision }) => {
             let remark = match source {
                 Source::Rule => String::new(),
                 Source::Override => ", by an override".to_owned(),
                 _ if account.holds => format!(", left as it was ({source})"),
-                _ if !account.overrides.is_empty() => ", its fail-safe as far as overrides allow".to_owned(),
-                _ => ", its fail-safe".to_owned(),
+                _ => format!(", {failsafe}"),
             };
             format!("is {value}{remark} (version {version}, revision {revision})")
         }

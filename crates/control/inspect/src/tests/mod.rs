@@ -3,9 +3,12 @@
 mod rig;
 
 use std::fmt::Debug;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use poletop_controller::inspect::Question;
+use poletop_plan::directive::Subject;
+use poletop_plan::overrides::{Allowed, Cover, Override, Piece, Reach};
 use poletop_plan::{DeviceName, NodeId};
 use rig::Village;
 
@@ -112,6 +115,27 @@ fn a_silent_gateway_is_named_and_its_devices_are_counted_as_in_failsafe() {
     village.why("limit", "f1i0", |it| {
         matches!(&it.reason, Reason::MissingReading { missing } if missing.gateway == "bus/f1b5" && missing.gateway_silent)
     });
+}
+
+#[test]
+fn a_presumed_fail_safe_is_within_its_overrides() {
+    let mut village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
+    village.cut_off(&["bus/f1b5"]);
+    village.why("limit", "f1i11", |it| matches!(it.reason, Reason::GatewaySilent));
+    let [name, owner, reason, output] = ["tag", "ann", "a crew", "limit"].map(String::from);
+    let of = Arc::new(Override { name, owner, reason, output, allowed: Allowed::NO_POWER, until_unix_s: None });
+    let on = |id: &str| {
+        let (row, gateway) = (format!("inverter/{id}").into(), NodeId::of("bus/f1b5"));
+        Reach::Devices(vec![Cover { row, gateway, table: "inverter".into(), ids: vec![id.into()] }])
+    };
+    for (reach, is_bounded) in [(on("f1i11"), true), (on("f1i12"), false), (Reach::Everywhere, true)] {
+        let piece = (Subject(1), Arc::new(Piece { of: of.clone(), reach }));
+        village.snapshot.overrides = Arc::new([piece].into_iter().collect());
+        let value = if is_bounded { 0.0 } else { 1.0 };
+        assert_eq!(village.row("limit", "f1i11"), [&value.to_string(), "presumed"]);
+        let account = village.why("limit", "f1i11", |it| matches!(it.reason, Reason::GatewaySilent));
+        assert_eq!((account.setpoint.unwrap().value, account.overrides.len()), (value, is_bounded.into()));
+    }
 }
 
 #[test]

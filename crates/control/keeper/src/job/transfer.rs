@@ -11,13 +11,14 @@ use serde::{Deserialize, Serialize};
 
 use super::{Compiled, Job, Sealed, Task};
 use crate::ledger::{Content, FactsChange, LineageChange, ModelPatch, changed_keys};
-use crate::{Change, Request, Seal, Snapshot};
+use crate::{Bounds, Change, Request, Seal, Snapshot};
 
 /// What was last sent to the other process, or received from it.
 #[derive(Default)]
 pub struct Transfer {
     content: Arc<Content>,
     slices: Sealed,
+    overrides: Arc<Bounds>,
     /// That of the job whose result is awaited.
     revision: Option<Revision>,
 }
@@ -62,11 +63,16 @@ impl Transfer {
     /// The history is left out.
     pub fn pack_snapshot(&mut self, snapshot: &Snapshot) -> Vec<u8> {
         let slices = pack_slices(&snapshot.sealed, &std::mem::replace(&mut self.slices, snapshot.sealed.clone()));
-        encode(&(snapshot, self.pack_content(&snapshot.content), slices))
+        let known = std::mem::replace(&mut self.overrides, snapshot.overrides.clone());
+        let overrides = (known != snapshot.overrides).then_some(&snapshot.overrides);
+        encode(&(snapshot, self.pack_content(&snapshot.content), slices, overrides))
     }
 
     pub fn unpack_snapshot(&mut self, bytes: &[u8]) -> Option<Snapshot> {
-        let (mut snapshot, content, slices): (Snapshot, _, _) = postcard::from_bytes(bytes).ok()?;
+        let (mut snapshot, content, slices, overrides): (Snapshot, _, _, Option<_>) =
+            postcard::from_bytes(bytes).ok()?;
+        snapshot.overrides = overrides.unwrap_or_else(|| self.overrides.clone());
+        self.overrides = snapshot.overrides.clone();
         self.slices = unpack_slices(slices, &self.slices);
         snapshot.sealed = self.slices.clone();
         snapshot.content = self.unpack_content(content)?;

@@ -1,5 +1,6 @@
 //! What the log adds up to. Applying a step is cheap and cannot fail: the leader has compiled it already.
 
+mod bounds;
 mod content;
 mod custody;
 mod dropped;
@@ -19,6 +20,7 @@ mod upgrade;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+pub use bounds::Bounds;
 pub use content::{Content, Edit, LineageChange, PatchedRow};
 pub use custody::{Custody, Hold, LONGEST_OUTPUT};
 pub use dropped::{DroppedOutput, LeftDevice};
@@ -343,6 +345,7 @@ impl Ledger {
             Arc::make_mut(&mut self.custody).edit(of_devices, number, &self.content);
         }
         Arc::make_mut(&mut self.content).edit(edit, self.revision);
+        self.bound_dropped_outputs();
     }
 
     fn recall(&mut self, revocation: AnyRevocation, unix_s: u64) {

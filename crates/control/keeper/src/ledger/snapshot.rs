@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::facts::{Layer, Stack};
-use super::{Content, DroppedOutput, Ledger, Line, facts};
+use super::{Bounds, Content, DroppedOutput, Ledger, Line, facts};
 use crate::job::{Judge, Shelved};
 use crate::{Change, ProgramText, Request};
 
@@ -28,6 +28,9 @@ pub struct Snapshot {
     /// Saved changes have been lost, and no deploy has answered that. The controllers run something newer than this.
     #[serde(default)]
     pub has_lost_changes: bool,
+    /// With any that have been passed on, and are not known to be saved.
+    #[serde(skip)]
+    pub overrides: Arc<Bounds>,
     #[serde(skip)]
     pub(crate) content: Arc<Content>,
     /// The slices of the plan in force. There are none if this keeper has yet to compile it.
@@ -103,6 +106,7 @@ impl Ledger {
             copy,
             has_lost_changes: self.loss.is_some(),
             content: self.content.clone(),
+            overrides: Arc::default(),
             sealed: Default::default(),
             history,
             certificates,
@@ -160,6 +164,7 @@ impl Snapshot {
             sealed: Default::default(),
             revision,
             content: Arc::new(content),
+            overrides: self.overrides.clone(),
             history,
             certificates,
             time,

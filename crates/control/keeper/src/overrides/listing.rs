@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::CensusJob;
-use crate::{Action, Keeper};
+use crate::{Action, Bounds, Keeper};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct OverrideInForce {
@@ -62,6 +62,11 @@ impl Keeper {
         let unsaved = found.values().filter_map(|directive| Some((directive.subject, &*directive.piece()?.of)));
         let all = unsaved.chain(saved.in_force.iter().map(|(&subject, it)| (subject, &*it.terms)));
         all.filter(|(subject, _)| !saved.lifted.contains(subject) && !found.contains_key(&subject.lift())).collect()
+    }
+
+    pub(crate) fn bounds(&self) -> Bounds {
+        let pieces = |subject| self.pieces_of(subject).map(move |piece| (subject, piece.clone()));
+        self.overrides_in_force().into_keys().flat_map(pieces).collect()
     }
 
     fn pieces_of(&self, subject: Subject) -> impl Iterator<Item = &Arc<Piece>> {

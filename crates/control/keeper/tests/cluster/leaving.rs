@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use poletop_keeper::Change;
-use poletop_plan::Revision;
+use poletop_keeper::{Change, Transfer};
+use poletop_plan::{DeviceName, Revision};
 
 use crate::bench::*;
 use crate::operator::*;
@@ -90,4 +90,22 @@ fn a_revision_is_due_at_every_site_ten_seconds_after_it_was_saved() {
     assert!(cluster.read().due < saved);
     cluster.run_for(Duration::from_secs(3));
     assert_eq!(cluster.read().due, saved);
+}
+
+#[test]
+fn an_output_that_is_dropped_during_a_stop_is_left_at_zero_and_the_inspector_is_told_of_the_stop() {
+    let mut cluster = Cluster::of(3);
+    let (mut ours, mut theirs) = (Transfer::default(), Transfer::default());
+    let inverter = DeviceName { table: "inverter".into(), id: "any".into() };
+    let mut is_stopped = |cluster: &mut Cluster| {
+        let snapshot = theirs.unpack_snapshot(&ours.pack_snapshot(&cluster.read())).unwrap();
+        !snapshot.overrides.overrides_of(&inverter, "limit").is_empty()
+    };
+    cluster.save(Change::Stop { reason: "an order".into() });
+    assert!(is_stopped(&mut cluster) && is_stopped(&mut cluster));
+    cluster.save(leaving(deploy("taps.rules", TAPS), "limit", "unwritten"));
+    cluster.save(Change::Lift { name: "stop".into(), force: false });
+    assert!(!is_stopped(&mut cluster));
+    let left = cluster.read().dropped_outputs().next().unwrap().clone();
+    assert!(left.devices.iter().all(|device| device.failsafe.to_f64() == 0.0));
 }

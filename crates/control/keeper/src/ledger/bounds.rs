@@ -1,0 +1,54 @@
+//! Which overrides bound each device, for when its gateway cannot say.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use poletop_plan::DeviceName;
+use poletop_plan::directive::Subject;
+use poletop_plan::overrides::{Allowed, Override, Piece, Reach};
+use serde::{Deserialize, Serialize};
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Bounds {
+    pieces: Vec<(Subject, Arc<Piece>)>,
+    /// The places of the pieces that name each id. Those under `None` are for every device.
+    #[serde(skip)]
+    by_id: OnceLock<BTreeMap<Option<Arc<str>>, Vec<usize>>>,
+}
+
+impl FromIterator<(Subject, Arc<Piece>)> for Bounds {
+    fn from_iter<T: IntoIterator<Item = (Subject, Arc<Piece>)>>(pieces: T) -> Bounds {
+        Bounds { pieces: Vec::from_iter(pieces), by_id: OnceLock::new() }
+    }
+}
+
+impl PartialEq for Bounds {
+    fn eq(&self, other: &Bounds) -> bool {
+        self.pieces == other.pieces
+    }
+}
+
+impl Bounds {
+    /// Each comes once.
+    pub fn overrides_of(&self, device: &DeviceName, output: &str) -> Vec<&Override> {
+        let by_id = self.by_id.get_or_init(|| self.index());
+        let places = [None, Some(device.id.clone())].into_iter().filter_map(|id| by_id.get(&id)).flatten();
+        let its = places.map(|&place| &self.pieces[place]).filter(|(_, piece)| piece.bounds(device, output));
+        BTreeMap::from_iter(its.map(|(subject, piece)| (subject, &*piece.of))).into_values().collect()
+    }
+
+    pub fn allowed(&self, device: &DeviceName, output: &str) -> Allowed {
+        self.overrides_of(device, output).into_iter().map(|it| it.allowed).collect()
+    }
+
+    fn index(&self) -> BTreeMap<Option<Arc<str>>, Vec<usize>> {
+        let mut by_id = BTreeMap::<_, Vec<_>>::new();
+        for (place, (_, piece)) in self.pieces.iter().enumerate() {
+            let named = piece.covers().iter().flat_map(|cover| &cover.ids).cloned().map(Some);
+            for id in named.chain((piece.reach == Reach::Everywhere).then_some(None)) {
+                by_id.entry(id).or_default().push(place);
+            }
+        }
+        by_id
+    }
+}
