@@ -311,7 +311,8 @@ fn no_value_of_a_new_plan_lacks_a_site_that_the_old_plan_still_hears() {
     for stage in (1..=8).fold(stage, |stage, n| stage.deploy(2.0 + f64::from(n), counting(1_000 * n))).draws(20) {
         let outcome = stage.play_with(options);
         outcome.assert_all_saved();
-        let writes = outcome.record.plant.writes["edition"].values().flatten().filter(|write| write.revision.0 > 1);
+        let writes = outcome.record.plant.writes["edition"].values().flatten();
+        let writes = writes.filter(|write| write.revision.0 > 1 || write.source == Source::Rule);
         let values = writes.map(|write| write.value.to_f64() as i64 % 1_000);
         are_right.push(BTreeSet::from_iter(values) == [-1, BUSES_OF_F1].into());
     }
