@@ -9,7 +9,6 @@ Testers left these at the end of the last round. None has been shown to be a bug
 | `for 2 s` was true 1.74 s after its first high sample, just after a pause of 12 s. | Once. |
 | A scope failed safe for a moment when a pole was paused as its gateway died. | Twice. |
 | An output lapsed for 43 ms on standard links, as another gateway was given up. | Once. |
-| A value lacked a living site's `optional` readings for 0.5 s on standard links, while that site's links to four keepers were dead and the fifth was down. | Under the first plan, in 6 of the 20 draws of [this test](bugs/n-new-plan-lacks-a-living-site.md). |
 | A `lapse` is often followed by the same fail-safe under a new version. The outside check judges only computed values as repeats. | Often. |
 | A second alarm that a keeper cannot compile may hide behind a first that has been acknowledged. | By reading only. |
 | The historian may lose a period if its calendar is set back between two pages of a round, and it then crashes. | By reading only. |
@@ -23,6 +22,5 @@ other nodes ran on. The test sends `s1` neither. Process ids were being reused w
 
 - Seed 21206160 fails `phantom`: a setpoint rests on a gateway's frame that was never traced. Shrunk, it is four kills of every gateway within two seconds, and the value is the one that the device had before them.
   So the likeliest cause is a frame that is sent and not traced, but that was not shown. Fifteen other draws of that story pass.
-- Seed 31200062 leaves an inverter in fail-safe from its last fault to its end, 20 s later.
 
-Neither shows on the next build, whose packets differ. Seed 31201941 there is like the second, and is in `known_issue_every_seed_on_good_links_converges_in_time`.
+It does not show on the next build, whose packets differ.

@@ -22,7 +22,7 @@ The deadline is untouched: the output is on the new revision, with the new fail-
 
 **Not cured.** If the old plan loses the site too, for 3.5 s, nothing shows that it lives, and the rules go on without it.
 
-**Test.** `no_value_of_a_new_plan_lacks_a_site_that_the_old_plan_still_hears`, which gives 17 without the rule. It judges only the new plans: in one draw the old plan itself gave 17 for 0.5 s, which is among [the leads](../leads.md).
+**Test.** `no_value_of_a_new_plan_lacks_a_site_that_the_old_plan_still_hears`, which gives 17 without the rule.
 
 **Its test passed by luck.** It had three draws. A change to when requests for permits are sent altered the random numbers, and it failed. Of 30 draws, 8 fail without that change and 9 with it.
 In four of the nine the old plan had lost the site first. The test now has 20 draws.
@@ -42,6 +42,11 @@ The output now remembers each plan's reach apart. With one answer only, that of 
 
 **Cost,** by reading. If a whole site is lost after a new plan comes and before that has first heard it, what depends on it fails safe from the deadline until its last reading is 3.5 s old.
 
-**Still open.** The old plan's own 17 was written in 6 of the 20 draws before this change, for up to 0.5 s. This rule does not touch it, and its cause was not traced.
+## On twins
+
+The test now judges every plan. The old edge's first plan wrote 17 for up to 0.5 s in 6 of the 20 draws, which was never traced. With twins that is in none.
+
+But in 2 draws the new plans wrote 17, for 1.2 and 2 s. A gateway whose outputs have moved asks nothing more of the old plan, and has its answers only if a host happens to send them with a call.
+When none came for 3.5 s, the old plan's word was gone. So a gateway now goes on wanting an old plan for as long as that hears sites which no plan in force has heard. It costs a second plan's traffic while a site lags.
 
 A second engineer read the first rule, and saw none more general short of sealed activation. Under that a plan is inert until it has been delivered, and this rule can go.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use petgraph::unionfind::UnionFind;
 use poletop_language::{Diagnostic, Diagnostics, Gateways, Grid, Kind, Model, Program, Relation, Role};
 use poletop_plan::DeviceName;
-use poletop_scenario::{Roster, Scenario};
+use poletop_scenario::{Happening, ProgramText, Request, Roster, Scenario};
 use rustc_hash::FxHashMap;
 
 use crate::GridModel;
@@ -48,6 +48,7 @@ pub fn shards(scenario: &Scenario, count: usize) -> Result<Vec<Vec<String>>, Dia
 impl Inventory {
     pub fn of(scenario: &Scenario) -> Result<Inventory, Diagnostics> {
         let mut deployments = scenario.deployments();
+        deployments.extend(other_pairings(scenario));
         deployments.dedup_by(|a, b| a.0 == b.0 && std::ptr::eq(a.1, b.1));
         let mut found = Found::default();
         let mut grids: Vec<&Grid> = Vec::new();
@@ -128,6 +129,17 @@ impl Inventory {
     pub fn areas_of(&self, feeder: &Wiring) -> impl Iterator<Item = &Arc<str>> {
         equipment(feeder).map(|(name, _)| &self.devices[&name].area)
     }
+}
+
+/// A deploy may be refused, or overtaken by a later one. So a program that comes with no grid model may run on any.
+fn other_pairings(scenario: &Scenario) -> Vec<(&ProgramText, &Grid)> {
+    let mut grids = Vec::from_iter(scenario.deployments().into_iter().map(|(_, grid)| grid));
+    grids.dedup_by(|a, b| std::ptr::eq(*a, *b));
+    let programs = scenario.events.iter().filter_map(|event| match &event.happening {
+        Happening::Operator(Request::Deploy { program, grid: None, .. }) if grids.len() > 1 => Some(program),
+        _ => None,
+    });
+    programs.flat_map(|program| grids.iter().map(move |&grid| (program, grid))).collect()
 }
 
 /// A feeder's buses, then its inverters, then its other apparatus, each with the controller that it belongs to.

@@ -45,6 +45,11 @@ impl Reach {
         let mut fuller = self.0.iter().filter(|it| it.revision < revision && it.unreached < answer.unreached);
         fuller.any(|it| now - it.oldest < LEASE || it.matched_by < revision)
     }
+
+    /// Whether the `old` plan has lately heard sites that no plan from `floor` on has. Only its answers show that those live.
+    pub fn rests_on(&self, old: Revision, floor: Revision, now: Instant) -> bool {
+        self.0.iter().any(|it| it.revision == old && it.matched_by < floor && now - it.oldest < ROLLOUT)
+    }
 }
 
 /// One plan's last whole command to one output.

@@ -2,7 +2,7 @@
 
 use poletop_language::{Grid, Sheet};
 use poletop_record::{Source, Write};
-use poletop_scenario::{Disk, Fault, Request, Who};
+use poletop_scenario::{Disk, Fault, ProgramText, Request, Who};
 
 use crate::field::with_fault;
 use crate::outcome::Outcome;
@@ -89,6 +89,20 @@ fn a_bus_that_is_given_to_a_controller_of_another_area_is_served_there() {
     let moved = edited(&stage.0.grid, "bus", "f1b5,f1,p2,", "f1b5,f1,p7,");
     let outcome = remodel(stage, 2.0, moved).play();
     assert_eq!(outcome.writers("f1i1").last(), Some(&"p7"));
+}
+
+/// The second deploy runs on the first grid model, so the plant must have wired the meter of f1b5 as that says.
+#[test]
+fn a_bus_stays_with_its_gateway_if_the_deploy_that_moves_it_is_refused() {
+    let mut stage = Stage::village("curtail", 3.0);
+    let text = "table bus(id; controller) at controller. table inverter(id; bus) at bus.
+        output limit(inverter; kw: number) at inverter. failsafe limit(I, 0) if inverter(I, _).
+        limit(I, 1) if inverter(I, _).";
+    let reading = std::mem::replace(&mut stage.0.program, ProgramText { name: "one.rules".into(), text: text.into() });
+    let with_column = edited(&edited(&stage.0.grid, "bus", "\n", ",\n"), "bus", "kvar,\n", "kvar,gateway\n");
+    let grid = Some(edited(&with_column, "bus", "f1b5,f1,p2,8,2,", "f1b5,f1,p2,8,2,spare"));
+    let program = ProgramText { name: "bad.rules".into(), text: "nonsense".into() };
+    stage.ask(1.0, Request::Deploy { program, grid, leave: Default::default() }).deploy(2.0, reading).play();
 }
 
 /// The gateway of f1b5 loses its bus to another, and gets it back under a controller of another area.

@@ -4,6 +4,7 @@
 //! sealed and only ever replaced by newer ones, so it is safe to take one from anybody, in any order.
 
 mod awaited;
+mod bypass;
 mod canvass;
 mod forgotten;
 mod forks;
@@ -68,6 +69,8 @@ pub struct Stock {
     published: BTreeMap<SiteId, SealedSlice>,
     published_for: BTreeMap<NodeId, Vec<SiteId>>,
     is_pushing: bool,
+    /// When each was pushed that no depot has yet said it has.
+    unconfirmed: BTreeMap<SiteId, Instant>,
     pub highest_revision: Revision,
     /// The last slice to raise that, or to show another history. It tells the keeper here who is revoked.
     pub newest: Option<SealedSlice>,
@@ -127,6 +130,7 @@ impl Stock {
             published: BTreeMap::new(),
             published_for: BTreeMap::new(),
             is_pushing: false,
+            unconfirmed: BTreeMap::new(),
             highest_revision: Revision(0),
             newest: None,
             revocations: Revocations::default(),
@@ -230,6 +234,9 @@ impl Stock {
                     Some((&first, others)) => {
                         self.push(first, &slice);
                         others.iter().for_each(|&depot| self.mention(depot, &slice));
+                        if !label.depots.contains(&out.me) {
+                            self.unconfirmed.entry(label.site).or_insert(out.now);
+                        }
                     }
                     None => label.hosts.iter().for_each(|&host| self.push(host, &slice)),
                 }
@@ -273,6 +280,7 @@ impl Stock {
     }
 
     pub fn hear_have(&mut self, from: NodeId, theirs: Vec<(SiteId, Revision)>, out: &mut Outside) {
+        self.note_confirmed(from, &theirs);
         // The one who asks may be the one who is ahead.
         let known = theirs.iter().filter(|(site, _)| self.kept.contains_key(site));
         let offers: Vec<_> =

@@ -265,13 +265,14 @@ impl Leaf {
 
     /// An old plan is wanted while any output would take its answers. But each plan costs as much as the others, so a
     /// gateway that is short of time keeps only the newest, and any that an output's lease rests on. And in the long run
-    /// it keeps only those that its outputs are on.
+    /// it keeps only those that its outputs are on, and any that alone hears some site.
     fn is_wanted(&self, devices: &Devices, out: &Outside) -> bool {
         let Some(since) = self.superseded else { return true };
         let needs = |port: &Port| {
             let is_on_it = port.floor == self.charge.duty.revision;
             let may_be_of_use = !out.links.is_strained() && (is_on_it || out.now - since <= OVERLAP);
             port.takes(self.charge.duty.revision) && (is_on_it && out.now < port.basis.expires || may_be_of_use)
+                || port.reach.rests_on(self.charge.duty.revision, port.floor, out.now)
         };
         self.running.iter().flat_map(|it| &it.obedience.ports).any(|&port| needs(devices.outputs.port(port)))
     }
