@@ -261,9 +261,10 @@ fn only_a_twin_may_mirror_and_nothing_is_computed_from_mirrors_alone() {
     for (from, forged) in [(twin, 0), (thief(), TRIES), (victim.gateway(), 2 * TRIES)] {
         for id in 1..=TRIES {
             let frame = Dated { age_ms: 0, frame: Arc::new(Frame::empty(id, victim.now)) };
-            let frames = vec![Mirrored { due_in: TICK.into(), place: 0, host: None, boot: 1, frame }];
+            let frames =
+                vec![Mirrored { due_in: TICK.into(), place: 0, host: None, boot: 1, frame, bands: Default::default() }];
             let part = Channel { plan: part.plan, child: part.position };
-            victim.say(from, Message::Mirror(Mirror { part, frames, choice: None, is_telling: false, terms: None }));
+            victim.say(from, Message::Mirror(Mirror { frames, ..Mirror::empty(part) }));
             victim.wait(TICK);
         }
         let counters = victim.controller.counters();

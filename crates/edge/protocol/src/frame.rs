@@ -122,6 +122,11 @@ impl Frame {
         if self.lacks & !other.lacks == 0 { other.missing.cmp(&self.missing) } else { Ordering::Less }
     }
 
+    /// In the readings of the lower end of its edge.
+    pub fn has_counted_news_since(&self, old: &Frame) -> bool {
+        old.stirs.iter().zip(&self.stirs).any(|(old, new)| old.news != new.news)
+    }
+
     /// Whether it says more than `old`, and not only the same on fresher readings. Its values are judged by their bands.
     pub fn has_moved_from(&self, old: &Frame) -> bool {
         (&self.stirs, self.missing, &self.unread, &self.premature)

@@ -1,8 +1,12 @@
 //! In a calm scope no gateway has yet missed a dead host, so news must reach each without its asking.
 
+use poletop_lakeshore::Size;
+use poletop_language::{Attachment, Grid};
+use poletop_record::Report;
 use poletop_scenario::{Fault, Happening, PlantEvent};
 
-use crate::stage::{KILL, SILENCE, Stage, named, seconds};
+use crate::outcome::Outcome;
+use crate::stage::{KILL, SILENCE, Stage, named, program_at, repository, seconds};
 
 const PROGRAM: &str = "
     table feeder(id; controller) at controller.
@@ -15,6 +19,11 @@ const PROGRAM: &str = "
     limit(I, 50) if inverter(I, _).
     limit(I, 40) if inverter(I, B), bus(B, F, _), peak(F, V), V > 1.2.";
 
+fn swell(bus: &str, centre_pu: f64, lasting: f64) -> Happening {
+    let (buses, period, lasting) = (vec![bus.into()], seconds(1.0), Some(seconds(lasting)));
+    Happening::Plant(PlantEvent::Oscillate { buses, centre_pu, amplitude_pu: 0.0, period, lasting })
+}
+
 /// Every four seconds a host fails for two, and just afterwards one voltage is high for 0.6 s.
 #[test]
 fn news_is_as_quick_just_after_a_host_has_failed() {
@@ -24,9 +33,7 @@ fn news_is_as_quick_just_after_a_host_has_failed() {
     for (turn, at) in turns() {
         let (host, lead) = (["p1", "p2", "p3", "p4", "p5", "p6", "s1a"][turn % 7], 0.03 + 0.19 * (turn % 5) as f64);
         stage = stage.fault(at - lead, [KILL, SILENCE, Fault::Pause][turn % 3], named(&[host]), 2.0);
-        let (buses, period, lasting) = (vec!["f1b5".into()], seconds(1.0), Some(seconds(0.6)));
-        let swell = PlantEvent::Oscillate { buses, centre_pu: 1.3, amplitude_pu: 0.0, period, lasting };
-        stage.0.add(seconds(at), Happening::Plant(swell));
+        stage.0.add(seconds(at), swell("f1b5", 1.3, 0.6));
     }
     for stage in stage.draws(3) {
         let outcome = stage.play();
@@ -45,4 +52,29 @@ fn news_is_as_quick_just_after_a_host_has_failed() {
             }
         }
     }
+}
+
+/// Each feeder in turn is over its limit for three seconds. Gives the reactions in ms, quickest first.
+fn reactions_under(program: &str) -> Vec<f64> {
+    let size = Size { controllers: 24, inverters: Some(400), feeders: Some(20), largest: Some(40) };
+    let mut grid = poletop_lakeshore::generate(size, 1).unwrap();
+    grid.sheets.extend(Grid::parse([("ceiling_kw".to_owned(), "kw\n1000000\n".to_owned())]).unwrap().sheets);
+    let program = program_at(&repository().join(format!("benches/suite/{program}.rules")));
+    let mut stage = Stage::on(grid, program, 11.0).attached(Attachment::Standard);
+    stage.0.sun = 0.1;
+    for feeder in 1..=20 {
+        stage.0.add(seconds(2.0 + 0.3 * f64::from(feeder)), swell(&format!("f{feeder}b1"), 1.06, 3.0));
+    }
+    let Outcome { record, verdict } = stage.play();
+    Report::new(&record, verdict.violations, verdict.checked).reaction_ms.healthy.all
+}
+
+/// The cap never binds, but it makes the whole grid one scope.
+#[test]
+fn other_feeders_news_delays_no_reaction_under_a_grid_wide_cap() {
+    let [apart, together] = ["one-team", "two-teams"].map(reactions_under);
+    assert!(apart.len() >= 15 && together.len() == apart.len());
+    // A lost packet may delay the last two.
+    let place = apart.len() - 3;
+    assert!(together[place] < 1.25 * apart[place], "{together:?} against {apart:?}");
 }

@@ -84,8 +84,9 @@ impl Running {
     fn next_down(&self, gist: Gist, is_alone: bool, now: Instant) -> (Pass, bool) {
         let next = Pass::of(gist, if is_alone { gist.here.plus(gist.above) } else { gist.here }, now);
         let new_answer = self.new_answer().filter(|_| !is_alone);
-        let has_news_from_above =
-            new_answer.is_some_and(|new| self.answered.as_ref().is_none_or(|it| it.news != new.news));
+        let has_news_from_above = new_answer
+            .zip(self.parent.as_ref())
+            .is_some_and(|(new, parent)| self.answered.as_ref().is_none_or(|old| parent.brings_news(old, new)));
         (next, has_news_from_above || next.has_news_since(&self.down))
     }
 

@@ -9,6 +9,7 @@ use poletop_protocol::edge::{Heard, Rhythm};
 use poletop_protocol::host::Choice;
 
 use super::Running;
+use crate::Instant;
 use crate::outside::Outside;
 
 fn received(heard: &Heard) -> Received {
@@ -27,17 +28,22 @@ impl Running {
     /// Holds an answer of the parent if it can be used: each choice that it names is this host's, or one that a twin has shared.
     pub(super) fn consider(&mut self, answer: Heard, out: &mut Outside) {
         let Some(mut computation) = self.take_computation(out) else { return };
-        for &name in &answer.frame.answers {
-            if !computation.can_join(&answer.frame)
-                && let Some((frames, lineup)) = self.host.recall(name)
-            {
-                computation.adopt(name, frames.into_iter().map(|it| it.map(received)).collect(), lineup, out.now);
-            }
-        }
+        self.adopt_choices(&answer.frame, &mut computation, out.now);
         if let Some(parent) = self.parent.as_mut().filter(|_| computation.can_join(&answer.frame)) {
             parent.take(answer);
         }
         self.computation = Some(computation);
+    }
+
+    /// Gives the computation each choice of a twin's that this answer names.
+    pub(super) fn adopt_choices(&self, answer: &Frame, computation: &mut Computation, now: Instant) {
+        for &name in &answer.answers {
+            if !computation.can_join(answer)
+                && let Some((frames, lineup)) = self.host.recall(name)
+            {
+                computation.adopt(name, frames.into_iter().map(|it| it.map(received)).collect(), lineup, now);
+            }
+        }
     }
 
     /// The parent's answer, if that has yet to be passed down.
@@ -66,7 +72,8 @@ impl Running {
 
     /// Offers the parent a frame of the newest view.
     pub(super) fn report(&mut self, computation: &mut Computation, out: &mut Outside) {
-        if let Some((parent, offer)) = self.parent.as_mut().zip(computation.choose(out)) {
+        let offer = computation.choose(out).filter(|offer| !self.keeps_to_itself(&offer.frame, out.now));
+        if let Some((parent, offer)) = self.parent.as_mut().zip(offer) {
             parent.offer(offer.frame);
         }
     }
@@ -86,8 +93,9 @@ impl Running {
     /// Offers each child its answer. A part that `is_alone` does without its parent's.
     pub(super) fn answer(&mut self, computation: &mut Computation, is_alone: bool, has_news: bool, out: &mut Outside) {
         let is_new = self.new_answer().is_some();
-        let parent = self.parent.as_ref().filter(|_| !is_alone).and_then(|parent| parent.answer()).map(received);
-        self.answered = parent.as_ref().map(|it| it.frame.clone());
+        let held = self.parent.as_ref().filter(|_| !is_alone).and_then(|parent| parent.answer());
+        self.answered = held.map(|it| it.frame.clone());
+        let parent = if is_alone { None } else { self.best_answer(computation, out).as_ref().map(received) };
         if parent.is_none() && self.parent.is_some() && !is_alone {
             return;
         }

@@ -20,6 +20,35 @@ const BUSY: u8 = u8::MAX;
 /// The firm band's low and high, and then the calm one's.
 const OPEN_ENDS: [Word; 4] = [Word::MIN, Word::MAX, Word::MIN, Word::MAX];
 
+/// What a frame is to the node that gets it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Change {
+    None,
+    Move,
+    News,
+}
+
+impl Change {
+    /// From the `old` rows, for a node that has put these bands on them. A word with none is busy.
+    pub fn between(old: &Rows, new: &Rows, bands: Option<&Bands>) -> Change {
+        if old.shape != new.shape || old.words.len() != new.words.len() {
+            return Change::News;
+        }
+        let bands = bands.filter(|_| old.words != new.words).map(|bands| bands.of(old)).unwrap_or_default();
+        let of_word = |(at, (&was, &is)): (usize, (&Word, &Word))| {
+            let Band { firm, calm } = bands.get(at).copied().unwrap_or(Band::busy(was));
+            if firm.contains(was) != firm.contains(is) {
+                Change::News
+            } else if was == is || calm.contains(was) && calm.contains(is) {
+                Change::None
+            } else {
+                Change::Move
+            }
+        };
+        old.words.iter().zip(&new.words).enumerate().map(of_word).max().unwrap_or(Change::None)
+    }
+}
+
 /// The bands that each end of an edge has put on the other's rows.
 #[derive(Clone, Debug, Default)]
 pub struct Banding {
@@ -60,6 +89,14 @@ impl Banding {
             is != was && !kind(allowed.get(at).copied().unwrap_or(Band::busy(was))).contains(is)
         };
         old.words.iter().zip(&new.words).enumerate().any(has_left)
+    }
+
+    pub fn ours(&self) -> Option<&Bands> {
+        self.ours.as_ref()
+    }
+
+    pub fn theirs(&self) -> Option<&Bands> {
+        self.theirs.as_ref()
     }
 
     pub fn forget_ours(&mut self) {
@@ -130,6 +167,10 @@ impl Bands {
         Bands { bytes: bytes.into(), digest: sum as u8 + 1 }
     }
 
+    pub fn digest(&self) -> u8 {
+        self.digest
+    }
+
     /// In bytes, unpacked.
     pub fn size(&self) -> usize {
         self.bytes.len()
@@ -144,6 +185,18 @@ impl Bands {
         let Some(mut bytes) = self.ends_for(rows) else { return Vec::new() };
         let mut last = 0;
         rows.words.iter().map(|&word| take_band(&mut bytes, &mut last).unwrap_or(Band::busy(word))).collect()
+    }
+
+    /// What these rows are to the node that gave the bands. All that is known of the rows that it holds is that they are inside.
+    pub fn judge(&self, rows: &Rows) -> Change {
+        let Some(mut bytes) = self.ends_for(rows) else { return Change::News };
+        let mut last = 0;
+        let of_word = |&word: &Word| match take_band(&mut bytes, &mut last) {
+            Some(band) if !band.firm.contains(word) => Change::News,
+            Some(band) if band.calm.contains(word) => Change::None,
+            _ => Change::Move,
+        };
+        rows.words.iter().map(of_word).max().unwrap_or(Change::None)
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use poletop_plan::Band;
 
-use super::caller::Service;
+use super::caller::{News, Service};
 use super::table::Table;
 use super::{Host, Place, Post, Telling};
 use crate::edge::Rhythm;
@@ -13,14 +13,20 @@ use crate::timing::{LEASE, TICK};
 use crate::{Frame, Instant};
 
 impl Host {
-    /// Takes an answer for each child. News goes to all whose answer it has moved, if there is a token for that.
+    /// Takes an answer for each child. News goes to each whose bands it leaves, if there is a token for that.
     pub fn offer(&mut self, answers: impl Iterator<Item = Option<Arc<Frame>>>, has_news: bool, now: Instant) {
         let mut is_telling = false;
-        for (place, answer) in self.places.iter_mut().zip(answers) {
+        let hosts = 1 + self.twins.len();
+        for ((place, held), answer) in self.places.iter_mut().zip(self.table.frames()).zip(answers) {
             place.answer = answer;
-            for caller in &mut self.callers[place.callers.clone()] {
+            let (wants, is_its_own) = (&place.wants, now - place.sent_news < self.rhythm.linger + TICK);
+            let news = has_news.then_some(News { wants, is_its_own, is_first: now < self.first_until });
+            for (rank, caller) in self.callers[place.callers.clone()].iter_mut().enumerate() {
+                // Every host tells those of the child's that are at work. Each of the others is told by one.
+                let is_at_work = caller.has_chosen_us(now) || held.is_none_or(|held| held.host == caller.node);
+                let news = news.filter(|_| rank == 0 || is_at_work || rank % hosts == self.rank);
                 if let Some(answer) = &place.answer {
-                    caller.offer(answer, has_news, now < self.first_until, &self.rhythm, now);
+                    caller.offer(answer, news, &self.rhythm, now);
                 }
                 is_telling |= caller.told_news >= now;
             }

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use poletop_plan::{Band, NodeId};
 
+use super::wants::Wants;
 use crate::budget::Budget;
 use crate::edge::{
-    Awaiting, Banding, CallTokens, Channel, Dated, Down, Header, Heard, Kind, NewsTokens, Note, Post, Rhythm, Schedule,
-    Up,
+    Awaiting, Banding, CallTokens, Change, Channel, Dated, Down, Header, Heard, Kind, NewsTokens, Note, Post, Rhythm,
+    Schedule, Up,
 };
 use crate::link::Sender;
 use crate::timing::{CALL_LIFE, LEASE, PACE, TICK};
@@ -41,6 +42,8 @@ pub struct Caller {
     told_beat: Duration,
     /// When it was last to be told news.
     pub told_news: Instant,
+    /// The same, of news that leaves its firm band.
+    crossed: Instant,
     news: NewsTokens,
     /// Each is one answer that has moved.
     moves: Budget<2, { PACE.as_millis() as u64 }>,
@@ -63,6 +66,16 @@ pub struct Service<'a> {
     pub rhythm: &'a Rhythm,
     /// Whether anybody needs what it computes. If not, it calls no child.
     pub is_needed: bool,
+}
+
+/// What a host knows that bears on whether to tell one child some news.
+#[derive(Clone, Copy)]
+pub struct News<'a> {
+    pub wants: &'a Wants,
+    /// Whether it has lately sent news itself. It can use that only once an answer names it.
+    pub is_its_own: bool,
+    /// Whether the host is first for any child. The one that this child counts on may then be dead.
+    pub is_first: bool,
 }
 
 /// Every reason to send.
@@ -103,6 +116,7 @@ impl Caller {
             told_terms: Instant::LONG_AGO,
             told_beat: Duration::ZERO,
             told_news: Instant::LONG_AGO,
+            crossed: Instant::LONG_AGO,
             news: NewsTokens::FULL,
             moves: Budget::FULL,
             calls: CallTokens::FULL,
@@ -166,29 +180,50 @@ impl Caller {
         self.chosen_until.max(self.asked.1 + rhythm.linger + TICK)
     }
 
-    /// Takes note of a new answer. If the host `is_first` for any child, then the one that this child counts on may be dead.
-    pub fn offer(&mut self, answer: &Frame, has_news: bool, is_first: bool, rhythm: &Rhythm, now: Instant) {
+    /// Takes note of a new answer, and of any `news` that it was computed for.
+    pub fn offer(&mut self, answer: &Frame, news: Option<News>, rhythm: &Rhythm, now: Instant) {
+        let change = news.map_or(Change::None, |news| self.weigh(answer, news, now));
+        // Many gateways see one event within a tick.
+        let spaced = |last: Instant| now.max(last + TICK / 4);
+        let told_at = match change {
+            Change::News if now < self.crossed => Some(self.crossed),
+            Change::News if now < self.told_news || self.news.take(now) => {
+                self.crossed = spaced(self.crossed);
+                Some(self.crossed)
+            }
+            Change::Move if now < self.told_news => Some(self.told_news),
+            // It may be busy with moves of its own, and must have a token left for its own news.
+            Change::Move => self.news.take_spare(now).then(|| spaced(self.told_news)),
+            _ => None,
+        };
+        if let Some(time) = told_at {
+            self.told_news = time;
+            return self.owe(time);
+        }
         let has_moved = |sent: &Arc<Frame>| {
-            // A child that counts on another host may have had any answer since.
-            let is_news_to_it = has_news && !self.has_chosen_us(now) && now - self.sent_at > TICK;
-            is_news_to_it
-                || answer.has_moved_from(sent)
-                || self.banding.has_left(&sent.rows, &answer.rows, |band| band.calm)
+            answer.has_moved_from(sent) || self.banding.has_left(&sent.rows, &answer.rows, |band| band.calm)
         };
         let is_fuller =
             now < self.listens_until(rhythm) && self.sent.as_ref().is_some_and(|it| answer.missing < it.missing);
-        if !(has_news || is_fuller || self.has_chosen_us(now)) || !self.sent.as_ref().is_none_or(has_moved) {
-            return;
-        }
-        if now < self.told_news {
-            // It goes with the news that is about to be told.
-        } else if has_news && self.news.take(now) {
-            // Many gateways see one event within a tick.
-            self.told_news = now.max(self.told_news + TICK / 4);
-            self.owe(self.told_news);
-        } else if is_fuller || self.has_chosen_us(now) || has_news && is_first {
+        let is_ours = self.has_chosen_us(now);
+        let lacks_a_token = change > Change::None && (is_ours || news.is_some_and(|news| news.is_first));
+        // Otherwise it goes with the news that is about to be told.
+        if now >= self.told_news && (is_fuller || lacks_a_token || is_ours && self.sent.as_ref().is_none_or(has_moved))
+        {
             self.owe(self.moves.ready_at());
         }
+    }
+
+    /// What an answer with news is to this child.
+    fn weigh(&self, answer: &Frame, News { wants, is_its_own, .. }: News, now: Instant) -> Change {
+        let sent = self.sent.as_ref().filter(|_| now - self.sent_at < LEASE);
+        // Its bands may be from before it had that.
+        let since_sent = sent.map(|sent| Change::between(&sent.rows, &answer.rows, wants.bands(now)));
+        // A child that counts on another host may have had any answer since.
+        let is_held = sent.is_some() && (self.has_chosen_us(now) || now - self.sent_at <= TICK);
+        let by_bands = (!is_held).then(|| wants.judge(&answer.rows, now));
+        let is_awaited = is_its_own && sent.is_none_or(|sent| answer.has_counted_news_since(sent));
+        since_sent.max(by_bands).max(is_awaited.then_some(Change::Move)).unwrap_or(Change::None)
     }
 
     /// Has the answer sent by this time.

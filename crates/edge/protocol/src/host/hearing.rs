@@ -52,7 +52,10 @@ impl Host {
             self.callers[at].stand_in_for_its_host();
         }
         if up.kind == Kind::News {
-            self.heard_news = now;
+            (self.heard_news, self.places[place].sent_news) = (now, now);
+        }
+        if up.is_chosen && self.table.held(place).is_some_and(|held| held.host == sender.id) {
+            self.places[place].wants.hear(self.callers[at].banding.theirs(), now);
         }
         self.arm(self.places[place].callers.clone(), now);
         Ok(())

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use poletop_plan::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::MirroredBands;
 use super::table::Table;
 use crate::edge::{Channel, Dated, Heard, Span, Terms};
 use crate::past::{Picks, Since};
@@ -24,15 +25,36 @@ pub struct Mirror {
     /// Only those that the sender has heard directly.
     pub frames: Vec<Mirrored>,
     pub choice: Option<Choice>,
+    /// The parent's last answer, if a twin could use it, and the bands that the parent has put on the part's frames.
+    pub answer: Option<Relayed>,
+    pub bands: MirroredBands,
     /// The sender has just told its children some news.
     pub is_telling: bool,
     pub terms: Option<Terms>,
 }
 
 impl Mirror {
+    pub fn empty(part: Channel) -> Mirror {
+        Mirror {
+            part,
+            frames: Vec::new(),
+            choice: None,
+            answer: None,
+            bands: MirroredBands::Unknown,
+            is_telling: false,
+            terms: None,
+        }
+    }
+
     /// In words, of each frame and then of the rest.
     pub fn sizes(&self) -> impl Iterator<Item = usize> {
-        self.frames.iter().map(|it| it.frame.frame.size()).chain([self.choice.as_ref().map_or(0, Choice::size)])
+        let frames = self.frames.iter().map(|it| &it.frame).chain(self.answer.iter().map(|it| &it.frame));
+        frames.map(|it| it.frame.size()).chain([self.choice.as_ref().map_or(0, Choice::size)])
+    }
+
+    /// Of all its bands, unpacked.
+    pub fn bytes_of_bands(&self) -> usize {
+        self.frames.iter().map(|it| it.bands.size()).sum::<usize>() + self.bands.size()
     }
 }
 
@@ -46,6 +68,17 @@ pub struct Mirrored {
     pub frame: Dated,
     /// The child's next frame should have come by then.
     pub due_in: Span,
+    /// Those that the child has put on its answer.
+    pub bands: MirroredBands,
+}
+
+/// An answer, and the start of the parent's host that made it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relayed {
+    pub host: NodeId,
+    #[serde(with = "postcard::fixint::le")]
+    pub boot: u64,
+    pub frame: Dated,
 }
 
 /// The frames behind one that the sender has sent up. With them a twin can use the parent's answer to it.

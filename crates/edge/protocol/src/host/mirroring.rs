@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use super::{Choice, Host, Lineup, Mirror, Mirrored, Place, Post};
-use crate::edge::{Dated, Heard, Rhythm, Stranger};
+use poletop_plan::Rows;
+
+use super::{Choice, Host, Lineup, Mirror, Mirrored, Place, Post, Relayed};
+use crate::edge::{Bands, Change, Dated, Heard, Rhythm, Stranger};
 use crate::link::Sender;
-use crate::timing::LEASE;
+use crate::timing::{LEASE, TICK};
 use crate::{Instant, Remote};
 
 impl Host {
@@ -24,7 +26,13 @@ impl Host {
         if mirror.is_telling {
             self.twin_told_news = now;
         }
-        for Mirrored { place, host, boot, frame, due_in } in mirror.frames {
+        if twin < self.rank {
+            self.parent_wants.hear_mirror(mirror.bands, now);
+            if let Some(Relayed { host, boot, frame }) = mirror.answer {
+                self.twins_answer = Some(Heard { host, rank: 0, boot, frame: frame.arrive(sender), came: now });
+            }
+        }
+        for Mirrored { place, host, boot, frame, due_in, bands } in mirror.frames {
             let Some(Place { callers, is_gateway, .. }) = self.places.get(place as usize) else { return Err(Stranger) };
             let (callers, gateway) = (callers.clone(), is_gateway.then_some(callers.start));
             // The twin may have a newer slice, which gives the child another host.
@@ -32,6 +40,7 @@ impl Host {
                 if self.merge(at, boot, frame.arrive(sender), Some(sender.id), false, now) {
                     self.places[place as usize].due = now + due_in.into();
                 }
+                self.places[place as usize].wants.hear_mirror(bands, now);
                 self.places[place as usize].carrier = Some(sender.id);
                 self.places[place as usize].uncalled_due = now + due_in.into();
                 self.arm(callers, now);
@@ -56,6 +65,28 @@ impl Host {
         }
     }
 
+    /// Takes what it now has from the parent. A new answer goes to the twins with the next batch.
+    pub fn relay(&mut self, answer: Option<&Heard>, bands: Option<&Bands>, now: Instant) {
+        if now >= self.first_until {
+            return;
+        }
+        self.parent_wants.hear(bands, now);
+        if let Some(new) = answer.filter(|new| self.answer.as_ref().is_none_or(|old| old.remote() != new.remote())) {
+            (self.answer, self.owes_answer) = (Some(new.clone()), true);
+            self.outbox.due = self.outbox.due.min(now + TICK / 2);
+        }
+    }
+
+    /// The parent's last answer to a better twin.
+    pub fn relayed(&self) -> Option<&Heard> {
+        self.twins_answer.as_ref()
+    }
+
+    /// What these rows would be to the parent.
+    pub fn judge_for_parent(&self, rows: &Rows, now: Instant) -> Change {
+        self.parent_wants.judge(rows, now)
+    }
+
     pub(super) fn mirror_due(&self) -> Instant {
         self.outbox.due.max(self.mirror_from)
     }
@@ -68,10 +99,18 @@ impl Host {
                 * self.twins.len() as u32;
         let (now, mut is_telling) = (post.now(), std::mem::take(&mut self.has_told));
         let mut terms = self.is_used(now).then(|| self.rhythm.terms(now));
+        let mut answer = self.answer.as_ref().filter(|_| self.owes_answer);
+        self.owes_answer = false;
         for batch in self.outbox.take(&self.table, now) {
             let (choice, terms, is_telling) = (self.choice.take(), terms.take(), std::mem::take(&mut is_telling));
-            for &twin in self.twins.iter().filter(|_| !batch.is_empty() || choice.is_some() || is_telling) {
-                let mirrored = |&(place, heard): &(usize, &Heard)| {
+            let answer = answer.take();
+            if batch.is_empty() && choice.is_none() && answer.is_none() && !is_telling {
+                continue;
+            }
+            let bands = self.parent_wants.mirror(now);
+            let wants = Vec::from_iter(batch.iter().map(|&(place, _)| self.places[place].wants.mirror(now)));
+            for &twin in &self.twins {
+                let mirrored = |(&(place, heard), bands): (&(usize, &Heard), _)| {
                     let host = Some(heard.host).filter(|_| !self.places[place].is_gateway);
                     Some(Mirrored {
                         place: place as u32,
@@ -79,10 +118,15 @@ impl Host {
                         boot: heard.boot,
                         frame: Dated::new(&heard.frame, twin, post)?,
                         due_in: (self.places[place].due - now).into(),
+                        bands,
                     })
                 };
-                let frames = batch.iter().filter_map(mirrored).collect();
-                post.mirror(twin, Mirror { part: self.part, frames, choice: choice.clone(), is_telling, terms });
+                let frames = batch.iter().zip(wants.iter().cloned()).filter_map(mirrored).collect();
+                let relayed = |it: &Heard| {
+                    Some(Relayed { host: it.host, boot: it.boot, frame: Dated::new(&it.frame, twin, post)? })
+                };
+                let (choice, answer, bands) = (choice.clone(), answer.and_then(relayed), bands.clone());
+                post.mirror(twin, Mirror { part: self.part, frames, choice, answer, bands, is_telling, terms });
             }
         }
     }

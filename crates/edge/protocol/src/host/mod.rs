@@ -14,6 +14,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod waiting;
+mod wants;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,13 +22,15 @@ use std::time::Duration;
 
 use caller::Caller;
 use earliest::Earliest;
-pub use mirror::{Choice, Lineup, Mirror, Mirrored};
+pub use mirror::{Choice, Lineup, Mirror, Mirrored, Relayed};
 use mirror::{Choices, Outbox};
 use poletop_plan::{Lane, NodeId};
 pub use table::Gist;
 use table::Table;
+pub use wants::MirroredBands;
+use wants::Wants;
 
-use crate::edge::{Channel, Rhythm};
+use crate::edge::{Channel, Heard, Rhythm};
 use crate::{Frame, Instant};
 
 /// What a host needs of its node.
@@ -73,6 +76,10 @@ struct Place {
     lacked_plan: Instant,
     /// When one of its hosts last replied to a call, and had no frame yet.
     had_no_frame: Instant,
+    /// What it has put on its answer.
+    wants: Wants,
+    /// When it last sent news to this host.
+    sent_news: Instant,
 }
 
 /// News that has just been told.
@@ -103,6 +110,12 @@ pub struct Host {
     choices: Option<Choices>,
     /// Its own that the twins have yet to be told of.
     choice: Option<Choice>,
+    /// The parent's last answer, if a twin could use it, and whether that has yet to be mirrored.
+    answer: Option<Heard>,
+    owes_answer: bool,
+    /// The same, as a better twin has mirrored it. Its rank does not travel.
+    twins_answer: Option<Heard>,
+    parent_wants: Wants,
     telling: Option<Telling>,
     has_told: bool,
 
@@ -135,6 +148,8 @@ impl Host {
             carrier: None,
             lacked_plan: Instant::LONG_AGO,
             had_no_frame: Instant::LONG_AGO,
+            wants: Wants::UNKNOWN,
+            sent_news: Instant::LONG_AGO,
         };
         let mut host = Host {
             part: family.part,
@@ -151,6 +166,10 @@ impl Host {
             mirror_from: now,
             choices: (family.depth > 0).then(|| Choices::new(count)),
             choice: None,
+            answer: None,
+            owes_answer: false,
+            twins_answer: None,
+            parent_wants: Wants::UNKNOWN,
             telling: None,
             has_told: false,
             used_until: Instant::LONG_AGO,
@@ -191,6 +210,8 @@ impl Host {
     pub fn forget(&mut self, revoked: NodeId, now: Instant) {
         self.table.forget(revoked, now + self.rhythm.limit);
         self.choices = self.choices.take().map(|_| Choices::new(self.places.len()));
+        (self.answer, self.twins_answer, self.parent_wants) = (None, None, Wants::UNKNOWN);
+        self.places.iter_mut().for_each(|place| place.wants = Wants::UNKNOWN);
         self.withdraw();
         self.arm(0..self.callers.len(), now);
     }

@@ -1,10 +1,10 @@
 //! One host of an aggregator with two gateways, and a twin whose key may be stolen.
 
-use poletop_plan::PlanName;
+use poletop_plan::{Band, Interval, PlanName};
 
 use super::*;
 use crate::Remote;
-use crate::edge::{Dated, Header, Kind, Note, Stranger, Up};
+use crate::edge::{Bands, Dated, Header, Kind, Note, Stranger, Up};
 use crate::link::Sender;
 use crate::timing::TICK;
 
@@ -75,14 +75,15 @@ impl Rig {
     }
 
     fn hear_from(&mut self, twin: NodeId, place: u32, id: u64) -> Result<(), Stranger> {
-        let frames = vec![Mirrored { place, host: None, boot: 1, frame: self.frame(id), due_in: (TICK * 5).into() }];
-        let mirror = Mirror {
-            part: PART,
-            frames,
-            choice: None,
-            is_telling: false,
-            terms: Some(self.host.rhythm().terms(self.out.now)),
-        };
+        let frames = vec![Mirrored {
+            place,
+            host: None,
+            boot: 1,
+            frame: self.frame(id),
+            due_in: (TICK * 5).into(),
+            bands: MirroredBands::Unknown,
+        }];
+        let mirror = Mirror { frames, terms: Some(self.host.rhythm().terms(self.out.now)), ..Mirror::empty(PART) };
         self.host.hear_mirror(self.sender(twin), mirror, self.out.now)
     }
 
@@ -158,7 +159,7 @@ fn a_twins_choice_is_recalled_only_with_exactly_its_frames() {
         let frames =
             GATEWAYS.into_iter().zip(ids).map(|(controller, number)| Some(Remote { controller, boot, number }));
         let choice = Some(Choice::new(id, frames, Lineup::new()));
-        let mirror = Mirror { part: PART, frames: Vec::new(), choice, is_telling: false, terms: None };
+        let mirror = Mirror { choice, ..Mirror::empty(PART) };
         rig.host.hear_mirror(rig.sender(TWINS[0]), mirror, rig.out.now).unwrap();
         let recalled = rig.host.recall(Remote { controller: TWINS[0], boot: 1, number: id }.name());
         let recalled = recalled.map(|(frames, _)| Vec::from_iter(frames.iter().flatten().map(|it| it.frame.id)));
@@ -195,6 +196,39 @@ fn a_twin_tells_news_though_its_answer_is_the_same_as_at_the_last() {
         rig.wait(TICK * 5);
         assert!(GATEWAYS.iter().all(|gateway| rig.out.notes.iter().any(|(to, _)| to == gateway)), "turn {turn}");
     }
+}
+
+#[test]
+fn a_twin_tells_news_only_to_a_child_whose_mirrored_band_it_leaves() {
+    let mut rig = Rig::new();
+    let answer = |word, now| {
+        let mut answer = Frame::empty(1, now);
+        answer.rows.push([word]);
+        answer
+    };
+    for (place, high) in [(0, 10), (1, 30)] {
+        let under = Interval { high, ..Interval::ALL };
+        let bands =
+            MirroredBands::Whole(Bands::new(&answer(0, rig.out.now).rows, &[Band { firm: under, calm: under }]));
+        let frames = vec![Mirrored { place, host: None, boot: 1, frame: rig.frame(1), due_in: TICK.into(), bands }];
+        rig.host.hear_mirror(rig.sender(TWINS[0]), Mirror { frames, ..Mirror::empty(PART) }, rig.out.now).unwrap();
+    }
+    rig.host.offer(std::iter::repeat(Some(Arc::new(answer(20, rig.out.now)))), true, rig.out.now);
+    rig.wait(TICK / 4);
+    assert_eq!(Vec::from_iter(rig.out.notes.iter().map(|(to, _)| *to)), [GATEWAYS[0]]);
+}
+
+#[test]
+fn only_a_better_twin_passes_on_the_parents_answer_which_keeps_its_age_and_goes_with_its_carrier() {
+    let mut rig = Rig::new();
+    for (twin, is_kept) in [(TWINS[1], false), (TWINS[0], true)] {
+        let answer = Some(Relayed { host: NodeId(99), boot: 1, frame: Dated { age_ms: 200, ..rig.frame(1) } });
+        let sender = Sender { sent: rig.out.now - TICK, ..rig.sender(twin) };
+        rig.host.hear_mirror(sender, Mirror { answer, ..Mirror::empty(PART) }, rig.out.now).unwrap();
+        assert_eq!(rig.host.relayed().map(|it| rig.out.now - it.frame.oldest >= 2 * TICK), is_kept.then_some(true));
+    }
+    rig.host.forget(TWINS[0], rig.out.now);
+    assert_eq!(rig.host.relayed(), None);
 }
 
 #[test]

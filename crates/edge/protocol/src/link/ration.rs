@@ -101,7 +101,8 @@ impl Ration {
     pub fn admits(&mut self, now: Instant, message: &Message) -> bool {
         if let Message::Mirror(mirror) = message {
             let sizes = || mirror.sizes();
-            self.reading.charge(now, self.time_for(sizes().map(|words| MESSAGE_WEIGHT + words).sum()));
+            let weight = sizes().map(|words| MESSAGE_WEIGHT + words).sum::<usize>() + mirror.bytes_of_bands();
+            self.reading.charge(now, self.time_for(weight));
             return sizes().all(|words| words <= self.expected.most_words + SPARE_WORDS);
         }
         let Message::Note(note) = message else {

@@ -1,10 +1,10 @@
 //! Whether the frame on offer has moved or is news, and the bands that say so.
 
-use poletop_plan::{Band, Rows};
+use poletop_plan::{Band, NodeId, Rows};
 
 use super::{Change, Child, Role};
-use crate::Instant;
-use crate::edge::Heard;
+use crate::edge::{Bands, Heard};
+use crate::{Frame, Instant};
 
 impl Child {
     /// The bands that its host has put on these rows of its own. There are none if they were for another shape.
@@ -15,6 +15,23 @@ impl Child {
     /// Those on the frame on offer.
     pub fn allowed(&self) -> Vec<Band> {
         self.offered.as_ref().map(|frame| self.allowed_for(&frame.rows)).unwrap_or_default()
+    }
+
+    /// The same, as they came.
+    pub fn bands(&self) -> Option<&Bands> {
+        self.banding.theirs()
+    }
+
+    pub fn rank_of(&self, host: NodeId) -> Option<usize> {
+        self.hosts.iter().position(|&it| it == host)
+    }
+
+    /// Whether the `new` answer has news that could change a setpoint below. Most of a large scope's news is for other branches.
+    pub fn brings_news(&self, old: &Frame, new: &Frame) -> bool {
+        // A twin that has given no bands may have missed any number of answers in between.
+        let matters =
+            || self.banding.ours().is_none_or(|ours| Change::between(&old.rows, &new.rows, Some(ours)) > Change::None);
+        old.news != new.news && (new.has_counted_news_since(old) || matters())
     }
 
     /// Puts these bands on the words of the answer. A parent takes no bands to mean that nothing is needed, so it must be
@@ -35,8 +52,7 @@ impl Child {
             // A twin begins to send because news has come to it, or another has failed.
             return if self.role == Role::Aggregator { Change::News } else { Change::Move };
         };
-        let has_counted_news = old.stirs.iter().zip(&new.stirs).any(|(old, new)| old.news != new.news);
-        let is_news = has_counted_news && self.allowed().is_empty();
+        let is_news = new.has_counted_news_since(old) && self.allowed().is_empty();
         // The parent is about to give up the frame that still had that gateway.
         if is_news || new.missing > old.missing || self.banding.has_left(&old.rows, &new.rows, |band| band.firm) {
             Change::News

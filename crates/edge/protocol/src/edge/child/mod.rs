@@ -16,7 +16,9 @@ use std::time::Duration;
 use poletop_plan::NodeId;
 use smallvec::SmallVec;
 
-use super::{Awaiting, Banding, Channel, Header, Heard, NewsTokens, Note, Post, RepairTokens, Rhythm, TickTokens};
+use super::{
+    Awaiting, Banding, Change, Channel, Header, Heard, NewsTokens, Note, Post, RepairTokens, Rhythm, TickTokens,
+};
 use crate::link::Sender;
 use crate::timing::{CALL_LIFE, LACK_LIFE, LEASE, TICK};
 use crate::{Frame, Instant};
@@ -37,14 +39,6 @@ pub enum Role {
 /// The sender of a note is no host of the parent.
 #[derive(Debug)]
 pub struct Stranger;
-
-/// How the frame on offer differs from the last that was sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Change {
-    None,
-    Move,
-    News,
-}
 
 /// Frames that no host has echoed.
 #[derive(Clone, Copy)]
@@ -87,6 +81,7 @@ pub struct Child {
     is_retiring: bool,
 
     offered: Option<Arc<Frame>>,
+    /// How that differs from the last that was sent.
     change: Change,
     /// See [`Child::expect_measurement`].
     measurement: Option<Instant>,

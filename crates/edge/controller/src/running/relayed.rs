@@ -1,0 +1,40 @@
+//! What a part's first host has from the parent, its twins have too. A twin uses that only for a pass that it must make anyway.
+
+use poletop_part::Computation;
+use poletop_protocol::Frame;
+use poletop_protocol::edge::{Change, Heard};
+
+use super::Running;
+use crate::Instant;
+use crate::outside::Outside;
+
+impl Running {
+    /// A twin can add its news to an answer only if some readings stop at this part.
+    pub(super) fn relay(&mut self, now: Instant) {
+        if let Some((parent, computation)) = self.parent.as_ref().zip(self.computation.as_ref()) {
+            let answer = parent.answer().filter(|_| computation.has_own_lane());
+            self.host.relay(answer, parent.bands(), now);
+        }
+    }
+
+    /// The parent's answer to pass down. A twin's is never held, so it cannot keep a direct one out.
+    pub(super) fn best_answer(&self, computation: &mut Computation, out: &Outside) -> Option<Heard> {
+        let parent = self.parent.as_ref()?;
+        if let Some(answer) = self.host.relayed().cloned()
+            && let Some(answer) = parent.rank_of(answer.host).map(|rank| Heard { rank, ..answer })
+            && parent.prefers(&answer, &out.links)
+        {
+            self.adopt_choices(&answer.frame, computation, out.now);
+            if computation.can_join(&answer.frame) {
+                return Some(answer);
+            }
+        }
+        parent.answer().cloned()
+    }
+
+    /// Whether it is a twin that nobody needs, whose news would be none to the parent.
+    pub(super) fn keeps_to_itself(&self, frame: &Frame, now: Instant) -> bool {
+        let is_idle = !self.is_in_use(now) && self.parent.as_ref().is_some_and(|parent| parent.offered().is_none());
+        is_idle && self.host.judge_for_parent(&frame.rows, now) < Change::News
+    }
+}
