@@ -65,7 +65,7 @@ impl Running {
                 None => Some(Rhythm::at_root(self.host.ways(), Some(self.host.rhythm()), out.now)),
             };
             if let Some(rhythm) = rhythm {
-                self.host.set_rhythm(rhythm, out.now);
+                self.host.set_rhythm(rhythm);
             }
         }
     }

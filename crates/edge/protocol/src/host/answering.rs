@@ -122,6 +122,9 @@ impl Host {
             let next = self.callers[at].next_timer(service, now);
             assert!(next > now, "a note settles all that is due");
             self.timers.set(at, next);
+            if self.callers[at].called == now {
+                self.note_call(place, now);
+            }
         }
         if now >= self.mirror_due() {
             self.mirror(post);

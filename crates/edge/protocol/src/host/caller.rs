@@ -48,7 +48,7 @@ pub struct Caller {
     /// Each is one answer that has moved.
     moves: Budget<2, { PACE.as_millis() as u64 }>,
     calls: CallTokens,
-    called: Instant,
+    pub called: Instant,
     pub banding: Banding,
     pub awaiting: Awaiting,
 }

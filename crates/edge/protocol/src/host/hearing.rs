@@ -20,6 +20,7 @@ impl Host {
             self.places[place].had_no_frame = post.now();
             return Ok(());
         }
+        self.hear_of(place, sender, post.now());
         let is_urgent_again = up.kind == Kind::Urgent && self.callers[at].has_just_been_answered(post.now());
         let was_ours =
             self.callers[at].has_chosen_us(post.now()) && self.callers[at].due >= self.places[place].uncalled_due;
@@ -75,18 +76,18 @@ impl Host {
         wins_a_tie: bool,
         now: Instant,
     ) -> bool {
-        let (Caller { node, place, hop, .. }, too_old) = (&self.callers[at], now - self.rhythm.limit);
+        let Caller { node, place, hop, .. } = &self.callers[at];
         let (place, callers) = (*place, self.places[*place].callers.clone());
         let heard = Heard { host: *node, rank: at - callers.start, boot, frame, came: now };
         if let Some(choices) = &mut self.choices {
             choices.note_frame(place, &heard);
         }
         let late = now - self.rhythm.of_child(*hop, Duration::ZERO).late;
-        if heard.frame.oldest <= too_old {
+        if now - heard.frame.oldest >= self.greatest_age(place) {
             return false;
         }
         self.expire(now);
-        self.table.wait_if_empty(now + self.rhythm.limit);
+        self.table.wait_if_empty(now);
         self.table.merge(place, heard, carrier, wins_a_tie, late)
     }
 

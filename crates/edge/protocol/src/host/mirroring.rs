@@ -37,6 +37,7 @@ impl Host {
             let (callers, gateway) = (callers.clone(), is_gateway.then_some(callers.start));
             // The twin may have a newer slice, which gives the child another host.
             if let Some(at) = gateway.or_else(|| self.caller(place as usize, host?)) {
+                self.hear_of(place as usize, sender, now);
                 if self.merge(at, boot, frame.arrive(sender), Some(sender.id), false, now) {
                     self.places[place as usize].due = now + due_in.into();
                 }

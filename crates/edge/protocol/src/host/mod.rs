@@ -80,6 +80,8 @@ struct Place {
     wants: Wants,
     /// When it last sent news to this host.
     sent_news: Instant,
+    /// When this host first called it since it was last heard of.
+    called: Instant,
 }
 
 /// News that has just been told.
@@ -96,8 +98,6 @@ pub struct Host {
     twins_heard: Vec<Instant>,
     rank: usize,
     rhythm: Rhythm,
-    /// Since when its limit should have been much lower.
-    lower_since: Instant,
     table: Table,
     places: Vec<Place>,
     callers: Vec<Caller>,
@@ -150,6 +150,7 @@ impl Host {
             had_no_frame: Instant::LONG_AGO,
             wants: Wants::UNKNOWN,
             sent_news: Instant::LONG_AGO,
+            called: Instant::NEVER,
         };
         let mut host = Host {
             part: family.part,
@@ -157,8 +158,7 @@ impl Host {
             twins_heard: Vec::new(),
             rank: family.rank,
             rhythm,
-            lower_since: Instant::NEVER,
-            table: Table::new(family.children.iter().map(|child| child.gateways), family.depth, now + rhythm.limit),
+            table: Table::new(family.children.iter().map(|child| child.gateways), family.depth, now),
             places: family.children.iter().map(place).collect(),
             callers: Vec::new(),
             timers: Earliest::new(0),
@@ -198,7 +198,7 @@ impl Host {
         }
         for gone in before.into_iter().flatten() {
             if self.table.held(gone.place).is_some_and(|held| held.host == gone.node) {
-                self.table.forget(gone.node, post.now() + self.rhythm.limit);
+                self.table.forget(gone.node, post.now());
             }
         }
         self.twins_heard = vec![Instant::LONG_AGO; family.twins.len()];
@@ -208,7 +208,7 @@ impl Host {
 
     /// Drops all that a revoked node has made or carried, and every answer, since that may rest on it.
     pub fn forget(&mut self, revoked: NodeId, now: Instant) {
-        self.table.forget(revoked, now + self.rhythm.limit);
+        self.table.forget(revoked, now);
         self.choices = self.choices.take().map(|_| Choices::new(self.places.len()));
         (self.answer, self.twins_answer, self.parent_wants) = (None, None, Wants::UNKNOWN);
         self.places.iter_mut().for_each(|place| place.wants = Wants::UNKNOWN);
@@ -227,10 +227,9 @@ impl Host {
 
     /// When to look at the gist and call [`Host::send`] again, if nothing is heard first.
     pub fn next_timer(&self, now: Instant) -> Instant {
-        let complete_at = Some(self.table.complete_at()).filter(|&time| time > now);
         // A table that nobody uses is brought up to date when somebody does.
-        let changes_at = complete_at.unwrap_or(self.table.expires_at(self.rhythm.limit));
-        let changes_at = if self.is_used(now) || self.is_needed(now) { changes_at } else { Instant::NEVER };
+        let changes_at =
+            if self.is_used(now) || self.is_needed(now) { self.table.next_review() } else { Instant::NEVER };
         let repeat_at = self.telling.as_ref().map_or(Instant::NEVER, |telling| telling.repeat_at);
         self.timers.time().min(self.mirror_due()).min(changes_at).min(repeat_at)
     }

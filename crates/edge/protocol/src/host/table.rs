@@ -1,12 +1,10 @@
 //! The newest frame of each child, whether it came directly or from a twin.
 
-use std::time::Duration;
-
 use poletop_plan::{Lane, NodeId};
 
 use super::earliest::Earliest;
 use crate::edge::Heard;
-use crate::timing::TICK;
+use crate::timing::{LEAST_LIMIT, TICK};
 use crate::{Frame, Instant, Stir};
 
 /// What can be told of a table without computing anything from it.
@@ -31,9 +29,10 @@ pub struct Table {
     missing: u32,
     above: Stir,
     here: Stir,
-    /// Until when it waits for children that it has not heard, and how many those are.
-    waits_until: Instant,
-    unheard: usize,
+    /// When each child that is not missing is next to be considered for that.
+    reviews: Earliest,
+    /// How many children are *awaited*: it has no frame of theirs, and cannot yet say that they are missing.
+    awaited: usize,
 }
 
 struct Row {
@@ -42,7 +41,7 @@ struct Row {
     held: Option<Heard>,
     /// The twin that it came from, if any.
     carrier: Option<NodeId>,
-    was_heard: bool,
+    awaited_since: Option<Instant>,
     /// The last frame that was given up, or replaced by another start's, and when.
     departed: Option<(Heard, Instant)>,
 }
@@ -64,17 +63,16 @@ fn stirred(old: &Frame, new: &Frame, is_counted: impl Fn(usize) -> bool) -> Stir
 }
 
 impl Table {
-    pub fn new(gateways: impl Iterator<Item = u32>, lane: Lane, waits_until: Instant) -> Table {
-        let rows = Vec::from_iter(gateways.map(|gateways| Row {
-            gateways,
-            held: None,
-            carrier: None,
-            was_heard: false,
-            departed: None,
-        }));
+    /// Each child begins as awaited.
+    pub fn new(gateways: impl Iterator<Item = u32>, lane: Lane, now: Instant) -> Table {
+        let row = |gateways| Row { gateways, held: None, carrier: None, awaited_since: None, departed: None };
+        let rows = Vec::from_iter(gateways.map(row));
         let missing = rows.iter().map(Row::missing).fold(0, u32::wrapping_add);
         let (above, here) = (Stir::default(), Stir::default());
-        Table { oldest: Earliest::new(rows.len()), unheard: rows.len(), rows, lane, missing, above, here, waits_until }
+        let (oldest, reviews) = (Earliest::new(rows.len()), Earliest::new(rows.len()));
+        let mut table = Table { oldest, reviews, awaited: 0, rows, lane, missing, above, here };
+        table.wait_if_empty(now);
+        table
     }
 
     pub fn held(&self, place: usize) -> Option<&Heard> {
@@ -94,14 +92,25 @@ impl Table {
         self.rows.iter().map(|row| row.departed.as_ref())
     }
 
-    /// From when a child that it has not heard counts as missing. Nothing is computed before then.
-    pub fn complete_at(&self) -> Instant {
-        if self.unheard == 0 { Instant::LONG_AGO } else { self.waits_until }
+    /// Whether no child is awaited. Nothing is computed until then.
+    pub fn is_complete(&self) -> bool {
+        self.awaited == 0
     }
 
-    /// When the next child will be given up.
-    pub fn expires_at(&self, limit: Duration) -> Instant {
-        self.oldest.time() + limit
+    pub fn awaited_since(&self, place: usize) -> Option<Instant> {
+        self.rows[place].awaited_since
+    }
+
+    pub fn next_review(&self) -> Instant {
+        self.reviews.time()
+    }
+
+    pub fn due_for_review(&self, now: Instant) -> Option<usize> {
+        self.reviews.by(now)
+    }
+
+    pub fn review_at(&mut self, place: usize, time: Instant) {
+        self.reviews.set(place, time);
     }
 
     /// Absence is dated like a reading.
@@ -109,31 +118,34 @@ impl Table {
         Gist { oldest: self.oldest.time().min(now), missing: self.missing, above: self.above, here: self.here }
     }
 
-    /// Gives up each frame with a reading that is this old. Given its place and its carrier, `excuse` says until
-    /// when the child is to be waited for instead.
-    pub fn expire(&mut self, now: Instant, limit: Duration, excuse: impl Fn(usize, Option<NodeId>) -> Option<Instant>) {
-        while let Some(place) = self.oldest.by(now - limit) {
-            self.rows[place].departed = self.rows[place].held.clone().map(|held| (held, now));
-            match excuse(place, self.rows[place].carrier) {
-                Some(until) => self.wait_for(place, until),
-                None => self.put(place, None, None),
-            }
+    /// Drops the child's frame, which is too old to use. The child is then awaited.
+    pub fn drop_frame(&mut self, place: usize, now: Instant) {
+        if let Some(held) = self.rows[place].held.clone() {
+            self.wait_for(place, held.frame.oldest);
+            self.rows[place].departed = Some((held, now));
         }
     }
 
+    /// The child is missing from now on.
+    pub fn give_up(&mut self, place: usize, now: Instant) {
+        self.drop_frame(place, now);
+        self.stop_waiting(place);
+        self.review_at(place, Instant::NEVER);
+    }
+
     /// Waits for each of these children that it has no frame of.
-    pub fn wait_for_missing(&mut self, until: Instant, is_awaited: impl Fn(usize) -> bool) {
+    pub fn wait_for_missing(&mut self, now: Instant, is_awaited: impl Fn(usize) -> bool) {
         for place in 0..self.rows.len() {
             if self.held(place).is_none() && is_awaited(place) {
-                self.wait_for(place, until);
+                self.wait_for(place, now);
             }
         }
     }
 
     /// A host that has lost every child has more likely been cut off. So when one is heard again, it waits for the rest.
-    pub fn wait_if_empty(&mut self, until: Instant) {
+    pub fn wait_if_empty(&mut self, now: Instant) {
         if self.oldest.time() == Instant::NEVER {
-            (0..self.rows.len()).for_each(|place| self.wait_for(place, until));
+            (0..self.rows.len()).for_each(|place| self.wait_for(place, now));
         }
     }
 
@@ -165,26 +177,31 @@ impl Table {
             self.above = self.above.plus(stirred(old, frame, |lane| lane < own)).plus(otherwise);
             self.here = self.here.plus(stirred(old, frame, |lane| lane >= own)).plus(otherwise);
         }
-        self.unheard -= usize::from(!std::mem::replace(&mut row.was_heard, true));
+        self.stop_waiting(place);
+        self.review_at(place, new.frame.oldest + LEAST_LIMIT);
         self.put(place, Some(new), carrier);
         true
     }
 
     /// Drops each frame that this node made or carried. To count those children as missing at once would send the rest of
     /// the scope to its fail-safe, so they are waited for as at a start.
-    pub fn forget(&mut self, node: NodeId, until: Instant) {
+    pub fn forget(&mut self, node: NodeId, now: Instant) {
         for place in 0..self.rows.len() {
             self.rows[place].departed = None;
             if self.rows[place].carrier == Some(node) || self.held(place).is_some_and(|held| held.host == node) {
-                self.wait_for(place, until);
+                self.wait_for(place, now);
             }
         }
     }
 
-    fn wait_for(&mut self, place: usize, until: Instant) {
-        self.unheard += usize::from(std::mem::take(&mut self.rows[place].was_heard));
-        self.waits_until = self.waits_until.max(until);
+    fn wait_for(&mut self, place: usize, since: Instant) {
+        self.awaited += usize::from(self.rows[place].awaited_since.replace(since).is_none());
+        self.review_at(place, since + LEAST_LIMIT);
         self.put(place, None, None);
+    }
+
+    fn stop_waiting(&mut self, place: usize) {
+        self.awaited -= usize::from(self.rows[place].awaited_since.take().is_some());
     }
 
     fn put(&mut self, place: usize, held: Option<Heard>, carrier: Option<NodeId>) {

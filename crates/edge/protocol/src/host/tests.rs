@@ -96,6 +96,10 @@ impl Rig {
         }
     }
 
+    fn missing(&self) -> Option<u32> {
+        self.host.gist(self.out.now).map(|gist| gist.missing)
+    }
+
     fn ids(&self) -> Vec<Option<u64>> {
         self.host.frames().map(|heard| Some(heard?.frame.id)).collect()
     }
@@ -137,17 +141,41 @@ fn no_mirror_is_taken_from_a_stranger_or_for_a_child_that_the_part_lacks() {
     assert_eq!(rig.ids(), [None, None]);
 }
 
+/// Only its mirrors may have been lost.
 #[test]
-fn a_twin_gives_a_silent_child_up_at_once_only_if_its_carrier_is_still_heard() {
-    for is_carrier_heard in [true, false] {
-        let mut rig = Rig::new();
-        rig.hear_from(TWINS[0], 1, 6).unwrap();
-        for id in 1..=9 {
-            rig.hear_from(TWINS[usize::from(!is_carrier_heard)], 0, id).unwrap();
-            rig.wait(TICK);
-        }
-        assert_eq!(rig.host.gist(rig.out.now).map(|gist| gist.missing), is_carrier_heard.then_some(1));
-        assert!(rig.out.notes.is_empty(), "a twin that nobody needs calls no child");
+fn a_twin_that_has_not_called_a_child_gives_no_answer_for_a_lease_before_it_gives_that_up() {
+    let mut rig = Rig::new();
+    rig.hear_from(TWINS[0], 1, 6).unwrap();
+    let missing = Vec::from_iter((1..=20).map(|id| {
+        rig.hear_from(TWINS[0], 0, id).unwrap();
+        rig.wait(TICK);
+        rig.missing()
+    }));
+    assert_eq!([8, 9, 17, 19].map(|tick| missing[tick]), [Some(0), None, None, Some(1)]);
+    assert!(rig.out.notes.is_empty(), "a twin that nobody needs calls no child");
+}
+
+#[test]
+fn a_child_that_replies_to_no_call_is_given_up_at_the_limit() {
+    let mut rig = Rig::new();
+    rig.hear(1, 6);
+    for id in 1..=9 {
+        rig.hear(0, id);
+        rig.wait(TICK);
+        assert_eq!(rig.missing(), Some((id == 9).into()), "after {id} ticks");
+    }
+}
+
+#[test]
+fn a_child_that_is_heard_is_not_given_up_for_the_age_of_its_readings() {
+    let mut rig = Rig::new();
+    let up = Header::Up(Up { number: 1, kind: Kind::Plain, is_chosen: true, due_in: TICK.into() });
+    for id in 1..=30 {
+        rig.hear(0, id);
+        let note = Note::new(PART, up, Some(Dated { age_ms: 1_700, ..rig.frame(id) }));
+        rig.host.hear(1, rig.sender(GATEWAYS[1]), note, &rig.out).unwrap();
+        rig.wait(TICK);
+        assert_eq!(rig.missing(), Some(0));
     }
 }
 

@@ -1,4 +1,8 @@
 //! Which children a host has, which it waits for, and when it gives one up.
+//!
+//! An old frame does not show that a child's readings are missing: they may only be slow on their way. So a child is given up
+//! only if it is also *silent*: it is overdue, and has had time to reply to this host's calls. Until then its frame is kept for as
+//! long as it could hold a lease, and after that the host gives no answer.
 
 use std::time::Duration;
 
@@ -7,7 +11,16 @@ use poletop_plan::NodeId;
 use super::{Gist, Host, Place};
 use crate::Instant;
 use crate::edge::{Heard, Rhythm};
-use crate::timing::{LACK_LIFE, LEASE, LEAST_LIMIT, TICK};
+use crate::link::Sender;
+use crate::timing::{LACK_LIFE, LATE, LEASE, LEAST_LIMIT, TICK};
+
+/// No lease could be served over a link that is slower than this, so a child whose notes take longer counts as silent.
+const SLOWEST_NOTE: Duration = LATE.saturating_mul(2);
+/// A part is silent once this many calls, to all its hosts together, could have had replies.
+const LOST_CALLS: u32 = 8;
+/// A gateway tries every host by itself, and is silent this long after the first call. Any longer, and its death would end its
+/// neighbours' leases on harsh links.
+const GATEWAYS_SILENCE: Duration = Duration::from_millis(500);
 
 impl Host {
     /// This node is alive, and does not have the plan.
@@ -28,7 +41,7 @@ impl Host {
         // A gateway that nobody has called, or mirrored, has had no reason to send.
         if now < until && self.twins_heard.iter().chain([&self.needed_until]).all(|&time| now - time > LEASE) {
             self.expire(now);
-            self.table.wait_for_missing(now + LEAST_LIMIT, |place| self.places[place].is_gateway);
+            self.table.wait_for_missing(now, |place| self.places[place].is_gateway);
         }
         self.needed_until = self.needed_until.max(until);
         if !was_needed && now < until {
@@ -40,24 +53,71 @@ impl Host {
         now < self.needed_until
     }
 
-    /// Gives up each child whose frame is too old.
+    /// A frame of this child has come, directly or from a twin.
+    pub(super) fn hear_of(&mut self, place: usize, sender: Sender, now: Instant) {
+        if now - sender.sent < SLOWEST_NOTE {
+            self.places[place].called = Instant::NEVER;
+        }
+    }
+
+    pub(super) fn note_call(&mut self, place: usize, now: Instant) {
+        if self.places[place].called == Instant::NEVER && now >= self.places[place].due {
+            self.places[place].called = now;
+            self.review(place, now);
+        }
+    }
+
+    /// Of a frame that is taken from this child.
+    pub(super) fn greatest_age(&self, place: usize) -> Duration {
+        if self.places[place].called == Instant::NEVER { LEASE } else { self.rhythm.limit }
+    }
+
+    /// From when the child is silent, unless it is heard of first.
+    fn silent_from(&self, place: usize) -> Instant {
+        let Place { ref callers, is_gateway, due, called, carrier, had_no_frame, .. } = self.places[place];
+        if !is_gateway {
+            let hop = self.callers[callers.clone()].iter().map(|it| it.hop).max().unwrap_or_default().min(2 * TICK);
+            let retry = self.rhythm.of_child(hop, Duration::ZERO).retry();
+            let wait = (hop + retry * LOST_CALLS / callers.len().max(1) as u32).max(TICK * 3 / 2);
+            // Another of its hosts may be taking over.
+            return (called + wait).max(had_no_frame + LEAST_LIMIT);
+        }
+        // If the twin that carried its frames has fallen silent too, it may have yet to find this host.
+        let twin = self.twins.iter().position(|&twin| Some(twin) == carrier);
+        let has_lost_its_host = twin.is_some_and(|twin| self.twins_heard[twin] < due);
+        (called + GATEWAYS_SILENCE).max(if has_lost_its_host { due + LEAST_LIMIT } else { Instant::LONG_AGO })
+    }
+
+    /// From when the child is missing, unless it is heard of first.
+    fn missing_from(&self, place: usize) -> Instant {
+        let oldest = self.table.held(place).map(|held| held.frame.oldest);
+        let too_old = oldest.or(self.table.awaited_since(place)).unwrap_or(Instant::LONG_AGO) + self.rhythm.limit;
+        // A twin that nobody needs calls no child, and a child that is heard may never have a frame to give.
+        self.silent_from(place).clamp(too_old, too_old + LEASE)
+    }
+
+    fn review(&mut self, place: usize, now: Instant) {
+        let lapses = self.table.held(place).map_or(Instant::NEVER, |held| held.frame.oldest + LEASE);
+        self.table.review_at(place, self.missing_from(place).min(lapses).max(now));
+    }
+
+    /// Gives up each child that is missing, and drops each frame that is older than a lease.
     pub fn expire(&mut self, now: Instant) {
-        // A gateway may be sound, and is given time, if the twin that carried its frames has fallen silent too. So is a part, if
-        // another of its own hosts is taking over.
-        let excuse = |place: usize, carrier: Option<NodeId>| {
-            let Place { due, carrier: last_carrier, is_gateway, had_no_frame, .. } = self.places[place];
-            if !is_gateway && now - had_no_frame < 2 * TICK {
-                return Some(had_no_frame + LEAST_LIMIT);
+        while let Some(place) = self.table.due_for_review(now) {
+            if now >= self.missing_from(place) {
+                self.table.give_up(place, now);
+                continue;
             }
-            let twin = self.twins.iter().position(|&twin| Some(twin) == carrier.or(last_carrier))?;
-            (is_gateway && self.twins_heard[twin] < due).then_some(due + LEAST_LIMIT)
-        };
-        self.table.expire(now, self.rhythm.limit, excuse);
+            if self.table.held(place).is_some_and(|held| now - held.frame.oldest >= LEASE) {
+                self.table.drop_frame(place, now);
+            }
+            self.review(place, now);
+        }
     }
 
     /// `None` while it has listened too briefly to know whether a child that it has not heard is missing.
     pub fn gist(&self, now: Instant) -> Option<Gist> {
-        (now >= self.table.complete_at()).then(|| self.table.gist(now))
+        self.table.is_complete().then(|| self.table.gist(now))
     }
 
     /// By place.
@@ -84,11 +144,7 @@ impl Host {
         self.rhythm
     }
 
-    /// A much lower limit takes effect only once the children have had time to hear of it.
-    pub fn set_rhythm(&mut self, rhythm: Rhythm, now: Instant) {
-        let is_lower = rhythm.limit + TICK / 4 < self.rhythm.limit;
-        self.lower_since = if is_lower { self.lower_since.min(now) } else { Instant::NEVER };
-        let is_early = is_lower && now - self.lower_since < self.rhythm.linger + rhythm.depth * 2;
-        self.rhythm = Rhythm { limit: if is_early { self.rhythm.limit } else { rhythm.limit }, ..rhythm };
+    pub fn set_rhythm(&mut self, rhythm: Rhythm) {
+        self.rhythm = rhythm;
     }
 }
