@@ -28,7 +28,7 @@ mod allocator {
 
 /// One control program for a whole grid, run on the controllers beside the equipment.
 #[derive(Parser)]
-#[command(name = "poletop", version, help_template = help_template())]
+#[command(name = "poletop", version = poletop_edge::BUILD, help_template = help_template())]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,

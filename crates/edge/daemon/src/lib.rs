@@ -30,5 +30,8 @@ pub use socket::{Stopper, Traffic};
 pub use totals::Totals;
 pub use traces::TraceFile;
 
+/// As in `0.1.0+1a2b3c4d`. Only a release that was built from git has the commit.
+pub const BUILD: &str = env!("POLETOP_BUILD");
+
 /// Changes whenever nodes of two builds could no longer understand each other. Both kinds of handshake depend on it.
 pub const PROTOCOL: &[u8] = b"poletop/6";

@@ -10,7 +10,7 @@ static ALLOCATOR: poletop_edge::memory::Counting = poletop_edge::memory::Countin
 
 /// The part of poletop that runs beside the equipment
 #[derive(Parser)]
-#[command(name = "poletop-edge", version)]
+#[command(name = "poletop-edge", version = poletop_edge::BUILD)]
 enum Command {
     /// Run a pole's controller
     Node(Node),

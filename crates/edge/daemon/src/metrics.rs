@@ -8,9 +8,10 @@ use std::time::Duration;
 use poletop_protocol::link;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
-use crate::{Totals, gateway};
+use crate::{BUILD, Totals, gateway};
 
 /// Callers are served one at a time, so none may take long.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -54,6 +55,7 @@ fn answer(mut caller: TcpStream, totals: &impl Page) -> io::Result<()> {
 
 fn page(totals: &impl Page) -> String {
     let mut registry = Registry::with_prefix("poletop");
+    registry.register("build", "The build that is running", Info::new([("build", BUILD)]));
     for (name, help, value) in totals.counters() {
         registry.register(name, help, ConstCounter::new(value));
     }

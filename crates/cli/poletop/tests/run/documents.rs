@@ -1,11 +1,10 @@
-//! Follows the examples in the documents.
+//! Follows the examples in the documents, with nothing but what the Debian package has.
 //!
 //! A block whose language is followed by a name is a file to save. In a `console` block each `$` line is run, and must
 //! print the lines under it in that order, among others. Words after `console` say more: it `fails`; its output
 //! `varies` in its numbers; it is `live`, and may be asked until the cluster has caught up; or it runs in the `background`.
 
 use std::os::unix::fs::symlink;
-use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
@@ -26,7 +25,7 @@ impl Drop for Background {
 }
 
 fn shell(trial: &Trial, line: &str) -> Command {
-    let binaries = Path::new(env!("CARGO_BIN_EXE_poletop")).parent().unwrap();
+    let binaries = trial.path("installed/usr/bin");
     let mut shell = trial.other_command("sh");
     shell.args(["-c", &format!("exec 2>&1 {line}")]).current_dir(trial.path("out"));
     shell.env("PATH", format!("{}:{}", binaries.display(), env::var("PATH").unwrap()));
@@ -57,11 +56,22 @@ fn follow(trial: &Trial, line: &str, shown: &str, words: &[&str]) {
     }
 }
 
+fn unpack_the_package(trial: &Trial) {
+    let mut package = Command::new(repository("scripts/package"));
+    package.args([env!("CARGO_BIN_EXE_poletop"), "amd64"]).arg(trial.path("packages"));
+    let made = package.env("DPKG_DEB_COMPRESSOR_TYPE", "none").output().unwrap();
+    assert!(made.status.success(), "{}", String::from_utf8_lossy(&made.stderr));
+    let mut unpack = Command::new("dpkg-deb");
+    unpack.args(["--extract", String::from_utf8(made.stdout).unwrap().trim()]).arg(trial.path("installed"));
+    assert!(unpack.status().unwrap().success());
+}
+
 /// A late step of the document must leave `last_file`, to show that the steps were found.
 fn follow_all(document: &str, last_file: &str) {
     let trial = Trial::empty();
     fs::create_dir(trial.path("out")).unwrap();
-    symlink(repository("examples"), trial.path("examples")).unwrap();
+    unpack_the_package(&trial);
+    symlink(trial.path("installed/usr/share/poletop/examples"), trial.path("examples")).unwrap();
     let mut running = Vec::new();
     for block in document.split("```").skip(1).step_by(2) {
         let (marking, text) = block.split_once('\n').unwrap();

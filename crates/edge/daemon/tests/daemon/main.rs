@@ -175,7 +175,7 @@ fn two_nodes_cannot_share_a_data_folder() {
 }
 
 #[test]
-fn the_metrics_pages_have_all_that_the_example_alerts_use() {
+fn the_metrics_pages_have_all_that_the_example_alerts_and_the_dashboard_use() {
     let mut rig = Rig::new();
     rig.config.metrics = Some(poletop_ports::unused());
     rig.start();
@@ -183,8 +183,12 @@ fn the_metrics_pages_have_all_that_the_example_alerts_use() {
     let pages = || [rig.config.metrics, gateway.config.metrics].map(metrics);
     eventually("both pages show the session", || pages().iter().all(|it| it.contains("\npoletop_connected_total 1\n")));
 
-    let (page, alerts) = (pages().concat(), include_str!("../../../../../deploy/alerts.yml"));
-    let used =
-        alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_').filter(|word| word.starts_with("poletop_"));
-    assert!(used.inspect(|name| assert!(page.contains(&format!("\n{name} ")), "no {name} in {page}")).count() > 5);
+    let page = pages().concat();
+    assert!(page.contains(&format!("\npoletop_build_info{{build=\"{}\"}} 1\n", poletop_edge::BUILD)), "{page}");
+    let shown = Vec::from_iter(page.lines().filter_map(|line| line.split([' ', '{']).next()));
+    for user in [include_str!("../../../../../deploy/alerts.yml"), include_str!("../../../../../deploy/grafana.json")] {
+        let words = user.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+        let used = words.filter(|word| word.starts_with("poletop_"));
+        assert!(used.inspect(|name| assert!(shown.contains(name), "no {name} in {page}")).count() > 5);
+    }
 }
