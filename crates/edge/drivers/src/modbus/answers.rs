@@ -169,10 +169,14 @@ impl Answers {
     }
 
     /// Whether a marker can show that no answer is left over. It cannot if one could be a refusal, as the marker's own may be.
+    pub fn can_prove(&self) -> bool {
+        self.has_refused == [false; 2] && self.ignored_markers < MOST_IGNORED_MARKERS
+    }
+
+    /// Ends a run of reads, and says whether a marker is to follow them.
     pub fn begin_proof(&mut self, address: u16) -> bool {
-        let has_refused = std::mem::take(&mut self.has_refused);
-        self.has_refused[1] = has_refused[0];
-        let can = has_refused == [false; 2] && self.ignored_markers < MOST_IGNORED_MARKERS;
+        let can = self.can_prove();
+        self.has_refused = [false, self.has_refused[0]];
         self.open_marker = can.then_some((address, Next::Wider));
         can
     }
@@ -181,6 +185,7 @@ impl Answers {
         self.refuses_wider_reads |= read == Next::Wider && is_refused;
         if read == Next::Trial {
             self.ignored_markers += 1;
+            self.repeats.note_ignored_marker();
         } else {
             self.is_in_step = self.doubted_until.is_none();
             if self.open_marker.take() == self.ignored {

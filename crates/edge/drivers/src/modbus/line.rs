@@ -165,7 +165,6 @@ impl Line {
             slowest_in_turn: Duration::ZERO,
             is_a_probe: false,
             closing_marker: Default::default(),
-            last_count: 0,
             is_firm: false,
             was_deferred: false,
         }
@@ -233,8 +232,6 @@ pub struct Turn<'a> {
     pub is_a_probe: bool,
     /// A read that is wider than the last, by table, address and count.
     closing_marker: (Table, u16, u16),
-    /// The count of that last read itself.
-    last_count: u16,
     /// While this is set no request is given up early, because one that is sent again may actuate twice.
     pub is_firm: bool,
     /// Whether the device said of the last write that it would take long.
@@ -291,14 +288,14 @@ impl Turn<'_> {
         let shape = Shape::of(&request_to_read(table, address, count));
         // Many devices refuse a read that splits a value of two registers.
         let wider = count + 2 * step;
-        (self.closing_marker, self.last_count) = ((table, address, wider), count);
+        self.closing_marker = (table, address, wider);
         while let Medium::Serial { .. } = self.line.link {
             self.check_doubt()?;
             let spoke_last = self.line.last_heard.get() == Some(self.seat.unit.id);
             let next = self.with_answers(|it| it.next_read(shape, address, spoke_last));
-            self.is_unproven |= next == Next::Unproven;
             let asked_for = match next {
-                Next::Reading | Next::Unproven => break,
+                Next::Reading => break,
+                Next::Unproven => return self.read_after_its_like(table, address, count).await,
                 Next::Wider => wider,
                 Next::Marker if count > step => count - step,
                 Next::Marker => count + step,
@@ -313,15 +310,48 @@ impl Turn<'_> {
                 return Ok(words);
             }
         }
-        self.check_doubt()?;
-        let answer = self.ask(table, address, count).await;
-        self.check_doubt()?;
-        if !answer.as_ref().is_err_and(is_unanswered) && matches!(self.line.link, Medium::Serial { .. }) {
-            let words = answer.as_ref().ok().cloned();
-            self.with_answers(|it| it.repeats.note_answer((table, address), words.clone(), self.is_unproven));
-            self.note_reading(address, words);
+        let answer = self.ask_for_a_reading(table, address, count).await?;
+        if let Medium::Serial { .. } = self.line.link {
+            self.note_reading(address, answer.as_ref().ok().cloned());
         }
-        answer.with_context(|| format!("cannot read address {address}"))
+        answer
+    }
+
+    /// For a read that the last question's answer would fit as well. See [`super::repeats`].
+    async fn read_after_its_like(&mut self, table: Table, address: u16, count: u16) -> Result<Vec<u16>> {
+        self.is_unproven = true;
+        let before = self.with_answers(|it| it.repeats.last().cloned());
+        let mut answer = self.ask_for_a_reading(table, address, count).await?;
+        match self.with_answers(|it| (it.repeats.may_be_behind(), it.can_prove())) {
+            (true, false) => {
+                let first = std::mem::replace(&mut answer, self.ask_for_a_reading(table, address, count).await?).ok();
+                // Either the registers have just changed or the unit is behind, and must not fall further behind.
+                if first.as_ref() != answer.as_ref().ok() {
+                    self.may_have_a_repeat |= before == Some(first);
+                    self.expect_silence(overdue_after(self.slowest_in_turn)).await?;
+                }
+            }
+            // A refusal later in this poll would leave it with neither a marker nor a second answer.
+            (true, true) => self.may_have_a_repeat = true,
+            (false, _) => {}
+        }
+        self.note_reading(address, answer.as_ref().ok().cloned());
+        answer
+    }
+
+    /// It fails if there is no answer. The inner error is a refusal.
+    async fn ask_for_a_reading(&mut self, table: Table, address: u16, count: u16) -> Result<Result<Vec<u16>>> {
+        self.check_doubt()?;
+        let answer = self.ask(table, address, count).await.with_context(|| format!("cannot read address {address}"));
+        self.check_doubt()?;
+        if answer.as_ref().is_err_and(is_unanswered) {
+            return answer.map(Ok);
+        }
+        if let Medium::Serial { .. } = self.line.link {
+            let words = answer.as_ref().ok().cloned();
+            self.with_answers(|it| it.repeats.note_answer((table, address), words, self.is_unproven));
+        }
+        Ok(answer)
     }
 
     fn note_reading(&mut self, address: u16, words: Option<Vec<u16>>) {
@@ -347,32 +377,24 @@ impl Turn<'_> {
             self.with_answers(|it| it.note_read(Next::Wider, answer.is_none()));
             self.check_doubt()?;
         } else {
-            let least = if may_have_a_repeat || is_wary { HURRIED_PATIENCE } else { Duration::ZERO };
+            let timed_out = now() + self.seat.unit.timeout;
+            let least = if is_wary { HURRIED_PATIENCE } else { Duration::ZERO };
             self.expect_silence(overdue_after(self.slowest_in_turn).max(least)).await?;
             ensure!(!may_have_a_repeat, NoAnswer::Distrusted);
-            if self.with_answers(|it| it.repeats.may_be_behind()) {
-                return self.rule_out_a_slow_answer().await;
+            match self.with_answers(|it| (it.repeats.may_be_behind(), it.repeats.has_unproven_news())) {
+                (true, true) => self.expect_silence_until(timed_out).await?,
+                (true, false) => return Ok(()),
+                (false, _) => {}
             }
         }
         self.with_answers(|it| it.repeats.note_in_step());
         Ok(())
     }
 
-    /// A unit answers in order, so the last read is asked again. If its first answer is still to come, however late, then this
-    /// question is either not answered or followed by one answer too many.
-    async fn rule_out_a_slow_answer(&mut self) -> Result<()> {
-        let (table, address, _) = self.closing_marker;
-        let words = if_given(self.ask(table, address, self.last_count).await)?;
-        self.check_doubt()?;
-        self.with_answers(|it| it.repeats.note_answer((table, address), words, true));
-        let timed_out = now() + self.seat.unit.timeout;
-        self.expect_silence(overdue_after(self.slowest_in_turn)).await?;
-        if self.with_answers(|it| it.repeats.has_unproven_news()) {
-            while now() < timed_out {
-                ensure!(!self.must_give_way(), NoAnswer::Distrusted);
-                self.expect_silence(GLANCE).await?;
-            }
-            self.with_answers(|it| it.repeats.note_in_step());
+    async fn expect_silence_until(&mut self, end: Duration) -> Result<()> {
+        while now() < end {
+            ensure!(!self.must_give_way(), NoAnswer::Distrusted);
+            self.expect_silence(GLANCE).await?;
         }
         Ok(())
     }

@@ -189,6 +189,30 @@ fn registers_that_have_been_equal_are_told_apart_though_each_answer_is_slower_th
 }
 
 #[test]
+fn registers_that_have_been_equal_are_told_apart_though_a_slow_answer_is_followed_by_one_after_the_timeout() {
+    assert_equal_registers_are_told_apart(600, 240, &[350, 2_000]);
+}
+
+/// A busy machine only lengthens the gaps, so it is enough that one fall is seen soon.
+#[test]
+fn registers_that_become_equal_cost_one_timeout_of_silence_and_no_other_wait() {
+    let device = Device::over_rtu();
+    device.set_map("input.voltage.v = { address = 0 }\ninput.power.kw = { address = 2 }");
+    device.state().silent.extend(ONLY_WIDER_READS);
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 200"));
+    let wait_for_a_fall = |value: u16| {
+        device.state().changes_before = Some((VOLTS, vec![(VOLTS, 230), (POWER, 100 + value)]));
+        gateway.await_sample(&format!("a power kw={}", 100 + value));
+        gateway.await_more("a", 4);
+        device.state().changes_before = Some((VOLTS, vec![(VOLTS, value), (POWER, value)]));
+        gateway.await_sample(&format!("a power kw={value}"));
+        let first = gateway.samples.iter().position(|it| it.values[0].to_f64() == f64::from(value)).unwrap();
+        gateway.samples[first].arrived - gateway.samples[first - 1].arrived
+    };
+    assert!((40..50).map(wait_for_a_fall).any(|gap| gap < Duration::from_millis(600)));
+}
+
+#[test]
 fn reads_that_are_alike_cost_no_further_request() {
     let device = Device::over_rtu();
     device.set_map("input.voltage.v = { address = 0 }\ninput.power.kw = { address = 2 }");
