@@ -27,8 +27,28 @@ and the roll call could never end. It is now those that have work in the plan.
 Nor does a backup always know of every permit before it. One that was taken during a roll call was restored, the absent gateway's claim was ignored as old, and a tripped latch
 was lifted with no hand-over. A roll call now carries on any that is unfinished. The cost is that a device which was between two gateways at that backup needs a release.
 
-**Limits.** The gateways' disks are the only record left. So there can still be two writers if the first gateway's disk is also from before the move, or if it is empty
-and the second gateway has no work in the restored plan. Either ends when the second gateway is heard. A stolen gateway can claim a device that is not yet accounted for. That holds the
+## A gateway's disk can be old too
+
+The roll call first believed every inventory. With the first gateway's disk from before the move, it claimed the device, and had it at once while the second was cut off and writing.
+
+| option | |
+| --- | --- |
+| Believe a disk unless some slice shows that changes were lost | Restored slices replace that evidence, and it may all be behind the same cut. |
+| Put the revision of the last move in every slice | The same, and only the slices that changed since would have it. |
+| **Believe only memory** | A gateway that has run since its last permit would itself have let go. One that has restarted is treated as if its disk were old, as a keeper is. |
+
+Such a gateway's claims are *deferred* until all have answered, and the claim with the latest permit then counts. It gets no permit meanwhile, since an empty one would make it drop its `kept` states.
+The cost falls on a restore that comes with a blackout: one dark gateway keeps all that restarted at their fail-safes. An administrator is at work then in any case, so an alarm offers `poletop release --absent`.
+
+## What no design can do
+
+Take two histories. In one, the device moved from A to B, every disk that can be reached went back to before that, and B is cut off. In the other nothing moved, the same nodes only restarted, and B is off or does not exist.
+Every node that can be reached has the same disk and hears the same packets in both, so it does the same in both. If A ever gets its device in the second, there are two writers in the first.
+
+Waiting for B tells them apart, and we now do wherever a loss is known and B has work. Two cases are left. If nothing that can be reached shows the loss, the second history is an ordinary power cut, after which one dead gateway
+must not stop the grid. And if the backup lacks B, there is nobody to wait for: no restarted gateway could ever go on without a person. Either ends when B is heard.
+
+A stolen gateway can claim a device that is not yet accounted for. That holds the
 device at its fail-safe, under the thief's name in `status`, until the gateway is revoked.
 
 **Tests.** `keeper/tests/cluster/roll_call.rs`.

@@ -186,6 +186,8 @@ pub struct Inventory {
     /// That permit's, or 0 if it knows of none.
     pub number: u64,
     pub devices: Vec<DeviceName>,
+    /// It has restarted since that permit, so all this rests on a disk that may be old.
+    pub is_from_disk: bool,
     /// Over [`Inventory::text`].
     pub signature: Vec<u8>,
 }
@@ -287,7 +289,7 @@ impl LetGo {
 impl Inventory {
     /// What a gateway signs.
     pub fn text(&self) -> Vec<u8> {
-        encode(&("inventory", self.number, &self.devices))
+        encode(&("inventory", self.number, &self.devices, self.is_from_disk))
     }
 }
 

@@ -166,7 +166,7 @@ pub enum Change {
     RevokeOperator { operator: String },
     /// Says that the gateways which hold these devices are off their wires, so that their new gateways may write to them.
     Release {
-        /// Each as `table/id`.
+        /// Each as `table/id`. In a roll call it may name an absent gateway, or be `*` for all of those.
         devices: Vec<String>,
     },
     /// Has a `hold` command whose outcome is unknown sent once, if the rules still give it.
@@ -235,6 +235,9 @@ impl Request {
 }
 
 impl Change {
+    /// What a release names to answer for all the gateways that a roll call waits for.
+    pub const ALL_ABSENT: &str = "*";
+
     pub fn deploy(program: Option<ProgramText>, grid: Option<&Grid>) -> Change {
         let files = |grid: &Grid| grid.sheets.iter().map(|(name, sheet)| (name.clone(), sheet.text().into())).collect();
         let (insist, leave, based_on, shelve) = (false, Leave::new(), None, Vec::new());

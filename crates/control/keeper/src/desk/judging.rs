@@ -81,11 +81,19 @@ impl Keeper {
                  archive. Revoke it once `poletop status` no longer lists it. \
                  If the successor cannot be started, `poletop keeper replace` that too"
             )),
+            Change::Release { devices }
+                if devices.iter().any(|it| it == Change::ALL_ABSENT) && self.absentees(..).next().is_none() =>
+            {
+                Some("no roll call waits for any gateway".to_owned())
+            }
             Change::Release { devices } => {
                 let held = ahead.custody.holds().map(|(device, _)| device).chain(ahead.custody.roll_call.missing());
                 let held = BTreeSet::from_iter(held.map(ToString::to_string));
                 let is_absent = |gateway: NodeId| self.absentees(gateway..=gateway).next().is_some();
-                let free = devices.iter().find(|name| !held.contains(*name) && !is_absent(NodeId::of(name)))?;
+                let free = devices
+                    .iter()
+                    .filter(|&it| it != Change::ALL_ABSENT)
+                    .find(|name| !held.contains(*name) && !is_absent(NodeId::of(name)))?;
                 Some(format!("no gateway holds {free}. `poletop status` lists the devices that wait to be let go"))
             }
             Change::SendCommand { device, output } | Change::DismissCommand { device, output }

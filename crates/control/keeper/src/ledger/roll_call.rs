@@ -3,15 +3,19 @@
 //! The lost part may have given any device to any gateway. Only the gateways still know, so each must say what it has before
 //! it gets another permit. A device is *accounted for* once some gateway has said that it has it, and no permit names it
 //! before then. If none has it, it is free when every gateway with work has answered.
+//!
+//! A gateway that has restarted knows only what its disk says, and that may be from before a move. So its claims are *deferred*:
+//! it gets no permit until every gateway with work has answered, and then the claim with the latest permit counts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use imbl::OrdSet;
+use imbl::{OrdMap, OrdSet};
 use poletop_plan::{DeviceName, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::{Custody, Hold, Ledger};
+use crate::Change;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct RollCall {
@@ -23,6 +27,7 @@ pub struct RollCall {
     answered: OrdSet<NodeId>,
     /// The gateways that an administrator has said are gone.
     released: BTreeSet<NodeId>,
+    deferred: OrdMap<NodeId, Account>,
     accounted_for: OrdSet<DeviceName>,
     /// The devices that are not accounted for, though their gateways in the grid model have answered.
     missing: BTreeMap<DeviceName, Missing>,
@@ -45,11 +50,12 @@ enum Missing {
 }
 
 /// A gateway's answer, set against the devices that the ledger gives it or says that it holds.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Account {
     pub gateway: Arc<str>,
     /// Of its last permit.
     pub number: u64,
+    pub is_from_disk: bool,
     pub expected: Vec<DeviceName>,
     pub unexpected: Vec<DeviceName>,
     pub lacking: Vec<DeviceName>,
@@ -85,8 +91,20 @@ impl RollCall {
         self.is_open() && !self.answered.contains(&gateway)
     }
 
-    pub fn is_held_up_by(&self, gateway: NodeId) -> bool {
-        self.is_calling() && !self.answered.contains(&gateway) && !self.released.contains(&gateway)
+    pub fn defers(&self, gateway: NodeId) -> bool {
+        self.deferred.contains_key(&gateway)
+    }
+
+    pub fn count_deferred(&self) -> usize {
+        self.deferred.len()
+    }
+
+    pub fn waits_for_absentees(&self) -> bool {
+        self.is_calling() && !self.released.contains(&NodeId::of(Change::ALL_ABSENT))
+    }
+
+    pub fn is_absent(&self, gateway: NodeId) -> bool {
+        !self.answered.contains(&gateway) && !self.released.contains(&gateway)
     }
 
     pub fn withholds(&self, device: &DeviceName) -> bool {
@@ -153,20 +171,30 @@ impl Custody {
     /// `number` is that of a permit at this entry.
     pub(super) fn hear_roll_call(&mut self, news: RollCallNews, number: u64) {
         for account in news.accounts {
-            self.hear_account(account, number);
+            let (id, claims) = (NodeId::of(&account.gateway), account.expected.len() + account.unexpected.len());
+            self.roll_call.answered.insert(id);
+            if !account.expected.is_empty() {
+                self.writers.insert(id);
+            }
+            if account.is_from_disk && claims > 0 && self.roll_call.is_calling() {
+                self.roll_call.deferred.insert(id, account);
+            } else {
+                self.hear_account(account, number);
+            }
         }
         self.roll_call.miss(news.added, Missing::Unknown);
         if news.is_over {
+            let mut deferred = Vec::from_iter(std::mem::take(&mut self.roll_call.deferred));
+            deferred.sort_by_key(|(_, account)| std::cmp::Reverse(account.number));
+            for (_, account) in deferred {
+                self.hear_account(account, number);
+            }
             self.roll_call.end();
         }
     }
 
-    fn hear_account(&mut self, Account { gateway, number, expected, unexpected, lacking }: Account, since: u64) {
-        let (id, is_news) = (NodeId::of(&gateway), number > self.roll_call.known_to);
-        self.roll_call.answered.insert(id);
-        if !expected.is_empty() {
-            self.writers.insert(id);
-        }
+    fn hear_account(&mut self, Account { gateway, number, expected, unexpected, lacking, .. }: Account, since: u64) {
+        let is_news = number > self.roll_call.known_to;
         for device in expected {
             self.unclaimed.remove(&device);
             self.roll_call.account_for(device);

@@ -34,7 +34,13 @@ impl Cluster {
     pub fn inventory(&self, gateway: &str, signer: &str) -> Option<Box<Inventory>> {
         let (number, devices) =
             self.permits.get(gateway).map(|it| (it.number, it.terms.devices.clone())).unwrap_or_default();
-        Some(Box::new(Inventory { gateway: gateway.into(), number, devices, signature: signer.into() }))
+        Some(Box::new(Inventory {
+            gateway: gateway.into(),
+            number,
+            devices,
+            is_from_disk: false,
+            signature: signer.into(),
+        }))
     }
 
     /// Asks every keeper, and gives any permit that comes within a second.

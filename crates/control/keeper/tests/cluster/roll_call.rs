@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use poletop_keeper::Change;
 use poletop_language::Gateways;
 use poletop_plan::NodeId;
-use poletop_plan::permit::{ForGateways, PermitRequest};
+use poletop_plan::permit::{ForGateways, Inventory, PermitRequest};
 
 use crate::bench::{Cluster, seconds};
 use crate::operator::{grid, grid_with};
@@ -30,11 +30,17 @@ impl Cluster {
         self.save(restore(backup));
     }
 
-    fn answer_for_all_but(&mut self, absent: &str) {
+    fn answer_for_all_but(&mut self, absent: &[&str]) {
         let gateways = BTreeSet::from_iter(Gateways::of_all_devices(&grid()).values().map(ToString::to_string));
-        for gateway in gateways.iter().filter(|&it| it != absent) {
+        for gateway in gateways.iter().filter(|it| !absent.contains(&it.as_str())) {
             self.permit(gateway);
         }
+    }
+
+    /// As a gateway that has restarted with this on its disk.
+    fn is_permitted_with(&mut self, disk: &Inventory) -> bool {
+        let inventory = Some(Box::new(Inventory { is_from_disk: true, ..disk.clone() }));
+        self.ask_once(&disk.gateway, PermitRequest { inventory, ..at_a_start() }).is_some()
     }
 
     fn assert_waits_for(&mut self, holder: &str) {
@@ -90,7 +96,7 @@ fn a_device_at_a_gateway_that_the_backup_lacks_waits_though_all_the_others_have_
     let permit = cluster.permits.remove(NEW).unwrap();
     cluster.permits.insert("annex".into(), permit);
     cluster.lose_all_and_restore(&backup);
-    cluster.answer_for_all_but("annex");
+    cluster.answer_for_all_but(&["annex"]);
     cluster.assert_waits_for("annex");
 }
 
@@ -110,7 +116,7 @@ fn a_gateway_with_an_empty_disk_waits_until_each_other_has_answered_or_is_said_t
     for is_gone in [false, true] {
         let (mut cluster, backup) = backed_up();
         cluster.lose_all_and_restore(&backup);
-        cluster.answer_for_all_but(NEW);
+        cluster.answer_for_all_but(&[NEW]);
         assert!(!cluster.may_write(OLD));
         assert!(matches!(cluster.for_gateways.last(), Some(ForGateways::Summons(all)) if *all == [NodeId::of(NEW)]));
         match is_gone {
@@ -144,4 +150,39 @@ fn a_device_that_was_added_after_the_backup_and_is_added_again_elsewhere_waits_t
     cluster.save(move_to(OLD));
     cluster.save(release("inverter/spare"));
     cluster.assert_waits_for(NEW);
+}
+
+#[test]
+fn a_gateway_whose_disk_is_from_before_a_lost_move_does_not_get_the_device_while_the_other_has_it() {
+    for has_the_other_restarted in [false, true] {
+        let (mut cluster, backup) = backed_up();
+        cluster.permit(OLD);
+        let old_disk = cluster.inventory(OLD, OLD).unwrap();
+        cluster.move_the_inverter();
+        cluster.lose_all_and_restore(&backup);
+        assert!(!cluster.is_permitted_with(&old_disk));
+        cluster.answer_for_all_but(&[OLD, NEW]);
+        assert!(!cluster.is_permitted_with(&old_disk));
+        if has_the_other_restarted {
+            assert!(cluster.is_permitted_with(&cluster.inventory(NEW, NEW).unwrap()));
+        }
+        assert!(!cluster.may_write(NEW) && !cluster.may_write(OLD));
+        assert_eq!(cluster.holders(), [format!("{NEW} inverter/f1i1")]);
+        cluster.obey(NEW);
+        assert!(cluster.may_write(OLD));
+    }
+}
+
+#[test]
+fn one_release_answers_for_all_the_gateways_that_a_restarted_one_waits_for() {
+    let (mut cluster, backup) = backed_up();
+    cluster.permit(OLD);
+    let disk = cluster.inventory(OLD, OLD).unwrap();
+    cluster.lose_all_and_restore(&backup);
+    assert!(!cluster.is_permitted_with(&disk));
+    let leader = cluster.settle(3);
+    let alarms = cluster.boards[leader].keeper.as_ref().unwrap().status().alarms.concat();
+    assert!(alarms.contains("1 gateway that restarted") && alarms.contains("release --absent"), "{alarms}");
+    cluster.save(release("*"));
+    assert!(cluster.may_write(OLD));
 }

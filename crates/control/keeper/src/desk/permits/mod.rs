@@ -165,7 +165,8 @@ impl Keeper {
         let mut batch = self.take_batch();
         self.log_roll_call(&batch, &directory);
         let roll_call = &self.ahead().custody.roll_call;
-        for unheard in Vec::from_iter(batch.extract_if(.., |it| roll_call.awaits(it.gateway))) {
+        let must_wait = |it: &mut Taken| roll_call.awaits(it.gateway) || roll_call.defers(it.gateway);
+        for unheard in Vec::from_iter(batch.extract_if(.., must_wait)) {
             self.desk.permits.requests.forget(&unheard);
         }
         self.log_words(&batch, &directory);

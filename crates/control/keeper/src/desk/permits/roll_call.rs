@@ -25,6 +25,9 @@ impl Keeper {
         }
         let holders = custody.holders();
         for &Taken { gateway, ref request, .. } in batch {
+            if roll_call.defers(gateway) {
+                continue;
+            }
             let own = directory.devices_of(gateway);
             if !roll_call.awaits(gateway) {
                 news.added
@@ -50,24 +53,39 @@ impl Keeper {
     pub(crate) fn absentees(&self, among: impl RangeBounds<NodeId>) -> impl Iterator<Item = NodeId> {
         let (ledger, roll_call) = (self.ahead(), &self.ahead().custody.roll_call);
         let revoked = BTreeSet::from_iter(ledger.content.revoked_names().map(NodeId::of));
-        let working = ledger.roster.gateways(among).take_while(|_| roll_call.is_calling());
-        working.filter(move |gateway| roll_call.is_held_up_by(*gateway) && !revoked.contains(gateway))
+        let waits = roll_call.waits_for_absentees();
+        let working = ledger.roster.gateways(among).take_while(move |_| waits);
+        working.filter(move |gateway| roll_call.is_absent(*gateway) && !revoked.contains(gateway))
     }
 
     pub(crate) fn alarm_of_missing_devices(&self) -> Option<String> {
-        let missing = Some(self.ledger().custody.roll_call.missing().len()).filter(|&count| count > 0)?;
-        let mut alarm = format!(
-            "since the keepers lost part of their log, no gateway has accounted for {}, which `poletop status` lists as held. \
-             Once you are sure that no other gateway can reach one, `poletop release` it",
-            counted(missing, "device")
-        );
+        let roll_call = &self.ledger().custody.roll_call;
+        let (missing, deferred, mut effects) = (roll_call.missing().len(), roll_call.count_deferred(), Vec::new());
+        if deferred > 0 {
+            effects.push(format!("{} that restarted must wait for all the others", counted(deferred, "gateway")));
+        }
+        if missing > 0 {
+            effects.push(format!(
+                "no gateway has accounted for {}, which `poletop status` lists as held. \
+                 Once you are sure that no other gateway can reach one, `poletop release` it",
+                counted(missing, "device")
+            ));
+        }
+        if effects.is_empty() {
+            return None;
+        }
+        let mut alarm = format!("since the keepers lost part of their log, {}", effects.join(", and "));
         let absent = Vec::from_iter(
             self.absentees(..)
                 .take(NAMES_SHOWN)
                 .filter_map(|it| Some(printable(&self.desk.permits.directory.as_ref()?.name_of(it)?))),
         );
         if !absent.is_empty() {
-            alarm += &format!(". Start or release the gateways that have not answered, such as {}", absent.join(", "));
+            alarm += &format!(
+                ". Start or release the gateways that have not answered, such as {}. If the lost changes gave none of them \
+                 a device, run `poletop release --absent`",
+                absent.join(", ")
+            );
         }
         Some(alarm)
     }
@@ -76,5 +94,12 @@ impl Keeper {
 fn account(word: &Inventory, mut own: BTreeSet<DeviceName>) -> Account {
     let (expected, unexpected) = word.devices.iter().cloned().partition(|device| own.remove(device));
     let lacking = own.into_iter().collect();
-    Account { gateway: word.gateway.clone(), number: word.number, expected, unexpected, lacking }
+    Account {
+        gateway: word.gateway.clone(),
+        number: word.number,
+        is_from_disk: word.is_from_disk,
+        expected,
+        unexpected,
+        lacking,
+    }
 }
