@@ -101,7 +101,8 @@ keepers remember the last 1,000 patched rows, and a model that would undo one ne
 
 - Any change under a program that sums over the whole grid. That is one scope with one name, so every slice changes. It needs a plan for each branch under a hub.
 - Under a program that ranks rows, the reference is still run on the whole grid, for a deploy, a patch, and a put that feeds the rank. Its limits are on the whole, since the inspector runs it so.
-  Under other programs a patch is checked batch by batch, and so is a deploy on over 500,000 rows. Those could be saved, and be too large for the inspector.
+  Under other programs each batch was at first held to the limits of a whole grid, so four feeders that each fitted were saved though together they did not. Now a batch must take under half of what its own rows add
+  to the limits, or the whole grid is tried. The inspector has that much room to spare. Adding up each batch's exact work would be tighter, but a new leader would first have to run every batch.
 - Removing or reordering a controller, since sites are numbered by row. A change that is refused for a bad cell binds the whole model, to name its line.
 - A program and a preview, by nature. The old plan is kept until the new one is made, so at a million the two are near the default limit of 4 GB.
 

@@ -2,6 +2,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod address;
 mod assignment;
 mod circuit;
 mod command;
@@ -21,6 +22,7 @@ mod rows;
 mod slice;
 pub mod write;
 
+pub use address::{Address, NotAnAddress};
 pub use assignment::{Assignment, Assignments, Duty, SealedAssignment};
 pub use circuit::*;
 pub use command::{Command, OutputKind, StateColumn, StateKind, StateSpec, TimedAtom};

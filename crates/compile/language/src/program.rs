@@ -14,7 +14,12 @@ const ROWS_WITHIN_LIMITS: usize = 500_000;
 
 /// A limit on what may be derived from so many rows. It is to stop a runaway rule, and not to cap the grid.
 pub fn scaled_limit(limit: usize, stored_rows: usize) -> usize {
-    limit.max((limit / ROWS_WITHIN_LIMITS).saturating_mul(stored_rows))
+    limit.max(share_of_limit(limit, stored_rows))
+}
+
+/// What so many rows add to the limit of a large grid.
+pub fn share_of_limit(limit: usize, stored_rows: usize) -> usize {
+    (limit / ROWS_WITHIN_LIMITS).saturating_mul(stored_rows)
 }
 
 #[derive(Clone, Debug)]

@@ -3,17 +3,13 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use poletop_language::{Expr, Fault, HeadTerm, MAX_STATIC_ROWS, Program, Rule, RuleId, Value, scaled_limit};
+use poletop_language::{Expr, Fault, HeadTerm, Rule, RuleId, Value};
 use rustc_hash::FxBuildHasher;
 
 use crate::binding::{self, Binding};
 use crate::clause::{Clause, Lookup};
+use crate::limits::Limits;
 use crate::table::{Cell, Row, Tables};
-
-/// Of all the static views together, and again of the skeleton.
-pub const MAX_ROWS: usize = 8_000_000;
-/// The rows that the joins of one stratum may look at. A rule can take days, and derive hardly any.
-pub const MAX_VISITS: usize = 100_000_000;
 
 /// A binding, or an aggregate's group, that derived no row because of a fault.
 pub struct Faulted<'p> {
@@ -30,8 +26,7 @@ pub struct Derivation<'p> {
     pub faults: Vec<Faulted<'p>>,
     /// The rule at which a bounded derivation gave up. Its tables are then incomplete.
     pub outgrown: Option<RuleId>,
-    is_bounded: bool,
-    stored_rows: usize,
+    limits: Option<Limits>,
     visits_left: usize,
     rows_left: usize,
 }
@@ -40,29 +35,23 @@ impl<'p> Derivation<'p> {
     /// For readings. They can give no more work than the skeleton allows for, and their faults are results.
     pub fn new(tables: Tables<'p>) -> Self {
         let (visits_left, rows_left) = (usize::MAX, usize::MAX);
-        Derivation {
-            tables,
-            faults: Vec::new(),
-            outgrown: None,
-            is_bounded: false,
-            stored_rows: 0,
-            visits_left,
-            rows_left,
-        }
+        Derivation { tables, faults: Vec::new(), outgrown: None, limits: None, visits_left, rows_left }
     }
 
     /// For what is known before any reading. It gives up at its first fault, or when it has grown too large.
-    pub fn bounded(program: &Program, tables: Tables<'p>) -> Self {
-        let stored = program.relations.iter().zip(&tables).filter(|(relation, _)| relation.kind.is_stored());
-        let stored_rows = stored.map(|(_, table)| table.rows.len()).sum();
-        let [visits_left, rows_left] = [MAX_VISITS, MAX_ROWS].map(|limit| scaled_limit(limit, stored_rows));
-        Derivation { is_bounded: true, stored_rows, visits_left, rows_left, ..Derivation::new(tables) }
+    pub fn bounded(limits: Limits, tables: Tables<'p>) -> Self {
+        Derivation {
+            limits: Some(limits),
+            visits_left: limits.visits,
+            rows_left: limits.rows,
+            ..Derivation::new(tables)
+        }
     }
 
     /// For a stratum that is no sweep.
     pub fn stratum(&mut self, clauses: &[Clause<'p>]) {
-        if self.is_bounded {
-            self.visits_left = scaled_limit(MAX_VISITS, self.stored_rows);
+        if let Some(limits) = self.limits {
+            self.visits_left = limits.visits;
         }
         if clauses.iter().any(|clause| clause.head.iter().flatten().any(|term| term.aggregate().is_some())) {
             return self.aggregate(clauses);
@@ -72,7 +61,7 @@ impl<'p> Derivation<'p> {
 
     /// For a recursion that may never end.
     pub fn computing_recursion(&mut self, clauses: &[Clause<'p>]) {
-        let spare = self.rows_left.saturating_sub(scaled_limit(MAX_STATIC_ROWS, self.stored_rows));
+        let spare = self.limits.map_or(0, |limits| self.rows_left.saturating_sub(limits.recursive_rows));
         self.rows_left -= spare;
         self.stratum(clauses);
         self.rows_left += spare;
@@ -115,11 +104,11 @@ impl<'p> Derivation<'p> {
         if self.outgrown.is_some() {
             return;
         }
-        let Derivation { tables, faults, rows_left, is_bounded, .. } = self;
+        let Derivation { tables, faults, rows_left, limits, .. } = self;
         self.visits_left = binding::search_within(self.visits_left, clause, join, from, tables, &mut |binding| {
             let is_kept = head_or_fault(clause, binding, faults).is_some_and(|row| take(row, tables));
             *rows_left = rows_left.saturating_sub(is_kept.into());
-            let gives_up = *rows_left == 0 || *is_bounded && !faults.is_empty();
+            let gives_up = *rows_left == 0 || limits.is_some() && !faults.is_empty();
             if gives_up { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         });
         self.outgrown = (self.visits_left == 0).then_some(clause.id);

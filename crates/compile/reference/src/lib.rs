@@ -12,6 +12,7 @@ mod command;
 mod depends;
 mod derive;
 mod explain;
+mod limits;
 mod overrides;
 mod prepare;
 mod run;

@@ -11,7 +11,8 @@ use rustc_hash::FxHashSet;
 
 use crate::aggregate::{Levels, levels};
 use crate::clause::Clause;
-use crate::derive::{Derivation, MAX_ROWS, MAX_VISITS, computes};
+use crate::derive::{Derivation, computes};
+use crate::limits::{Limits, MAX_ROWS, MAX_VISITS};
 use crate::skeleton::Skeleton;
 use crate::table::{Cell, Row, Table, Tables};
 use crate::{Failsafes, LeftOut, Reference, Undecided, choose, devices};
@@ -34,8 +35,14 @@ impl From<Diagnostic> for Refusal {
 
 impl<'p> Reference<'p> {
     pub fn prepare(program: &'p Program, model: &'p Model) -> Result<Self, Diagnostics> {
-        Reference::without(program, model, LeftOut::new(), &Recalled::new())
+        Reference::without(program, model, LeftOut::new(), &Recalled::new(), Limits::of_grid(model))
             .map_err(|refusal| refusal.diagnostic.into())
+    }
+
+    /// Whether some pieces of a grid, with so many rows that no other piece has, take well under their share of the limits.
+    /// Any number of such pieces can join a grid that [`Reference::prepare`] has taken, and all of it will still fit.
+    pub fn is_light(program: &'p Program, model: &'p Model, own_rows: usize) -> bool {
+        Reference::without(program, model, LeftOut::new(), &Recalled::new(), Limits::of_light_pieces(own_rows)).is_ok()
     }
 
     /// For looking at a program that is in force, whatever its size. A relation with a rule that pairs too many rows is
@@ -51,7 +58,8 @@ impl<'p> Reference<'p> {
         loop {
             let outgrown = match known.next() {
                 Some(rule) => rule,
-                None => match Reference::without(program, model, left_out.clone(), recalled) {
+                None => match Reference::without(program, model, left_out.clone(), recalled, Limits::of_looking(model))
+                {
                     Ok(reference) => return Ok(reference),
                     Err(Refusal { diagnostic, outgrown }) => outgrown.ok_or(diagnostic)?,
                 },
@@ -76,6 +84,7 @@ impl<'p> Reference<'p> {
         model: &'p Model,
         left_out: LeftOut,
         recalled: &Recalled,
+        limits: Limits,
     ) -> Result<Self, Refusal> {
         let is_run = |rule: &RuleId| !left_out.contains_key(&program.rules[*rule].head);
         let varies = |stratum: &&Stratum| {
@@ -83,7 +92,7 @@ impl<'p> Reference<'p> {
         };
         let (varying, fixed): (Vec<_>, Vec<_>) =
             program.strata.iter().filter(|stratum| stratum.rules.iter().all(is_run)).partition(varies);
-        let mut statics = static_views(program, model, &fixed, recalled)?;
+        let mut statics = static_views(program, model, &fixed, recalled, limits)?;
 
         let mut clauses = |form: fn(&'p Program, RuleId) -> Clause<'p>, rules: &[RuleId]| {
             let clauses: Vec<_> = rules.iter().map(|&rule| form(program, rule)).collect();
@@ -98,9 +107,9 @@ impl<'p> Reference<'p> {
         let strata: Vec<_> = varying.iter().map(|stratum| clauses(Clause::whole, &stratum.rules)).collect();
         let bare_strata: Vec<_> = varying.iter().map(|stratum| clauses(Clause::skeleton, &stratum.rules)).collect();
 
-        refuse_faults_without_readings(program, &statics, &strata)?;
-        let failsafes = failsafes(program, &statics, &failsafe_clauses, &bounds, &left_out)?;
-        let skeleton = skeleton(program, &statics, &bare_strata)?;
+        refuse_faults_without_readings(program, &statics, &strata, limits)?;
+        let failsafes = failsafes(program, &statics, &failsafe_clauses, &bounds, &left_out, limits)?;
+        let skeleton = skeleton(program, &statics, &bare_strata, limits)?;
         let sweep = |(stratum, bare): (&&Stratum, &Vec<_>)| {
             stratum.sweep.then(|| levels(program, stratum, bare, skeleton.tables())).transpose()
         };
@@ -118,6 +127,7 @@ fn static_views<'p>(
     model: &'p Model,
     strata: &[&'p Stratum],
     recalled: &Recalled,
+    limits: Limits,
 ) -> Result<Tables<'p>, Refusal> {
     let load = |relation: RelationId| {
         let mut table = Table::default();
@@ -127,7 +137,7 @@ fn static_views<'p>(
         }
         Arc::new(table)
     };
-    let mut derivation = Derivation::bounded(program, (0..program.relations.len()).map(load).collect());
+    let mut derivation = Derivation::bounded(limits, (0..program.relations.len()).map(load).collect());
     for stratum in strata {
         let clauses: Vec<_> = stratum.rules.iter().map(|&rule| Clause::whole(program, rule)).collect();
         clauses.iter().for_each(|clause| clause.index(&mut derivation.tables));
@@ -139,7 +149,7 @@ fn static_views<'p>(
             continue;
         }
         if stratum.sweep {
-            let levels = static_levels(program, stratum, &mut derivation.tables)?;
+            let levels = static_levels(program, stratum, &mut derivation.tables, limits)?;
             derivation.sweep(&clauses, &levels);
             refuse_failure(program, &derivation)?;
             continue;
@@ -174,11 +184,12 @@ fn static_levels<'p>(
     program: &'p Program,
     stratum: &'p Stratum,
     tables: &mut Tables<'p>,
+    limits: Limits,
 ) -> Result<Levels<'p>, Refusal> {
     let outline = stratum.rules.iter().zip(&stratum.outline).map(|(&id, rule)| Clause::outline(program, id, rule));
     let outline: Vec<_> = outline.collect();
     outline.iter().for_each(|clause| clause.index(tables));
-    let mut skeleton = Derivation::bounded(program, tables.clone());
+    let mut skeleton = Derivation::bounded(limits, tables.clone());
     skeleton.stratum(&outline);
     refuse_failure(program, &skeleton)?;
     Ok(levels(program, stratum, &outline, &skeleton.tables)?)
@@ -189,8 +200,9 @@ fn refuse_faults_without_readings<'p>(
     program: &Program,
     statics: &Tables<'p>,
     strata: &[Vec<Clause<'p>>],
+    limits: Limits,
 ) -> Result<(), Refusal> {
-    let mut derivation = Derivation::bounded(program, statics.clone());
+    let mut derivation = Derivation::bounded(limits, statics.clone());
     for clause in strata.iter().flatten() {
         if !clause.rule.atoms.iter().chain(&clause.rule.negated).any(|atom| program.relations[atom.relation].live) {
             derivation.each_head(clause, &clause.join, 0, |_, _| false);
@@ -206,8 +218,9 @@ fn failsafes<'p>(
     clauses: &[Clause<'p>],
     bounds: &[Clause<'p>],
     left_out: &LeftOut,
+    limits: Limits,
 ) -> Result<Failsafes<'p>, Refusal> {
-    let mut derivation = Derivation::bounded(program, statics.clone());
+    let mut derivation = Derivation::bounded(limits, statics.clone());
     derivation.stratum(clauses);
     let declared = derivation.tables.clone();
     derivation.stratum(bounds);
@@ -236,8 +249,9 @@ fn skeleton<'p>(
     program: &'p Program,
     statics: &Tables<'p>,
     strata: &[Vec<Clause<'p>>],
+    limits: Limits,
 ) -> Result<Skeleton<'p>, Refusal> {
-    let mut derivation = Derivation::bounded(program, statics.clone());
+    let mut derivation = Derivation::bounded(limits, statics.clone());
     for (input, relation) in program.relations.iter().enumerate() {
         if matches!(relation.kind, Kind::Input { .. }) {
             let table = Arc::make_mut(&mut derivation.tables[input]);

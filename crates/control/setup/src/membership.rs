@@ -95,16 +95,10 @@ fn read_members(sheet: &Sheet) -> Result<Vec<Member>, Diagnostics> {
         sheet.column(name).ok_or_else(|| Diagnostics::from(error().at(sheet.source(), sheet.header_span(), "")))
     };
     let (id, area, kind) = (column("id")?, column("substation")?, column("kind")?);
-    let mut seen = BTreeMap::new();
+    let (mut seen, mut addressed) = (BTreeMap::new(), BTreeMap::new());
     let read = |row| {
         let wrong = |column, title: String| {
             Diagnostics::from(Diagnostic::error(title).at(sheet.source(), sheet.cell_span(row, column), ""))
-        };
-        let address = |name| match sheet.column(name).filter(|&column| !sheet.cell(row, column).is_empty()) {
-            Some(column) => {
-                sheet.cell(row, column).parse().map(Some).map_err(|error| wrong(column, format!("{error}")))
-            }
-            None => Ok(None),
         };
         let name = sheet.cell(row, id);
         if name.is_empty() {
@@ -118,8 +112,21 @@ fn read_members(sheet: &Sheet) -> Result<Vec<Member>, Diagnostics> {
             "pole" => Role::Pole,
             other => return Err(wrong(kind, format!("`{other}` is neither `substation` nor `pole`"))),
         };
-        let (name, area) = (name.to_owned(), sheet.cell(row, area).to_owned());
-        Ok(Member { name, area, role, address: address("address")? })
+        let read_address = |column| {
+            let address: Address =
+                sheet.cell(row, column).parse().map_err(|error| wrong(column, format!("{error}")))?;
+            match addressed.insert(address.normalized(), name) {
+                Some(earlier) => Err(wrong(column, format!("this is the address of `{earlier}`, above"))),
+                None => Ok(address),
+            }
+        };
+        let address = sheet.column("address").filter(|&it| !sheet.cell(row, it).is_empty()).map(read_address);
+        Ok(Member {
+            name: name.to_owned(),
+            area: sheet.cell(row, area).to_owned(),
+            role,
+            address: address.transpose()?,
+        })
     };
     (0..sheet.row_count()).map(read).collect()
 }

@@ -84,6 +84,7 @@ fn a_bad_grid_is_refused_with_the_reason() {
         ("id,substation,kind s,a,pylon", "neither"),
         ("id,substation,kind s,a,pole s,b,pole", "cannot be told from `s`"),
         ("id,substation,kind,address s,a,pole,nowhere", "not host:port"),
+        ("id,substation,kind,address s,a,pole,h:1 t,a,pole,H:1", "the address of `s`"),
         ("id,substation,kind,address s,a,pole,h:1 t,a,pole,", "`t` has no address"),
     ] {
         let (_folder, out) = scratch();

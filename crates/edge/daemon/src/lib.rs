@@ -4,7 +4,6 @@
 //! its own: the disk, name lookups, the metrics port, equipment, and a keeper. Control travels in datagrams that
 //! [`noise`] secures. Long messages between controllers go through [`transport`], on the same socket.
 
-mod address;
 mod clock;
 pub mod command;
 pub mod config;
@@ -23,9 +22,9 @@ mod traces;
 pub mod transport;
 mod watchdog;
 
-pub use address::Address;
 pub use config::Config;
 pub use node::Node;
+pub use poletop_plan::Address;
 pub use socket::{Stopper, Traffic};
 pub use totals::Totals;
 pub use traces::TraceFile;

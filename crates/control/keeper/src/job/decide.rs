@@ -29,7 +29,9 @@ impl Judge<'_> {
         if let Some(base) = based_on {
             self.check_base(base)?;
         }
-        let deploy = super::leaving::settle(self.content, self.edit_for(request)?, self.revision, &leave)?;
+        let edit = self.edit_for(request)?;
+        super::addresses::check(self.content, &edit, self.revision)?;
+        let deploy = super::leaving::settle(self.content, edit, self.revision, &leave)?;
         super::shelving::check(self.content, &deploy, self.revision, &shelve)?;
         super::moving::note_moves(self.content, deploy, self.revision)
     }

@@ -1,5 +1,6 @@
 //! The slow work, done off the keeper's thread: judging a change, compiling, and sealing.
 
+mod addresses;
 mod decide;
 mod departures;
 mod leaving;
@@ -10,6 +11,7 @@ mod sealing;
 mod sheets;
 mod shelving;
 mod transfer;
+mod trial;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +19,6 @@ use std::time::Duration;
 use poletop_compiler::{Options, Plan};
 use poletop_language::{Diagnostics, Grid, Model, Program};
 use poletop_plan::{Contact, OperatorRevocation, Revision, SealedSlice, Slice};
-use poletop_reference::Reference;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::decide::Judge;
@@ -31,11 +32,11 @@ use self::sheets::FactSheets;
 pub use self::shelving::Shelved;
 pub(crate) use self::shelving::shelved;
 pub use self::transfer::Transfer;
+use self::trial::Trial;
+pub use self::trial::check_central_run;
 use crate::ledger::{Content, Edit, LineageChange, facts};
 use crate::{Change, Request, Seal};
 
-/// The reference's limits are on the whole grid, so batches that each pass may not together. Past this it takes too long to see.
-const MOST_ROWS_TRIED_WHOLE: usize = 500_000;
 const UNTRIED: &str = "warning: this program ranks rows, and so as not to hold up the rollback it was not tried on today's \
     facts. If a rank has grown too large, nobody can look at what rests on it: `watch`, `why` and the alarms then say so.\n";
 
@@ -250,18 +251,19 @@ impl Job {
                     }
                     _ => edit.is_deploy() && !edit.is_rollback(),
                 };
-                // With a sort the reference does far more than the compiler, and only the whole grid shows if that is too much.
-                let (is_tried, has_a_sort) = (edits.iter().any(is_tried), poletop_compiler::has_a_sort(&program));
-                let is_a_patch = content.deploys.last().is_some_and(|last| last.is_patch);
-                let is_tried_whole = has_a_sort || !is_a_patch && grid.row_count() <= MOST_ROWS_TRIED_WHOLE;
-                let of_a_batch =
-                    |model: &Model| if is_tried && !is_tried_whole { run_centrally(&program, model) } else { Ok(()) };
-                let (plan, central_run) = rayon::join(
+                let trial = edits.iter().any(is_tried).then(|| Trial::new(&program, &grid, &self.content, &content));
+                let of_a_batch = |model: &Model| {
+                    if let Some(trial) = &trial {
+                        trial.weigh(model);
+                    }
+                    Ok(())
+                };
+                let (plan, _) = rayon::join(
                     || planner.compiler.plan_and_check(&program, &grid, &options, &of_a_batch),
-                    || if is_tried && is_tried_whole { check_central_run(&program, &grid) } else { Ok(()) },
+                    || trial.as_ref().map(Trial::verdict),
                 );
                 let (plan, mut blindness) = (plan?, String::new());
-                if let Err(errors) = central_run {
+                if let Some(Err(errors)) = trial.as_ref().map(Trial::verdict) {
                     if !self.may_blind(edits) {
                         return Err(errors);
                     }
@@ -303,7 +305,7 @@ impl Job {
                     product.warnings = warnings.to_string();
                 }
                 product.warnings += &blindness;
-                if edits.iter().any(Edit::is_rollback) && has_a_sort {
+                if edits.iter().any(Edit::is_rollback) && poletop_compiler::has_a_sort(&program) {
                     product.warnings += UNTRIED;
                 }
                 product.unfit = plan.unfit.clone();
@@ -333,18 +335,6 @@ impl Job {
         let operators = Vec::from_iter(earlier.map(|(_, revocation)| revocation));
         Slice { revocations: content.revoked.clone(), ..slice }.seal_with(&operators, &*self.seal)
     }
-}
-
-/// The inspector and the historian run the reference, which can find too large what the compiler plans well: it pairs
-/// the rows that the compiler sorts. With such a program in force, all that rests on that rule is unknown to them.
-pub fn check_central_run(program: &Program, grid: &Grid) -> Result<(), Diagnostics> {
-    run_centrally(program, &Model::bind(program, grid)?)
-}
-
-fn run_centrally(program: &Program, model: &Model) -> Result<(), Diagnostics> {
-    let why = "the boards could run this, but `watch`, `why` and the alarms could not, since they run it in one place";
-    let explain = |errors: Diagnostics| Diagnostics(errors.0.into_iter().map(|error| error.help(why)).collect());
-    Reference::prepare(program, model).map(drop).map_err(explain)
 }
 
 pub(crate) fn compile(content: &Content) -> Result<Plan, Diagnostics> {

@@ -5,7 +5,9 @@ use poletop_keeper::{Answer, Change, Role};
 use poletop_plan::Revision;
 
 use crate::bench::{Cluster, NAMES, STANDARD, seconds};
-use crate::operator::{CURTAIL, delete, deploy, deploy_instead, grid, grid_with, program, promote, put, replace};
+use crate::operator::{
+    CURTAIL, addressed, delete, deploy, deploy_instead, grid, grid_with, program, promote, put, replace,
+};
 
 const LOW: &str = "ceiling feeder=f1 pu=1.03";
 
@@ -236,7 +238,6 @@ fn what_a_revoked_operator_has_in_the_queue_is_refused() {
 fn a_grid_model_may_not_strand_a_keeper() {
     let mut cluster = Cluster::of(3);
     cluster.assert_refuses(grid_with("controller", |text| text.replace("s1b,", "s1c,")), "s1b is a keeper");
-    let addressed = |text: &str| text.replace('\n', ",host:1\n").replacen("host:1", "address", 1);
     cluster.save(grid_with("controller", addressed));
     cluster.assert_refuses(Change::deploy(None, Some(&grid())), "no address");
     cluster.assert_refuses(grid_with("controller", |text| addressed(text).replace("host:", "far:")), "a new address");

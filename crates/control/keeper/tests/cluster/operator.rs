@@ -186,3 +186,9 @@ impl Cluster {
         self.read().facts().iter().any(|fact| fact.in_use && spell(&fact.relation, &fact.row) == words)
     }
 }
+
+/// The text of `controller.csv`, with `host:1`, `host:2` and so on.
+pub fn addressed(text: &str) -> String {
+    let lines = text.lines().enumerate().map(|(port, line)| format!("{line},host:{port}\n"));
+    lines.collect::<String>().replacen("host:0", "address", 1)
+}

@@ -6,7 +6,7 @@ use poletop_keeper::{Answer, Change};
 use poletop_plan::Revision;
 
 use crate::bench::{Cluster, seconds};
-use crate::operator::{CURTAIL, delete, deploy, grid, grid_with, put_for};
+use crate::operator::{CURTAIL, addressed, delete, deploy, grid, grid_with, put_for};
 
 fn patch(put: &[(&str, &str)], delete: &[(&str, &str)]) -> Change {
     let files = |files: &[(&str, &str)]| files.iter().map(|&(name, text)| (name.into(), text.into())).collect();
@@ -113,4 +113,30 @@ fn what_any_series_of_changes_publishes_is_the_plan_from_scratch() {
         assert!(published.iter().map(|slice| slice.open().unwrap()).eq(expected), "step {step}");
     }
     assert!(saved.values().all(|&count| count > 3), "{saved:?}");
+}
+
+#[test]
+fn an_address_that_is_nonsense_or_anothers_is_refused_in_a_patch_and_in_a_deploy() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(grid_with("controller", addressed));
+    let moving = |rows: &str| patch(&[("controller", &format!("id,address\n{rows}\n"))], &[]);
+    let nonsense = ["nowhere", "host:0", "host:70000", "10.1.2:7400", "a b:1"].map(|it| (it, "is not host:port"));
+    for (address, why) in nonsense.into_iter().chain([("HOST:01", "would both have"), ("", "has no address")]) {
+        cluster.assert_refuses(moving(&format!("p1,{address}")), why);
+        let deploy = grid_with("controller", |text| addressed(text) + &format!("p99,s1,pole,{address}\n"));
+        cluster.assert_refuses(deploy, why);
+    }
+    cluster.save(moving("p1,10.1.2.3:1\np2,[fd00::7]:1"));
+    cluster.assert_refuses(moving("p1,[FD00:0::7]:1"), "p1 and p2 would both have");
+    cluster.save(moving("p2,10.1.2.3:1\np1,[fd00::7]:1"));
+}
+
+#[test]
+fn a_patch_whose_feeders_could_each_be_inspected_but_not_all_together_is_refused() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(grid_with("meter", |_| "feeder,number\nf1,0\n".to_owned()));
+    let pairs = "table meter(feeder, number: number) at feeder. twins(F) if meter(F, A), meter(F, B), A * B = -1.";
+    cluster.save(deploy("pairs.rules", &format!("{CURTAIL}{pairs}")));
+    let rows = String::from_iter((1..20_100).map(|row| format!("f{},{row}\n", 1 + row % 4)));
+    cluster.assert_refuses(patch(&[("meter", &format!("feeder,number\n{rows}"))], &[]), "pairs too many rows");
 }
