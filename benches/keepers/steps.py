@@ -1,6 +1,7 @@
 """What is asked of the keepers. Each step gives up at its limit, and says in a few words how it went."""
 
 import json
+import random
 import subprocess
 import tempfile
 import time
@@ -49,7 +50,8 @@ class Steps:
     def __init__(self, cluster: Cluster, limit_s: float) -> None:
         self.cluster, self.site, self.limit_s = cluster, cluster.site, limit_s
         self.buses = self.site.rows("bus")
-        self.inverters = [row["id"] for row in self.site.rows("inverter")]
+        self._bus_of = {row["id"]: row["bus"] for row in self.site.rows("inverter")}
+        self.inverters = list(self._bus_of)
         self.feeders = [row["id"] for row in self.site.rows("feeder")]
         self.is_deployed = False
         self._editions = 0
@@ -111,13 +113,6 @@ class Steps:
         bus, pole = next((a["id"], b["controller"]) for a, b in pairwise(later) if a["controller"] != b["controller"])
         return self._save("grid", "put", "bus", f"id={bus}", f"controller={pole}", is_grid_wide=False)
 
-    def envelope(self) -> str:
-        """The first change after a large file still pays for comparing its rows."""
-        puts = (
-            self._save("put", "envelope", f"inverter={it}", "kw=1", is_grid_wide=False) for it in self.inverters[-2:]
-        )
-        return "; then ".join(puts)
-
     def _stream_facts(self, client: int, until: float) -> int:
         """One client's, one after another. Says how many were saved."""
         sent = saved = 0
@@ -133,34 +128,49 @@ class Steps:
             saved = sum(pool.map(lambda client: self._stream_facts(client, began + STREAM_S), range(CLIENTS)))
         return f"{saved / (time.monotonic() - began):.1f} a second"
 
+    def _until_depots(self, total: str, wanted: float, began: float) -> str:
+        if wait_until(lambda: self.cluster.depots.totals.get(total, 0) >= wanted, began + self.limit_s):
+            return f"at depots {time.monotonic() - began:.2f} s"
+        return f"not at depots in {self.limit_s:.0f} s"
+
     def stop(self) -> str:
         """It is sent a second after a new envelope for every inverter, and a new program."""
-        others = [["put", "envelope", "--from", str(self._envelopes(4))], ["deploy", str(self._new_edition()), "--yes"]]
-        with ThreadPoolExecutor(len(others)) as pool:
+        others = [self._envelopes(self.inverters, slots=1), ["deploy", str(self._new_edition()), "--yes"]]
+        with ThreadPoolExecutor(len(others) + 1) as pool:
             for words in others:
                 pool.submit(self._run, *words, limit_s=self.limit_s)
             time.sleep(1)
-            return self._save("put", "stop", "kw=0", is_grid_wide=True)
+            began = time.monotonic()
+            # It goes on to wait for gateways, of which there are none.
+            answer = pool.submit(self._run, "stop", limit_s=self.limit_s)
+            result = self._until_depots("stopped", NEARLY_ALL * len(self.buses), began)
+        return result if answer.result().code == 0 else f"{result}, and not known to be saved"
 
-    def _envelopes(self, least_kw: int) -> Path:
-        rows = (f"{inverter},{least_kw + place % 50 / 10}" for place, inverter in enumerate(self.inverters))
-        return self._sheet("envelopes.csv", "inverter,kw", rows)
+    def _envelopes(self, inverters: list[str], slots: int) -> list[str]:
+        """The command that saves so many of five minutes for each, from now on. Their values are random."""
+        starts = [time.strftime("%F %H:%M", time.gmtime(time.time() + 300 * slot)) for slot in range(slots + 1)]
+        spans = [f"{start},{end}" for start, end in pairwise(starts)]
+        rows = (f"{it},{span},{random.getrandbits(10) / 100}" for span in spans for it in inverters)
+        file = self._sheet("envelopes.csv", "inverter,from,until,kw", rows)
+        return ["schedule", "envelope", "--from", str(file), "--zone", "UTC", "--no-wait"]
+
+    def _schedule(self, inverters: list[str], slots: int) -> str:
+        words, before = self._envelopes(inverters, slots), self.cluster.depots.totals.get("scheduled", 0)
+        gateways, began = NEARLY_ALL * len({self._bus_of[it] for it in inverters}), time.monotonic()
+        answer = self._run(*words, limit_s=self.limit_s)
+        if answer.code != 0:
+            return answer.failure()
+        wanted = before + (NEARLY_ALL * len(self.buses) if inverters == self.inverters else gateways)
+        return f"saved {answer.seconds:.2f} s, {self._until_depots('scheduled', wanted, began)}"
 
     def envelopes(self) -> str:
-        return self._save("put", "envelope", "--from", self._envelopes(2), is_grid_wide=True)
+        return self._schedule(self.inverters, slots=1)
+
+    def envelope(self) -> str:
+        return self._schedule(self.inverters[-1:], slots=1)
 
     def day(self) -> str:
-        """It needs a `slot` to be in force, so only its saving is timed."""
-        some = self.inverters[:INVERTERS_IN_LAKESHORE]
-        rows = (
-            f"{it},{slot},{2 + (place + slot) % 50 / 10}"
-            for place, it in enumerate(some)
-            for slot in range(SLOTS_IN_A_DAY)
-        )
-        answer = self._run(
-            "put", "day", "--from", self._sheet("day.csv", "inverter,slot,kw", rows), limit_s=self.limit_s
-        )
-        return f"saved {answer.seconds:.2f} s" if answer.code == 0 else answer.failure()
+        return self._schedule(self.inverters[:INVERTERS_IN_LAKESHORE], SLOTS_IN_A_DAY)
 
     def _permits(self, mishap: Callable[[Depots], None]) -> str:
         """Timed from the end of the mishap."""

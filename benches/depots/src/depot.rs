@@ -13,6 +13,7 @@ use poletop_plan::{Memory, NodeId};
 use poletop_protocol::message::encode;
 use poletop_protocol::{Instant, link};
 
+use crate::arrivals::Arrivals;
 use crate::cluster::{Addresses, Cluster};
 use crate::poles::Poles;
 use crate::progress::{Progress, Total};
@@ -28,6 +29,7 @@ pub struct Depot {
     controller: Controller,
     transport: Transport,
     poles: Poles,
+    arrivals: Arrivals,
     addresses: Addresses,
     progress: Progress,
 }
@@ -56,7 +58,7 @@ impl Depot {
         let mut transport = Transport::new(time::Instant::now(), credentials, move |to, bytes| outlet.send(to, bytes));
         core.keepers.iter().for_each(|keeper| transport.configure(keeper));
         let (controller, poles) = (Controller::new(now(), core, Stored::default()), Poles::new(progress.clone()));
-        Ok(Depot { id, socket, controller, transport, poles, addresses, progress })
+        Ok(Depot { id, socket, controller, transport, poles, arrivals: Arrivals::default(), addresses, progress })
     }
 
     fn hear_bulk(&mut self, Message { from, bytes, .. }: Message) {
@@ -92,6 +94,7 @@ impl Depot {
                 if slice.label.depots.first() == Some(&self.id) {
                     self.progress.add(Total::Stocked(slice.label.revision.0), slice.gateways.len());
                 }
+                self.arrivals.note_slice(&slice, self.id);
                 self.poles.take(slice);
             }
             _ => {}
@@ -114,7 +117,9 @@ impl StandIn for Depot {
     fn advance(&mut self) -> Instant {
         while let Some(message) = self.transport.poll_message() {
             self.hear_bulk(message);
+            self.arrivals.count_schedules(&self.controller, &self.progress);
         }
+        self.arrivals.count_a_stop(&self.controller, &self.progress);
         let due = self.controller.advance(now());
         while let Some(action) = self.controller.poll_action() {
             self.carry_out(action);

@@ -3,6 +3,7 @@
 //! Keepers see the real protocol, under each depot's own certificate. There are no poles and no gateways: what those would
 //! say is made up here. Progress is printed a line at a time, and the process ends when its standard input is closed.
 
+mod arrivals;
 mod blackout;
 mod cluster;
 mod depot;

@@ -14,6 +14,10 @@ pub struct Progress(Arc<Mutex<BTreeMap<Total, usize>>>);
 pub enum Total {
     /// Gateways whose slice of this revision has reached their area's first depot.
     Stocked(u64),
+    /// Those whose schedules have, counted again for each save.
+    Scheduled,
+    /// Those for which it has a stop.
+    Stopped,
     /// Gateways that have been sent a permit.
     Permitted,
     /// Gateways that the historian has asked for their past.
@@ -35,6 +39,8 @@ impl Progress {
             for (total, count) in totals.iter().filter(|&(total, count)| printed.get(total) != Some(count)) {
                 match total {
                     Total::Stocked(revision) => println!("stocked-{revision} {count}"),
+                    Total::Scheduled => println!("scheduled {count}"),
+                    Total::Stopped => println!("stopped {count}"),
                     Total::Permitted => println!("permitted {count}"),
                     Total::Recalled => println!("recalled {count}"),
                 }

@@ -135,6 +135,7 @@ export type Missing = {
   site_silent: boolean;
   gateway: string;
   gateway_silent: boolean;
+  is_scheduled: boolean;
 };
 export type Reason =
   | { kind: "rule"; winner: Candidate; others: Candidate[] }

@@ -145,12 +145,14 @@ function Because({ reason }: { reason: Reason }) {
     case "fault":
       return <Verdict rule={reason.rule} variables={reason.variables} verdict={`failed: ${reason.fault}`} />;
     case "missing_reading": {
-      const { input, device, site, site_silent, gateway, gateway_silent } = reason.missing;
+      const { input, device, site, site_silent, gateway, gateway_silent, is_scheduled } = reason.missing;
       const where = site_silent
         ? `Nothing came from its site, ${site}.`
         : gateway_silent
           ? `Its site, ${site}, does not hear its gateway, ${gateway}.`
-          : `Its site, ${site}, does not hear the device.`;
+          : is_scheduled
+            ? `Its gateway, ${gateway}, has no row of that schedule for now, or does not trust its clock.`
+            : `Its site, ${site}, does not hear the device.`;
       return <p>{`It could depend on ${input}(${device}), which has no fresh reading. ${where}`}</p>;
     }
     case "no_candidate":

@@ -232,7 +232,7 @@ impl Found {
         let known = self.declared.iter().position(|known| known.name == input.name && known.table == table);
         let index = known.unwrap_or_else(|| {
             let (name, key) = (input.name.clone(), input.columns[0].name.clone());
-            let is_kept = input.is_state() || poletop_protocol::report::is_clock(&name);
+            let is_kept = input.role != poletop_language::Role::Plain || poletop_protocol::report::is_clock(&name);
             self.declared.push(Declared { name, table: table.into(), key, columns: Vec::new(), is_kept });
             self.declared.len() - 1
         });

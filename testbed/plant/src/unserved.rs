@@ -35,7 +35,7 @@ fn warning(program: &Program, relation: &Relation, scenario: &Scenario, playback
     let has_every_column = |all: &[&str]| relation.columns[1..].iter().all(|column| all.contains(&&*column.name));
     let is_wired = scenario.deployments().iter().any(|(_, grid)| is_wired(table, grid));
     let is_measured = is_wired && meter_of(name, table).is_some_and(|(_, all)| has_every_column(all));
-    let is_kept = relation.is_state() || poletop_protocol::report::is_clock(name);
+    let is_kept = relation.role != poletop_language::Role::Plain || poletop_protocol::report::is_clock(name);
     let is_played = playbacks.iter().any(|files| files.sheets.contains_key(name));
     let is_obeyed =
         table == "inverter" && ["limit", "reactive"].contains(&name) || is_wired && output_of(table) == Some(name);

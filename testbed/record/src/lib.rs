@@ -12,6 +12,7 @@ mod quality;
 mod record;
 mod replay;
 mod report;
+mod schedules;
 mod series;
 mod spans;
 mod time;
@@ -31,6 +32,7 @@ pub use report::{
     Apart, Change, Costs, FeederHosts, GatewayBytes, Hosts, Memory, Offered, OverrideTimes, Promises, Reached,
     Reaction, Reactions, Report, Servable, Slowest, Spread,
 };
+pub use schedules::{RowSpell, ScheduleRequest, ScheduledRows, Watch};
 pub use series::{Sample, Series};
 pub use spans::Spans;
 pub use time::Time;

@@ -21,6 +21,8 @@ pub struct Obedience {
     pub confirmed: BTreeMap<String, BTreeMap<Arc<str>, Time>>,
     /// Each output and device that a gateway with an old disk, or none, set to its fail-safe before it had a permit.
     pub forgetful_failsafes: Vec<(Arc<str>, Arc<str>, Time)>,
+    #[serde(default)]
+    pub rows: crate::ScheduledRows,
 }
 
 impl Obedience {
@@ -32,6 +34,7 @@ impl Obedience {
             }
         }
         self.forgetful_failsafes.extend(other.forgetful_failsafes);
+        self.rows.merge(other.rows);
     }
 }
 

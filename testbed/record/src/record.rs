@@ -45,6 +45,8 @@ pub struct Run {
     /// In the order they were sent.
     #[serde(default)]
     pub overrides: Vec<OverrideRequest>,
+    #[serde(default)]
+    pub schedules: Vec<crate::ScheduleRequest>,
     /// By controller.
     pub usage: BTreeMap<String, Usage>,
     /// What went wrong with the run itself, such as a controller that died unasked. Any of these makes it void.

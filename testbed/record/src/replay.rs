@@ -6,7 +6,7 @@ use poletop_language::{Grid, Program, check, leave};
 use poletop_plan::Revision;
 use poletop_scenario::Request;
 
-use crate::{Answer, Record, Saved};
+use crate::{Answer, Record, Saved, ScheduleRequest};
 
 /// Takes the saved requests in the order of their revisions.
 #[derive(Default)]
@@ -24,7 +24,7 @@ fn change(fact: &Request, program: &Program, grid: &mut Grid) {
         Request::Put { relation, row } => grid.put(program, relation, row),
         Request::PutFile { relation, file } => grid.put_all(program, relation, file),
         Request::Delete { relation, row } => grid.delete(program, relation, row),
-        Request::Deploy { .. } | Request::Overriding(_) => return,
+        Request::Deploy { .. } | Request::Overriding(_) | Request::Schedule { .. } => return,
     };
     if let Ok(changed) = changed {
         *grid = changed;
@@ -64,6 +64,11 @@ impl Record {
     /// Fills in `revisions` from the requests, by id, that the keepers answered as saved or list in their history.
     pub fn replay(&mut self, requests: &BTreeMap<String, Request>) {
         self.set_overrides_apart(requests);
+        let schedule = |(id, request): (&String, &Request)| {
+            let Request::Schedule { relation, file } = request else { return None };
+            Some(ScheduleRequest { request: id.clone(), relation: relation.clone(), text: file.text().to_owned() })
+        };
+        self.run.schedules = requests.iter().filter_map(schedule).collect();
         let mut saved: BTreeMap<Revision, &str> = BTreeMap::new();
         saved.extend(self.run.history.iter().flatten().map(|entry| (entry.revision, entry.request.as_str())));
         for operation in &self.operator {

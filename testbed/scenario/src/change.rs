@@ -23,6 +23,17 @@ impl Request {
             Request::PutFile { relation, file } => {
                 Change::PutFile { name: format!("{relation}.csv"), relation, text: file.text().to_owned(), for_s: None }
             }
+            Request::Schedule { relation, file } => {
+                let (name, text) = (format!("{relation}.csv"), file.text().to_owned());
+                Change::Schedule {
+                    relation,
+                    name,
+                    text,
+                    packed: false,
+                    beneath: false,
+                    unix_s: Some(crate::CALENDAR_S),
+                }
+            }
             Request::Delete { relation, row } => Change::delete(relation, row),
             Request::Overriding(Overriding::Override(it)) if it.is_a_stop() => Change::Stop { reason: id.into() },
             Request::Overriding(Overriding::Override(Override { name, output, allowed, on, for_s })) => {

@@ -127,6 +127,9 @@ impl Disk {
 }
 
 /// What an operator asks of the keepers. It may well be refused.
+/// What the gateways' calendars read when the plant starts, in seconds since 1970: noon on 5 January 2027. Their zone is UTC.
+pub const CALENDAR_S: i64 = (20_823 * 24 + 12) * 3_600;
+
 #[derive(Clone, Debug)]
 pub enum Request {
     Deploy {
@@ -147,6 +150,11 @@ pub enum Request {
         relation: String,
         row: NamedRow,
     },
+    /// Rows of a schedule. Their times have offsets, and are by the plant's calendar.
+    Schedule {
+        relation: String,
+        file: Arc<Sheet>,
+    },
     Overriding(Overriding),
 }
 
@@ -156,6 +164,7 @@ impl Request {
         match self {
             Request::Deploy { .. } => "deploy",
             Request::Put { .. } | Request::PutFile { .. } => "put",
+            Request::Schedule { .. } => "schedule",
             Request::Delete { .. } => "delete",
             Request::Overriding(it) => it.verb(),
         }
@@ -168,7 +177,9 @@ impl fmt::Display for Request {
         match self {
             Request::Deploy { program, .. } => f.write_str(&program.name),
             Request::Overriding(it) => it.fmt(f),
-            Request::PutFile { relation, file } => write!(f, "{relation}, {} rows", file.row_count()),
+            Request::PutFile { relation, file } | Request::Schedule { relation, file } => {
+                write!(f, "{relation}, {} rows", file.row_count())
+            }
             Request::Put { relation, row } | Request::Delete { relation, row } => {
                 f.write_str(relation)?;
                 row.iter().try_for_each(|(column, value)| write!(f, " {column}={value}"))

@@ -17,7 +17,7 @@ mod timeline;
 
 pub use agenda::Agenda;
 pub use conditions::{Conditions, ConditionsChange};
-pub use event::{Disk, Event, Fault, Happening, PlantEvent, Quantity, Request, Who};
+pub use event::{CALENDAR_S, Disk, Event, Fault, Happening, PlantEvent, Quantity, Request, Who};
 pub use gateways::{GatewayLinks, Spells};
 pub use network::{Burst, HEADER_BYTES, Network, NetworkChange, Traffic};
 pub use overriding::{Override, Overriding};

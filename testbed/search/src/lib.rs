@@ -13,6 +13,7 @@ mod radios;
 mod ranges;
 mod refusals;
 pub mod remodel;
+mod schedules;
 mod shrink;
 mod subject;
 mod trial;

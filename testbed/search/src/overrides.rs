@@ -42,7 +42,7 @@ pub fn add(scenario: &mut Scenario, subject: &mut Subject, faults: &Faults, draw
     }
 }
 
-fn deploy(program: &ProgramText, grid: Option<poletop_language::Grid>) -> Request {
+pub fn deploy(program: &ProgramText, grid: Option<poletop_language::Grid>) -> Request {
     Request::Deploy { program: program.clone(), grid, leave: Default::default() }
 }
 

@@ -22,6 +22,9 @@ pub fn has_flat_trees(seed: u64) -> bool {
 /// These seeds also have overrides, stops and lifts.
 pub const WITH_OVERRIDES: std::ops::Range<u64> = 70_000_000..80_000_000;
 
+/// And these have schedules.
+pub const WITH_SCHEDULES: std::ops::Range<u64> = 110_000_000..120_000_000;
+
 pub fn is_in_the_field(seed: u64) -> bool {
     seed >= FIRST_IN_THE_FIELD
 }

@@ -23,7 +23,10 @@ pub fn is_right(scenario: &Scenario, record: &Record, refused: &Operation) -> bo
     (fewest..=most).any(|saved| {
         let mut replay = Replay::default();
         history[..saved].iter().for_each(|(_, earlier)| _ = replay.apply(earlier));
-        replay.apply(request).is_some_and(is_invalid_with_its_facts)
+        replay.apply(request).is_some_and(|saved| match request {
+            Request::Schedule { file, .. } => crate::schedules::does_not_fit(file, saved),
+            _ => is_invalid_with_its_facts(saved),
+        })
     })
 }
 

@@ -6,7 +6,7 @@ use poletop_scenario::{Conditions, Devices, Happening, PlantEvent, Request, Scen
 
 use crate::draws::Draws;
 use crate::faults::Faults;
-use crate::ranges::{WITH_OVERRIDES, has_long_absences, is_frantic, is_in_the_field, spares_nothing};
+use crate::ranges::{WITH_OVERRIDES, WITH_SCHEDULES, has_long_absences, is_frantic, is_in_the_field, spares_nothing};
 use crate::subject::Subject;
 use crate::{absences, field, overrides};
 
@@ -93,6 +93,9 @@ impl Trial {
         }
         if temper == Temper::Rough && WITH_OVERRIDES.contains(&seed) {
             overrides::add(&mut scenario, &mut subject, &faults, draws);
+        }
+        if temper == Temper::Rough && WITH_SCHEDULES.contains(&seed) {
+            crate::schedules::add(&mut scenario, &mut subject, &faults, draws);
         }
         crate::attachments::declare(&mut scenario, draws);
         Trial { scenario, temper, may_be_refused: subject.is_second_edition }

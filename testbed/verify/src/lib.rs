@@ -41,6 +41,7 @@ pub fn verify_with(record: &Record, effort: Effort) -> Verdict {
     let mut tallies = check_devices(record, &cuts).merged(commands::check(&cuts));
     lost_save::check(record, &mut tallies.lost_save);
     checks::overrides::check(record, &cuts.overrides, &mut tallies.overrides);
+    checks::schedules::check(record, &mut tallies.schedules);
     tallies = tallies.merged(check_against_reference(record, &cuts, effort));
     Verdict::new(record, tallies)
 }

@@ -89,12 +89,14 @@ fn time(instant: Instant) -> Time {
 }
 
 impl<'a> Start<'a> {
-    /// Whether the input is a clock or one of this gateway's states. Only their values are taken from a trace.
+    /// Whether the input is a schedule, a clock or one of this gateway's states. Only their values are taken from a trace.
     fn keeps(&self, input: &Input, choice: &Choice) -> bool {
         let is_the_state =
             |it: &Output| matches!(it.kind, OutputKind::State(_)) && it.name == input.name && it.device == input.device;
         let parts = &self.parts[..choice.parts_before as usize];
-        is_clock(&input.name) || parts.iter().rev().flat_map(|part| &part.outputs).any(is_the_state)
+        input.is_scheduled
+            || is_clock(&input.name)
+            || parts.iter().rev().flat_map(|part| &part.outputs).any(is_the_state)
     }
 
     pub fn open(&self, choice: &Choice) -> Chosen<'_, 'a> {

@@ -97,11 +97,12 @@ pub struct Tallies {
     pub in_force: Tally,
     pub omission: Tally,
     pub overrides: Tally,
+    pub schedules: Tally,
 }
 
 impl Tallies {
     /// In the order of `Promises::named`.
-    pub fn each(&mut self) -> [&mut Tally; 11] {
+    pub fn each(&mut self) -> [&mut Tally; 12] {
         let Tallies {
             convergence,
             stale,
@@ -114,6 +115,7 @@ impl Tallies {
             in_force,
             omission,
             overrides,
+            schedules,
         } = self;
         [
             convergence,
@@ -127,6 +129,7 @@ impl Tallies {
             in_force,
             omission,
             overrides,
+            schedules,
         ]
     }
 

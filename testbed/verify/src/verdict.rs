@@ -56,6 +56,7 @@ impl Verdict {
                 in_force,
                 omission,
                 overrides,
+                schedules,
             ] = tallies.each().map(|it| of(it));
             Promises {
                 convergence,
@@ -69,6 +70,7 @@ impl Verdict {
                 in_force,
                 omission,
                 overrides,
+                schedules,
             }
         };
         let (violations, checked, unchecked) =

@@ -7,12 +7,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::hash_tree::{Hash, HashTree};
 use crate::{
     Circuit, Contact, Input, Lane, Leaf, Memory, NodeId, Output, Part, PlanName, Revision, RevokedDigest, SealedSlice,
     Shape, Signatures, SiteId, Slice, Word, deflate, earlier,
 };
-
-pub(crate) type Hash = [u8; 32];
 
 /// Of an assignment with no hosts and no devices, with its proof.
 const HEADING_BYTES: usize = 512;
@@ -143,8 +142,7 @@ impl Slice {
 /// A site's assignments, encoded, with the hash tree over them.
 pub struct Assignments {
     encoded: Vec<(NodeId, Vec<u8>)>,
-    /// The leaves first. The last level is the root alone.
-    levels: Vec<Vec<Hash>>,
+    tree: HashTree,
 }
 
 impl Assignments {
@@ -153,12 +151,7 @@ impl Assignments {
             (NodeId::of(&it.gateway), postcard::to_stdvec(&(FORMAT, &it)).expect("an assignment always encodes"))
         };
         let encoded: Vec<_> = slice.assignments().into_iter().map(encode).collect();
-        let mut leaves: Vec<Hash> = encoded.iter().map(|(_, bytes)| leaf(bytes)).collect();
-        leaves.resize(leaves.len().next_power_of_two(), Hash::default());
-        let above = |level: &Vec<Hash>| {
-            (level.len() > 1).then(|| level.chunks(2).map(|pair| branch(pair[0], pair[1])).collect())
-        };
-        Assignments { encoded, levels: std::iter::successors(Some(leaves), above).collect() }
+        Assignments { tree: HashTree::over(encoded.iter().map(|(_, bytes)| leaf(bytes)).collect()), encoded }
     }
 
     pub fn gateways(&self) -> impl Iterator<Item = NodeId> {
@@ -166,7 +159,7 @@ impl Assignments {
     }
 
     pub(crate) fn root(&self) -> Hash {
-        self.levels[self.levels.len() - 1][0]
+        self.tree.root()
     }
 
     /// `sealed` is the slice that these came from.
@@ -176,9 +169,9 @@ impl Assignments {
 
     /// Every gateway's, for the price of hashing the slice once.
     pub fn excerpts(&self, sealed: &SealedSlice) -> impl Iterator<Item = (NodeId, SealedAssignment)> {
-        let (slice, below_root) = (sealed.hash_of_content(), &self.levels[..self.levels.len() - 1]);
+        let slice = sealed.hash_of_content();
         self.encoded.iter().enumerate().map(move |(place, (gateway, bytes))| {
-            let path = below_root.iter().enumerate().map(|(height, level)| level[(place >> height) ^ 1]).collect();
+            let path = self.tree.path(place);
             let bytes =
                 if bytes.len() > LONGEST_PLAIN { [&DEFLATED[..], &deflate(bytes)].concat() } else { bytes.clone() };
             (*gateway, SealedAssignment { bytes, path, slice, seal: sealed.seal.clone() })
@@ -192,7 +185,7 @@ impl SealedAssignment {
         let inflate = |bytes| Memory::UNLIMITED.inflate(bytes, MOST_INFLATION * Assignment::LONGEST + LONGEST_PLAIN);
         let inflated = self.bytes.strip_prefix(&DEFLATED).map(inflate).transpose().ok()?;
         let bytes = inflated.as_ref().unwrap_or(&self.bytes);
-        let root = self.path.iter().copied().fold(leaf(bytes), branch);
+        let root = HashTree::root_above(leaf(bytes), &self.path);
         let sealer = signatures.sealed_by(&[self.slice, root].concat(), &self.seal)?;
         let assignment: Assignment = match bytes.strip_prefix(&FORMAT) {
             Some(bytes) => postcard::from_bytes(bytes).ok()?,
@@ -204,9 +197,4 @@ impl SealedAssignment {
 
 fn leaf(bytes: &[u8]) -> Hash {
     blake3::derive_key("poletop 2 assignment", bytes)
-}
-
-/// The two are sorted, so that a proof need not say on which side each sibling is.
-fn branch(one: Hash, other: Hash) -> Hash {
-    blake3::derive_key("poletop 2 branch", &[one.min(other), one.max(other)].concat())
 }

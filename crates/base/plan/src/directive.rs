@@ -8,8 +8,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::hash_tree::short;
 use crate::overrides::{Piece, Reach};
-use crate::{NodeId, Signatures};
+use crate::schedule::Uptake;
+use crate::{NodeId, Signatures, SiteId};
 
 /// Names one override. It is a hash of the request that made it, so keepers agree on it with no leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -68,6 +70,8 @@ pub enum FromTheField {
     Found(Vec<Directive>),
     /// Each replaces any earlier one of its gateway.
     Confirmations(Headcount, Vec<(NodeId, Confirmation)>),
+    /// Which gateways have their schedules. Each replaces any earlier word of its site.
+    Uptake(Vec<(SiteId, Uptake)>),
 }
 
 impl Subject {
@@ -144,8 +148,4 @@ impl SealedDirective {
 
 fn hash(context: &str, value: &impl Serialize) -> [u8; 32] {
     blake3::derive_key(context, &postcard::to_stdvec(value).expect("a directive always encodes"))
-}
-
-fn short(hash: [u8; 32]) -> u64 {
-    u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
 }

@@ -112,19 +112,23 @@ pub struct Input {
     pub is_timed: bool,
     /// Whether an output that is declared `hold` could depend on it, so that frames say when they lack it.
     pub is_held: bool,
+    /// Whether it is the present row of a schedule, whatever the equipment offers.
+    pub is_scheduled: bool,
 }
 
-/// The flags share the lane's byte.
+/// Three flags share the lane's byte. That is full, so the name of a schedule has a mark before it.
 #[derive(Serialize, Deserialize)]
 struct StoredInput(DeviceName, Arc<str>, Arc<[Arc<str>]>, u8);
 
 const TIMED: u8 = 1 << 7;
 const HELD: u8 = 1 << 6;
 const OPTIONAL: u8 = 1 << 5;
+const SCHEDULED: char = '@';
 
 impl From<Input> for StoredInput {
-    fn from(Input { device, name, columns, lane, is_optional, is_timed, is_held }: Input) -> StoredInput {
+    fn from(Input { device, name, columns, lane, is_optional, is_timed, is_held, is_scheduled }: Input) -> StoredInput {
         let flags = (TIMED * u8::from(is_timed)) | (HELD * u8::from(is_held)) | (OPTIONAL * u8::from(is_optional));
+        let name = if is_scheduled { format!("{SCHEDULED}{name}").into() } else { name };
         StoredInput(device, name, columns, lane | flags)
     }
 }
@@ -133,7 +137,8 @@ impl From<StoredInput> for Input {
     fn from(StoredInput(device, name, columns, byte): StoredInput) -> Input {
         Input {
             device,
-            name,
+            is_scheduled: name.starts_with(SCHEDULED),
+            name: name.strip_prefix(SCHEDULED).map_or_else(|| name.clone(), Arc::from),
             columns,
             lane: byte & !(TIMED | HELD | OPTIONAL),
             is_optional: byte & OPTIONAL != 0,

@@ -12,8 +12,9 @@ use poletop_number::Number;
 use serde::{Deserialize, Serialize};
 
 use crate::directive::{DirectiveId, Headcount, SealedDirective};
+use crate::schedule::{Mark, SealedBundle};
 use crate::write::{Delivery, Sending};
-use crate::{Assignment, Contact, DeviceName, NodeId, Revision, Signatures, Slice};
+use crate::{Assignment, Contact, DeviceName, NodeId, Revision, Signatures, SiteId, Slice};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Permit {
@@ -43,6 +44,8 @@ pub enum Standing {
     Assigned,
     /// It is assigned, and these pieces of overrides are in force for it.
     Directed(Vec<DirectiveId>),
+    /// The same, on a grid that has schedules. This is its booklet.
+    Scheduled(Vec<DirectiveId>, Mark),
 }
 
 impl Standing {
@@ -61,7 +64,11 @@ impl Permit {
     }
 
     pub fn directives(&self) -> &[DirectiveId] {
-        if let Standing::Directed(directives) = &self.standing { directives } else { &[] }
+        if let Standing::Directed(all) | Standing::Scheduled(all, _) = &self.standing { all } else { &[] }
+    }
+
+    pub fn booklet(&self) -> Option<Mark> {
+        if let Standing::Scheduled(_, booklet) = self.standing { Some(booklet) } else { None }
     }
 }
 
@@ -215,6 +222,8 @@ pub enum ForGateways {
     Directives(Vec<SealedDirective>),
     /// ...and begin this.
     Headcount(Headcount),
+    /// Each takes the place of the last that this keeper gave for its site. A site that has gone has `None`.
+    Bundles(Vec<(SiteId, Option<Arc<SealedBundle>>)>),
 }
 
 /// A version is a permit's number times this, plus a count of writes. That is sixty years at five a second.

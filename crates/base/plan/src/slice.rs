@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::assignment::Hash;
+use crate::hash_tree::Hash;
 use crate::{
     AnyRevocation, Assignments, Contact, Memory, NodeId, OperatorRevocation, Part, Revision, SignedRevocation, SiteId,
     Unread,

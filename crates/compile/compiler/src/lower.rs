@@ -190,6 +190,7 @@ impl<'a> Lowering<'a> {
             is_optional: self.ground.relation(cell).kind == Kind::Input { optional: true },
             is_timed: self.ground.is_timed(cell),
             is_held: self.is_held[relation],
+            is_scheduled: self.ground.relation(cell).role == Role::Schedule,
         }
     }
 

@@ -17,7 +17,9 @@ mod syntax;
 
 pub use diagnostic::words::{closest, counted};
 pub use diagnostic::{Diagnostic, Diagnostics, Fix, Location, Report};
-pub use grid::{Attachment, CsvText, GatewayChange, Gateways, Grid, Model, NamedRow, Readings, Row, Sheet, Splice};
+pub use grid::{
+    Attachment, CsvText, GatewayChange, Gateways, Grid, Model, NamedRow, Readings, Row, Sheet, Splice, conventions,
+};
 pub use poletop_number::{Bounds, Fault, Number};
 pub use program::*;
 pub use source::{Source, Span};

@@ -137,6 +137,8 @@ pub enum Role {
     State {
         kept: bool,
     },
+    /// An input that operators give ahead, for spans of time. The gateway offers the present row.
+    Schedule,
     /// The hidden state of a `for`, which counts for how long a relation has held.
     Timer,
     /// The hidden output that holds a state's candidates. It has the state's columns and then one more, which is 0
@@ -167,6 +169,7 @@ impl Relation {
     pub fn noun(&self) -> &'static str {
         match self.role {
             Role::Alarm => "alarm",
+            Role::Schedule => "schedule",
             Role::State { .. } | Role::Timer => "state",
             _ => self.kind.noun(),
         }

@@ -208,8 +208,16 @@ impl Cut {
                     let Some((&(age_ms, _), values)) = frame.zip(values) else {
                         let (site_silent, gateway_silent) =
                             (step.is_none() && frame.is_none(), step.is_some() && frame.is_none());
-                        let gateway = gateway.to_string();
-                        opened.missing.push(Missing { input, device, site, site_silent, gateway, gateway_silent });
+                        let (gateway, is_scheduled) = (gateway.to_string(), wanted.is_scheduled);
+                        opened.missing.push(Missing {
+                            input,
+                            device,
+                            site,
+                            site_silent,
+                            gateway,
+                            gateway_silent,
+                            is_scheduled,
+                        });
                         continue;
                     };
                     let named = named(wanted.columns.iter().map(|column| &**column), &values);

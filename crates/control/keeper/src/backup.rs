@@ -2,11 +2,17 @@
 //!
 //! The ledger in it is one record of a keeper's disk. So a later release reads it as it reads that release's disks.
 
+use std::sync::Arc;
+
+use poletop_language::belonging::ids_of;
+use poletop_plan::permit::in_batches;
+use poletop_schedule::Upload;
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Mark;
 use crate::ledger::Ledger;
-use crate::{Keeper, Record, disk};
+use crate::{Change, Keeper, Record, disk};
 
 const FORMAT: u32 = 1;
 const COMPRESSION_LEVEL: u8 = 6;
@@ -93,6 +99,34 @@ impl Backup {
         let dropped = self.archive.len() - totals.take_while(|&total| total <= bytes).count();
         self.archive.drain(..dropped);
         dropped
+    }
+
+    /// Takes out the latest rows of its schedules until the rest have no more than so many bytes. Gives the changes that save
+    /// those again, each of about that size at most. `name` is the file's.
+    pub fn split_off_schedules(&mut self, bytes: usize, name: &str) -> Result<Vec<Change>, String> {
+        let BackupDraft(mut ledger, mark) = self.open()?;
+        let (schedules, mut later) = (Arc::make_mut(&mut ledger.schedules), Vec::new());
+        let spans = || schedules.all.values().flat_map(|it| it.timetables.values()).map(|it| it.span());
+        let (first, mut horizon) =
+            (spans().map(|it| it.start).min().unwrap_or(0), spans().map(|it| it.end).max().unwrap_or(0));
+        while schedules.bytes() > bytes {
+            horizon = first + (horizon - first) * 3 / 4;
+            later.extend(schedules.split_off(horizon));
+        }
+        if later.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (grid, mut changes) = (self.grid_model()?, Vec::new());
+        self.ledger = BackupDraft(ledger, mark).finish(String::new()).ledger;
+        for ((relation, table), mut rows) in later.into_iter().rev() {
+            let devices = FxHashSet::from_iter(ids_of(&grid, &table));
+            rows.retain(|row| devices.contains(&*row.device));
+            for batch in in_batches(rows, bytes) {
+                let (relation, name, text) = (relation.to_string(), name.to_owned(), Upload(batch).pack());
+                changes.push(Change::Schedule { relation, name, text, packed: true, beneath: true, unix_s: Some(0) });
+            }
+        }
+        Ok(changes)
     }
 
     /// Its revocations and its slices' seals would mean nothing under another authority.

@@ -208,6 +208,25 @@ pub enum Change {
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         force: bool,
     },
+    /// Replaces the spans that a file's rows cover, for the devices that it has, as one revision or not at all.
+    Schedule {
+        relation: String,
+        /// The file name that errors and the history show.
+        name: String,
+        /// CSV, with the schedule's columns, `from` and `until`. Each time has its offset.
+        text: String,
+        /// The text is as `poletop schedule` packs a file.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        packed: bool,
+        /// The rows only fill spans that have none, as those of a backup do.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        beneath: bool,
+        /// The time now, in seconds since 1970. Old rows are dropped only if both this and the leader's calendar say that they have ended.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        unix_s: Option<i64>,
+    },
+    /// Withdraws every row of a schedule.
+    ClearSchedule { relation: String },
 }
 
 /// What a deploy, a rollback and a promotion all say.
@@ -348,6 +367,10 @@ impl Change {
         matches!(self, Change::Shadow { .. })
     }
 
+    pub(crate) fn is_of_a_schedule(&self) -> bool {
+        matches!(self, Change::Schedule { .. } | Change::ClearSchedule { .. })
+    }
+
     pub(crate) fn is_of_a_fact(&self) -> bool {
         matches!(self, Change::Put { .. } | Change::Delete { .. })
     }
@@ -375,7 +398,10 @@ impl Change {
     /// and the command line takes them from a preview, so a command that is repeated may have others.
     pub fn is_repeated(statement: &str, again: &str) -> bool {
         let request = |statement| {
-            let (id, change) = serde_json::from_str::<(String, Change)>(statement).ok()?;
+            let (id, mut change) = serde_json::from_str::<(String, Change)>(statement).ok()?;
+            if let Change::Schedule { unix_s, .. } = &mut change {
+                *unix_s = None;
+            }
             Some((id, change.based_on(None).shelving(Vec::new())))
         };
         statement == again || request(statement).is_some_and(|first| Some(first) == request(again))
@@ -411,6 +437,14 @@ impl Change {
             Change::Restore { name, text, leave, based_on } => {
                 Change::Restore { name: name.clone(), text: hash(text), leave: leave.clone(), based_on: *based_on }
             }
+            &Change::Schedule { ref relation, ref name, ref text, packed, beneath, unix_s } => Change::Schedule {
+                relation: relation.clone(),
+                name: name.clone(),
+                text: hash(text),
+                packed,
+                beneath,
+                unix_s,
+            },
             other => other.clone(),
         };
         serde_json::to_string(&(id, change)).expect("a change always encodes")
@@ -463,6 +497,8 @@ impl Change {
             }
             Change::Stop { reason } => write!(f, "stop ({reason})"),
             Change::Lift { name, force } => write!(f, "lift {name}{}", if *force { " by force" } else { "" }),
+            Change::Schedule { relation, name, .. } => write!(f, "schedule {relation} from {name}"),
+            Change::ClearSchedule { relation } => write!(f, "clear the schedule {relation}"),
             Change::Drop => write!(f, "drop the shadow program"),
             Change::ReplaceKeeper { old, new } => write!(f, "replace keeper {old} with {new}"),
             Change::Revoke { controller } => write!(f, "revoke {controller}"),

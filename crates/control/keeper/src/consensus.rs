@@ -272,7 +272,8 @@ impl Keeper {
     /// A large entry is applied to a copy of the ledger, on another thread.
     fn apply_all(&mut self, mut committed: VecDeque<Entry>, reads: Vec<ReadState>) {
         while let Some(entry) = committed.pop_front() {
-            let cost = cost::of(entry.context.len(), cost::DECODING);
+            let merging = if Step::is_of_a_schedule(&entry.context) { crate::Chore::BRIEF } else { Default::default() };
+            let cost = merging + cost::of(entry.context.len(), cost::DECODING);
             if !self.is_brief(cost) {
                 let mut ledger = self.ledger().clone();
                 return self.pause_for(

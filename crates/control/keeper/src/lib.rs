@@ -45,6 +45,7 @@ use std::time::Duration;
 pub use backup::{Backup, BackupDraft};
 pub use change::{Change, ProgramText, Request, spell};
 pub use chores::{Chore, Done};
+pub use desk::{ListedRow, SavedSchedules, ScheduleInForce};
 pub use disk::{DISK_FORMAT, has_request, setting_aside};
 pub use driver::{Action, Administrator, Answer, Config, Seal, Signer, Ticket, Unavailable};
 pub use drivers::cannot_write;

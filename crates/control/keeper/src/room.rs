@@ -10,13 +10,15 @@ use std::time::Duration;
 use poletop_plan::{Contact, NodeId};
 
 use crate::Keeper;
-use crate::ledger::{Edit, encoded_size};
+use crate::ledger::{Edit, Schedules, encoded_size};
 use crate::wire::Body;
 
 /// A follower has this many copies of an entry or a snapshot at once, as it inflates, checks and writes it.
 const COPIES: usize = 4;
 /// It decodes a snapshot in no more than half of what is spare. The third copy is a margin for these estimates.
 const DECODED_COPIES: usize = 3;
+/// What a decoded timetable takes beyond its bytes, in as many copies.
+const TIMETABLE_BYTES: usize = DECODED_COPIES * 100;
 const PLENTY_BYTES: usize = 2 << 30;
 const TELL_EVERY: Duration = Duration::from_secs(1);
 const BELIEVED_FOR: Duration = Duration::from_secs(5);
@@ -33,7 +35,7 @@ impl Keeper {
         if edit.is_rollback() || !(edit.is_deploy() || matches!(edit, Edit::Shadow(_) | Edit::Put(_))) {
             return None;
         }
-        let ((spare, keeper), ahead) = (self.spare_at_a_majority(), self.ahead());
+        let ahead = self.ahead();
         let mut content = (*ahead.content).clone();
         content.edit(edit.clone(), ahead.next_revision());
         let adds_rows = content.facts.totals.count > ahead.content.facts.totals.count;
@@ -50,7 +52,20 @@ impl Keeper {
         };
         let needs = of_a_snapshot.max(if entry > SMALL_BYTES { COPIES * entry } else { 0 });
         // Any other change must leave some room for single rows.
-        let needs = if is_one_put { needs } else { needs + needs / 4 };
+        self.lack_of(if is_one_put { needs } else { needs + needs / 4 })
+    }
+
+    /// The same for an entry of so many bytes, which leads to these schedules. They are held once more, as bundles.
+    pub(crate) fn lack_of_room_for_schedules(&self, entry: usize, next: &Schedules) -> Option<String> {
+        let (before, after) = (self.ahead().schedules.bytes(), next.bytes());
+        let timetables: usize = next.all.values().map(|schedule| schedule.timetables.len()).sum();
+        let of_a_snapshot = (after > before).then(|| (COPIES + 1) * after - 2 * before + TIMETABLE_BYTES * timetables);
+        let needs = of_a_snapshot.unwrap_or(0).max(if entry > SMALL_BYTES { COPIES * entry } else { 0 });
+        self.lack_of(needs + needs / 4)
+    }
+
+    fn lack_of(&self, needs: usize) -> Option<String> {
+        let (spare, keeper) = self.spare_at_a_majority();
         (needs > spare).then(|| {
             let [needs, spare] = [needs, spare].map(|bytes| bytes as f64 / 1e6);
             format!(

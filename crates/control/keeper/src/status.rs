@@ -216,6 +216,7 @@ impl Keeper {
         let copy = self.incarnation().0 ^ u64::from(self.outside.is_some());
         let mut snapshot = self.ledger().snapshot(self.clock.time, self.rollout.due, copy);
         snapshot.overrides = self.bounds().into();
+        snapshot.schedules = self.saved_schedules();
         snapshot.sealed = self.published_plan().cloned().unwrap_or_default();
         snapshot
     }

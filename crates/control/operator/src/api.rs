@@ -1,7 +1,8 @@
 //! What travels over the API, as JSON. `docs/keepers.md` is the guide to it.
 
 pub use poletop_keeper::{
-    Answer, Change, Deployed, FactRow, Held, OverrideInForce, ProgramText, Record, SeatStatus, Status, Unavailable,
+    Answer, Change, Deployed, FactRow, Held, ListedRow, OverrideInForce, ProgramText, Record, ScheduleInForce,
+    SeatStatus, Status, Unavailable,
 };
 pub use poletop_plan::overrides::STOP;
 use poletop_trust::{Access, Credentials, Purpose};
@@ -94,12 +95,23 @@ pub struct Confirmations {
     pub is_final: bool,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Schedules {
+    pub schedules: Vec<ScheduleInForce>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Timetable {
+    pub rows: Vec<ListedRow>,
+}
+
 /// Those who operate work within the program. Changing it, or the cluster, is for those who administer.
 pub fn access_needed(change: &Change) -> Access {
     match change {
         Change::Put { .. } | Change::PutFile { .. } | Change::Delete { .. } | Change::Shadow { .. } | Change::Drop => {
             Access::Operate
         }
+        Change::Schedule { .. } | Change::ClearSchedule { .. } => Access::Operate,
         Change::SendCommand { .. } | Change::DismissCommand { .. } => Access::Operate,
         Change::Override { .. } | Change::Stop { .. } | Change::Lift { force: false, .. } => Access::Operate,
         Change::Deploy { .. }

@@ -144,6 +144,7 @@ impl Controller {
             ForGateways::Permits { relay, sealed } => links.send(relay, Message::Permits(sealed)),
             ForGateways::RollCall { relay, gateways } => links.send(relay, Message::Summons(gateways)),
             ForGateways::Directives(all) => self.carrier.spread(all, &self.out),
+            ForGateways::Bundles(all) => self.courier.publish(all, &self.stock, &self.out),
             ForGateways::Headcount(headcount) => self.carrier.begin_headcount(headcount, &self.stock, &self.out),
             ForGateways::Summons(holders) => {
                 self.stock.all_depots().into_iter().for_each(|to| links.send(to, Message::Summons(holders.clone())));

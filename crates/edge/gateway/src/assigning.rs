@@ -128,6 +128,7 @@ impl Gateway {
         self.order_leaves();
         self.permits.note_assignment(self.assignment.as_ref(), &assignment, now);
         self.overrides.note_assignment();
+        self.booklet.is_needed = self.devices.timetables.are_read();
         self.assignment = Some(assignment);
         self.follow_permits();
     }

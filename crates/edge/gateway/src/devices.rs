@@ -11,12 +11,14 @@ use crate::outside::Outside;
 use crate::recent::Stay;
 use crate::sensors::{SensorId, Sensors};
 use crate::states::States;
+use crate::timetables::Timetables;
 
 /// What all the leaves read and write.
 pub struct Devices {
     pub sensors: Sensors,
     pub outputs: Outputs,
     pub states: States,
+    pub timetables: Timetables,
     /// Nothing is known of the readings before this: the gateway's start, or a time that its clock has left out.
     pub watching_since: Instant,
 }
@@ -27,6 +29,7 @@ impl Devices {
             sensors: Sensors::default(),
             outputs: Outputs::default(),
             states: States::new(restored),
+            timetables: Timetables::default(),
             watching_since: now,
         }
     }
@@ -36,6 +39,7 @@ impl Devices {
         let outputs = || assignment.duties.iter().flat_map(|duty| duty.outputs.iter().map(|it| (duty.revision, it)));
         self.outputs.follow(outputs(), out.now);
         self.states.follow(assignment.revision, outputs().map(|(_, output)| output), out);
+        self.timetables.follow(assignment.duties.iter().flat_map(|duty| duty.inputs.iter()));
         self.sensors.follow(assignment.duties.iter().flat_map(|duty| duty.inputs.iter()));
     }
 
@@ -59,6 +63,7 @@ impl Devices {
     pub fn read_recent(&self, input: &Input, sensor: Option<SensorId>, as_of: Revision, now: Instant) -> Vec<Stay> {
         let mut stays = match sensor.filter(|&sensor| self.counts(sensor, input, as_of)) {
             Some(sensor) => self.sensors.read_recent(sensor, input, now),
+            None if input.is_scheduled => self.timetables.read_recent(input, now),
             None if self.states.has(input, as_of) => self.states.read_recent(input, as_of, now),
             None => self.sensors.read_recent_clock(input, now),
         };
@@ -71,7 +76,8 @@ impl Devices {
 
     /// Whether the input is to be read from this sensor.
     fn counts(&self, sensor: SensorId, input: &Input, as_of: Revision) -> bool {
-        self.sensors.is_offered(sensor) && (self.sensors.stands_in(sensor) || !self.states.has(input, as_of))
+        let is_own = || input.is_scheduled || self.states.has(input, as_of);
+        self.sensors.is_offered(sensor) && (self.sensors.stands_in(sensor) || !is_own())
     }
 
     /// States and clocks have no samples, so they are noted whenever they may have changed.
@@ -80,8 +86,11 @@ impl Devices {
         self.sensors.note_clock(now);
     }
 
-    /// Reads a state or a clock, which the gateway supplies itself.
+    /// Reads a schedule, a state or a clock, which the gateway supplies itself.
     pub fn read_own(&self, input: &Input, as_of: Revision, now: Instant) -> Option<Values> {
+        if input.is_scheduled {
+            return self.timetables.read(input);
+        }
         if self.states.has(input, as_of) { self.states.read(input, as_of) } else { self.sensors.read_clock(input, now) }
     }
 }

@@ -182,6 +182,11 @@ impl History {
 
     fn close(&mut self, now: Instant, assigned: Revision, devices: &mut Devices) {
         let mut inputs = devices.sensors.sum_up(now);
+        inputs.retain(|(input, _)| !devices.timetables.hides(&input.device, &input.name));
+        for (device, name, row) in devices.timetables.present_rows() {
+            let name = InputName { device: device.clone(), name: name.clone(), columns: row.columns.clone() };
+            inputs.push((name, InputSummary { last: Some(row.values.clone()), ..InputSummary::default() }));
+        }
         for (device, name, spec, values) in devices.states.rows() {
             let columns = spec.columns.iter().map(|column| column.name.clone()).collect();
             let name = InputName { device: device.clone(), name: name.clone(), columns };

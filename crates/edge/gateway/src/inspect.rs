@@ -116,7 +116,9 @@ impl Gateway {
             troubles: self.troubles(),
             ..Report::default()
         };
-        for (device, input, columns, taken, values) in devices.sensors.fresh(now) {
+        for (device, input, columns, taken, values) in
+            devices.sensors.fresh(now).filter(|it| !devices.timetables.hides(it.0, it.1))
+        {
             let age_ms = (now - taken).as_millis() as u32;
             report.add_reading(
                 &device.table,
@@ -128,6 +130,10 @@ impl Gateway {
         for (device, name, spec, values) in devices.states.rows() {
             let columns = spec.columns.iter().map(|column| column.name.clone()).collect();
             report.add_reading(&device.table, name, &columns, Reading { device: device.id.clone(), age_ms: 0, values });
+        }
+        for (device, name, row) in devices.timetables.present_rows() {
+            let reading = Reading { device: device.id.clone(), age_ms: 0, values: row.values.clone() };
+            report.add_reading(&device.table, name, &row.columns, reading);
         }
         for port in devices.outputs.ports() {
             let written =

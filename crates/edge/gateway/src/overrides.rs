@@ -18,7 +18,7 @@ use crate::{Gateway, Instant};
 /// Each takes about 500 bytes of the disk.
 const LIFTS_KEPT: usize = 16;
 /// A piece that a permit lists and that has not come after this long may have been lifted since, so another permit is asked for.
-const PATIENCE: Duration = Duration::from_secs(3);
+pub const PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Overrides {
     directives: Directives,

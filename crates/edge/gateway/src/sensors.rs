@@ -30,6 +30,19 @@ pub struct SensorId(usize);
 pub struct Calendar {
     pub at: Instant,
     pub local_ms: i64,
+    /// The same in UTC, which schedules go by.
+    pub unix_ms: i64,
+}
+
+impl Calendar {
+    pub(crate) fn unix_s(self, now: Instant) -> i64 {
+        (self.unix_ms + (now.0 - self.at.0).div_euclid(1_000)).div_euclid(1_000)
+    }
+
+    pub(crate) fn instant_of(self, unix_s: i64) -> Instant {
+        let ahead_ms = unix_s.saturating_mul(1_000).saturating_sub(self.unix_ms);
+        Instant(self.at.0.saturating_add(ahead_ms.saturating_mul(1_000)))
+    }
 }
 
 #[derive(Default)]
@@ -230,7 +243,7 @@ impl Sensors {
 
     /// In steps of a second.
     pub fn day_and_hour(&self, now: Instant) -> Option<[Number; 2]> {
-        let Calendar { at, local_ms } = self.calendar?;
+        let Calendar { at, local_ms, .. } = self.calendar?;
         let seconds = (local_ms + (now.0 - at.0) / 1_000).div_euclid(1_000);
         let day = Number::from_integer(seconds.div_euclid(86_400)).ok()?;
         Some([day, Number::try_from(seconds.rem_euclid(86_400) * 1_000_000 / 3_600).ok()?])

@@ -1,6 +1,7 @@
 //! Everything that nodes say to each other in datagrams. A datagram holds any number of messages.
 
 use poletop_plan::permit::{PermitRequest, PermitRequests, SealedPermits};
+use poletop_plan::schedule::ScheduleTalk;
 use poletop_plan::{NodeId, Revision, SealedAssignment, SignedRevocation, SiteId};
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +66,7 @@ pub enum Message {
     Directives(DirectiveTalk),
     /// Whether they are in force.
     Headcount(HeadcountTalk),
+    Schedules(ScheduleTalk),
 }
 
 /// How slices spread. See the controller's `stock`.

@@ -13,7 +13,7 @@ use rand::RngExt;
 
 use super::clock::Clock;
 use super::commands::CommandWatch;
-use super::obedience::note_confirmations;
+use super::obedience::{note_confirmations, note_rows};
 use super::radio::Radio;
 use super::service::Service;
 use super::{Configure, GatewayInfo, Rival};
@@ -64,6 +64,8 @@ pub struct FieldGateway {
 struct Process {
     gateway: Gateway,
     started: Time,
+    /// Its last turn to be sampled.
+    sampled: Time,
     /// For each of the plant's sensors behind this gateway, in the order that they are sampled.
     sensors: Vec<Option<SensorId>>,
     /// There while it is paused.
@@ -119,8 +121,14 @@ impl FieldGateway {
         if let Some(kind) = self.wrong_bands {
             gateway.distort_bands(crate::wrong_bands::distortion(kind));
         }
-        self.process =
-            Some(Box::new(Process { gateway, started: now, sensors: Vec::new(), backlog: None, saving: None }));
+        self.process = Some(Box::new(Process {
+            gateway,
+            started: now,
+            sampled: Time::NEVER,
+            sensors: Vec::new(),
+            backlog: None,
+            saving: None,
+        }));
     }
 
     /// A rival needs no new start.
@@ -195,8 +203,15 @@ impl FieldGateway {
         let at = self.clock.at(now);
         if let Some(Process { gateway, .. }) = self.running() {
             let local_ms = if is_frozen { local_ms / 1_000 * 1_000 } else { local_ms };
-            gateway.handle_calendar(Some(Calendar { at, local_ms }));
+            gateway.handle_calendar(Some(Calendar { at, local_ms, unix_ms: local_ms }));
             gateway.freeze_states(is_frozen);
+        }
+    }
+
+    /// The calendar reads this second.
+    pub fn note_rows(&mut self, now: Time, second: i64) {
+        if let Some(Process { gateway, started, sampled, backlog: None, .. }) = self.process.as_deref_mut() {
+            note_rows(&mut self.obedience.rows, (now, second), (*started, std::mem::replace(sampled, now)), gateway);
         }
     }
 
@@ -216,9 +231,11 @@ impl FieldGateway {
         values.into_iter().for_each(|values| gateway.handle_sample(sensor, taken, values));
     }
 
-    /// A state or a clock. A column that only another of the scenario's programs has reads as 0.
+    /// A state, a clock or a schedule. A column that only another of the scenario's programs has reads as 0.
     pub fn read_own(&mut self, device: &DeviceName, input: &Input) -> Option<Values> {
         let gateway = &self.running()?.gateway;
+        let mut assigned = gateway.assignment().into_iter().flat_map(|it| &it.duties).flat_map(|it| it.inputs.iter());
+        let is_scheduled = assigned.any(|it| it.is_scheduled && it.name == input.offered.name);
         let column = |column| {
             let (device, name, columns) = (device.clone(), input.offered.name.clone(), [column].into());
             gateway
@@ -230,6 +247,7 @@ impl FieldGateway {
                     is_optional: false,
                     is_timed: false,
                     is_held: false,
+                    is_scheduled,
                 })
                 .map(|values| values[0])
         };

@@ -1,13 +1,57 @@
-//! Notes when a gateway would first confirm each override.
+//! Notes when a gateway would first confirm each override, and which rows of schedules it offers.
 
-use poletop_gateway::Gateway;
-use poletop_record::{Obedience, Time};
+use std::time::Duration;
+
+use poletop_gateway::{Gateway, Source};
+use poletop_record::{Obedience, RowSpell, ScheduledRows, Time, Watch};
+
+/// Between two turns of a gateway that was not paused meanwhile.
+const LONGEST_GAP: Duration = Duration::from_millis(300);
 
 /// Call it whenever the gateway has run. A scenario's operator gives the id of its request as the reason.
 pub fn note_confirmations(obedience: &mut Obedience, now: Time, gateway: &Gateway) {
     for (terms, device) in gateway.confirmed_overrides() {
         if !obedience.confirmed.get(&terms.reason).is_some_and(|devices| devices.contains_key(&device.id)) {
             obedience.confirmed.entry(terms.reason.clone()).or_default().insert(device.id.clone(), now);
+        }
+    }
+}
+
+/// Call it at each of the gateway's turns.
+pub fn note_rows(
+    rows: &mut ScheduledRows,
+    (now, second): (Time, i64),
+    (started, last_turn): (Time, Time),
+    gateway: &Gateway,
+) {
+    let Some(assignment) = gateway.assignment() else { return };
+    for input in assignment.duties.iter().flat_map(|duty| duty.inputs.iter()).filter(|input| input.is_scheduled) {
+        rows.calendar.entry(second).or_insert(now);
+        let goes_on = |it: &Watch| {
+            (&it.schedule, &it.device, &it.columns) == (&input.name, &input.device.id, &input.columns)
+                && it.spells.last().is_some_and(|last| last.to >= last_turn)
+        };
+        let place = rows.watches.iter().rposition(goes_on).unwrap_or_else(|| {
+            let (schedule, device, columns) = (input.name.clone(), input.device.id.clone(), input.columns.clone());
+            rows.watches.push(Watch {
+                schedule,
+                device,
+                columns,
+                gateway: assignment.gateway.clone(),
+                started,
+                spells: Vec::new(),
+            });
+            rows.watches.len() - 1
+        });
+        let (values, spells) = (gateway.read_own(input).map(|values| values.to_vec()), &mut rows.watches[place].spells);
+        let is_controlled =
+            gateway.in_force().any(|write| write.device == input.device && write.source == Source::Rule);
+        match spells
+            .last_mut()
+            .filter(|last| last.values == values && last.is_controlled == is_controlled && now - last.to < LONGEST_GAP)
+        {
+            Some(last) => last.to = now,
+            None => spells.push(RowSpell { from: now, to: now, values, is_controlled }),
         }
     }
 }

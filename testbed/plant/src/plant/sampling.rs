@@ -7,8 +7,7 @@ use super::Plant;
 use crate::devices::Body;
 use crate::inputs::{Meter, Values};
 
-/// The local time when the plant starts, in milliseconds since 1970: noon on a day early in 2027.
-const CALENDAR_MS: i64 = (20_823 * 24 + 12) * 3_600_000;
+const CALENDAR_MS: i64 = poletop_scenario::CALENDAR_S * 1_000;
 
 impl Plant {
     pub(super) fn sample(&mut self, now: Time, gateway: usize) {
@@ -37,6 +36,9 @@ impl Plant {
             }
         }
         self.field.run(now, gateway);
+        if self.keeps_record {
+            self.field.nodes[gateway].note_rows(now, (CALENDAR_MS + elapsed_ms) / 1_000);
+        }
     }
 
     /// `None` if the device has nothing new to say, is muted, or its sample is lost.

@@ -85,10 +85,12 @@ pub struct Promises {
     pub in_force: u64,
     pub omission: u64,
     pub overrides: u64,
+    #[serde(default)]
+    pub schedules: u64,
 }
 
 impl Promises {
-    pub fn named(&self) -> [(&'static str, u64); 11] {
+    pub fn named(&self) -> [(&'static str, u64); 12] {
         [
             ("convergence", self.convergence),
             ("stale", self.stale),
@@ -101,6 +103,7 @@ impl Promises {
             ("in_force", self.in_force),
             ("omission", self.omission),
             ("overrides", self.overrides),
+            ("schedules", self.schedules),
         ]
     }
 

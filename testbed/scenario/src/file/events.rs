@@ -12,7 +12,7 @@ use crate::{Disk, Event, Fault, Happening, Override, Overriding, PlantEvent, Qua
 
 type Read = fn(&mut Reader, &mut Fields) -> Option<Happening>;
 
-const EVENTS: [(&str, Read); 22] = [
+const EVENTS: [(&str, Read); 23] = [
     ("sun", |reader, fields| reader.ramp(fields, "sun", Quantity::Sun, 0.0..=1.0)),
     ("load", |reader, fields| reader.ramp(fields, "load", Quantity::Load, 0.0..=100.0)),
     ("source", |reader, fields| reader.ramp(fields, "source", Quantity::Source, 0.1..=2.0)),
@@ -35,6 +35,7 @@ const EVENTS: [(&str, Read); 22] = [
     ("override", |_, fields| super::overrides::read(fields)),
     ("stop", |_, _| Some(Overriding::Override(Override::stop()).into())),
     ("lift", |_, fields| super::overrides::read_lift(fields)),
+    ("schedule", |reader, fields| reader.schedule(fields).map(Happening::Operator)),
 ];
 
 pub fn read(sections: Vec<Fields>, files: &Files, grid: Option<&Grid>) -> Vec<Event> {
@@ -201,6 +202,12 @@ impl Reader<'_> {
         fields.require(&["relation"]);
         let (relation, file) = (fields.text("relation"), self.files.sheet(fields, "from"));
         Some(Request::PutFile { relation: relation?.to_owned(), file: file? })
+    }
+
+    fn schedule(&self, fields: &mut Fields) -> Option<Request> {
+        fields.require(&["relation", "from"]);
+        let (relation, file) = (fields.text("relation"), self.files.sheet(fields, "from"));
+        Some(Request::Schedule { relation: relation?.to_owned(), file: file? })
     }
 
     fn deploy(&mut self, fields: &mut Fields) -> Option<Happening> {

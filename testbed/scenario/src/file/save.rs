@@ -150,9 +150,12 @@ impl Files<'_> {
                 .maybe("leave", Some(leave.clone()).filter(|leave| !leave.is_empty()))
                 .maybe("grid", grid.as_ref().map(|grid| self.sheets("grid", grid)).transpose()?),
             Happening::Operator(Request::Put { relation, row }) => Fields::doing("put").fact(relation, row),
-            Happening::Operator(Request::PutFile { relation, file }) => {
-                let folder = self.sheets("put", &Grid { sheets: [("rows".to_owned(), file.clone())].into() })?;
-                Fields::doing("put").with("relation", &**relation).with("from", format!("{folder}/rows.csv"))
+            Happening::Operator(
+                request @ (Request::PutFile { relation, file } | Request::Schedule { relation, file }),
+            ) => {
+                let folder =
+                    self.sheets(request.verb(), &Grid { sheets: [("rows".to_owned(), file.clone())].into() })?;
+                Fields::doing(request.verb()).with("relation", &**relation).with("from", format!("{folder}/rows.csv"))
             }
             Happening::Operator(Request::Delete { relation, row }) => Fields::doing("delete").fact(relation, row),
             Happening::Operator(Request::Overriding(overriding)) => override_fields(overriding),

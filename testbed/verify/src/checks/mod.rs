@@ -15,6 +15,7 @@ pub mod overrides;
 pub mod phantom;
 pub mod probe;
 pub mod reversal;
+pub mod schedules;
 pub mod stale;
 
 /// The oldest that a reading may be. Taken from the promise, and not from the controller's own limits.

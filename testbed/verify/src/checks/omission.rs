@@ -3,6 +3,7 @@
 //! A case is one of `phantom`'s, under a program that has such readings. It fails if the reference gives another command once the
 //! readings are added for whose absence the record has no cause. A cause is a gap in the device's own samples, an outage of its
 //! gateway, or a [silence](poletop_scenario::Network::silences) of that gateway. What befalls one gateway excuses no other.
+//! A schedule's row ends at once, and not as a sample does, so those are left to `schedules`.
 //!
 //! A case is unchecked while promise 1 would wait for a change to its scope, or for two of that scope's controllers. So it is on
 //! links that are too slow for the lease.
@@ -98,6 +99,7 @@ impl<'a> Causes<'a> {
         };
         for (input, series) in duties.iter().filter(|duty| !is_absent(duty)).flat_map(|duty| &duty.inputs) {
             if let Some(binding) = on.inputs.iter().find(|it| it.is_optional && it.name == &*input.name)
+                && !input.is_scheduled
                 && !cut.inputs.get(binding.name).is_some_and(|devices| devices.contains_key(&input.device.id))
                 && let Some(sample) = series.and_then(|series| steady_sample(series, dated, served))
             {

@@ -146,6 +146,7 @@ pub fn input(name: &str, device: DeviceName, lane: Lane) -> Input {
         is_optional: false,
         is_timed: false,
         is_held: false,
+        is_scheduled: false,
     }
 }
 

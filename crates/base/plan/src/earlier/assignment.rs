@@ -42,6 +42,7 @@ fn input(old: old::Input) -> Input {
         is_optional: false,
         is_timed: false,
         is_held: false,
+        is_scheduled: false,
     }
 }
 

@@ -36,6 +36,7 @@ mod revoke;
 mod rollback;
 mod run;
 mod scada;
+mod schedule;
 mod search;
 mod shadow;
 mod sim;
@@ -150,6 +151,8 @@ commands! {
         Override(overrides::Override),
         /// End an override or a stop
         Lift(overrides::Lift),
+        /// Save rows of a schedule from a file, or show what is saved and in force
+        Schedule(schedule::Schedule),
         /// List the overrides in force, or ask the devices to confirm one
         Overrides(overrides::Overrides),
     }

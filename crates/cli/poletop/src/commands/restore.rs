@@ -4,14 +4,16 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anstream::eprintln;
-use anyhow::{Context, anyhow};
-use poletop_operator::{Backup, Change, Client, printable};
+use anyhow::{Context, anyhow, bail};
+use poletop_operator::{Backup, Change, Client, Outcome, printable};
 
 use crate::cluster::local_time;
 use crate::saving::{Consent, Saving};
 
 /// Of the records that are sent to the keepers, as JSON. A request may have twice as much.
 const ARCHIVE_BYTES: usize = 32 << 20;
+/// Of the rows of schedules that go with them. In the request they take twice as much.
+const SCHEDULE_BYTES: usize = 8 << 20;
 const MOST_LISTED: usize = 20;
 
 #[derive(clap::Args)]
@@ -38,16 +40,24 @@ impl Restore {
             );
         }
         let name = self.file.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        // The keepers say what is wrong with a ledger that cannot be read.
+        let later_rows = backup.split_off_schedules(SCHEDULE_BYTES, &name).unwrap_or_default();
         let change = Change::Restore { name, text: backup.to_text(), leave: Default::default(), based_on: None };
         let change = self.saving.confirm(change, self.consent, || undone(&client, &backup))?;
         let (revision, taken) = (backup.revision, local_time(backup.unix_s as i64 * 1_000));
-        self.saving.save_and_show(
+        let code = self.saving.save_and_show(
             change,
             |_| Some(Restored { restored: revision }),
             |_| {
                 vec![format!("Restored the program, the grid model and the facts of revision {revision}, from {taken}")]
             },
-        )
+        )?;
+        for change in later_rows.into_iter().filter(|_| code == ExitCode::SUCCESS) {
+            if let Outcome::Refused { reason } | Outcome::Unknown { reason, .. } = client.change(change) {
+                bail!("the later rows of the backup's schedules are not restored. Repeat the restore\n{reason}");
+            }
+        }
+        Ok(code)
     }
 }
 

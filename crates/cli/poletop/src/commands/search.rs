@@ -76,7 +76,7 @@ impl Search {
 }
 
 struct Totals {
-    cases: [(&'static str, u64); 11],
+    cases: [(&'static str, u64); 12],
     /// Of seeds.
     failed: usize,
     only_relapsed: usize,

@@ -11,5 +11,6 @@ mod overrides;
 mod promises;
 mod relay;
 mod rig;
+mod schedules;
 mod serial;
 mod thief;

@@ -5,13 +5,13 @@ use poletop_operator::{Change, Outcome};
 use crate::feeder::{CONTROLLERS, FAILSAFE, INVERTERS, NORMAL, RULES, SPARE_GATEWAY, sleep};
 use crate::rig::{PATIENCE, Rig};
 
-const KEEPERS: [&str; 3] = ["s1", "s2", "s3"];
+pub const KEEPERS: [&str; 3] = ["s1", "s2", "s3"];
 const AS_AN_OPERATOR: &str = "--profile cluster/operators/operate.toml";
 
 impl Rig {
     /// Runs a command, which must end with this status and say these words.
     #[track_caller]
-    fn expect(&self, line: &str, status: i32, words: &str) {
+    pub fn expect(&self, line: &str, status: i32, words: &str) {
         let (ended_with, said) = self.try_command(line);
         assert!(ended_with == Some(status) && said.contains(words), "`{line}` gave {ended_with:?}: {said}");
     }
@@ -22,7 +22,7 @@ impl Rig {
     }
 
     #[track_caller]
-    fn await_words(&self, line: &str, words: &str) {
+    pub fn await_words(&self, line: &str, words: &str) {
         let start = std::time::Instant::now();
         while let (_, said) = self.try_command(line)
             && !said.contains(words)

@@ -207,6 +207,17 @@ impl<'a> Checker<'a> {
             (Kind::Input { .. }, _) if self.program.relations[relation].is_state() => {
                 self.check_device(relation, declaration, "share(inverter; x: 0..1 starts 0)");
             }
+            (Kind::Input { .. }, _) if declaration.role == Role::Schedule => {
+                self.check_device(relation, declaration, "envelope(inverter; kw: number)");
+                for tree::Column { name, .. } in &declaration.columns {
+                    if ["from", "until"].contains(&name.text) {
+                        self.refuse(|c| {
+                            c.error(format!("a schedule's column cannot be called `{}`", name.text), name.span, "")
+                                .help("its file gives each row's times in `from` and `until`, and rules read only the present row")
+                        });
+                    }
+                }
+            }
             (Kind::Input { .. }, _) => self.check_device(relation, declaration, "voltage(bus; pu: number)"),
             (Kind::Output { .. }, _) => self.check_device(relation, declaration, "limit(inverter; kw: number)"),
             _ => {}

@@ -83,7 +83,7 @@ impl Checker<'_> {
     /// By relation.
     fn silences(&self) -> Vec<Silence> {
         let given = |(id, relation): (RelationId, &crate::Relation)| {
-            let is_sensor = relation.kind == Kind::Input { optional: true } && !relation.is_state();
+            let is_sensor = relation.kind == Kind::Input { optional: true } && relation.role == crate::Role::Plain;
             Silence {
                 sensor: is_sensor.then_some(id),
                 has_rows: !is_sensor && !relation.kind.is_derived(),

@@ -100,10 +100,7 @@ pub fn check_points(relation: &Relation, sheet: &Sheet, columns: &[usize], error
 pub fn refuse_doubtful_points(sheet: &Sheet, columns: impl Iterator<Item = usize>, errors: &mut Diagnostics) {
     let places = columns.flat_map(|column| (0..sheet.row_count()).map(move |row| (row, column)));
     let pointed = Vec::from_iter(places.filter(|&(row, column)| sheet.cell(row, column).contains('.')));
-    let may_be_grouped = |&(row, column): &(usize, usize)| {
-        let parts = sheet.cell(row, column).trim().trim_start_matches('-').split_once('.');
-        parts.is_some_and(|(whole, rest)| (1..=3).contains(&whole.len()) && !whole.starts_with('0') && rest.len() == 3)
-    };
+    let may_be_grouped = |&(row, column): &(usize, usize)| may_group_thousands(sheet.cell(row, column));
     if let Some(&(row, column)) = pointed.first().filter(|_| pointed.iter().all(may_be_grouped)) {
         errors.add(|| {
             Diagnostic::error(format!(
@@ -114,6 +111,11 @@ pub fn refuse_doubtful_points(sheet: &Sheet, columns: impl Iterator<Item = usize
             .help("if it is a decimal point, add a zero after the last digit; if not, take it out")
         });
     }
+}
+
+pub fn may_group_thousands(cell: &str) -> bool {
+    let parts = cell.trim().trim_start_matches('-').split_once('.');
+    parts.is_some_and(|(whole, rest)| (1..=3).contains(&whole.len()) && !whole.starts_with('0') && rest.len() == 3)
 }
 
 /// None for a table whose own file is at fault, so that its mentions are not blamed as well.

@@ -27,6 +27,13 @@ pub use readings::Readings;
 pub use sheet::Sheet;
 pub use text::{CsvText, Splice};
 
+/// How a [`Sheet`] is read, for files that are too large to be one.
+pub mod conventions {
+    pub use super::cells::{bad_value, may_group_thousands, number};
+    pub use super::names::are_alike;
+    pub use super::sheet::opening;
+}
+
 pub type Row = Box<[Value]>;
 /// A row as an operator gives it: text for each column, by name.
 pub type NamedRow = BTreeMap<String, String>;

@@ -306,7 +306,7 @@ impl Sheet {
 }
 
 /// The separator, and the byte at which the header starts.
-fn opening(text: &str) -> (u8, usize) {
+pub fn opening(text: &str) -> (u8, usize) {
     let (separator, body) = separator(text.trim_start_matches('\u{feff}'));
     (separator, text.len() - body.len())
 }

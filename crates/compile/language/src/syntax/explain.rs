@@ -9,8 +9,8 @@ use super::token::{STOP, Spanned, Token};
 use crate::diagnostic::words::{closest, joined};
 use crate::{Diagnostic, Source, Span};
 
-const STATEMENT_KEYWORDS: [&str; 11] =
-    ["table", "fact", "input", "output", "view", "failsafe", "state", "alarm", "rate", "next", "use"];
+const STATEMENT_KEYWORDS: [&str; 12] =
+    ["table", "fact", "input", "output", "view", "failsafe", "state", "schedule", "alarm", "rate", "next", "use"];
 
 pub fn missing_stop(source: &Arc<Source>, statement: &[Spanned]) -> Diagnostic {
     let end = Span::point(statement.last().map_or(0, |(_, span)| span.end));

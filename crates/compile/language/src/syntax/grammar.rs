@@ -75,6 +75,7 @@ fn declaration<'t, 'a: 't>() -> impl Grammar<'t, 'a, Declaration<'a>> {
         Token::Word("fact") => (Kind::Fact, Role::Plain),
         Token::Word("input") => (Kind::Input { optional: false }, Role::Plain),
         Token::Word("state") => (Kind::Input { optional: false }, Role::State { kept: false }),
+        Token::Word("schedule") => (Kind::Input { optional: false }, Role::Schedule),
         Token::Word("output") => (Kind::Output { take: None }, Role::Plain),
         Token::Word("view") => (Kind::View, Role::Plain),
         Token::Word("alarm") => (Kind::View, Role::Alarm),

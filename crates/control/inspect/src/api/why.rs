@@ -196,6 +196,9 @@ pub struct Missing {
     /// The site was heard, and nothing came to it from the gateway.
     #[serde(default)]
     pub gateway_silent: bool,
+    /// The input is a schedule. If its gateway was heard, that had no row for the time, or did not trust its clock.
+    #[serde(default)]
+    pub is_scheduled: bool,
 }
 
 /// As in JSON.

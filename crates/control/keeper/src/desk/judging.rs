@@ -41,6 +41,8 @@ impl Keeper {
         let Some((ticket, request)) = self.take_request(&[], can_judge) else { return self.end_overdue_facts() };
         if let Some(reason) = self.objection(&request) {
             self.refuse((ticket, request), reason);
+        } else if request.change.is_of_a_schedule() {
+            self.judge_schedule((ticket, request));
         } else {
             let batch = self.gather((ticket, request));
             let changes = batch.iter().map(|(_, request)| request.clone()).collect();
@@ -153,7 +155,7 @@ impl Keeper {
         (!self.ledger().has_a_change_by(operator)).then(warning)
     }
 
-    fn entry_for(&self, ticket: Ticket, request: Request) -> (Option<(Ticket, String)>, Record) {
+    pub(super) fn entry_for(&self, ticket: Ticket, request: Request) -> (Option<(Ticket, String)>, Record) {
         let Request { id, change, operator, signature } = request;
         let record =
             Record { operator, signature, statement: change.statement(&id), ..self.record(self.describe(&change)) };

@@ -15,6 +15,7 @@ mod publishing;
 mod reads;
 mod requests;
 mod retry;
+mod schedules;
 mod shadows;
 
 use std::time::Duration;
@@ -31,6 +32,7 @@ use self::publishing::Publishing;
 use self::reads::Reads;
 use self::requests::{Asked, Requests};
 use self::retry::Retry;
+pub use self::schedules::{ListedRow, SavedSchedules, ScheduleInForce};
 use self::shadows::ShadowJob;
 use crate::job::{Landmark, Task};
 use crate::{Action, Compiled, Compiling, Job, Keeper, Record, Seal, Signer, Unavailable};
@@ -58,6 +60,7 @@ pub struct Desk {
     publishing: Publishing,
     retry: Retry,
     permits: Permits,
+    cutter: schedules::Cutter,
     /// The revision at which this leader last tried to answer a loss with a restore that came before it.
     stood_by: Revision,
 }
@@ -95,6 +98,7 @@ impl Desk {
             publishing,
             retry,
             permits,
+            cutter: schedules::Cutter::default(),
             stood_by: Revision(0),
         }
     }
@@ -158,6 +162,7 @@ impl Keeper {
             || self.confirm()
             || self.begin_shadow()
             || (is_idle && (self.publish() || self.judge_next()))
+            || self.cut_schedules()
             || self.serve_gateways()
     }
 

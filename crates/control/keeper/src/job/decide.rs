@@ -66,6 +66,9 @@ impl Judge<'_> {
                 })
             }
             Change::PatchGrid { put, delete, .. } => super::patching::patch(content, &put, &delete),
+            Change::Schedule { .. } | Change::ClearSchedule { .. } => {
+                refuse("a schedule changes no program, so it has no preview")
+            }
             Change::Override { .. } | Change::Stop { .. } | Change::Lift { .. } => {
                 refuse("an override or a lift changes no program, so it has no preview")
             }

@@ -102,6 +102,7 @@ impl Job {
             gateways,
             past,
             overrides: theirs.overrides.restored(taken.time.saturating_add(age), self.time),
+            schedules: theirs.schedules,
             operator_revocations: theirs.operator_revocations,
         };
         Ok((recovery, ended))

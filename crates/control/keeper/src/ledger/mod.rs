@@ -11,6 +11,7 @@ mod overrides;
 mod recovery;
 mod roll_call;
 mod roster;
+mod schedules;
 mod seats;
 mod set_aside;
 mod snapshot;
@@ -35,6 +36,7 @@ use poletop_plan::{AnyRevocation, Contact, DeviceName, NodeId, OperatorRevocatio
 pub use recovery::{Past, Recovery, add_operator_revocations};
 pub use roll_call::{Account, RollCallNews};
 pub use roster::{Roster, RosterChange};
+pub use schedules::{ScheduleEdit, ScheduleStep, Schedules};
 pub use seats::{Incarnation, Seat, Seats};
 use serde::{Deserialize, Serialize};
 pub use snapshot::{FactRow, Record, Snapshot};
@@ -80,6 +82,7 @@ pub struct Ledger {
     /// The era in which a backup was last restored.
     restored_in: Option<u64>,
     pub overrides: Arc<Overrides>,
+    pub schedules: Arc<Schedules>,
 }
 
 /// The end of a log. The greatest is the best.
@@ -101,6 +104,8 @@ pub struct Loss {
 pub enum Step {
     /// Does nothing but make each keeper write down the time.
     Mark,
+    /// It must stay the second: see [`Step::is_of_a_schedule`].
+    Schedule(Box<ScheduleStep>),
     Save(Box<Saving>),
     /// Logged so that a late copy of the request is not saved after all.
     Refuse(Refusal),
@@ -197,6 +202,7 @@ impl Ledger {
             warned,
             custody: self.custody.clone(),
             overrides: self.overrides.clone(),
+            schedules: self.schedules.clone(),
             roster: self.roster.clone(),
             operator_revocations: self.operator_revocations.clone(),
             ..Ledger::default()
@@ -265,6 +271,7 @@ impl Ledger {
         match step {
             Step::Mark => {}
             Step::Override(step) => self.apply_to_overrides(*step),
+            Step::Schedule(step) => self.apply_to_schedules(*step),
             Step::Save(saving) => self.save(*saving),
             Step::Refuse(refusal) => {
                 self.refusals.truncate(REFUSALS_KEPT - 1);
@@ -429,6 +436,11 @@ fn hash_of(statement: &str) -> String {
 impl Step {
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a step always encodes")
+    }
+
+    /// Of an encoded step. However short such a one is, it may take long to apply.
+    pub fn is_of_a_schedule(bytes: &[u8]) -> bool {
+        bytes.first() == Some(&1)
     }
 
     /// Raft's own entry at the start of each term is empty.

@@ -108,13 +108,18 @@ impl Ledger {
             }
             OverrideStep::Number => {
                 for line in std::mem::take(&mut overrides.unnumbered) {
-                    let previous = self.revision.0;
-                    self.revision = self.next_revision();
-                    self.saved.extend(line.request_id().map(|id| (id, self.history.len())));
-                    self.record(Record { revision: self.revision.0, previous, ..line });
+                    self.number(line);
                 }
             }
         }
+    }
+
+    /// Puts a line in the history as the next revision, which has the plan of the last.
+    pub(super) fn number(&mut self, line: Record) {
+        let previous = self.revision.0;
+        self.revision = self.next_revision();
+        self.saved.extend(line.request_id().map(|id| (id, self.history.len())));
+        self.record(Record { revision: self.revision.0, previous, ..line });
     }
 
     /// Until it has a revision of its own, it bears the one that was in force.

@@ -1,7 +1,7 @@
 //! What a restore does to the ledger. `job/restoring.rs` has decided it all.
 //!
 //! The program, the grid model, the facts and the shadow become the backup's. Nothing else goes back: not the keepers, a
-//! revocation, an override, the history, or what is known of the gateways.
+//! revocation, an override, a schedule, the history, or what is known of the gateways.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use poletop_plan::{NodeId, OperatorRevocation, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::content::Deploy;
-use super::{Content, Custody, Edit, GridModel, Ledger, Overrides, Record};
+use super::{Content, Custody, Edit, GridModel, Ledger, Overrides, Record, Schedules};
 
 /// With the most that eras leap, this leaves a tenth of the permits' numbers.
 const GREATEST_OFFSET: u64 = 400_000_000;
@@ -35,6 +35,7 @@ pub struct Recovery {
     pub operator_revocations: Vec<(Revision, OperatorRevocation)>,
     /// The backup's. They are added to the keepers' own.
     pub overrides: Overrides,
+    pub schedules: Arc<Schedules>,
 }
 
 /// What the backup knows of the time up to it.
@@ -87,6 +88,7 @@ impl Ledger {
         self.raise_permits_to(recovery.permit_number);
         self.restored_in = Some(self.tip.era);
         Arc::make_mut(&mut self.overrides).merge(&recovery.overrides);
+        self.schedules = Arc::new(self.schedules.with_those_of(&recovery.schedules));
         add_operator_revocations(&mut self.operator_revocations, &recovery.operator_revocations);
         if let Some(past) = &recovery.past {
             self.take_history(&past.records);

@@ -13,7 +13,7 @@ use utoipa::ToSchema;
 use super::facts::{Layer, Stack};
 use super::{Bounds, Content, DroppedOutput, Ledger, Line, facts};
 use crate::job::{Judge, Shelved};
-use crate::{Change, ProgramText, Request};
+use crate::{Change, ProgramText, Request, SavedSchedules};
 
 /// It shares nearly all its memory with the ledger. Working through it is for another thread than the keeper's.
 #[derive(Serialize, Deserialize)]
@@ -31,6 +31,9 @@ pub struct Snapshot {
     /// With any that have been passed on, and are not known to be saved.
     #[serde(skip)]
     pub overrides: Arc<Bounds>,
+    /// Another process is not sent them.
+    #[serde(skip)]
+    pub schedules: SavedSchedules,
     #[serde(skip)]
     pub(crate) content: Arc<Content>,
     /// The slices of the plan in force. There are none if this keeper has yet to compile it.
@@ -107,6 +110,7 @@ impl Ledger {
             has_lost_changes: self.loss.is_some(),
             content: self.content.clone(),
             overrides: Arc::default(),
+            schedules: SavedSchedules::default(),
             sealed: Default::default(),
             history,
             certificates,
@@ -165,6 +169,7 @@ impl Snapshot {
             revision,
             content: Arc::new(content),
             overrides: self.overrides.clone(),
+            schedules: self.schedules.clone(),
             history,
             certificates,
             time,

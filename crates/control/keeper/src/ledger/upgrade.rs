@@ -41,6 +41,7 @@ pub fn upgrade(old: old::Ledger) -> Option<Ledger> {
         permit_offset: 0,
         restored_in: None,
         overrides: Arc::default(),
+        schedules: Arc::default(),
     };
     for (record, certificate) in old.history {
         let old::Record { revision, previous, unix_s, operator, what, statement, mut signature } = record;

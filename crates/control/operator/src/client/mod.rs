@@ -24,11 +24,15 @@ pub use self::historian::USUAL_HISTORIAN;
 use self::http::{Call, Connection};
 pub use self::inspect::escape;
 use self::search::Search;
-use crate::api::{Answer, Change, Facts, History, MAX_BODY_BYTES, Programs, SignedChange, Status};
+use crate::api::{
+    Answer, Change, Facts, History, MAX_BODY_BYTES, Programs, Schedules, SignedChange, Status, Timetable,
+};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 /// For an answer from one that said it leads. It doubles, in case the leader is only slow.
 const FIRST_WAIT: Duration = Duration::from_secs(3);
+/// A large request that is sent again would only wait behind its first copy.
+const WAIT_FOR_EACH_MIB: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_millis(50);
 /// An election takes this long. After it, the status of a keeper with no leader is the news.
 const STATUS_PATIENCE: Duration = Duration::from_secs(4);
@@ -161,6 +165,15 @@ impl Client {
         self.call(&Call::get("/v1/facts"))
     }
 
+    /// It names at most so many devices of each that have not confirmed it.
+    pub fn schedules(&self, most: usize) -> Result<Schedules, Error> {
+        self.call(&Call::get(format!("/v1/schedules?most={most}")))
+    }
+
+    pub fn timetable(&self, schedule: &str, device: &str) -> Result<Timetable, Error> {
+        self.call(&Call::get(format!("/v1/schedules/{}/{}", escape(schedule), escape(device))))
+    }
+
     /// All of it, or its last so many records.
     pub fn history(&self, last: Option<usize>) -> Result<History, Error> {
         self.history_before(u64::MAX, last)
@@ -197,7 +210,7 @@ impl Client {
 
     /// The answer, with the place of the keeper that gave it.
     async fn ask_leader<T: DeserializeOwned>(&self, call: &Call, deadline: Instant) -> Result<(usize, T), Error> {
-        let mut wait = FIRST_WAIT;
+        let mut wait = FIRST_WAIT.max(WAIT_FOR_EACH_MIB * (call.body.len() >> 20) as u32);
         let mut error = Error { reason: "no keeper was asked".to_owned(), in_doubt: false };
         while let Some(place) = self.find_leader(deadline, &mut error).await {
             let (keeper, began) = (&self.profile.keepers[place], Instant::now());

@@ -9,8 +9,9 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use poletop_keeper::Census;
-use poletop_plan::NodeId;
 use poletop_plan::directive::{Confirmation, Headcount, Subject};
+use poletop_plan::schedule::Uptake;
+use poletop_plan::{NodeId, SiteId};
 use serde::Deserialize;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
@@ -25,9 +26,13 @@ const GLANCE: Duration = Duration::from_millis(25);
 /// Each may list every device of the grid.
 const MOST_AT_ONCE: usize = 32;
 
-/// The headcounts that are under way. Everyone who asks about an override meanwhile shares its one.
 #[derive(Default)]
-pub struct Headcounts(Mutex<BTreeMap<Subject, Arc<Count>>>);
+pub struct Headcounts {
+    /// Everyone who asks about an override meanwhile shares its one.
+    under_way: Mutex<BTreeMap<Subject, Arc<Count>>>,
+    /// Which gateways have their schedules.
+    uptake: Mutex<BTreeMap<SiteId, Uptake>>,
+}
 
 struct Count {
     headcount: Headcount,
@@ -101,7 +106,7 @@ fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Headcounts {
     fn join(&self, subject: Subject) -> Result<Arc<Count>, Refusal> {
-        let (mut counts, now) = (locked(&self.0), Instant::now());
+        let (mut counts, now) = (locked(&self.under_way), Instant::now());
         counts.retain(|_, count| now < count.ends);
         if counts.len() >= MOST_AT_ONCE {
             counts.retain(|_, count| Arc::strong_count(count) > 1);
@@ -115,11 +120,19 @@ impl Headcounts {
     }
 
     fn end(&self, count: &Count) {
-        locked(&self.0).remove(&count.headcount.subject);
+        locked(&self.under_way).remove(&count.headcount.subject);
+    }
+
+    pub fn uptake(&self) -> BTreeMap<SiteId, Uptake> {
+        locked(&self.uptake).clone()
+    }
+
+    pub fn deliver_uptake(&self, news: Vec<(SiteId, Uptake)>) {
+        locked(&self.uptake).extend(news);
     }
 
     pub fn deliver(&self, headcount: Headcount, answers: Vec<(NodeId, Confirmation)>) {
-        let count = locked(&self.0).get(&headcount.subject).cloned();
+        let count = locked(&self.under_way).get(&headcount.subject).cloned();
         if let Some(count) = count.filter(|count| count.headcount == headcount) {
             locked(&count.answers).extend(answers);
         }

@@ -55,6 +55,8 @@ fn paths() -> OpenApiRouter<Api> {
         .routes(routes!(super::backup::backup))
         .routes(routes!(super::overrides::overrides))
         .routes(routes!(super::overrides::confirmations))
+        .routes(routes!(super::schedules::schedules))
+        .routes(routes!(super::schedules::timetable))
         .merge(super::inspect::paths())
 }
 
@@ -196,7 +198,7 @@ impl Api {
     }
 
     /// Linearizable: it shows every change that was saved before the call.
-    async fn read<T: Send + 'static>(
+    pub async fn read<T: Send + 'static>(
         &self,
         view: impl FnOnce(Snapshot) -> T + Send + 'static,
     ) -> Result<Json<T>, Refusal> {

@@ -193,3 +193,9 @@ impl Carrier {
         owe(&Vec::from_iter(in_touch), &all, LAST_TURN);
     }
 }
+
+impl crate::Controller {
+    pub fn has_an_override(&self) -> bool {
+        self.carrier.directives.pieces().next().is_some()
+    }
+}

@@ -1,4 +1,4 @@
-//! The local time of day, for programs that have a `clock` input. Nothing else depends on the wall clock.
+//! The local time of day, for programs that have a `clock` input or a schedule. Nothing else depends on the wall clock.
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
@@ -35,7 +35,7 @@ impl WallClock {
     fn at(&self, at: Instant, time: Timestamp, is_synchronised: fn() -> bool) -> Option<Calendar> {
         let is_trusted = time.as_second() >= EARLIEST_S && self.is_trusted.unwrap_or_else(is_synchronised);
         let offset_ms = i64::from(self.zone.to_offset(time).seconds()) * 1_000;
-        is_trusted.then(|| Calendar { at, local_ms: time.as_millisecond() + offset_ms })
+        is_trusted.then(|| Calendar { at, local_ms: time.as_millisecond() + offset_ms, unix_ms: time.as_millisecond() })
     }
 }
 

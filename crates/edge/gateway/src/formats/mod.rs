@@ -54,6 +54,7 @@ fn upgrade(format3::Saved { since_format2: old, owed, earlier, commands }: forma
         earlier: earlier.into_iter().filter_map(assignment).collect(),
         commands: all(commands, command)?,
         directives: Vec::new(),
+        booklet: None,
     })
 }
 

@@ -144,7 +144,7 @@ impl Reader {
 }
 
 fn editions(devices: &Devices) -> (u64, u64) {
-    (devices.sensors.edition, devices.states.edition)
+    (devices.sensors.edition + devices.timetables.edition, devices.states.edition)
 }
 
 /// Counts, by lane, each reading that has come, gone or left its bands since the last frame. Says if there is any news.

@@ -49,6 +49,7 @@ pub fn input(name: &str, columns: &[&str]) -> Input {
         is_optional: false,
         is_timed: false,
         is_held: false,
+        is_scheduled: false,
     }
 }
 

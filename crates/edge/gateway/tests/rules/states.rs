@@ -260,7 +260,7 @@ fn a_kept_state_that_a_program_has_dropped_starts_afresh_even_after_a_restart() 
 fn the_calendar_moves_in_seconds_and_is_missing_while_it_is_distrusted() {
     let mut rig = Rig::new(Plan { inputs: vec![input("meter_clock", &["hour", "day"])], ..Plan::new(1, []) });
     assert_eq!(reported(&rig, 2), None);
-    rig.gateway.handle_calendar(Some(Calendar { at: rig.now, local_ms: 20_001 * 86_400_000 - 1_000 }));
+    rig.gateway.handle_calendar(Some(Calendar { at: rig.now, local_ms: 20_001 * 86_400_000 - 1_000, unix_ms: 0 }));
     let mut after = |millis| {
         rig.wait(ms(millis));
         ["clock", "clockwork"].map(|name| rig.gateway.read_own(&input(name, &["day", "hour"])).map(|it| it.to_vec()))

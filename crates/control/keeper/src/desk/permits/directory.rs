@@ -95,6 +95,10 @@ impl Directory {
         next
     }
 
+    pub fn grid(&self) -> &Grid {
+        &self.grid
+    }
+
     pub fn device_count(&self) -> usize {
         self.grid.sheets.values().filter(|sheet| sheet.column("id").is_some()).map(|sheet| sheet.row_count()).sum()
     }

@@ -19,7 +19,7 @@ use poletop_plan::permit::{ForGateways, Permit, PermitRequests, SealedPermits, S
 use poletop_plan::{DeviceName, NodeId};
 use rustc_hash::FxHashSet;
 
-use self::directory::Directory;
+pub use self::directory::Directory;
 use self::requests::{REQUEST_LIFE, Requests, Taken};
 use self::summons::Summons;
 use crate::chores::cost;
@@ -69,6 +69,10 @@ struct Backlog {
 }
 
 impl Permits {
+    pub fn directory(&self) -> Option<&Arc<Directory>> {
+        self.directory.as_ref()
+    }
+
     pub fn leave_office(&mut self) {
         self.requests.leave_office();
         self.office = Office::default();
@@ -268,7 +272,11 @@ impl Keeper {
             permit.standing = Standing::of(permit.is_assigned(), self.directives_for(permit.gateway));
         }
         let cost = cost::of(granted.values().map(Vec::len).sum(), cost::SEALING);
+        let name_booklets = self.booklet_namer();
         let seal_all = move || {
+            if let Some(name_booklets) = name_booklets {
+                name_booklets(granted.values_mut().flatten().filter(|permit| permit.is_assigned()).collect());
+            }
             let batches = granted
                 .into_iter()
                 .flat_map(|(relay, all)| in_batches(all, PERMIT_BYTES).into_iter().map(move |it| (relay, it)));

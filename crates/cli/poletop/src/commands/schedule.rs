@@ -1,0 +1,207 @@
+use std::fs::File;
+use std::io::BufReader;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow, bail};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use jiff::tz::TimeZone;
+use poletop_language::{Program, counted};
+use poletop_operator::api::{ListedRow, ScheduleInForce, Schedules, Timetable};
+use poletop_operator::{Change, Client, Outcome, new_request_id};
+use poletop_schedule::{Dates, Declared, Options, Upload};
+use serde::Serialize;
+
+use crate::cluster::{local_time, span};
+use crate::columns::align;
+use crate::saving::{Saving, exit_code, remark, tell};
+
+/// `--json` has the rest.
+const MOST_NAMED: usize = 20;
+const GLANCE: Duration = Duration::from_millis(200);
+/// Gateways are waited for until no more have confirmed for this long.
+const STALLED: Duration = Duration::from_secs(8);
+
+#[derive(clap::Args)]
+pub struct Schedule {
+    /// A schedule of the program in force, or of the shadow [default: list them all]
+    name: Option<String>,
+    /// Save this CSV file as one change, or none of it. It has the schedule's columns, `from` and `until`
+    #[arg(long, value_name = "FILE", requires = "name", group = "what")]
+    from: Option<PathBuf>,
+    /// The time zone of times that have no offset, as in America/Chicago, UTC or local
+    #[arg(long, requires = "from", value_parser = zone)]
+    zone: Option<TimeZone>,
+    /// Which comes first in a date such as 1/9/2027
+    #[arg(long, requires = "from", value_name = "ORDER")]
+    dates: Option<Order>,
+    /// How long each row lasts, as in 5m, if the file has no `until`
+    #[arg(long, requires = "from", value_name = "TIME", value_parser = span)]
+    each: Option<Duration>,
+    /// End as soon as it is saved, without waiting for the gateways to have it
+    #[arg(long, requires = "from")]
+    no_wait: bool,
+    /// Withdraw all its rows
+    #[arg(long, requires = "name", group = "what")]
+    clear: bool,
+    /// List the rows that are saved for this device
+    #[arg(long, value_name = "DEVICE", requires = "name", group = "what")]
+    of: Option<String>,
+    #[command(flatten)]
+    saving: Saving,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Order {
+    DayFirst,
+    MonthFirst,
+}
+
+#[derive(Serialize)]
+struct Shown<'a> {
+    #[serde(flatten)]
+    outcome: &'a Outcome,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    schedule: Option<ScheduleInForce>,
+}
+
+fn zone(name: &str) -> Result<TimeZone, &'static str> {
+    let found = if name == "local" { TimeZone::try_system() } else { TimeZone::get(name) };
+    found.map_err(|_| "this system knows no such time zone. Name one as in America/Chicago, or UTC")
+}
+
+/// It is drawn only on a terminal, and goes when it is dropped.
+fn progress(length: u64, template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the template is well formed");
+    let bar = ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear);
+    bar.enable_steady_tick(GLANCE);
+    bar
+}
+
+impl Schedule {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let (client, relation) = (self.saving.client()?, self.name.clone().unwrap_or_default());
+        if let Some(path) = &self.from {
+            return match self.read(&client, relation, path) {
+                Ok(change) => self.save(&client, change),
+                Err(error) => self.saving.give_up(error),
+            };
+        }
+        if self.clear {
+            return self.saving.save(Change::ClearSchedule { relation });
+        }
+        let mut all = client.schedules(self.most_named())?;
+        all.schedules.retain(|it| self.name.as_ref().is_none_or(|name| *name == it.name));
+        if self.name.is_some() && all.schedules.is_empty() {
+            Declared::find(&programs(&client)?, &relation).map_err(as_error)?;
+        }
+        match &self.of {
+            Some(device) => {
+                let timetable = client.timetable(&relation, device)?;
+                if timetable.rows.is_empty() && !self.saving.cluster.json {
+                    bail!("{relation} has no rows for a device called {device}");
+                }
+                self.saving.cluster.print(&timetable, |Timetable { rows }| align(rows.iter().map(cells)))?
+            }
+            None => self.saving.cluster.print(&all, |Schedules { schedules }| match schedules.is_empty() {
+                true => vec!["No rows are saved".to_owned()],
+                false => schedules.iter().flat_map(describe).collect(),
+            })?,
+        };
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn most_named(&self) -> usize {
+        if self.saving.cluster.json { u32::MAX as usize } else { MOST_NAMED }
+    }
+
+    fn read(&self, client: &Client, relation: String, path: &Path) -> anyhow::Result<Change> {
+        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let programs = programs(client)?;
+        let declared = Declared::find(&programs, &relation).map_err(as_error)?;
+        let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let dates = self.dates.map(|order| match order {
+            Order::DayFirst => Dates::DayFirst,
+            Order::MonthFirst => Dates::MonthFirst,
+        });
+        let options = Options { zone: self.zone.clone(), dates, each_s: self.each.map(|it| it.as_secs() as u32) };
+        let bar = progress(file.metadata()?.len(), "Reading {wide_bar} {bytes}/{total_bytes}");
+        let upload = Upload::read(&name, BufReader::with_capacity(1 << 20, bar.wrap_read(file)), declared, options);
+        let (text, unix_s) = (upload.map_err(as_error)?.pack(), Some(jiff::Timestamp::now().as_second()));
+        Ok(Change::Schedule { relation, name, text, packed: true, beneath: false, unix_s })
+    }
+
+    fn save(&self, client: &Client, change: Change) -> anyhow::Result<ExitCode> {
+        let (Saving { cluster, id, .. }, what) = (&self.saving, change.to_string());
+        let spinner = progress(0, "Saving {spinner} {elapsed}");
+        let outcome = client.submit(id.clone().unwrap_or_else(new_request_id), change, id.is_some());
+        drop(spinner);
+        let told =
+            if cluster.json { Ok(true) } else { cluster.print(&(), |()| Vec::from_iter(tell(&outcome, &what, true))) };
+        let followed =
+            (matches!(outcome, Outcome::Saved { .. }) && !self.no_wait).then(|| self.follow(client)).transpose();
+        let followed =
+            followed.inspect_err(|why| remark(&format!("warning: which gateways have it is not known: {why}")));
+        let shown = Shown { outcome: &outcome, schedule: followed.ok().flatten().flatten() };
+        Ok(exit_code(&outcome, told.and(cluster.print(&shown, |it| it.schedule.iter().flat_map(describe).collect()))))
+    }
+
+    /// Waits for the gateways to have it. `None` if it has no rows.
+    fn follow(&self, client: &Client) -> anyhow::Result<Option<ScheduleInForce>> {
+        let look = |most| {
+            anyhow::Ok(client.schedules(most)?.schedules.into_iter().find(|it| Some(&it.name) == self.name.as_ref()))
+        };
+        let (bar, mut progressed) = (progress(0, "In force {wide_bar} {pos}/{len} devices"), Instant::now());
+        loop {
+            let asked = Instant::now();
+            let Some(schedule) = look(0)? else { return Ok(None) };
+            if schedule.awaited == 0 {
+                return Ok(Some(schedule));
+            } else if schedule.confirmed as u64 > bar.position() {
+                bar.set_length((schedule.confirmed + schedule.awaited) as u64);
+                bar.set_position(schedule.confirmed as u64);
+                progressed = Instant::now();
+            } else if progressed.elapsed() > STALLED {
+                return look(self.most_named());
+            }
+            std::thread::sleep(GLANCE.max(asked.elapsed()));
+        }
+    }
+}
+
+/// The one in force, and then the shadow.
+fn programs(client: &Client) -> anyhow::Result<Vec<Program>> {
+    let texts = client.programs()?;
+    let both = texts.in_force.into_iter().chain(texts.shadow);
+    Ok(both.filter_map(|it| poletop_language::check(&it.name, &it.text).ok()).collect())
+}
+
+fn as_error(rendered: String) -> anyhow::Error {
+    anyhow!("{}", rendered.trim_end().trim_start_matches("error: "))
+}
+
+fn cells(ListedRow { from_unix_s, until_unix_s, values }: &ListedRow) -> Vec<String> {
+    let span = format!("{} until {}", local_time(from_unix_s * 1_000), local_time(until_unix_s * 1_000));
+    [span].into_iter().chain(values.iter().map(|(column, value)| format!("{column}={value}"))).collect()
+}
+
+fn describe(it: &ScheduleInForce) -> Vec<String> {
+    let ScheduleInForce { name, table, revision, devices, confirmed, awaited, unconfirmed, .. } = it;
+    let [from, until] = [it.from_unix_s, it.until_unix_s].map(|time| local_time(time * 1_000));
+    let (rows, all) = (counted(it.rows, "row"), counted(*devices, "device"));
+    let mut lines = vec![
+        format!("{name}: {rows} for {all}, from {from} until {until}, as of revision {revision}"),
+        format!(
+            "The gateways of {confirmed} of {all} have it{}",
+            if *awaited > 0 { ". Those of these do NOT:" } else { "" }
+        ),
+    ];
+    lines.extend(unconfirmed.iter().map(|id| format!("  {table}/{id}")));
+    let (unnamed, idle) = (awaited.saturating_sub(unconfirmed.len()), devices.saturating_sub(confirmed + awaited));
+    lines.extend((unnamed > 0).then(|| format!("  and {unnamed} more, which --json lists")));
+    lines.extend(
+        (idle > 0).then(|| format!("The other {idle} have left the grid, or the program gives their gateways no work")),
+    );
+    lines
+}

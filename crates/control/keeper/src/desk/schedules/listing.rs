@@ -1,0 +1,117 @@
+//! The schedules that are saved, and how far they are in force, as operators see them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use poletop_plan::SiteId;
+use poletop_plan::schedule::{Entry, SealedBundle, Uptake};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::Cut;
+use crate::Keeper;
+use crate::ledger::Schedules;
+
+/// It shares its memory with the ledger. Working through it is for another thread than the keeper's.
+#[derive(Clone, Default)]
+pub struct SavedSchedules {
+    saved: Arc<Schedules>,
+    /// `None` until this keeper has cut just those.
+    cut: Option<Arc<Cut>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ScheduleInForce {
+    pub name: String,
+    /// That of its devices.
+    pub table: String,
+    /// Of its last save.
+    pub revision: u64,
+    pub rows: usize,
+    /// When its first row begins, and its last ends.
+    pub from_unix_s: i64,
+    pub until_unix_s: i64,
+    /// How many have any row.
+    pub devices: usize,
+    /// How many of those have gateways that have said that they have all their rows.
+    pub confirmed: usize,
+    /// How many have gateways that have yet to. The rest have gateways that the program gives no work, or have left the grid.
+    pub awaited: usize,
+    /// The ids of the first of those.
+    pub unconfirmed: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ListedRow {
+    pub from_unix_s: i64,
+    pub until_unix_s: i64,
+    /// Each is a number, by its column's name.
+    pub values: BTreeMap<String, String>,
+}
+
+impl Keeper {
+    pub(crate) fn saved_schedules(&self) -> SavedSchedules {
+        let cut = self.desk.cutter.cut.clone().filter(|cut| cut.edition == self.ledger().edition());
+        SavedSchedules { saved: self.ledger().schedules.clone(), cut }
+    }
+}
+
+impl SavedSchedules {
+    /// `uptake` is what the controller on this board has heard. At most so many devices of each are named.
+    pub fn list(&self, uptake: &BTreeMap<SiteId, Uptake>, most: usize) -> Vec<ScheduleInForce> {
+        let bundles = Vec::from_iter(self.cut.iter().flat_map(|cut| cut.bundles.values()));
+        let of_site = |sealed: &SealedBundle, name: &str, table: &str| {
+            let uptake = uptake.get(&sealed.bundle.site).filter(|it| it.digest == sealed.mark().digest);
+            let (mut confirmed, mut unconfirmed) = (0, Vec::new());
+            for (place, booklet) in sealed.bundle.booklets.iter().enumerate() {
+                let has_it = |it: &Entry| *it.device.table == *table && it.timetables.iter().any(|it| *it.0 == *name);
+                let devices = booklet.entries().into_iter().filter(has_it).map(|entry| entry.device.id);
+                match uptake.is_some_and(|uptake| uptake.has(place)) {
+                    true => confirmed += devices.count(),
+                    false => unconfirmed.extend(devices),
+                }
+            }
+            (confirmed, unconfirmed)
+        };
+        let mut all = Vec::new();
+        for ((name, table), schedule) in &self.saved.all {
+            let (confirmed, unconfirmed): (Vec<_>, Vec<_>) =
+                bundles.par_iter().map(|it| of_site(it, name, table)).unzip();
+            let (mut unconfirmed, timetables) =
+                (Vec::from_iter(unconfirmed.into_iter().flatten()), || schedule.timetables.values());
+            let awaited = if self.cut.is_some() { unconfirmed.len() } else { schedule.timetables.len() };
+            unconfirmed.truncate(most);
+            unconfirmed.sort();
+            all.push(ScheduleInForce {
+                name: name.to_string(),
+                table: table.to_string(),
+                revision: schedule.revision,
+                rows: timetables().map(|it| it.row_count()).sum(),
+                from_unix_s: timetables().map(|it| it.span().start).min().unwrap_or_default(),
+                until_unix_s: timetables().map(|it| it.span().end).max().unwrap_or_default(),
+                devices: schedule.timetables.len(),
+                confirmed: confirmed.into_iter().sum(),
+                awaited,
+                unconfirmed: unconfirmed.iter().map(ToString::to_string).collect(),
+            });
+        }
+        all
+    }
+
+    pub fn rows(&self, name: &str, device: &str) -> Vec<ListedRow> {
+        let named = self.saved.all.iter().filter(|((its, _), _)| **its == *name);
+        let rows = named.filter_map(|(_, schedule)| schedule.timetables.get(device)?.rows()).flatten();
+        let listed = rows.map(|row| ListedRow {
+            from_unix_s: row.from,
+            until_unix_s: row.until,
+            values: row
+                .columns
+                .iter()
+                .zip(row.values)
+                .map(|(column, value)| (column.to_string(), value.short()))
+                .collect(),
+        });
+        listed.collect()
+    }
+}

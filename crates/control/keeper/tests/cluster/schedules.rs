@@ -1,0 +1,138 @@
+//! Schedules at the keepers.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use poletop_keeper::{Answer, Backup, Change};
+use poletop_plan::SiteId;
+use poletop_plan::permit::ForGateways;
+use poletop_plan::schedule::Edition;
+
+use crate::bench::{Cluster, seconds};
+use crate::operator::{CURTAIL, deploy, program, put};
+use crate::restoring::restore;
+
+/// When the keepers' calendars begin.
+const START_S: i64 = 1_800_000_000;
+const HOUR_S: i64 = 3_600;
+
+fn rules() -> String {
+    format!("{CURTAIL}schedule envelope(inverter; kw: 0..100) at inverter. limit(I, Kw) if envelope(I, Kw).")
+}
+
+/// Each row is in seconds since the start, with its kW. The sender's calendar reads `now_s`.
+fn file(inverter: &str, rows: impl IntoIterator<Item = (Range<i64>, f64)>, now_s: i64) -> Change {
+    let time = |seconds| jiff::Timestamp::from_second(START_S + seconds).unwrap();
+    let lines = rows.into_iter().map(|(span, kw)| format!("{inverter},{},{},{kw}\n", time(span.start), time(span.end)));
+    let (text, unix_s) = (format!("inverter,from,until,kw\n{}", String::from_iter(lines)), Some(START_S + now_s));
+    Change::Schedule {
+        relation: "envelope".into(),
+        name: "day.csv".into(),
+        text,
+        packed: false,
+        beneath: false,
+        unix_s,
+    }
+}
+
+fn hours(inverter: &str, hours: Range<i64>, kw: f64) -> Change {
+    file(inverter, hours.map(|hour| (hour * HOUR_S..(hour + 1) * HOUR_S, kw)), 0)
+}
+
+impl Cluster {
+    fn with_a_schedule() -> Cluster {
+        let mut cluster = Cluster::of(3);
+        cluster.save(deploy("envelopes.rules", &rules()));
+        cluster.save(hours("f1i0", 0..3, 1.0));
+        cluster
+    }
+
+    /// The kW of each of its rows.
+    fn envelopes(&mut self, inverter: &str) -> String {
+        self.read().schedules.rows("envelope", inverter).iter().map(|row| &*row.values["kw"]).collect()
+    }
+
+    /// Those that any keeper has sealed since this was last asked.
+    fn bundles(&mut self) -> BTreeMap<SiteId, Edition> {
+        self.run_for(seconds(5));
+        let all = self
+            .for_gateways
+            .drain(..)
+            .filter_map(|it| if let ForGateways::Bundles(all) = it { Some(all) } else { None });
+        all.flatten().filter_map(|(site, sealed)| Some((site, sealed?.edition))).collect()
+    }
+}
+
+#[test]
+fn a_save_needs_no_compile_reaches_only_its_sites_and_outlasts_a_rollback_and_a_power_cut() {
+    let mut cluster = Cluster::with_a_schedule();
+    let (sites, compiles) = (cluster.bundles().len(), Vec::from_iter(cluster.boards.iter().map(|it| it.compiles)));
+    cluster.save(hours("f1i0", 1..2, 2.0));
+    assert!(sites > 1 && cluster.bundles().len() == 1);
+    assert!(cluster.boards.iter().map(|it| it.compiles).eq(compiles));
+    cluster.save(put("ceiling feeder=f1 pu=1.04"));
+    assert!(cluster.bundles().is_empty());
+    cluster.save(Change::rollback(None));
+    cluster.crash(0..3);
+    cluster.start(0..3);
+    assert_eq!(cluster.envelopes("f1i0"), "121");
+}
+
+#[test]
+fn a_bad_file_changes_nothing_and_a_repeat_is_applied_once() {
+    let mut cluster = Cluster::of(3);
+    cluster.assert_refuses(hours("f1i0", 0..1, 1.0), "no schedule `envelope`");
+    cluster.save(Change::Shadow { program: program("next.rules", &rules()) });
+    cluster.assert_refuses(hours("f1i0", 0..1, 101.0), "day.csv:2: `kw` must be in the range");
+    cluster.assert_refuses(hours("nobody", 0..1, 1.0), "day.csv:2: there is no inverter called `nobody`");
+    for now_s in [0, 60] {
+        assert!(matches!(cluster.try_as("<a>", &file("f1i0", [(0..HOUR_S, 1.0)], now_s)), Some(Answer::Saved { .. })));
+        assert_eq!(cluster.envelopes("f1i0"), if now_s == 0 { "1" } else { "" });
+        cluster.try_change(Change::ClearSchedule { relation: "envelope".into() });
+    }
+    let every_second = (0..280_000).map(|second| (second..second + 1, 99.000_001));
+    cluster.assert_refuses(file("f1i0", every_second, 0), "would take 1.1 MB, and may take 1.0");
+}
+
+#[test]
+fn old_rows_are_dropped_only_when_both_the_leaders_calendar_and_the_senders_say_so() {
+    for (leader_h, sender_h, left) in [(900, 0, ["111", "2222"]), (0, 900, ["111", "2222"]), (4, 4, ["", "2"])] {
+        let mut cluster = Cluster::with_a_schedule();
+        cluster.save(hours("f1i1", 0..3, 2.0));
+        cluster.boards.iter_mut().for_each(|board| board.calendar_ahead_s = leader_h * HOUR_S);
+        cluster.save(file("f1i1", [(5 * HOUR_S..6 * HOUR_S, 2.0)], sender_h * HOUR_S));
+        assert_eq!(["f1i0", "f1i1"].map(|it| cluster.envelopes(it)), left);
+    }
+}
+
+#[test]
+fn a_restore_takes_no_row_away_and_the_next_save_overtakes_any_that_were_lost() {
+    let mut cluster = Cluster::with_a_schedule();
+    let backup = cluster.backup();
+    cluster.save(hours("f1i0", 1..2, 2.0));
+    cluster.save(restore(&backup));
+    assert_eq!(cluster.envelopes("f1i0"), "121");
+    let lost = cluster.bundles();
+
+    cluster.lose_every_disk(seconds(5));
+    cluster.save(restore(&backup));
+    assert_eq!(cluster.envelopes("f1i0"), "111");
+    assert!(cluster.bundles().iter().all(|(site, edition)| *edition < lost[site]), "gateways keep the later save");
+    cluster.save(hours("f1i1", 0..1, 3.0));
+    let after = cluster.bundles();
+    assert!(lost.iter().all(|(site, edition)| after[site] > *edition));
+}
+
+#[test]
+fn a_backup_with_too_many_rows_for_one_request_is_restored_in_several() {
+    let mut cluster = Cluster::with_a_schedule();
+    cluster.save(hours("f1i1", 0..200, 2.0));
+    let mut backup = Backup::parse(&cluster.backup()).unwrap();
+    let rest = backup.split_off_schedules(100, "night.backup").unwrap();
+    cluster.lose_every_disk(seconds(5));
+    cluster.save(restore(&backup.to_text()));
+    assert!((1..100).contains(&cluster.envelopes("f1i1").len()));
+    cluster.save(hours("f1i1", 199..200, 3.0));
+    rest.into_iter().for_each(|change| _ = cluster.save(change));
+    assert_eq!(cluster.envelopes("f1i1"), "2".repeat(199) + "3");
+}

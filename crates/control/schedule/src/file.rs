@@ -1,0 +1,222 @@
+//! Reads a schedule's CSV file as a stream. Its rows may come in any order.
+
+use std::io::BufRead;
+use std::sync::Arc;
+
+use jiff::tz::TimeZone;
+use poletop_language::conventions::{are_alike, bad_value, may_group_thousands, number, opening};
+use poletop_language::{Diagnostic, Number};
+use poletop_plan::schedule::{Columns, Row, Timetable};
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+
+use crate::times::{Dates, Times};
+use crate::{Declared, MOST_MISTAKES, Upload, Uploaded, on_line, render};
+
+/// In each of a row's value cells, it withdraws what was saved for the row's span.
+const NONE: &str = "none";
+const FROM: [&str; 3] = ["from", "start", "time"];
+const UNTIL: [&str; 3] = ["until", "end", "to"];
+
+/// What a file may leave unsaid.
+#[derive(Clone, Default)]
+pub struct Options {
+    /// Of times that have no offset.
+    pub zone: Option<TimeZone>,
+    pub dates: Option<Dates>,
+    /// How long each row lasts, if there is no column for its end.
+    pub each_s: Option<u32>,
+}
+
+/// Which column of the file has what.
+struct Layout {
+    width: usize,
+    device: usize,
+    from: usize,
+    end: End,
+    values: Vec<usize>,
+}
+
+enum End {
+    Column(usize),
+    After(u32),
+}
+
+/// One device's rows, as they came.
+#[derive(Default)]
+struct Gathered {
+    lines: Vec<Line>,
+    values: Vec<Number>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Line {
+    from: i64,
+    until: i64,
+    number: u64,
+    /// Where its values begin, unless it is a withdrawal.
+    values: Option<u32>,
+}
+
+struct Reader<'p> {
+    declared: Declared<'p>,
+    layout: Layout,
+    times: Times,
+    devices: FxHashMap<Arc<str>, Gathered>,
+    /// In a file with semicolons, until some number shows that a point is the decimal sign.
+    points_are_in_doubt: bool,
+    first_point: Option<(u64, String)>,
+}
+
+impl Upload {
+    /// `name` is the file's, for the errors.
+    pub fn read(name: &str, mut file: impl BufRead, declared: Declared, options: Options) -> Result<Upload, String> {
+        let unreadable =
+            |error: &dyn std::error::Error| render([Diagnostic::error(format!("cannot read {name}: {error}"))]);
+        let beginning = file.fill_buf().map_err(|error| unreadable(&error))?;
+        let (separator, start) = opening(beginning.utf8_chunks().next().map_or("", |chunk| chunk.valid()));
+        let skipped = beginning[..start].iter().filter(|&&byte| byte == b'\n').count() as u64;
+        let has_long_breaks = beginning.contains(&b'\r');
+        file.consume(start);
+        let mut csv =
+            csv::ReaderBuilder::new().delimiter(separator).has_headers(false).flexible(true).from_reader(file);
+        let (mut record, mut reader, mut mistakes) = (csv::StringRecord::new(), None::<Reader>, Vec::new());
+        while mistakes.len() < MOST_MISTAKES && csv.read_record(&mut record).map_err(|error| unreadable(&error))? {
+            // The reader has passed the row's line break, unless that is of two characters, or the file ends without one.
+            let (began, passed) = (record.position().map_or(1, csv::Position::line), csv.position().line());
+            let line = skipped + began.max(passed - u64::from(!has_long_breaks));
+            match &mut reader {
+                _ if record.iter().all(|cell| cell.trim().is_empty()) => {}
+                Some(reader) => mistakes.extend(reader.take(&record, line).err().map(|it| on_line(name, line, *it))),
+                None => {
+                    let layout =
+                        Layout::of(&record, declared, &options).map_err(|it| render([on_line(name, line, *it)]))?;
+                    let (times, devices) = (Times::new(options.zone.clone(), options.dates), FxHashMap::default());
+                    reader = Some(Reader {
+                        declared,
+                        layout,
+                        times,
+                        devices,
+                        points_are_in_doubt: separator == b';',
+                        first_point: None,
+                    });
+                }
+            }
+        }
+        // What is wrong with every row is said once.
+        mistakes.dedup_by(|one, before| one.help == before.help);
+        match reader.filter(|reader| !reader.devices.is_empty()) {
+            _ if !mistakes.is_empty() => Err(render(mistakes)),
+            Some(reader) => reader.finish().map_err(|(line, mistake)| render([on_line(name, line, *mistake)])),
+            None => Err(render([Diagnostic::error(format!("{name} has no rows"))])),
+        }
+    }
+}
+
+impl Layout {
+    fn of(header: &csv::StringRecord, declared: Declared, options: &Options) -> Result<Layout, Box<Diagnostic>> {
+        let own = Vec::from_iter(declared.relation.columns.iter().map(|column| column.name.as_str()));
+        let expected = format!("begin the file with `{},from,until,{}`", own[0], own[1..].join(","));
+        let find = |name: &str| {
+            let mut alike = (0..header.len()).filter(|&at| are_alike(&header[at], name));
+            match (alike.next(), alike.next()) {
+                (first, None) => Ok(first),
+                _ => Err(Box::new(Diagnostic::error(format!("two columns are called `{name}`")))),
+            }
+        };
+        let any_of = |names: [&str; 3]| {
+            let mut free = names.into_iter().filter(|name| !own.iter().any(|own| are_alike(own, name)));
+            free.find_map(|name| find(name).transpose()).transpose()
+        };
+        let lacks = |name: &str| Diagnostic::error(format!("there is no column `{name}`")).help(&expected);
+        let places = own.iter().map(|name| find(name)?.ok_or_else(|| Box::new(lacks(name))));
+        let mut values = places.collect::<Result<Vec<_>, _>>()?;
+        let from = any_of(FROM)?.ok_or_else(|| lacks("from"))?;
+        let end = match (any_of(UNTIL)?, options.each_s) {
+            (Some(column), None) => End::Column(column),
+            (None, Some(seconds)) => End::After(seconds),
+            (None, None) => return Err(lacks("until").help("or say how long each row lasts, as in --each 5m").into()),
+            (Some(column), Some(_)) => {
+                let both = format!("both the column `{}` and --each say when a row ends", &header[column]);
+                return Err(Diagnostic::error(both).into());
+            }
+        };
+        Ok(Layout { width: header.len(), device: values.remove(0), from, end, values })
+    }
+}
+
+impl Reader<'_> {
+    fn take(&mut self, record: &csv::StringRecord, line: u64) -> Result<(), Box<Diagnostic>> {
+        let (Declared { program, relation }, layout) = (self.declared, &self.layout);
+        if record.len() != layout.width {
+            let error =
+                Diagnostic::error(format!("this row has {} cells, and the header has {}", record.len(), layout.width));
+            return Err(error
+                .help("write numbers with a decimal point, and put any cell that has a comma in quotes")
+                .into());
+        }
+        let from = self.times.read(&record[layout.from])?;
+        let until = match layout.end {
+            End::Column(column) => self.times.read(&record[column])?,
+            End::After(seconds) => (from + i64::from(seconds)).min(Row::LATEST),
+        };
+        if until <= from {
+            let error = Diagnostic::error("this row does not end after it begins");
+            return Err(error.help("one that lasts until midnight ends at 00:00 of the next day, or at 24:00").into());
+        }
+        let device = &record[layout.device];
+        if !self.devices.contains_key(device) {
+            self.devices.insert(device.into(), Gathered::default());
+        }
+        let gathered = self.devices.get_mut(device).expect("it has just been added");
+        let is_a_withdrawal = layout.values.iter().all(|&at| record[at].trim().eq_ignore_ascii_case(NONE));
+        let values = (!is_a_withdrawal).then_some(gathered.values.len() as u32);
+        for (column, &at) in relation.columns[1..].iter().zip(&layout.values).filter(|_| !is_a_withdrawal) {
+            let cell = &record[at];
+            let value = number(cell).ok().filter(|&value| column.range.is_none_or(|range| range.contains(value)));
+            gathered.values.push(value.ok_or_else(|| bad_value(program, column, cell, std::iter::empty()))?);
+            if self.points_are_in_doubt && cell.contains('.') {
+                self.points_are_in_doubt = may_group_thousands(cell);
+                self.first_point.get_or_insert_with(|| (line, cell.to_owned()));
+            }
+        }
+        gathered.lines.push(Line { from, until, number: line, values });
+        Ok(())
+    }
+
+    fn finish(self) -> Result<Upload, (u64, Box<Diagnostic>)> {
+        if let Some((line, cell)) = self.first_point.filter(|_| self.points_are_in_doubt) {
+            let error =
+                Diagnostic::error(format!("in a file with semicolons, the point in `{cell}` may group thousands"));
+            return Err((line, error.help("if it is a decimal point, add a zero after the last digit").into()));
+        }
+        let names = &self.declared.relation.columns[1..];
+        let of_device = |(device, Gathered { mut lines, values }): (Arc<str>, Gathered)| {
+            let (line, columns) = (lines[0].number, Columns::from_iter(names.iter().map(|it| it.name.as_str().into())));
+            lines.sort_unstable();
+            if let Some([one, other]) = lines.array_windows().find(|[one, next]| one.until > next.from) {
+                let (first, second) = (one.number.min(other.number), one.number.max(other.number));
+                return Err((second, first, device));
+            }
+            let row = |&Line { from, until, values: place, .. }: &Line| match place {
+                Some(at) => {
+                    Row { from, until, columns: columns.clone(), values: values[at as usize..][..names.len()].into() }
+                }
+                None => Row { from, until, columns: Columns::default(), values: Default::default() },
+            };
+            let timetable = Timetable::of(&Vec::from_iter(lines.iter().map(row))).expect("it has a row");
+            Ok(Uploaded { device, line, timetable })
+        };
+        let results: Vec<_> = Vec::from_iter(self.devices).into_par_iter().map(of_device).collect();
+        if let Some((line, first, device)) = results.iter().filter_map(|it| it.as_ref().err()).min() {
+            let error = Diagnostic::error(format!("this row of `{device}` overlaps the one on line {first}"));
+            return Err((
+                *line,
+                error.help("a device has one row at a time. A row no longer holds at its `until`").into(),
+            ));
+        }
+        let mut all = Vec::from_iter(results.into_iter().flatten());
+        all.par_sort_unstable_by(|one, other| one.device.cmp(&other.device));
+        Ok(Upload(all))
+    }
+}

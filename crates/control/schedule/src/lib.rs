@@ -1,0 +1,122 @@
+//! From a schedule's CSV file to an [`Upload`]: one timetable for each device that the file has.
+//!
+//! A day of envelopes for a large grid is hundreds of megabytes as text. So `file` reads it as a stream, where the file is,
+//! and the keepers are sent it packed. `times` reads each time.
+
+mod file;
+#[cfg(test)]
+mod tests;
+mod times;
+
+use std::sync::Arc;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+pub use file::Options;
+use poletop_language::conventions::bad_value;
+use poletop_language::{Diagnostic, Grid, Program, Relation, Role, belonging, closest};
+use poletop_plan::schedule::{Row, Timetable};
+use rayon::prelude::*;
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+pub use times::Dates;
+
+/// A file is read no further than this many mistakes.
+const MOST_MISTAKES: usize = 5;
+
+/// In the order of the devices' ids.
+#[derive(Serialize, Deserialize)]
+pub struct Upload(pub Vec<Uploaded>);
+
+#[derive(Serialize, Deserialize)]
+pub struct Uploaded {
+    pub device: Arc<str>,
+    /// The first of the file that has the device.
+    pub line: u64,
+    pub timetable: Timetable,
+}
+
+/// A schedule, as one program declares it.
+#[derive(Clone, Copy)]
+pub struct Declared<'p> {
+    program: &'p Program,
+    relation: &'p Relation,
+}
+
+impl<'p> Declared<'p> {
+    /// By the first of the programs that declares it: the one in force, and then the shadow.
+    pub fn find(programs: &'p [Program], name: &str) -> Result<Declared<'p>, String> {
+        let each = programs.iter().flat_map(|program| program.relations.iter().map(move |it| (program, it)));
+        let all = each.filter(|(_, relation)| relation.role == Role::Schedule);
+        let found =
+            all.clone().find(|(_, it)| it.name == name).map(|(program, relation)| Declared { program, relation });
+        found.ok_or_else(|| {
+            let help = match closest(name, all.map(|(_, it)| it.name.as_str())) {
+                Some(meant) => format!("did you mean `{meant}`?"),
+                None => {
+                    format!("declare it, as in `schedule {name}(inverter; kw: number) at inverter.`, and deploy that")
+                }
+            };
+            render([Diagnostic::error(format!("the program has no schedule `{name}`")).help(help)])
+        })
+    }
+
+    /// That of its devices.
+    pub fn table(self) -> &'p str {
+        &self.program.relations[self.relation.device_table().expect("a schedule has devices")].name
+    }
+}
+
+impl Upload {
+    pub fn pack(&self) -> String {
+        STANDARD.encode(postcard::to_stdvec(self).expect("an upload always encodes"))
+    }
+
+    /// It is yet to be [checked](Upload::check).
+    pub fn unpack(text: &str) -> Option<Upload> {
+        let Upload(all) = postcard::from_bytes(&STANDARD.decode(text).ok()?).ok()?;
+        all.is_sorted_by(|one, next| one.device < next.device).then_some(Upload(all))
+    }
+
+    /// Against the declaration and the grid model, either of which may have changed since the file was read.
+    pub fn check(&self, file: &str, declared: Declared, grid: &Grid) -> Result<(), String> {
+        let (Declared { program, relation }, table) = (declared, declared.table());
+        let sheet = grid.sheets.get(table).and_then(|sheet| Some((sheet, sheet.column("id")?)));
+        let known = sheet.map_or_else(FxHashSet::default, |(sheet, id)| {
+            let rows = sheet.rows_among(id, self.0.iter().map(|it| &*it.device));
+            rows.into_iter().map(|row| sheet.cell(row, id)).collect()
+        });
+        let (key, columns) = relation.columns.split_first().expect("a schedule has a key");
+        let of_row = |row: &Row| {
+            if !row.columns.is_empty() && !row.columns.iter().map(|it| &**it).eq(columns.iter().map(|it| &*it.name)) {
+                return Some(Diagnostic::error(format!("its columns are not those of `{}`", relation.name)));
+            }
+            let mut cells = columns.iter().zip(&row.values);
+            let (column, value) = cells.find(|(it, value)| it.range.is_some_and(|range| !range.contains(**value)))?;
+            Some(bad_value(program, column, &value.short(), std::iter::empty()))
+        };
+        let of_rows = |it: &Uploaded| match it.timetable.rows() {
+            Some(rows) => rows.iter().find_map(of_row),
+            None => Some(Diagnostic::error("its rows are malformed")),
+        };
+        let mut bad: Vec<_> =
+            self.0.par_iter().filter(|it| !known.contains(&*it.device) || of_rows(it).is_some()).collect();
+        bad.sort_by_key(|it| it.line);
+        let mistake = |it: &&Uploaded| {
+            let unknown = || bad_value(program, key, &it.device, belonging::ids_of(grid, table));
+            on_line(file, it.line, of_rows(it).unwrap_or_else(unknown))
+        };
+        let rest = bad.len().saturating_sub(MOST_MISTAKES);
+        let more = (rest > 0).then(|| Diagnostic::error(format!("the same goes for {rest} more of its devices")));
+        if bad.is_empty() { Ok(()) } else { Err(render(bad.iter().take(MOST_MISTAKES).map(mistake).chain(more))) }
+    }
+}
+
+fn on_line(file: &str, line: u64, mut mistake: Diagnostic) -> Diagnostic {
+    mistake.title = format!("{file}:{line}: {}", mistake.title);
+    mistake
+}
+
+fn render(mistakes: impl IntoIterator<Item = Diagnostic>) -> String {
+    poletop_language::Diagnostics(Vec::from_iter(mistakes)).to_string()
+}

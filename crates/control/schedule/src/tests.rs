@@ -1,0 +1,98 @@
+use jiff::tz::TimeZone;
+
+use super::*;
+use crate::times::Times;
+
+const PROGRAM: &str = "table inverter(id; controller) at controller.
+    schedule envelope(inverter; kw: 0..100) at inverter.";
+
+fn chicago() -> Option<TimeZone> {
+    TimeZone::posix("CST6CDT,M3.2.0,M11.1.0").ok()
+}
+
+/// As the keepers would take it.
+fn read(text: &str, each_s: Option<u32>) -> Result<Upload, String> {
+    let programs = [poletop_language::check("a.rules", PROGRAM).unwrap()];
+    let declared = Declared::find(&programs, "envelope")?;
+    let upload = Upload::read("a.csv", text.as_bytes(), declared, Options { zone: chicago(), dates: None, each_s })?;
+    let grid = Grid::parse([("inverter".into(), "id,controller\ni1,c\ni2,c\n".into())]).unwrap();
+    let upload = Upload::unpack(&upload.pack()).unwrap();
+    upload.check("a.csv", declared, &grid).map(|()| upload)
+}
+
+#[test]
+fn times_are_read_as_people_and_spreadsheets_write_them() {
+    let expected = "2027-01-19T20:05Z".parse::<jiff::Timestamp>().unwrap().as_second();
+    for cell in [
+        "2027-01-19T20:05:00Z",
+        "2027-01-19T14:05:00.000-06:00",
+        "2027-01-19 14:05",
+        " 2027-01-19T14:05:00 ",
+        "2027/1/19 14:05",
+        "2027-01-19 20:05 UTC",
+        "2027-01-19 21:05:00 +0100",
+        "2027-01-19 15:05 -05",
+        "1/19/2027 2:05 PM",
+        "1/19/27 14:05",
+        "1/19/2027, 2:05:00\u{202f}pm",
+        "19/01/2027 2:05PM",
+        "19.01.2027 14:05",
+        "19-Jan-27 14:05",
+        "January 19, 2027 2:05 PM",
+    ] {
+        assert_eq!(Times::new(chicago(), None).read(cell).map_err(|it| it.title), Ok(expected), "{cell}");
+    }
+    let read = |dates, cell| Times::new(chicago(), dates).read(cell).unwrap();
+    assert_eq!(read(None, "2027-01-08 24:00"), read(Some(Dates::MonthFirst), "1/9/2027"));
+    assert_eq!(read(None, "2027-09-01"), read(Some(Dates::DayFirst), "1/9/2027 12:00 AM"));
+}
+
+#[test]
+fn a_time_that_could_mean_two_moments_or_none_is_refused() {
+    for (zone, cell, why) in [
+        (None, "2027-01-19 14:05", "which time zone"),
+        (chicago(), "1/9/2027 14:05", "could be 1 September or 9 January"),
+        (chicago(), "2027-11-07 01:30", "comes twice"),
+        (chicago(), "2027-03-14 02:30", "clocks go forward"),
+        (chicago(), "2027-01-19 14:05 CST", "not an offset"),
+        (chicago(), "2027-02-30 14:05", "not a date"),
+        (chicago(), "14:05", "not a date"),
+        (chicago(), "46406.5", "not a date"),
+        (chicago(), "2027-01-19 14:05:00.5", "whole second"),
+    ] {
+        let error = Times::new(zone, None).read(cell).unwrap_err().title;
+        assert!(error.contains(why), "{cell}: {error}");
+    }
+}
+
+#[test]
+fn a_spreadsheets_file_is_read_in_any_order() {
+    let text = "\u{feff}Start;Note;kW;Inverter\r\n2027-01-19 14:10;;none;i2\r\n;;;\r\n2027-01-19 14:05;a;2.5;i2\r\n";
+    let Upload(all) = read(text, Some(300)).unwrap();
+    let rows = all[0].timetable.rows().unwrap();
+    let shown = Vec::from_iter(rows.iter().map(|it| (it.from - rows[0].from, it.until - it.from, it.values.to_vec())));
+    assert_eq!(shown, [(0, 300, vec!["2.5".parse().unwrap()]), (300, 300, Vec::new())]);
+}
+
+#[test]
+fn each_mistake_is_named_with_its_line() {
+    for (row, why) in [
+        ("i1,2027-01-19 14:30,2027-01-19 16:00,1", "this row of `i1` overlaps the one on line 2"),
+        ("i22,2027-01-19 14:00,2027-01-19 15:00,1", "there is no inverter called `i22`"),
+        ("i2,2027-01-19 14:00,2027-01-19 15:00,101", "`kw` must be in the range 0..100"),
+        ("i2,2027-01-19 14:00,2027-01-19 15:00,", "`kw` is empty"),
+        ("i2,2027-01-19 14:00,2027-01-19 15:00,1,5", "this row has 5 cells"),
+        ("i2,2027-01-19 14:00,2027-01-19 00:00,1", "this row does not end after it begins"),
+    ] {
+        for (end, last) in [("\n", "\n"), ("\r\n", "\r\n"), ("\n", ""), ("\r\n", "")] {
+            let lines = ["inverter,from,until,kw", "i1,2027-01-19 14:00,2027-01-19 15:00,1", row];
+            let error = read(&(lines.join(end) + last), None).err().unwrap();
+            assert!(error.contains(&format!("a.csv:3: {why}")), "{error}");
+        }
+    }
+    for (text, why) in
+        [("", "has no rows"), ("inverter,from,kw\n", "--each"), ("id,from,until,kw\n", "no column `inverter`")]
+    {
+        assert!(read(text, None).err().unwrap().contains(why), "{text}");
+    }
+}

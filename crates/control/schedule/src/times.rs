@@ -1,0 +1,148 @@
+//! Times as people and spreadsheets write them. Nothing is guessed: a time that could mean two moments is refused.
+
+use jiff::Timestamp;
+use jiff::civil::{Date, DateTime, Time};
+use jiff::tz::{AmbiguousOffset, TimeZone};
+use poletop_language::Diagnostic;
+use poletop_plan::schedule::Row;
+use rustc_hash::FxHashMap;
+
+/// The first that fits is taken, so a year of two digits is tried before one of four.
+const PLAIN_DATES: [&str; 10] = [
+    "%d.%m.%y",
+    "%d.%m.%Y",
+    "%d-%b-%y",
+    "%d-%b-%Y",
+    "%d %b %Y",
+    "%d %B %Y",
+    "%b %d, %Y",
+    "%B %d, %Y",
+    "%b %d %Y",
+    "%B %d %Y",
+];
+const YEAR_FIRST: [&str; 3] = ["%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d"];
+const DAY_FIRST: [&str; 4] = ["%d/%m/%y", "%d/%m/%Y", "%d-%m-%y", "%d-%m-%Y"];
+const MONTH_FIRST: [&str; 4] = ["%m/%d/%y", "%m/%d/%Y", "%m-%d-%y", "%m-%d-%Y"];
+const TIMES_OF_DAY: [&str; 4] = ["%H:%M", "%H:%M:%S%.f", "%I:%M %p", "%I:%M:%S %p"];
+/// Most files have the same few times for every device.
+const MOST_CACHED: usize = 100_000;
+
+/// Which comes first in a date such as 1/9/2027.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dates {
+    DayFirst,
+    MonthFirst,
+}
+
+pub struct Times {
+    zone: Option<TimeZone>,
+    dates: Option<Dates>,
+    cache: FxHashMap<Box<str>, i64>,
+}
+
+type Reading<T> = Result<T, Box<Diagnostic>>;
+
+impl Times {
+    pub fn new(zone: Option<TimeZone>, dates: Option<Dates>) -> Times {
+        Times { zone, dates, cache: FxHashMap::default() }
+    }
+
+    /// In seconds since 1970.
+    pub fn read(&mut self, cell: &str) -> Reading<i64> {
+        if let Some(&known) = self.cache.get(cell) {
+            return Ok(known);
+        }
+        let time = self.moment(cell.trim())?;
+        if time.subsec_nanosecond() != 0 || !(0..Row::LATEST).contains(&time.as_second()) {
+            return Err(
+                Diagnostic::error(format!("`{cell}` is not a whole second between the years 1970 and 9000")).into()
+            );
+        }
+        if self.cache.len() < MOST_CACHED {
+            self.cache.insert(cell.into(), time.as_second());
+        }
+        Ok(time.as_second())
+    }
+
+    fn moment(&self, cell: &str) -> Reading<Timestamp> {
+        if let Ok(time) = cell.parse::<Timestamp>() {
+            return Ok(time);
+        }
+        let (date, time_of_day, offset) = split(cell);
+        let local = at(self.date(date, cell)?, time_of_day).ok_or_else(|| not_a_time(cell))?;
+        let zone = match offset {
+            "" => self.zone.clone().ok_or_else(|| {
+                Diagnostic::error(format!("`{cell}` does not say which time zone it is in"))
+                    .help("say so, as in --zone America/Chicago, --zone UTC or --zone local, or write each offset, as in 14:05-06:00")
+            })?,
+            "Z" | "UTC" | "GMT" => TimeZone::UTC,
+            _ => fixed_zone(offset).ok_or_else(|| {
+                Diagnostic::error(format!("in `{cell}`, `{offset}` is not an offset from UTC"))
+                    .help("an abbreviation can mean several zones. Write the offset, as in -06:00, or leave it out and give --zone")
+            })?,
+        };
+        let in_zone = zone.to_ambiguous_timestamp(local);
+        match in_zone.offset() {
+            AmbiguousOffset::Unambiguous { .. } => Ok(in_zone.unambiguous().map_err(|_| not_a_time(cell))?),
+            AmbiguousOffset::Gap { .. } => {
+                Err(Diagnostic::error(format!("there is no `{cell}`, since the clocks go forward then"))
+                    .help("leave that hour out, and end the row before it at the time that the clocks then show")
+                    .into())
+            }
+            AmbiguousOffset::Fold { before, after } => {
+                Err(Diagnostic::error(format!("`{cell}` comes twice, since the clocks go back then"))
+                    .help(format!("write its offset after it: {before} for the first, and {after} for the second"))
+                    .into())
+            }
+        }
+    }
+
+    fn date(&self, date: &str, cell: &str) -> Reading<Date> {
+        let by = |forms: &[&str]| forms.iter().find_map(|form| Date::strptime(form, date).ok());
+        let begins_with_its_year = date.bytes().take_while(u8::is_ascii_digit).count() == 4;
+        if let Some(date) = by(if begins_with_its_year { &YEAR_FIRST } else { &PLAIN_DATES }) {
+            return Ok(date);
+        }
+        match (self.dates, by(&DAY_FIRST), by(&MONTH_FIRST)) {
+            (None, Some(one), Some(other)) if one != other => {
+                let [one, other] = [one, other].map(|date| date.strftime("%-d %B").to_string());
+                let error = Diagnostic::error(format!("`{date}` could be {one} or {other}"));
+                Err(error.help("say which with --dates day-first or --dates month-first").into())
+            }
+            (None | Some(Dates::DayFirst), Some(date), _) | (None | Some(Dates::MonthFirst), _, Some(date)) => Ok(date),
+            _ => Err(not_a_time(cell).into()),
+        }
+    }
+}
+
+/// The date, the time of day and the offset. The last two may be empty.
+fn split(cell: &str) -> (&str, &str, &str) {
+    let Some(colon) = cell.find(':') else { return (cell, "", "") };
+    let (date, rest) = cell.split_at(cell[..colon].trim_end_matches(|it: char| it.is_ascii_digit()).len());
+    let after_digits = rest.trim_start_matches(|it: char| it.is_ascii_digit() || ":.".contains(it)).trim_start();
+    let is_a_half = |it: &(&str, &str)| ["am", "pm"].iter().any(|half| it.0.eq_ignore_ascii_case(half));
+    let offset = after_digits.split_at_checked(2).filter(is_a_half).map_or(after_digits, |(_, offset)| offset);
+    (date.trim_end().trim_end_matches(['T', ',']), rest[..rest.len() - offset.len()].trim(), offset.trim())
+}
+
+fn at(date: Date, time_of_day: &str) -> Option<DateTime> {
+    match time_of_day {
+        "" => Some(date.to_datetime(Time::midnight())),
+        "24:00" | "24:00:00" => at(date.tomorrow().ok()?, ""),
+        _ => {
+            // Some systems put a narrow space before PM.
+            let spaced = time_of_day.replace(char::is_whitespace, " ");
+            Some(date.to_datetime(TIMES_OF_DAY.iter().find_map(|form| Time::strptime(form, &spaced).ok())?))
+        }
+    }
+}
+
+fn fixed_zone(offset: &str) -> Option<TimeZone> {
+    let offset = offset.trim_start_matches("UTC").trim_start_matches("GMT");
+    let by = |form| jiff::fmt::strtime::parse(form, offset).ok()?.offset();
+    ["%:z", "%z", "%:::z"].into_iter().find_map(by).map(TimeZone::fixed)
+}
+
+fn not_a_time(cell: &str) -> Diagnostic {
+    Diagnostic::error(format!("`{cell}` is not a date and a time")).help("write it as in 2027-01-09 14:05")
+}

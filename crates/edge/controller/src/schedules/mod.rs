@@ -1,0 +1,392 @@
+//! Carries bundles of schedules from the keepers' boards to each area's depots, and on to the hosts. `handing` gives each gateway
+//! its booklet.
+//!
+//! A controller that gets a bundle tells those after it that it has *news*, until they show that they lack nothing. Each fetches
+//! from one source at a time, a batch at a time, in a stream, so nothing queues up in front of control or a stop. Word of which gateways
+//! have their booklets goes back the same way. Bundles are kept only in memory: after a restart they are offered again.
+
+mod handing;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use handing::Handing;
+use poletop_plan::directive::FromTheField;
+use poletop_plan::permit::in_batches;
+use poletop_plan::schedule::{Mark, ScheduleTalk, SealedBundle, SentBundle, Uptake};
+use poletop_plan::{NodeId, Signatures, SiteId};
+use poletop_protocol::link::Sender;
+use poletop_protocol::message::{Message, encode};
+
+use crate::outside::Outside;
+use crate::stock::Stock;
+use crate::{Action, Instant};
+
+/// What a stream of bundles begins with. One of slices begins with their number.
+pub const BUNDLES: u8 = 0;
+/// Each source leaves the work to the one before it for this long.
+const TURN: Duration = Duration::from_secs(1);
+const FIRST_RETRY: Duration = Duration::from_millis(400);
+/// For a peer that is lately heard, and for one that is not.
+const LONGEST_RETRIES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
+/// A peer that has said nothing for this long may be gone.
+const SILENCE: Duration = Duration::from_secs(2);
+/// Of one batch to a depot, and to a pole, unless one bundle is longer.
+const BATCH_BYTES: [usize; 2] = [128 << 10, 32 << 10];
+/// Half of a poor link. What takes longer is taken to be lost.
+const SLOWEST_BYTES_PER_S: f64 = 16_000.0;
+/// So that word of the gateways fits a datagram.
+const UPTAKE_BYTES: usize = 900;
+/// A silent source is told of the gateways in one round of so many.
+const ROUNDS_FOR_THE_SILENT: u64 = 4;
+/// A bundle may come before its site's slice, and is kept this long without.
+const KEPT_WITH_NO_SLICE: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub struct Courier {
+    held: BTreeMap<SiteId, Held>,
+    /// The sites that each controller is a depot or a host of.
+    sites_of: BTreeMap<NodeId, BTreeSet<SiteId>>,
+    /// Those who may lack some bundle.
+    behind: BTreeMap<NodeId, Errand>,
+    /// The source that is being fetched from, and when that last spoke of it.
+    fetching: Option<(NodeId, Instant)>,
+    /// For each that has sent news, the sites whose uptake it has yet to note. This board's keeper is under its own id.
+    untold: BTreeMap<NodeId, BTreeSet<SiteId>>,
+    next_reminder: Option<Instant>,
+    next_sweep: Option<Instant>,
+    handing: Handing,
+}
+
+struct Held {
+    sealed: Arc<SealedBundle>,
+    since: Instant,
+    /// Whether the keeper on this board has a bundle for its site.
+    is_published: bool,
+    /// The digest of the one before, with those of its booklets. A peer that has that is sent only what differs.
+    before: Option<(u64, Vec<u64>)>,
+    uptake: Uptake,
+}
+
+/// Something that a peer is told until it shows that there is no need.
+#[derive(Clone, Copy)]
+struct Errand {
+    due: Instant,
+    retry: Duration,
+    /// What it has been sent may be on its way until then.
+    sending_until: Instant,
+}
+
+impl Errand {
+    fn at(due: Instant) -> Errand {
+        Errand { due, retry: FIRST_RETRY, sending_until: Instant::LONG_AGO }
+    }
+
+    fn sending(bytes: usize, now: Instant) -> Errand {
+        let sending_until = now + TURN + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_S);
+        Errand { sending_until, ..Errand::at(now + FIRST_RETRY) }
+    }
+
+    fn put_off(&mut self, peer: NodeId, out: &Outside) {
+        let is_silent = out.links.heard(peer).is_none_or(|at| out.now - at > SILENCE);
+        self.retry = self.retry.min(LONGEST_RETRIES[usize::from(is_silent)]);
+        (self.due, self.retry) = (out.now + self.retry, self.retry * 2);
+    }
+}
+
+fn tell(peer: NodeId, talk: ScheduleTalk, out: &mut Outside) {
+    out.links.send(peer, Message::Schedules(talk));
+}
+
+fn digests(sealed: &SealedBundle) -> (u64, Vec<u64>) {
+    (sealed.mark().digest, (0..sealed.bundle.booklets.len()).map(|place| sealed.digest_at(place)).collect())
+}
+
+impl Held {
+    /// Encoded, for a peer that has this.
+    fn to_send(&self, theirs: Option<&Mark>) -> Vec<u8> {
+        let own = digests(&self.sealed);
+        let known = self.before.iter().chain([&own]).find(|known| theirs.is_some_and(|it| it.digest == known.0));
+        encode(&self.sealed.to_send(known.map_or(&[], |(_, booklets)| booklets)))
+    }
+
+    /// How long this controller leaves a peer to others. `None` if it is no source of that peer's.
+    fn wait_for(&self, peer: NodeId, stock: &Stock, out: &Outside) -> Option<Duration> {
+        let depots = &self.sealed.bundle.depots;
+        let rank_of = |node| depots.iter().position(|&depot| depot == node).map(|rank| rank as u32);
+        let as_a_keeper = match rank_of(peer) {
+            _ if !self.is_published => None,
+            _ if depots.is_empty() => Some(0),
+            Some(rank) => Some(2 * rank),
+            // A pole calls the keepers only when it has lost its depots.
+            None => out.links.heard(peer).map(|_| 2),
+        };
+        let as_a_keeper = as_a_keeper.map(|turns| if stock.is_pushing() { turns } else { turns + 2 });
+        rank_of(out.me).into_iter().chain(as_a_keeper).min().map(|turns| TURN * turns)
+    }
+}
+
+impl Courier {
+    /// From the keeper on this board.
+    pub fn publish(&mut self, bundles: Vec<(SiteId, Option<Arc<SealedBundle>>)>, stock: &Stock, out: &Outside) {
+        for (site, sealed) in bundles {
+            let is_published = sealed.is_some();
+            if let Some(sealed) = sealed.filter(|it| self.mark_of(site).edition < it.edition) {
+                self.keep(sealed, out);
+            }
+            if let Some(held) = self.held.get_mut(&site) {
+                held.is_published = is_published;
+                self.untold.entry(out.me).or_default().insert(site);
+                self.announce(site, stock, out);
+            }
+        }
+    }
+
+    /// The peer may have restarted.
+    pub fn handle_connected(&mut self, peer: NodeId, stock: &Stock, out: &Outside) {
+        self.handing.handle_connected(peer, out.now);
+        let theirs = self.sites_of.get(&peer).into_iter().flatten();
+        if let Some(wait) = theirs.filter_map(|site| self.held[site].wait_for(peer, stock, out)).min() {
+            self.behind.remove(&peer);
+            self.remind(peer, out.now + wait);
+        }
+        if self.untold.remove(&peer).is_some() {
+            self.report_to(peer, out.me);
+        }
+    }
+
+    pub fn hear(&mut self, sender: Sender, talk: ScheduleTalk, out: &mut Outside) {
+        let from = sender.id;
+        match (talk, sender.is_gateway) {
+            (ScheduleTalk::Has { booklet, wants }, true) => {
+                if let Some((site, place)) = self.handing.hear(from, booklet, wants) {
+                    let mut uptake = self.held[&site].uptake.clone();
+                    uptake.add(place);
+                    self.add_uptake(site, &uptake);
+                }
+            }
+            (ScheduleTalk::News, false) => {
+                self.report_to(from, out.me);
+                self.ask(from, out);
+            }
+            (ScheduleTalk::Have { bundles, wants }, false) => self.hear_have(from, bundles, wants, out),
+            (ScheduleTalk::Coming, false) => {
+                if let Some((_, spoke)) = self.fetching.as_mut().filter(|(source, _)| *source == from) {
+                    *spoke = out.now;
+                }
+            }
+            (ScheduleTalk::Nothing, false) => _ = self.fetching.take_if(|(source, _)| *source == from),
+            (ScheduleTalk::Taken(all), false) => {
+                for (site, uptake) in &all {
+                    if self.sites_of.get(&from).is_some_and(|theirs| theirs.contains(site)) {
+                        self.add_uptake(*site, uptake);
+                    }
+                }
+                tell(from, ScheduleTalk::Noted(all), out);
+            }
+            (ScheduleTalk::Noted(all), false) => {
+                let Some(untold) = self.untold.get_mut(&from) else { return };
+                for (site, uptake) in all {
+                    if self.held.get(&site).is_some_and(|held| held.uptake == uptake) {
+                        untold.remove(&site);
+                    }
+                }
+            }
+            _ => out.counters.forged += 1,
+        }
+    }
+
+    /// A stream, without its first byte.
+    pub fn hear_bundles(
+        &mut self,
+        from: NodeId,
+        bytes: &[u8],
+        seals: &dyn Signatures,
+        stock: &Stock,
+        out: &mut Outside,
+    ) {
+        let Ok(batch) = out.memory.decode::<Vec<SentBundle>>(bytes) else {
+            out.counters.malformed += 1;
+            return;
+        };
+        self.fetching.take_if(|(source, _)| *source == from);
+        for sent in batch {
+            let site = sent.site();
+            if sent.edition <= self.mark_of(site).edition {
+                continue;
+            }
+            let opened = sent.open(self.held.get(&site).map(|it| &it.sealed.bundle), (seals, &stock.revocations));
+            // It may only follow a revocation that this controller has yet to hear of. The source tries again.
+            let Some(sealed) = opened.filter(|it| it.bundle.audience().any(|node| node == out.me)) else { return };
+            self.keep(Arc::new(sealed), out);
+            self.announce(site, stock, out);
+        }
+        self.ask(from, out);
+    }
+
+    pub fn advance(&mut self, stock: &Stock, out: &mut Outside) {
+        if self.held.is_empty() {
+            return;
+        }
+        self.handing.advance(stock.sources.is_depot(), out);
+        if self.next_reminder.is_some_and(|due| due <= out.now) {
+            for (&peer, errand) in self.behind.iter_mut() {
+                if errand.due <= out.now {
+                    let is_sending = out.now < errand.sending_until;
+                    tell(peer, if is_sending { ScheduleTalk::Coming } else { ScheduleTalk::News }, out);
+                    errand.put_off(peer, out);
+                }
+            }
+            self.next_reminder = self.behind.values().map(|errand| errand.due).min();
+        }
+        out.wake_by(self.next_reminder.unwrap_or(Instant::NEVER));
+        if out.round.is_some() {
+            self.tell_of_uptake(out);
+            self.sweep(stock, out);
+        }
+    }
+
+    fn mark_of(&self, site: SiteId) -> Mark {
+        self.held.get(&site).map(|held| held.sealed.mark()).unwrap_or_default()
+    }
+
+    fn keep(&mut self, sealed: Arc<SealedBundle>, out: &Outside) {
+        let (site, old) = (sealed.bundle.site, self.forget(sealed.bundle.site));
+        for node in sealed.bundle.audience() {
+            self.sites_of.entry(node).or_default().insert(site);
+        }
+        if let Some(rank) = sealed.bundle.hosts.iter().position(|&host| host == out.me) {
+            self.handing.offer(&sealed, TURN * rank as u32, out.now);
+        }
+        let none = Uptake::none(sealed.mark().digest, sealed.bundle.gateways.len());
+        let held = Held {
+            uptake: old.as_ref().map_or(none.clone(), |old| none.with(&old.uptake)),
+            is_published: old.as_ref().is_some_and(|old| old.is_published),
+            before: old.map(|old| digests(&old.sealed)),
+            since: out.now,
+            sealed,
+        };
+        self.held.insert(site, held);
+    }
+
+    fn forget(&mut self, site: SiteId) -> Option<Held> {
+        let old = self.held.remove(&site)?;
+        for node in old.sealed.bundle.audience() {
+            self.sites_of.entry(node).or_default().remove(&site);
+        }
+        self.handing.withdraw(&old.sealed);
+        Some(old)
+    }
+
+    /// Forgets those of sites that are no longer this controller's.
+    fn sweep(&mut self, stock: &Stock, out: &Outside) {
+        if self.next_sweep.is_some_and(|due| out.now < due) {
+            return;
+        }
+        self.next_sweep = Some(out.now + KEPT_WITH_NO_SLICE);
+        let Some(own) = stock.current().find(|slice| slice.label.site == out.me.home_site()) else { return };
+        let sites = BTreeSet::from_iter(stock.current().map(|slice| slice.label.site));
+        let is_stale = |(site, held): &(&SiteId, &Held)| {
+            let is_awaited = held.sealed.bundle.audience().any(|node| node == out.me)
+                && own.label.revision <= held.sealed.edition.planned;
+            !held.is_published && !is_awaited && !sites.contains(site) && out.now - held.since > KEPT_WITH_NO_SLICE
+        };
+        for site in Vec::from_iter(self.held.iter().filter(is_stale).map(|(&site, _)| site)) {
+            self.forget(site);
+        }
+        self.sites_of.retain(|_, sites| !sites.is_empty());
+        self.behind.retain(|peer, _| self.sites_of.contains_key(peer));
+    }
+
+    fn announce(&mut self, site: SiteId, stock: &Stock, out: &Outside) {
+        let held = &self.held[&site];
+        let others = held.sealed.bundle.audience().filter(|&peer| peer != out.me);
+        for (peer, wait) in Vec::from_iter(others.filter_map(|it| Some((it, held.wait_for(it, stock, out)?)))) {
+            self.remind(peer, out.now + wait);
+        }
+    }
+
+    fn remind(&mut self, peer: NodeId, due: Instant) {
+        let errand = self.behind.entry(peer).or_insert(Errand::at(due));
+        errand.due = errand.due.min(due);
+        self.next_reminder = Some(self.next_reminder.map_or(due, |next| next.min(due)));
+    }
+
+    fn ask(&mut self, source: NodeId, out: &mut Outside) {
+        self.fetching.take_if(|&mut (_, spoke)| out.now - spoke > SILENCE);
+        let wants = self.fetching.get_or_insert((source, out.now)).0 == source;
+        let own = self.sites_of.get(&out.me).into_iter().flatten();
+        tell(source, ScheduleTalk::Have { bundles: own.map(|&it| (it, self.mark_of(it))).collect(), wants }, out);
+    }
+
+    fn hear_have(&mut self, from: NodeId, bundles: Vec<(SiteId, Mark)>, wants: bool, out: &mut Outside) {
+        // A peer that has not been told of news is sent nothing, however often it asks.
+        let Some(errand) = self.behind.get_mut(&from) else { return };
+        let theirs = BTreeMap::from_iter(bundles);
+        let all = self.sites_of.get(&from).into_iter().flatten().map(|site| (&self.held[site], theirs.get(site)));
+        let mut newer =
+            all.filter(|(held, theirs)| theirs.is_none_or(|it| it.edition < held.sealed.edition)).peekable();
+        let Some((first, _)) = newer.peek() else {
+            self.behind.remove(&from);
+            if wants {
+                tell(from, ScheduleTalk::Nothing, out);
+            }
+            return;
+        };
+        if !wants {
+            return;
+        }
+        let most = BATCH_BYTES[usize::from(!first.sealed.bundle.depots.contains(&from))];
+        let (mut count, mut batch) = (0_usize, Vec::new());
+        for encoded in newer.map(|(held, theirs)| held.to_send(theirs)) {
+            if count > 0 && batch.len() + encoded.len() > most {
+                break;
+            }
+            count += 1;
+            batch.extend(encoded);
+        }
+        *errand = Errand::sending(batch.len(), out.now);
+        self.remind(from, out.now + FIRST_RETRY);
+        // A list is encoded as its length, and then its items.
+        out.actions.push_back(Action::Bulk { to: from, bytes: [encode(&(BUNDLES, count)), batch].concat() });
+    }
+
+    fn report_to(&mut self, source: NodeId, me: NodeId) {
+        self.untold.entry(source).or_insert_with(|| self.sites_of.get(&me).cloned().unwrap_or_default());
+    }
+
+    fn add_uptake(&mut self, site: SiteId, more: &Uptake) {
+        let Some(held) = self.held.get_mut(&site) else { return };
+        let both = held.uptake.with(more);
+        if both != held.uptake {
+            held.uptake = both;
+            self.untold.values_mut().for_each(|sites| _ = sites.insert(site));
+        }
+    }
+
+    fn tell_of_uptake(&mut self, out: &mut Outside) {
+        let own = self.sites_of.get(&out.me);
+        for (&source, sites) in self.untold.iter_mut().filter(|(_, sites)| !sites.is_empty()) {
+            let uptake = |site: &SiteId| Some((*site, self.held.get(site)?.uptake.clone()));
+            if source == out.me {
+                let all = std::mem::take(sites).iter().filter_map(uptake).collect();
+                out.actions.push_back(Action::FromTheField(FromTheField::Uptake(all)));
+                continue;
+            }
+            sites.retain(|site| own.is_some_and(|own| own.contains(site)));
+            let is_heard = out.links.heard(source).is_some_and(|at| out.now - at <= SILENCE);
+            if is_heard || out.round.is_some_and(|round| round.is_multiple_of(ROUNDS_FOR_THE_SILENT)) {
+                for batch in in_batches(sites.iter().filter_map(uptake), UPTAKE_BYTES) {
+                    tell(source, ScheduleTalk::Taken(batch), out);
+                }
+            }
+        }
+    }
+}
+
+impl crate::Controller {
+    pub fn bundles(&self) -> impl Iterator<Item = &SealedBundle> {
+        self.courier.held.values().map(|held| &*held.sealed)
+    }
+}

@@ -1,0 +1,119 @@
+//! Offers the present row of each timetable in the gateway's booklet, as a reading.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use poletop_plan::schedule::{Entry, Row};
+use poletop_plan::{DeviceName, Input};
+use poletop_protocol::leaf::Values;
+
+use crate::outside::Outside;
+use crate::recent::{Recent, Stay};
+use crate::{Calendar, Instant};
+
+type Key = (DeviceName, Arc<str>);
+
+#[derive(Default)]
+pub struct Timetables {
+    all: BTreeMap<Key, Followed>,
+    /// Whether each input of the newest assignment is a schedule.
+    assigned: BTreeMap<Key, bool>,
+    /// The seconds in which the present rows stay so. `None` if there are none for want of a trusted clock.
+    steady: Option<Range<i64>>,
+    /// Counts changes of the present rows.
+    pub edition: u64,
+}
+
+#[derive(Default)]
+struct Followed {
+    rows: Vec<Row>,
+    present: Option<Row>,
+    recent: Recent,
+    has_left: bool,
+}
+
+fn key(input: &Input) -> Key {
+    (input.device.clone(), input.name.clone())
+}
+
+impl Timetables {
+    pub fn follow<'a>(&mut self, inputs: impl Iterator<Item = &'a Input>) {
+        self.assigned = inputs.map(|input| (key(input), input.is_scheduled)).collect();
+    }
+
+    pub fn are_read(&self) -> bool {
+        self.assigned.values().any(|&is_scheduled| is_scheduled)
+    }
+
+    /// Whether the program reads a schedule, and not the equipment, by this name.
+    pub fn hides(&self, device: &DeviceName, name: &Arc<str>) -> bool {
+        self.assigned.get(&(device.clone(), name.clone())) == Some(&true)
+    }
+
+    pub fn replace(&mut self, entries: Vec<Entry>) {
+        // A device that has left keeps its rows while an old plan may read them. Timers need the last seconds of one that has none.
+        self.all.retain(|key, followed| {
+            !followed.rows.is_empty() && (!followed.has_left || self.assigned.contains_key(key))
+        });
+        let devices = BTreeSet::from_iter(entries.iter().map(|entry| &entry.device));
+        for ((device, _), followed) in &mut self.all {
+            followed.has_left = !devices.contains(device);
+            if !followed.has_left {
+                followed.rows = Vec::new();
+            }
+        }
+        for Entry { device, timetables } in entries {
+            for (name, timetable) in timetables {
+                self.all.entry((device.clone(), name)).or_default().rows = timetable.rows().unwrap_or_default();
+            }
+        }
+        self.steady = Some(0..0);
+    }
+
+    /// The calendar may have been set either way, or have lost its trust, since the last call.
+    pub fn advance(&mut self, calendar: Option<Calendar>, out: &mut Outside) {
+        let second = calendar.map(|calendar| calendar.unix_s(out.now));
+        let is_steady = match (&self.steady, second) {
+            (Some(steady), Some(second)) => steady.contains(&second),
+            (steady, second) => steady.is_none() && second.is_none(),
+        };
+        if !is_steady {
+            self.turn_to(second, out.now);
+        }
+        if let Some((calendar, steady)) = calendar.zip(self.steady.as_ref()) {
+            out.wake_by(calendar.instant_of(steady.end));
+        }
+    }
+
+    fn turn_to(&mut self, second: Option<i64>, now: Instant) {
+        for followed in self.all.values_mut() {
+            followed.present = second.and_then(|second| Row::at(&followed.rows, second)).cloned();
+            let (columns, values) = followed.present.clone().map(|row| (row.columns, row.values)).unzip();
+            followed.recent.note(now, &columns.unwrap_or_default(), values);
+            self.edition += 1;
+        }
+        self.steady = second.map(|second| {
+            let next_change = |Followed { rows, .. }: &Followed| {
+                let next = rows.get(rows.partition_point(|row| row.until <= second))?;
+                Some(if next.from > second { next.from } else { next.until })
+            };
+            second..self.all.values().filter_map(next_change).min().unwrap_or(i64::MAX)
+        });
+    }
+
+    pub fn read(&self, input: &Input) -> Option<Values> {
+        self.all.get(&key(input))?.present.as_ref()?.values_of(&input.columns)
+    }
+
+    /// What [`read`](Timetables::read) has given over the last few seconds, newest first.
+    pub fn read_recent(&self, input: &Input, now: Instant) -> Vec<Stay> {
+        self.all.get(&key(input)).map(|it| it.recent.read(&input.columns, now)).unwrap_or_default()
+    }
+
+    /// Apart from any whose name the program gives to something else.
+    pub fn present_rows(&self) -> impl Iterator<Item = (&DeviceName, &Arc<str>, &Row)> {
+        let shown = self.all.iter().filter(|(key, it)| self.assigned.get(key).copied().unwrap_or(!it.has_left));
+        shown.filter_map(|((device, name), followed)| Some((device, name, followed.present.as_ref()?)))
+    }
+}

@@ -1,0 +1,103 @@
+//! Schedules. Most of each test is in the judges, which every outcome must pass.
+
+use std::sync::Arc;
+
+use poletop_language::Sheet;
+use poletop_record::Record;
+use poletop_scenario::{Disk, Fault, Request, cells};
+
+use crate::field::with_fault;
+use crate::moves::{edited, remodel};
+use crate::outcome::Outcome;
+use crate::stage::{KILL, Stage, named};
+
+/// What an inverter with no row is given.
+const UNBOUND: f64 = 99.0;
+
+impl Stage {
+    /// Its schedule is optional, so that a row which is missing for a moment shows.
+    fn with_envelopes(length: f64) -> Stage {
+        let mut stage = Stage::village("exports", length);
+        stage.0.program.text = stage.0.program.text.replace("1000) at inverter.", "1000) at inverter optional.")
+            + &format!("limit(I, {UNBOUND}) if inverter(I, _, _), not envelope(I, _).");
+        stage
+    }
+
+    /// For every inverter: from and until a second of the calendar's first minute, so many kW.
+    fn schedule(self, at: f64, rows: &[(u32, u32, &str)]) -> Stage {
+        let mut text = "inverter,from,until,kw\n".to_owned();
+        for [id] in cells(&self.0.grid, "inverter", ["id"]) {
+            for (from, until, kw) in rows {
+                text += &format!("{id},2027-01-05T12:00:{from:02}Z,2027-01-05T12:00:{until:02}Z,{kw}\n");
+            }
+        }
+        let file = Arc::new(Sheet::parse("envelopes.csv".into(), text).unwrap());
+        self.ask(at, Request::Schedule { relation: "envelope".into(), file })
+    }
+}
+
+/// Its computed values, in order, without repeats.
+fn computed(outcome: &Outcome, inverter: &str) -> Vec<f64> {
+    let writes = outcome.record.plant.writes["limit"][inverter].iter();
+    let mut values =
+        Vec::from_iter(writes.filter(|it| it.source == poletop_record::Source::Rule).map(|it| it.value.to_f64()));
+    values.dedup();
+    values
+}
+
+fn first_time_at(outcome: &Outcome, inverter: &str, kw: f64) -> f64 {
+    outcome.seconds(outcome.writes("limit", inverter).find(|it| it.value.to_f64() == kw).unwrap().at)
+}
+
+#[test]
+fn a_save_replaces_the_spans_that_it_covers_and_gateways_follow_it_with_no_keeper() {
+    let stage = Stage::with_envelopes(14.0).schedule(0.5, &[(0, 12, "1"), (12, 59, "2")]);
+    let keepers = stage.keepers();
+    let stage = stage.schedule(2.0, &[(9, 10, "0.5"), (13, 14, "none")]);
+    let outcome = stage.fault(4.0, KILL, named(&keepers), 10.0).play();
+    assert_eq!(computed(&outcome, "f1i1"), [UNBOUND, 1.0, 0.5, 1.0, 2.0, UNBOUND, 2.0]);
+    assert!(first_time_at(&outcome, "f1i1", 1.0) < 3.0);
+}
+
+#[test]
+fn a_gateway_that_starts_with_any_disk_computes_nothing_until_it_has_its_rows() {
+    for disk in [Disk::Keep, Disk::Old, Disk::Empty] {
+        let stage = Stage::with_envelopes(12.0).schedule(0.5, &[(0, 59, "2")]).schedule(4.5, &[(0, 59, "1")]);
+        // Its last host is the slowest to offer them.
+        let hosts = stage.hosts("p2");
+        let stage = stage.fault(3.5, KILL, named(&hosts[..hosts.len() - 1]), 8.0);
+        let outcome = with_fault(stage, 4.0, Fault::Kill { disk }, 2.0).play();
+        let mut later = outcome.writes("limit", "f1i1").filter(|it| outcome.seconds(it.at) > 6.0);
+        assert!(later.all(|write| [1.0, 1.5].contains(&write.value.to_f64())), "{disk:?}");
+        assert_eq!(computed(&outcome, "f1i1"), [UNBOUND, 2.0, 1.0], "{disk:?}");
+    }
+}
+
+#[test]
+fn a_device_that_moves_is_never_without_its_rows() {
+    for bus in ["f1b9", "f3b2"] {
+        let stage = Stage::with_envelopes(8.0).schedule(0.5, &[(0, 59, "1")]);
+        let grid = edited(&stage.0.grid, "inverter", "f1i1,f1b5,", &format!("f1i1,{bus},"));
+        assert_eq!(computed(&remodel(stage, 4.0, grid).play(), "f1i1"), [UNBOUND, 1.0], "{bus}");
+    }
+}
+
+#[test]
+fn a_schedule_reaches_an_area_whose_depots_are_all_down() {
+    let stage = Stage::with_envelopes(18.0).fault(0.0, KILL, named(&["s3a", "s3b"]), 18.0);
+    let outcome = stage.schedule(12.0, &[(0, 59, "1")]).play();
+    assert!(outcome.inverters("controller", "p9").into_iter().all(|it| first_time_at(&outcome, it, 1.0) < 17.0));
+}
+
+#[test]
+fn the_judge_finds_a_save_that_is_lost_and_a_row_that_was_never_saved() {
+    let stage = Stage::with_envelopes(4.0).schedule(0.5, &[(0, 59, "1")]).schedule(2.0, &[(0, 59, "1")]);
+    let honest = stage.play().record;
+    let broken = |spoil: &dyn Fn(&mut Record)| {
+        let mut record = honest.clone();
+        spoil(&mut record);
+        poletop_verify::verify(&record).violations.schedules
+    };
+    assert!(broken(&|it| it.run.schedules[1].text = it.run.schedules[1].text.replace("Z,1\n", "Z,2\n")) > 0);
+    assert!(broken(&|record| record.run.schedules.clear()) > 0);
+}
