@@ -16,11 +16,10 @@ impl Host {
     /// Takes a note from the child at this place.
     pub fn hear(&mut self, place: usize, sender: Sender, note: Note, post: &impl Post) -> Result<(), Stranger> {
         let (Some(at), Header::Up(up)) = (self.caller(place, sender.id), note.header) else { return Err(Stranger) };
+        self.hear_of(place, sender, note.frame.as_ref(), post.now());
         if note.frame.is_none() && !up.counts_on_us() {
-            self.places[place].had_no_frame = post.now();
             return Ok(());
         }
-        self.hear_of(place, sender, post.now());
         let is_urgent_again = up.kind == Kind::Urgent && self.callers[at].has_just_been_answered(post.now());
         let was_ours =
             self.callers[at].has_chosen_us(post.now()) && self.callers[at].due >= self.places[place].uncalled_due;

@@ -1,6 +1,6 @@
 //! What the hosts of one part tell each other: the frames that they have heard, and the choices that they have made of them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use poletop_plan::NodeId;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,8 @@ pub struct Mirror {
     /// The sender has just told its children some news.
     pub is_telling: bool,
     pub terms: Option<Terms>,
+    /// The places of the children that the sender has called in vain. A twin that hears one of them mirrors its frame.
+    pub unheard: Vec<u32>,
 }
 
 impl Mirror {
@@ -43,13 +45,14 @@ impl Mirror {
             bands: MirroredBands::Unknown,
             is_telling: false,
             terms: None,
+            unheard: Vec::new(),
         }
     }
 
     /// In words, of each frame and then of the rest.
     pub fn sizes(&self) -> impl Iterator<Item = usize> {
         let frames = self.frames.iter().map(|it| &it.frame).chain(self.answer.iter().map(|it| &it.frame));
-        frames.map(|it| it.frame.size()).chain([self.choice.as_ref().map_or(0, Choice::size)])
+        frames.map(|it| it.frame.size()).chain([self.choice.as_ref().map_or(0, Choice::size).max(self.unheard.len())])
     }
 
     /// Of all its bands, unpacked.
@@ -118,12 +121,19 @@ pub struct Outbox {
     places: Vec<usize>,
     /// By place: whether it is among those, and the oldest reading of the frame that was last passed on.
     rows: Vec<(bool, Instant)>,
+    /// The places of the children that have been called since the last mirror.
+    pub called: BTreeSet<u32>,
     pub due: Instant,
 }
 
 impl Outbox {
     pub fn new(children: usize) -> Outbox {
-        Outbox { places: Vec::new(), rows: vec![(false, Instant::LONG_AGO); children], due: Instant::NEVER }
+        Outbox {
+            places: Vec::new(),
+            rows: vec![(false, Instant::LONG_AGO); children],
+            called: BTreeSet::new(),
+            due: Instant::NEVER,
+        }
     }
 
     pub fn add(&mut self, place: usize, now: Instant) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use poletop_plan::Rows;
 
 use super::{Choice, Host, Lineup, Mirror, Mirrored, Place, Post, Relayed};
-use crate::edge::{Bands, Change, Dated, Heard, Rhythm, Stranger};
+use crate::edge::{Bands, Change, Dated, Heard, Rhythm, Span, Stranger};
 use crate::link::Sender;
 use crate::timing::{LEASE, TICK};
 use crate::{Instant, Remote};
@@ -37,7 +37,9 @@ impl Host {
             let (callers, gateway) = (callers.clone(), is_gateway.then_some(callers.start));
             // The twin may have a newer slice, which gives the child another host.
             if let Some(at) = gateway.or_else(|| self.caller(place as usize, host?)) {
-                self.hear_of(place as usize, sender, now);
+                if due_in != Span::default() {
+                    self.hear_of(place as usize, sender, Some(&frame), now);
+                }
                 if self.merge(at, boot, frame.arrive(sender), Some(sender.id), false, now) {
                     self.places[place as usize].due = now + due_in.into();
                 }
@@ -46,6 +48,9 @@ impl Host {
                 self.places[place as usize].uncalled_due = now + due_in.into();
                 self.arm(callers, now);
             }
+        }
+        for place in mirror.unheard {
+            self.hear_that_a_twin_lacks(place as usize, now)?;
         }
         if let Some((choices, choice)) = self.choices.as_mut().zip(mirror.choice) {
             choices.note_choice(Remote { controller: sender.id, boot: sender.boot, number: choice.id }.name(), choice);
@@ -102,10 +107,12 @@ impl Host {
         let mut terms = self.is_used(now).then(|| self.rhythm.terms(now));
         let mut answer = self.answer.as_ref().filter(|_| self.owes_answer);
         self.owes_answer = false;
+        let called = std::mem::take(&mut self.outbox.called).into_iter();
+        let mut unheard = Vec::from_iter(called.filter(|&place| self.places[place as usize].called < now));
         for batch in self.outbox.take(&self.table, now) {
             let (choice, terms, is_telling) = (self.choice.take(), terms.take(), std::mem::take(&mut is_telling));
-            let answer = answer.take();
-            if batch.is_empty() && choice.is_none() && answer.is_none() && !is_telling {
+            let (answer, unheard) = (answer.take(), std::mem::take(&mut unheard));
+            if batch.is_empty() && unheard.is_empty() && choice.is_none() && answer.is_none() && !is_telling {
                 continue;
             }
             let bands = self.parent_wants.mirror(now);
@@ -127,7 +134,11 @@ impl Host {
                     Some(Relayed { host: it.host, boot: it.boot, frame: Dated::new(&it.frame, twin, post)? })
                 };
                 let (choice, answer, bands) = (choice.clone(), answer.and_then(relayed), bands.clone());
-                post.mirror(twin, Mirror { part: self.part, frames, choice, answer, bands, is_telling, terms });
+                let unheard = unheard.clone();
+                post.mirror(
+                    twin,
+                    Mirror { part: self.part, frames, choice, answer, bands, is_telling, terms, unheard },
+                );
             }
         }
     }

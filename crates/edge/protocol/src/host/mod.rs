@@ -74,13 +74,13 @@ struct Place {
     carrier: Option<NodeId>,
     /// When it last said that it does not have the plan.
     lacked_plan: Instant,
-    /// When one of its hosts last replied to a call, and had no frame yet.
+    /// When it last sent a note, and had no frame yet.
     had_no_frame: Instant,
     /// What it has put on its answer.
     wants: Wants,
     /// When it last sent news to this host.
     sent_news: Instant,
-    /// When this host first called it since it was last heard of.
+    /// When it was first called since it was last heard of.
     called: Instant,
 }
 

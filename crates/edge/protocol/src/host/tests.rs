@@ -143,15 +143,17 @@ fn no_mirror_is_taken_from_a_stranger_or_for_a_child_that_the_part_lacks() {
 
 /// Only its mirrors may have been lost.
 #[test]
-fn a_twin_that_has_not_called_a_child_gives_no_answer_for_a_lease_before_it_gives_that_up() {
+fn a_twin_gives_a_child_up_only_once_some_host_has_called_it_in_vain() {
     let mut rig = Rig::new();
     rig.hear_from(TWINS[0], 1, 6).unwrap();
-    let missing = Vec::from_iter((1..=20).map(|id| {
-        rig.hear_from(TWINS[0], 0, id).unwrap();
+    let missing = Vec::from_iter((0..40).map(|tick| {
+        rig.hear_from(TWINS[0], 0, 1 + tick).unwrap();
+        let mirror = Mirror { unheard: Vec::from_iter((tick == 30).then_some(1)), ..Mirror::empty(PART) };
+        rig.host.hear_mirror(rig.sender(TWINS[0]), mirror, rig.out.now).unwrap();
         rig.wait(TICK);
         rig.missing()
     }));
-    assert_eq!([8, 9, 17, 19].map(|tick| missing[tick]), [Some(0), None, None, Some(1)]);
+    assert_eq!([8, 9, 29, 33].map(|tick| missing[tick]), [Some(0), None, None, Some(1)]);
     assert!(rig.out.notes.is_empty(), "a twin that nobody needs calls no child");
 }
 
@@ -163,6 +165,23 @@ fn a_child_that_replies_to_no_call_is_given_up_at_the_limit() {
         rig.hear(0, id);
         rig.wait(TICK);
         assert_eq!(rig.missing(), Some((id == 9).into()), "after {id} ticks");
+    }
+}
+
+#[test]
+fn a_host_asks_its_twins_for_a_child_that_it_calls_in_vain_and_one_that_hears_it_replies() {
+    let (mut deaf, mut twin) = (Rig::new(), Rig::new());
+    deaf.hear(0, 5);
+    deaf.wait(TICK);
+    let (_, asking) = deaf.out.mirrors.into_iter().find(|(_, mirror)| mirror.unheard == [1]).unwrap();
+    twin.hear(1, 6);
+    for (wait, replies) in [(TICK * 2, true), (TICK * 3, false)] {
+        twin.wait(wait);
+        twin.out.mirrors.clear();
+        let asking = Mirror { frames: Vec::new(), ..asking.clone() };
+        twin.host.hear_mirror(twin.sender(TWINS[0]), asking, twin.out.now).unwrap();
+        twin.wait(TICK);
+        assert_eq!(twin.out.mirrors.iter().flat_map(|(_, mirror)| &mirror.frames).any(|it| it.place == 1), replies);
     }
 }
 

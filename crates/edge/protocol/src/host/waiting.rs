@@ -10,7 +10,7 @@ use poletop_plan::NodeId;
 
 use super::{Gist, Host, Place};
 use crate::Instant;
-use crate::edge::{Heard, Rhythm};
+use crate::edge::{Dated, Heard, Rhythm, Stranger};
 use crate::link::Sender;
 use crate::timing::{LACK_LIFE, LATE, LEASE, LEAST_LIMIT, TICK};
 
@@ -53,16 +53,38 @@ impl Host {
         now < self.needed_until
     }
 
-    /// A frame of this child has come, directly or from a twin.
-    pub(super) fn hear_of(&mut self, place: usize, sender: Sender, now: Instant) {
-        if now - sender.sent < SLOWEST_NOTE {
-            self.places[place].called = Instant::NEVER;
+    /// A note of this child has come, or a twin has mirrored its frame.
+    pub(super) fn hear_of(&mut self, place: usize, sender: Sender, frame: Option<&Dated>, now: Instant) {
+        let (place, transit) = (&mut self.places[place], now - sender.sent);
+        match frame.map(|frame| transit + Duration::from_millis(frame.age_ms.into())) {
+            _ if transit >= SLOWEST_NOTE => {}
+            Some(age) if age < LEASE => place.called = Instant::NEVER,
+            _ => place.had_no_frame = now,
         }
     }
 
+    /// A twin has called this child in vain. A host that nobody needs calls no child, and takes its twin's word.
+    pub(super) fn hear_that_a_twin_lacks(&mut self, place: usize, now: Instant) -> Result<(), Stranger> {
+        let Place { due, called, .. } = *self.places.get(place).ok_or(Stranger)?;
+        if now < due {
+            self.outbox.add(place, now);
+        } else if self.table.awaited_since(place).is_some() {
+            self.places[place].called = called.min(now);
+            self.review(place, now);
+        }
+        Ok(())
+    }
+
+    /// That one host does not hear a child shows nothing, so the twins are asked too.
     pub(super) fn note_call(&mut self, place: usize, now: Instant) {
-        if self.places[place].called == Instant::NEVER && now >= self.places[place].due {
-            self.places[place].called = now;
+        if now < self.places[place].due {
+            return;
+        }
+        self.places[place].called = self.places[place].called.min(now);
+        self.outbox.called.insert(place as u32);
+        // One that is already missing is worth no mirror of its own.
+        if self.table.held(place).is_some() || self.table.awaited_since(place).is_some() {
+            self.outbox.due = self.outbox.due.min(now + TICK / 2);
             self.review(place, now);
         }
     }
@@ -74,13 +96,12 @@ impl Host {
 
     /// From when the child is silent, unless it is heard of first.
     fn silent_from(&self, place: usize) -> Instant {
-        let Place { ref callers, is_gateway, due, called, carrier, had_no_frame, .. } = self.places[place];
+        let Place { ref callers, is_gateway, due, called, carrier, .. } = self.places[place];
         if !is_gateway {
             let hop = self.callers[callers.clone()].iter().map(|it| it.hop).max().unwrap_or_default().min(2 * TICK);
             let retry = self.rhythm.of_child(hop, Duration::ZERO).retry();
             let wait = (hop + retry * LOST_CALLS / callers.len().max(1) as u32).max(TICK * 3 / 2);
-            // Another of its hosts may be taking over.
-            return (called + wait).max(had_no_frame + LEAST_LIMIT);
+            return called + wait;
         }
         // If the twin that carried its frames has fallen silent too, it may have yet to find this host.
         let twin = self.twins.iter().position(|&twin| Some(twin) == carrier);
@@ -92,8 +113,9 @@ impl Host {
     fn missing_from(&self, place: usize) -> Instant {
         let oldest = self.table.held(place).map(|held| held.frame.oldest);
         let too_old = oldest.or(self.table.awaited_since(place)).unwrap_or(Instant::LONG_AGO) + self.rhythm.limit;
-        // A twin that nobody needs calls no child, and a child that is heard may never have a frame to give.
-        self.silent_from(place).clamp(too_old, too_old + LEASE)
+        let silent_from = self.silent_from(place).max(too_old);
+        // It may have just started, or another of its hosts may be taking over. But it may never have a frame to give.
+        (self.places[place].had_no_frame + LEAST_LIMIT).clamp(silent_from, silent_from + LEASE)
     }
 
     fn review(&mut self, place: usize, now: Instant) {
