@@ -16,8 +16,6 @@ use crate::timing::{LACK_LIFE, LATE, LEASE, LEAST_LIMIT, TICK};
 
 /// No lease could be served over a link that is slower than this, so a child whose notes take longer counts as silent.
 const SLOWEST_NOTE: Duration = LATE.saturating_mul(2);
-/// A part is silent once this many calls, to all its hosts together, could have had replies.
-const LOST_CALLS: u32 = 8;
 /// A gateway tries every host by itself, and is silent this long after the first call. Any longer, and its death would end its
 /// neighbours' leases on harsh links.
 const GATEWAYS_SILENCE: Duration = Duration::from_millis(500);
@@ -99,9 +97,7 @@ impl Host {
         let Place { ref callers, is_gateway, due, called, carrier, .. } = self.places[place];
         if !is_gateway {
             let hop = self.callers[callers.clone()].iter().map(|it| it.hop).max().unwrap_or_default().min(2 * TICK);
-            let retry = self.rhythm.of_child(hop, Duration::ZERO).retry();
-            let wait = (hop + retry * LOST_CALLS / callers.len().max(1) as u32).max(TICK * 3 / 2);
-            return called + wait;
+            return called + hop.max(TICK / 2) * 3;
         }
         // If the twin that carried its frames has fallen silent too, it may have yet to find this host.
         let twin = self.twins.iter().position(|&twin| Some(twin) == carrier);
