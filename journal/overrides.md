@@ -18,7 +18,7 @@ data for gateways, outside the program. [The manual](../docs/overrides.md) says 
 Senders take turns 150 ms apart, and offer upstream after 1.5 s. An offer is repeated after 100 to 800 ms. A gateway asks for another permit if a listed
 piece has not come in 3 s. With no override, control sends no byte more. A gateway's report, which is sent only when asked for, has one more for each output.
 
-A schedule is meant to be one more kind of `Content`. It will need pieces that replace each other, and larger ones than a datagram.
+[Schedules](schedules.md) were meant to be one more kind of directive, and are not.
 
 ## The time of a stop
 
@@ -36,7 +36,11 @@ The only timed real run had 50 controllers on two cores of a busy machine. It wa
 
 - **One byte more in a permit failed seven of the simulator's tests**, six of them by 30 ms. The list now shares a byte with the flag beside it.
 - **A stop never reached an area whose only depot was down.** A keeper's board now goes to a site's hosts once all its depots have ignored two offers.
-  One case on real processes still takes 9.5 s: the only keeper alive has just restarted, and so has no plan. The poles then come to it by themselves.
+  It still took 9.5 s if the only keeper alive had just restarted. We guessed that it had no plan, which was wrong: it compiles one a second after its start. It had
+  no *addresses*, since only a leader's board looked those up. Now any keeper's does, for whoever is owed a directive. Over 12 draws that gave 2.2 to 2.6 s, against the test's 2.5. Looking for silent
+  depots every 150 ms and not 500, looking addresses up before the first offer, and giving the hosts no turn to wait, together made it 2.0 to 2.1 s.
+- **`why` showed a stopped inverter at its full fail-safe once its gateway fell silent,** and so did `watch`, the console and SCADA. Only a gateway's report named overrides. The inspector now has the keepers' list too.
+  An output that a deploy dropped during an override had the same fault, and the ledger now bounds the value that it was left at.
 - **Seed 70000005 confirmed an override that was not in force.** A gateway with an old disk had written it with no version, and equipment may ignore that. Only a numbered write confirms now.
 - **A lift wrote the newest value under an earlier answer's lease.** Within the bounds both answers had given the same value, so the longer lease had stood. It was 2 ms too long in
   the benchmark, and can be far more. Two hundred seeds had missed it.

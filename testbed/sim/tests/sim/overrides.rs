@@ -125,10 +125,9 @@ fn overrides_and_lifts_reach_an_area_whose_depots_are_all_down() {
     }
 }
 
-/// A keeper that restarts with no leader has no plan, and so does not know the hosts behind a depot that is down.
+/// A keeper that does not lead has had no reason to look up the addresses of the hosts behind a depot.
 #[test]
-#[should_panic(expected = "the stop is late")]
-fn known_issue_a_lone_keeper_that_has_just_restarted_stops_an_area_with_no_depot_at_once() {
+fn a_lone_keeper_that_has_just_restarted_stops_an_area_with_no_depot_at_once() {
     let stage = Stage::generous(18.0).impose(3.0, Override::stop());
     let others = named(&["s1b", "s2a", "s2b", "s3a", "s3b"]);
     let outcome = stage.fault(2.0, KILL, others, 15.0).fault(2.0, KILL, named(&["s1a"]), 0.5).play();

@@ -14,9 +14,9 @@ use poletop_plan::{Label, NodeId, SealedSlice, Signatures};
 use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, TURN};
 use poletop_protocol::link::Sender;
 
-use crate::Action;
 use crate::outside::Outside;
 use crate::stock::{Stock, first_stops};
+use crate::{Action, Instant};
 
 const LIFTS_KEPT: usize = 256;
 /// A controller that is short of memory still takes so many pieces, since one may be a stop.
@@ -27,11 +27,17 @@ pub struct Carrier {
     headcounts: Headcounts,
     /// Those that the keeper on this board may not know of.
     found: BTreeSet<DirectiveId>,
-    /// On a keeper's board, the peers that did not answer as of the last round.
+    /// On a keeper's board, the peers that did not answer at the last look.
     silent: BTreeSet<NodeId>,
+    next_look: Instant,
+    /// Only the leader's board looks up addresses as a matter of course. These have been looked up for a directive.
+    sought: BTreeSet<NodeId>,
     has_new_pieces: bool,
     has_new_peers: bool,
 }
+
+/// Some peers, and a slice that has their addresses.
+type Strangers = (Vec<NodeId>, SealedSlice);
 
 /// Some pieces, by whom they are for.
 #[derive(Default)]
@@ -76,6 +82,8 @@ impl Default for Carrier {
             headcounts,
             found: BTreeSet::new(),
             silent: BTreeSet::new(),
+            sought: BTreeSet::new(),
+            next_look: Instant::LONG_AGO,
             has_new_pieces: false,
             has_new_peers: false,
         }
@@ -99,6 +107,7 @@ impl Carrier {
     /// A gateway may now have other hosts or depots, and a sealer may be revoked.
     pub fn note_new_slices(&mut self, stock: &Stock) {
         self.has_new_peers = true;
+        self.sought.clear();
         self.directives.discard(|_, sealer| stock.revocations.contains(sealer));
     }
 
@@ -140,16 +149,22 @@ impl Carrier {
         self.headcounts.hear(sender, talk, &self.directives, stock, out);
     }
 
-    pub fn advance(&mut self, stock: &Stock, out: &mut Outside) {
-        if out.round.is_some() && stock.published().next().is_some() {
+    /// Works out afresh who is owed what, if that may have changed. Gives those whose addresses must first be looked up.
+    pub fn review(&mut self, stock: &Stock, out: &Outside) -> Vec<Strangers> {
+        let (is_a_keepers, mut has_lost_a_peer) = (stock.published().next().is_some(), false);
+        if is_a_keepers && out.now >= self.next_look {
             let before = std::mem::replace(&mut self.silent, self.directives.silent_peers().collect());
-            self.has_new_peers |= !self.silent.is_subset(&before);
+            (has_lost_a_peer, self.next_look) = (!self.silent.is_subset(&before), out.now + TURN);
         }
         // Slices may change many times a second, and a keeper's board has all of them to look through.
-        if self.has_new_pieces || self.has_new_peers && (out.round.is_some() || stock.published().next().is_none()) {
-            (self.has_new_pieces, self.has_new_peers) = (false, false);
-            self.address(stock, out);
+        if !(self.has_new_pieces || has_lost_a_peer || self.has_new_peers && (out.round.is_some() || !is_a_keepers)) {
+            return Vec::new();
         }
+        (self.has_new_pieces, self.has_new_peers) = (false, false);
+        self.address(stock, out)
+    }
+
+    pub fn advance(&mut self, out: &mut Outside) {
         let due = self.directives.advance(out.now, &mut out.links);
         out.wake_by(due);
         self.headcounts.advance(&self.directives, out);
@@ -161,9 +176,10 @@ impl Carrier {
     }
 
     /// Works out who is owed each piece.
-    fn address(&mut self, stock: &Stock, out: &Outside) {
+    fn address(&mut self, stock: &Stock, out: &Outside) -> Vec<Strangers> {
+        let mut all_strangers = Vec::new();
         if self.directives.pieces().next().is_none() {
-            return;
+            return all_strangers;
         }
         let (me, addressed) = (out.me, Addressed::of(&self.directives));
         let all = self.directives.pieces().map(|(id, _)| id).collect();
@@ -172,11 +188,15 @@ impl Carrier {
                 ids.iter().for_each(|&id| self.directives.owe(peer, id, wait, out.now));
             }
         };
-        for SealedSlice { label, gateways, .. } in stock.published() {
+        for slice @ SealedSlice { label, gateways, .. } in stock.published() {
             let (ids, wait) = (addressed.to(gateways), if stock.is_pushing() { Duration::ZERO } else { TURN });
-            owe(first_stops(label), &ids, wait);
-            if has_lost_its_depots(label, &self.silent) {
-                owe(&label.hosts, &ids, wait);
+            let hosts = has_lost_its_depots(label, &self.silent).then_some((&label.hosts[..], Duration::ZERO));
+            for (peers, wait) in [(first_stops(label), wait)].into_iter().chain(hosts).filter(|_| !ids.is_empty()) {
+                owe(peers, &ids, wait);
+                let unheard = peers.iter().copied().filter(|&it| it != me && out.links.heard(it).is_none());
+                let strangers = Vec::from_iter(unheard.filter(|peer| !self.sought.contains(peer)));
+                self.sought.extend(&strangers);
+                all_strangers.extend((!strangers.is_empty()).then(|| (strangers, slice.clone())));
             }
         }
         for SealedSlice { label, gateways, .. } in stock.current() {
@@ -191,6 +211,7 @@ impl Carrier {
         owe(stock.sources.upstream(), &all, LAST_TURN);
         let in_touch = stock.sources.keepers().iter().copied().filter(|&keeper| out.links.heard(keeper).is_some());
         owe(&Vec::from_iter(in_touch), &all, LAST_TURN);
+        all_strangers
     }
 }
 
