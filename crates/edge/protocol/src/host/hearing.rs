@@ -16,7 +16,7 @@ impl Host {
     /// Takes a note from the child at this place.
     pub fn hear(&mut self, place: usize, sender: Sender, note: Note, post: &impl Post) -> Result<(), Stranger> {
         let (Some(at), Header::Up(up)) = (self.caller(place, sender.id), note.header) else { return Err(Stranger) };
-        self.hear_of(place, sender, note.frame.as_ref(), post.now());
+        self.hear_of(place, sender, note.frame.as_ref().map(|frame| frame.age_ms), post.now());
         if note.frame.is_none() && !up.counts_on_us() {
             return Ok(());
         }

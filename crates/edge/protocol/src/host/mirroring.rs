@@ -5,7 +5,7 @@ use std::time::Duration;
 use poletop_plan::Rows;
 
 use super::{Choice, Host, Lineup, Mirror, Mirrored, Place, Post, Relayed};
-use crate::edge::{Bands, Change, Dated, Heard, Rhythm, Span, Stranger};
+use crate::edge::{Bands, Change, Dated, Heard, Rhythm, Stranger};
 use crate::link::Sender;
 use crate::timing::{LEASE, TICK};
 use crate::{Instant, Remote};
@@ -37,11 +37,10 @@ impl Host {
             let (callers, gateway) = (callers.clone(), is_gateway.then_some(callers.start));
             // The twin may have a newer slice, which gives the child another host.
             if let Some(at) = gateway.or_else(|| self.caller(place as usize, host?)) {
-                if due_in != Span::default() {
-                    self.hear_of(place as usize, sender, Some(&frame), now);
-                }
+                let age_ms = frame.age_ms;
                 if self.merge(at, boot, frame.arrive(sender), Some(sender.id), false, now) {
                     self.places[place as usize].due = now + due_in.into();
+                    self.hear_of(place as usize, sender, Some(age_ms), now);
                 }
                 self.places[place as usize].wants.hear_mirror(bands, now);
                 self.places[place as usize].carrier = Some(sender.id);

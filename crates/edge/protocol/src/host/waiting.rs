@@ -10,7 +10,7 @@ use poletop_plan::NodeId;
 
 use super::{Gist, Host, Place};
 use crate::Instant;
-use crate::edge::{Dated, Heard, Rhythm, Stranger};
+use crate::edge::{Heard, Rhythm, Stranger};
 use crate::link::Sender;
 use crate::timing::{LACK_LIFE, LATE, LEASE, LEAST_LIMIT, TICK};
 
@@ -51,10 +51,10 @@ impl Host {
         now < self.needed_until
     }
 
-    /// A note of this child has come, or a twin has mirrored its frame.
-    pub(super) fn hear_of(&mut self, place: usize, sender: Sender, frame: Option<&Dated>, now: Instant) {
+    /// A note of this child has come, or a twin has mirrored a new frame of it.
+    pub(super) fn hear_of(&mut self, place: usize, sender: Sender, age_ms: Option<u16>, now: Instant) {
         let (place, transit) = (&mut self.places[place], now - sender.sent);
-        match frame.map(|frame| transit + Duration::from_millis(frame.age_ms.into())) {
+        match age_ms.map(|millis| transit + Duration::from_millis(millis.into())) {
             _ if transit >= SLOWEST_NOTE => {}
             Some(age) if age < LEASE => place.called = Instant::NEVER,
             _ => place.had_no_frame = now,
@@ -81,7 +81,7 @@ impl Host {
         self.places[place].called = self.places[place].called.min(now);
         self.outbox.called.insert(place as u32);
         // One that is already missing is worth no mirror of its own.
-        if self.table.held(place).is_some() || self.table.awaited_since(place).is_some() {
+        if !self.table.has_given_up(place) {
             self.outbox.due = self.outbox.due.min(now + TICK / 2);
             self.review(place, now);
         }
@@ -89,7 +89,11 @@ impl Host {
 
     /// Of a frame that is taken from this child.
     pub(super) fn greatest_age(&self, place: usize) -> Duration {
-        if self.places[place].called == Instant::NEVER { LEASE } else { self.rhythm.limit }
+        if self.table.has_given_up(place) && self.places[place].called < Instant::NEVER {
+            self.rhythm.limit
+        } else {
+            LEASE
+        }
     }
 
     /// From when the child is silent, unless it is heard of first.
@@ -99,8 +103,8 @@ impl Host {
             let hop = self.callers[callers.clone()].iter().map(|it| it.hop).max().unwrap_or_default().min(2 * TICK);
             return called + hop.max(TICK / 2) * 3;
         }
-        // If the twin that carried its frames has fallen silent too, it may have yet to find this host.
-        let twin = self.twins.iter().position(|&twin| Some(twin) == carrier);
+        // If a better twin that carried its frames has fallen silent too, it may have yet to find this host.
+        let twin = self.twins.iter().take(self.rank).position(|&twin| Some(twin) == carrier);
         let has_lost_its_host = twin.is_some_and(|twin| self.twins_heard[twin] < due);
         (called + GATEWAYS_SILENCE).max(if has_lost_its_host { due + LEAST_LIMIT } else { Instant::LONG_AGO })
     }
