@@ -159,6 +159,36 @@ fn a_selection_serves_once_for_its_own_value_and_not_for_long() {
 }
 
 #[test]
+fn each_request_of_an_ordinary_master_is_answered_with_its_own_originator() {
+    let (station, _) = station(saved());
+    let (mut session, time) = (Session::new(&station, 1), [0, 0, 1, 2, 3, 4, 27]);
+    type Bytes<'a> = &'a [u8];
+    let cases: [(u8, u8, Bytes, Bytes, Bytes); 11] = [
+        (100, 6, &[0, 0, 0, 20], &[], &[7, 20, 20, 10]),
+        (100, 0x86, &[0, 0, 0, 20], &[], &[0x87, 0x94, 0x94, 0x8a]),
+        (100, 8, &[0, 0, 0, 20], &[], &[0x49]),
+        (100, 6, &[1, 0, 0, 20], &[], &[0x40 | 47]),
+        (100, 60, &[0, 0, 0, 20], &[], &[0x40 | 45]),
+        (101, 6, &[0, 0, 0, 5], &[], &[7, 10]),
+        (102, 5, &[0xe9, 3, 0], &[], &[5]),
+        (103, 6, &[0, 0, 0], &time, &[7]),
+        (107, 6, &[0, 0, 0, 1, 0], &time, &[7]),
+        (58, 6, &[0x71, 0x17, 0, 0x8d], &time, &[7]),
+        (45, 6, &[0x71, 0x17, 0, 0xfd], &[], &[7]),
+    ];
+    for (type_id, cause, object, time, expected) in cases {
+        let message = [&[type_id, 1, cause, 9, 1, 0], object, time].concat();
+        session.handle(Instant::now(), &message).unwrap();
+        let replies = session.take_replies();
+        assert_eq!(Vec::from_iter(replies.iter().map(|reply| reply[2])), expected, "{message:?}");
+        assert!(replies.iter().all(|it| it[3] == 9 && (it[0] != type_id || it[3..] == message[3..])), "{replies:?}");
+    }
+    let mut dated = [&set(5001, 1.04, false)[..], &time].concat();
+    dated[0] = 63;
+    assert_eq!(session.handle(Instant::now(), &dated).unwrap().unwrap().value, 1.04);
+}
+
+#[test]
 fn a_value_is_sent_when_it_leaves_its_deadband_or_goes_stale() {
     let ((station, _), now) = (station(saved()), Instant::now());
     let mut session = Session::new(&station, 1);

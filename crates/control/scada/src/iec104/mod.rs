@@ -1,6 +1,6 @@
 //! IEC 60870-5-104. `link` numbers and acknowledges frames, and `session` answers the messages (ASDUs) in them.
 //!
-//! The `iec104` crate encodes and decodes the messages. Its server is not used: `journal/scada.md` says why.
+//! The `iec104` crate encodes the values. Its server is not used: `journal/scada.md` says why.
 
 pub mod link;
 pub mod session;

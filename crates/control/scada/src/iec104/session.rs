@@ -6,8 +6,7 @@ use std::time::{Duration, Instant};
 
 use iec104::asdu::Asdu;
 use iec104::cot::Cot;
-use iec104::types::commands::Qoi;
-use iec104::types::information_elements::{Dpi, SelectExecute, Siq, Spi};
+use iec104::types::information_elements::{Siq, Spi};
 use iec104::types::quality_descriptors::Qds;
 use iec104::types::{GenericObject, InformationObjects as Objects, MMeNc1, MSpNa1};
 use iec104::types_id::TypeId;
@@ -23,8 +22,46 @@ const EVERY_STATION: u16 = 0xFFFF;
 /// So many floats, with their addresses and quality, fill a frame.
 const POINTS_IN_A_MESSAGE: usize = 30;
 const SELECTED_FOR: Duration = Duration::from_secs(30);
-const UNDERSTOOD: [TypeId; 5] =
-    [TypeId::C_IC_NA_1, TypeId::C_RD_NA_1, TypeId::C_SC_NA_1, TypeId::C_DC_NA_1, TypeId::C_SE_NC_1];
+/// The qualifier of an interrogation of every group.
+const EVERY_GROUP: u8 = 20;
+/// In a command's qualifier.
+const SELECT: u8 = 0x80;
+const TIME_TAG: usize = 7;
+
+const ACTIVATION: u8 = Cot::Activation as u8;
+const DEACTIVATION: u8 = Cot::Deactivation as u8;
+const REQUEST: u8 = Cot::Request as u8;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Asked {
+    Interrogation,
+    Counters,
+    Clock,
+    Test,
+    Read,
+    Single,
+    Double,
+    Float,
+}
+
+/// What a type of message asks for, and how many bytes follow its object's address.
+fn meaning(type_id: TypeId) -> Option<(Asked, usize)> {
+    Some(match type_id {
+        TypeId::C_IC_NA_1 => (Asked::Interrogation, 1),
+        TypeId::C_CI_NA_1 => (Asked::Counters, 1),
+        TypeId::C_CS_NA_1 => (Asked::Clock, TIME_TAG),
+        TypeId::C_TS_NA_1 => (Asked::Test, 2),
+        TypeId::C_TS_TA_1 => (Asked::Test, 2 + TIME_TAG),
+        TypeId::C_RD_NA_1 => (Asked::Read, 0),
+        TypeId::C_SC_NA_1 => (Asked::Single, 1),
+        TypeId::C_SC_TA_1 => (Asked::Single, 1 + TIME_TAG),
+        TypeId::C_DC_NA_1 => (Asked::Double, 1),
+        TypeId::C_DC_TA_1 => (Asked::Double, 1 + TIME_TAG),
+        TypeId::C_SE_NC_1 => (Asked::Float, 5),
+        TypeId::C_SE_TC_1 => (Asked::Float, 5 + TIME_TAG),
+        _ => return None,
+    })
+}
 
 /// The third byte of a message has its cause, and these two flags.
 const NEGATIVE: u8 = 0x40;
@@ -60,43 +97,32 @@ impl<'s> Session<'s> {
 
     /// Answers a message, or gives the order in it, whose verdict is for [`Session::conclude`].
     pub fn handle(&mut self, now: Instant, message: &[u8]) -> io::Result<Option<Order>> {
-        let &[type_id, count, _, _, _, _, ..] = message else { return Err(violation("a message with no header")) };
-        if !UNDERSTOOD.contains(&type_id.into()) {
+        let &[type_id, count, cause, _, low, high, ref object @ ..] = message else {
+            return Err(violation("a message with no header"));
+        };
+        let Some((asked, length)) = meaning(type_id.into()) else {
             self.refuse(message, Cot::UnknownType);
             return Ok(None);
-        }
-        // The standard allows one object in each of these. The decoder panics on a read command with a sequence.
-        let asdu = (count == 1).then(|| Asdu::parse(message).ok()).flatten();
-        let asdu = asdu.ok_or_else(|| violation("a malformed command"))?;
-        let is_to_all = asdu.address_field == EVERY_STATION && asdu.type_id == TypeId::C_IC_NA_1;
-        if asdu.address_field != self.common_address && !is_to_all {
+        };
+        // The standard allows one object in each of these.
+        let object = object.split_first_chunk().filter(|(_, body)| count == 1 && body.len() == length);
+        let (&[a, b, c], body) = object.ok_or_else(|| violation("a malformed command"))?;
+        let (ioa, station) = (u32::from_le_bytes([a, b, c, 0]), u16::from_le_bytes([low, high]));
+        let may_be_to_all = matches!(asked, Asked::Interrogation | Asked::Counters | Asked::Clock);
+        if station != self.common_address && !(station == EVERY_STATION && may_be_to_all) {
             self.refuse(message, Cot::UnknownAsduAddress);
             return Ok(None);
         }
-        let (ioa, kind, value, step) = match &asdu.information_objects {
-            Objects::CIcNa1(it) if asdu.cot == Cot::Activation => {
-                self.interrogate(now, message, it[0].object.qoi);
-                return Ok(None);
-            }
-            Objects::CRdNa1(it) if asdu.cot == Cot::Request => {
-                match self.point_at(it[0].address, &[Kind::Measurement, Kind::Indication]) {
-                    Some(point) => self.report(now, Cot::Request, &[point]),
-                    None => self.refuse(message, Cot::UnknownObjectAddress),
-                }
-                return Ok(None);
-            }
-            Objects::CSeNc1(it) => (it[0].address, Kind::Command, Some(it[0].object.value), &it[0].object.qos.se),
-            Objects::CScNa1(it) => {
-                let sco = &it[0].object.sco;
-                (it[0].address, Kind::Toggle, Some(f32::from(sco.scs == Spi::On)), &sco.se)
-            }
-            Objects::CdcNa1(it) => {
-                let dco = &it[0].object.dco;
-                let value = matches!(dco.dcs, Dpi::On | Dpi::Off).then(|| f32::from(dco.dcs == Dpi::On));
-                (it[0].address, Kind::Toggle, value, &dco.se)
+        // Even a call to every station is answered under this one's address.
+        let message = &[&message[..4], &self.common_address.to_le_bytes(), &message[6..]].concat();
+        let (kind, value, qualifier) = match (asked, body) {
+            (Asked::Float, &[a, b, c, d, qos, ..]) => (Kind::Command, Some(f32::from_le_bytes([a, b, c, d])), qos),
+            (Asked::Single, &[sco, ..]) => (Kind::Toggle, Some(f32::from(sco & 1)), sco),
+            (Asked::Double, &[dco, ..]) => {
+                (Kind::Toggle, [None, Some(0.0), Some(1.0), None][usize::from(dco & 3)], dco)
             }
             _ => {
-                self.refuse(message, Cot::UnknownCause);
+                self.answer(now, message, asked, ioa, body);
                 return Ok(None);
             }
         };
@@ -104,23 +130,63 @@ impl<'s> Session<'s> {
             self.refuse(message, Cot::UnknownObjectAddress);
             return Ok(None);
         };
-        // Any command to a point ends its selection. One that is marked as a test must change nothing.
+        // One that is marked as a test must change nothing.
+        let value = value.filter(|_| cause & (FOR_TEST | NEGATIVE) == 0);
+        Ok(self.command(now, message, point, value, qualifier & SELECT != 0))
+    }
+
+    /// For all that changes nothing.
+    fn answer(&mut self, now: Instant, message: &[u8], asked: Asked, ioa: u32, body: &[u8]) {
+        match (asked, cause_of(message)) {
+            (Asked::Read, REQUEST) => match self.point_at(ioa, &[Kind::Measurement, Kind::Indication]) {
+                Some(point) => self.report(now, Cot::Request, Some(message), &[point]),
+                None => self.refuse(message, Cot::UnknownObjectAddress),
+            },
+            (Asked::Read, _) => self.refuse(message, Cot::UnknownCause),
+            _ if ioa != 0 => self.refuse(message, Cot::UnknownObjectAddress),
+            (Asked::Interrogation, ACTIVATION) if body != [EVERY_GROUP] => {
+                self.refuse(message, Cot::ActivationConfirmation);
+            }
+            (Asked::Interrogation | Asked::Counters, ACTIVATION) => {
+                self.confirm(message, Cot::ActivationConfirmation);
+                if asked == Asked::Interrogation {
+                    self.report(now, Cot::InterrogationGeneral, Some(message), &Vec::from_iter(0..self.told.len()));
+                }
+                self.confirm(message, Cot::ActivationTermination);
+            }
+            // Each is answered whole at once, so there is none to break off.
+            (Asked::Interrogation, DEACTIVATION) => self.refuse(message, Cot::DeactivationConfirmation),
+            // Nothing that is sent has a time, so there is no clock to set.
+            (_, ACTIVATION) => self.confirm(message, Cot::ActivationConfirmation),
+            _ => self.refuse(message, Cot::UnknownCause),
+        }
+    }
+
+    fn command(
+        &mut self,
+        now: Instant,
+        message: &[u8],
+        point: PointId,
+        value: Option<f32>,
+        is_select: bool,
+    ) -> Option<Order> {
+        // Any command to a point ends its selection.
         let selected = self.selected.remove(&point).filter(|&(_, at)| now - at <= SELECTED_FOR).map(|(value, _)| value);
         let settings = &self.station.points.all[point];
-        match (asdu.cot, value.filter(|_| !asdu.test && !asdu.negative), step) {
-            (Cot::Activation, Some(value), SelectExecute::Select) if change_for(settings, value).is_some() => {
+        match (cause_of(message), value) {
+            (ACTIVATION, Some(value)) if is_select && change_for(settings, value).is_some() => {
                 self.selected.insert(point, (value, now));
                 self.confirm(message, Cot::ActivationConfirmation);
             }
-            (Cot::Activation, Some(value), SelectExecute::Execute) if selected == Some(value) || !settings.select => {
-                return Ok(Some(Order { point, value, message: message.to_vec() }));
+            (ACTIVATION, Some(value)) if !is_select && (selected == Some(value) || !settings.select) => {
+                return Some(Order { point, value, message: message.to_vec() });
             }
-            (Cot::Activation, ..) => self.refuse(message, Cot::ActivationConfirmation),
-            (Cot::Deactivation, ..) if selected.is_some() => self.confirm(message, Cot::DeactivationConfirmation),
-            (Cot::Deactivation, ..) => self.refuse(message, Cot::DeactivationConfirmation),
+            (ACTIVATION, _) => self.refuse(message, Cot::ActivationConfirmation),
+            (DEACTIVATION, _) if selected.is_some() => self.confirm(message, Cot::DeactivationConfirmation),
+            (DEACTIVATION, _) => self.refuse(message, Cot::DeactivationConfirmation),
             _ => self.refuse(message, Cot::UnknownCause),
         }
-        Ok(None)
+        None
     }
 
     pub fn conclude(&mut self, order: &Order, verdict: Verdict) {
@@ -143,23 +209,11 @@ impl<'s> Session<'s> {
             value.is_valid != told.is_valid || has_moved
         };
         let changed: Vec<_> = (0..self.told.len()).filter(has_changed).collect();
-        self.report(now, Cot::SpontaneousData, &changed);
-    }
-
-    fn interrogate(&mut self, now: Instant, message: &[u8], group: Qoi) {
-        // Even a call to every station is answered under this one's address.
-        let mut message = message.to_vec();
-        message[4..6].copy_from_slice(&self.common_address.to_le_bytes());
-        if group != Qoi::Global {
-            return self.refuse(&message, Cot::ActivationConfirmation);
-        }
-        self.confirm(&message, Cot::ActivationConfirmation);
-        self.report(now, Cot::InterrogationGeneral, &Vec::from_iter(0..self.told.len()));
-        self.confirm(&message, Cot::ActivationTermination);
+        self.report(now, Cot::SpontaneousData, None, &changed);
     }
 
     /// Sends those of these points that are measurements or indications in this protocol.
-    fn report(&mut self, now: Instant, cause: Cot, points: &[PointId]) {
+    fn report(&mut self, now: Instant, cause: Cot, request: Option<&[u8]>, points: &[PointId]) {
         let (mut floats, mut bits) = (Vec::new(), Vec::new());
         for &id in points {
             let (point, value) = (&self.station.points.all[id], self.station.image.read(id, now));
@@ -176,13 +230,17 @@ impl<'s> Session<'s> {
                 _ => {}
             }
         }
-        bits.chunks(POINTS_IN_A_MESSAGE).for_each(|it| self.send(TypeId::M_SP_NA_1, cause, it.to_vec().into()));
-        floats.chunks(POINTS_IN_A_MESSAGE).for_each(|it| self.send(TypeId::M_ME_NC_1, cause, it.to_vec().into()));
+        bits.chunks(POINTS_IN_A_MESSAGE)
+            .for_each(|it| self.send(TypeId::M_SP_NA_1, cause, request, it.to_vec().into()));
+        floats
+            .chunks(POINTS_IN_A_MESSAGE)
+            .for_each(|it| self.send(TypeId::M_ME_NC_1, cause, request, it.to_vec().into()));
     }
 
-    fn send(&mut self, type_id: TypeId, cot: Cot, information_objects: Objects) {
-        let (address_field, originator_address) = (self.common_address, 0);
-        let (sequence, test, negative) = (false, false, false);
+    /// What answers a request has its originator, and its mark of a test.
+    fn send(&mut self, type_id: TypeId, cot: Cot, request: Option<&[u8]>, information_objects: Objects) {
+        let (address_field, originator_address) = (self.common_address, request.map_or(0, |it| it[3]));
+        let (sequence, test, negative) = (false, request.is_some_and(|it| it[2] & FOR_TEST != 0), false);
         let asdu =
             Asdu { type_id, cot, originator_address, address_field, sequence, test, negative, information_objects };
         let mut message = Vec::new();
@@ -208,4 +266,8 @@ impl<'s> Session<'s> {
         reply[2] = reply[2] & FOR_TEST | cause;
         self.replies.push(reply);
     }
+}
+
+fn cause_of(message: &[u8]) -> u8 {
+    message[2] & !(FOR_TEST | NEGATIVE)
 }
