@@ -89,6 +89,8 @@ struct Homes<'a> {
     members: HashMap<&'a str, &'a Member>,
     /// By table and id.
     rows: HashMap<(&'a str, &'a str), Row<'a>>,
+    /// In the order in which they are searched for a row that a cell may name.
+    tables: Vec<&'a str>,
 }
 
 impl<'a> Homes<'a> {
@@ -96,18 +98,26 @@ impl<'a> Homes<'a> {
         Homes {
             members: membership.members.iter().map(|member| (member.name.as_str(), member)).collect(),
             rows: rows(grid).map(|(id, row)| ((row.table, id), row)).collect(),
+            tables: ["bus", "controller"].into_iter().chain(grid.sheets.keys().map(|table| &**table)).collect(),
         }
     }
 
     /// It follows `controller`, or else `bus`, or else the first column that is named for a table, as `from_bus` is.
+    /// Failing those, it follows the first cell that names a row of another table, as a switch's `near` does.
     fn of(&self, row: Row<'a>, steps: u32) -> Option<&'a Member> {
         if row.table == "controller" {
             return self.members.get(row.cell("id")?).copied();
         }
         let steps = steps.checked_sub(1)?;
-        ["controller", "bus"].into_iter().chain(row.sheet.header()).find_map(|column| {
+        let by_name = ["controller", "bus"].into_iter().chain(row.sheet.header()).find_map(|column| {
             let (id, last_word) = (row.cell(column)?, column.rsplit('_').next()?);
             self.of(*self.rows.get(&(column, id)).or_else(|| self.rows.get(&(last_word, id)))?, steps)
+        });
+        by_name.or_else(|| {
+            self.tables.iter().filter(|&&table| table != row.table).find_map(|&table| {
+                let mut cells = row.sheet.header().filter(|&column| column != "id").filter_map(|it| row.cell(it));
+                cells.find_map(|id| self.of(*self.rows.get(&(table, id))?, steps))
+            })
         })
     }
 }
