@@ -51,6 +51,7 @@ pub use poletop_plan::write::{Hold, Lease, Source};
 use roster::Roster;
 #[doc(hidden)]
 pub use socket::read_for_fuzzing;
+pub use sunspec::probe;
 use tokio::sync::mpsc::{Receiver, UnboundedReceiver, UnboundedSender, channel, unbounded_channel};
 
 /// If the gateway falls this many polls behind, further samples are dropped. Statuses never are.

@@ -27,6 +27,7 @@ mod merge;
 mod node;
 mod overrides;
 mod plant;
+mod probe;
 mod promote;
 mod put;
 mod release;
@@ -160,6 +161,8 @@ commands! {
         Node(node::Node),
         /// Run a gateway: the one writer to some equipment
         Gateway(gateway::Gateway),
+        /// Say what a SunSpec device is, how quickly it measures and answers, and whether it can keep the promises
+        Probe(probe::Probe),
         /// Keep the history and the alarms, on a machine that is not a controller
         Historian(historian::Historian),
         /// Serve rows and facts to a SCADA system, over IEC 60870-5-104 and Modbus TCP

@@ -116,7 +116,7 @@ impl RegisterMap {
     /// `None` if one of them could not be read.
     fn signs(&self, reads: &[Read], registers: &Registers) -> Option<Signs> {
         let early = &reads[..reads.iter().position(|read| self.has_input(read)).map_or(reads.len(), |first| first + 1)];
-        let mut signs = Signs { words: Vec::new(), are_late: Vec::new() };
+        let mut signs = Signs::default();
         for point in &self.signs_of_life {
             signs.words.extend(point.words(registers)?);
             signs.are_late.resize(signs.words.len(), !early.iter().any(|read| covers(read, point)));

@@ -9,7 +9,7 @@ use std::time::Duration;
 /// Other requests may make a sample this old. That leaves a slow sensor's reading time for one stumble.
 const OLDEST: Duration = Duration::from_millis(1_200);
 /// No order of requests keeps the samples of a device that would need longer than this.
-const HOPELESS: Duration = Duration::from_millis(1_500);
+pub const HOPELESS: Duration = Duration::from_millis(1_500);
 /// Once the last sample is this old there is nothing to keep fresh.
 const NO_SAMPLES: Duration = Duration::from_secs(3);
 /// The most requests that it takes to write one output.

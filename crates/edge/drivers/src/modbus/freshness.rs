@@ -12,21 +12,25 @@ use std::time::Duration;
 const MEASUREMENT_DUE: Range<Duration> = Duration::from_millis(650)..Duration::from_millis(1_500);
 
 /// Registers that keep changing while a device is measuring.
+#[derive(Default)]
 pub struct Signs {
     pub words: Vec<u16>,
     /// For each, whether it was read after some value.
     pub are_late: Vec<bool>,
+    /// The addresses that they were read from, if those can change. Signs from elsewhere differ, and show no life by that.
+    pub origin: Vec<Range<u16>>,
 }
 
 impl Signs {
-    pub fn of_one_read(words: Vec<u16>, is_late: bool) -> Signs {
-        Signs { are_late: vec![is_late; words.len()], words }
+    pub fn late_if(self, are_all_late: bool) -> Signs {
+        Signs { are_late: self.are_late.iter().map(|&is_late| is_late || are_all_late).collect(), ..self }
     }
 }
 
 pub struct Freshness {
     /// For this long after a change, the device is trusted to answer with new measurements.
     steady: Duration,
+    origin: Vec<Range<u16>>,
     last_poll: Option<(Duration, Vec<u16>)>,
     /// The earliest that the registers can last have changed, or else when they were first read.
     changed: Duration,
@@ -37,12 +41,22 @@ pub struct Freshness {
 
 impl Freshness {
     pub fn new(steady: Duration) -> Freshness {
-        Freshness { steady, last_poll: None, changed: Duration::ZERO, has_changed: false, owed: None }
+        Freshness {
+            steady,
+            origin: Vec::new(),
+            last_poll: None,
+            changed: Duration::ZERO,
+            has_changed: false,
+            owed: None,
+        }
     }
 
     /// The time that the samples of a poll begun at `asked` may claim, or `None` if they must be dropped.
     /// A change vouches only for what is read after it, which may be the next poll.
-    pub fn date_poll(&mut self, asked: Duration, Signs { words, are_late }: Signs) -> Option<Duration> {
+    pub fn date_poll(&mut self, asked: Duration, Signs { words, are_late, origin }: Signs) -> Option<Duration> {
+        if origin != self.origin {
+            *self = Freshness { origin, ..Freshness::new(self.steady) };
+        }
         let is_late = |(_, last): &(_, Vec<u16>)| {
             *last != words
                 && last.iter().zip(&words).zip(&are_late).all(|((last, word), &is_late)| is_late || last == word)
@@ -105,7 +119,10 @@ mod tests {
         let polls = [[1, 1], [1, 1], [1, 2], [1, 2], [1, 2], [1, 3], [1, 4], [2, 5]];
         let date = |(at, words): (u64, [u16; 2])| {
             freshness
-                .date_poll(Duration::from_secs(at), Signs { words: words.into(), are_late: vec![false, true] })
+                .date_poll(
+                    Duration::from_secs(at),
+                    Signs { words: words.into(), are_late: vec![false, true], origin: Vec::new() },
+                )
                 .map(|at| at.as_secs())
         };
         let dates: Vec<_> = (0..).zip(polls).map(date).collect();
@@ -116,7 +133,12 @@ mod tests {
     fn a_change_is_kept_through_any_number_of_polls_that_give_too_little() {
         let mut freshness = Freshness::new(Duration::ZERO);
         let date = |(at, (word, is_late))| {
-            freshness.date_poll(Duration::from_secs(at), Signs::of_one_read(vec![word], is_late)).map(|at| at.as_secs())
+            freshness
+                .date_poll(
+                    Duration::from_secs(at),
+                    Signs { words: vec![word], are_late: vec![is_late], origin: Vec::new() },
+                )
+                .map(|at| at.as_secs())
         };
         let dates: Vec<_> = (0..).zip([(1, false), (2, true), (2, true), (2, false), (2, false)]).map(date).collect();
         assert_eq!(dates[3..], [Some(0), None]);

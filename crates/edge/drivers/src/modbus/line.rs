@@ -51,6 +51,7 @@ enum NoAnswer {
     DoubtedUntil(Duration),
     /// The bridge could not pass it on.
     NoPath,
+    SilentBehindABridge,
     HungUp,
     /// There are signs that an answer came twice. The unit is well, and may be read again at once.
     Distrusted,
@@ -65,6 +66,7 @@ impl fmt::Display for NoAnswer {
             NoAnswer::HungUp => write!(f, "it hung up, or its answer was garbled"),
             NoAnswer::Distrusted => write!(f, "one question got two answers"),
             NoAnswer::NoPath => write!(f, "the bridge in front of it has no path to it"),
+            NoAnswer::SilentBehindABridge => write!(f, "the bridge in front of it gets no answer"),
             NoAnswer::Other(reason) => reason.fmt(f),
         }
     }
@@ -80,6 +82,11 @@ pub fn refusal(error: &anyhow::Error) -> Option<ExceptionCode> {
 /// Whether the device was not heard. Otherwise it answered, with a refusal or with something that makes no sense.
 pub fn is_unanswered(error: &anyhow::Error) -> bool {
     error.is::<NoAnswer>()
+}
+
+/// Whether the device had the question and all its time, and gave no answer.
+pub fn is_ignored(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(NoAnswer::Within(_) | NoAnswer::SilentBehindABridge | NoAnswer::HungUp))
 }
 
 pub fn has_hung_up(error: &anyhow::Error) -> bool {
@@ -542,9 +549,7 @@ impl Turn<'_> {
         self.connection = Some(connection);
         match answer {
             Err(ExceptionCode::GatewayPathUnavailable) => bail!(NoAnswer::NoPath),
-            Err(ExceptionCode::GatewayTargetDevice) => {
-                bail!(NoAnswer::Other("the bridge in front of it gets no answer"))
-            }
+            Err(ExceptionCode::GatewayTargetDevice) => bail!(NoAnswer::SilentBehindABridge),
             _ => {}
         }
         self.slowest_in_turn = self.slowest_in_turn.max(now() - asked);
@@ -583,7 +588,7 @@ impl Turn<'_> {
 
     /// An urgent turn gives way only to a unit that is answering. So a slow one that has been cut short once is not cut
     /// short again by another like it.
-    fn must_give_way(&self) -> bool {
+    pub fn must_give_way(&self) -> bool {
         let is_ordinary = self.rank == Rank::Ordinary;
         let least = if is_ordinary { Rank::Urgent } else { Rank::UrgentAndAnswering };
         let goes_first = |seat: &Rc<Seat>| {

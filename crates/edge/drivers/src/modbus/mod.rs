@@ -20,12 +20,15 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cadence::Cadence;
+pub use cadence::HOPELESS;
 pub use freshness::Signs;
-pub use line::{Line, Table, Turn, doubted_until, has_hung_up, if_given, is_unanswered, may_have_acted, refusal};
+pub use line::{
+    Line, Table, Turn, doubted_until, has_hung_up, if_given, is_ignored, is_unanswered, may_have_acted, refusal,
+};
 pub use medium::Medium;
 pub use output::lapse_of;
 use poletop_number::Number;
-pub use session::Session;
+pub use session::{Session, WATCH};
 use tokio::sync::Notify;
 
 use crate::config::Unit;

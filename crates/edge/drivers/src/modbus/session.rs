@@ -17,7 +17,7 @@ use crate::{Status, now};
 
 const POLL: Duration = Duration::from_millis(200);
 /// How often a device is polled while its next measurement is due.
-const WATCH: Duration = Duration::from_millis(50);
+pub const WATCH: Duration = Duration::from_millis(50);
 /// How long a silent device is left alone between the tries at its fail-safe.
 const PROBE_GAP: Duration = Duration::from_millis(100);
 const FIRST_RETRY: Duration = Duration::from_millis(50);

@@ -1,15 +1,14 @@
 //! Where models 704 and 123 keep the active and the reactive control, and which of their optional points a device has.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use poletop_number::Number;
 use sunspec::models::model123::Model123;
 use sunspec::models::model704::Model704;
 use sunspec::{Model, Point, Value};
 
-use super::models::Block;
+use super::block::{Block, NOT_IMPLEMENTED, Wanted, spans};
 
-const NO_CONTROLS: &str = "it has neither model 704 nor model 123";
 const NO_LIMIT: &str = "it does not implement WMaxLimPct with its switch, a usable scale factor and a maximum power";
 const NO_REACTIVE: &str = "it does not implement a reactive setpoint with its switch, its mode and a usable scale";
 
@@ -18,6 +17,12 @@ const NO_REACTIVE: &str = "it does not implement a reactive setpoint with its sw
 pub struct Field {
     pub offset: usize,
     pub length: usize,
+}
+
+impl Field {
+    pub fn span(self) -> Range<usize> {
+        self.offset..self.offset + self.length
+    }
 }
 
 /// How a setpoint in kW or kvar maps to the device's integers: `steps` of them make `amount`.
@@ -68,6 +73,59 @@ pub struct Layout {
     pub reversion: Option<(Field, Option<Field>)>,
     /// Many devices with model 123 act on nothing until the switch is written again.
     pub needs_commit: bool,
+    /// Those of all these that do not show what they hold.
+    pub write_only: Vec<Field>,
+}
+
+impl Layout {
+    fn with_the_write_only(mut self, block: &Block) -> Layout {
+        let (then, stays_on) = self.reversion.unzip();
+        let optional = [self.mode.map(|(field, _)| field), self.timer, then, stays_on.flatten()];
+        let all = optional.into_iter().chain(self.delays).flatten().chain([self.switch, self.value]);
+        self.write_only = all.filter(|field| block.write_only.contains(&(field.offset as u16))).collect();
+        self.needs_commit |= self.write_only.contains(&self.switch);
+        self
+    }
+
+    /// Returns true if the control may do without that point. A reactive one may then be found to have another for its value.
+    pub fn leave_out(&mut self, field: Field) -> bool {
+        if field == self.value || field == self.switch {
+            return field == self.value && *self.scale.range.start() < 0;
+        }
+        self.timer.take_if(|timer| *timer == field);
+        self.mode.take_if(|(mode, _)| *mode == field);
+        self.delays = self.delays.map(|delay| delay.filter(|&delay| delay != field));
+        let reversion = self.reversion.filter(|&(value, _)| value != field);
+        self.reversion = reversion.map(|(value, switch)| (value, switch.filter(|&switch| switch != field)));
+        self.write_only.retain(|&other| other != field);
+        true
+    }
+}
+
+/// The points of both controls, in model 704 or 123.
+pub fn wanted(model: u16) -> Wanted {
+    let points = match model {
+        704 => spans!(Model704:
+            W_MAX_LIM_PCT_ENA, W_MAX_LIM_PCT, W_MAX_LIM_PCT_RVRT, W_MAX_LIM_PCT_ENA_RVRT, W_MAX_LIM_PCT_RVRT_TMS,
+            VAR_SET_ENA, VAR_SET_MOD, VAR_SET, VAR_SET_RVRT, VAR_SET_PCT, VAR_SET_PCT_RVRT, VAR_SET_ENA_RVRT,
+            VAR_SET_RVRT_TMS, W_MAX_LIM_PCT_SF, VAR_SET_SF, VAR_SET_PCT_SF),
+        _ => spans!(Model123:
+            W_MAX_LIM_PCT, W_MAX_LIM_PCT_WIN_TMS, W_MAX_LIM_PCT_RVRT_TMS, W_MAX_LIM_PCT_RMP_TMS, W_MAX_LIM_ENA,
+            V_AR_W_MAX_PCT, V_AR_MAX_PCT, V_AR_PCT_WIN_TMS, V_AR_PCT_RVRT_TMS, V_AR_PCT_RMP_TMS, V_AR_PCT_MOD,
+            V_AR_PCT_ENA, W_MAX_LIM_PCT_SF, V_AR_PCT_SF),
+    };
+    Wanted::new(model, points)
+}
+
+/// The offsets of the points that may be write-only: those that the device does not give, and those that a limit cannot do
+/// without if they read as "not implemented". In model 704 that is how the switch says that there is no limit.
+pub fn unshown(block: &Block) -> impl Iterator<Item = u16> {
+    let needed: &[u16] = match block.model {
+        704 => &[Model704::W_MAX_LIM_PCT.offset],
+        _ => &[Model123::W_MAX_LIM_PCT.offset, Model123::W_MAX_LIM_ENA.offset],
+    };
+    let is_hidden = |&at: &u16| block.words[usize::from(at)] == NOT_IMPLEMENTED && !block.is_blank();
+    needed.iter().copied().filter(is_hidden).chain(block.unread.iter().copied())
 }
 
 /// The point, if the device implements it.
@@ -76,12 +134,13 @@ where
     Option<T>: Value,
 {
     let field = Field { offset: point.offset.into(), length: point.length.into() };
-    block.optional(point).map(|_| field)
+    (block.write_only.contains(&point.offset) || block.optional(point).is_some()).then_some(field)
 }
 
 /// The same for a required point of one unsigned register.
 fn required_field<M: Model, T: Value>(block: &Block, point: Point<M, T>) -> Option<Field> {
-    Some(Field { offset: point.offset.into(), length: 1 }).filter(|field| block.words[field.offset] != 0xffff)
+    let field = Field { offset: point.offset.into(), length: 1 };
+    (block.write_only.contains(&point.offset) || block.words[field.offset] != NOT_IMPLEMENTED).then_some(field)
 }
 
 /// Whether the scale factor of its limit is anything but 0.
@@ -93,18 +152,14 @@ pub fn has_a_scale_factor(block: &Block) -> bool {
     factor.is_some_and(|factor| factor != 0)
 }
 
-type Found<'a> = Result<(Layout, &'a Block), &'static str>;
-
-pub fn limit(block: Option<&Block>, max_kw: Option<Number>) -> Found<'_> {
-    let block = block.ok_or(NO_CONTROLS)?;
+pub fn limit(block: &Block, max_kw: Option<Number>) -> Result<Layout, &'static str> {
     let layout = if block.model == 704 { limit_704(block, max_kw) } else { limit_123(block, max_kw) };
-    Ok((layout.ok_or(NO_LIMIT)?, block))
+    Ok(layout.ok_or(NO_LIMIT)?.with_the_write_only(block))
 }
 
-pub fn reactive(block: Option<&Block>, max_kw: Option<Number>, max_kvar: Option<Number>) -> Found<'_> {
-    let block = block.ok_or(NO_CONTROLS)?;
+pub fn reactive(block: &Block, max_kw: Option<Number>, max_kvar: Option<Number>) -> Result<Layout, &'static str> {
     let layout = if block.model == 704 { reactive_704(block, max_kw) } else { reactive_123(block, max_kw, max_kvar) };
-    Ok((layout.ok_or(NO_REACTIVE)?, block))
+    Ok(layout.ok_or(NO_REACTIVE)?.with_the_write_only(block))
 }
 
 fn limit_704(block: &Block, max_kw: Option<Number>) -> Option<Layout> {
@@ -117,6 +172,7 @@ fn limit_704(block: &Block, max_kw: Option<Number>) -> Option<Layout> {
         delays: [None; 2],
         reversion: field(block, Model704::W_MAX_LIM_PCT_RVRT).zip(Some(field(block, Model704::W_MAX_LIM_PCT_ENA_RVRT))),
         needs_commit: false,
+        write_only: Vec::new(),
     })
 }
 
@@ -130,6 +186,7 @@ fn limit_123(block: &Block, max_kw: Option<Number>) -> Option<Layout> {
         delays: [Model123::W_MAX_LIM_PCT_WIN_TMS, Model123::W_MAX_LIM_PCT_RMP_TMS].map(|point| field(block, point)),
         reversion: None,
         needs_commit: true,
+        write_only: Vec::new(),
     })
 }
 
@@ -154,6 +211,7 @@ fn reactive_704(block: &Block, max_kw: Option<Number>) -> Option<Layout> {
         delays: [None; 2],
         reversion: then.zip(Some(field(block, Model704::VAR_SET_ENA_RVRT))),
         needs_commit: false,
+        write_only: Vec::new(),
     })
 }
 
@@ -175,5 +233,6 @@ fn reactive_123(block: &Block, max_kw: Option<Number>, max_kvar: Option<Number>)
         delays: [Model123::V_AR_PCT_WIN_TMS, Model123::V_AR_PCT_RMP_TMS].map(|point| field(block, point)),
         reversion: None,
         needs_commit: true,
+        write_only: Vec::new(),
     })
 }

@@ -1,120 +1,43 @@
 //! What one frame of an inverter's measurements says, and whether to believe it. There is no I/O here.
-//!
-//! All that differs between models is in [`FORMS`].
 
 use std::ops::Range;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use poletop_number::Number;
-use sunspec::models::model101::Model101 as Older;
-use sunspec::models::model701::Model701 as Newer;
 
-use super::models::{kilo, scaled};
+use super::block::{Block, kilo, scaled};
+use super::forms::{Form, Phases, Voltages};
 use crate::grid::{POSSIBLE_PU, is_blank};
+use crate::modbus::Signs;
 
+/// No float that is larger is a measurement, in volts or in watts.
+const LARGEST_FLOAT: f64 = 1e10;
 /// A terminal that has never shown a sound voltage, and shows less than this, is not wired.
 const STRAY_PU: f64 = 0.1;
 const BLANK: &str = "its measurements are blank";
-const OFF: &str = "it says that it is off";
-const ASLEEP: &str = "it says that it is asleep";
-const FAULTED: &str = "it says that it has a fault";
 const NO_VOLTAGE: &str = "it gives no voltage";
 const LOST_PHASE: &str = "it has stopped giving the voltage of one of its phases";
 const TOO_LOW: &str = "its voltage is too far below `nominal_v` for any grid, so one of them is wrong";
 const TOO_HIGH: &str = "its voltage is too far above `nominal_v` for any grid, so one of them is wrong";
 
-/// Where one model keeps its points, as offsets.
-pub struct Form {
-    pub model: u16,
-    /// How many registers are read, from the model's first.
-    pub length: u16,
-    /// Those that flicker while it measures.
-    signs_of_life: Range<u16>,
-    watts: u16,
-    watts_factor: u16,
-    hertz: Range<u16>,
-    to_neutral: Voltages,
-    between_lines: Voltages,
-    volts_factor: u16,
-    phases: Phases,
-    /// Each point and value by which it says that it is not measuring. One that is starting, stopping or standing by is: it
-    /// watches the grid, and a limit of zero may be all that keeps it idle.
-    idle_states: &'static [(u16, u16, &'static str)],
-    /// Where 0 means "off": the registers that are all 0 if the device merely does not fill them in.
-    may_be_unfilled: Range<u16>,
-}
-
-struct Voltages {
-    each: [u16; 3],
-    mean: Option<u16>,
-}
-
-enum Phases {
-    Fixed(u16),
-    /// This point has one fewer than their number.
-    At(u16),
-}
-
-const fn older(model: u16, phases: u16) -> Form {
-    const STATE: u16 = Older::ST.offset;
-    Form {
-        model,
-        length: STATE + 1,
-        signs_of_life: Older::A.offset..Older::WH_SF.offset,
-        watts: Older::W.offset,
-        watts_factor: Older::W_SF.offset,
-        hertz: Older::HZ.offset..Older::HZ_SF.offset,
-        to_neutral: Voltages {
-            each: [Older::PH_VPH_A.offset, Older::PH_VPH_B.offset, Older::PH_VPH_C.offset],
-            mean: None,
-        },
-        between_lines: Voltages {
-            each: [Older::PP_VPH_AB.offset, Older::PP_VPH_BC.offset, Older::PP_VPH_CA.offset],
-            mean: None,
-        },
-        volts_factor: Older::V_SF.offset,
-        phases: Phases::Fixed(phases),
-        idle_states: &[(STATE, 1, OFF), (STATE, 2, ASLEEP), (STATE, 7, FAULTED)],
-        may_be_unfilled: 0..0,
-    }
-}
-
-/// The first that a device has is used.
-pub static FORMS: [Form; 4] = [
-    Form {
-        model: 701,
-        length: Newer::W_SF.offset + 1,
-        signs_of_life: Newer::W.offset..Newer::W_SF.offset + 1,
-        watts: Newer::W.offset,
-        watts_factor: Newer::W_SF.offset,
-        hertz: Newer::HZ.offset..Newer::HZ.offset + 2,
-        to_neutral: Voltages {
-            each: [Newer::VL1.offset, Newer::VL2.offset, Newer::VL3.offset],
-            mean: Some(Newer::LNV.offset),
-        },
-        between_lines: Voltages {
-            each: [Newer::VL1L2.offset, Newer::VL2L3.offset, Newer::VL3L1.offset],
-            mean: Some(Newer::LLV.offset),
-        },
-        volts_factor: Newer::V_SF.offset,
-        phases: Phases::At(Newer::AC_TYPE.offset),
-        idle_states: &[
-            (Newer::INV_ST.offset, 1, ASLEEP),
-            (Newer::INV_ST.offset, 6, FAULTED),
-            (Newer::INV_ST.offset, 0, OFF),
-            (Newer::ST.offset, 0, OFF),
-        ],
-        may_be_unfilled: Newer::AC_TYPE.offset..Newer::CONN_ST.offset + 1,
-    },
-    older(101, 1),
-    older(102, 2),
-    older(103, 3),
-];
-
-/// The answer to one read.
+/// One measurement.
 pub struct Frame {
     pub form: &'static Form,
-    pub words: Vec<u16>,
+    pub block: Block,
+}
+
+/// How much a frame gives. The greater is the better.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Fullness {
+    has_power: bool,
+    has_a_voltage: bool,
+    has_every_phase: bool,
+}
+
+impl Fullness {
+    pub fn is_whole(self) -> bool {
+        self.has_power && self.has_every_phase
+    }
 }
 
 /// Of a device's phases, in per unit.
@@ -129,75 +52,138 @@ pub struct Voltage {
 pub struct KnownPhases(Vec<u16>);
 
 impl Frame {
-    fn span(&self, offsets: &Range<u16>) -> &[u16] {
-        &self.words[offsets.start.into()..offsets.end.into()]
+    /// Those of these registers that were read.
+    fn span(&self, offsets: &Range<u16>) -> Vec<u16> {
+        self.block.given().filter(|(offset, _)| offsets.contains(offset)).map(|(_, word)| word).collect()
     }
 
     fn word(&self, offset: u16) -> u16 {
-        self.words[usize::from(offset)]
+        self.block.words[usize::from(offset)]
     }
 
     fn signed(&self, offset: u16) -> Option<i16> {
-        Some(self.word(offset) as i16).filter(|&value| value != i16::MIN)
+        Some(self.word(offset) as i16).filter(|&value| value != i16::MIN && !self.block.unread.contains(&offset))
+    }
+
+    fn float(&self, offset: u16) -> Option<f64> {
+        let value = f32::from_bits(u32::from(self.word(offset)) << 16 | u32::from(self.word(offset + 1)));
+        value.is_finite().then_some(value.into())
+    }
+
+    /// A meter's voltage is signed by the standard, but some meters let it run over, so it is read as an inverter's is.
+    /// Devices mix up the two signs for "not implemented", too.
+    fn volts(&self, point: u16) -> Option<f64> {
+        let Some(factors) = self.form.factors else { return self.float(point) };
+        let word = Some(self.word(point)).filter(|word| !matches!(word, 0x8000 | 0xffff));
+        scaled(word, self.signed(factors.volts), 0).ok().flatten().map(Number::to_f64)
     }
 
     /// Devices fill a phase that they do not have with 0 as often as with "not implemented".
     fn is_live(&self, voltage: u16) -> bool {
-        !is_blank(&[self.word(voltage)])
+        self.volts(voltage).is_some_and(|volts| volts > 0.0)
     }
 
-    pub fn signs_of_life(&self) -> &[u16] {
-        self.span(&self.form.signs_of_life)
+    /// Those that came in a later request than the first value vouch only for the next frame.
+    pub fn signs_of_life(&self) -> Signs {
+        let Form { watts, to_neutral, between_lines, signs_of_life, .. } = self.form;
+        let values = [to_neutral, between_lines].into_iter().flat_map(|it| it.each.into_iter().chain(it.mean));
+        let first_value = values.fold(*watts, u16::min);
+        let late_from = self.block.pieces.iter().map(|piece| piece.end).find(|&end| end > first_value);
+        let signs = self.block.given().filter(|(offset, _)| signs_of_life.contains(offset));
+        let (words, are_late) = signs.map(|(offset, word)| (word, late_from.is_some_and(|it| offset >= it))).unzip();
+        let address = self.block.address;
+        Signs {
+            words,
+            are_late,
+            origin: self.block.pieces.iter().map(|it| address + it.start..address + it.end).collect(),
+        }
     }
 
     /// Why nothing in it is a measurement, if so.
     pub fn why_void(&self) -> Option<&'static str> {
-        let Form { watts, hertz, to_neutral, between_lines, idle_states, may_be_unfilled, .. } = self.form;
-        let has_power = !is_blank(&[self.word(*watts)]) && self.signed(*watts).is_some();
-        let has_voltage = [to_neutral, between_lines].iter().any(|points| !self.live(points).is_empty());
+        let Form { watts, hertz, to_neutral, idle_states, may_be_unfilled, signs_of_life, .. } = self.form;
+        let has_power = match self.form.factors {
+            Some(_) => !is_blank(&[self.word(*watts)]) && self.signed(*watts).is_some(),
+            None => self.float(*watts).is_some_and(|watts| watts != 0.0),
+        };
         // One that measures only its power has "not implemented" for the rest, and may be making none.
-        let is_dead_grid = self.word(to_neutral.each[0]) == 0 && !has_voltage && is_blank(self.span(hertz));
-        if is_blank(self.signs_of_life()) || is_dead_grid && !has_power {
+        let is_dead_grid = self.word(to_neutral.each[0]) == 0 && !self.has_a_voltage() && is_blank(&self.span(hertz));
+        let are_all_nan = self.form.factors.is_none() && self.float(*watts).is_none() && !self.has_a_voltage();
+        if is_blank(&self.span(signs_of_life)) || are_all_nan || is_dead_grid && !has_power {
             return Some(BLANK);
         }
-        let is_unfilled = !may_be_unfilled.is_empty() && is_blank(self.span(may_be_unfilled)) && has_power;
+        let is_unfilled = !may_be_unfilled.is_empty() && is_blank(&self.span(may_be_unfilled)) && has_power;
         let state = idle_states.iter().find(|&&(point, value, _)| self.word(point) == value);
         state.filter(|_| !is_unfilled).map(|&(_, _, why)| why)
     }
 
-    pub fn kw(&self) -> Result<Option<Number>> {
-        kilo(self.signed(self.form.watts), self.signed(self.form.watts_factor))
+    fn has_a_voltage(&self) -> bool {
+        [&self.form.to_neutral, &self.form.between_lines].iter().any(|points| !self.live(points).is_empty())
     }
 
-    fn phases(&self) -> u16 {
+    pub fn fullness(&self) -> Fullness {
+        if self.why_void().is_some() {
+            return Fullness::default();
+        }
+        let phases = self.form.to_neutral.each.iter().filter(|&&point| self.is_live(point)).count();
+        let has_power = self.kw().is_ok_and(|kw| kw.is_some());
+        Fullness { has_power, has_a_voltage: self.has_a_voltage(), has_every_phase: phases >= self.phases() }
+    }
+
+    pub fn kw(&self) -> Result<Option<Number>> {
+        if let Some(factors) = self.form.factors {
+            return kilo(self.signed(self.form.watts), self.signed(factors.watts));
+        }
+        let watts = self.float(self.form.watts);
+        ensure!(watts.is_none_or(|watts| watts.abs() < LARGEST_FLOAT), "a value is out of range");
+        Ok(watts.map(|watts| Number::from_f64(watts / 1_000.0)))
+    }
+
+    /// One that does not say has three if it gives a third, or two voltages between lines.
+    fn phases(&self) -> usize {
+        let Form { to_neutral, between_lines, .. } = self.form;
         match self.form.phases {
-            Phases::Fixed(phases) => phases,
-            Phases::At(point) => self.word(point).wrapping_add(1),
+            Phases::Fixed(phases) => phases.into(),
+            _ if self.is_live(to_neutral.each[2]) || self.is_live(between_lines.each[1]) => 3,
+            Phases::At(point) if self.word(point) < 3 => usize::from(self.word(point)) + 1,
+            Phases::At(_) => 1,
         }
     }
 
     /// The mean counts only where it may tell of a phase that is not given.
     fn live(&self, voltages: &Voltages) -> Vec<u16> {
         let mut points = Vec::from_iter(voltages.each.into_iter().filter(|&point| self.is_live(point)));
-        if points.is_empty() || points.len() < self.phases().into() {
+        if points.len() < self.phases() {
             points.extend(voltages.mean.filter(|&point| self.is_live(point)));
         }
         points
     }
 
+    /// The points that give a voltage, each with what it means from line to neutral. Those to neutral come first.
+    fn phase_volts(&self) -> [Vec<(u16, f64)>; 2] {
+        let between_lines = [1.0, 2.0, 3f64.sqrt()][self.phases() - 1];
+        [(&self.form.to_neutral, 1.0), (&self.form.between_lines, between_lines)].map(|(points, ratio)| {
+            self.live(points).into_iter().filter_map(|point| Some((point, self.volts(point)? / ratio))).collect()
+        })
+    }
+
+    /// From line to neutral, for someone who has yet to choose a `nominal_v`.
+    pub fn highest_volts(&self) -> Option<f64> {
+        self.phase_volts().into_iter().find_map(|points| points.into_iter().map(|(_, volts)| volts).reduce(f64::max))
+    }
+
     /// From line to neutral, or why there is none.
     pub fn voltage(&self, nominal_v: f64, known: &mut KnownPhases) -> Result<Voltage, &'static str> {
-        let (points, per_phase) = match (self.live(&self.form.to_neutral), self.phases()) {
-            (points, _) if !points.is_empty() => (points, 1.0),
-            (_, 3) => (self.live(&self.form.between_lines), 3f64.sqrt()),
-            (_, 2) => (self.live(&self.form.between_lines), 2.0),
-            _ => (self.live(&self.form.between_lines), 1.0),
-        };
-        let pu = |&point: &u16| {
-            let volts = scaled(Some(self.word(point)), self.signed(self.form.volts_factor), 0).ok().flatten()?;
-            Some(volts.to_f64() / per_phase / nominal_v)
-        };
-        let each: Vec<f64> = points.iter().map(pu).collect::<Option<_>>().ok_or(NO_VOLTAGE)?;
+        let [mut given, between_lines] = self.phase_volts();
+        let is_a_wired_phase =
+            |(point, volts): &&(u16, f64)| self.form.to_neutral.each.contains(point) && volts / nominal_v >= STRAY_PU;
+        // The voltages between lines tell of the phases that are not given.
+        if given.is_empty() {
+            given = between_lines;
+        } else if given.iter().filter(is_a_wired_phase).count() < self.phases() {
+            given.extend(between_lines.into_iter().filter(|(_, volts)| POSSIBLE_PU.contains(&(volts / nominal_v))));
+        }
+        let (points, each): (Vec<u16>, Vec<f64>) = given.into_iter().map(|(at, volts)| (at, volts / nominal_v)).unzip();
         let highest = each.iter().copied().reduce(f64::max).ok_or(NO_VOLTAGE)?;
         if !POSSIBLE_PU.contains(&highest) {
             return Err(if highest < POSSIBLE_PU.start { TOO_LOW } else { TOO_HIGH });
@@ -220,6 +206,7 @@ impl Frame {
 
 #[cfg(test)]
 mod tests {
+    use super::super::forms::FORMS;
     use super::*;
 
     const ABSENT: u16 = 0xffff;
@@ -227,10 +214,15 @@ mod tests {
     /// It runs and makes 3 kW. Volts are whole, and the other points are not implemented.
     fn frame(model: u16, points: &[(u16, u16)]) -> Frame {
         let form = FORMS.iter().find(|form| form.model == model).unwrap();
-        let mut words = vec![ABSENT; form.length.into()];
-        let usual = [(form.watts, 3_000), (form.watts_factor, 0), (form.volts_factor, 0)];
-        usual.iter().chain(points).for_each(|&(at, word)| words[usize::from(at)] = word);
-        Frame { form, words }
+        let mut frame = filled(form, ABSENT);
+        let usual = form.factors.map(|it| [(form.watts, 3_000), (it.watts, 0), (it.volts, 0)]);
+        usual.iter().flatten().chain(points).for_each(|&(at, word)| frame.block.words[usize::from(at)] = word);
+        frame
+    }
+
+    fn filled(form: &'static Form, word: u16) -> Frame {
+        let whole = form.wanted().whole();
+        Frame { form, block: Block { words: vec![word; whole.end.into()], pieces: vec![whole], ..Block::default() } }
     }
 
     /// In percent of 200 V.
@@ -240,7 +232,16 @@ mod tests {
 
     #[test]
     fn the_voltage_is_that_of_the_highest_phase_however_the_device_gives_it() {
-        let cases: [(u16, &[_], _); 13] = [
+        let cases: [(u16, &[_], _); 21] = [
+            (103, &[(8, 200), (5, 346), (6, 381), (7, 346)], [110.0, 100.0]),
+            (103, &[(8, 210), (5, 210)], [105.0, 105.0]),
+            (103, &[(8, 210), (9, 0x8000), (10, 0x8000)], [105.0, 105.0]),
+            (701, &[(44, 346), (67, 381)], [110.0, 100.0]),
+            (201, &[(5, 210), (6, 0x8000)], [105.0, 105.0]),
+            (204, &[(6, 1), (7, 2), (10, 38_100), (13, -2i16 as u16)], [110.0, 110.0]),
+            // As floats, 0x4352 and 0x435c begin 210 and 220.
+            (113, &[(14, 0x4352), (15, 0), (18, 0x435c), (19, 0)], [110.0, 105.0]),
+            (211, &[(8, 0x4352), (9, 0)], [105.0, 105.0]),
             (103, &[(8, 210), (9, 1), (10, 0)], [105.0, 105.0]),
             (103, &[(8, 196), (9, 200), (10, 222)], [111.0, 98.0]),
             (103, &[(8, 200), (9, 100), (10, 202)], [101.0, 50.0]),
@@ -290,9 +291,11 @@ mod tests {
     #[test]
     fn a_blank_frame_is_void_whatever_its_state() {
         for (form, blank) in FORMS.iter().flat_map(|form| [(form, 0), (form, ABSENT)]) {
-            let mut words = vec![blank; form.length.into()];
-            words[usize::from(form.idle_states[0].0)] = 4;
-            assert_eq!(Frame { form, words }.why_void(), Some(BLANK));
+            let mut frame = filled(form, blank);
+            if let Some(&(state, ..)) = form.idle_states.first() {
+                frame.block.words[usize::from(state)] = 4;
+            }
+            assert_eq!(frame.why_void(), Some(BLANK));
         }
         assert_eq!(frame(103, &[(8, 0), (9, 0), (10, 0), (12, 0), (14, 0)]).why_void(), Some(BLANK));
         assert_eq!(frame(103, &[(8, 230), (12, 0)]).why_void(), None);

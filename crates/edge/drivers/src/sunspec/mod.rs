@@ -1,24 +1,35 @@
-//! SunSpec inverters and their measurements, in the IEEE 1547 models (701, 702, 704) or the older ones (101 to 123).
+//! SunSpec inverters and meters, in the IEEE 1547 models (701, 702, 704) or the older ones (101 to 123, 201 to 214).
 
+mod block;
 mod control;
+mod controls;
+mod forms;
+mod functions;
 mod layout;
 mod measurements;
-mod models;
+pub mod probe;
+mod quirks;
+mod ratings;
+mod reader;
+mod sensor;
 mod timer;
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use control::Control;
+use controls::Controls;
 use measurements::{Frame, KnownPhases};
-use models::{Block, Models};
 use poletop_number::Number;
 use poletop_plan::DeviceName;
+use quirks::Quirks;
+use ratings::{Ratings, read_available_kw};
+use reader::Reader;
+use sensor::Sensor;
 pub use timer::Timer;
 
-use crate::grid::is_blank;
 use crate::ledger::Ledger;
-use crate::modbus::{Equipment, Poll, READ_BACK_PERIOD, ROUNDING, Signs, Turn, if_given};
+use crate::modbus::{Equipment, Poll, READ_BACK_PERIOD, ROUNDING, Turn, if_given};
 use crate::{Sample, Write, now};
 
 const LIMIT: &str = "limit";
@@ -42,47 +53,40 @@ pub struct Options {
 pub struct Inverter {
     device: DeviceName,
     options: Options,
-    models: Models,
+    reader: Reader,
+    sensor: Sensor,
+    ratings: Ratings,
     ratings_due: Duration,
-    controls_read: Duration,
-    /// A blank block would then give them another scale, so it counts as refused.
-    have_controls_a_scale: bool,
+    controls: Controls,
     /// It is so slow that a second read in each measurement would make its samples too old.
     is_pressed: bool,
     available_refused_since: Option<Duration>,
     /// The last measurements, and since when it has given them.
     standing: (Vec<u16>, Duration),
-    /// Each control, or why the device has none.
-    limit: Result<Control, &'static str>,
-    reactive: Result<Control, &'static str>,
     phases: KnownPhases,
+    logged: Quirks,
 }
 
 impl Inverter {
     pub fn new(device: DeviceName, options: Options) -> Inverter {
-        let [limit, reactive] = ["it has not been read yet"; 2].map(Err);
         Inverter {
             device,
-            options,
-            models: Models::default(),
+            reader: Reader::default(),
+            sensor: Sensor::default(),
+            ratings: Ratings::default(),
             ratings_due: Duration::ZERO,
-            controls_read: Duration::ZERO,
-            have_controls_a_scale: false,
+            controls: Controls::new(options.timer),
             is_pressed: false,
             available_refused_since: None,
             standing: Default::default(),
-            limit,
-            reactive,
             phases: KnownPhases::default(),
+            logged: Quirks::new(),
+            options,
         }
     }
 
     fn control(&self, output: &str) -> Option<&Control> {
-        match output {
-            LIMIT => self.limit.as_ref().ok(),
-            REACTIVE => self.reactive.as_ref().ok(),
-            _ => None,
-        }
+        self.controls.get(output).ok()
     }
 
     /// The control, if the last poll could read it.
@@ -92,69 +96,63 @@ impl Inverter {
 
     /// Ratings that the device will not give stay as they were.
     async fn read_ratings(&mut self, turn: &mut Turn<'_>) -> Result<()> {
-        self.models.read_ratings(turn).await?;
+        self.ratings.read(&mut self.reader, turn).await?;
         self.ratings_due = now() + RATINGS_PERIOD;
         Ok(())
     }
 
-    async fn read_controls(&mut self, turn: &mut Turn<'_>) -> Result<()> {
-        self.controls_read = now();
-        match if_given(self.models.read_controls(turn).await)? {
-            Some(block) if !(self.have_controls_a_scale && block.as_ref().is_some_and(|it| is_blank(&it.words))) => {
-                self.take_controls(block);
-            }
-            _ => [&mut self.limit, &mut self.reactive].into_iter().flatten().for_each(|it| it.note_unread(now())),
-        }
-        Ok(())
+    /// The limit is always read, since it is a column of `power`.
+    async fn read_controls(&mut self, turn: &mut Turn<'_>, ledger: &Ledger) -> Result<()> {
+        let is_reactive_used = ledger.newest(&(self.device.clone(), REACTIVE.into())).is_some();
+        let outputs = if is_reactive_used { &OUTPUTS[..] } else { &[LIMIT] };
+        self.controls.read(&mut self.reader, turn, &self.ratings, outputs).await
     }
 
-    fn take_controls(&mut self, block: Option<Block>) {
-        self.have_controls_a_scale = block.as_ref().is_some_and(layout::has_a_scale_factor);
-        let limit = layout::limit(block.as_ref(), self.models.max_kw);
-        let reactive = layout::reactive(block.as_ref(), self.models.max_kw, self.models.max_kvar);
-        for (control, layout) in [(&mut self.limit, limit), (&mut self.reactive, reactive)] {
-            let last = std::mem::replace(control, Err("")).ok();
-            *control = layout.map(|(layout, block)| Control::new(layout, block.clone(), self.options.timer, last));
+    fn log_quirks(&mut self) {
+        for &quirk in &self.reader.quirks {
+            if self.logged.insert(quirk) {
+                tracing::info!(device = %self.device, "a device departs from SunSpec: {quirk}");
+            }
         }
     }
 
     /// Reads what a write needs, as far as there is room. Returns true if that has included the controls.
-    async fn check(&mut self, turn: &mut Turn<'_>) -> Result<bool> {
-        let are_ratings_due = now() >= self.ratings_due || self.models.max_kw.is_none() && turn.room() > 1;
+    async fn check(&mut self, turn: &mut Turn<'_>, ledger: &Ledger) -> Result<bool> {
+        let are_ratings_due = now() >= self.ratings_due || self.ratings.max_kw.is_none() && turn.room() > 1;
         if are_ratings_due && turn.room() > 0 {
             self.read_ratings(turn).await?;
         }
         let has_room = turn.room() > 0;
         if has_room {
-            self.read_controls(turn).await?;
+            self.read_controls(turn, ledger).await?;
         }
         Ok(has_room)
     }
 
     async fn measure(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, is_watching: bool) -> Result<Poll> {
-        // The gap keeps a device that is on the border from gaining and losing the column by turns.
-        self.is_pressed = !turn.can_afford(if self.is_pressed { 3 } else { 2 });
         turn.begin_measurement();
         let asked = turn.measurement_began();
-        let frame = self.models.measure(turn).await?;
+        let frame = self.sensor.measure(&mut self.reader, turn).await?;
+        // The gap keeps a device that is on the border from gaining and losing the column by turns.
+        self.is_pressed = !turn.can_afford(frame.block.pieces.len() as u32 + if self.is_pressed { 2 } else { 1 });
         if let Some(why) = frame.why_void() {
             // Nor is it a sign of life, so the next frame is compared with the last that was.
             turn.end_measurement();
             return Ok(Poll { withheld: Some(why), ..Poll::default() });
         }
-        let signs = frame.signs_of_life().to_vec();
-        if is_watching && signs == self.standing.0 {
+        let signs = frame.signs_of_life();
+        if is_watching && signs.words == self.standing.0 {
             turn.end_measurement();
-            return Ok(Poll { signs_of_life: Some(Signs::of_one_read(signs, true)), ..Poll::default() });
+            return Ok(Poll { signs_of_life: Some(signs.late_if(true)), ..Poll::default() });
         }
         // What is read before the signs of life may be from before a frozen device came back. Some have it only by day.
         let available_kw =
-            if self.is_pressed { Some(None) } else { if_given(self.models.read_available_kw(turn).await)? };
+            if self.is_pressed { Some(None) } else { if_given(read_available_kw(&mut self.reader, turn).await)? };
         turn.end_measurement();
-        if signs != self.standing.0 {
-            let (last, since) = std::mem::replace(&mut self.standing, (signs.clone(), asked));
+        if signs.words != self.standing.0 {
+            let (last, since) = std::mem::replace(&mut self.standing, (signs.words.clone(), asked));
             if !last.is_empty() && asked >= since + THAW {
-                self.read_controls(turn).await?;
+                self.read_controls(turn, ledger).await?;
             }
         }
 
@@ -162,9 +160,9 @@ impl Inverter {
         let refused_since = [self.control(LIMIT).and_then(Control::unread_since), self.available_refused_since];
         let is_stumbling = refused_since.into_iter().flatten().any(|since| asked < since + STUMBLE);
         // A change that gives no `power` now is kept for the next poll.
-        let mut poll = Poll { signs_of_life: Some(Signs::of_one_read(signs, is_stumbling)), ..Poll::default() };
+        let mut poll = Poll { signs_of_life: Some(signs.late_if(is_stumbling)), ..Poll::default() };
         let kw = self.believable_kw(&frame)?;
-        if let (Ok(limit), Some(kw)) = (&mut self.limit, kw) {
+        if let (Some(limit), Some(kw)) = (self.controls.get_mut(LIMIT), kw) {
             limit.note_power(kw);
         }
         if let Some(kw) = kw.filter(|_| !is_stumbling) {
@@ -173,7 +171,10 @@ impl Inverter {
             let columns = [("kw", Some(kw)), ("limit_kw", limit_kw), ("available_kw", available_kw.flatten())];
             poll.samples.push(sample(&self.device, "power", &columns, asked));
         }
-        poll.withheld = (self.is_pressed && self.models.has_available_kw()).then_some(NO_TIME);
+        poll.withheld = (self.is_pressed && self.reader.has(122)).then_some(NO_TIME);
+        if kw.is_none() && !frame.form.is_a_meter {
+            poll.withheld = Some("it gives no power");
+        }
         match self.options.nominal_v.map(|nominal_v| frame.voltage(nominal_v, &mut self.phases)) {
             Some(Ok(voltage)) => {
                 let [pu, lowest_pu] = [voltage.highest, voltage.lowest].map(|pu| Some(Number::from_f64(pu)));
@@ -189,7 +190,7 @@ impl Inverter {
 
     fn believable_kw(&self, frame: &Frame) -> Result<Option<Number>> {
         let kw = frame.kw()?;
-        if let Some((kw, max_kw)) = kw.zip(self.models.max_kw) {
+        if let Some((kw, max_kw)) = kw.zip(self.ratings.max_kw) {
             ensure!(kw.abs().to_f64() <= 2.0 * max_kw.to_f64(), "it claims over twice its maximum of {max_kw} kW");
         }
         Ok(kw)
@@ -205,44 +206,40 @@ fn sample(device: &DeviceName, input: &str, columns: &[(&str, Option<Number>)], 
 
 impl Equipment for Inverter {
     async fn open(&mut self, turn: &mut Turn<'_>) -> Result<()> {
-        let models = Models::discover(turn).await?;
-        if !models.is_laid_out_as(&self.models) {
-            *self = Inverter { models, ..Inverter::new(self.device.clone(), self.options.clone()) };
+        if self.reader.discover(turn).await? {
+            let reader = std::mem::take(&mut self.reader);
+            *self = Inverter { reader, ..Inverter::new(self.device.clone(), self.options.clone()) };
         }
-        self.have_controls_a_scale = false;
         self.read_ratings(turn).await?;
-        self.read_controls(turn).await
+        self.controls.find(&mut self.reader, turn, &self.ratings).await
     }
 
     async fn recognise(&mut self, turn: &mut Turn<'_>) -> Result<bool> {
-        let Some(block) = self.models.find_controls_again(turn).await? else { return Ok(false) };
-        self.take_controls(Some(block));
-        Ok(true)
+        self.controls.find_again(&self.reader, turn, &self.ratings).await
     }
 
     /// The controls come first, so that they are known even if the measurements fail.
     async fn poll(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, is_watching: bool) -> Result<Poll> {
-        let checked =
-            if is_watching && self.unchecked_for() < READ_BACK_PERIOD { Ok(false) } else { self.check(turn).await };
+        let checked = if is_watching && self.unchecked_for() < READ_BACK_PERIOD {
+            Ok(false)
+        } else {
+            self.check(turn, ledger).await
+        };
         let poll = match checked {
             Ok(has_read_back) => self.measure(turn, ledger, is_watching).await.map(|it| Poll { has_read_back, ..it }),
             Err(error) => Err(error),
         };
+        self.log_quirks();
         // The device may be restarting, with other settings.
         poll.inspect_err(|_| self.ratings_due = Duration::ZERO)
     }
 
     fn unchecked_for(&self) -> Duration {
-        now() - self.controls_read
+        now() - self.controls.last_read
     }
 
     fn lacks(&self, output: &str) -> Option<String> {
-        let reason = match output {
-            LIMIT => self.limit.as_ref().err()?,
-            REACTIVE => self.reactive.as_ref().err()?,
-            _ => "a SunSpec inverter has only the outputs `limit` and `reactive`",
-        };
-        Some(reason.into())
+        self.controls.get(output).err().map(String::from)
     }
 
     fn shows(&self, output: &str, value: Number) -> Option<bool> {
@@ -257,7 +254,7 @@ impl Equipment for Inverter {
         let is_near = |(control, max_kw): (&Control, Number)| {
             (control.value().to_f64() - value.to_f64()).abs() < ROUNDING * max_kw.to_f64()
         };
-        self.read_back(output).zip(self.models.max_kw).is_some_and(is_near)
+        self.read_back(output).zip(self.ratings.max_kw).is_some_and(is_near)
     }
 
     fn is_below(&self, output: &str, value: Number) -> bool {
@@ -281,18 +278,10 @@ impl Equipment for Inverter {
     }
 
     fn timer_ends(&self) -> Option<Duration> {
-        [&self.limit, &self.reactive].into_iter().flatten().filter_map(Control::timer_ends).min()
+        OUTPUTS.into_iter().filter_map(|output| self.control(output)?.timer_ends()).min()
     }
 
     async fn write(&mut self, turn: &mut Turn<'_>, write: &Write) -> Result<bool> {
-        let control = if &*write.output == LIMIT { &mut self.limit } else { &mut self.reactive };
-        let (Ok(control), now) = (control, now()) else { return Ok(false) };
-        let Some(request) = control.next_request(write, turn.time_for_a_write(), now) else { return Ok(false) };
-        match turn.write_registers(request.address, &request.words).await {
-            Ok(()) => control.acknowledged(request, now),
-            Err(error) if control.failed(&request, &error, now) => {}
-            Err(error) => return Err(error),
-        }
-        Ok(true)
+        self.controls.write(turn, write, &mut self.reader.quirks).await
     }
 }

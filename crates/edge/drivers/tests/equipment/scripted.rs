@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -43,8 +44,12 @@ pub const NOT_IMPLEMENTED: u16 = 0xffff;
 /// The least that the driver waits for a forwarder to hang up.
 const WAIT_FOR_A_HANG_UP: Duration = Duration::from_millis(200);
 
+/// Given a request's function and registers: the exception that it gets, if any. With 0 it gets no answer.
+pub type Objection = fn(u8, Range<u16>) -> Option<u8>;
+
 #[derive(Default)]
 pub struct State {
+    pub objection: Option<Objection>,
     pub registers: BTreeMap<u16, u16>,
     /// Each register that has been written, with its value.
     pub writes: Vec<(u16, u16)>,
@@ -126,6 +131,10 @@ impl State {
         self.begun.push(first);
         if unit != 1 || self.is_off || function == 3 && self.silent.range(first..first + count).count() > 0 {
             return None;
+        }
+        let registers = first..first + if function == 6 { 1 } else { count };
+        if let Some(code) = self.objection.and_then(|objection| objection(function, registers)) {
+            return exception(code).filter(|_| code != 0);
         }
         if function == 1 {
             let bytes = count.div_ceil(8) as u8;

@@ -8,6 +8,7 @@
 //! first switched on with its fail-safe, which needs neither a timer nor a lease.
 
 mod switch;
+mod unshown;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,8 +17,8 @@ use poletop_number::Number;
 use switch::Switch;
 use tokio_modbus::ExceptionCode;
 
+use super::block::Block;
 use super::layout::{Field, Layout};
-use super::models::Block;
 use super::timer::{Busy, Pace, Timer};
 use crate::Write;
 use crate::modbus::{ROUNDING, as_one_number, refusal};
@@ -52,6 +53,14 @@ const STEPS: [Step; 9] = {
     [ClearDelay(0), ClearDelay(1), ReversionValue, ReversionSwitch, StartTimer, Mode, Value, StopTimer, SwitchOn]
 };
 
+/// What becomes of a limit if its gateway dies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reversion {
+    None,
+    ToFullPower,
+    ToFailsafe,
+}
+
 /// What the device should hold, in its own steps.
 #[derive(Clone, Copy)]
 struct Target {
@@ -73,6 +82,12 @@ pub struct Request {
     step: Option<usize>,
     /// It is towards the fail-safe with which the control is first switched on.
     is_stopgap: bool,
+}
+
+impl Request {
+    pub fn is_whole(&self) -> bool {
+        self.step.is_none()
+    }
 }
 
 pub struct Control {
@@ -104,6 +119,8 @@ struct Memory {
     /// By the offset of their point.
     taken: BTreeMap<usize, Taken>,
     switch: Switch,
+    /// Whether the switch has ever taken a write.
+    has_switched: bool,
     /// For each delay: how often it has been written since it was last read as 0.
     clearings: [u8; 2],
     /// How many requests have gone towards that fail-safe since the control was last switched on.
@@ -126,8 +143,10 @@ struct Taken {
 
 impl Control {
     /// `last` is the same control at the previous poll.
-    pub fn new(layout: Layout, block: Block, timer: Timer, last: Option<Control>) -> Control {
-        let mut memory = last.filter(|last| last.layout == layout).map(|last| last.memory).unwrap_or_default();
+    pub fn new(layout: Layout, mut block: Block, timer: Timer, last: Option<Control>) -> Control {
+        let last = last.filter(|last| last.layout == layout);
+        let is_unsure = last.as_ref().is_some_and(|last| last.hand_on(&mut block));
+        let mut memory = last.map(|last| last.memory).unwrap_or_default();
         for taken in memory.taken.values_mut() {
             if taken.read_as.is_none() || taken.read_as == taken.if_ignored && taken.polls < MOST_POLLS_TO_SHOW {
                 taken.read_as = Some(read(&block, taken.field));
@@ -138,7 +157,26 @@ impl Control {
         for (delay, clearings) in layout.delays.iter().zip(&mut memory.clearings) {
             *clearings *= u8::from(delay.is_some_and(|field| read(&block, field) != 0));
         }
-        Control { layout, block, is_unsure: false, unread: None, timer, memory }
+        Control { layout, block, is_unsure, unread: None, timer, memory }
+    }
+
+    pub fn model(&self) -> u16 {
+        self.block.model
+    }
+
+    pub fn wants_single_points(&self) -> bool {
+        self.memory.wants_single_points
+    }
+
+    pub fn send_single_points(&mut self) {
+        self.memory.wants_single_points = true;
+    }
+
+    /// The address and word of its last register, if to write only that does the same. Half of a longer change would be a wild value.
+    pub fn as_one_register(&self, request: &Request) -> Option<(u16, u16)> {
+        let (&last, others) = request.words.split_last().filter(|_| !request.is_whole())?;
+        let is_the_same = self.block.words[usize::from(request.address - self.block.address)..].starts_with(others);
+        is_the_same.then_some((request.address + others.len() as u16, last))
     }
 
     /// The device has refused to say what it holds.
@@ -194,7 +232,7 @@ impl Control {
 
     /// Whether it reads as switched off, and is not known to read so whatever it is sent.
     pub fn is_vacant(&self) -> bool {
-        !self.holds(self.layout.switch, ON) && !self.memory.switch.never_shows()
+        !self.holds(self.layout.switch, ON) && !self.memory.switch.never_shows() && !self.hides(self.layout.switch)
     }
 
     /// The value in force, which is full power or no vars while the control is switched off. `None` if its switch does not tell.
@@ -202,6 +240,9 @@ impl Control {
     /// While that is the step of what was asked, this is exactly what was asked. Otherwise a program that raises a limit
     /// by less than a step at a time would never raise it.
     pub fn in_force(&self, write: Option<Write>) -> Option<Number> {
+        if self.is_write_only() {
+            return None;
+        }
         let Layout { value, switch, scale, .. } = &self.layout;
         let mut asked = write.into_iter().flat_map(|write| [Some(write.value), write.failsafe()]).flatten();
         let exact = asked.find(|&asked| self.holds(*value, scale.to_steps(asked)));
@@ -235,6 +276,14 @@ impl Control {
         self.memory.last_written.map(|target| target.asked)
     }
 
+    pub fn reversion(&self) -> Reversion {
+        match (self.layout.timer, self.layout.reversion) {
+            (None, _) => Reversion::None,
+            (Some(_), None) => Reversion::ToFullPower,
+            (Some(_), Some(_)) => Reversion::ToFailsafe,
+        }
+    }
+
     pub fn timer_ends(&self) -> Option<Duration> {
         let (started, seconds) = self.memory.timer_started.filter(|_| self.layout.timer.is_some())?;
         Some(started + Duration::from_secs(seconds.into()))
@@ -260,6 +309,9 @@ impl Control {
             self.memory.busy.note_timer(started, ends, now);
         }
         let target = self.target(write, slowest_answer, now);
+        if write.hold.is_none() || self.memory.last_written.is_none() {
+            self.doubt_what_is_unshown(target, now);
+        }
         let request = (self.whole(target, now))
             .or_else(|| self.stopgap(write, target, now))
             .or_else(|| self.single_point(target, now));
@@ -299,7 +351,7 @@ impl Control {
         memory.stopgaps += u8::from(request.is_stopgap);
         if includes(Step::SwitchOn) {
             memory.switch.note_written(sent);
-            memory.stopgaps = 0;
+            (memory.stopgaps, memory.has_switched) = (0, true);
         }
         memory.is_committed = includes(Step::SwitchOn);
         memory.next_step = request.step.map_or(0, |at| at + 1);
@@ -344,7 +396,7 @@ impl Control {
     }
 
     fn holds(&self, field: Field, value: i64) -> bool {
-        self.block.words[field.offset..field.offset + field.length] == encode(field, value)
+        self.block.words[field.span()] == encode(field, value)
     }
 
     /// Whether the point holds the value, or still holds what it made of it.
@@ -364,11 +416,14 @@ impl Control {
 
     /// A point that has made something else of a value is sent it once more, and after that only now and then.
     fn needs(&self, field: Field, value: i64, target: Target, now: Duration) -> bool {
-        // A timer that follows the lease is as long as a round of requests may take.
-        let round_s = if matches!(self.timer, Timer::Fixed(_)) { 0 } else { target.timer_s };
-        let rest = RESEND.max(Duration::from_secs(round_s.into()));
+        let rest = RESEND.max(self.round(target));
         let is_resting = self.memory.taken.get(&field.offset).is_some_and(|it| it.is_repeat && now < it.at + rest);
         !(self.holds(field, value) || is_resting && self.has_taken(field, value))
+    }
+
+    /// A timer that follows the lease is as long as a round of requests may take.
+    fn round(&self, target: Target) -> Duration {
+        Duration::from_secs(if matches!(self.timer, Timer::Fixed(_)) { 0 } else { target.timer_s.into() })
     }
 
     fn is_on(&self, now: Duration) -> bool {
@@ -494,7 +549,7 @@ impl Control {
 }
 
 fn read(block: &Block, field: Field) -> i64 {
-    as_one_number(&block.words[field.offset..field.offset + field.length])
+    as_one_number(&block.words[field.span()])
 }
 
 /// In two's complement, with the high word first.

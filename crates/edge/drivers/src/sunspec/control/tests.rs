@@ -28,7 +28,7 @@ struct Device {
 
 impl Device {
     fn with(quirk: fn(&mut [u16])) -> Device {
-        let mut block = Block { model: 704, address: 0, words: vec![0; 65] };
+        let mut block = Block { model: 704, address: 0, words: vec![0; 65], ..Block::default() };
         (block.words[VALUE], block.words[REVERSION]) = (100, 100);
         quirk(&mut block.words);
         Device { block, control: None, now: Duration::ZERO, quirk, writes: 0 }
@@ -37,7 +37,7 @@ impl Device {
     /// Its fail-safe is 1.3 kW.
     fn bring_to(&mut self, kw: f64, rounds: usize) {
         for _ in 0..rounds {
-            let (layout, _) = layout::limit(Some(&self.block), Some(Number::from_f64(10.0))).unwrap();
+            let layout = layout::limit(&self.block, Some(Number::from_f64(10.0))).unwrap();
             let timer = Timer::FollowsLease { write_gap: GAP };
             let mut control = Control::new(layout, self.block.clone(), timer, self.control.take());
             control.memory.wants_single_points = true;
@@ -137,7 +137,7 @@ type Taken = Vec<(Duration, Option<u16>)>;
 fn keep_limited(is_busy: impl Fn(Duration, Duration) -> bool, wants_single_points: bool) -> Taken {
     let (mut device, mut taken) = (Device::with(|_| ()), Taken::new());
     while device.now < Duration::from_secs(300) {
-        let (layout, _) = layout::limit(Some(&device.block), Some(Number::from_f64(10.0))).unwrap();
+        let layout = layout::limit(&device.block, Some(Number::from_f64(10.0))).unwrap();
         let timer = Timer::FollowsLease { write_gap: Duration::ZERO };
         let mut control = Control::new(layout, device.block.clone(), timer, device.control.take());
         control.memory.wants_single_points = wants_single_points;
@@ -207,7 +207,7 @@ fn an_inverter_that_goes_no_lower_is_not_left_to_go_to_full_power() {
         *value = (*value).max(20);
     };
     let mut device = Device {
-        block: Block { model: 123, address: 0, words: vec![0; 24] },
+        block: Block { model: 123, address: 0, words: vec![0; 24], ..Block::default() },
         quirk: least_of_20,
         ..Device::with(|_| ())
     };
@@ -235,7 +235,7 @@ fn an_inverter_that_ignores_a_limit_is_not_switched_on_with_one_that_is_further_
 fn is_soon_switched_on(lease_ms: u64, shows_writes_late: bool) -> bool {
     let mut device = Device::with(|_| ());
     let poll = |device: &mut Device| {
-        let (layout, _) = layout::limit(Some(&device.block), Some(Number::from_f64(10.0))).unwrap();
+        let layout = layout::limit(&device.block, Some(Number::from_f64(10.0))).unwrap();
         let timer = Timer::FollowsLease { write_gap: 2 * GAP };
         Control::new(layout, device.block.clone(), timer, device.control.take())
     };

@@ -1,0 +1,231 @@
+//! Looks at one SunSpec device through the gateway's own driver, for `poletop probe`.
+
+use std::path::Path;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use poletop_number::Number;
+use poletop_plan::Revision;
+use sunspec::models::model1::Model1;
+use tokio::time::sleep;
+
+use super::block::{Wanted, spans};
+pub use super::control::Reversion;
+use super::measurements::Frame;
+use super::{Inverter, LIMIT, REACTIVE};
+use crate::config::Kind;
+use crate::ledger::Ledger;
+use crate::modbus::{Equipment, HOPELESS, Line, Seat, Turn, WATCH, doubted_until, if_given, is_unanswered};
+use crate::{DriverConfig, EquipmentConfig, Lease, Source, Write, now};
+
+/// Enough to look at every base, with a late answer at each.
+const MOST_TRIES: usize = 6;
+/// How long a device has to show a limit.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// As long as a gateway's.
+const LEASE: Duration = Duration::from_secs(2);
+
+pub struct Report {
+    /// Its maker, model, version and serial number, as far as it gives them. They are the device's own text.
+    pub identity: Vec<String>,
+    pub models: Vec<u16>,
+    pub max_kw: Option<Number>,
+    /// Each control, or why there is none.
+    pub limit: Result<Reversion, &'static str>,
+    pub reactive: Result<Reversion, &'static str>,
+    pub watch: Watch,
+    pub trial: Option<Result<Trial>>,
+    pub quirks: Vec<String>,
+}
+
+/// What some seconds of measurements showed.
+#[derive(Default)]
+pub struct Watch {
+    pub is_a_meter: bool,
+    /// The last that it gave. The voltage is that of its highest phase.
+    pub kw: Option<Number>,
+    pub volts: Option<f64>,
+    /// How long each measurement took to read, from the quickest to the slowest.
+    pub answers: Vec<Duration>,
+    /// The longest that its registers stood still, or `None` if they never changed.
+    pub period: Option<Duration>,
+    /// How many polls gave no measurement, and why the last did not.
+    pub failures: Option<(usize, String)>,
+}
+
+/// A limit has been written, and the one before has then been put back.
+pub struct Trial {
+    pub took: Duration,
+    /// What the inverter made at the end.
+    pub kw: Option<Number>,
+    pub restored_kw: Number,
+}
+
+impl Watch {
+    pub fn usual_answer(&self) -> Option<Duration> {
+        self.answers.get(self.answers.len() / 2).copied()
+    }
+
+    /// How old a reading gets before the next replaces it. It is dated by the poll before its own, and one other request comes between.
+    pub fn age(&self) -> Option<Duration> {
+        Some(self.period? + self.usual_answer()?.max(WATCH) * 3)
+    }
+
+    pub fn is_quick_enough(&self) -> bool {
+        self.age().is_some_and(|age| age <= HOPELESS)
+    }
+
+    fn note_failure(&mut self, why: String) {
+        self.failures = Some((self.failures.take().map_or(1, |(count, _)| count + 1), why));
+    }
+}
+
+/// Watches the device for so long. Only if there is a `trial_kw` is anything written: that limit, for as long again.
+pub fn probe(entry: EquipmentConfig, span: Duration, trial_kw: Option<Number>) -> Result<Report> {
+    let unit = DriverConfig { sunspec: vec![entry], ..DriverConfig::default() }.units(Path::new(""));
+    let unit = unit.map_err(|error| anyhow!("{}", error.root_cause()))?.remove(0);
+    let Kind::SunSpec(options) = unit.kind.clone() else { unreachable!("it was listed as an inverter") };
+    let (mut inverter, line) = (Inverter::new(unit.device.clone(), options), Line::new(unit.link.clone()));
+    let seat = Rc::new(Seat::new(unit, Rc::new(Ledger::unheard())));
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let turn = &mut line.turn(&seat).await;
+        let identity = inverter.introduce(turn).await?;
+        let watch = inverter.watch(turn, span).await?;
+        let [limit, reactive] = [LIMIT, REACTIVE].map(|it| inverter.controls.get(it).map(|it| it.reversion()));
+        let trial = match trial_kw {
+            Some(kw) => Some(inverter.try_limit(turn, &seat.ledger, kw, span).await),
+            None => None,
+        };
+        let (models, quirks) = (inverter.reader.models(), inverter.reader.quirks.iter().map(ToString::to_string));
+        let max_kw = inverter.ratings.max_kw;
+        Ok(Report {
+            identity,
+            models: models.collect(),
+            max_kw,
+            limit,
+            reactive,
+            watch,
+            trial,
+            quirks: quirks.collect(),
+        })
+    })
+}
+
+impl Inverter {
+    /// Opens it, and gives its identity.
+    async fn introduce(&mut self, turn: &mut Turn<'_>) -> Result<Vec<String>> {
+        for tries in 1.. {
+            turn.connect().await?;
+            match self.open(turn).await {
+                Ok(()) => break,
+                Err(error) if tries == MOST_TRIES || !is_unanswered(&error) => return Err(error),
+                Err(error) => sleep(doubted_until(&error).unwrap_or_default().saturating_sub(now())).await,
+            }
+        }
+        let wanted = Wanted::new(1, spans!(Model1: MN, MD, VR, SN));
+        let Some(block) = if_given(self.reader.read(turn, &wanted).await)?.flatten() else { return Ok(Vec::new()) };
+        let texts = wanted.points.iter().filter(|point| !block.unread.contains(&point.start)).map(|point| {
+            let bytes = block.words[point.start.into()..point.end.into()].iter().flat_map(|word| word.to_be_bytes());
+            String::from_utf8_lossy(&Vec::from_iter(bytes.take_while(|&byte| byte != 0))).trim().to_owned()
+        });
+        Ok(texts.filter(|text| !text.is_empty()).collect())
+    }
+
+    async fn watch(&mut self, turn: &mut Turn<'_>, span: Duration) -> Result<Watch> {
+        // The first measurement finds out which requests the device takes, and so is not timed.
+        self.sensor.measure(&mut self.reader, turn).await.ok();
+        let (mut watch, end, mut standing) = (Watch::default(), now() + span, None::<(Vec<u16>, Duration)>);
+        while now() < end {
+            turn.connect().await?;
+            let asked = now();
+            match self.sensor.measure(&mut self.reader, turn).await.and_then(if_measured) {
+                Ok(frame) => {
+                    watch.answers.push(now() - asked);
+                    (watch.is_a_meter, watch.volts) = (frame.form.is_a_meter, frame.highest_volts());
+                    match self.believable_kw(&frame) {
+                        Ok(kw) => watch.kw = kw,
+                        Err(error) => watch.note_failure(format!("{error:#}")),
+                    }
+                    let signs = frame.signs_of_life().words;
+                    let (last, since) = standing.get_or_insert((signs.clone(), asked));
+                    if *last != signs || watch.period.is_some() {
+                        watch.period = watch.period.max(Some(asked - *since));
+                    }
+                    if *last != signs {
+                        standing = Some((signs, asked));
+                    }
+                }
+                Err(error) => watch.note_failure(format!("{error:#}")),
+            }
+            sleep((asked + WATCH).saturating_sub(now())).await;
+        }
+        watch.answers.sort();
+        Ok(watch)
+    }
+
+    async fn try_limit(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, kw: Number, span: Duration) -> Result<Trial> {
+        turn.connect().await?;
+        self.read_controls(turn, ledger).await?;
+        let control = self.controls.get(LIMIT).map_err(|why| anyhow!(why))?;
+        let restored_kw = control.in_force(None).or(self.ratings.max_kw).context("it gives no maximum power")?;
+        ensure!(
+            (Number::ZERO..restored_kw).contains(&kw),
+            "the limit must be from 0 to under the {restored_kw} kW that it has now"
+        );
+        let (began, trial) = (now(), (kw, restored_kw));
+        let outcome = async {
+            self.hold(turn, ledger, trial, Duration::ZERO).await?;
+            let took = now() - began;
+            Ok(Trial { took, kw: self.hold(turn, ledger, trial, span).await?, restored_kw })
+        };
+        let outcome = outcome.await;
+        let restored = self.hold(turn, ledger, (restored_kw, restored_kw), Duration::ZERO).await;
+        restored.with_context(|| format!("its limit may not be back at {restored_kw} kW"))?;
+        outcome
+    }
+
+    /// Writes and polls as a gateway does, for at least this long, until the device shows the limit. Gives its power by then.
+    async fn hold(
+        &mut self,
+        turn: &mut Turn<'_>,
+        ledger: &Ledger,
+        (value, failsafe): (Number, Number),
+        span: Duration,
+    ) -> Result<Option<Number>> {
+        let end = now() + span;
+        loop {
+            let write = Write {
+                device: self.device.clone(),
+                output: LIMIT.into(),
+                value,
+                source: Source::Rule,
+                revision: Revision(0),
+                version: 0,
+                host: "probe".into(),
+                lease: Some(Lease { failsafe, expires: now() + LEASE }),
+                hold: None,
+            };
+            match self.step(turn, ledger, &write).await {
+                Ok(kw) if now() >= end => return Ok(kw),
+                Err(error) if now() >= end + PATIENCE => return Err(error),
+                _ => sleep(WATCH).await,
+            }
+        }
+    }
+
+    /// It fails unless the device needs no more requests, and shows the limit.
+    async fn step(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, write: &Write) -> Result<Option<Number>> {
+        const NOT_HELD: &str = "it acknowledges the limit, but does not hold it";
+        turn.connect().await?;
+        let was_needed = self.write(turn, write).await?;
+        self.read_controls(turn, ledger).await?;
+        ensure!(!was_needed && self.shows(LIMIT, write.value) == Some(true), NOT_HELD);
+        Ok(if_given(self.sensor.measure(&mut self.reader, turn).await.and_then(if_measured))?
+            .and_then(|it| it.kw().ok()?))
+    }
+}
+
+fn if_measured(frame: Frame) -> Result<Frame> {
+    frame.why_void().map_or(Ok(frame), |why| Err(anyhow!(why)))
+}
