@@ -29,6 +29,15 @@ pub struct Sample {
 pub struct Value {
     pub number: f64,
     pub is_valid: bool,
+    /// As in its sample, if there has been one.
+    pub as_of: Option<Instant>,
+}
+
+impl Value {
+    /// Whether it has turned valid or invalid since a master was told of it, or has moved by more than the deadband.
+    pub fn is_news(self, told: Value, deadband: f64) -> bool {
+        self.is_valid != told.is_valid || (self.number - told.number).abs() > deadband
+    }
 }
 
 #[derive(Clone, Default)]
@@ -68,7 +77,11 @@ impl Image {
     pub fn read(&self, point: PointId, now: Instant) -> Value {
         let Slot { last, problem, .. } = &lock(&self.slots)[point];
         let is_fresh = last.is_some_and(|it| now.saturating_duration_since(it.as_of) <= self.stale_after);
-        Value { number: last.map_or(0.0, |it| it.value), is_valid: is_fresh && problem.is_none() }
+        Value {
+            number: last.map_or(0.0, |it| it.value),
+            is_valid: is_fresh && problem.is_none(),
+            as_of: last.map(|it| it.as_of),
+        }
     }
 
     /// Has the values polled for as long as a master's connection is served, however seldom it asks.

@@ -2,9 +2,11 @@
 //!
 //! It is a client of the operator's API, like any command, so it is off the control path and has only the rights of
 //! its profile. A file of [`Points`] says what it serves. `polling` keeps their values in an `image`, which masters read
-//! through `iec104` or `modbus`. Their commands go through `commands` to the keepers.
+//! through `dnp3`, `iec104` or `modbus`. Their commands go through `commands` to the keepers.
 
 mod commands;
+mod conversation;
+mod dnp3;
 #[doc(hidden)]
 pub mod fuzzing;
 mod iec104;
@@ -15,8 +17,10 @@ mod modbus;
 mod points;
 mod polling;
 mod stop;
+mod tls;
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -24,8 +28,9 @@ use poletop_operator::Client;
 
 use crate::commands::{Commands, Origin, Verdict};
 use crate::image::Image;
-use crate::points::PointId;
+use crate::listening::listen;
 pub use crate::points::Points;
+use crate::points::{PointId, Port};
 pub use crate::polling::NO_ROW;
 
 /// A keeper that has not answered a poll by now is given up for another.
@@ -56,16 +61,28 @@ impl Station {
 }
 
 /// Starts an outstation on threads that last as long as the process. Returns where it listens for each protocol.
-pub fn start(points: Points, client: Client) -> anyhow::Result<Vec<(&'static str, SocketAddr)>> {
+///
+/// Paths in the file of points are relative to `folder`.
+pub fn start(points: Points, folder: &Path, client: Client) -> anyhow::Result<Vec<(&'static str, SocketAddr)>> {
     let reader = Arc::new(client.another().with_patience(POLL_PATIENCE));
     let keepers = Box::new(client);
     let station = Arc::new(Station { image: Image::new(&points), commands: Commands::new(&points, keepers), points });
     let mut addresses = Vec::new();
-    if let Some(port) = &station.points.iec104 {
-        addresses.push((iec104::NAME, listening::listen(iec104::NAME, port, &station, iec104::serve)?));
+    if let Some(ref port @ Port { station: number, .. }) = station.points.iec104 {
+        addresses.push(listen("IEC 104", port, &station, move |station, stream, opened| {
+            conversation::serve(station, iec104::Connection::new(station, number), stream, opened)
+        })?);
     }
-    if let Some(port) = &station.points.modbus {
-        addresses.push((modbus::NAME, listening::listen(modbus::NAME, port, &station, modbus::serve)?));
+    if let Some(ref port @ Port { station: number, .. }) = station.points.modbus {
+        let serve = move |station: &Station, stream, opened| modbus::serve(station, number, stream, opened);
+        addresses.push(listen("Modbus TCP", port, &station, serve)?);
+    }
+    for port in &station.points.dnp3 {
+        let tls = port.tls.as_ref().map(|files| files.load(folder)).transpose()?;
+        let (name, dnp3) =
+            (if tls.is_some() { "DNP3 over TLS" } else { "DNP3" }, dnp3::Outstation::new(port.station, tls));
+        addresses
+            .push(listen(name, port, &station, move |station, stream, opened| dnp3.serve(station, stream, opened))?);
     }
     polling::start(&station, &reader);
     Ok(addresses)

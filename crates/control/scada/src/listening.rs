@@ -17,10 +17,14 @@ const MOST_CONNECTIONS: usize = 32;
 /// A master that reads nothing for this long is cut off.
 const WRITE_WITHIN: Duration = Duration::from_secs(15);
 
-/// Serves one connection to its end, for the station with this address. The connection did not exist before the given time.
-pub type Serve = fn(&Station, u16, TcpStream, Instant) -> io::Result<()>;
-
-pub fn listen(protocol: &'static str, port: &Port, station: &Arc<Station>, serve: Serve) -> anyhow::Result<SocketAddr> {
+/// `serve` serves one connection to its end. The connection did not exist before the time that it is given.
+pub fn listen(
+    protocol: &'static str,
+    port: &Port,
+    station: &Arc<Station>,
+    serve: impl Fn(&Station, TcpStream, Instant) -> io::Result<()> + Send + Sync + 'static,
+) -> anyhow::Result<(&'static str, SocketAddr)> {
+    let serve = Arc::new(serve);
     let (mut emptied, listener) = (Instant::now(), TcpListener::bind(port.listen));
     let listener = listener.with_context(|| format!("cannot listen for {protocol} on {}", port.listen))?;
     let (address, port, station) = (listener.local_addr()?, port.clone(), station.clone());
@@ -44,14 +48,14 @@ pub fn listen(protocol: &'static str, port: &Port, station: &Arc<Station>, serve
             } else if open.len() >= MOST_CONNECTIONS {
                 tracing::warn!("{protocol}: {master} is turned away, since {MOST_CONNECTIONS} connections are open");
             } else {
-                let (station, number) = (station.clone(), port.station);
+                let (station, serve) = (station.clone(), serve.clone());
                 let work = move || {
                     let prepared = stream
                         .set_nonblocking(false)
                         .and(stream.set_nodelay(true))
                         .and(stream.set_write_timeout(Some(WRITE_WITHIN)));
                     if let Err(error) =
-                        prepared.and_then(|()| station.image.while_serving(|| serve(&station, number, stream, emptied)))
+                        prepared.and_then(|()| station.image.while_serving(|| serve(&station, stream, emptied)))
                     {
                         tracing::warn!("{protocol}: closed the connection of {master}: {error}");
                     }
@@ -60,7 +64,7 @@ pub fn listen(protocol: &'static str, port: &Port, station: &Arc<Station>, serve
             }
         }
     });
-    Ok(address)
+    Ok((protocol, address))
 }
 
 /// The error that ends a connection whose master has broken the protocol.

@@ -15,8 +15,6 @@ use crate::incoming::Incoming;
 use crate::listening::violation;
 use crate::points::{Bank, Kind, PointId};
 
-pub const NAME: &str = "Modbus TCP";
-
 /// Of one master's requests that have not been answered. With more, its connection is closed.
 const MOST_WAITING: usize = 1_024;
 /// The unit ids that mean "whoever is at this IP address".
@@ -146,7 +144,7 @@ fn read(station: &Station, bank: Bank, first: u16, count: u16) -> Result<Vec<(Po
 
 fn read_registers(station: &Station, bank: Bank, first: u16, count: u16) -> Result<Vec<u8>, Exception> {
     let mut reply = vec![count as u8 * 2];
-    for (point, word, Value { number, is_valid }) in read(station, bank, first, count)? {
+    for (point, word, Value { number, is_valid, .. }) in read(station, bank, first, count)? {
         if station.points.all[point].kind == Kind::Indication {
             reply.extend(if is_valid { number as u16 } else { INVALID }.to_be_bytes());
         } else {

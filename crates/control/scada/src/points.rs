@@ -21,25 +21,31 @@ pub struct Points {
     pub(crate) save_within: Duration,
     pub(crate) iec104: Option<Port>,
     pub(crate) modbus: Option<Port>,
+    pub(crate) dnp3: Vec<Port>,
     pub(crate) all: Vec<Point>,
     pub(crate) by_ioa: HashMap<u32, PointId>,
     /// Each Modbus address in use, with its point, and which word of the point it is.
     pub(crate) by_modbus: HashMap<(Bank, u16), (PointId, u16)>,
+    /// DNP3 numbers each kind of point from 0.
+    pub(crate) by_dnp3: BTreeMap<(Kind, u16), PointId>,
 }
 
 #[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Port {
     pub listen: SocketAddr,
-    /// The common address in IEC 104, or the unit id in Modbus.
+    /// The common address in IEC 104, the unit id in Modbus, or the link address in DNP3.
     #[serde(default = "one")]
     pub station: u16,
     /// Who may connect. If there are none, only this machine may.
     #[serde(default)]
     pub masters: Vec<IpAddr>,
+    // Off by default, since it needs certificates and many masters have no TLS. It keeps anyone else on the network from
+    // reading points or sending commands, so turn it on wherever the master can. See journal/dnp3.md.
+    pub tls: Option<crate::tls::Files>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Kind {
     /// A number that masters read.
     #[default]
@@ -82,6 +88,10 @@ pub(crate) struct Point {
     pub column: Option<String>,
     pub ioa: Option<u32>,
     pub modbus: Option<u16>,
+    pub dnp3: Option<u16>,
+    dnp3_class: Option<u8>,
+    /// In DNP3 the value is multiplied by this, and goes as an integer unless the master asks otherwise.
+    pub dnp3_scale: Option<f64>,
     /// A change is sent unasked once it is larger than this.
     #[serde(default)]
     pub deadband: f64,
@@ -91,7 +101,7 @@ pub(crate) struct Point {
     // Off by default, since a master that only executes, as every Modbus master does, could not use the point. It keeps
     // one stray message from changing a fact, so turn it on where the master can select. The gain was not measured. See
     // journal/scada.md.
-    /// Whether an IEC 104 master must select the point before it executes.
+    /// Whether a master must select the point before it executes.
     #[serde(default)]
     pub select: bool,
 }
@@ -104,6 +114,8 @@ struct File {
     save_within_s: Option<f64>,
     iec104: Option<Port>,
     modbus: Option<Port>,
+    #[serde(default)]
+    dnp3: Vec<Port>,
     #[serde(default)]
     measurement: Vec<Point>,
     #[serde(default)]
@@ -129,17 +141,21 @@ impl Points {
             save_within: seconds("save_within_s", file.save_within_s.unwrap_or(10.0))?,
             iec104: file.iec104,
             modbus: file.modbus,
+            dnp3: file.dnp3,
             all: Vec::new(),
             by_ioa: HashMap::new(),
             by_modbus: HashMap::new(),
+            by_dnp3: BTreeMap::new(),
         };
         ensure!(points.stale_after > points.poll_every, "`stale_s` must be longer than `poll_s`");
         ensure!(
-            points.iec104.is_some() || points.modbus.is_some(),
-            "give an [iec104] section, a [modbus] one, or both"
+            points.iec104.is_some() || points.modbus.is_some() || !points.dnp3.is_empty(),
+            "give at least one of the sections [[dnp3]], [iec104] and [modbus]"
         );
         points.iec104.iter().try_for_each(|port| port.check(1..=65534)).context("in [iec104]")?;
         points.modbus.iter().try_for_each(|port| port.check(0..=255)).context("in [modbus]")?;
+        points.dnp3.iter().try_for_each(|port| port.check(0..=65519)).context("in [[dnp3]]")?;
+        ensure!(points.iec104.iter().chain(&points.modbus).all(|port| port.tls.is_none()), "only [[dnp3]] has `tls`");
         let sections = [
             (Kind::Measurement, file.measurement),
             (Kind::Indication, file.indication),
@@ -164,7 +180,11 @@ impl Points {
         point.check()?;
         ensure!(point.ioa.is_none() || self.iec104.is_some(), "it has an `ioa`, and there is no [iec104] section");
         ensure!(point.modbus.is_none() || self.modbus.is_some(), "it has a `modbus`, and there is no [modbus] section");
+        ensure!(point.dnp3.is_none() || !self.dnp3.is_empty(), "it has a `dnp3`, and there is no [[dnp3]] section");
         let id = self.all.len();
+        if let Some(other) = point.dnp3.and_then(|index| self.by_dnp3.insert((point.kind, index), id)) {
+            bail!("it has the same `dnp3` index as `{}`", self.all[other].name);
+        }
         if let Some(other) = point.ioa.and_then(|ioa| self.by_ioa.insert(ioa, id)) {
             bail!("it has the same `ioa` as `{}`", self.all[other].name);
         }
@@ -192,7 +212,7 @@ impl Port {
         ensure!(stations.contains(&self.station), "`station` must be from {} to {}", stations.start(), stations.end());
         ensure!(
             self.listen.ip().is_loopback() || !self.masters.is_empty(),
-            "the protocol has no passwords, so list the addresses that may connect, as in masters = [\"10.0.0.5\"]"
+            "list the addresses that may connect, as in masters = [\"10.0.0.5\"]"
         );
         Ok(())
     }
@@ -204,6 +224,8 @@ impl Port {
 }
 
 impl Kind {
+    pub const ALL: [Kind; 4] = [Kind::Measurement, Kind::Indication, Kind::Command, Kind::Toggle];
+
     /// Where it is, and how many addresses it takes.
     pub fn in_modbus(self) -> (Bank, u16) {
         match self {
@@ -220,8 +242,21 @@ impl Point {
         matches!(self.kind, Kind::Command | Kind::Toggle)
     }
 
+    /// The class of its events. With 0 it has none.
+    pub fn dnp3_class(&self) -> u8 {
+        self.dnp3_class.unwrap_or(match self.kind {
+            Kind::Indication => 1,
+            Kind::Measurement => 2,
+            Kind::Command | Kind::Toggle => 3,
+        })
+    }
+
     fn check(&self) -> anyhow::Result<()> {
-        ensure!(self.ioa.is_some() || self.modbus.is_some(), "give it an `ioa`, a `modbus` address, or both");
+        let has_an_address = self.dnp3.is_some() || self.ioa.is_some() || self.modbus.is_some();
+        ensure!(has_an_address, "give it a `dnp3` index, an `ioa` or a `modbus` address");
+        let is_plain = self.dnp3_class.is_none() && self.dnp3_scale.is_none();
+        ensure!(self.dnp3.is_some() || is_plain, "`dnp3_class` and `dnp3_scale` need a `dnp3` index");
+        ensure!(self.dnp3_class() <= 3, "`dnp3_class` must be from 0 to 3");
         ensure!(self.ioa.is_none_or(|ioa| IOAS.contains(&ioa)), "an `ioa` must be from 1 to {}", IOAS.end());
         if self.is_the_stop {
             let is_plain =
@@ -236,6 +271,8 @@ impl Point {
         }
         let is_number = matches!(self.kind, Kind::Measurement | Kind::Command);
         ensure!(self.column.is_some() || !is_number, "name the `column` that has its value");
+        let is_a_scale = |scale: f64| is_number && scale.is_finite() && scale > 0.0;
+        ensure!(self.dnp3_scale.is_none_or(is_a_scale), "only a number has a `dnp3_scale`, which must be above 0");
         ensure!(self.deadband >= 0.0, "`deadband` must not be negative");
         ensure!(self.deadband == 0.0 || self.kind == Kind::Measurement, "only a measurement has a `deadband`");
         ensure!(

@@ -2,6 +2,7 @@
 //! tests of the command.
 
 mod commands;
+mod dnp3;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -105,6 +106,10 @@ fn points_with_long_keys_are_spread_over_more_questions() {
 fn a_mistake_in_the_file_is_named() {
     for (right, wrong, complaint) in [
         ("ioa = 1002", "ioa = 1001", "the same `ioa` as `f1 highest voltage`"),
+        ("dnp3 = 1", "dnp3 = 0", "the same `dnp3` index as `f1 highest voltage`"),
+        ("dnp3 = 1", "dnp3 = 1\ndnp3_class = 4", "from 0 to 3"),
+        ("dnp3 = 1", "dnp3 = 1\ndnp3_scale = 0", "above 0"),
+        ("[modbus]", "[modbus]\ntls = { certificate = 'a', key = 'b', trust = 'c' }", "only [[dnp3]] has `tls`"),
         ("modbus = 2", "modbus = 1", "a number takes two"),
         ("range = [1.0, 1.06]", "", "needs a `range`"),
         ("range = [1.0, 1.06]", "range = [1.06, 1.0]", "[lowest, highest]"),

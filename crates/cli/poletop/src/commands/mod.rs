@@ -165,7 +165,7 @@ commands! {
         Probe(probe::Probe),
         /// Keep the history and the alarms, on a machine that is not a controller
         Historian(historian::Historian),
-        /// Serve rows and facts to a SCADA system, over IEC 60870-5-104 and Modbus TCP
+        /// Serve rows and facts to a SCADA system, over DNP3, IEC 60870-5-104 and Modbus TCP
         Scada(scada::Scada),
         /// Change which controllers are keepers
         #[command(subcommand)]

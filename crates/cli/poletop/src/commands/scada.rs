@@ -1,4 +1,4 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anstream::{eprintln, println};
@@ -42,7 +42,8 @@ impl Scada {
         let log = tracing_appender::non_blocking::NonBlockingBuilder::default().buffered_lines_limit(4096);
         let (writer, _flush_at_exit) = log.finish(std::io::stderr());
         tracing_subscriber::fmt().with_writer(writer).with_ansi(false).with_target(false).init();
-        for (protocol, address) in poletop_scada::start(points, client)? {
+        for (protocol, address) in poletop_scada::start(points, self.points.parent().unwrap_or(Path::new("")), client)?
+        {
             println!("Serving {protocol} on {address}");
         }
         loop {

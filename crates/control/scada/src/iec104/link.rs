@@ -4,8 +4,9 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
+use crate::conversation::{ANSWER_WITHIN, TEST_AFTER};
 use crate::listening::violation;
 
 const START_BYTE: u8 = 0x68;
@@ -13,10 +14,6 @@ const START_BYTE: u8 = 0x68;
 const NUMBERS: u16 = 1 << 15;
 /// The standard's k: so many frames may be sent and not yet acknowledged.
 const WINDOW: usize = 12;
-/// The standard's t1: how long a frame or a test may go unanswered.
-const ANSWER_WITHIN: Duration = Duration::from_secs(15);
-/// The standard's t3: the link is tested after this much silence.
-const TEST_AFTER: Duration = Duration::from_secs(20);
 /// Of messages that wait for the window. It is far more than any one interrogation needs.
 const MOST_QUEUED: usize = 20_000;
 

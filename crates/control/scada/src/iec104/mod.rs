@@ -5,69 +5,44 @@
 pub mod link;
 pub mod session;
 
-use std::io::{self, Write};
-use std::net::TcpStream;
-use std::sync::mpsc;
-use std::thread;
+use std::io;
 use std::time::Instant;
 
 use self::link::LinkLayer;
-use self::session::{Order, Session};
+use self::session::Session;
 use crate::Station;
-use crate::commands::{Origin, Verdict};
-use crate::incoming::Incoming;
+use crate::commands::Verdict;
+use crate::conversation::{Order, Protocol};
 
-pub const NAME: &str = "IEC 104";
-
-/// Of one master's commands that wait to be saved. More are refused.
-const MOST_WAITING: usize = 64;
-
-pub fn serve(station: &Station, common_address: u16, stream: TcpStream, opened: Instant) -> io::Result<()> {
-    let (orders, waiting) = mpsc::sync_channel::<(Order, Origin)>(MOST_WAITING);
-    let (tell, verdicts) = mpsc::channel();
-    thread::scope(|scope| {
-        // Saving can take seconds, and the link must be kept up meanwhile.
-        scope.spawn(move || {
-            for (order, origin) in waiting {
-                let verdict = station.execute(order.point, order.value, origin);
-                if tell.send((order, verdict)).is_err() {
-                    break;
-                }
-            }
-        });
-        converse(Session::new(station, common_address), &stream, opened, orders, verdicts)
-    })
+pub struct Connection<'s> {
+    link: LinkLayer,
+    session: Session<'s>,
 }
 
-/// After each look at the socket it also sees to changed values, saved commands and timers that have run out.
-fn converse(
-    mut session: Session,
-    mut stream: &TcpStream,
-    opened: Instant,
-    orders: mpsc::SyncSender<(Order, Origin)>,
-    verdicts: mpsc::Receiver<(Order, Verdict)>,
-) -> io::Result<()> {
-    let (master, mut incoming) = (stream.peer_addr()?, Incoming::new(stream, opened)?);
-    let (mut link, mut buffer) = (LinkLayer::new(Instant::now()), [0; 1024]);
-    loop {
-        let bytes = match incoming.look(&mut buffer)? {
-            Some(0) => return Ok(()),
-            length => &buffer[..length.unwrap_or(0)],
-        };
-        let now = Instant::now();
-        let origin = Origin { master, arrived: incoming.arrived, received: now };
-        for message in link.receive(now, bytes)? {
-            if let Some(order) = session.handle(now, &message)?
-                && let Err(mpsc::TrySendError::Full((order, _))) = orders.try_send((order, origin))
-            {
-                session.conclude(&order, Verdict::Refused);
-            }
-        }
-        verdicts.try_iter().for_each(|(order, verdict)| session.conclude(&order, verdict));
+impl Connection<'_> {
+    pub fn new(station: &Station, common_address: u16) -> Connection<'_> {
+        Connection { link: LinkLayer::new(Instant::now()), session: Session::new(station, common_address) }
+    }
+}
+
+impl Protocol for Connection<'_> {
+    /// The master's own message. Each reply to it is a copy with another cause.
+    type Ticket = Vec<u8>;
+
+    fn receive(&mut self, now: Instant, bytes: &[u8]) -> io::Result<Vec<Order<Vec<u8>>>> {
+        let messages = self.link.receive(now, bytes)?;
+        messages.iter().filter_map(|message| self.session.handle(now, message).transpose()).collect()
+    }
+
+    fn conclude(&mut self, order: &Order<Vec<u8>>, verdict: Verdict) {
+        self.session.conclude(order, verdict);
+    }
+
+    fn send(&mut self, now: Instant) -> io::Result<Vec<u8>> {
         // A slow master gets the latest values once it has caught up, and no backlog of old ones.
-        if link.has_caught_up() {
-            session.report_changes(now);
+        if self.link.has_caught_up() {
+            self.session.report_changes(now);
         }
-        stream.write_all(&link.send(now, session.take_replies())?)?;
+        self.link.send(now, self.session.take_replies())
     }
 }

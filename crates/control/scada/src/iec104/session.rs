@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use iec104::asdu::Asdu;
 use iec104::cot::Cot;
@@ -13,6 +13,7 @@ use iec104::types_id::TypeId;
 
 use crate::Station;
 use crate::commands::{Verdict, change_for};
+use crate::conversation::{Order, SELECTED_FOR};
 use crate::image::Value;
 use crate::listening::violation;
 use crate::points::{Kind, PointId};
@@ -21,7 +22,6 @@ use crate::points::{Kind, PointId};
 const EVERY_STATION: u16 = 0xFFFF;
 /// So many floats, with their addresses and quality, fill a frame.
 const POINTS_IN_A_MESSAGE: usize = 30;
-const SELECTED_FOR: Duration = Duration::from_secs(30);
 /// The qualifier of an interrogation of every group.
 const EVERY_GROUP: u8 = 20;
 /// In a command's qualifier.
@@ -67,14 +67,6 @@ fn meaning(type_id: TypeId) -> Option<(Asked, usize)> {
 const NEGATIVE: u8 = 0x40;
 const FOR_TEST: u8 = 0x80;
 
-/// A command that is to be saved.
-pub struct Order {
-    pub point: PointId,
-    pub value: f32,
-    /// The master's own message. Each reply to it is a copy with another cause.
-    message: Vec<u8>,
-}
-
 pub struct Session<'s> {
     station: &'s Station,
     common_address: u16,
@@ -96,7 +88,7 @@ impl<'s> Session<'s> {
     }
 
     /// Answers a message, or gives the order in it, whose verdict is for [`Session::conclude`].
-    pub fn handle(&mut self, now: Instant, message: &[u8]) -> io::Result<Option<Order>> {
+    pub fn handle(&mut self, now: Instant, message: &[u8]) -> io::Result<Option<Order<Vec<u8>>>> {
         let &[type_id, count, cause, _, low, high, ref object @ ..] = message else {
             return Err(violation("a message with no header"));
         };
@@ -169,7 +161,7 @@ impl<'s> Session<'s> {
         point: PointId,
         value: Option<f32>,
         is_select: bool,
-    ) -> Option<Order> {
+    ) -> Option<Order<Vec<u8>>> {
         // Any command to a point ends its selection.
         let selected = self.selected.remove(&point).filter(|&(_, at)| now - at <= SELECTED_FOR).map(|(value, _)| value);
         let settings = &self.station.points.all[point];
@@ -179,7 +171,7 @@ impl<'s> Session<'s> {
                 self.confirm(message, Cot::ActivationConfirmation);
             }
             (ACTIVATION, Some(value)) if !is_select && (selected == Some(value) || !settings.select) => {
-                return Some(Order { point, value, message: message.to_vec() });
+                return Some(Order { point, value, ticket: message.to_vec() });
             }
             (ACTIVATION, _) => self.refuse(message, Cot::ActivationConfirmation),
             (DEACTIVATION, _) if selected.is_some() => self.confirm(message, Cot::DeactivationConfirmation),
@@ -189,13 +181,13 @@ impl<'s> Session<'s> {
         None
     }
 
-    pub fn conclude(&mut self, order: &Order, verdict: Verdict) {
+    pub fn conclude(&mut self, order: &Order<Vec<u8>>, verdict: Verdict) {
         match verdict {
             Verdict::Saved => {
-                self.confirm(&order.message, Cot::ActivationConfirmation);
-                self.confirm(&order.message, Cot::ActivationTermination);
+                self.confirm(&order.ticket, Cot::ActivationConfirmation);
+                self.confirm(&order.ticket, Cot::ActivationTermination);
             }
-            Verdict::OutOfRange | Verdict::Refused => self.refuse(&order.message, Cot::ActivationConfirmation),
+            Verdict::OutOfRange | Verdict::Refused => self.refuse(&order.ticket, Cot::ActivationConfirmation),
             // The protocol has no word for this. The master's own timeout says it best.
             Verdict::Unknown => {}
         }
@@ -204,9 +196,7 @@ impl<'s> Session<'s> {
     /// Sends each value that has turned valid or invalid, or has moved by more than its deadband.
     pub fn report_changes(&mut self, now: Instant) {
         let has_changed = |&point: &PointId| {
-            let (told, value) = (self.told[point], self.station.image.read(point, now));
-            let has_moved = (value.number - told.number).abs() > self.station.points.all[point].deadband;
-            value.is_valid != told.is_valid || has_moved
+            self.station.image.read(point, now).is_news(self.told[point], self.station.points.all[point].deadband)
         };
         let changed: Vec<_> = (0..self.told.len()).filter(has_changed).collect();
         self.report(now, Cot::SpontaneousData, None, &changed);

@@ -147,7 +147,11 @@ fn a_poll_from_before_a_command_is_not_read_back_after_it() {
 fn a_commands_time_runs_while_it_lies_unread() {
     let modbus = [&[0, 1, 0, 0, 0, 11, 1][..], &write_ceiling(1.01)].concat();
     let iec104 = [&START[..], &[0x68, 18, 0, 0, 0, 0], &set(5001, 1.01, false)].concat();
-    for (serve, bytes) in [(modbus::serve as crate::listening::Serve, modbus), (crate::iec104::serve, iec104)] {
+    type Serve = fn(&crate::Station, u16, TcpStream, Instant) -> std::io::Result<()>;
+    let serve_iec104: Serve = |station, address, stream, opened| {
+        crate::conversation::serve(station, crate::iec104::Connection::new(station, address), stream, opened)
+    };
+    for (serve, bytes) in [(modbus::serve as Serve, modbus), (serve_iec104, iec104)] {
         let saves = |seconds_ago| {
             let ((station, changes), listener) = (station(saved()), TcpListener::bind("127.0.0.1:0").unwrap());
             let mut master = TcpStream::connect(listener.local_addr().unwrap()).unwrap();

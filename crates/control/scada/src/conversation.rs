@@ -1,0 +1,84 @@
+//! One connection of a protocol in which the outstation also speaks unasked.
+
+use std::io::{self, Write};
+use std::net::TcpStream;
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crate::Station;
+use crate::commands::{Origin, Verdict};
+use crate::incoming::Incoming;
+use crate::points::PointId;
+
+/// How long a master has to execute what it has selected.
+pub const SELECTED_FOR: Duration = Duration::from_secs(30);
+/// A link is tested after this much silence. It is IEC 104's t3.
+pub const TEST_AFTER: Duration = Duration::from_secs(20);
+/// How long a master may leave a test unanswered. It is IEC 104's t1.
+pub const ANSWER_WITHIN: Duration = Duration::from_secs(15);
+/// Of one master's commands that wait to be saved. More are refused.
+const MOST_WAITING: usize = 64;
+
+/// A command that is to be saved.
+pub struct Order<T> {
+    pub point: PointId,
+    pub value: f32,
+    /// What its protocol needs in order to answer it.
+    pub ticket: T,
+}
+
+/// All the layers of a protocol, with no I/O. After an error the connection is closed.
+pub trait Protocol {
+    type Ticket: Send;
+
+    /// Takes bytes from the master, and gives the commands that they complete.
+    fn receive(&mut self, now: Instant, bytes: &[u8]) -> io::Result<Vec<Order<Self::Ticket>>>;
+
+    fn conclude(&mut self, order: &Order<Self::Ticket>, verdict: Verdict);
+
+    /// Gives all the bytes that are now to be sent. It is called often, to see to changed values and timers.
+    fn send(&mut self, now: Instant) -> io::Result<Vec<u8>>;
+}
+
+pub fn serve<P: Protocol>(station: &Station, protocol: P, stream: TcpStream, opened: Instant) -> io::Result<()> {
+    let (orders, waiting) = mpsc::sync_channel::<(Order<P::Ticket>, Origin)>(MOST_WAITING);
+    let (tell, verdicts) = mpsc::channel();
+    thread::scope(|scope| {
+        // Saving can take seconds, and the link must be kept up meanwhile.
+        scope.spawn(move || {
+            for (order, origin) in waiting {
+                let verdict = station.execute(order.point, order.value, origin);
+                if tell.send((order, verdict)).is_err() {
+                    break;
+                }
+            }
+        });
+        converse(protocol, &stream, opened, orders, verdicts)
+    })
+}
+
+fn converse<P: Protocol>(
+    mut protocol: P,
+    mut stream: &TcpStream,
+    opened: Instant,
+    orders: mpsc::SyncSender<(Order<P::Ticket>, Origin)>,
+    verdicts: mpsc::Receiver<(Order<P::Ticket>, Verdict)>,
+) -> io::Result<()> {
+    let (master, mut incoming, mut buffer) = (stream.peer_addr()?, Incoming::new(stream, opened)?, [0; 1024]);
+    loop {
+        let bytes = match incoming.look(&mut buffer)? {
+            Some(0) => return Ok(()),
+            length => &buffer[..length.unwrap_or(0)],
+        };
+        let now = Instant::now();
+        let origin = Origin { master, arrived: incoming.arrived, received: now };
+        for order in protocol.receive(now, bytes)? {
+            if let Err(mpsc::TrySendError::Full((order, _))) = orders.try_send((order, origin)) {
+                protocol.conclude(&order, Verdict::Refused);
+            }
+        }
+        verdicts.try_iter().for_each(|(order, verdict)| protocol.conclude(&order, verdict));
+        stream.write_all(&protocol.send(now)?)?;
+    }
+}
