@@ -2,6 +2,7 @@
 //! tests of the command.
 
 mod commands;
+mod dnp3;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -105,6 +106,10 @@ fn points_with_long_keys_are_spread_over_more_questions() {
 fn a_mistake_in_the_file_is_named() {
     for (right, wrong, complaint) in [
         ("ioa = 1002", "ioa = 1001", "the same `ioa` as `f1 highest voltage`"),
+        ("dnp3 = 1", "dnp3 = 0", "the same `dnp3` index as `f1 highest voltage`"),
+        ("dnp3 = 1", "dnp3 = 1\ndnp3_class = 4", "from 0 to 3"),
+        ("dnp3 = 1", "dnp3 = 1\ndnp3_scale = 0", "above 0"),
+        ("[modbus]", "[modbus]\ntls = { certificate = 'a', key = 'b', trust = 'c' }", "only [[dnp3]] has `tls`"),
         ("modbus = 2", "modbus = 1", "a number takes two"),
         ("range = [1.0, 1.06]", "", "needs a `range`"),
         ("range = [1.0, 1.06]", "range = [1.06, 1.0]", "[lowest, highest]"),
@@ -156,6 +161,36 @@ fn a_selection_serves_once_for_its_own_value_and_not_for_long() {
     let mut as_a_test = set(5001, 1.04, false);
     as_a_test[2] |= 0x80;
     assert!(!acts(50, as_a_test));
+}
+
+#[test]
+fn each_request_of_an_ordinary_master_is_answered_with_its_own_originator() {
+    let (station, _) = station(saved());
+    let (mut session, time) = (Session::new(&station, 1), [0, 0, 1, 2, 3, 4, 27]);
+    type Bytes<'a> = &'a [u8];
+    let cases: [(u8, u8, Bytes, Bytes, Bytes); 11] = [
+        (100, 6, &[0, 0, 0, 20], &[], &[7, 20, 20, 10]),
+        (100, 0x86, &[0, 0, 0, 20], &[], &[0x87, 0x94, 0x94, 0x8a]),
+        (100, 8, &[0, 0, 0, 20], &[], &[0x49]),
+        (100, 6, &[1, 0, 0, 20], &[], &[0x40 | 47]),
+        (100, 60, &[0, 0, 0, 20], &[], &[0x40 | 45]),
+        (101, 6, &[0, 0, 0, 5], &[], &[7, 10]),
+        (102, 5, &[0xe9, 3, 0], &[], &[5]),
+        (103, 6, &[0, 0, 0], &time, &[7]),
+        (107, 6, &[0, 0, 0, 1, 0], &time, &[7]),
+        (58, 6, &[0x71, 0x17, 0, 0x8d], &time, &[7]),
+        (45, 6, &[0x71, 0x17, 0, 0xfd], &[], &[7]),
+    ];
+    for (type_id, cause, object, time, expected) in cases {
+        let message = [&[type_id, 1, cause, 9, 1, 0], object, time].concat();
+        session.handle(Instant::now(), &message).unwrap();
+        let replies = session.take_replies();
+        assert_eq!(Vec::from_iter(replies.iter().map(|reply| reply[2])), expected, "{message:?}");
+        assert!(replies.iter().all(|it| it[3] == 9 && (it[0] != type_id || it[3..] == message[3..])), "{replies:?}");
+    }
+    let mut dated = [&set(5001, 1.04, false)[..], &time].concat();
+    dated[0] = 63;
+    assert_eq!(session.handle(Instant::now(), &dated).unwrap().unwrap().value, 1.04);
 }
 
 #[test]
