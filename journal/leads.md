@@ -17,10 +17,3 @@ Testers left these at the end of the last round. None has been shown to be a bug
 
 `the_promises_hold_while_controllers_fail` failed once, on a machine that was running many other jobs. Its `s1` logged a clean `stopped`, as it does only on a signal or when its parent's pipe closes, and the
 other nodes ran on. The test sends `s1` neither. Process ids were being reused within minutes there, so a signal that was meant for another process is the likeliest cause. That was not shown.
-
-## From 20,000 seeds on `ddabb69a`
-
-- Seed 21206160 fails `phantom`: a setpoint rests on a gateway's frame that was never traced. Shrunk, it is four kills of every gateway within two seconds, and the value is the one that the device had before them.
-  So the likeliest cause is a frame that is sent and not traced, but that was not shown. Fifteen other draws of that story pass.
-
-It does not show on the next build, whose packets differ.

@@ -251,6 +251,31 @@ fn two_nodes_that_call_each_other_at_once_end_up_talking_whatever_is_lost() {
     }
 }
 
+/// A caller's index has eleven bits, so two of its starts may choose the same.
+#[test]
+fn in_a_simulation_too_a_late_call_of_a_dead_start_lends_the_next_start_no_session() {
+    let start = |me, boot| {
+        let mut links = Links::new(Instant(0), me, boot, Box::new(Unsecured { me, is_gateway: false }));
+        links.introduce(B);
+        links
+    };
+    let (mut dead, mut a, mut b) = (start(A, 1), start(A, 3), start(B, 2));
+    let [mut late, lost] = [&mut dead, &mut a].map(|caller| {
+        say(caller, [0]);
+        datagrams(caller).remove(0)
+    });
+    late[..4].copy_from_slice(&lost[..4]);
+    deliver(&mut b, [&late]);
+    exchange(&mut a, &mut b);
+    say(&mut a, [1]);
+    exchange(&mut a, &mut b);
+    let boots = std::iter::from_fn(|| b.poll_event()).filter_map(|event| match event {
+        Event::Message(sender, _) => Some(sender.boot),
+        Event::Connected { .. } => None,
+    });
+    assert_eq!(Vec::from_iter(boots), [3]);
+}
+
 #[test]
 fn a_call_that_another_node_answers_makes_no_session() {
     let (mut a, mut other) = (node(A, 1), node(NodeId(3), 2));
