@@ -2,7 +2,7 @@
 
 use poletop_plan::NodeId;
 
-use super::{Called, Child, Ranks, Role, Unechoed};
+use super::{Called, Child, Ranks, Role, Sent, Unechoed};
 use crate::Instant;
 use crate::edge::{Heard, Kind, Post, RepairTokens, Schedule};
 use crate::timing::TICK;
@@ -41,21 +41,24 @@ impl Child {
         self.unechoed = self.sent.as_ref().map(|_| Unechoed { since: self.sent_at(), next_try: Instant::LONG_AGO });
     }
 
+    /// It turns to a better host that echoes in time. Once its own has failed to, it turns to the first that echoes at all.
     pub(super) fn hear_echo(&mut self, rank: usize, echo: u8, schedule: &Schedule, post: &impl Post) {
-        let later_notes = usize::from(self.number.wrapping_sub(echo));
-        let Some(&sent) = self.sent_times.get(later_notes) else { return };
+        let (now, later_notes) = (post.now(), usize::from(self.number.wrapping_sub(echo)));
+        let Some(&Sent { at: sent, .. }) = self.notes.get(later_notes) else { return };
         let is_first = self.unechoed.take_if(|unechoed| sent >= unechoed.since).is_some();
         if is_first && later_notes > 0 {
-            let since = self.sent_times[later_notes - 1];
+            let since = self.notes[later_notes - 1].at;
             self.unechoed = Some(Unechoed { since, next_try: since + schedule.patience });
         }
-        let is_timely = |sent: Instant| sent + schedule.patience + TICK >= self.sent_at();
-        // Where several hosts get every frame, any of them may be the first to echo one.
-        let has_failed = !is_timely(self.echoed);
+        let has_failed = self.notes.iter().any(|note| note.at > self.echoed && note.echo_due <= now);
         let [hop, chosen_hop] = [rank, self.chosen].map(|rank| post.hop(self.hosts[rank]));
-        let is_as_good = if hop.abs_diff(chosen_hop) > TICK { hop < chosen_hop } else { rank <= self.chosen };
-        if is_as_good && (is_first || is_timely(sent)) || is_first && has_failed {
-            (self.chosen, self.echoed) = (rank, sent);
+        let is_better = if hop.abs_diff(chosen_hop) > TICK { hop < chosen_hop } else { rank < self.chosen };
+        if rank == self.chosen {
+            self.echoed = self.echoed.max(sent);
+        } else if is_first && has_failed || is_better && now <= sent + schedule.patience {
+            // The new host may not have been sent the later notes. It must be told, once a better one has had time to echo too.
+            (self.chosen, self.echoed) = (rank, self.sent_at());
+            self.owed = self.owed.min(now + schedule.trip / 2);
         }
     }
 

@@ -40,6 +40,12 @@ pub enum Role {
 #[derive(Debug)]
 pub struct Stranger;
 
+#[derive(Clone, Copy)]
+struct Sent {
+    at: Instant,
+    echo_due: Instant,
+}
+
 /// Frames that no host has echoed.
 #[derive(Clone, Copy)]
 struct Unechoed {
@@ -87,9 +93,9 @@ pub struct Child {
     measurement: Option<Instant>,
     /// The last frame that went other than in reply to a call.
     sent: Option<Arc<Frame>>,
-    /// The number of that note, and when each was sent for a lease before it, newest first.
+    /// The number of that note, and each note of the last lease, newest first.
     number: u8,
-    sent_times: VecDeque<Instant>,
+    notes: VecDeque<Sent>,
     /// When that note said that the next would be sent.
     due: Instant,
     unechoed: Option<Unechoed>,
@@ -136,7 +142,7 @@ impl Child {
             measurement: None,
             sent: None,
             number: 0,
-            sent_times: VecDeque::new(),
+            notes: VecDeque::new(),
             due: Instant::LONG_AGO,
             unechoed: None,
             callers: Ranks::new(),
@@ -196,12 +202,7 @@ impl Child {
             |new: &Frame, held: &Frame| new.fullness_beside(held).is_ge() && new.oldest + 2 * TICK >= held.oldest;
         let is_as_good = held.is_none_or(|held| new.as_ref().is_some_and(|new| is_no_worse(&new.frame, &held.frame)));
         if let Some(echo) = down.echo.filter(|_| is_as_good) {
-            let chosen = self.chosen;
             self.hear_echo(rank, echo, &schedule, post);
-            if self.chosen != chosen {
-                // The new host must be told so, once a better one has had time to echo the same frame.
-                self.owed = self.owed.min(now + schedule.trip / 2);
-            }
         }
         if let Some(terms) = down.terms.filter(|_| rank == self.chosen || self.rhythm.is_none()) {
             self.rhythm = Some(Rhythm::from_terms(terms, sender.sent));
@@ -241,7 +242,7 @@ impl Child {
     }
 
     fn sent_at(&self) -> Instant {
-        self.sent_times.front().copied().unwrap_or(Instant::LONG_AGO)
+        self.notes.front().map_or(Instant::LONG_AGO, |note| note.at)
     }
 
     fn sendable(&self, now: Instant) -> Option<&Arc<Frame>> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::timers::Timer;
-use super::{Change, Child, Ranks, Role, SOONEST, Unechoed};
+use super::{Change, Child, Ranks, Role, SOONEST, Sent, Unechoed};
 use crate::edge::{Dated, Header, Kind, Note, Post, Schedule, Span, Up};
 use crate::timing::{CALL_LIFE, LEASE, PACE, TICK};
 use crate::{Frame, Instant};
@@ -79,11 +79,11 @@ impl Child {
     }
 
     fn note_sent(&mut self, frame: &Arc<Frame>, kind: Kind, schedule: &Schedule, now: Instant) {
+        let echo_due = now + if kind == Kind::Plain { schedule.patience } else { schedule.trip };
         self.unechoed = Some(match (self.unechoed, kind) {
             (Some(unechoed), Kind::Plain) => unechoed,
             (Some(unechoed), _) => Unechoed { next_try: now + schedule.retry(), ..unechoed },
-            (None, Kind::Plain) => Unechoed { since: now, next_try: now + schedule.patience },
-            (None, _) => Unechoed { since: now, next_try: now + schedule.trip },
+            (None, _) => Unechoed { since: now, next_try: echo_due },
         });
         self.unechoed.take_if(|_| self.is_retiring);
         // The next beat that is a tick away, unless that is too late for this frame or would bring no fresher one.
@@ -97,12 +97,13 @@ impl Child {
         .max(now + SOONEST);
         // While values keep moving, a host must soon see that it has lost sight of them.
         if self.change != Change::None && now - std::mem::replace(&mut self.moved, now) < 2 * TICK {
-            self.due = self.due.min(now + TICK * 5 / 4);
-        } else if kind == Kind::Urgent && now - self.moved < 2 * TICK && now < promised {
+            self.due = self.due.min(now + SOONEST);
+        } else if now < promised && self.sent.as_ref().is_some_and(|sent| frame.oldest - sent.oldest < PACE) {
+            // This is not yet the frame that was promised.
             self.due = self.due.min(promised);
         }
-        self.sent_times.retain(|&sent| now - sent < LEASE);
-        self.sent_times.push_front(now);
+        self.notes.retain(|note| now - note.at < LEASE);
+        self.notes.push_front(Sent { at: now, echo_due });
         (self.sent, self.number) = (Some(frame.clone()), self.number.wrapping_add(1));
         (self.change, self.owed, self.answered) = (Change::None, Instant::NEVER, self.answered.min(now));
     }
