@@ -104,18 +104,24 @@ fn a_retired_inverter_whose_plan_has_died_is_given_its_fail_safe() {
 fn a_bus_moves_to_another_controller() {
     let outcome = remodel(Stage::village("probe", 8.0), "bus", "f1b5,f1,p2", "f1b5,f1,p5").play();
     outcome.assert_undisturbed();
+    assert_it_moves_from_p2_to_p5_for_good(&outcome);
+}
+
+/// A twin of either site answers first whenever a packet is lost.
+#[track_caller]
+fn assert_it_moves_from_p2_to_p5_for_good(outcome: &Outcome) {
     let spells = outcome.spells("f1i1");
-    assert!(matches!(spells[..], [("p2", _), _, ..]) && spells.last().unwrap().0 == "p5", "{spells:?}");
-    assert!(spells[1..].iter().all(|spell| spell.0 != "p2"), "{spells:?}");
+    let moved = outcome.seconds(outcome.writes("oldest", "f1i1").find(|write| write.revision.0 > 1).unwrap().at);
+    assert!(spells.iter().rfind(|spell| spell.0 == "p2").is_some_and(|&(_, at)| at < moved), "{spells:?}");
+    assert!(spells.iter().any(|&(host, at)| host == "p5" && at < 5.9), "{spells:?}");
+    assert!(outcome.share_of("f1i1", "p5", 5.9) > 0.7, "{spells:?}");
 }
 
 #[test]
 fn a_bus_moves_to_another_controller_while_its_old_one_is_paused() {
     let stage = remodel(Stage::village("probe", 12.0), "bus", "f1b5,f1,p2", "f1b5,f1,p5");
     let outcome = stage.fault(1.9, Fault::Pause, named(&["p2"]), 4.0).play();
-    let spells = outcome.spells("f1i1");
-    assert!(spells[0].0 == "p2" && spells.iter().any(|&(host, at)| host == "p5" && at < 5.9), "{spells:?}");
-    assert!(spells[1..].iter().all(|spell| spell.0 != "p2") && outcome.share_of("f1i1", "p5", 5.9) > 0.7, "{spells:?}");
+    assert_it_moves_from_p2_to_p5_for_good(&outcome);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use poletop_language::Attachment;
 use poletop_record::Record;
 use poletop_scenario::{Conditions, Disk, Fault, ProgramText, Scenario, Who};
 use poletop_sim::{Options, simulate};
@@ -74,10 +75,10 @@ fn a_refused_first_program_is_an_error_with_the_reason() {
 
 #[test]
 fn links_that_are_too_slow_for_the_deadline_end_in_fail_safe() {
-    let Stage(mut scenario) = Stage::village("probe", 5.0);
+    // Gateways with links of their own could all be served by one substation controller.
+    let Stage(mut scenario) = Stage::village("probe", 5.0).attached(Attachment::Wired);
+    scenario.gateways.is_wired = true;
     scenario.links = Conditions { delay_ms: 1_100.0, ..Conditions::STANDARD };
-    // A substation controller hosts every part of its feeders, so it could serve them alone over quick links to gateways.
-    scenario.device_links = scenario.links;
     let record = simulate(&scenario, Options::default()).unwrap();
     assert!(poletop_verify::verify(&record).promises_kept());
     assert!(!record.run.all_controlled);

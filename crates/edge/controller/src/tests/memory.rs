@@ -107,6 +107,10 @@ fn slices_that_each_fit_are_not_taken_without_end() {
 #[test]
 fn a_small_slice_whose_assignments_or_edges_are_vast_is_not_taken() {
     assert_it_stays_within_its_memory(1, |_, slice| {
+        let inputs = &mut part_of(slice).gateways[0].inputs;
+        *inputs = vec![poletop_plan::Input { name: "x".repeat(10_000).into(), ..inputs[0].clone() }; 10_000].into();
+    });
+    assert_it_stays_within_its_memory(1, |_, slice| {
         let vast = Circuit { optional: vec![true; 100_000], ..Circuit::default() };
         part_of(slice).shapes.fill(poletop_plan::Shape::of(vast).0);
         add_gateways(part_of(slice), 1_000);

@@ -26,10 +26,13 @@ enum Host {
     Partial,
     /// It echoes, and has no answer.
     Blank,
+    /// It hears nothing, and goes on sending its last answer with its last echo.
+    Deaf,
 }
 
 struct Wire {
     now: Instant,
+    hop: Duration,
     sent: Vec<(Instant, usize, Note)>,
 }
 
@@ -43,7 +46,7 @@ impl Post for Wire {
     }
 
     fn hop(&self, _: NodeId) -> Duration {
-        HOP
+        self.hop
     }
 
     fn age_for(&self, _: NodeId, then: Instant) -> Option<Duration> {
@@ -59,12 +62,15 @@ struct Rig {
     child: Child,
     wire: Wire,
     hosts: [Host; 4],
-    /// What is added to its counts at each tick.
+    /// What is added to its counts with each frame, and how often it makes one.
     change: Stir,
+    period: Duration,
     stir: Stir,
     rhythm: Rhythm,
     /// Each with when it arrives.
     replies: Vec<(Instant, Sender, Note)>,
+    /// By host.
+    last_replies: [Option<Note>; 4],
     oldest_answer: Duration,
 }
 
@@ -73,12 +79,14 @@ impl Rig {
     fn new() -> Rig {
         let mut rig = Rig {
             child: Child::new(CHANNEL, (0..4).map(NodeId).collect(), Role::Gateway),
-            wire: Wire { now: Instant(0), sent: Vec::new() },
+            wire: Wire { now: Instant(0), hop: HOP, sent: Vec::new() },
             hosts: [Host::Well; 4],
             change: Stir::default(),
+            period: TICK,
             stir: Stir::default(),
             rhythm: Rhythm::at_root([(HOP, Duration::ZERO)].into_iter(), None, Instant(0)),
             replies: Vec::new(),
+            last_replies: Default::default(),
             oldest_answer: Duration::ZERO,
         };
         rig.run(SECOND * 5);
@@ -100,7 +108,7 @@ impl Rig {
                 self.child.take(answer);
             }
         }
-        if now.0 % TICK.as_micros() as i64 == 0 {
+        if now.0 % self.period.as_micros() as i64 == 0 {
             self.stir = self.stir.plus(self.change);
             self.child
                 .offer(Arc::new(Frame { stirs: smallvec![self.stir], ..Frame::empty(self.wire.next_number(), now) }));
@@ -125,8 +133,11 @@ impl Rig {
         let down = Header::Down(Down { echo: Some(up.number), is_call: false, terms: Some(self.rhythm.terms(now)) });
         let sender = Sender { id: NodeId(rank as u64), is_gateway: false, boot: 1, sent: now };
         let arrives = now + if let Host::Slow(delay) = host { delay } else { HOP };
-        if host != Host::Dead && (up.counts_on_us() || up.kind == Kind::Urgent) {
-            self.replies.push((arrives, sender, Note::new(CHANNEL, down, (host != Host::Blank).then_some(answer))));
+        if host == Host::Deaf {
+            self.replies.extend(self.last_replies[rank].clone().map(|reply| (arrives, sender, reply)));
+        } else if host != Host::Dead && (up.counts_on_us() || up.kind == Kind::Urgent) {
+            let reply = Note::new(CHANNEL, down, (host != Host::Blank).then_some(answer));
+            self.replies.push((arrives, sender, self.last_replies[rank].insert(reply).clone()));
         }
     }
 }
@@ -153,6 +164,60 @@ fn no_lease_ends_whenever_three_hosts_die_and_the_first_is_soon_found_again() {
         rig.hosts.fill(Host::Well);
         rig.run(LEASE);
         assert_eq!(rig.child.host(), Some(NodeId(0)));
+    }
+}
+
+#[test]
+fn a_busy_child_leaves_a_host_that_is_dead_or_deaf_at_the_first_echo_that_it_misses() {
+    for (host, news) in [(Host::Dead, 0), (Host::Dead, 1), (Host::Deaf, 0), (Host::Deaf, 1)] {
+        for phase in 0..40 {
+            let mut rig = Rig::new();
+            rig.change = Stir { news, moves: 1 };
+            rig.run(SECOND + STEP * phase);
+            rig.hosts[0] = host;
+            rig.run(TICK + rig.child.schedule(&rig.wire).patience + HOP + STEP);
+            assert_eq!(rig.child.host(), Some(NodeId(1)), "in phase {phase}");
+            rig.run(LEASE * 2);
+            assert_eq!(rig.child.host(), Some(NodeId(1)), "in phase {phase}");
+        }
+    }
+}
+
+#[test]
+fn a_child_whose_hosts_are_all_dead_sends_about_two_packets_a_tick_and_soon_finds_any_that_returns() {
+    for (phase, rank) in (0..120).zip((0..4).cycle()) {
+        let mut rig = Rig::new();
+        rig.hosts.fill(Host::Dead);
+        rig.run(LEASE * 3 + STEP * phase);
+        let notes = rig.run(SECOND * 10);
+        assert!(notes.iter().sum::<usize>() <= 110, "{notes:?}");
+        rig.hosts[rank] = Host::Well;
+        rig.run(TICK * 4);
+        assert_eq!(rig.child.host(), Some(NodeId(rank as u64)), "in phase {phase}");
+        assert!(rig.wire.now - rig.child.answer().unwrap().frame.oldest < SECOND, "in phase {phase}");
+    }
+}
+
+#[test]
+fn a_gateway_whose_link_is_queueing_tries_every_host_before_its_leases_end() {
+    for phase in 0..220 {
+        let mut rig = Rig::new();
+        rig.run(STEP * phase);
+        (rig.hosts, rig.wire.hop) = ([Host::Dead; 4], SECOND);
+        let left = rig.child.answer().unwrap().frame.oldest + LEASE - rig.wire.now;
+        assert!(rig.run(left).iter().all(|&notes| notes > 0), "in phase {phase}");
+    }
+}
+
+#[test]
+fn a_new_list_of_hosts_keeps_only_the_answer_of_one_that_stays() {
+    for (hosts, kept) in [([5, 0], Some((NodeId(0), 1))), ([5, 1], None)] {
+        let mut rig = Rig::new();
+        rig.child.set_hosts(hosts.map(NodeId).into());
+        assert_eq!(rig.child.answer().map(|answer| (answer.host, answer.rank)), kept);
+        rig.wire.sent.clear();
+        rig.child.send(&mut rig.wire);
+        assert_eq!(Vec::from_iter(rig.wire.sent.iter().map(|&(_, to, _)| to as u64)), hosts);
     }
 }
 
@@ -192,7 +257,7 @@ fn endless_news_stays_under_the_ceiling_whoever_is_dead_and_the_last_is_sent() {
     for dead in 0..16 {
         let mut rig = Rig::new();
         rig.hosts = [1, 2, 4, 8].map(|bit| if dead & bit == 0 { Host::Well } else { Host::Dead });
-        rig.change = Stir { news: 1, moves: 1 };
+        (rig.change, rig.period) = (Stir { news: 1, moves: 1 }, STEP);
         let notes = rig.run(SECOND * 60);
         // Three packets a tick, to all hosts together.
         assert!(notes.iter().sum::<usize>() <= 60 * 5 * 3, "{notes:?}");
