@@ -43,6 +43,7 @@ pub struct Basis {
     watched: Option<Instant>,
     restarted: Option<Instant>,
     news: u32,
+    moves: u16,
     route: u64,
     pub(crate) pasts: Pasts,
 }
@@ -128,6 +129,7 @@ impl Computation {
                 },
             ),
         };
+        let mut moves = above.map_or(0, |frame| frame.moves);
         let own = joined.own_view();
         if own.has_refused {
             node.note_malformed();
@@ -144,6 +146,7 @@ impl Computation {
             let (missing, unreached) = (with_own(|it| it.missing), with_own(|it| it.unreached));
             coverage = Coverage { missing, unreached, ..coverage.and(own.coverage) };
             (oldest, news) = (oldest.min(own.oldest), news.wrapping_add(own.news));
+            moves = moves.wrapping_add(own.moves);
         }
         // The parent's age covers these too, but our own knowledge does not rest on its word.
         oldest = views_up().map(|view| view.oldest).fold(oldest, Instant::min);
@@ -151,7 +154,7 @@ impl Computation {
         let route = self.down.routes.number(below.chain([parent]), node);
         let pasts = self.circuit.replay.as_mut().map(|it| it.down(views, above, oldest, now)).unwrap_or_default();
         let (watched, restarted) = (watched_until(views, above), restarted_at(views, above));
-        Basis { id, joined, oldest, coverage, unread, watched, restarted, news, route, pasts }
+        Basis { id, joined, oldest, coverage, unread, watched, restarted, news, moves, route, pasts }
     }
 
     /// The answer of the last pass down for one child or gateway. It is `None` for a site that is not in the cut, since that
@@ -188,6 +191,7 @@ impl Computation {
             watched: basis.watched.map(|until| Since::new(until, basis.oldest)),
             restarted: basis.restarted.map(|at| Since::new(at, basis.oldest)),
             news: basis.news,
+            moves: basis.moves,
             route: basis.route,
             ..basis.coverage.frame(basis.id, basis.oldest)
         }

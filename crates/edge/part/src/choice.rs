@@ -67,6 +67,7 @@ impl Computation {
             watched: view.watched_until().map(|until| Since::new(until, view.oldest)),
             restarted: view.restarted_at().filter(|_| past != Past::Untimed).map(|at| Since::new(at, view.oldest)),
             news: view.news,
+            moves: view.moves,
             route,
             descent_ms: Frame::timing(view.depth),
             stirs,

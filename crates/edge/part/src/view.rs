@@ -35,8 +35,9 @@ pub struct View {
     pub unread: Unread,
     /// Whether it lacks a frame that it was given, because no readings could have made that.
     pub(crate) has_refused: bool,
-    /// The sum of their counts of news.
+    /// The sum of their counts of news, and that of moves.
     pub news: u32,
+    pub moves: u16,
     /// As [`Sight::depth`].
     pub depth: Duration,
     /// For each of them that was given up, or restarted, within the time that pasts cover. It is empty if no timer depends on them.
@@ -99,7 +100,8 @@ impl View {
         }
         let oldest = frames.iter().flatten().map(|heard| heard.frame.oldest).fold(now, Instant::min);
         let news = frames.iter().flatten().map(|heard| heard.frame.news).fold(0, u32::wrapping_add);
-        View { frames, oldest, coverage, unread, has_refused, news, depth, departed, cuts }
+        let moves = frames.iter().flatten().map(|heard| heard.frame.moves).fold(0, u16::wrapping_add);
+        View { frames, oldest, coverage, unread, has_refused, news, moves, depth, departed, cuts }
     }
 
     /// For a twin to [adopt](Computation::adopt) it, with the lanes above this depth. `None` if a twin could not, since its

@@ -43,6 +43,8 @@ pub struct Frame {
     pub restarted: Option<Since>,
     /// The sum of the gateways' counts of news. Of two hosts' frames, the one with more has seen more.
     pub news: u32,
+    /// The same for moves. It wraps. In a calm scope a move changes no date, so nothing else tells which frame has it.
+    pub moves: u16,
     /// Of two frames from one start of one sender that have the same route, the later has no older reading. It changes with a
     /// failover at any level.
     pub route: u64,
@@ -78,6 +80,7 @@ impl Frame {
             watched: None,
             restarted: None,
             news: 0,
+            moves: 0,
             route: 0,
             descent_ms: 0,
             stirs: SmallVec::new(),
@@ -125,6 +128,10 @@ impl Frame {
     /// In the readings of the lower end of its edge.
     pub fn has_counted_news_since(&self, old: &Frame) -> bool {
         old.stirs.iter().zip(&self.stirs).any(|(old, new)| old.news != new.news)
+    }
+
+    pub fn moves_beside(&self, other: &Frame) -> Ordering {
+        self.moves.wrapping_sub(other.moves).cast_signed().cmp(&0)
     }
 
     /// Whether it says more than `old`, and not only the same on fresher readings. Its values are judged by their bands.

@@ -4,6 +4,7 @@ use poletop_language::Grid;
 use poletop_record::{Answer, Source};
 use poletop_scenario::{Disk, Fault, Happening, PlantEvent, ProgramText, Request};
 
+use crate::outcome::Outcome;
 use crate::stage::{KILL, SILENCE, Stage, example, named, second_probe, seconds};
 
 /// Deploys the grid model with one piece of one sheet's text replaced.

@@ -4,12 +4,11 @@
 use poletop_compiler::explain::{LinkModel, Report};
 use poletop_lakeshore::Size;
 use poletop_language::{Attachment, Grid};
-use poletop_plan::Slice;
 use poletop_record::Source;
 use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, Request, Roster, cells};
 
 use crate::outcome::Outcome;
-use crate::stage::{CUT, KILL, SILENCE, Stage, example, name_of, named, second_probe, seconds};
+use crate::stage::{CUT, KILL, SILENCE, Stage, example, named, second_probe, seconds};
 
 /// Both are on the feeder f1.
 const GATEWAY: &str = "bus/f1b5";
@@ -19,12 +18,6 @@ fn flat(length: f64) -> Stage {
     let stage = Stage::village("probe", length).attached(Attachment::Standard);
     assert!(stage.slices().iter().flat_map(|slice| &slice.parts).all(|part| part.parent.is_none()));
     stage
-}
-
-fn hosts_of(stage: &Stage, gateway: &str) -> Vec<String> {
-    let serves = |slice: &Slice| slice.assignments().iter().any(|it| &*it.gateway == gateway);
-    let (site, roster) = (stage.slices().into_iter().find(serves).unwrap(), Roster::of(&stage.0.grid));
-    site.label.hosts.iter().map(|&host| name_of(&roster, host).to_owned()).collect()
 }
 
 /// The first of the victims was serving the inverter when they failed at second 2, and another host then took over.
@@ -46,7 +39,7 @@ fn remodel(stage: Stage, at: f64, grid: Grid) -> Stage {
 fn a_feeder_goes_on_however_its_first_host_fails() {
     for fault in [KILL, SILENCE, Fault::Pause, Fault::Kill { disk: Disk::Empty }] {
         for stage in flat(10.0).draws(3) {
-            let hosts = hosts_of(&stage, GATEWAY);
+            let hosts = stage.hosts_of(GATEWAY);
             let outcome = stage.fault(2.0, fault, named(&hosts[..1]), 4.0).play();
             assert_taken_over(&outcome, &hosts[..1]);
             assert!(outcome.spells(INVERTER).iter().any(|&(host, from)| host == hosts[0] && from >= 6.0));
@@ -57,14 +50,14 @@ fn a_feeder_goes_on_however_its_first_host_fails() {
 #[test]
 fn a_feeder_goes_on_with_two_or_three_of_its_hosts_down() {
     for (count, fault) in [(2, KILL), (2, SILENCE), (3, KILL), (3, SILENCE)] {
-        let hosts = hosts_of(&flat(8.0), GATEWAY);
+        let hosts = flat(8.0).hosts_of(GATEWAY);
         assert_taken_over(&flat(8.0).fault(2.0, fault, named(&hosts[..count]), 4.0).play(), &hosts[..count]);
     }
 }
 
 #[test]
 fn a_feeder_goes_on_when_each_of_its_hosts_is_cut_off_from_all_other_controllers() {
-    let hosts = hosts_of(&flat(8.0), GATEWAY);
+    let hosts = flat(8.0).hosts_of(GATEWAY);
     hosts.iter().fold(flat(8.0), |stage, host| stage.fault(2.0, CUT, named(&[host]), 4.0)).play().assert_undisturbed();
 }
 
@@ -73,14 +66,14 @@ fn a_large_feeder_is_computed_at_its_substation_and_outlasts_a_fire_there() {
     let size = Size { controllers: 24, inverters: Some(300), feeders: Some(2), largest: Some(280) };
     let stage = Stage::on(poletop_lakeshore::generate(size, 1).unwrap(), example("probe"), 7.0);
     let stage = stage.attached(Attachment::Standard);
-    assert_eq!(hosts_of(&stage, GATEWAY)[..2], ["s1a", "s1b"]);
+    assert_eq!(stage.hosts_of(GATEWAY)[..2], ["s1a", "s1b"]);
     let victims = ["s1a", "s1b", "s1c"].map(str::to_owned);
     assert_taken_over(&stage.fault(2.0, SILENCE, named(&victims), 4.0).play(), &victims);
 }
 
 #[test]
 fn with_all_its_hosts_dead_a_feeder_fails_safe_within_two_seconds_and_no_other_area_does() {
-    let hosts = hosts_of(&flat(9.0), GATEWAY);
+    let hosts = flat(9.0).hosts_of(GATEWAY);
     let outcome = flat(9.0).fault(2.0, SILENCE, named(&hosts), 5.0).play();
     for inverter in outcome.inverters("feeder", "f1") {
         let held = outcome.writes("oldest", inverter).take_while(|write| outcome.seconds(write.at) <= 4.0).last();
@@ -92,7 +85,7 @@ fn with_all_its_hosts_dead_a_feeder_fails_safe_within_two_seconds_and_no_other_a
 #[test]
 fn a_deploy_causes_no_failsafe_though_the_first_host_is_away_or_fails_just_after() {
     for fails_at in [1.0, 3.6] {
-        let hosts = hosts_of(&flat(9.0), GATEWAY);
+        let hosts = flat(9.0).hosts_of(GATEWAY);
         let outcome = flat(9.0).fault(fails_at, SILENCE, named(&hosts[..1]), 5.0).deploy(3.0, second_probe()).play();
         outcome.assert_all_saved();
         outcome.assert_no_failsafe();
@@ -103,7 +96,7 @@ fn a_deploy_causes_no_failsafe_though_the_first_host_is_away_or_fails_just_after
 #[test]
 fn a_grid_goes_flat_and_back_with_no_failsafe() {
     let deep = Stage::village("probe", 12.0);
-    let (deep_grid, [before, after]) = (deep.0.grid.clone(), [&deep, &flat(0.0)].map(|it| hosts_of(it, GATEWAY)));
+    let (deep_grid, [before, after]) = (deep.0.grid.clone(), [&deep, &flat(0.0)].map(|it| it.hosts_of(GATEWAY)));
     assert_ne!(before[0], after[0]);
     let outcome = remodel(remodel(deep, 1.0, flat(0.0).0.grid), 7.0, deep_grid).play();
     outcome.assert_all_saved();
@@ -116,7 +109,7 @@ fn a_feeder_leaves_poles_that_are_declared_narrow_with_no_failsafe_and_no_new_pl
     let mut narrow = flat(0.0);
     let roster = Roster::of(&narrow.0.grid);
     narrow.0.grid.describe_controllers("kbit_s", |row| if roster.0[row].is_pole { "256" } else { "" });
-    let first = hosts_of(&narrow, GATEWAY).swap_remove(0);
+    let first = narrow.hosts_of(GATEWAY).swap_remove(0);
     assert!(first.starts_with('s'));
     let outcome = remodel(flat(8.0), 1.0, narrow.0.grid).play();
     outcome.assert_undisturbed();
@@ -127,7 +120,7 @@ fn a_feeder_leaves_poles_that_are_declared_narrow_with_no_failsafe_and_no_new_pl
 #[test]
 fn a_gateway_with_an_empty_disk_finds_hosts_that_are_none_of_its_contacts() {
     let stage = flat(10.0);
-    let hosts = hosts_of(&stage, GATEWAY);
+    let hosts = stage.hosts_of(GATEWAY);
     let buses = cells(&stage.0.grid, "bus", ["id", "feeder", "controller"]);
     let is_apart = |[_, feeder, pole]: &&[&str; 3]| *feeder == "f1" && hosts.iter().all(|host| host != pole);
     let (buses, fault) = (vec![buses.iter().find(is_apart).unwrap()[0].to_owned()], Fault::Kill { disk: Disk::Empty });

@@ -121,6 +121,13 @@ impl Stage {
         hosts.into_iter().map(|host| name_of(&roster, host).to_owned()).collect()
     }
 
+    /// Those of this gateway's site, best first.
+    pub fn hosts_of(&self, gateway: &str) -> Vec<String> {
+        let serves = |slice: &Slice| slice.assignments().iter().any(|it| &*it.gateway == gateway);
+        let (site, roster) = (self.slices().into_iter().find(serves).unwrap(), Roster::of(&self.0.grid));
+        site.label.hosts.iter().map(|&host| name_of(&roster, host).to_owned()).collect()
+    }
+
     pub fn play(self) -> Outcome {
         self.play_with(Options::default())
     }

@@ -90,11 +90,12 @@ impl Reader {
         let oldest = taken.iter().flatten().map(|reading| reading.taken).fold(now, Instant::min);
 
         let lanes = charge.duty.inputs.iter().map(|input| usize::from(input.lane) + 1).max().unwrap_or(0);
-        let (mut news, mut stirs) = (0, smallvec![Stir::default(); lanes]);
+        let (mut news, mut moves, mut stirs) = (0, 0, smallvec![Stir::default(); lanes]);
         if let Some(last) = &self.last {
             stirs.clone_from(&last.stirs);
             news =
                 last.news.wrapping_add(count_stirs(&charge.duty.inputs, &last.rows, &rows, bands, &mut stirs).into());
+            moves = last.moves.wrapping_add((stirs != last.stirs).into());
         }
         let absence = |input: &Input| input.is_held.then(|| devices.states.absence(input, charge.as_of)).flatten();
         let unread = charge.duty.inputs.iter().filter_map(|input| Some((input.lane, absence(input)?))).collect();
@@ -110,6 +111,7 @@ impl Reader {
             watched: watched.map(|until| Since::new(until, oldest)),
             restarted: restarted.map(|at| Since::new(at, oldest)),
             news,
+            moves,
             stirs,
             rows,
             past,

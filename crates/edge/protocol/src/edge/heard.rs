@@ -34,14 +34,17 @@ impl Heard {
             // The same readings look a little younger by one way than by another.
             return frame.oldest > held.oldest + TICK / 2;
         }
-        // Counts of news fall when a node restarts. But readings that were all taken after the news cannot have missed it.
-        let news = match frame.news.cmp(&held.news) {
+        // Moves are not worth much of a lease.
+        let are_of_an_age = frame.oldest.max(held.oldest) - frame.oldest.min(held.oldest) < 2 * TICK;
+        let moves = if are_of_an_age { frame.moves_beside(held) } else { Ordering::Equal };
+        // Counts fall when a node restarts. But readings that were all taken after a change cannot have missed it.
+        let changes = match frame.news.cmp(&held.news).then(moves) {
             Ordering::Less if frame.oldest > self.came => Ordering::Equal,
-            news => news,
+            changes => changes,
         };
-        // Any twin may be the first with news, but only the best host follows that with the moves.
+        // Each change of host is a new route, so the best is favoured.
         let date = |it: &Heard| it.frame.oldest - TICK / 4 * it.rank as u32;
-        frame.fullness_beside(held).then(news).then(date(new).cmp(&date(self))).is_gt()
+        frame.fullness_beside(held).then(changes).then(date(new).cmp(&date(self))).is_gt()
     }
 
     pub fn remote(&self) -> Remote {

@@ -110,6 +110,7 @@ fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mu
     let mut writer = Writer::default();
     writer.always(&(age_ms, frame.id));
     writer.field(&frame.news);
+    writer.field(&frame.moves.to_le_bytes());
     writer.field(&frame.route);
     writer.list(&frame.stirs);
     writer.list(&frame.answers);
@@ -138,6 +139,7 @@ fn read_frame(bytes: &[u8]) -> Option<Dated> {
         id,
         oldest: Instant::LONG_AGO,
         news: reader.field()?,
+        moves: u16::from_le_bytes(reader.field()?),
         route: reader.field()?,
         stirs: reader.list()?,
         answers: reader.list()?,
@@ -306,6 +308,7 @@ mod tests {
             watched: since(6_000),
             restarted: since(7_000),
             news: 8,
+            moves: 700,
             route: 9,
             descent_ms: 10,
             stirs: smallvec![Stir::default(); 2],

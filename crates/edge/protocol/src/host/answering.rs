@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use poletop_plan::Band;
 
-use super::caller::{News, Service};
+use super::caller::{Caller, News, Service};
 use super::table::Table;
 use super::{Host, Place, Post, Telling};
 use crate::edge::Rhythm;
-use crate::timing::{LEASE, TICK};
+use crate::timing::{LEASE, SOONEST, TICK};
 use crate::{Frame, Instant};
 
 impl Host {
@@ -21,12 +21,15 @@ impl Host {
             place.answer = answer;
             let (wants, is_its_own) = (&place.wants, now - place.sent_news < self.rhythm.linger + TICK);
             let news = has_news.then_some(News { wants, is_its_own, is_first: now < self.first_until });
+            let carrier = self.twins.iter().position(|&twin| Some(twin) == place.carrier);
+            let is_an_orphan = carrier.is_some_and(|twin| now - self.twins_heard[twin] > SOONEST);
             for (rank, caller) in self.callers[place.callers.clone()].iter_mut().enumerate() {
                 // Every host tells those of the child's that are at work. Each of the others is told by one.
                 let is_at_work = caller.has_chosen_us(now) || held.is_none_or(|held| held.host == caller.node);
                 let news = news.filter(|_| rank == 0 || is_at_work || rank % hosts == self.rank);
+                let orphans = (is_an_orphan && is_at_work).then_some(wants);
                 if let Some(answer) = &place.answer {
-                    caller.offer(answer, news, &self.rhythm, now);
+                    caller.offer(answer, news, orphans, &self.rhythm, now);
                 }
                 is_telling |= caller.told_news >= now;
             }
@@ -107,7 +110,9 @@ impl Host {
         while let Some(at) = self.timers.by(now) {
             let place = self.callers[at].place;
             let service = service(&self.table, &self.places, place, &self.rhythm, now < self.needed_until);
-            if self.callers[at].send(service, 1 + self.twins.len(), post) {
+            let is_a_move = self.callers[at].is_owed_a_move();
+            let is_answered = self.callers[at].send(service, 1 + self.twins.len(), post);
+            if is_answered {
                 has_answered = true;
                 // A child that has its echo will not send that frame to a twin.
                 if service.held.is_some_and(|held| self.outbox.is_ahead(place, &held.frame)) {
@@ -122,6 +127,9 @@ impl Host {
             let next = self.callers[at].next_timer(service, now);
             assert!(next > now, "a note settles all that is due");
             self.timers.set(at, next);
+            if is_answered && is_a_move {
+                self.follow_up(at, now);
+            }
             if self.callers[at].called == now {
                 self.note_call(place, now);
             }
@@ -130,6 +138,23 @@ impl Host {
             self.mirror(post);
         }
         has_answered
+    }
+
+    /// Only one host tells a move, and a calm child would not notice its loss until the next beat. So a gateway is told again,
+    /// and a part is called if it says nothing, since it may have died.
+    fn follow_up(&mut self, at: usize, now: Instant) {
+        let Caller { place, told_move, .. } = &mut self.callers[at];
+        // In a run of moves, each makes up for the last.
+        let by = now + if now - *told_move < 2 * TICK { SOONEST } else { TICK / 2 };
+        *told_move = now;
+        let place = &mut self.places[*place];
+        if place.is_gateway {
+            self.callers[at].owe(by);
+        } else {
+            (place.due, place.uncalled_due) = (place.due.min(by), place.uncalled_due.min(by));
+        }
+        let callers = place.callers.clone();
+        self.arm(callers, now);
     }
 }
 

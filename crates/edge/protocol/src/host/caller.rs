@@ -35,6 +35,10 @@ pub struct Caller {
     asked: (u8, Instant),
     /// When it must be sent the answer, whatever that says.
     owed: Instant,
+    /// Whether the answer has moved since it was last sent.
+    has_moved: bool,
+    /// When it was last sent a move that it was not waiting for.
+    pub told_move: Instant,
     sent: Option<Arc<Frame>>,
     sent_at: Instant,
     /// When it was last told the host's rhythm, and the beat of that.
@@ -111,6 +115,8 @@ impl Caller {
             due: Instant::LONG_AGO,
             asked: (0, Instant::LONG_AGO),
             owed: Instant::NEVER,
+            has_moved: false,
+            told_move: Instant::LONG_AGO,
             sent: None,
             sent_at: Instant::LONG_AGO,
             told_terms: Instant::LONG_AGO,
@@ -180,9 +186,17 @@ impl Caller {
         self.chosen_until.max(self.asked.1 + rhythm.linger + TICK)
     }
 
-    /// Takes note of a new answer, and of any `news` that it was computed for.
-    pub fn offer(&mut self, answer: &Frame, news: Option<News>, rhythm: &Rhythm, now: Instant) {
-        let change = news.map_or(Change::None, |news| self.weigh(answer, news, now));
+    /// Takes note of a new answer, and of any `news` that it was computed for. If the child's own host may be dead, this one
+    /// follows the `orphans` bands for it.
+    pub fn offer(
+        &mut self,
+        answer: &Frame,
+        news: Option<News>,
+        orphans: Option<&Wants>,
+        rhythm: &Rhythm,
+        now: Instant,
+    ) {
+        let change = news.map_or(Change::None, |news| self.weigh(answer, news.wants, news.is_its_own, now));
         // Many gateways see one event within a tick.
         let spaced = |last: Instant| now.max(last + TICK / 4);
         let told_at = match change {
@@ -207,15 +221,20 @@ impl Caller {
             now < self.listens_until(rhythm) && self.sent.as_ref().is_some_and(|it| answer.missing < it.missing);
         let is_ours = self.has_chosen_us(now);
         let lacks_a_token = change > Change::None && (is_ours || news.is_some_and(|news| news.is_first));
+        let is_a_move = if is_ours {
+            self.sent.as_ref().is_none_or(has_moved)
+        } else {
+            orphans.is_some_and(|wants| self.weigh(answer, wants, false, now) > Change::None)
+        };
         // Otherwise it goes with the news that is about to be told.
-        if now >= self.told_news && (is_fuller || lacks_a_token || is_ours && self.sent.as_ref().is_none_or(has_moved))
-        {
+        if now >= self.told_news && (is_fuller || lacks_a_token || is_a_move) {
+            self.has_moved = true;
             self.owe(self.moves.ready_at());
         }
     }
 
-    /// What an answer with news is to this child.
-    fn weigh(&self, answer: &Frame, News { wants, is_its_own, .. }: News, now: Instant) -> Change {
+    /// What an answer is to this child.
+    fn weigh(&self, answer: &Frame, wants: &Wants, is_its_own: bool, now: Instant) -> Change {
         let sent = self.sent.as_ref().filter(|_| now - self.sent_at < LEASE);
         // Its bands may be from before it had that.
         let since_sent = sent.map(|sent| Change::between(&sent.rows, &answer.rows, wants.bands(now)));
@@ -296,6 +315,11 @@ impl Caller {
         self.has_chosen_us(post.now()) && post.age_for(self.node, answer.oldest).is_none()
     }
 
+    /// Whether the answer has moved, and the child would not miss it, since it is waiting for no echo.
+    pub fn is_owed_a_move(&self) -> bool {
+        self.has_moved && self.asked.1 <= self.sent_at
+    }
+
     /// Sends a note, if one is due. The part has this many `hosts`. Says whether an answer went.
     pub fn send(&mut self, service: Service, hosts: usize, post: &mut impl Post) -> bool {
         let now = post.now();
@@ -312,6 +336,7 @@ impl Caller {
         let answer = service.answer.filter(|answer| is_wanted && now - answer.oldest < LEASE);
         if let Some(answer) = answer {
             self.moves.take(now);
+            self.has_moved = false;
             (self.owed, self.sent, self.sent_at) = (Instant::NEVER, Some(answer.clone()), now);
         }
         // A host with nothing to give echoes nothing, so that its children turn to its twins.

@@ -44,11 +44,18 @@ impl Host {
             self.first_until = self.first_until.max(until);
         }
         self.need_until(until, now);
-        self.places[place].due = self.callers[at].due;
+        // A twin of the child may have nothing new to give, and must not put off the calls to its other hosts.
+        if !was_called_for || self.oldest_of(place) > before + TICK / 4 {
+            self.places[place].due = self.callers[at].due;
+        }
         if !was_called_for {
             self.places[place].uncalled_due = self.callers[at].due;
             self.places[place].carrier.take_if(|_| up.counts_on_us());
         } else if was_ours || now > self.places[place].uncalled_due + TICK / 2 {
+            // A part's own host may have died with the last answer.
+            if !self.places[place].is_gateway && !was_ours {
+                self.callers[at].owe(now);
+            }
             self.callers[at].stand_in_for_its_host();
         }
         if up.kind == Kind::News {

@@ -169,7 +169,10 @@ impl Table {
             let is_first_hand = row.carrier.is_some() && carrier.is_none();
             let is_as_good = frame.fullness_beside(old).is_ge()
                 && (is_first_hand && frame.oldest >= old.oldest
-                    || wins_a_tie && frame.oldest + TICK / 2 >= old.oldest && frame.news >= old.news);
+                    || wins_a_tie
+                        && frame.oldest + TICK / 2 >= old.oldest
+                        && frame.news >= old.news
+                        && frame.moves_beside(old).is_ge());
             if !is_as_good && !held.yields_to(&new, late) {
                 return false;
             }

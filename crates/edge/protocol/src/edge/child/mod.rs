@@ -11,7 +11,6 @@ mod timers;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use poletop_plan::NodeId;
 use smallvec::SmallVec;
@@ -20,11 +19,8 @@ use super::{
     Awaiting, Banding, Change, Channel, Header, Heard, NewsTokens, Note, Post, RepairTokens, Rhythm, TickTokens,
 };
 use crate::link::Sender;
-use crate::timing::{CALL_LIFE, LACK_LIFE, LEASE, TICK};
+use crate::timing::{CALL_LIFE, LACK_LIFE, LEASE, SOONEST, TICK};
 use crate::{Frame, Instant};
-
-/// No frame is promised sooner after the last, so that there is a new sample by then.
-const SOONEST: Duration = TICK.saturating_mul(5).checked_div(4).unwrap();
 
 type Ranks = SmallVec<[usize; 4]>;
 

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use super::timers::Timer;
-use super::{Change, Child, Ranks, Role, SOONEST, Sent, Unechoed};
+use super::{Change, Child, Ranks, Role, Sent, Unechoed};
 use crate::edge::{Dated, Header, Kind, Note, Post, Schedule, Span, Up};
-use crate::timing::{CALL_LIFE, LEASE, PACE, TICK};
+use crate::timing::{CALL_LIFE, LEASE, PACE, SOONEST, TICK};
 use crate::{Frame, Instant};
 
 impl Child {

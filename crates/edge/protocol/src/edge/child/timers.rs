@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use super::{Change, Child, Role, SOONEST};
+use super::{Change, Child, Role};
 use crate::edge::{Post, Rhythm, Schedule};
-use crate::timing::{LEASE, PACE, TICK};
+use crate::timing::{LEASE, PACE, SOONEST, TICK};
 use crate::{Frame, Instant};
 
 /// Every reason to send. Of those that are due, the first counts.
