@@ -225,15 +225,8 @@ impl Leaf {
         if out.time.doubts(heard.frame.oldest) && out.links.shares_our_clock(heard.host) == Some(true) {
             return Served::Taken;
         }
-        // A reading looks older by each hop to the root, and by each from there to here.
-        let (depth, hop) = (self.edge.rhythm(&out.links).depth, out.links.hop(heard.host));
         let received = Received { sender: heard.host, boot: heard.boot, frame: heard.frame.clone() };
-        running.serve(
-            &self.charge,
-            &Answer { received, host: &host.name, dating_error: depth + depth.max(hop) },
-            devices,
-            out,
-        )
+        running.serve(&self.charge, &Answer { received, host: &host.name }, devices, out)
     }
 
     /// Sends up what the rules make of the newest readings, if that is worth sending.

@@ -48,8 +48,6 @@ pub struct Origin<'a> {
     /// The name of the host whose answer they rest on.
     pub host: &'a Arc<str>,
     pub expires: Instant,
-    /// See [`Evidence::dating_error`].
-    pub dating_error: Duration,
 }
 
 #[derive(Default)]
@@ -145,7 +143,6 @@ impl Obedience {
                 expires,
                 held_since: spell.map(|spell| spell.since.time(frame.oldest)),
                 follows_a_dip: spell.is_some_and(|spell| spell.follows_a_dip),
-                dating_error: origin.dating_error,
                 planned: charge.started,
                 restarted: frame.restarted_at().filter(|_| !is_local),
                 missing: frame.missing % Frame::ORPHANED,

@@ -4,7 +4,6 @@
 //! needs nothing in it. Otherwise a gateway that is cut off would run an old program for ever.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use poletop_part::{Computation, Received, Sight, Unusable};
 use poletop_plan::{Band, NodeId};
@@ -61,8 +60,6 @@ pub struct Answer<'a> {
     pub received: Received,
     /// The name of the host that sent it.
     pub host: &'a Arc<str>,
-    /// The most that its way through the tree can have added to the age of a reading.
-    pub dating_error: Duration,
 }
 
 impl Running {
@@ -211,7 +208,6 @@ impl Running {
             is_local: parent.is_none(),
             host: answer.host,
             expires: commands.cut.oldest.min(frame.oldest) + LEASE,
-            dating_error: parent.map_or(Duration::ZERO, |_| answer.dating_error),
         };
         let Outcome { obeyed, is_put_off, goes_back } = self.obedience.obey(charge, commands, &origin, devices, out);
         if cut == own {
