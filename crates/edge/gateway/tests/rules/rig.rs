@@ -320,6 +320,7 @@ impl Rig {
             watched: None,
             restarted: None,
             news,
+            moves: 0,
             route,
             is_half_delivered,
             has_a_straggler: false,
