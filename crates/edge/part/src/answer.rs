@@ -145,8 +145,8 @@ impl Computation {
             };
             let (missing, unreached) = (with_own(|it| it.missing), with_own(|it| it.unreached));
             coverage = Coverage { missing, unreached, ..coverage.and(own.coverage) };
-            (oldest, news) = (oldest.min(own.oldest), news.wrapping_add(own.news));
-            moves = moves.wrapping_add(own.moves);
+            // Other branches' news must not make up for any that this view lacks.
+            (oldest, news, moves) = (oldest.min(own.oldest), own.news, moves.wrapping_add(own.moves));
         }
         // The parent's age covers these too, but our own knowledge does not rest on its word.
         oldest = views_up().map(|view| view.oldest).fold(oldest, Instant::min);

@@ -29,9 +29,9 @@ impl Child {
     /// Whether the `new` answer has news that could change a setpoint below. Most of a large scope's news is for other branches.
     pub fn brings_news(&self, old: &Frame, new: &Frame) -> bool {
         // A twin that has given no bands may have missed any number of answers in between.
-        let matters =
-            || self.banding.ours().is_none_or(|ours| Change::between(&old.rows, &new.rows, Some(ours)) > Change::None);
-        old.news != new.news && (new.has_counted_news_since(old) || matters())
+        let change = self.banding.ours().map(|ours| Change::between(&old.rows, &new.rows, Some(ours)));
+        change == Some(Change::News)
+            || old.news != new.news && (new.has_counted_news_since(old) || change != Some(Change::None))
     }
 
     /// Puts these bands on the words of the answer. A parent takes no bands to mean that nothing is needed, so it must be
