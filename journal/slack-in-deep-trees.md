@@ -17,7 +17,8 @@ The extra tick had been meant for poor links, where three hosts get each frame a
 | the root is cut off three times | 0.96, 1.05, **6** | 0.79, 0.92, 0 | 0.78, 0.90, 0 |
 | only a pole's fourth host can serve | 0.84, 1.09, **5** | 0.79, 0.94, 0 | 0.76, 0.91, 0 |
 
-So a failure now costs under 100 ms more than the worst loss of packets does. The last column is within the noise, and is kept for what one trace showed: a twin of the child had replied with a stale frame, and its promise of another held up every call for 460 ms.
+So a failure now costs under 100 ms more than the worst loss of packets does. The last column was for one trace, in which a child's twin replied with a stale frame, and its promise of another held up every call for 460 ms.
+It gained no more than the noise, had calm children called again and again, and was dropped.
 
 These gained nothing that 15 or 30 draws could show, and were dropped: passes each 200 ms, so that tokens build up; no token for a mere echo; telling the new host at once; pushing moves to any child that has sent an urgent frame; and calling a child's twins a round trip later.
 A pass as soon as the readings are 180 ms fresher took 10 to 30 ms off the medians and up to 110 ms off the worst, for up to 6% more packets between controllers.

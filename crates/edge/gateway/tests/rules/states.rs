@@ -382,7 +382,11 @@ fn a_timer_starts_again_from_a_dip_that_no_answer_told_of_in_its_time() {
 fn a_timer_allows_for_its_spell_having_been_dated_too_early() {
     let mut rig = with_timer();
     let since = rig.now;
-    hold(&mut rig, since, 10);
+    for _ in 0..10 {
+        // A round trip of 50 ms adds that much to an age, each way.
+        let held = Some(rig.now + ms(100) - since);
+        command(&mut rig, 0, Answer { held, age: ms(100), ..rate(1.0).into() });
+    }
     rig.wait(ms(50));
     assert_eq!(x(&rig), 2.0);
     rig.wait(ms(100));

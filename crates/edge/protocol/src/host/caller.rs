@@ -224,7 +224,8 @@ impl Caller {
         let is_a_move = if is_ours {
             self.sent.as_ref().is_none_or(has_moved)
         } else {
-            orphans.is_some_and(|wants| self.weigh(answer, wants, false, now) > Change::None)
+            self.sent.as_ref().is_none_or(|sent| sent.moves != answer.moves)
+                && orphans.is_some_and(|wants| self.weigh(answer, wants, false, now) > Change::None)
         };
         // Otherwise it goes with the news that is about to be told.
         if now >= self.told_news && (is_fuller || lacks_a_token || is_a_move) {

@@ -44,10 +44,7 @@ impl Host {
             self.first_until = self.first_until.max(until);
         }
         self.need_until(until, now);
-        // A twin of the child may have nothing new to give, and must not put off the calls to its other hosts.
-        if !was_called_for || self.oldest_of(place) > before + TICK / 4 {
-            self.places[place].due = self.callers[at].due;
-        }
+        self.places[place].due = self.callers[at].due;
         if !was_called_for {
             self.places[place].uncalled_due = self.callers[at].due;
             self.places[place].carrier.take_if(|_| up.counts_on_us());
