@@ -49,6 +49,10 @@ impl Host {
             self.places[place].uncalled_due = self.callers[at].due;
             self.places[place].carrier.take_if(|_| up.counts_on_us());
         } else if was_ours || now > self.places[place].uncalled_due + TICK / 2 {
+            // A part's own host may have died with the last answer.
+            if !self.places[place].is_gateway && !was_ours {
+                self.callers[at].owe(now);
+            }
             self.callers[at].stand_in_for_its_host();
         }
         if up.kind == Kind::News {

@@ -11,7 +11,6 @@ mod timers;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use poletop_plan::NodeId;
 use smallvec::SmallVec;
@@ -20,11 +19,8 @@ use super::{
     Awaiting, Banding, Change, Channel, Header, Heard, NewsTokens, Note, Post, RepairTokens, Rhythm, TickTokens,
 };
 use crate::link::Sender;
-use crate::timing::{CALL_LIFE, LACK_LIFE, LEASE, TICK};
+use crate::timing::{CALL_LIFE, LACK_LIFE, LEASE, SOONEST, TICK};
 use crate::{Frame, Instant};
-
-/// No frame is promised sooner after the last, so that there is a new sample by then.
-const SOONEST: Duration = TICK.saturating_mul(5).checked_div(4).unwrap();
 
 type Ranks = SmallVec<[usize; 4]>;
 
@@ -39,6 +35,12 @@ pub enum Role {
 /// The sender of a note is no host of the parent.
 #[derive(Debug)]
 pub struct Stranger;
+
+#[derive(Clone, Copy)]
+struct Sent {
+    at: Instant,
+    echo_due: Instant,
+}
 
 /// Frames that no host has echoed.
 #[derive(Clone, Copy)]
@@ -87,9 +89,9 @@ pub struct Child {
     measurement: Option<Instant>,
     /// The last frame that went other than in reply to a call.
     sent: Option<Arc<Frame>>,
-    /// The number of that note, and when each was sent for a lease before it, newest first.
+    /// The number of that note, and each note of the last lease, newest first.
     number: u8,
-    sent_times: VecDeque<Instant>,
+    notes: VecDeque<Sent>,
     /// When that note said that the next would be sent.
     due: Instant,
     unechoed: Option<Unechoed>,
@@ -136,7 +138,7 @@ impl Child {
             measurement: None,
             sent: None,
             number: 0,
-            sent_times: VecDeque::new(),
+            notes: VecDeque::new(),
             due: Instant::LONG_AGO,
             unechoed: None,
             callers: Ranks::new(),
@@ -196,12 +198,7 @@ impl Child {
             |new: &Frame, held: &Frame| new.fullness_beside(held).is_ge() && new.oldest + 2 * TICK >= held.oldest;
         let is_as_good = held.is_none_or(|held| new.as_ref().is_some_and(|new| is_no_worse(&new.frame, &held.frame)));
         if let Some(echo) = down.echo.filter(|_| is_as_good) {
-            let chosen = self.chosen;
             self.hear_echo(rank, echo, &schedule, post);
-            if self.chosen != chosen {
-                // The new host must be told so, once a better one has had time to echo the same frame.
-                self.owed = self.owed.min(now + schedule.trip / 2);
-            }
         }
         if let Some(terms) = down.terms.filter(|_| rank == self.chosen || self.rhythm.is_none()) {
             self.rhythm = Some(Rhythm::from_terms(terms, sender.sent));
@@ -241,7 +238,7 @@ impl Child {
     }
 
     fn sent_at(&self) -> Instant {
-        self.sent_times.front().copied().unwrap_or(Instant::LONG_AGO)
+        self.notes.front().map_or(Instant::LONG_AGO, |note| note.at)
     }
 
     fn sendable(&self, now: Instant) -> Option<&Arc<Frame>> {
