@@ -228,12 +228,21 @@ class Steps:
     def console(self) -> str:
         """What the page of the grid asks for again and again."""
         began = time.monotonic()
-        answer = self.cluster.get(self.cluster.leader(), "/v1/devices", self.limit_s)
+        answer = self.cluster.get(self.cluster.leader(), "/v1/devices?summed=true", self.limit_s)
         seconds = time.monotonic() - began
         if answer is None:
             return f"no answer after {seconds:.0f} s"
-        shown = sum(len(table["rows"]) for table in json.loads(answer)["readings"])
-        return f"{seconds:.2f} s, {shown / (len(self.buses) + len(self.inverters)):.0%} of devices"
+        feeders = json.loads(answer)["feeders"]
+        summed = sum(it["inverters"] - len(it.get("itemized", {}).get("inverter", [])) for it in feeders)
+        return f"{seconds:.2f} s, {summed / len(self.inverters):.1%} summed"
+
+    def point(self) -> str:
+        """One of SCADA's, just after a fact."""
+        self._run("put", "ceiling", f"feeder={self.feeders[7]}", f"pu=1.04{time.time_ns() % 999}", limit_s=self.limit_s)
+        began = time.monotonic()
+        answer = self.cluster.get(self.cluster.leader(), f"/v1/rows/peak?key={self.feeders[7]}", self.limit_s)
+        is_known = answer is not None and len(json.loads(answer)["table"]["rows"]) == 1
+        return f"{time.monotonic() - began:.2f} s" + ("" if is_known else ", with no value")
 
     def historian(self) -> str:
         """From a new historian's first question until it has stored a minute."""

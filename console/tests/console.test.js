@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 import { promisify } from "node:util";
-import { lakeshore } from "./lakeshore.js";
+import { itemize, lakeshore } from "./lakeshore.js";
 import { launch, photograph, POLETOP, ROOT, serve, visit } from "./rig.js";
 
 const folder = mkdtempSync(join(tmpdir(), "poletop-console-"));
@@ -48,8 +48,9 @@ async function draft(name, text) {
 
 /** Until the test ends, the page is given this grid in place of the village. */
 async function pretend(t, model, devices) {
-  await page.route("**/v1/model", (route) => route.fulfill({ json: model }));
-  await page.route("**/v1/devices*", (route) => route.fulfill({ json: devices }));
+  const json = { feeders: itemize(model), ...devices };
+  await page.route("**/v1/model*", (route) => route.fulfill({ json: model }));
+  await page.route("**/v1/devices*", (route) => route.fulfill({ json }));
   t.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
 }
 
@@ -188,7 +189,7 @@ test("a hidden tab asks for nothing", async () => {
   };
   await page.evaluate(hide, true);
   await page.waitForTimeout(3000);
-  await Promise.all([page.waitForRequest("**/v1/devices"), page.evaluate(hide, false)]);
+  await Promise.all([page.waitForRequest("**/v1/devices*"), page.evaluate(hide, false)]);
 });
 
 test("a fact is put and deleted, and the history says by whom", async () => {
@@ -548,6 +549,35 @@ test("a feeder of thousands of buses is drawn as stretches, with every inverter 
   assert.equal(await page.locator(".diagram .inverter").count(), 600);
   assert.deepEqual(await page.locator(".diagram text.over").allTextContents(), ["1.061"]);
   await see("pu at b1234");
+});
+
+test("a feeder's figures join the keepers' sums to the devices that they itemize", async (t) => {
+  const table = (name, columns, ...rows) => ({ name, columns, rows });
+  const sums = {
+    lowest_pu: [0.99, "b1"],
+    highest_pu: [1.02, "b2"],
+    output_kw: 30,
+    allowed_kw: 35,
+    curtailed: 2,
+    withheld_kw: 5,
+  };
+  const itemized = { bus: [{ id: "b0" }, { id: "dark" }], inverter: [{ id: "i0", rated_kw: 10 }] };
+  await pretend(
+    t,
+    { tables: [] },
+    {
+      feeders: [{ id: "f1", controller: "s1a", inverters: 9, rated_kw: 50, sums, itemized }],
+      readings: [table("voltage", ["bus", "pu"], ["b0", 1.04]), table("power", ["inverter", "kw"], ["i0", 4])],
+      setpoints: [table("limit", ["inverter", "kw", "source"], ["i0", 5, "rule"])],
+      freshness: { oldest_ms: 1, unheard: [], refresh_ms: 2000 },
+    },
+  );
+  await follow("Grid");
+  await page.reload();
+  await page.getByTitle("f1: partly unheard, 20% withheld").waitFor();
+  const labels = ["Lowest voltage", "Highest voltage", "Solar output", "Curtailed", "In doubt"];
+  assert.deepEqual(await Promise.all(labels.map((label) => figure(label))), [0.99, 1.04, 34, 3, 1]);
+  await see("of 9 inverters");
 });
 
 test("a feeder at 0.88 pu is not normal", async (t) => {

@@ -34,3 +34,18 @@ export function lakeshore(folder, overFeeder) {
   };
   return { model: { tables: [feeders, buses, lines, inverters] }, devices };
 }
+
+/** The feeders of a model, as the keepers list them when they have summed nothing. */
+export function itemize({ tables }) {
+  const file = (name) => {
+    const { columns, rows = [] } = tables.find((table) => table.name === name) ?? {};
+    return rows.map((row) => Object.fromEntries(columns.map((column, at) => [column, row[at]])));
+  };
+  const empty = ({ id, controller = "" }) => [id, { id, controller, itemized: { bus: [], inverter: [] } }];
+  const feeders = new Map(file("feeder").map(empty));
+  const lists = new Map(file("bus").map(({ id, feeder }) => [id, feeders.get(feeder).itemized]));
+  for (const [id, list] of lists) list.bus.push({ id });
+  for (const { id, bus, rated_kw } of file("inverter"))
+    lists.get(bus).inverter.push({ id, rated_kw: rated_kw && +rated_kw });
+  return [...feeders.values()];
+}

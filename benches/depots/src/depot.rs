@@ -66,7 +66,7 @@ impl Depot {
             Some((&FOR_CONTROLLER, message)) => self.controller.handle_bulk(now(), from, message),
             Some((&FOR_INSPECTION, message)) => {
                 if let Ok(Inspection::Errand(questions)) = postcard::from_bytes(message) {
-                    let replies = questions.into_iter().map(|question| self.poles.answer(question)).collect();
+                    let replies = self.poles.answer_all(questions);
                     self.send_bulk(from, FOR_INSPECTION, &encode(&Inspection::Replies(replies)));
                 }
             }

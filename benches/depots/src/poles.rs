@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use poletop_controller::inspect::{Letter, Question, Reply, SiteSurvey, Survey};
+use poletop_controller::inspect::{Batch, Checkup, Form, Letter, Question, Reply, SiteSurvey, Survey, Tally};
 use poletop_language::Number;
 use poletop_plan::{Command, Input, NodeId, Output, Revision, SealedSlice, SiteId};
 use poletop_protocol::history::{Control, Cursor, InputName, InputSummary, OutputSummary, Pace, Page, Period, Spread};
@@ -13,12 +13,15 @@ use poletop_protocol::message::encode;
 use poletop_protocol::report::{Obeyed, OutputReport, Reading, Report, Source, Written};
 
 use crate::progress::{Progress, Total};
+use crate::turns::now;
 
 pub struct Poles {
     slices: BTreeMap<SiteId, SealedSlice>,
     /// Real poles work side by side, so each one's survey is made only once for each plan.
     surveys: HashMap<NodeId, Vec<u8>>,
-    checkups: HashMap<NodeId, Vec<u8>>,
+    /// The same for the digest of its slices, and for its tallies, which come with the digest of their form.
+    digests: HashMap<NodeId, u32>,
+    tallies: HashMap<NodeId, (u32, Option<Vec<Tally>>)>,
     progress: Progress,
 }
 
@@ -34,17 +37,53 @@ struct Devices {
 
 impl Poles {
     pub fn new(progress: Progress) -> Poles {
-        Poles { slices: BTreeMap::new(), surveys: HashMap::new(), checkups: HashMap::new(), progress }
+        Poles {
+            slices: BTreeMap::new(),
+            surveys: HashMap::new(),
+            digests: HashMap::new(),
+            tallies: HashMap::new(),
+            progress,
+        }
     }
 
     pub fn take(&mut self, slice: SealedSlice) {
-        slice.label.hosts.iter().for_each(|host| drop(self.surveys.remove(host)));
-        let hosts = slice.label.hosts.clone();
+        for host in &slice.label.hosts {
+            self.surveys.remove(host);
+            self.digests.remove(host);
+        }
         self.slices.insert(slice.label.site, slice);
-        hosts.iter().for_each(|host| drop(self.checkups.remove(host)));
     }
 
-    pub fn answer(&mut self, Letter { controller, id, content }: Letter<Question>) -> Letter<Vec<u8>> {
+    /// As the depot would pass them on.
+    pub fn answer_all(&mut self, questions: Vec<Letter<Question>>) -> Vec<Letter<Vec<u8>>> {
+        let mut batch = Batch::default();
+        for question in questions {
+            let checkup = question.content.checkup();
+            match checkup.and_then(|it| Some((it, self.tallies_if_well(question.controller, it)?))) {
+                Some((checkup, tallies)) => batch.add_well(now(), (question.id, checkup), &tallies, true),
+                None => batch.add_reply(now(), self.answer(question)),
+            }
+        }
+        batch.take_due(poletop_protocol::Instant::NEVER).unwrap_or_default()
+    }
+
+    fn tallies_if_well(&mut self, host: NodeId, checkup: &Checkup) -> Option<Vec<Tally>> {
+        if let Some(bytes) = &checkup.form {
+            let tallies = postcard::from_bytes::<Form>(bytes).ok()?.tally(checkup.groups.len(), &self.reports(host));
+            self.tallies.insert(host, (Checkup::digest_of(bytes), tallies));
+        }
+        if !self.digests.contains_key(&host) {
+            self.digests.insert(
+                host,
+                Checkup::digest_of_slices(self.sites_of(host, false).iter().map(|it| (it.site, it.revision))),
+            );
+        }
+        let (of_form, tallies) =
+            if checkup.groups.is_empty() { (0, Some(Vec::new())) } else { self.tallies.get(&host)?.clone() };
+        tallies.filter(|_| self.digests[&host] ^ of_form == checkup.digest)
+    }
+
+    fn answer(&mut self, Letter { controller, id, content }: Letter<Question>) -> Letter<Vec<u8>> {
         let content = match content {
             Question::History(pace, cursors) => {
                 self.progress.add(Total::Recalled, cursors.len());
@@ -52,15 +91,10 @@ impl Poles {
                 let report = |(gateway, after)| (gateway, gateways.get(&gateway).map(|it| it.past(pace, after)));
                 packed(Vec::new(), cursors.into_iter().map(report).collect())
             }
-            Question::Checkup(_) => {
-                let checkup = self
-                    .checkups
-                    .remove(&controller)
-                    .unwrap_or_else(|| packed(self.sites_of(controller, true), BTreeMap::new()));
-                self.checkups.insert(controller, checkup.clone());
-                checkup
+            Question::Checkup(checkup) if checkup.groups.is_empty() => {
+                packed(self.sites_of(controller, true), BTreeMap::new())
             }
-            Question::Survey | Question::Gateways(_) | Question::Recall(..) | Question::Readings(_) => {
+            _ => {
                 let survey = self.surveys.remove(&controller).unwrap_or_else(|| self.survey(controller));
                 self.surveys.insert(controller, survey.clone());
                 survey
@@ -82,9 +116,11 @@ impl Poles {
     }
 
     fn survey(&self, host: NodeId) -> Vec<u8> {
-        let reports =
-            self.gateways_of(host).into_iter().map(|(gateway, devices)| (gateway, Some(devices.present(host))));
-        packed(self.sites_of(host, false), reports.collect())
+        packed(self.sites_of(host, false), self.reports(host))
+    }
+
+    fn reports(&self, host: NodeId) -> BTreeMap<NodeId, Option<Report>> {
+        self.gateways_of(host).into_iter().map(|(gateway, devices)| (gateway, Some(devices.present(host)))).collect()
     }
 
     /// Of the sites that it is the first host of.

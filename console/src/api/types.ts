@@ -62,6 +62,23 @@ export type Relation = { name: string; kind: string; columns: { name: string; ty
 
 export type Freshness = { oldest_ms: number | null; unheard: string[]; refresh_ms: number };
 export type Devices = { readings: Table[]; setpoints: Table[]; freshness: Freshness };
+/** Its tables have rows only for the devices that its feeders itemize. */
+export type SummedDevices = Devices & { feeders: SummedFeeder[] };
+export type SummedFeeder = {
+  id: string;
+  controller?: string;
+  inverters: number;
+  rated_kw?: number;
+  sums?: {
+    lowest_pu: [number, string] | null;
+    highest_pu: [number, string] | null;
+    output_kw: number | null;
+    allowed_kw: number | null;
+    curtailed: number;
+    withheld_kw: number;
+  };
+  itemized?: Record<string, { id: string; rated_kw?: number }[] | undefined>;
+};
 export type GridModel = { tables: Table[] };
 
 export type SiteState = "unreachable" | "unheld" | "stale" | "rehomed" | "home" | "idle";
@@ -82,7 +99,7 @@ export type Site = {
   failsafes: number;
   presumed: number;
 };
-export type Sites = { sites: Site[]; refresh_ms: number };
+export type Sites = { sites: Site[]; omitted?: Record<string, number>; refresh_ms: number };
 
 export type Location = {
   file: string;

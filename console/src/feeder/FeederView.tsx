@@ -1,6 +1,6 @@
 import { useMemo, useState } from "preact/hooks";
 import { PressingAlarms } from "../alarms/AlarmsView";
-import type { Devices, Relation } from "../api/types";
+import type { Devices, GridModel, Relation } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
 import { Figures } from "../grid/Figures";
 import {
@@ -13,11 +13,11 @@ import {
   summarize,
   type Summary,
 } from "../grid/live";
-import { type Feeder, feederLink, type Inverter, type Topology } from "../grid/topology";
+import { type Ceilings, type Feeder, feederLink, feedersOf, type Inverter } from "../grid/topology";
 import { Answered, Notice, Panel, Search, Tag } from "../parts/basics";
 import { DataTable, numberColumn, textColumn } from "../parts/DataTable";
 import { finds } from "../parts/format";
-import { useRelations } from "../shell/context";
+import { useCluster, useRelations } from "../shell/context";
 import { Diagram } from "./Diagram";
 import { Trends } from "./Trends";
 import { WhyPanel } from "./WhyPanel";
@@ -27,9 +27,15 @@ const every = ({ freshness }: Devices) => freshness.refresh_ms;
 /** The inverter whose "why" is open, and the past time that it is about. */
 type Chosen = { selected?: string; atMs?: number };
 
-export function FeederView({ name, ...props }: { name: string; topology: Topology } & Chosen) {
+export function FeederView({ name, ...props }: { name: string; ceilings: Ceilings } & Chosen) {
+  const since = useCluster().status.program?.revision;
+  const model = useAnswer<GridModel>(`/v1/model?feeder=${encodeURIComponent(name)}`, { since });
+  return <Answered answer={model}>{(model) => <Modelled name={name} model={model} {...props} />}</Answered>;
+}
+
+function Modelled({ name, model, ...props }: { name: string; model: GridModel; ceilings: Ceilings } & Chosen) {
   const relations = useRelations();
-  const feeder = props.topology.feeders.get(name);
+  const feeder = useMemo(() => feedersOf(model).get(name), [model, name]);
   if (!feeder) return <Notice tone="warning">The grid model has no feeder {name}.</Notice>;
   return (
     <Answered answer={relations}>
@@ -43,14 +49,14 @@ function namesFeeders({ name, columns }: Relation) {
   return name === "bus" && columns.some((column) => column.type === "feeder");
 }
 
-function Watcher(props: { feeder: Feeder; topology: Topology; isNamed: boolean } & Chosen) {
-  const { feeder, topology, isNamed, ...chosen } = props;
+function Watcher(props: { feeder: Feeder; ceilings: Ceilings; isNamed: boolean } & Chosen) {
+  const { feeder, ceilings, isNamed, ...chosen } = props;
   const query = isNamed ? `?of=${encodeURIComponent(`feeder:${feeder.id}`)}` : "";
   const devices = useAnswer<Devices>(`/v1/devices${query}`, { every });
   const live = useMemo(() => devices.value && liveOf(devices.value), [devices.value]);
   return (
     <Answered answer={{ value: live, error: devices.error }}>
-      {(live) => <LiveFeeder summary={summarize(feeder, topology, live)} live={live} {...chosen} />}
+      {(live) => <LiveFeeder summary={summarize(feeder, ceilings(feeder.id), live)} live={live} {...chosen} />}
     </Answered>
   );
 }

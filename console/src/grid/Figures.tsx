@@ -14,7 +14,7 @@ export function Figures(props: { summaries: Summary[]; live: Live; children?: Co
   const over = summaries.filter((it) => voltageBand(it.highestPu, it.ceilingPu) === "over").length;
   const [curtailed, failsafes] = [sum((it) => ifKnown(it, it.curtailed)), sum((it) => ifKnown(it, it.failsafes))];
   const unheard = sum((it) => it.unheard) ?? 0;
-  const [known, all] = [sum((it) => it.known) ?? 0, sum((it) => it.feeder.inverters.length) ?? 0];
+  const [known, all] = [sum((it) => it.known) ?? 0, sum((it) => it.inverters) ?? 0];
   const ofInverters = known === all ? `of ${count(all, "inverter")}` : `of the ${number(known)} known`;
   const place = summaries.length === 1 ? `at ${highest.highestBus}` : `on ${highest.feeder.id}`;
   return (

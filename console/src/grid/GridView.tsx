@@ -1,38 +1,63 @@
-import { useMemo, useState } from "preact/hooks";
+import { useEffect, useMemo, useState } from "preact/hooks";
 import { PressingAlarms } from "../alarms/AlarmsView";
-import type { Devices } from "../api/types";
+import { call } from "../api/call";
+import type { Devices, GridModel, SummedDevices } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
 import { Answered, Notice, Panel, Search, Tag } from "../parts/basics";
 import { type Column, DataTable, numberColumn, textColumn } from "../parts/DataTable";
 import { finds, number } from "../parts/format";
 import { ControllerFigure } from "./ControllerFigure";
 import { Figures } from "./Figures";
-import { FEEDER_STATES, feederState, FLOOR_PU, ifKnown, type Live, liveOf, summarize, type Summary } from "./live";
-import { feederLink, type Topology } from "./topology";
+import {
+  FEEDER_STATES,
+  feederState,
+  FLOOR_PU,
+  ifKnown,
+  type Live,
+  liveOf,
+  summarizeSummed,
+  type Summary,
+} from "./live";
+import { type Ceilings, feederLink, feedersOf } from "./topology";
 
 /** The whole grid is the dearest thing to ask for, so it is asked for less often than the keepers would allow. */
 const every = ({ freshness }: Devices) => Math.max(1000, 2.5 * freshness.refresh_ms);
 const GAUGE_PU = { from: 0.92, to: 1.08 };
 const MOST_LARGE_TILES = 24;
+const MOST_TILES = 1000;
+const TYPING_MS = 150;
 
-export function GridView({ topology }: { topology: Topology }) {
-  const devices = useAnswer<Devices>("/v1/devices", { every });
-  if (topology.feeders.size === 0) return <Notice>This grid model has no feeders. The other views still apply.</Notice>;
-  return <Answered answer={devices}>{(devices) => <Feeders topology={topology} devices={devices} />}</Answered>;
+export function GridView({ ceilings }: { ceilings: Ceilings }) {
+  const devices = useAnswer<SummedDevices>("/v1/devices?summed=true", { every });
+  return <Answered answer={devices}>{(devices) => <Feeders ceilings={ceilings} devices={devices} />}</Answered>;
 }
 
-function Feeders({ topology, devices }: { topology: Topology; devices: Devices }) {
+function Feeders({ ceilings, devices }: { ceilings: Ceilings; devices: SummedDevices }) {
   const [search, setSearch] = useState("");
   const live = useMemo(() => liveOf(devices), [devices]);
   const all = useMemo(
-    () => [...topology.feeders.values()].map((it) => summarize(it, topology, live)),
-    [topology, live],
+    () =>
+      devices.feeders
+        .filter((it) => it.controller !== undefined)
+        .map((it) => summarizeSummed(it, ceilings(it.id), live)),
+    [devices, ceilings, live],
   );
-  const named = useMemo(() => deviceNamed(search, topology), [search, topology]);
+  const [found, setFound] = useState<{ search: string; device?: Named }>();
+  useEffect(() => {
+    const timer = setTimeout(async () => setFound({ search, device: await deviceNamed(search) }), TYPING_MS);
+    return () => clearTimeout(timer);
+  }, [search]);
+  if (all.length === 0) return <Notice>This grid model has no feeders. The other views still apply.</Notice>;
+  const named = found?.search === search ? found.device : undefined;
   const matches = (it: Summary) =>
-    it.feeder === named?.feeder || finds(search, `${it.feeder.id} ${it.feeder.controller} ${feederState(it).word}`);
-  const rows = all.filter(matches).sort((a, b) => severity(b) - severity(a) || depth(b) - depth(a));
-  const open = () => search && rows.length > 0 && location.assign(named?.link ?? feederLink(rows[0].feeder.id));
+    it.feeder.id === named?.feeder || finds(search, `${it.feeder.id} ${it.feeder.controller} ${feederState(it).word}`);
+  const worstFirst = all.toSorted((a, b) => severity(b) - severity(a) || depth(b) - depth(a));
+  const rows = worstFirst.filter(matches);
+  const open = async () => {
+    const link = (await deviceNamed(search))?.link ?? (search && rows.length > 0 && feederLink(rows[0].feeder.id));
+    if (link) location.assign(link);
+  };
+  const tiles = all.length <= MOST_TILES ? all : worstFirst.slice(0, MOST_TILES);
   const isLarge = all.length <= MOST_LARGE_TILES;
   return (
     <>
@@ -40,9 +65,12 @@ function Feeders({ topology, devices }: { topology: Topology; devices: Devices }
         <ControllerFigure />
       </Figures>
       <PressingAlarms />
-      <Panel title="Every feeder" aside={<Legend hasLimits={!!live.limitKw} />}>
+      <Panel
+        title={tiles === all ? "Every feeder" : `The worst ${number(MOST_TILES)} feeders`}
+        aside={<Legend hasLimits={!!live.limitKw} />}
+      >
         <div class={isLarge ? "tiles large" : "tiles"}>
-          {all.map((summary) => (
+          {tiles.map((summary) => (
             <Tile key={summary.feeder.id} summary={summary} isLarge={isLarge} />
           ))}
         </div>
@@ -54,7 +82,7 @@ function Feeders({ topology, devices }: { topology: Topology; devices: Devices }
         {named && (
           <p class="padded">
             <a href={named.link}>
-              {named.id} is on feeder {named.feeder.id}
+              {named.id} is on feeder {named.feeder}
             </a>
           </p>
         )}
@@ -64,13 +92,17 @@ function Feeders({ topology, devices }: { topology: Topology; devices: Devices }
   );
 }
 
-/** The inverter or the bus with this id, in any letter case. */
-function deviceNamed(search: string, topology: Topology) {
+type Named = { id: string; feeder: string; link: string };
+
+/** The inverter or the bus with this id, in any letter case. If the keepers do not answer, the page says so already. */
+async function deviceNamed(search: string): Promise<Named | undefined> {
+  const path = `/v1/model?feeder_of=${encodeURIComponent(search)}`;
+  const model = search && (await call<GridModel>("GET", path).catch(() => undefined));
   const isIt = ({ id }: { id: string }) => id.toLowerCase() === search.toLowerCase();
-  for (const feeder of search ? topology.feeders.values() : []) {
+  for (const feeder of model ? feedersOf(model).values() : []) {
     const inverter = feeder.inverters.find(isIt);
     const found = inverter ?? feeder.buses.find(isIt);
-    if (found) return { id: found.id, feeder, link: feederLink(feeder.id, inverter?.id) };
+    if (found) return { id: found.id, feeder: feeder.id, link: feederLink(feeder.id, inverter?.id) };
   }
 }
 

@@ -1,9 +1,9 @@
 // What the console makes of readings and setpoints. It knows three relations by name, `voltage(bus; pu)`,
 // `power(inverter; kw)` and `limit(inverter; kw)`, and leaves out what a program does not have.
 
-import type { Devices, Freshness, Source, Table } from "../api/types";
+import type { Devices, Freshness, Source, SummedFeeder, Table } from "../api/types";
 import type { Tone } from "../parts/basics";
-import type { Feeder, Inverter, Topology } from "./topology";
+import type { Feeder, Inverter } from "./topology";
 
 const ROUNDING_KW = 0.005;
 /** The bottom of ANSI C84.1 range A. */
@@ -23,6 +23,8 @@ export type State = { word: string; tone?: Tone };
 
 export type Summary = {
   feeder: Feeder;
+  /** Counting those that the keepers have summed, which `feeder` then lacks. */
+  inverters: number;
   ceilingPu: number;
   highestPu?: number;
   highestBus?: string;
@@ -105,7 +107,7 @@ export function voltageBand(pu: number | undefined, ceilingPu: number) {
   return pu > ceilingPu ? "over" : pu < FLOOR_PU ? "under" : "normal";
 }
 
-export function summarize(feeder: Feeder, topology: Topology, live: Live): Summary {
+export function summarize(feeder: Feeder, ceilingPu: number, live: Live): Summary {
   const volts = feeder.buses.flatMap((bus) => live.pu?.get(bus.id) ?? []);
   const states = feeder.inverters.map((inverter) => inverterState(inverter, live));
   const inState = (wanted: string) => states.filter((state) => state === wanted).length;
@@ -119,7 +121,8 @@ export function summarize(feeder: Feeder, topology: Topology, live: Live): Summa
   const withheldKw = sum(({ id, ratedKw = 0 }) => Math.max(0, ratedKw - (live.limitKw?.get(id) ?? ratedKw)));
   return {
     feeder,
-    ceilingPu: topology.ceilingPu(feeder.id),
+    inverters: feeder.inverters.length,
+    ceilingPu,
     highestPu,
     highestBus: feeder.buses.find((bus) => live.pu?.get(bus.id) === highestPu)?.id,
     lowestPu,
@@ -133,6 +136,29 @@ export function summarize(feeder: Feeder, topology: Topology, live: Live): Summa
     known: states.filter((state) => !UNKNOWN.includes(state)).length,
     unheard: feeder.inverters.filter(isInDoubt).length + (live.pu ? feeder.buses.length - volts.length : 0),
   };
+}
+
+/** Joins the keepers' sums to the figures of the devices that they have itemized. */
+export function summarizeSummed(summed: SummedFeeder, ceilingPu: number, live: Live): Summary {
+  const { id, controller = "", inverters, rated_kw: ratedKw, sums, itemized } = summed;
+  const buses = (itemized?.bus ?? []).map(({ id }) => ({ id, controller: "", inverters: [] }));
+  const listed = (itemized?.inverter ?? []).map(({ id, rated_kw }) => ({ id, bus: "", ratedKw: rated_kw }));
+  const rest = summarize({ id, controller, buses, inverters: listed }, ceilingPu, live);
+  if (!sums) return rest;
+  const all = {
+    ...rest,
+    inverters,
+    ratedKw,
+    outputKw: total([rest.outputKw, sums.output_kw ?? undefined]),
+    allowedKw: total([rest.allowedKw, sums.allowed_kw ?? undefined]),
+    withheld: ratedKw ? (rest.withheld * (rest.ratedKw ?? 0) + sums.withheld_kw) / ratedKw : 0,
+    curtailed: rest.curtailed + sums.curtailed,
+    known: rest.known + inverters - listed.length,
+  };
+  const [highest, lowest] = live.pu ? [sums.highest_pu, sums.lowest_pu] : [];
+  if (highest && highest[0] > (rest.highestPu ?? -Infinity)) [all.highestPu, all.highestBus] = highest;
+  if (lowest && lowest[0] < (rest.lowestPu ?? Infinity)) [all.lowestPu, all.lowestBus] = lowest;
+  return all;
 }
 
 /** Worst first. */
@@ -151,8 +177,8 @@ export function feederState(summary: Summary) {
 }
 
 /** A figure about a feeder's inverters, unless it has some and none is known. */
-export function ifKnown({ feeder, known }: Summary, figure: number) {
-  return known > 0 || feeder.inverters.length === 0 ? figure : undefined;
+export function ifKnown({ inverters, known }: Summary, figure: number) {
+  return known > 0 || inverters === 0 ? figure : undefined;
 }
 
 /** Of those that are known, if any is. */

@@ -14,7 +14,7 @@ export type Bus = {
   inverters: Inverter[];
 };
 export type Feeder = { id: string; controller: string; baseKv?: string; buses: Bus[]; inverters: Inverter[] };
-export type Topology = { feeders: Map<string, Feeder>; ceilingPu: (feeder: string) => number };
+export type Ceilings = (feeder: string) => number;
 
 export function feedersOf(model: GridModel): Map<string, Feeder> {
   const file = (name: string) => records<string>(model.tables.find((table) => table.name === name));
@@ -36,7 +36,7 @@ export function feedersOf(model: GridModel): Map<string, Feeder> {
   return feeders;
 }
 
-export function ceilingsOf(facts: Facts | undefined): Topology["ceilingPu"] {
+export function ceilingsOf(facts: Facts | undefined): Ceilings {
   const rows = facts?.facts.filter((fact) => fact.relation === "ceiling" && fact.in_use) ?? [];
   const ceilings = new Map(rows.map(({ row }) => [row.feeder, Number(row.pu)]));
   return (feeder) => ceilings.get(feeder) || USUAL_CEILING_PU;

@@ -7,7 +7,7 @@ import { ControllersView } from "../controllers/ControllersView";
 import { FactsView } from "../facts/FactsView";
 import { FeederView } from "../feeder/FeederView";
 import { GridView } from "../grid/GridView";
-import { WithTopology } from "../grid/WithTopology";
+import { WithCeilings } from "../grid/WithCeilings";
 import { OverridesView, StopNotices } from "../overrides/OverridesView";
 import { Notice, Tag } from "../parts/basics";
 import { ProgramView } from "../program/ProgramView";
@@ -94,21 +94,21 @@ function View({ view, path, isDeployed }: { view: string; path: string[]; isDepl
   }
   const [feeder, inverter, at] = parts;
   return (
-    <WithTopology>
-      {(topology) =>
+    <WithCeilings>
+      {(ceilings) =>
         feeder ? (
           <FeederView
             key={feeder}
             name={feeder}
             selected={inverter}
             atMs={Date.parse(at) || undefined}
-            topology={topology}
+            ceilings={ceilings}
           />
         ) : (
-          <GridView topology={topology} />
+          <GridView ceilings={ceilings} />
         )
       }
-    </WithTopology>
+    </WithCeilings>
   );
 }
 

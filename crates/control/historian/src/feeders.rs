@@ -1,19 +1,15 @@
 //! Each feeder as it is now, from the live readings and setpoints. Alarms and metrics both come from these figures.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use poletop_inspect::api::{Cell, Devices, Table};
+use poletop_inspect::api::{Cell, Devices, FeederSums, ROUNDING_KW, Table, tolerance_kw};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::deployed::Deployed;
 use crate::places::Place;
 use crate::store::plus;
-
-const ROUNDING_KW: f64 = 0.005;
-/// An inverter ignores its limit if it is over it by this share of its rating, and by this many kW.
-const TOLERANCE: (f64, f64) = (0.05, 0.2);
 
 #[derive(Clone, Default)]
 pub struct Figures {
@@ -39,6 +35,13 @@ pub struct Figures {
 /// Devices that are on no feeder come under an empty name.
 pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Figures> {
     let mut feeders: BTreeMap<Arc<str>, Figures> = BTreeMap::new();
+    for (id, sums) in devices.feeders.iter().flatten().filter_map(|it| Some((&it.id, it.sums.clone()?))) {
+        let FeederSums { lowest_pu, highest_pu, output_kw, curtailed, withheld_kw, .. } = sums;
+        feeders.insert(
+            id.as_str().into(),
+            Figures { lowest_pu, highest_pu, output_kw, curtailed, withheld_kw, ..Figures::default() },
+        );
+    }
     let feeder = |place: &Place| place.feeder.clone().unwrap_or_default();
     let voltages = |column| numbers(deployed, &devices.readings, "voltage", column);
     // Of several phases, `pu` is the highest.
@@ -78,15 +81,13 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
                 (figures.curtailed, figures.withheld_kw) = (figures.curtailed + 1, figures.withheld_kw + rated - limit);
             }
             match powers.get(id).filter(|_| source != "presumed" && source != "dropped") {
-                Some(&kw) if kw > limit + (TOLERANCE.0 * rated).max(TOLERANCE.1) => {
-                    figures.ignoring.push((id.to_owned(), kw, limit))
-                }
+                Some(&kw) if kw > limit + tolerance_kw(rated) => figures.ignoring.push((id.to_owned(), kw, limit)),
                 Some(_) => {}
                 None => figures.unmetered.push(id.to_owned()),
             }
         }
     }
-    for (input, id, _) in readings(deployed, devices).into_iter().filter(|&(.., is_read)| !is_read) {
+    for (input, id) in missing(deployed, devices) {
         feeders.entry(feeder(deployed.place(deployed.table_of(input), id))).or_default().missing_readings += 1;
     }
     for figures in feeders.values_mut() {
@@ -99,10 +100,24 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
 /// Each input with each of its devices, and whether that was read. For one that the program declares, that is as the
 /// program has it.
 pub fn readings<'a>(deployed: &'a Deployed, devices: &'a Devices) -> Vec<(&'a str, &'a str, bool)> {
+    let missing = missing(deployed, devices);
+    let inputs = devices.readings.iter().map(|table| table.name.as_str()).unique();
+    let all = inputs.flat_map(|input| deployed.places(deployed.table_of(input)).map(move |(id, _)| (input, id)));
+    all.map(|(input, id)| (input, id, !missing.contains(&(input, id)))).collect()
+}
+
+/// Those that were not. A device that was summed has all its readings.
+fn missing<'a>(deployed: &'a Deployed, devices: &'a Devices) -> BTreeSet<(&'a str, &'a str)> {
     let of_input = |table: &'a Table| {
-        let read = FxHashSet::from_iter(rows(deployed, table).map(|(id, ..)| id));
-        let all = deployed.places(deployed.table_of(&table.name));
-        all.map(move |(id, _)| (table.name.as_str(), id, read.contains(id)))
+        let (read, kind) =
+            (FxHashSet::from_iter(rows(deployed, table).map(|(id, ..)| id)), deployed.table_of(&table.name));
+        let itemized: Vec<_> = match &devices.feeders {
+            Some(feeders) => {
+                feeders.iter().filter_map(|it| it.itemized.get(kind)).flatten().map(|it| &*it.id).collect()
+            }
+            None => deployed.places(kind).map(|(id, _)| id).collect(),
+        };
+        itemized.into_iter().filter(move |id| !read.contains(id)).map(|id| (table.name.as_str(), id))
     };
     devices.readings.iter().unique_by(|table| &table.name).flat_map(of_input).collect()
 }

@@ -85,7 +85,7 @@ fn look(
     let deployed = shared.deployments.refresh(&shared.client, &shared.store, status, asked_ms)?;
     let views = deployed.prepared.program().relations.iter().enumerate().filter(|(_, it)| it.role == Role::Alarm);
     let (sites, devices, views) = std::thread::scope(|threads| {
-        let (sites, devices) = (threads.spawn(|| client.sites()), threads.spawn(|| client.all_devices()));
+        let (sites, devices) = (threads.spawn(|| client.troubled_sites()), threads.spawn(|| client.all_devices()));
         let views: Vec<_> = views.map(|(id, view)| threads.spawn(move || (id, client.rows(&view.name, &[])))).collect();
         let views: Vec<_> = views.into_iter().map(|view| view.join().expect("a call does not panic")).collect();
         (sites.join().expect("a call does not panic"), devices.join().expect("a call does not panic"), views)
@@ -93,7 +93,7 @@ fn look(
     let (sites, devices) = (sites?, devices?);
     if let Some(why) = sites.not_current.as_ref().or(devices.not_current.as_ref()) {
         // What a keeper that is cut off does not hear says nothing of the grid.
-        if sites.sites.iter().filter(|site| site.home_answers).count() <= 1 {
+        if sites.sites.iter().filter(|site| site.home_answers).count() + sites.omitted.values().sum::<usize>() <= 1 {
             bail!("{why}");
         }
         findings.cannot_see_the_grid();

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
+use poletop_controller::inspect::{Checkup, Reply, SiteSurvey, Survey};
 use poletop_keeper::{DroppedOutput, Snapshot, cannot_write};
 use poletop_language::{Diagnostics, Grid, Program};
 use poletop_plan::{Contact, Input, Label, NodeId, OutputKind, Part, PlanName, Revision, SealedSlice, SiteId, Slice};
@@ -31,8 +32,13 @@ pub struct Atlas {
     by_id: FxHashMap<SiteId, SiteIndex>,
     by_gateway: OnceLock<FxHashMap<NodeId, SiteIndex>>,
     by_host: OnceLock<FxHashMap<NodeId, Vec<SiteIndex>>>,
+    /// By host, the digest of its slices, and its reply to a checkup if it is well.
+    expected: OnceLock<FxHashMap<NodeId, (u32, Arc<Reply>)>>,
     /// Without the facts that operators have put.
-    deployed: Grid,
+    pub deployed: Grid,
+    /// With them. Few looks need that, so it is made from the snapshot only then.
+    in_force: OnceLock<Result<Grid, Diagnostics>>,
+    snapshot: Option<Snapshot>,
     unwritable: OnceLock<FxHashSet<Port>>,
     /// The outputs that an earlier program set, and that nothing writes now.
     pub dropped: Vec<Arc<DroppedOutput>>,
@@ -92,6 +98,10 @@ impl Site {
         self.sealed.gateways.len()
     }
 
+    pub fn gateway_ids(&self) -> &[NodeId] {
+        &self.sealed.gateways
+    }
+
     /// Those that the program in force has work for, in order of id.
     pub fn gateways(&self) -> &[Gateway] {
         if self.gateway_count() == 0 { &[] } else { &self.work().gateways }
@@ -135,8 +145,11 @@ impl Output {
 impl Atlas {
     pub fn prepare(snapshot: &Snapshot, earlier: Option<&Atlas>) -> Result<Atlas, Diagnostics> {
         let (program, grid) = snapshot.as_deployed()?;
-        let mut atlas =
-            Atlas { copy: snapshot.copy, ..Atlas::new(snapshot.revision, program, grid, snapshot.slices()?) };
+        let mut atlas = Atlas {
+            copy: snapshot.copy,
+            snapshot: Some(snapshot.clone()),
+            ..Atlas::new(snapshot.revision, program, grid, snapshot.slices()?)
+        };
         for site in &mut atlas.sites {
             let before = earlier.and_then(|earlier| earlier.site_of(site.label.site.home()));
             if let Some(same) = before.filter(|before| Arc::ptr_eq(&before.sealed.body, &site.sealed.body)) {
@@ -173,7 +186,10 @@ impl Atlas {
             sites,
             by_gateway: OnceLock::new(),
             by_host: OnceLock::new(),
+            expected: OnceLock::new(),
             deployed,
+            in_force: OnceLock::new(),
+            snapshot: None,
             unwritable: OnceLock::new(),
             dropped: Vec::new(),
         }
@@ -198,10 +214,12 @@ impl Atlas {
         self.dropped.push(output.clone());
     }
 
-    /// Every output and state of every device, each with its site and gateway.
-    pub fn outputs(&self) -> impl Iterator<Item = (SiteIndex, &Gateway, &Output)> {
-        let gateways =
-            self.sites.iter().enumerate().flat_map(|(at, site)| site.gateways().iter().map(move |it| (at, it)));
+    /// Every output and state at these sites, each with its site and gateway.
+    pub fn outputs(
+        &self,
+        sites: impl IntoIterator<Item = SiteIndex>,
+    ) -> impl Iterator<Item = (SiteIndex, &Gateway, &Output)> {
+        let gateways = sites.into_iter().flat_map(|at| self.sites[at].gateways().iter().map(move |it| (at, it)));
         gateways.flat_map(|(site, gateway)| gateway.outputs.iter().map(move |output| (site, gateway, output)))
     }
 
@@ -216,17 +234,49 @@ impl Atlas {
         Some(&self.sites[*self.by_gateway.get_or_init(|| each().collect()).get(&gateway)?])
     }
 
-    /// Whether it may host a gateway whose replies are long enough to need a rest.
-    pub fn hosts_a_large_gateway(&self, host: NodeId) -> bool {
-        let by_host = self.by_host.get_or_init(|| {
+    /// The grid model with the facts in force.
+    pub fn whole_grid(&self) -> Result<&Grid, Diagnostics> {
+        let Some(snapshot) = &self.snapshot else { return Ok(&self.deployed) };
+        self.in_force.get_or_init(|| snapshot.grid_for(&self.program)).as_ref().map_err(Diagnostics::clone)
+    }
+
+    /// The sites that each controller may host.
+    fn by_host(&self) -> &FxHashMap<NodeId, Vec<SiteIndex>> {
+        self.by_host.get_or_init(|| {
             let mut by_host = FxHashMap::<_, Vec<_>>::default();
             for (at, site) in self.sites.iter().enumerate() {
                 site.label.hosts.iter().for_each(|&host| by_host.entry(host).or_default().push(at));
             }
             by_host
-        });
-        let mut gateways = by_host.get(&host).into_iter().flatten().flat_map(|&site| self.sites[site].gateways());
+        })
+    }
+
+    /// Whether it may host a gateway whose replies are long enough to need a rest.
+    pub fn hosts_a_large_gateway(&self, host: NodeId) -> bool {
+        let mut gateways =
+            self.by_host().get(&host).into_iter().flatten().flat_map(|&site| self.sites[site].gateways());
         gateways.any(|gateway| gateway.inputs.len() + gateway.outputs.len() > LARGE_GATEWAY)
+    }
+
+    pub fn expected(&self) -> &FxHashMap<NodeId, (u32, Arc<Reply>)> {
+        let of_host = |(&host, sites): (&NodeId, &Vec<SiteIndex>)| {
+            let survey = |site: &Site| {
+                let is_well = site.label.hosts[0] == host;
+                let is_computing = is_well && site.has_work();
+                SiteSurvey {
+                    site: site.label.site,
+                    revision: site.label.revision,
+                    is_computing,
+                    silent: Vec::new(),
+                    is_well,
+                }
+            };
+            let mut sites = Vec::from_iter(sites.iter().map(|&at| survey(&self.sites[at])));
+            sites.sort_unstable_by_key(|it| it.site);
+            let digest = Checkup::digest_of_slices(sites.iter().map(|it| (it.site, it.revision)));
+            (host, (digest, Arc::new(Reply::Surveyed(Survey { sites, reports: BTreeMap::new(), living: Vec::new() }))))
+        };
+        self.expected.get_or_init(|| self.by_host().par_iter().map(of_host).collect())
     }
 
     /// Hubs are the sites that have no controller of their own. They come last.

@@ -6,9 +6,13 @@
 
 pub mod api;
 mod atlas;
+mod census;
 mod cut;
+mod devices;
 mod doubts;
 mod drafts;
+mod excerpts;
+mod feeders;
 mod outgrown;
 mod periods;
 mod post;
@@ -39,6 +43,8 @@ use poletop_plan::NodeId;
 pub use post::Mailbox;
 pub use world::Prepared;
 
+use crate::census::Census;
+use crate::excerpts::Excerpts;
 use crate::post::Post;
 use crate::survey::Surveys;
 use crate::world::{Atlas, World};
@@ -48,6 +54,8 @@ pub struct Inspector {
     surveys: Surveys,
     atlas: Mutex<Option<Arc<Atlas>>>,
     world: Mutex<Option<Arc<World>>>,
+    excerpts: Mutex<Excerpts>,
+    census: Mutex<Option<Arc<Census>>>,
     /// Those of the last question. They change with no revision.
     overrides: Mutex<Arc<Bounds>>,
 }
@@ -78,7 +86,10 @@ impl Inspector {
     pub fn new(me: NodeId, send: impl Fn(Vec<Errand>) + Send + Sync + 'static) -> (Inspector, Mailbox) {
         let (post, mailbox) = Post::new(me, Box::new(send));
         let (surveys, atlas, world, overrides) = Default::default();
-        (Inspector { post, surveys, atlas, world, overrides }, mailbox)
+        (
+            Inspector { post, excerpts: Mutex::default(), census: Mutex::default(), surveys, atlas, world, overrides },
+            mailbox,
+        )
     }
 
     /// Prepared once for each revision, while the other callers wait.

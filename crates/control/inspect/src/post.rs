@@ -1,11 +1,11 @@
 //! Getting a question to a controller and its reply back, through whichever of its area's depots is alive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use poletop_controller::inspect::{Errand, Letter, Question, Reply};
+use poletop_controller::inspect::{Errand, Letter, Question, Reply, Sum, Tally};
 use poletop_plan::NodeId;
 use poletop_protocol::report::LONGEST_REST;
 use rayon::prelude::*;
@@ -45,12 +45,21 @@ pub struct Inquiry {
     rest: OnceLock<Duration>,
     pub is_a_checkup: bool,
     /// With its size on the way.
-    reply: OnceLock<(Reply, usize)>,
+    reply: OnceLock<(Arc<Reply>, usize)>,
+    /// Set before the reply, if the host is well and what its relay summed can be used.
+    pub subtotal: OnceLock<Arc<Subtotal>>,
+}
+
+/// What one relay has summed for some of its hosts.
+pub struct Subtotal {
+    pub hosts: Vec<NodeId>,
+    /// By group.
+    pub tallies: BTreeMap<u32, Tally>,
 }
 
 impl Inquiry {
     pub fn reply(&self) -> Option<&Reply> {
-        self.reply.get().map(|(reply, _)| reply)
+        self.reply.get().map(|(reply, _)| &**reply)
     }
 
     pub fn reply_bytes(&self) -> usize {
@@ -83,6 +92,8 @@ struct State {
 struct Pending {
     inquiry: Arc<Inquiry>,
     question: Question,
+    /// What the host would reply to a checkup if it were well.
+    expected: Option<Arc<Reply>>,
     /// The relays that it has been given to. Only they may bring its reply.
     relays: Vec<NodeId>,
     /// When to give it to another; `None` once one has acknowledged it.
@@ -100,18 +111,29 @@ impl Post {
 
     /// It leaves with the next [`Post::wait`].
     pub fn ask(&self, controller: NodeId, question: Question, patience: Duration) -> Arc<Inquiry> {
+        self.ask_expecting(controller, question, None, patience)
+    }
+
+    pub fn ask_expecting(
+        &self,
+        controller: NodeId,
+        question: Question,
+        expected: Option<Arc<Reply>>,
+        patience: Duration,
+    ) -> Arc<Inquiry> {
         let (mut state, asked) = (lock(&self.state), Instant::now());
         let inquiry = Arc::new(Inquiry {
             controller,
             asked,
             deadline: asked + patience,
             rest: OnceLock::new(),
-            is_a_checkup: matches!(question, Question::Checkup(_)),
+            is_a_checkup: question.checkup().is_some(),
             reply: OnceLock::new(),
+            subtotal: OnceLock::new(),
         });
         state.last_id += 1;
         let (id, relays) = (state.last_id, Vec::new());
-        state.pending.insert(id, Pending { inquiry: inquiry.clone(), question, relays, due: Some(asked) });
+        state.pending.insert(id, Pending { inquiry: inquiry.clone(), question, expected, relays, due: Some(asked) });
         inquiry
     }
 
@@ -141,13 +163,15 @@ impl Post {
 
 impl State {
     fn collect(&mut self) {
-        let (mut heard, mut packed) = (BTreeMap::new(), Vec::new());
+        let (mut heard, mut packed, mut sums) = (BTreeMap::new(), Vec::new(), Vec::new());
         for (relay, arrived, replies) in self.mailbox.try_iter() {
             heard.insert(relay, arrived);
             self.avoided.remove(&relay);
             for Letter { controller, id, content } in replies {
                 let is_asked = |it: &Pending| it.inquiry.controller == controller && it.relays.contains(&relay);
-                if self.pending.get(&id).is_some_and(is_asked)
+                if controller == Sum::SENDER {
+                    sums.push((relay, content));
+                } else if self.pending.get(&id).is_some_and(is_asked)
                     && let Some(pending) = self.pending.remove(&id)
                 {
                     packed.push((pending.inquiry, content));
@@ -156,12 +180,37 @@ impl State {
         }
         packed.into_par_iter().with_min_len(REPLIES_FOR_A_CORE).for_each(|(inquiry, content)| {
             if let Some(reply) = Reply::unpack(&content) {
-                inquiry.reply.set((reply, content.len())).ok();
+                inquiry.reply.set((Arc::new(reply), content.len())).ok();
             }
         });
+        for (relay, content) in sums {
+            if let Some(Reply::Summed(sum)) = Reply::unpack(&content) {
+                self.take_sum(relay, sum);
+            }
+        }
         for pending in self.pending.values_mut().filter(|pending| pending.due.is_some()) {
             let has_spoken = |relay| heard.get(relay).is_some_and(|&at| at > pending.inquiry.asked);
             pending.due = pending.due.filter(|_| !pending.relays.iter().any(has_spoken));
+        }
+    }
+
+    /// If two relays have spoken for one host, the second's tallies would count it again.
+    fn take_sum(&mut self, relay: NodeId, Sum { ids, tallies }: Sum) {
+        let mut answered = Vec::new();
+        for id in &ids {
+            if self.pending.get(id).is_some_and(|it| it.relays.contains(&relay) && it.expected.is_some()) {
+                answered.extend(self.pending.remove(id));
+            }
+        }
+        let groups =
+            BTreeSet::from_iter(answered.iter().filter_map(|it| it.question.checkup()).flat_map(|it| &*it.groups));
+        let is_sound = answered.len() == ids.len() && tallies.keys().eq(groups);
+        let subtotal = Arc::new(Subtotal { hosts: answered.iter().map(|it| it.inquiry.controller).collect(), tallies });
+        for (inquiry, reply) in answered.into_iter().filter_map(|it| Some((it.inquiry, it.expected?))) {
+            if is_sound {
+                inquiry.subtotal.set(subtotal.clone()).ok();
+            }
+            inquiry.reply.set((reply, 0)).ok();
         }
     }
 

@@ -28,29 +28,6 @@ impl Prepared {
         reading(self.program(), report, input, device)
     }
 
-    /// The state that the gateway would have under this program. It stays if its name and columns do, clamped to its new
-    /// ranges, and otherwise begins at its starts.
-    fn state(&self, in_force: &Program, report: &Report, state: RelationId, device: &Arc<str>) -> Option<Reading> {
-        let (relations, before) = (&self.program().relations, in_force);
-        let (state, table) = (&relations[state], &relations[relations[state].device_table()?].name);
-        let (columns, old) = (&state.columns[1..], before.relation_named(&state.name).map(|id| &before.relations[id]));
-        let names = |it: &Relation| BTreeSet::from_iter(it.columns.iter().skip(1).map(|it| it.name.clone()));
-        let starts = || Reading {
-            device: device.clone(),
-            age_ms: 0,
-            values: columns.iter().filter_map(|it| it.start).collect(),
-        };
-        if old.is_some_and(|old| !old.is_state() || names(old) != names(state)) {
-            return Some(starts());
-        }
-        let reading = report.reading(&state.name, (table, device), columns.iter().map(|it| it.name.as_str()));
-        let mut reading = reading.or_else(|| old.is_none().then(starts))?;
-        for (value, column) in reading.values.iter_mut().zip(columns) {
-            *value = column.range.map_or(*value, |it| (*value).clamp(it.low, it.high));
-        }
-        Some(reading)
-    }
-
     pub fn all_devices(&self) -> impl Iterator<Item = Device<'_>> {
         let of =
             |relation| self.devices(relation).map(move |(id, site, gateway)| Device { relation, id, site, gateway });
@@ -86,8 +63,8 @@ impl Live {
 impl Inspector {
     /// From the surveys, which have all that each gateway reads. Gateways for which the program in force has no work are
     /// in no survey, and are asked now.
-    pub(crate) fn read(&self, picture: &Picture, prepared: &Prepared, devices: &[Device]) -> Live {
-        let (world, relations) = (picture.world, &prepared.program().relations);
+    pub(crate) fn read(&self, picture: &Picture, program: &Program, devices: &[Device]) -> Live {
+        let (world, relations) = (picture.world, &program.relations);
         let inputs = || devices.iter().filter(|device| relations[device.relation].kind.is_input());
         let mut idle: BTreeMap<NodeId, BTreeSet<NodeId>> = BTreeMap::new();
         for device in inputs().filter(|device| world.sites[device.site].gateway(device.gateway).is_none()) {
@@ -112,8 +89,8 @@ impl Inspector {
             };
             let input = &relations[relation];
             let reading = match input.is_state() {
-                true => prepared.state(&world.program, report, relation, id),
-                false => prepared.reading(report, relation, id),
+                true => state(program, &world.program, report, relation, id),
+                false => reading(program, report, relation, id),
             };
             // Counted from the question, so that an age errs old.
             let aged =
@@ -122,6 +99,32 @@ impl Inspector {
         }
         live
     }
+}
+
+/// The state that the gateway would have under this program. It stays if its name and columns do, clamped to its new
+/// ranges, and otherwise begins at its starts.
+fn state(
+    program: &Program,
+    in_force: &Program,
+    report: &Report,
+    state: RelationId,
+    device: &Arc<str>,
+) -> Option<Reading> {
+    let (relations, before) = (&program.relations, in_force);
+    let (state, table) = (&relations[state], &relations[relations[state].device_table()?].name);
+    let (columns, old) = (&state.columns[1..], before.relation_named(&state.name).map(|id| &before.relations[id]));
+    let names = |it: &Relation| BTreeSet::from_iter(it.columns.iter().skip(1).map(|it| it.name.clone()));
+    let starts =
+        || Reading { device: device.clone(), age_ms: 0, values: columns.iter().filter_map(|it| it.start).collect() };
+    if old.is_some_and(|old| !old.is_state() || names(old) != names(state)) {
+        return Some(starts());
+    }
+    let reading = report.reading(&state.name, (table, device), columns.iter().map(|it| it.name.as_str()));
+    let mut reading = reading.or_else(|| old.is_none().then(starts))?;
+    for (value, column) in reading.values.iter_mut().zip(columns) {
+        *value = column.range.map_or(*value, |it| (*value).clamp(it.low, it.high));
+    }
+    Some(reading)
 }
 
 /// `None` if it is missing, or out of its range.

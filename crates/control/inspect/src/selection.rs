@@ -5,7 +5,8 @@ use rustc_hash::FxHashMap;
 
 use crate::Error;
 use crate::api::{BadKey, Cell};
-use crate::world::Prepared;
+use crate::census::{cell, rows_of};
+use crate::world::World;
 
 use crate::tables::column_names;
 
@@ -19,15 +20,18 @@ pub struct Keys {
 }
 
 impl Keys {
-    /// Each line of CSV is a key, and no line at all asks for every row. One key that can match nothing is an error.
-    /// Among several it is set apart, so that one retired inverter does not hide the rest.
-    pub fn parse(prepared: &Prepared, relation: &Relation, lines: Option<&str>) -> Result<Keys, Error> {
-        let lines = lines.unwrap_or_default().as_bytes();
-        let mut reader = csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(lines);
-        let lines: Vec<_> = reader.records().flatten().collect();
+    /// Each line of CSV is a key.
+    pub fn lines(text: Option<&str>) -> Vec<csv::StringRecord> {
+        let text = text.unwrap_or_default().as_bytes();
+        csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(text).records().flatten().collect()
+    }
+
+    /// No line at all asks for every row. One key that can match nothing is an error. Among several it is set apart, so that
+    /// one retired inverter does not hide the rest.
+    pub fn parse(world: &World, relation: &Relation, lines: &[csv::StringRecord]) -> Result<Keys, Error> {
         let mut keys = Keys { others: Vec::from_iter(lines.is_empty().then(|| Key(Vec::new()))), ..Keys::default() };
-        for line in &lines {
-            match Key::parse(prepared, relation, line) {
+        for line in lines {
+            match Key::parse(world, relation, line) {
                 Ok(key) => keys.add(key),
                 Err(error) if lines.len() == 1 => return Err(error),
                 Err(error) => {
@@ -64,7 +68,7 @@ impl Keys {
 struct Key(Vec<Option<Cell>>);
 
 impl Key {
-    fn parse(prepared: &Prepared, relation: &Relation, cells: &csv::StringRecord) -> Result<Key, Error> {
+    fn parse(world: &World, relation: &Relation, cells: &csv::StringRecord) -> Result<Key, Error> {
         if cells.len() > relation.columns.len() && *cells != ["_"][..] {
             let columns = column_names(relation, None).join(", ");
             return Err(Error::Refused(format!("the key is longer than a row of {}({columns})", relation.name)));
@@ -75,7 +79,7 @@ impl Key {
                 Ok(number) => Ok(Some(number.into())),
                 Err(why) => Err(Error::Refused(format!("`{text}` cannot be a `{}`: {why}", column.name))),
             },
-            Type::Id(table) => match (row_of(prepared, table, text), text.split_once('=')) {
+            Type::Id(table) => match (require_row(world, table, text), text.split_once('=')) {
                 (Ok(_), _) => Ok(Some(Cell::Text(text.to_owned()))),
                 // As `put` takes it.
                 (Err(error), Some((_, id))) => Err(Error::NotFound(format!("{error}; give the id alone: `{id}`"))),
@@ -87,19 +91,25 @@ impl Key {
     }
 }
 
-fn row_of(prepared: &Prepared, table: RelationId, id: &str) -> Result<usize, Error> {
-    let ids = prepared.model().rows[table].iter().filter_map(|row| Some(&**row[0].as_text()?));
-    prepared.model().row_of(table, id).ok_or_else(|| Error::unknown(&prepared.program().relations[table].name, id, ids))
+/// The world may be only a piece of the grid.
+fn require_row(world: &World, table: RelationId, id: &str) -> Result<(), Error> {
+    let (relation, grid) = (&world.program.relations[table], world.whole_grid()?);
+    let (name, column) = (&relation.name, &relation.columns[0].name);
+    if world.in_force.model().row_of(table, id).is_some() || grid.find(name, column, id).is_some() {
+        return Ok(());
+    }
+    Err(Error::unknown(name, id, rows_of(grid, name).filter_map(|(sheet, row)| cell(sheet, row, column))))
 }
 
 /// By table and row: whether it is the row `TABLE:ID`, or names that through any chain of columns.
-pub fn members(prepared: &Prepared, of: &str) -> Result<Vec<Vec<bool>>, Error> {
-    let (program, model) = (prepared.program(), prepared.model());
+pub fn members(world: &World, of: &str) -> Result<Vec<Vec<bool>>, Error> {
+    let (program, model) = (world.in_force.program(), world.in_force.model());
     let (name, id) = of.split_once(':').ok_or(Error::Refused("write `of` as TABLE:ID, like feeder:f1".to_owned()))?;
     let types = || (0..program.relations.len()).filter(|&table| program.is_type(table));
     let table = types().find(|&table| program.relations[table].name == name);
     let table = table.ok_or_else(|| Error::unknown("table", name, types().map(|it| &*program.relations[it].name)))?;
-    let mut reached = vec![(table, row_of(prepared, table, id)?)];
+    require_row(world, table, id)?;
+    let mut reached = Vec::from_iter(model.row_of(table, id).map(|row| (table, row)));
 
     let mut named_by: FxHashMap<_, Vec<_>> = FxHashMap::default();
     for table in types() {

@@ -54,7 +54,8 @@ impl Inspector {
     /// Runs the program in force and another on the same live readings. The other may have a grid model of its own.
     pub(crate) fn compare(&self, world: &World, other: &Prepared) -> Compared {
         let (picture, programs) = (self.survey(world, 0..world.sites.len()), [&world.in_force, other]);
-        let live = programs.map(|prepared| self.read(&picture, prepared, &devices_as_placed_now(world, prepared)));
+        let live =
+            programs.map(|prepared| self.read(&picture, prepared.program(), &devices_as_placed_now(world, prepared)));
         let outlook =
             |side: usize| programs[side].with_reference(|it| Outlook::of(it, live[side].for_reference(programs[side])));
         let pairs = pair_up([0, 1].map(outlook));

@@ -17,7 +17,7 @@ impl Inspector {
     /// With `only_troubled`, the sites of which there is nothing to tell are only counted.
     pub fn sites(&self, snapshot: &Snapshot, only_troubled: bool) -> Result<Sites, Error> {
         let world = self.atlas(snapshot)?;
-        let checked = self.check_up(&world);
+        let checked = self.check_up(&world, None);
         checked.wait_for_all(self);
         // A host's word that all is well is by its own slice, which may not be the keepers'.
         let has_another_slice = |&site: &SiteIndex| {

@@ -1,16 +1,18 @@
 //! Finds which host serves each site, and what its gateways report. One controller's survey serves everyone who is looking.
 
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use poletop_controller::inspect::{Question, Reply, SiteSurvey, Survey};
+use poletop_controller::inspect::{Checkup, InputRanges, Question, Reply, SiteSurvey, Survey};
 use poletop_keeper::Bounds;
 use poletop_plan::{NodeId, SiteId};
 use poletop_protocol::report::Report;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::post::{Inquiry, PATIENCE};
+use crate::census::Census;
+use crate::post::{Inquiry, PATIENCE, Subtotal};
 use crate::world::{Atlas, Site, SiteIndex};
 use crate::{Inspector, lock};
 
@@ -25,7 +27,7 @@ const SLOWEST_REFRESH: Duration = Duration::from_secs(2);
 /// A quarter of a pole's link on poor LTE. A pole with many devices is asked less often, so that frames keep the rest.
 pub const POLE_BYTES_PER_S: f64 = 8_000.0;
 /// Nor does a controller ask more than a hundred gateways a second.
-const REST_FOR_EACH_GATEWAY: Duration = Duration::from_millis(10);
+pub const REST_FOR_EACH_GATEWAY: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct Surveys {
@@ -33,6 +35,17 @@ pub struct Surveys {
     latest: Mutex<FxHashMap<NodeId, Arc<Inquiry>>>,
     /// The sites that had a holder when they were last looked at.
     held: Mutex<FxHashSet<SiteId>>,
+    /// The digest of the form by which each host was last summed.
+    forms: Mutex<FxHashMap<NodeId, u32>>,
+    rounds: AtomicU32,
+}
+
+/// One checkup of every host.
+struct Round<'w> {
+    number: u32,
+    ranges: InputRanges,
+    /// Set if their devices are to be summed.
+    census: Option<&'w Census>,
 }
 
 impl Surveys {
@@ -51,7 +64,8 @@ pub struct Picture<'w> {
     /// How often it is worth taking again.
     pub refresh: Duration,
     began: Instant,
-    question: Question,
+    /// `None` if the hosts are asked for all their reports.
+    round: Option<Round<'w>>,
     inquiries: FxHashMap<NodeId, Arc<Inquiry>>,
 }
 
@@ -75,6 +89,10 @@ impl Inquiry {
         if let Reply::Surveyed(survey) = self.reply()? { Some(survey) } else { None }
     }
 
+    fn may_lack_reports(&self) -> bool {
+        self.is_a_checkup && self.survey().is_none_or(|survey| survey.sites.iter().any(|site| site.is_well))
+    }
+
     pub fn report(&self, gateway: NodeId) -> Option<Told<'_>> {
         Some(Told {
             report: self.survey()?.reports.get(&gateway)?.as_ref()?,
@@ -89,11 +107,11 @@ impl Inspector {
         let sites = Vec::from_iter(sites);
         // They will all be needed, and nothing is awaited yet.
         sites.par_iter().for_each(|&site| _ = world.sites[site].gateways());
-        self.take_picture(world, sites, Question::Survey)
+        self.take_picture(world, sites, None)
     }
 
-    /// Of every site. It lacks the reports from those that are [vouched for](Picture::vouched_for).
-    pub(crate) fn check_up<'w>(&self, world: &'w Atlas) -> Picture<'w> {
+    /// Of every site. It lacks the reports from those that are [vouched for](Picture::vouched_for). With a census, their devices are summed.
+    pub(crate) fn check_up<'w>(&self, world: &'w Atlas, census: Option<&'w Census>) -> Picture<'w> {
         let inputs = world
             .program
             .relations
@@ -101,10 +119,20 @@ impl Inspector {
             .filter(|it| it.kind.is_input() && it.columns.iter().any(|it| it.range.is_some()));
         let ranges =
             inputs.map(|input| (input.name.as_str().into(), input.columns[1..].iter().map(|it| it.range).collect()));
-        self.take_picture(world, Vec::from_iter(0..world.sites.len()), Question::Checkup(ranges.collect()))
+        let round =
+            Round { number: self.surveys.rounds.fetch_add(1, Ordering::Relaxed), ranges: ranges.collect(), census };
+        // Before any host's time begins to run.
+        world.expected();
+        let picture = self.take_picture(world, Vec::from_iter(0..world.sites.len()), Some(round));
+        if let Some(census) = census {
+            let summed = picture.subtotals().flat_map(|subtotal| &subtotal.hosts);
+            *lock(&self.surveys.forms) =
+                summed.filter_map(|host| Some((*host, census.forms.get(host)?.digest))).collect();
+        }
+        picture
     }
 
-    fn take_picture<'w>(&self, world: &'w Atlas, mut sites: Vec<SiteIndex>, question: Question) -> Picture<'w> {
+    fn take_picture<'w>(&self, world: &'w Atlas, mut sites: Vec<SiteIndex>, round: Option<Round<'w>>) -> Picture<'w> {
         sites.sort_unstable();
         sites.dedup();
         let refresh = (REFRESH_FOR_EACH_SITE * sites.len() as u32).clamp(FASTEST_REFRESH, SLOWEST_REFRESH);
@@ -115,7 +143,7 @@ impl Inspector {
             sites,
             refresh,
             began: Instant::now(),
-            question,
+            round,
             inquiries: FxHashMap::default(),
         };
         self.post.wait(world, || {
@@ -167,7 +195,7 @@ impl Inspector {
                 .get(&inquiry.controller)
                 .filter(|last| is_enough(last) && last.is_a_checkup == inquiry.is_a_checkup)
                 .cloned();
-            let again = shared.unwrap_or_else(|| self.post.ask(inquiry.controller, picture.question.clone(), PATIENCE));
+            let again = shared.unwrap_or_else(|| self.ask(inquiry.controller, picture, PATIENCE));
             surveys.insert(inquiry.controller, again.clone());
             picture.inquiries.insert(inquiry.controller, again);
         }
@@ -180,7 +208,7 @@ impl Inspector {
         // Under a whole period, or a viewer who asks once a period would get each survey twice.
         let period = picture.refresh * 3 / 4;
         let is_depot = picture.world.site_of(controller).is_some_and(|site| site.label.depots.contains(&controller));
-        let wants_reports = matches!(picture.question, Question::Survey);
+        let wants_reports = picture.round.as_ref().is_none_or(|round| round.census.is_some());
         let serves_for = |last: &Inquiry| {
             let Some(survey) = last.survey() else { return last.patience().max(PATIENCE) };
             let on_the_link = Duration::from_secs_f64(last.reply_bytes() as f64 / POLE_BYTES_PER_S);
@@ -190,17 +218,36 @@ impl Inspector {
         let shared = || {
             let mut surveys = lock(&self.surveys.latest);
             let patience = match surveys.get(&controller) {
-                Some(last) if last.asked.elapsed() < serves_for(last) && !(wants_reports && last.is_a_checkup) => {
+                Some(last)
+                    if last.asked.elapsed() < serves_for(last) && !(wants_reports && last.may_lack_reports()) =>
+                {
                     return last.clone();
                 }
-                Some(last) if last.reply().is_none() && !last.is_awaited() => PATIENCE_WITH_THE_SILENT,
+                Some(last) if last.reply().is_none() && (!last.is_awaited() || last.patience() < PATIENCE) => {
+                    PATIENCE_WITH_THE_SILENT
+                }
                 _ => PATIENCE,
             };
-            let inquiry = self.post.ask(controller, picture.question.clone(), patience);
+            let inquiry = self.ask(controller, picture, patience);
             surveys.insert(controller, inquiry.clone());
             inquiry
         };
-        picture.inquiries.entry(controller).or_insert_with(shared).clone()
+        let inquiry = shared();
+        picture.inquiries.insert(controller, inquiry.clone());
+        inquiry
+    }
+
+    fn ask(&self, host: NodeId, picture: &Picture, patience: Duration) -> Arc<Inquiry> {
+        let Some(round) = &picture.round else { return self.post.ask(host, Question::Survey, patience) };
+        let (digest, expected) = picture.world.expected()[&host].clone();
+        let mut checkup =
+            Checkup { round: round.number, digest, ranges: round.ranges.clone(), groups: Arc::default(), form: None };
+        if let Some(form) = round.census.and_then(|census| census.forms.get(&host)) {
+            let has_it = lock(&self.surveys.forms).get(&host) == Some(&form.digest);
+            checkup.digest ^= form.digest;
+            (checkup.groups, checkup.form) = (form.groups.clone(), (!has_it).then(|| form.encoded.clone()));
+        }
+        self.post.ask_expecting(host, Question::Checkup(checkup), Some(expected), patience)
     }
 }
 
@@ -208,6 +255,15 @@ impl Picture<'_> {
     /// What the site's first host has said of it, if that is that all is well.
     pub fn vouched_for(&self, site: &Site) -> Option<&SiteSurvey> {
         self.surveys_by(*site.label.hosts.first()?)?.iter().find(|it| it.site == site.label.site && it.is_well)
+    }
+
+    /// Each once. Only a look with a census has any tallies, and it shares none with another look.
+    pub fn subtotals(&self) -> impl Iterator<Item = &Arc<Subtotal>> {
+        self.inquiries.values().filter_map(|it| it.subtotal.get().filter(|subtotal| subtotal.hosts[0] == it.controller))
+    }
+
+    pub fn age(&self) -> Duration {
+        self.began.elapsed()
     }
 
     pub fn overlaid_with(mut self, later: Picture) -> Self {

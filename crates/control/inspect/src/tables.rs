@@ -1,5 +1,6 @@
 //! Relations, sheets, readings and setpoints as the API's tables.
 
+use itertools::Itertools;
 use poletop_keeper::DroppedOutput;
 use poletop_language::{Number, Program, Readings, Relation, RelationId, Sheet, Type, Value};
 use poletop_plan::Command;
@@ -11,7 +12,7 @@ use crate::doubts::{Doubtful, cells};
 use crate::readings::{Device, Live};
 use crate::setpoints::Standing;
 use crate::survey::Picture;
-use crate::world::{Prepared, World};
+use crate::world::{Atlas, Prepared};
 
 pub fn describe(program: &Program, relation: &Relation) -> api::Relation {
     let column = |column: &poletop_language::Column| {
@@ -99,7 +100,12 @@ pub fn split_command(command: &Command) -> (CommandKind, &[Number]) {
 
 pub fn setpoints_table(program: &Program, id: RelationId, picture: &Picture, devices: &[Device]) -> Table {
     let output = &program.relations[id];
-    let all = picture.sites.iter().flat_map(|&site| picture.setpoints(site));
+    let all = devices
+        .iter()
+        .filter(|it| it.relation == id)
+        .map(|it| it.site)
+        .unique()
+        .flat_map(|site| picture.setpoints(site));
     let in_force: FxHashMap<_, _> =
         all.filter(|(port, _)| *port.0 == output.name).map(|(port, it)| (&port.1, it)).collect();
     let row = |device: &Device| Some(setpoint_row(device.id, *in_force.get(device.id)?));
@@ -108,7 +114,7 @@ pub fn setpoints_table(program: &Program, id: RelationId, picture: &Picture, dev
 }
 
 /// Of the devices that are wanted, by id.
-pub fn dropped_table(world: &World, output: &DroppedOutput, is_wanted: impl Fn(&str) -> bool) -> Table {
+pub fn dropped_table(world: &Atlas, output: &DroppedOutput, is_wanted: impl Fn(&str) -> bool) -> Table {
     let all = world.sites.iter().flat_map(|site| &site.dropped);
     let wanted = all.filter(|((name, device), _)| **name == output.name && is_wanted(device));
     let rows = wanted.map(|((_, device), setpoint)| setpoint_row(device, Standing::from(*setpoint))).collect();

@@ -11,6 +11,7 @@ use poletop_protocol::report::{Obeyed, Report};
 use poletop_reference::Explanation;
 
 use crate::api::{self, Account, Candidate, Missing, Reason, Rule, Setpoint, Source, Trouble, Variable, Why};
+use crate::census::table_of;
 use crate::cut::{Cut, Opened, named};
 use crate::sites::silent_neighbours;
 use crate::survey::Picture;
@@ -35,8 +36,11 @@ struct Subject<'w> {
 
 impl Inspector {
     pub fn why(&self, snapshot: &Snapshot, device: &str) -> Result<Why, Error> {
-        let world = self.world(snapshot)?;
-        let outputs = world.outputs().filter(|(_, _, output)| *output.port.1 == *device);
+        let atlas = self.atlas(snapshot)?;
+        let outputs = atlas.program.relations.iter().filter(|it| it.kind.is_output());
+        let tables = outputs.filter_map(|output| table_of(&atlas.program, output));
+        let world = self.world_around(snapshot, tables.map(|table| (table, vec![device])))?;
+        let outputs = world.outputs(world.device_sites()).filter(|(_, _, output)| *output.port.1 == *device);
         let mut subjects: Vec<_> = outputs
             .map(|(site, gateway, output)| Subject {
                 world: &world,
@@ -180,15 +184,22 @@ fn dropped_accounts(world: &World, device: &str) -> Vec<Account> {
 
 /// A feeder or a bus is a likelier thing to ask about than a slip in a device's name.
 fn no_setpoint(world: &World, id: &str) -> Error {
-    let (program, model) = (world.in_force.program(), world.in_force.model());
-    let has_it = |&table: &usize| program.is_type(table) && model.row_of(table, id).is_some();
+    let program = &world.program;
+    let has_it = |&table: &usize| {
+        let relation = &program.relations[table];
+        program.is_type(table) && world.deployed.find(&relation.name, &relation.columns[0].name, id).is_some()
+    };
     let output = program.relations.iter().find(|relation| relation.has_setpoints());
     match (0..program.relations.len()).find(has_it).zip(output) {
         Some((table, output)) => Error::NotFound(format!(
             "the {} `{id}` has no setpoint; `poletop watch {}` lists devices that have",
             program.relations[table].name, output.name
         )),
-        None => Error::unknown("setpoint for a device called", id, world.outputs().map(|(_, _, it)| &*it.port.1)),
+        None => Error::unknown(
+            "setpoint for a device called",
+            id,
+            world.outputs(0..world.sites.len()).map(|(_, _, it)| &*it.port.1),
+        ),
     }
 }
 

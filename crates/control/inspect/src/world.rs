@@ -1,32 +1,23 @@
 //! All that can be known of one revision without asking a controller.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use poletop_keeper::Snapshot;
-use poletop_language::{Diagnostics, Gateways, Grid, Model, Program, RelationId};
+use poletop_language::{CONTROLLER, Diagnostics, Gateways, Grid, Model, Program, RelationId, Row};
 use poletop_plan::{NodeId, PlanName};
 use poletop_reference::Reference;
 use rayon::prelude::*;
 
 pub use crate::atlas::{Atlas, Gateway, Output, Port, Site, SiteIndex};
+use crate::devices::usual_programs;
 use crate::scope::Scope;
 use crate::{Error, outgrown};
 
-/// The readings that the control room watches, whatever the program in force reads. A reading must have every column of its
-/// input, and few sensors tell their lowest phase, so that has a program to itself.
-const USUAL_INPUTS: [&str; 2] = [
-    "table bus(id; controller) at controller.
-    table inverter(id; bus) at bus.
-    input voltage(bus; pu: number) at bus optional.
-    input power(inverter; kw: number) at inverter optional.",
-    "table bus(id; controller) at controller.
-    input voltage(bus; lowest_pu: number) at bus optional.",
-];
-
 pub struct World {
     pub atlas: Arc<Atlas>,
+    /// With the facts in force. It is the whole grid, or an [excerpt](crate::excerpts).
     pub grid: Grid,
     pub in_force: Prepared,
     shadow: OnceLock<Result<Prepared, Error>>,
@@ -51,14 +42,27 @@ self_cell::self_cell!(
 impl Prepared {
     pub fn on(program: Program, grid: &Grid) -> Result<Prepared, Diagnostics> {
         let model = Model::bind(&program, grid)?;
-        let (names, mut ids) = (Gateways::of(grid), GatewayIds::new());
-        for (relation, table) in
-            program.relations.iter().enumerate().filter_map(|(id, it)| Some((id, it.device_table()?)))
-        {
-            let id = |device: &Arc<str>| NodeId::of(&names.name(&program.relations[table].name, device));
-            ids.entry(table).or_insert_with(|| model.devices(&program, relation).map(id).collect());
-        }
+        let ids = gateway_ids(&program, &model, &Gateways::of(grid));
         let sites = poletop_compiler::sites_of_rows(&program, &model, grid, ids.keys().copied())?;
+        Prepared::try_new((program, model, ids, sites), |(program, model, ..)| outgrown::prepare(program, model))
+    }
+
+    /// On some rows of the atlas's grid. A device whose gateway has no work is put at its controller's site.
+    fn on_excerpt(atlas: &Atlas, grid: &Grid) -> Result<Prepared, Diagnostics> {
+        let (program, model) = (atlas.program.clone(), Model::bind(&atlas.program, grid)?);
+        let ids = gateway_ids(&program, &model, &Gateways::of_piece(&atlas.deployed, grid));
+        let of_table = |(&table, gateways): (&RelationId, &Vec<NodeId>)| {
+            let site = |(row, &gateway): (&Row, &NodeId)| {
+                let home = || {
+                    let controller =
+                        &model.rows[CONTROLLER][model.controller_row(&program, table, row[0].as_text()?)?];
+                    atlas.site_of(NodeId::of(controller[0].as_text()?))
+                };
+                atlas.index_of(atlas.site_with(gateway).or_else(home)?.label.site)
+            };
+            (table, model.rows[table].iter().zip(gateways).map(site).collect())
+        };
+        let sites = ids.iter().map(of_table).collect();
         Prepared::try_new((program, model, ids, sites), |(program, model, ..)| outgrown::prepare(program, model))
     }
 
@@ -98,6 +102,16 @@ impl Prepared {
     }
 }
 
+fn gateway_ids(program: &Program, model: &Model, names: &Gateways) -> GatewayIds {
+    let mut ids = GatewayIds::new();
+    for (relation, table) in program.relations.iter().enumerate().filter_map(|(id, it)| Some((id, it.device_table()?)))
+    {
+        let id = |device: &Arc<str>| NodeId::of(&names.name(&program.relations[table].name, device));
+        ids.entry(table).or_insert_with(|| model.devices(program, relation).map(id).collect());
+    }
+    ids
+}
+
 impl Deref for World {
     type Target = Atlas;
 
@@ -107,21 +121,41 @@ impl Deref for World {
 }
 
 impl World {
-    /// The grid has the facts in force.
     pub fn new(atlas: Arc<Atlas>, program: Program, grid: Grid) -> Result<World, Diagnostics> {
-        let (shadow, usual, scopes) = Default::default();
-        Ok(World { atlas, in_force: Prepared::on(program, &grid)?, grid, shadow, usual, scopes })
+        Ok(World::with(Prepared::on(program, &grid)?, atlas, grid))
     }
 
+    pub fn of_excerpt(atlas: Arc<Atlas>, grid: Grid) -> Result<World, Diagnostics> {
+        Ok(World::with(Prepared::on_excerpt(&atlas, &grid)?, atlas, grid))
+    }
+
+    fn with(in_force: Prepared, atlas: Arc<Atlas>, grid: Grid) -> World {
+        World { atlas, in_force, grid, shadow: OnceLock::new(), usual: OnceLock::new(), scopes: OnceLock::new() }
+    }
+
+    /// The sites of its devices.
+    pub fn device_sites(&self) -> BTreeSet<SiteIndex> {
+        let gateways = self.in_force.all_devices().map(|device| device.gateway);
+        gateways.filter_map(|gateway| self.index_of(self.site_with(gateway)?.label.site)).collect()
+    }
+
+    /// Of any plan that has a part at one of those. Only the slices that their trees lead to are opened.
     pub fn scope(&self, plan: PlanName) -> &Scope {
         let all = self.scopes.get_or_init(|| {
-            let mut scopes = BTreeMap::<_, Scope>::new();
-            let slices: Vec<_> = self.sites.par_iter().map(Site::open).collect();
-            for (site, slice) in slices.iter().enumerate() {
-                slice
-                    .iter()
-                    .flat_map(|it| &it.parts)
-                    .for_each(|part| scopes.entry(part.plan).or_default().add(site, part));
+            let (mut scopes, mut seen) = (BTreeMap::<_, Scope>::new(), self.device_sites());
+            let mut next = Vec::from_iter(seen.iter().copied());
+            while !next.is_empty() {
+                let slices: Vec<_> =
+                    next.par_drain(..).filter_map(|site| Some((site, self.sites[site].open()?))).collect();
+                for (site, slice) in slices {
+                    slice.parts.iter().for_each(|part| scopes.entry(part.plan).or_default().add(site, part));
+                    next.extend(
+                        slice.neighbours.keys().filter_map(|&it| self.index_of(it)).filter(|it| !seen.contains(it)),
+                    );
+                }
+                next.sort_unstable();
+                next.dedup();
+                seen.extend(&next);
             }
             scopes
         });
@@ -141,8 +175,7 @@ impl World {
 
     /// The programs of just the usual inputs, and of the lowest phases. Each is `None` on a grid that lacks its tables.
     pub fn usual(&self) -> [Option<&Prepared>; 2] {
-        let program = |text| poletop_language::check("usual.rules", text).expect("it is well formed");
-        let prepare = || USUAL_INPUTS.map(|text| Prepared::on(program(text), &self.grid).ok());
+        let prepare = || usual_programs().clone().map(|program| Prepared::on(program, &self.grid).ok());
         self.usual.get_or_init(prepare).each_ref().map(Option::as_ref)
     }
 }

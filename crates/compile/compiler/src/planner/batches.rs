@@ -79,6 +79,17 @@ impl<'a> Division<'a> {
         gathered
     }
 
+    /// The pieces with these ids, and all that bridges join to them.
+    pub fn over_all_bridges(self, mut ids: Vec<LinkId>) -> Group {
+        let (mut group, mut pieces) = (Group::default(), FxHashMap::default());
+        while let Some(id) = ids.pop() {
+            let known = group.ids.len();
+            self.add_piece(id, &mut group, &mut pieces);
+            ids.extend(group.ids[known..].iter().flat_map(|&id| self.bridged_to(id)));
+        }
+        group
+    }
+
     fn add_piece(self, first: LinkId, group: &mut Group, pieces: &mut FxHashMap<LinkId, LinkId>) {
         let mut waiting = vec![first];
         while let Some(id) = waiting.pop() {

@@ -16,8 +16,14 @@ fn alarms_after(looks: &[&[&str]]) -> Vec<(String, bool, bool)> {
     let mut book = Book::open(&folder.path().join("log")).unwrap();
     for (voltages, now_ms) in looks.iter().flat_map(|look| [look; 3]).zip((0..).step_by(1_000)) {
         let readings = vec![table("voltage", "bus,pu", voltages)];
-        let devices =
-            Devices { not_current: None, revision: 1, readings, setpoints: Vec::new(), freshness: <_>::default() };
+        let devices = Devices {
+            feeders: None,
+            not_current: None,
+            revision: 1,
+            readings,
+            setpoints: Vec::new(),
+            freshness: <_>::default(),
+        };
         let sagging: Vec<_> = voltages.iter().copied().filter(|row| row.contains("0.8")).collect();
         let rows = Rows { table: table("sagging", "bus,pu", &sagging), ..Rows::default() };
         unread = unread.then(now_ms, feeders::readings(&deployed, &devices));
@@ -149,8 +155,14 @@ fn a_damaged_file_is_a_gap_and_never_another_figure() {
 #[test]
 fn an_inverter_whose_limit_cannot_be_written_is_not_known_to_obey_it() {
     let setpoints = vec![table("limit", "inverter,kw,source", &["f1i0,,unwritten"])];
-    let devices =
-        Devices { not_current: None, revision: 1, readings: Vec::new(), setpoints, freshness: <_>::default() };
+    let devices = Devices {
+        feeders: None,
+        not_current: None,
+        revision: 1,
+        readings: Vec::new(),
+        setpoints,
+        freshness: <_>::default(),
+    };
     assert_eq!(feeders::figures(&village(), &devices)["f1"].unmetered, ["f1i0"]);
 }
 
@@ -203,8 +215,14 @@ fn a_gateway_that_answers_and_is_never_collected_is_found() {
 #[test]
 fn a_voltage_that_is_out_of_the_programs_range_is_still_the_feeders_lowest() {
     let readings = vec![table("voltage", "bus,pu", &["f1b1,1"]), table("voltage", "bus,pu", &["f1b1,1", "f1b2,0.7"])];
-    let devices =
-        Devices { not_current: None, revision: 1, readings, setpoints: Vec::new(), freshness: <_>::default() };
+    let devices = Devices {
+        feeders: None,
+        not_current: None,
+        revision: 1,
+        readings,
+        setpoints: Vec::new(),
+        freshness: <_>::default(),
+    };
     assert_eq!(feeders::figures(&village(), &devices)["f1"].lowest_pu, Some((0.7, "f1b2".to_owned())));
 }
 
@@ -212,8 +230,14 @@ fn a_voltage_that_is_out_of_the_programs_range_is_still_the_feeders_lowest() {
 fn one_low_phase_is_the_feeders_lowest() {
     let readings =
         vec![table("voltage", "bus,pu", &["f1b1,1", "f1b2,0.99"]), table("voltage", "bus,lowest_pu", &["f1b1,0.88"])];
-    let devices =
-        Devices { not_current: None, revision: 1, readings, setpoints: Vec::new(), freshness: <_>::default() };
+    let devices = Devices {
+        feeders: None,
+        not_current: None,
+        revision: 1,
+        readings,
+        setpoints: Vec::new(),
+        freshness: <_>::default(),
+    };
     let figures = &feeders::figures(&village(), &devices)["f1"];
     assert_eq!(
         [&figures.lowest_pu, &figures.highest_pu],
@@ -234,4 +258,26 @@ fn a_rank_that_is_too_large_to_run_is_an_alarm_and_stops_no_other() {
     let [(unknown, _), (sagging, _)] = &findings.present[..] else { panic!("there are not two alarms") };
     assert!(["unknown", "early", "rank"].iter().all(|it| unknown.message.contains(it)), "{}", unknown.message);
     assert!(!unknown.message.contains("sagging") && sagging.key == ["program", "sagging", "f1b2"]);
+}
+
+#[test]
+fn a_feeders_figures_join_the_keepers_sums_to_the_devices_that_they_itemize() {
+    let devices = serde_json::json!({
+        "revision": 1,
+        "readings": [{"name": "voltage", "columns": ["bus", "pu"], "rows": [["f1b1", 1.06]]}],
+        "setpoints": [{"name": "limit", "columns": ["inverter", "kw", "source"], "rows": [["f1i0", 4, "rule"]]}],
+        "freshness": {"unheard": [], "refresh_ms": 200},
+        "feeders": [{
+            "id": "f1",
+            "inverters": 9,
+            "sums": {"lowest_pu": [0.9, "f1b3"], "highest_pu": [1.0, "f1b4"], "curtailed": 3, "withheld_kw": 5},
+            "itemized": {"bus": [{"id": "f1b1"}, {"id": "f1b2"}], "inverter": [{"id": "f1i0"}]}
+        }]
+    });
+    let (deployed, devices) = (village(), serde_json::from_value(devices).unwrap());
+    let it = feeders::figures(&deployed, &devices)["f1"].clone();
+    assert_eq!((it.lowest_pu, it.highest_pu), (Some((0.9, "f1b3".into())), Some((1.06, "f1b1".into()))));
+    assert_eq!((it.curtailed, it.withheld_kw, it.missing_readings), (4, 7.0, 1));
+    let unread = feeders::readings(&deployed, &devices).into_iter().filter(|&(.., is_read)| !is_read);
+    assert_eq!(Vec::from_iter(unread), [("voltage", "f1b2", false)]);
 }

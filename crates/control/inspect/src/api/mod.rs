@@ -1,5 +1,6 @@
 //! Questions and answers, as they travel in JSON. `docs/inspecting.md` is the guide to them.
 
+mod feeders;
 mod periods;
 mod preview;
 mod programs;
@@ -7,6 +8,7 @@ mod rows;
 mod sites;
 mod why;
 
+pub use feeders::*;
 pub use periods::*;
 pub use preview::*;
 pub use programs::*;

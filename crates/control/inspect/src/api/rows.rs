@@ -105,6 +105,9 @@ pub struct DevicesQuery {
     /// Also give `voltage(bus; pu)` and `power(inverter; kw)` if the program does not declare them.
     #[serde(default)]
     pub undeclared: bool,
+    /// Give sums by feeder, in place of rows, for the devices at which all is well. It cannot be combined with `of`.
+    #[serde(default)]
+    pub summed: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -120,6 +123,9 @@ pub struct Devices {
     /// text. Outputs that were dropped come last.
     pub setpoints: Vec<Table>,
     pub freshness: Freshness,
+    /// With `summed`. The tables then have rows only for the devices that these list as itemized.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub feeders: Option<Vec<super::Feeder>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -128,6 +134,10 @@ pub struct Devices {
 pub struct ModelQuery {
     /// Only these files, by name, with commas between.
     pub only: Option<String>,
+    /// Only this feeder's row, with its buses, lines and inverters. There are no rows if it does not exist.
+    pub feeder: Option<String>,
+    /// The same, for the feeder of the inverter or the bus with this id, in any letter case.
+    pub feeder_of: Option<String>,
 }
 
 /// The grid model's files, with the facts in force. Every column is there, declared or not, and every cell is text.

@@ -1,5 +1,6 @@
 //! Looking at real controllers and gateways. The commands on top of this are tested on real processes.
 
+mod areas;
 mod rig;
 
 use std::fmt::Debug;
@@ -210,7 +211,7 @@ fn a_look_at_the_sites_brings_reports_only_from_those_that_are_in_trouble() {
     let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
     let atlas = village.inspector.atlas(&village.snapshot).unwrap();
     let reporting = || {
-        let picture = village.inspector.check_up(&atlas);
+        let picture = village.inspector.check_up(&atlas, None);
         let has_any =
             |&site: &usize| atlas.sites[site].gateways().iter().any(|it| picture.report(site, it.id).is_some());
         Vec::from_iter((0..atlas.sites.len()).filter(has_any).map(|site| atlas.name(site)))

@@ -37,6 +37,10 @@ pub struct Village {
 pub struct Network {
     /// Whether each sensor also gives a lowest phase, of 0.88.
     pub has_phases: bool,
+    /// What each of these inverters produces, in kW. The others do not say.
+    pub powers: BTreeMap<String, f64>,
+    /// How many bytes of replies have reached the keeper.
+    pub reply_bytes: usize,
     pub now: Instant,
     random: fastrand::Rng,
     nodes: Vec<Node>,
@@ -66,8 +70,8 @@ struct Node {
 
 enum Machine {
     Controller(Box<Controller>),
-    /// With the bus whose voltage it samples.
-    Gateway(Box<Gateway>, DeviceName),
+    /// With the bus whose voltage it samples, and the inverters on that.
+    Gateway(Box<Gateway>, DeviceName, Vec<DeviceName>),
 }
 
 enum Parcel {
@@ -123,6 +127,8 @@ impl Village {
             unasked,
             questions,
             has_phases: false,
+            powers: BTreeMap::new(),
+            reply_bytes: 0,
             mailbox,
             errands,
         };
@@ -189,7 +195,10 @@ fn gateways(grid: &Grid, slices: &[Slice]) -> impl Iterator<Item = Node> {
         };
         let gateway = Box::new(Gateway::new(Instant(0), config, gateway::Saved::default()));
         let bus = DeviceName { table: "bus".into(), id: cell("id").into() };
-        Node { name, id, due: Instant(0), machine: Machine::Gateway(gateway, bus) }
+        let sheet = &grid.sheets["inverter"];
+        let inverter = |row| DeviceName { table: "inverter".into(), id: sheet.cell(row, 0).into() };
+        let inverters = sheet.rows_with(sheet.column("bus").unwrap(), cell("id")).map(inverter).collect();
+        Node { name, id, due: Instant(0), machine: Machine::Gateway(gateway, bus, inverters) }
     })
 }
 
@@ -217,7 +226,7 @@ impl Node {
 impl Network {
     pub fn gateway(&mut self, name: &str) -> &mut Gateway {
         match self.nodes.iter_mut().find(|node| node.name == name) {
-            Some(Node { machine: Machine::Gateway(gateway, _), .. }) => gateway,
+            Some(Node { machine: Machine::Gateway(gateway, ..), .. }) => gateway,
             _ => panic!("there is no gateway {name}"),
         }
     }
@@ -230,7 +239,7 @@ impl Network {
             match (&mut self.nodes[to].machine, parcel) {
                 (Machine::Controller(it), Parcel::Datagram(bytes)) => it.handle_datagram(now, origin, &bytes),
                 (Machine::Controller(it), Parcel::Inspection(bytes)) => it.handle_inspection(now, sender, &bytes),
-                (Machine::Gateway(it, _), Parcel::Datagram(bytes)) => it.handle_datagram(now, origin, &bytes),
+                (Machine::Gateway(it, ..), Parcel::Datagram(bytes)) => it.handle_datagram(now, origin, &bytes),
                 (Machine::Gateway(..), Parcel::Inspection(_)) => panic!("a gateway has no streams"),
             }
             self.nodes[to].due = now;
@@ -253,12 +262,16 @@ impl Network {
                     *due = now;
                 }
             }
-            Machine::Gateway(gateway, bus) if (now.0 / 1_000 + at as i64) % 200 == 0 => {
+            Machine::Gateway(gateway, bus, inverters) if (now.0 / 1_000 + at as i64) % 200 == 0 => {
                 let values = [self.random.i64(990_000..1_010_000), 880_000].map(|it| Number::try_from(it).unwrap());
                 let count = 1 + usize::from(self.has_phases);
                 let columns = ["pu", "lowest_pu"][..count].iter().map(|&it| it.into()).collect();
                 let sensor = gateway.played_sensor(bus, &"voltage".into(), &columns);
                 gateway.handle_sample(sensor, now, &values[..count]);
+                for (inverter, &kw) in inverters.iter().filter_map(|it| Some((it, self.powers.get(&*it.id)?))) {
+                    let sensor = gateway.played_sensor(inverter, &"power".into(), &["kw".into()].into());
+                    gateway.handle_sample(sensor, now, &[Number::from_f64(kw)]);
+                }
                 *due = now;
             }
             _ => {}
@@ -274,7 +287,10 @@ impl Network {
                     match action {
                         controller::Action::Datagram(datagram) => datagrams.push(datagram),
                         controller::Action::Inspection { to, bytes } => streams.push((to, bytes)),
-                        controller::Action::Inspected { relay, replies } => self.mailbox.deliver(relay, replies),
+                        controller::Action::Inspected { relay, replies } => {
+                            self.reply_bytes += encode(&replies).len();
+                            self.mailbox.deliver(relay, replies);
+                        }
                         controller::Action::PermitRequests { relay, requests } if node.name == KEEPER => {
                             let sealed = SealedPermits::new(grant_as_planned(&self.slices, 1, &requests), |_| vec![]);
                             controller.send_to_gateways(self.now, ForGateways::Permits { relay, sealed });
@@ -283,7 +299,7 @@ impl Network {
                     }
                 }
             }
-            Machine::Gateway(gateway, _) => {
+            Machine::Gateway(gateway, ..) => {
                 node.due = gateway.advance(self.now);
                 while let Some(action) = gateway.poll_action() {
                     match action {

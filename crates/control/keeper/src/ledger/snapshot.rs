@@ -16,7 +16,7 @@ use crate::job::{Judge, Shelved};
 use crate::{Change, ProgramText, Request, SavedSchedules};
 
 /// It shares nearly all its memory with the ledger. Working through it is for another thread than the keeper's.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Snapshot {
     pub revision: Revision,
     /// This keeper has had this revision for so long that every live site should have it too.

@@ -45,9 +45,9 @@ impl Client {
         self.look(&Call::get(of.map_or("/v1/devices".to_owned(), |of| format!("/v1/devices?of={}", escape(of)))))
     }
 
-    /// All, with the voltages and powers that the program does not declare.
+    /// All, summed by feeder, with the voltages and powers that the program does not declare.
     pub fn all_devices(&self) -> Result<Devices, Error> {
-        self.look(&Call::get("/v1/devices?undeclared=true"))
+        self.look(&Call::get("/v1/devices?undeclared=true&summed=true"))
     }
 
     pub fn model(&self) -> Result<GridModel, Error> {

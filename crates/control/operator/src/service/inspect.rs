@@ -65,7 +65,11 @@ async fn rows(
     (status = 422, body = Answer),
 ))]
 async fn devices(State(api): State<Api>, _: Caller, Query(query): Query<DevicesQuery>) -> Looked {
-    look(api, Question::Devices { of: query.of, undeclared: query.undeclared }).await
+    let DevicesQuery { of, undeclared, summed } = query;
+    if summed && of.is_some() {
+        return Err(refusal(StatusCode::BAD_REQUEST, "`summed` is for the whole grid, so it takes no `of`"));
+    }
+    look(api, if summed { Question::Feeders { undeclared } } else { Question::Devices { of, undeclared } }).await
 }
 
 /// The grid model in force.
@@ -75,7 +79,7 @@ async fn devices(State(api): State<Api>, _: Caller, Query(query): Query<DevicesQ
     (status = 422, body = Answer),
 ))]
 async fn model(State(api): State<Api>, _: Caller, Query(query): Query<ModelQuery>) -> Looked {
-    look(api, Question::Model { only: query.only }).await
+    look(api, Question::Model(query)).await
 }
 
 /// Why a device has its setpoints. It takes a second or two.

@@ -1,57 +1,115 @@
 //! Sums a site up in one bit if all is well with it, so that a look at a whole grid brings only the exceptions.
+//!
+//! A host that is *well* has nothing at all to tell: it has the slices that the keeper expects, its own sites are well, and it
+//! stands in for no other. Its relay then sums it up with the rest of its area.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use poletop_plan::{Command, Input, NodeId, Output, OutputKind, Ranges, Revision, Slice};
-use poletop_protocol::report::{Report, Source};
+use poletop_plan::{Command, Input, NodeId, Output, OutputKind, Ranges, Revision, SiteId, Slice};
+use poletop_protocol::message::encode;
+use poletop_protocol::report::{Reading, Report, Source};
+use serde::{Deserialize, Serialize};
 
-use super::Survey;
+use super::{Form, Inspection, Reply, Survey};
 
 /// For each input that declares any, the ranges of its columns.
 pub type InputRanges = Arc<[(Arc<str>, Ranges)]>;
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Checkup {
+    /// The same in all the questions of one look. Only those are summed together.
+    pub round: u32,
+    /// Of the slices that the host should have, mixed with that of its form if there are any groups.
+    pub digest: u32,
+    pub ranges: InputRanges,
+    /// The groups to tally. With any, a host that cannot do so leaves no report out.
+    pub groups: Arc<[u32]>,
+    /// Encoded, unless the host should have it already.
+    pub form: Option<Arc<[u8]>>,
+}
+
+impl Checkup {
+    /// In the order of their sites.
+    pub fn digest_of_slices(slices: impl Iterator<Item = (SiteId, Revision)>) -> u32 {
+        Checkup::digest_of(&encode(&Vec::from_iter(slices)))
+    }
+
+    pub fn digest_of(bytes: &[u8]) -> u32 {
+        u32::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
 impl Survey {
-    /// Marks the slice's site as well, and leaves its gateways' reports out, if they show nothing that an operator should know.
-    pub fn sum_up(&mut self, host: NodeId, slice: &Slice, ranges: &InputRanges) {
-        let Some(place) =
-            self.sites.iter().position(|it| (it.site, it.revision) == (slice.label.site, slice.label.revision))
-        else {
-            return;
+    /// The reply to the question with this id. The host's form comes with its digest.
+    pub(super) fn sum_up<'s>(
+        mut self,
+        (id, checkup): (u64, &Checkup),
+        host: NodeId,
+        slices: impl Iterator<Item = &'s Arc<Slice>>,
+        form: Option<(&Form, u32)>,
+    ) -> Inspection {
+        let own = Vec::from_iter(slices.filter(|slice| slice.label.hosts.first() == Some(&host)));
+        let well = Vec::from_iter(own.iter().filter_map(|slice| self.vouch_for(slice, &checkup.ranges)));
+        let has_nothing_to_tell = well.len() == own.len()
+            && self.sites.iter().enumerate().all(|(place, site)| {
+                site.silent.is_empty() && (!site.is_computing || well.iter().any(|&(own, _)| own == place))
+            });
+        let of_slices = Checkup::digest_of_slices(self.sites.iter().map(|it| (it.site, it.revision)));
+        let tallies = || match form {
+            _ if checkup.groups.is_empty() => (of_slices == checkup.digest).then(Vec::new),
+            Some((form, digest)) if digest ^ of_slices == checkup.digest => {
+                form.tally(checkup.groups.len(), &self.reports)
+            }
+            _ => None,
         };
-        if slice.label.hosts.first() != Some(&host) || self.sites[place].is_computing == slice.parts.is_empty() {
-            return;
+        if has_nothing_to_tell && let Some(tallies) = tallies() {
+            return Inspection::Well(id, tallies);
         }
-        let (mut gateways, mut planned) = (std::collections::BTreeSet::new(), 0);
+        for (place, gateways) in well.into_iter().filter(|_| checkup.groups.is_empty()) {
+            self.reports.retain(|gateway, _| !gateways.contains(gateway));
+            self.sites[place].is_well = true;
+        }
+        Inspection::Reply(id, Reply::Surveyed(self).pack())
+    }
+
+    /// The place of the slice's site, and its gateways, if their reports show nothing that an operator should know.
+    fn vouch_for(&self, slice: &Slice, ranges: &InputRanges) -> Option<(usize, BTreeSet<NodeId>)> {
+        let (label, host) = (&slice.label, *slice.label.hosts.first()?);
+        let place = self.sites.iter().position(|it| (it.site, it.revision) == (label.site, label.revision))?;
+        if self.sites[place].is_computing == slice.parts.is_empty() {
+            return None;
+        }
+        let (mut gateways, mut planned) = (BTreeSet::new(), 0);
         for (part, leaf) in slice.parts.iter().flat_map(|part| part.gateways.iter().map(move |leaf| (part, leaf))) {
             let gateway = NodeId::of(&leaf.name);
-            let Some(Some(report)) = self.reports.get(&gateway) else { return };
+            let Some(Some(report)) = self.reports.get(&gateway) else { return None };
             let is_well = report.revision == slice.label.revision
                 && report.served_by.is_none_or(|server| server == host)
                 && report.troubles.is_empty()
                 && leaf.inputs.iter().all(|input| is_read(input, report, ranges))
                 && leaf.outputs.iter().all(|output| is_controlled(output, part.revision, report));
             if !is_well {
-                return;
+                return None;
             }
             gateways.insert(gateway);
             planned += leaf.outputs.len();
         }
         // Any other output is of an older plan.
         let reports = gateways.iter().filter_map(|gateway| self.reports.get(gateway)?.as_ref());
-        if reports.flat_map(|report| &report.outputs).map(|output| output.devices.len()).sum::<usize>() == planned {
-            self.reports.retain(|gateway, _| !gateways.contains(gateway));
-            self.sites[place].is_well = true;
-        }
+        let reported: usize = reports.flat_map(|report| &report.outputs).map(|output| output.devices.len()).sum();
+        (reported == planned).then_some((place, gateways))
     }
 }
 
 fn is_read(input: &Input, report: &Report, ranges: &InputRanges) -> bool {
     let reading =
         report.reading(&input.name, (&input.device.table, &input.device.id), input.columns.iter().map(|it| &**it));
-    let ranges = ranges.iter().find(|(name, _)| *name == input.name).map_or(&[][..], |(_, ranges)| ranges);
-    reading.is_some_and(|it| {
-        ranges.iter().zip(it.values.iter()).all(|(range, &value)| range.is_none_or(|range| range.contains(value)))
-    })
+    reading.is_some_and(|it| ranges.iter().all(|(name, ranges)| *name != input.name || is_within(&it, ranges)))
+}
+
+pub(super) fn is_within(reading: &Reading, ranges: &Ranges) -> bool {
+    ranges.iter().zip(reading.values.iter()).all(|(range, &value)| range.is_none_or(|range| range.contains(value)))
 }
 
 /// By the plan of this revision.

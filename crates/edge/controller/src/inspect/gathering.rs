@@ -18,7 +18,7 @@ use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{LONGEST_REST, Query, REPLY_BYTES_PER_S, Report};
 use poletop_protocol::timing::{LEASE, REPEAT};
 
-use super::{InputRanges, SiteSurvey, Survey};
+use super::{Checkup, SiteSurvey, Survey};
 use crate::outside::Outside;
 use crate::{Instant, Remote};
 
@@ -58,7 +58,7 @@ pub struct Gathering {
     pub id: u64,
     pub survey: Survey,
     /// Set if the survey is to be summed up.
-    pub checkup: Option<InputRanges>,
+    pub checkup: Option<Checkup>,
     /// Questions with higher numbers were sent after it began.
     number: u64,
     wants_answers: bool,

@@ -7,6 +7,7 @@ use poletop_protocol::history::{Cursor, Pace};
 use poletop_protocol::report::Report;
 use serde::{Deserialize, Serialize};
 
+use super::{Checkup, Tally};
 use crate::Remote;
 
 /// One bulk message. A depot relays for its area, so that a keeper needs no connection to any pole.
@@ -18,6 +19,8 @@ pub enum Inspection {
     Reply(u64, Vec<u8>),
     /// Each is a packed [`Reply`], which is opened away from the control thread.
     Replies(Vec<Letter<Vec<u8>>>),
+    /// The reply to a checkup of a host that has nothing to tell, with a tally for each group.
+    Well(u64, Vec<Tally>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,7 +46,7 @@ pub enum Question {
     /// For what these gateways remember of the periods after these.
     History(Pace, Vec<(NodeId, Cursor)>),
     /// As `Survey`, but each site that is well is only said to be so.
-    Checkup(super::InputRanges),
+    Checkup(Checkup),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,6 +55,21 @@ pub enum Reply {
     Surveyed(Survey),
     /// Without those that are not remembered.
     Recalled(Vec<(Remote, Step)>),
+    Summed(Sum),
+}
+
+/// A relay's reply for several hosts that are well.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Sum {
+    /// Of the questions that they were asked.
+    pub ids: Vec<u64>,
+    /// By group.
+    pub tallies: BTreeMap<u32, Tally>,
+}
+
+impl Sum {
+    /// Its letter has this in place of a controller.
+    pub const SENDER: NodeId = NodeId(0);
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -72,7 +90,7 @@ pub struct SiteSurvey {
     pub is_computing: bool,
     /// The parents and children that those parts do not hear.
     pub silent: Vec<SiteId>,
-    /// See [`Survey::sum_up`].
+    /// A checkup found nothing amiss, so its gateways' reports are left out.
     pub is_well: bool,
 }
 
@@ -87,6 +105,12 @@ pub struct Step {
     pub children: Vec<Option<Remote>>,
     /// For each gateway that was heard: the age in milliseconds of its oldest reading, and its choice.
     pub gateways: Vec<Option<(u32, Remote)>>,
+}
+
+impl Question {
+    pub fn checkup(&self) -> Option<&Checkup> {
+        if let Question::Checkup(checkup) = self { Some(checkup) } else { None }
+    }
 }
 
 impl Reply {

@@ -3,28 +3,32 @@
 //! This file relays questions and replies. Gateways know what is read and in force, so a survey is a `gathering` of their
 //! reports. For `why`, a `capture` remembers which frames were behind each choice and answer.
 
+mod batch;
 mod capture;
 mod checkup;
 mod gathering;
 mod messages;
+mod tally;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+pub use batch::Batch;
 pub(crate) use capture::Capture;
-pub use checkup::InputRanges;
+pub use checkup::{Checkup, InputRanges};
 use gathering::{Gathering, Gatherings};
 pub use messages::*;
 use poletop_plan::{NodeId, PlanName};
 use poletop_protocol::message::encode;
 use poletop_protocol::report::Report;
+pub use tally::{Entry, Form, Heading, Measure, Required, Tally, Totals};
 
 use crate::{Action, Controller, Instant, Remote};
 
-/// A relay holds a reply this long for others to join it.
-const BATCH_FOR: Duration = Duration::from_millis(15);
+/// A form that has not been used for this long is forgotten.
+const FORM_LASTS: Duration = Duration::from_secs(120);
 const REPLY_WITHIN: Duration = Duration::from_secs(10);
 /// Any gateway may report this much, which is some 3,000 readings, and so much more for each input and output in its plans.
 const REPORT_BYTES: usize = 100_000;
@@ -39,18 +43,15 @@ pub(crate) struct Inquiries {
     first_askers: Vec<NodeId>,
     /// For the keeper on this board: when each relay was last sent an errand.
     relays: BTreeMap<NodeId, Instant>,
-    /// As a relay: the keeper that waits for each reply, and since when.
-    awaited: BTreeMap<(NodeId, u64), (NodeId, Instant)>,
+    /// As a relay: the keeper that waits for each reply, since when, and any checkup that it is to.
+    awaited: BTreeMap<(NodeId, u64), (NodeId, Instant, Option<Checkup>)>,
     /// As a relay, by keeper.
     batches: BTreeMap<NodeId, Batch>,
     gatherings: Gatherings,
+    /// The last that a keeper sent, with its digest and when it was last wanted.
+    form: Option<(Form, u32, Instant)>,
     /// When the steps that have been told will have been paid for.
     recalled_until: Option<Instant>,
-}
-
-struct Batch {
-    due: Instant,
-    replies: Vec<Letter<Vec<u8>>>,
 }
 
 impl Inquiries {
@@ -59,8 +60,12 @@ impl Inquiries {
         Inquiries { first_askers, ..Inquiries::default() }
     }
 
-    fn batch(&mut self, now: Instant, keeper: NodeId) -> &mut Vec<Letter<Vec<u8>>> {
-        &mut self.batches.entry(keeper).or_insert(Batch { due: now + BATCH_FOR, replies: Vec::new() }).replies
+    fn hear_well(&mut self, now: Instant, (host, id): (NodeId, u64), tallies: &[Tally]) {
+        if let Some((keeper, _, Some(checkup))) = self.awaited.remove(&(host, id)) {
+            let mut others = self.awaited.values().filter(|it| it.0 == keeper).filter_map(|it| it.2.as_ref());
+            let is_last = others.all(|other| other.round != checkup.round);
+            self.batches.entry(keeper).or_default().add_well(now, (id, &checkup), tallies, is_last);
+        }
     }
 }
 
@@ -88,19 +93,24 @@ impl Controller {
         let now = self.out.now;
         match message {
             Inspection::Errand(questions) if self.may_ask(from, false) => {
-                // Even an empty batch tells the keeper that its relay is alive.
-                self.inquiries.batch(now, from);
+                self.inquiries.batches.entry(from).or_default().open(now);
                 for Letter { controller, id, content } in questions {
-                    self.inquiries.awaited.insert((controller, id), (from, now));
+                    let checkup = content.checkup().map(|it| Checkup { form: None, ..it.clone() });
+                    self.inquiries.awaited.insert((controller, id), (from, now, checkup));
                     self.send_inspection(controller, Inspection::Ask(id, content));
                 }
             }
             Inspection::Ask(id, question) if self.may_ask(from, true) => self.hear_question(from, id, question),
             Inspection::Reply(id, content) => {
-                if let Some((keeper, _)) = self.inquiries.awaited.remove(&(from, id)) {
-                    self.inquiries.batch(now, keeper).push(Letter { controller: from, id, content });
+                if let Some((keeper, ..)) = self.inquiries.awaited.remove(&(from, id)) {
+                    self.inquiries
+                        .batches
+                        .entry(keeper)
+                        .or_default()
+                        .add_reply(now, Letter { controller: from, id, content });
                 }
             }
+            Inspection::Well(id, tallies) => self.inquiries.hear_well(now, (from, id), &tallies),
             Inspection::Replies(replies) if self.inquiries.relays.contains_key(&from) => {
                 self.out.actions.push_back(Action::Inspected { relay: from, replies });
             }
@@ -127,7 +137,10 @@ impl Controller {
 
     fn hear_question(&mut self, asker: NodeId, id: u64, question: Question) {
         let (mut history, mut steps) = (None, Vec::new());
-        let checkup = if let Question::Checkup(ranges) = &question { Some(ranges.clone()) } else { None };
+        let checkup = question.checkup().cloned();
+        if let Some(checkup) = checkup.as_ref().filter(|it| !it.groups.is_empty()) {
+            self.keep_form(checkup);
+        }
         let (sites, gateways) = match question {
             Question::Recall(plan, wanted) => {
                 let reply = self.recall(plan, wanted);
@@ -151,6 +164,14 @@ impl Controller {
         let mut gathering = Gathering::new((asker, id), sites, gateways, history, steps, &mut self.out);
         gathering.checkup = checkup;
         self.inquiries.gatherings.add(gathering);
+    }
+
+    fn keep_form(&mut self, checkup: &Checkup) {
+        let form = match &checkup.form {
+            Some(bytes) => self.out.memory.decode(bytes).ok().map(|form| (form, Checkup::digest_of(bytes))),
+            None => self.inquiries.form.take().map(|(form, digest, _)| (form, digest)),
+        };
+        self.inquiries.form = form.map(|(form, digest)| (form, digest, self.out.now));
     }
 
     /// Over its budget it tells no step, and the keeper tries again a little later.
@@ -210,19 +231,26 @@ impl Controller {
         let (inquiries, out) = (&mut self.inquiries, &mut self.out);
         if out.round.is_some() {
             inquiries.relays.retain(|_, since| out.now - *since < REPLY_WITHIN * 2);
-            inquiries.awaited.retain(|_, (_, since)| out.now - *since < REPLY_WITHIN);
+            inquiries.awaited.retain(|_, (_, since, _)| out.now - *since < REPLY_WITHIN);
+            inquiries.form.take_if(|(.., wanted)| out.now - *wanted > FORM_LASTS);
             out.capture.forget_the_old(out.now);
         }
-        for Gathering { asker, id, mut survey, checkup, .. } in inquiries.gatherings.advance(out) {
-            if let Some(ranges) = checkup {
-                self.slices.values().for_each(|slice| survey.sum_up(self.out.me, slice, &ranges));
-            }
-            self.send_inspection(asker, Inspection::Reply(id, Reply::Surveyed(survey).pack()));
+        for Gathering { asker, id, survey, checkup, .. } in inquiries.gatherings.advance(out) {
+            let form = self.inquiries.form.as_ref().map(|(form, digest, _)| (form, *digest));
+            let reply = match checkup {
+                Some(checkup) => survey.sum_up((id, &checkup), self.out.me, self.slices.values(), form),
+                None => Inspection::Reply(id, Reply::Surveyed(survey).pack()),
+            };
+            self.send_inspection(asker, reply);
         }
-        let due = self.inquiries.batches.extract_if(.., |_, batch| batch.due <= self.out.now);
-        for (keeper, Batch { replies, .. }) in due.collect::<Vec<_>>() {
+        let batches = self.inquiries.batches.iter_mut();
+        for (keeper, replies) in Vec::from_iter(batches.filter_map(|(&to, it)| Some((to, it.take_due(self.out.now)?))))
+        {
             self.send_inspection(keeper, Inspection::Replies(replies));
         }
-        self.inquiries.batches.values().for_each(|batch| self.out.wake_by(batch.due));
+        self.inquiries.batches.retain(|_, batch| batch.due().is_some());
+        if let Some(due) = self.inquiries.batches.values().filter_map(Batch::due).min() {
+            self.out.wake_by(due);
+        }
     }
 }

@@ -1,6 +1,7 @@
 use poletop_plan::{Label, Revision, Slice};
 use poletop_protocol::link::Unsecured;
 
+use super::batch::BATCH_FOR;
 use super::*;
 use crate::stock::tests::ByName;
 use crate::{Config, Stored};

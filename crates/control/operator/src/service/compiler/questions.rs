@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use poletop_inspect::api::{Draft, PeriodsQuery};
+use poletop_inspect::api::{Draft, ModelQuery, PeriodsQuery};
 use poletop_inspect::{Error, Inspector};
 use poletop_keeper::Snapshot;
 use serde::{Deserialize, Serialize};
@@ -23,9 +23,10 @@ pub enum Question {
         of: Option<String>,
         undeclared: bool,
     },
-    Model {
-        only: Option<String>,
+    Feeders {
+        undeclared: bool,
     },
+    Model(ModelQuery),
     Why {
         device: String,
     },
@@ -52,7 +53,10 @@ impl Question {
             Question::Devices { of, undeclared } => {
                 encode(inspector.devices(now, of.as_deref(), *undeclared), |it| it.freshness.refresh_ms)
             }
-            Question::Model { only } => encode(inspector.model(now, only.as_deref()), |_| STATIC_MS),
+            Question::Feeders { undeclared } => {
+                encode(inspector.feeders(now, *undeclared), |it| it.freshness.refresh_ms)
+            }
+            Question::Model(query) => encode(inspector.model(now, query), |_| STATIC_MS),
             Question::Why { device } => encode(inspector.why(now, device), |_| WHY_MS),
             Question::Sites { troubled } => encode(inspector.sites(now, *troubled), |sites| sites.refresh_ms),
             Question::Shadow { most } => encode(inspector.shadow(now, *most), |it| it.freshness.refresh_ms),
