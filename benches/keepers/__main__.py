@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from cluster import Cluster, Site
+from faults import Faults
 from steps import Steps
 
 IN_NAMESPACE = "POLETOP_BENCH_IN_NAMESPACE"
@@ -27,7 +28,7 @@ START_S = 60
 class Row(NamedTuple):
     name: str
     target: str
-    step: Callable[[Steps], str]
+    step: Callable[[Faults], str]
 
 
 # In the order that they run. Those that may leave the keepers unable to go on come last.
@@ -47,8 +48,10 @@ ROWS = [
     Row("program", "15 s", Steps.program),
     Row("first-permits", "10 s", Steps.permits),
     Row("permits", "10 s", Steps.permits),
-    Row("failover", "10 s", Steps.failover),
     Row("blackout", "10 s", Steps.blackout),
+    Row("kill-in-blackout", "10 s", Faults.amid_a_blackout),
+    Row("kill-in-deploy", "", Faults.amid_a_deploy),
+    Row("kill-after-move", "", Faults.after_a_move),
     Row("envelopes", "30 s", Steps.envelopes),
     Row("one-envelope", "0.2 s, 1 s", Steps.envelope),
     Row("stop", "2 s", Steps.stop),
@@ -61,7 +64,7 @@ def run(site: Site, rows: list[Row], limit_s: float) -> Iterator[tuple[str, str,
     """On one new cluster. Gives each row's name, target and result."""
     cluster = Cluster(site)
     try:
-        steps = Steps(cluster, limit_s)
+        steps = Faults(cluster, limit_s)
         obstacle = None if cluster.settle(START_S) else "no leader"
         for row in rows:
             if obstacle:
@@ -75,7 +78,7 @@ def run(site: Site, rows: list[Row], limit_s: float) -> Iterator[tuple[str, str,
             changes = cluster.elections - before
             yield row.name, row.target, result + (f"; {changes} new leaders" if changes else "")
         if SWITCHING not in rows:
-            killings = sum(row.step in (Steps.failover, Steps.blackout) for row in rows)
+            killings = sum(row.name.startswith(("kill-", "blackout")) for row in rows)
             yield "new leaders", "0", str(max(0, cluster.elections - 1 - killings))
             yield "a keeper's memory", "8 GB", f"{cluster.most_resident_bytes / 1e9:.1f} GB"
     finally:
@@ -116,7 +119,9 @@ def main() -> None:
         unshare = ["unshare", "--map-root-user", "--net", sys.executable, *sys.argv]
         os.execvpe(unshare[0], unshare, os.environ | {IN_NAMESPACE: "1"})
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    print("\n\n".join("\n".join(measure(args, times)) for times in args.sizes))
+    tables = "\n\n".join("\n".join(measure(args, times)) for times in args.sizes)
+    print(tables)
+    sys.exit("BROKEN" in tables)
 
 
 main()

@@ -112,6 +112,10 @@ class Cluster:
     def has_leader(self) -> bool:
         return any(status["role"] == "leader" for _, status in list(self._statuses.values()))
 
+    def says(self, keeper: str, field: str) -> bool:
+        """Whether its latest status has anything there."""
+        return bool(self._statuses.get(keeper, (0, {}))[1].get(field))
+
     def start_depots(self, mode: str) -> Depots:
         return Depots(on_cores(self._other_cores, self.site.binaries / "poletop-depots", mode, self.site.grid.parent))
 

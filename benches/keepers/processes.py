@@ -73,3 +73,9 @@ class Depots:
     def stop(self) -> None:
         self.process.kill()
         self.process.wait()
+
+    def finish(self) -> None:
+        """Lets it write its record first."""
+        if self.process.stdin:
+            self.process.stdin.close()
+        self.process.wait()

@@ -14,6 +14,7 @@ from pathlib import Path
 
 from cluster import Cluster
 from processes import KEEPERS, Depots, wait_until
+from writers import Writers
 
 PROGRAM = Path(__file__).parent / "program.rules"
 SWITCHING = Path(__file__).resolve().parents[2] / "examples/programs/switching.rules"
@@ -54,6 +55,7 @@ class Steps:
         self.inverters = list(self._bus_of)
         self.feeders = [row["id"] for row in self.site.rows("feeder")]
         self.is_deployed = False
+        self.writers = Writers()
         self._editions = 0
 
     def _run(self, *words: str | Path, limit_s: float) -> Answer:
@@ -113,19 +115,25 @@ class Steps:
         bus, pole = next((a["id"], b["controller"]) for a, b in pairwise(later) if a["controller"] != b["controller"])
         return self._save("grid", "put", "bus", f"id={bus}", f"controller={pole}", is_grid_wide=False)
 
-    def _stream_facts(self, client: int, until: float) -> int:
-        """One client's, one after another. Says how many were saved."""
-        sent = saved = 0
-        while time.monotonic() < until:
+    def _stream_facts(self, client: int, goes_on: Callable[[], bool]) -> dict[int, str]:
+        """One client's, one after another. Gives those that were saved, by revision."""
+        sent, saved = 0, {}
+        while goes_on():
             feeder, pu = self.feeders[(client + CLIENTS * sent) % len(self.feeders)], 1.04 + time.time() % 100 / 10_000
-            saved += self._run("put", "ceiling", f"feeder={feeder}", f"pu={pu:.6f}", limit_s=self.limit_s).code == 0
+            words = ["put", "ceiling", f"feeder={feeder}", f"pu={pu:.5f}1"]
+            if (answer := self._run(*words, limit_s=self.limit_s)).code == 0:
+                saved[json.loads(answer.printed)["revision"]] = " ".join(words)
             sent += 1
         return saved
 
     def facts(self) -> str:
         began = time.monotonic()
+
+        def stream(client: int) -> int:
+            return len(self._stream_facts(client, lambda: time.monotonic() < began + STREAM_S))
+
         with ThreadPoolExecutor(CLIENTS) as pool:
-            saved = sum(pool.map(lambda client: self._stream_facts(client, began + STREAM_S), range(CLIENTS)))
+            saved = sum(pool.map(stream, range(CLIENTS)))
         return f"{saved / (time.monotonic() - began):.1f} a second"
 
     def _until_depots(self, total: str, wanted: float, began: float) -> str:
@@ -180,7 +188,8 @@ class Steps:
         began = time.monotonic()
         is_done = wait_until(lambda: relays.totals.get("permitted", 0) == len(self.buses), began + self.limit_s)
         seconds, share = time.monotonic() - began, relays.totals.get("permitted", 0) / len(self.buses)
-        relays.stop()
+        relays.finish()
+        self.writers.follow(self.site.grid.parent / "permits.txt")
         self.cluster.depots.resume()
         return f"{seconds:.2f} s" if is_done else f"{share:.0%} in {seconds:.0f} s"
 
@@ -203,20 +212,6 @@ class Steps:
             leaderless_s = time.monotonic() - began
 
         return f"{self._permits(start_keepers)}, after {leaderless_s:.1f} s with no leader"
-
-    def failover(self) -> str:
-        """The leader is killed once a tenth of the gateways have their permits. It is timed from the next leader."""
-        leader = self.cluster.leader()
-
-        def kill_leader(relays: Depots) -> None:
-            deadline = time.monotonic() + self.limit_s
-            wait_until(lambda: 10 * relays.totals.get("permitted", 0) >= len(self.buses), deadline)
-            self.cluster.kill([leader])
-            self._await_leader()
-
-        result = self._permits(kill_leader)
-        self.cluster.start([leader])
-        return result
 
     def status(self) -> str:
         answer = self._run("status", limit_s=self.limit_s)

@@ -1,6 +1,6 @@
 //! The depots after a blackout. Each gateway asks all those of its area for a permit, twice a second until it has one,
-//! and each depot passes that on to every keeper through the controller's own `Window`. Poles pass nothing on,
-//! so this is kinder than a real start.
+//! and each depot passes that on to every keeper through the controller's own `Window`. The few poles that
+//! a depot would let try as well are left out.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -16,6 +16,7 @@ use poletop_protocol::link::{Event, Links};
 use poletop_protocol::{Instant, Message};
 
 use crate::cluster::{Addresses, Cluster};
+use crate::gateways::{Gateways, at_a_start};
 use crate::progress::{Progress, Total};
 use crate::turns::{Socket, StandIn, now};
 
@@ -27,8 +28,9 @@ pub struct Relay {
     socket: Socket,
     links: Links,
     keepers: Vec<(NodeId, Window)>,
-    /// The nonce of each of the area's gateways that has no permit yet.
-    waiting: Arc<Mutex<BTreeMap<NodeId, u64>>>,
+    /// The request of each of the area's gateways that is still asking.
+    waiting: Arc<Mutex<BTreeMap<NodeId, PermitRequest>>>,
+    gateways: Arc<Gateways>,
     batches: u64,
     next_batch: Instant,
     addresses: Addresses,
@@ -37,10 +39,10 @@ pub struct Relay {
 
 impl Relay {
     /// Each is a new start, at a new address.
-    pub fn all(cluster: &Cluster, progress: &Progress) -> Result<Vec<Relay>> {
+    pub fn all(cluster: &Cluster, gateways: &Arc<Gateways>, progress: &Progress) -> Result<Vec<Relay>> {
         let mut relays = Vec::new();
         for area in &cluster.areas {
-            let waiting = Arc::new(Mutex::new(area.gateways.iter().map(|&it| (it, fastrand::u64(..))).collect()));
+            let waiting = Arc::new(Mutex::new(area.gateways.iter().map(|it| (NodeId::of(it), at_a_start())).collect()));
             for config in &area.depots {
                 let credentials = config.load_credentials()?;
                 let id = NodeId::of(&credentials.identity().name);
@@ -52,6 +54,7 @@ impl Relay {
                     links,
                     keepers: keepers.into_iter().map(|keeper| (keeper, Window::new(id))).collect(),
                     waiting: Arc::clone(&waiting),
+                    gateways: Arc::clone(gateways),
                     batches: 0,
                     next_batch: now(),
                     addresses: cluster.addresses.clone(),
@@ -65,17 +68,8 @@ impl Relay {
 
     fn ask(&mut self) {
         let (waiting, turn) = (self.waiting.lock().expect("no thread panics"), self.batches % BATCHES_TO_A_REPEAT);
-        let asking = waiting.iter().filter(|&(_, nonce)| nonce % BATCHES_TO_A_REPEAT == turn);
-        let request = |nonce| PermitRequest {
-            nonce,
-            terms: None,
-            let_go: None,
-            sent: None,
-            search: None,
-            rows_taken: None,
-            inventory: None,
-        };
-        let asking = Vec::from_iter(asking.map(|(&gateway, &nonce)| (gateway, request(nonce))));
+        let asking = waiting.iter().filter(|(_, request)| request.nonce % BATCHES_TO_A_REPEAT == turn);
+        let asking = Vec::from_iter(asking.map(|(&gateway, request)| (gateway, request.clone())));
         for (keeper, window) in &mut self.keepers {
             for batch in window.pass(now(), asking.iter().cloned()) {
                 self.links.send(*keeper, Message::PermitRequests(batch));
@@ -97,7 +91,13 @@ impl StandIn for Relay {
             self.keepers.iter_mut().for_each(|(keeper, window)| window.hear_answer(&sealed, *keeper == sender.id));
             let mut waiting = self.waiting.lock().expect("no thread panics");
             for permit in sealed.permits.iter() {
-                if waiting.get(&permit.gateway) == Some(&permit.nonce) {
+                if waiting.get(&permit.gateway).is_none_or(|request| request.nonce != permit.nonce) {
+                    continue;
+                }
+                if let Some(next) = self.gateways.take(permit) {
+                    waiting.insert(permit.gateway, next);
+                    self.progress.add(Total::LetGo, 1);
+                } else {
                     waiting.remove(&permit.gateway);
                     self.progress.add(Total::Permitted, 1);
                 }

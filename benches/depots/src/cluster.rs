@@ -21,7 +21,7 @@ pub struct Cluster {
 pub struct Area {
     /// Of its substation controllers, apart from keepers.
     pub depots: Vec<Config>,
-    pub gateways: Vec<NodeId>,
+    pub gateways: Vec<String>,
 }
 
 /// Of keepers and depots. Nobody else is there.
@@ -46,7 +46,7 @@ impl Cluster {
         for [bus, controller] in cells(&grid, "bus", ["id", "controller"]) {
             let area = area_of.get(controller).and_then(|area| areas.get_mut(area));
             let area = area.with_context(|| format!("bus {bus} is in no area that has a depot"))?;
-            area.gateways.push(NodeId::of(&gateways.name("bus", bus)));
+            area.gateways.push(gateways.name("bus", bus));
         }
         Ok(Cluster { areas: areas.into_values().collect(), addresses: Addresses(Arc::new(addresses)) })
     }

@@ -7,11 +7,13 @@ mod arrivals;
 mod blackout;
 mod cluster;
 mod depot;
+mod gateways;
 mod poles;
 mod progress;
 mod turns;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Result;
 use clap::Parser;
@@ -19,6 +21,7 @@ use clap::Parser;
 use crate::blackout::Relay;
 use crate::cluster::Cluster;
 use crate::depot::Depot;
+use crate::gateways::Gateways;
 use crate::progress::Progress;
 
 #[derive(Parser)]
@@ -26,7 +29,7 @@ use crate::progress::Progress;
 enum Command {
     /// Stock slices, and answer the keepers' questions for every pole and gateway
     Serve { cluster: PathBuf },
-    /// Pass on a request for a permit from every gateway, until it is answered
+    /// Pass on a request for a permit from every gateway, until it is answered. At the end, write CLUSTER/permits.txt
     Blackout { cluster: PathBuf },
 }
 
@@ -37,12 +40,15 @@ fn main() -> Result<()> {
         Command::Serve { cluster } => {
             let cluster = Cluster::load(&cluster)?;
             turns::start(Depot::all(&cluster, &progress)?)?;
+            progress.print_until_input_ends();
         }
-        Command::Blackout { cluster } => {
-            let cluster = Cluster::load(&cluster)?;
-            turns::start(Relay::all(&cluster, &progress)?)?;
+        Command::Blackout { cluster: folder } => {
+            let cluster = Cluster::load(&folder)?;
+            let gateways = Arc::new(Gateways::of(&cluster, &folder)?);
+            turns::start(Relay::all(&cluster, &gateways, &progress)?)?;
+            progress.print_until_input_ends();
+            std::fs::write(folder.join("permits.txt"), gateways.record())?;
         }
     }
-    progress.print_until_input_ends();
     Ok(())
 }

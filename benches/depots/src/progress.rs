@@ -20,6 +20,8 @@ pub enum Total {
     Stopped,
     /// Gateways that have been sent a permit.
     Permitted,
+    /// Holders that have said that they have let go.
+    LetGo,
     /// Gateways that the historian has asked for their past.
     Recalled,
 }
@@ -42,6 +44,7 @@ impl Progress {
                     Total::Scheduled => println!("scheduled {count}"),
                     Total::Stopped => println!("stopped {count}"),
                     Total::Permitted => println!("permitted {count}"),
+                    Total::LetGo => println!("let-go {count}"),
                     Total::Recalled => println!("recalled {count}"),
                 }
             }
