@@ -44,7 +44,7 @@ fn lakeshore(length: f64, seed: u64) -> Stage {
 }
 
 /// Changes those of some controllers, or of all if none is named.
-fn with_links_to_gateways(mut stage: Stage, at: f64, change: ConditionsChange, of: &[&str], lasting: f64) -> Stage {
+pub fn with_links_to_gateways(mut stage: Stage, at: f64, change: ConditionsChange, of: &[&str], lasting: f64) -> Stage {
     let (controllers, lasting) = (of.iter().map(|&name| name.to_owned()).collect(), Some(seconds(lasting)));
     let event = PlantEvent::Field { buses: Vec::new(), controllers, fault: Fault::Links(change), lasting };
     stage.0.add(seconds(at), Happening::Plant(event));

@@ -123,7 +123,7 @@ impl Running {
 
     /// Tells each neighbour how far the values that it sends may move before they matter.
     pub(super) fn share_bands(&mut self, computation: &mut Computation, out: &mut Outside) {
-        let above = self.parent.as_ref().map(|parent| parent.allowed()).unwrap_or_default();
+        let above = self.allowed_by_parent().unwrap_or_default();
         let below = Vec::from_iter((0..self.part.circuit.children.len()).map(|place| self.host.allowed(place)));
         let Some(mut wishes) = computation.bands(&above, below.iter().map(Vec::as_slice).collect(), out) else {
             return;

@@ -1,6 +1,7 @@
 //! What a part's first host has from the parent, its twins have too. A twin uses that only for a pass that it must make anyway.
 
 use poletop_part::Computation;
+use poletop_plan::Band;
 use poletop_protocol::Frame;
 use poletop_protocol::edge::{Change, Heard};
 
@@ -30,6 +31,12 @@ impl Running {
             }
         }
         parent.answer().cloned()
+    }
+
+    /// A host that has just taken over goes on with its twin's bands. Its children would otherwise forget what is news.
+    pub(super) fn allowed_by_parent(&self) -> Option<Vec<Band>> {
+        let parent = self.parent.as_ref()?;
+        Some(parent.bands().or(self.host.parents_bands())?.of(&parent.offered()?.rows))
     }
 
     /// Whether it is a twin that nobody needs, whose news would be none to the parent.

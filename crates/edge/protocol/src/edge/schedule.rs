@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Instant;
 use crate::budget::Budget;
-use crate::timing::{LEASE, LEAST_LIMIT, PACE, SHORTEST_TIMEOUT, TICK};
+use crate::timing::{LATE, LEASE, LEAST_LIMIT, PACE, SHORTEST_TIMEOUT, TICK};
 
 /// Each sends news to every host, or to every child.
 pub type NewsTokens = Budget<4, 1_500>;
@@ -137,18 +137,19 @@ impl Rhythm {
 impl Schedule {
     /// The time between tries, once one has failed.
     pub fn retry(&self) -> Duration {
-        self.trip.min(TICK)
+        self.trip.min(TICK).max(self.hold_off() * 3).min(LEASE)
     }
 
     /// The least gap between notes, whatever they are for. There is none unless the link is slower than a harsh one,
-    /// and then it may be so because it is full.
+    /// and then it may be so because it is full. One that is too slow to serve a lease has one note in flight.
     pub fn hold_off(&self) -> Duration {
-        self.hop.saturating_sub(TICK * 2)
+        if self.hop < LATE * 2 { self.hop.saturating_sub(LATE) } else { self.hop }
     }
 
     /// How many hosts get every frame. It is two if none has time for a second try, and three if the link is slow as well.
+    /// But copies only make a link that is much too slow worse.
     pub fn reach(&self) -> usize {
-        if self.renewal < self.patience { 2 + usize::from(self.trip > TICK) } else { 1 }
+        if self.renewal < self.patience && self.hold_off() < TICK { 2 + usize::from(self.trip > TICK) } else { 1 }
     }
 
     /// Of each note, if the parent has only so many hosts. They make up for the paths that are lacking.

@@ -7,7 +7,7 @@ use poletop_plan::Band;
 
 use super::caller::{Caller, News, Service};
 use super::table::Table;
-use super::{Host, Place, Post, Telling};
+use super::{Host, Place, Post};
 use crate::edge::Rhythm;
 use crate::timing::{LEASE, SOONEST, TICK};
 use crate::{Frame, Instant};
@@ -34,11 +34,19 @@ impl Host {
                 is_telling |= caller.told_news >= now;
             }
         }
-        if is_telling && self.telling.is_none() {
-            self.telling = Some(Telling { repeat_at: now + TICK / 2, twins: 0 });
+        if is_telling && self.repeat_at == Instant::NEVER {
+            self.repeat_at = now + TICK / 2;
             (self.has_told, self.outbox.due) = (true, now);
         }
         self.arm(0..self.callers.len(), now);
+    }
+
+    fn repeat_news(&mut self, now: Instant) {
+        self.repeat_at = Instant::NEVER;
+        if self.twins_told.iter().filter(|&&told| now - told < TICK).count() < 2 {
+            self.callers.iter_mut().filter(|caller| caller.told_news >= now - TICK).for_each(|caller| caller.owe(now));
+            self.arm(0..self.callers.len(), now);
+        }
     }
 
     /// It has no answer to give.
@@ -48,10 +56,10 @@ impl Host {
 
     /// The bands that the part at this place has put on its answer.
     pub fn allowed(&self, place: usize) -> Vec<Band> {
-        let Place { callers, answer: Some(answer), .. } = &self.places[place] else { return Vec::new() };
-        let author = self.table.held(place).and_then(|held| self.caller(place, held.host));
-        let all = author.into_iter().chain(callers.clone()).map(|at| self.callers[at].banding.allowed(&answer.rows));
-        all.into_iter().find(|bands| !bands.is_empty()).unwrap_or_default()
+        let Place { callers, answer: Some(answer), wants, .. } = &self.places[place] else { return Vec::new() };
+        let of_callers = callers.clone().filter_map(|at| self.callers[at].banding.theirs());
+        let mut all = wants.last().into_iter().chain(of_callers).map(|bands| bands.of(&answer.rows));
+        all.find(|bands| !bands.is_empty()).unwrap_or_default()
     }
 
     /// Whether this child works to the host's bands, and has been given none.
@@ -103,9 +111,8 @@ impl Host {
     /// Sends all that is due. Says whether any answer went.
     pub fn send(&mut self, post: &mut impl Post) -> bool {
         let (now, mut has_answered) = (post.now(), false);
-        if self.telling.take_if(|it| now >= it.repeat_at).is_some_and(|it| it.twins.count_ones() < 2) {
-            self.callers.iter_mut().filter(|caller| caller.told_news >= now - TICK).for_each(|caller| caller.owe(now));
-            self.arm(0..self.callers.len(), now);
+        if now >= self.repeat_at {
+            self.repeat_news(now);
         }
         while let Some(at) = self.timers.by(now) {
             let place = self.callers[at].place;

@@ -206,6 +206,8 @@ impl Caller {
                 Some(self.crossed)
             }
             Change::Move if now < self.told_news => Some(self.told_news),
+            // Any twin may be the first with news, but only the child's own host follows that with the moves.
+            Change::Move if now - self.told_news < 2 * TICK && !self.has_chosen_us(now) => None,
             // It may be busy with moves of its own, and must have a token left for its own news.
             Change::Move => self.news.take_spare(now).then(|| spaced(self.told_news)),
             _ => None,
@@ -300,8 +302,11 @@ impl Caller {
         } else {
             in_a_batch.max(self.schedule.trip) + self.schedule.trip / 2
         };
-        let awaited =
-            self.awaiting.ours(held.frame.oldest, now).filter(|_| held.host == self.node).map(|told| told + TICK);
+        let awaited = self
+            .awaiting
+            .ours(held.frame.oldest, now)
+            .filter(|_| held.host == self.node && self.has_chosen_us(now))
+            .map(|told| told + TICK);
         // A call holds for a lease. It is renewed while the child's frames come by no other way.
         let renewed = (self.is_out_of_touch && self.heard > self.called).then_some(self.called + CALL_LIFE - TICK);
         [awaited, renewed].into_iter().flatten().fold(service.due + by_way_of_a_twin, Instant::min)

@@ -32,6 +32,7 @@ impl Host {
             up.counts_on_us() && author.is_some_and(|it| is_urgent_again || !self.callers[it].has_chosen_us(now));
         // A child that sends to several hosts needs only one of them to pass that on, unless its frames have been getting lost.
         let before = self.oldest_of(place);
+        let last = self.table.held(place).filter(|held| held.host == sender.id).map(|held| held.frame.clone());
         if let Some(dated) = note.frame
             && self.merge(at, sender.boot, dated.arrive(sender), None, wins_a_tie, now)
             && (up.is_chosen || up.kind == Kind::News || self.oldest_of(place) - before > 3 * TICK)
@@ -57,6 +58,13 @@ impl Host {
         }
         if up.kind == Kind::News {
             (self.heard_news, self.places[place].sent_news) = (now, now);
+            // A part may see that a value has left its firm band, though the gateway's band was too wide to show that.
+            if last
+                .zip(self.table.held(place))
+                .is_some_and(|(last, held)| last.id != held.frame.id && !held.frame.has_counted_news_since(&last))
+            {
+                self.table.count_news();
+            }
         }
         if up.is_chosen && self.table.held(place).is_some_and(|held| held.host == sender.id) {
             self.places[place].wants.hear(self.callers[at].banding.theirs(), now);
@@ -106,6 +114,6 @@ impl Host {
 
     /// Whether it is to tell news in that case. News that had no token comes only in mirrors, and is left to the first host.
     pub fn has_news_to_tell(&self, now: Instant) -> bool {
-        now - self.heard_news.max(self.twin_told_news) < TICK
+        self.twins_told.iter().chain([&self.heard_news]).any(|&time| now - time < TICK)
     }
 }

@@ -20,11 +20,8 @@ impl Host {
             let theirs @ Rhythm { beat, beat_at, .. } = Rhythm::from_terms(terms, now);
             self.rhythm = if self.is_used(now) { Rhythm { beat, beat_at, ..self.rhythm } } else { theirs };
         }
-        if let Some(telling) = self.telling.as_mut().filter(|_| mirror.is_telling) {
-            telling.twins |= 1u32.wrapping_shl(twin as u32);
-        }
         if mirror.is_telling {
-            self.twin_told_news = now;
+            self.twins_told[twin] = now;
         }
         if twin < self.rank {
             self.parent_wants.hear_mirror(mirror.bands, now);
@@ -87,6 +84,11 @@ impl Host {
         self.twins_answer.as_ref()
     }
 
+    /// The last that the parent is known to have given to any host of the part.
+    pub fn parents_bands(&self) -> Option<&Bands> {
+        self.parent_wants.last()
+    }
+
     /// What these rows would be to the parent.
     pub fn judge_for_parent(&self, rows: &Rows, now: Instant) -> Change {
         self.parent_wants.judge(rows, now)
@@ -98,10 +100,10 @@ impl Host {
 
     pub(super) fn mirror(&mut self, post: &mut impl Post) {
         // The round trip to a silent twin is not measured, and one slow twin must not hold the others up.
-        let farthest = self.twins.iter().map(|&twin| post.hop(twin)).max().unwrap_or_default();
-        self.mirror_from = post.now()
-            + self.rhythm.of_child(farthest.min(self.rhythm.depth), Duration::ZERO).hold_off()
-                * self.twins.len() as u32;
+        let hops = self.twins.iter().map(|&twin| post.hop(twin));
+        let (nearest, farthest) = (hops.clone().min().unwrap_or_default(), hops.max().unwrap_or_default());
+        let schedule = self.rhythm.of_child(self.rhythm.depth.clamp(nearest, farthest), Duration::ZERO);
+        self.mirror_from = post.now() + schedule.hold_off() * self.twins.len() as u32;
         let (now, mut is_telling) = (post.now(), std::mem::take(&mut self.has_told));
         let mut terms = self.is_used(now).then(|| self.rhythm.terms(now));
         let mut answer = self.answer.as_ref().filter(|_| self.owes_answer);

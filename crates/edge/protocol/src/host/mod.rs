@@ -84,13 +84,6 @@ struct Place {
     called: Instant,
 }
 
-/// News that has just been told.
-struct Telling {
-    repeat_at: Instant,
-    /// A bit for each twin that has said that it is telling it too.
-    twins: u32,
-}
-
 pub struct Host {
     part: Channel,
     twins: Vec<NodeId>,
@@ -116,16 +109,17 @@ pub struct Host {
     /// The same, as a better twin has mirrored it. Its rank does not travel.
     twins_answer: Option<Heard>,
     parent_wants: Wants,
-    telling: Option<Telling>,
+    /// When the news that it has just told is to be told again, unless two twins have told it too.
+    repeat_at: Instant,
     has_told: bool,
 
     /// Until when some child counts on it.
     used_until: Instant,
     /// The same, if no twin before it has been heard meanwhile.
     first_until: Instant,
-    /// When a child last sent it news, and when a twin last said that it was telling any.
+    /// When a child last sent it news, and when each twin last said that it was telling any.
     heard_news: Instant,
-    twin_told_news: Instant,
+    twins_told: Vec<Instant>,
     /// Until when a child, or the parent, needs what it computes.
     needed_until: Instant,
     /// Some child is waiting for readings from after this.
@@ -170,12 +164,12 @@ impl Host {
             owes_answer: false,
             twins_answer: None,
             parent_wants: Wants::UNKNOWN,
-            telling: None,
+            repeat_at: Instant::NEVER,
             has_told: false,
             used_until: Instant::LONG_AGO,
             first_until: Instant::LONG_AGO,
             heard_news: Instant::LONG_AGO,
-            twin_told_news: Instant::LONG_AGO,
+            twins_told: Vec::new(),
             needed_until: Instant::LONG_AGO,
             awaited: Instant::LONG_AGO,
             awaits: Instant::LONG_AGO,
@@ -201,6 +195,7 @@ impl Host {
                 self.table.forget(gone.node, post.now());
             }
         }
+        self.twins_told = vec![Instant::LONG_AGO; family.twins.len()];
         self.twins_heard = vec![Instant::LONG_AGO; family.twins.len()];
         (self.twins, self.rank, self.timers) = (family.twins, family.rank, Earliest::new(self.callers.len()));
         self.arm(0..self.callers.len(), post.now());
@@ -230,7 +225,6 @@ impl Host {
         // A table that nobody uses is brought up to date when somebody does.
         let changes_at =
             if self.is_used(now) || self.is_needed(now) { self.table.next_review() } else { Instant::NEVER };
-        let repeat_at = self.telling.as_ref().map_or(Instant::NEVER, |telling| telling.repeat_at);
-        self.timers.time().min(self.mirror_due()).min(changes_at).min(repeat_at)
+        self.timers.time().min(self.mirror_due()).min(changes_at).min(self.repeat_at)
     }
 }

@@ -117,6 +117,11 @@ impl Table {
         self.reviews.set(place, time);
     }
 
+    pub fn count_news(&mut self) {
+        let news = Stir { news: 1, moves: 0 };
+        (self.above, self.here) = (self.above.plus(news), self.here.plus(news));
+    }
+
     /// Absence is dated like a reading.
     pub fn gist(&self, now: Instant) -> Gist {
         Gist { oldest: self.oldest.time().min(now), missing: self.missing, above: self.above, here: self.here }

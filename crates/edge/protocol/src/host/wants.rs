@@ -45,7 +45,9 @@ impl Wants {
     };
 
     pub fn hear(&mut self, bands: Option<&Bands>, now: Instant) {
-        (self.bands, self.heard, self.is_first_hand, self.is_outdated) = (bands.cloned(), now, true, false);
+        if bands.is_some() {
+            (self.bands, self.heard, self.is_first_hand, self.is_outdated) = (bands.cloned(), now, true, false);
+        }
     }
 
     pub fn hear_mirror(&mut self, mirrored: MirroredBands, now: Instant) {
@@ -68,6 +70,11 @@ impl Wants {
         }
         self.mirrored = (now, bands.digest());
         MirroredBands::Whole(bands)
+    }
+
+    /// However old they are.
+    pub fn last(&self) -> Option<&Bands> {
+        self.bands.as_ref()
     }
 
     pub fn bands(&self, now: Instant) -> Option<&Bands> {

@@ -3,6 +3,7 @@
 use super::Child;
 use crate::Instant;
 use crate::edge::{Heard, Post};
+use crate::timing::LEASE;
 use crate::timing::TICK;
 
 impl Child {
@@ -13,7 +14,7 @@ impl Child {
 
     /// Holds an answer that [`Child::hear`] has given.
     pub fn take(&mut self, answer: Heard) {
-        if answer.frame.oldest >= self.answers_oldest() + TICK / 4 {
+        if answer.frame.oldest >= (self.answers_oldest() + TICK / 4).max(answer.came - LEASE) {
             self.answered = answer.came;
         }
         let held = self.answer.take().map(|held| held.frame).filter(|held| held.missing < answer.frame.missing);

@@ -29,9 +29,12 @@ impl Child {
     /// Whether the `new` answer has news that could change a setpoint below. Most of a large scope's news is for other branches.
     pub fn brings_news(&self, old: &Frame, new: &Frame) -> bool {
         // A twin that has given no bands may have missed any number of answers in between.
-        let change = self.banding.ours().map(|ours| Change::between(&old.rows, &new.rows, Some(ours)));
-        change == Some(Change::News)
-            || old.news != new.news && (new.has_counted_news_since(old) || change != Some(Change::None))
+        let Some(ours) = self.banding.ours() else { return old.news != new.news || self.is_retiring };
+        match Change::between(&old.rows, &new.rows, Some(ours)) {
+            Change::News => true,
+            Change::Move => old.news != new.news,
+            Change::None => new.has_counted_news_since(old),
+        }
     }
 
     /// Puts these bands on the words of the answer. A parent takes no bands to mean that nothing is needed, so it must be

@@ -38,6 +38,7 @@ impl Child {
     }
 
     fn ask_all(&mut self) {
+        self.answered = Instant::NEVER;
         self.unechoed = self.sent.as_ref().map(|_| Unechoed { since: self.sent_at(), next_try: Instant::LONG_AGO });
     }
 

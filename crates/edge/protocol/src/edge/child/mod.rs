@@ -76,7 +76,7 @@ pub struct Child {
     answer: Option<Heard>,
     /// An earlier answer that lacked fewer gateways. Another host may still have such, and is asked until that lapses.
     fuller: Option<Arc<Frame>>,
-    /// When its answer last got fresher, or it first asked for one.
+    /// When it last got a fresher answer that could hold a lease, or it first asked for one.
     answered: Instant,
     /// When a host last said that it does not have the plan.
     lacked_plan: Instant,

@@ -25,16 +25,19 @@ impl Child {
         let Some(timer) = Timer::ALL.into_iter().find(is_due) else { return false };
 
         let kind = match timer {
+            Timer::Call => Kind::Reply,
+            _ if self.asks_in_vain() => Kind::Urgent,
             Timer::News => Kind::News,
             Timer::Echo | Timer::Alarm => Kind::Urgent,
             Timer::Renewal | Timer::Move | Timer::Awaited => Kind::Plain,
-            Timer::Call => Kind::Reply,
         };
         self.flying.retain(|&sent| now - sent < schedule.hop);
         let mut ranks = Ranks::new();
         if kind != Kind::Reply {
             self.pay(timer, now);
-            if !self.is_retiring {
+            if self.asks_in_vain() {
+                ranks.extend(0..self.hosts.len());
+            } else if !self.is_retiring {
                 ranks = self.choose_hosts(kind, &schedule, post);
             }
             self.note_sent(&frame, kind, &schedule, now);
@@ -105,7 +108,8 @@ impl Child {
         self.notes.retain(|note| now - note.at < LEASE);
         self.notes.push_front(Sent { at: now, echo_due });
         (self.sent, self.number) = (Some(frame.clone()), self.number.wrapping_add(1));
-        (self.change, self.owed, self.answered) = (Change::None, Instant::NEVER, self.answered.min(now));
+        (self.change, self.owed) = (Change::None, Instant::NEVER);
+        self.answered = if self.is_retiring { now } else { self.answered.min(now) };
     }
 
     fn write(&mut self, rank: usize, frame: &Arc<Frame>, kind: Kind, post: &mut impl Post) {

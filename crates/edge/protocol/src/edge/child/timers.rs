@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Change, Child, Role};
 use crate::edge::{Post, Rhythm, Schedule};
-use crate::timing::{LEASE, PACE, SOONEST, TICK};
+use crate::timing::{LEASE, PACE, RETRY, SOONEST, TICK};
 use crate::{Frame, Instant};
 
 /// Every reason to send. Of those that are due, the first counts.
@@ -90,7 +90,13 @@ impl Child {
             }
             Timer::Call => (!self.callers.is_empty()).then_some(Instant::LONG_AGO),
         };
-        Some(time?.max(self.sent_at() + schedule.hold_off()))
+        let gap = if self.asks_in_vain() && timer != Timer::Call { RETRY } else { Duration::ZERO };
+        Some(time?.max(self.sent_at() + schedule.hold_off().max(gap)))
+    }
+
+    /// Whether it has gone unanswered for so long that there is no lease left to save. It then asks every host, but seldom.
+    pub(super) fn asks_in_vain(&self) -> bool {
+        self.sent_at() - self.answered >= LEASE && !self.is_retiring
     }
 
     fn renewal(&self, frame: &Frame, sent: &Frame, schedule: &Schedule) -> Option<Instant> {

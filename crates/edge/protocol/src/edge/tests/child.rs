@@ -8,7 +8,7 @@ use smallvec::smallvec;
 
 use crate::edge::{Channel, Child, Dated, Down, Header, Kind, Note, Post, Rhythm, Role};
 use crate::link::Sender;
-use crate::timing::{LEASE, TICK};
+use crate::timing::{LEASE, RETRY, TICK};
 use crate::{Frame, Instant, Stir};
 
 const HOP: Duration = Duration::from_millis(50);
@@ -266,6 +266,20 @@ fn endless_news_stays_under_the_ceiling_whoever_is_dead_and_the_last_is_sent() {
         rig.run(TICK);
         let (_, _, last) = rig.wire.sent.pop().or(last).unwrap();
         assert_eq!(last.frame.unwrap().frame.stirs[0], rig.stir);
+    }
+}
+
+#[test]
+fn a_child_whose_hosts_are_all_dead_costs_little_and_finds_any_that_returns() {
+    for (phase, change) in (0..100).zip([0, 1, 1].into_iter().cycle()) {
+        let mut rig = Rig::new();
+        (rig.change, rig.hosts) = (Stir { news: change, moves: change }, [Host::Dead; 4]);
+        rig.run(LEASE * 3 + STEP * phase);
+        let notes = rig.run(RETRY * 40);
+        assert!(notes.iter().all(|&notes| notes <= 41), "{notes:?}");
+        rig.hosts[phase as usize % 4] = Host::Well;
+        rig.run(RETRY + HOP + STEP);
+        assert!(rig.wire.now - rig.child.answer().unwrap().frame.oldest < LEASE, "in phase {phase}");
     }
 }
 

@@ -1,0 +1,62 @@
+//! No board's traffic passes the ceiling that `explain` gives for it.
+
+use poletop_compiler::explain::{LinkModel, Report};
+use poletop_language::Attachment;
+use poletop_scenario::{ConditionsChange, Fault, Happening, PlantEvent, Who, cells};
+
+use crate::stage::{CUT, KILL, Stage, named, seconds};
+use crate::still::with_links_to_gateways;
+
+/// Each trouble lasts for the whole run, so no quiet time can hide a peak.
+const LENGTH: f64 = 4.0;
+
+fn on_every_link(stage: Stage, change: ConditionsChange) -> Stage {
+    with_links_to_gateways(stage, 0.0, change, &[], LENGTH).fault(0.0, Fault::Links(change), Who::All, LENGTH)
+}
+
+/// Every voltage crosses its limit at each sample.
+fn oscillating(mut stage: Stage) -> Stage {
+    let buses = cells(&stage.0.grid, "bus", ["id"]).into_iter().map(|[bus]| bus.into()).collect();
+    let swing =
+        PlantEvent::Oscillate { buses, centre_pu: 1.05, amplitude_pu: 0.02, period: seconds(0.4), lasting: None };
+    stage.0.add(seconds(0.0), Happening::Plant(swing));
+    stage
+}
+
+#[test]
+fn traffic_stays_under_the_ceiling_whatever_fails_slows_or_oscillates() {
+    let slow = |millis| ConditionsChange { extra_delay_ms: Some(millis), ..Default::default() };
+    let lossy = ConditionsChange { loss: Some(0.4), ..Default::default() };
+    let mute = Fault::Partition { one_way: true, devices: true };
+    for attachment in [Attachment::Standard, Attachment::Local] {
+        let stage = || oscillating(Stage::village("curtail", LENGTH).attached(attachment));
+        let troubles = [
+            ("oscillation alone", stage()),
+            ("slow links", on_every_link(stage(), slow(150.0))),
+            ("links that are too slow", on_every_link(stage(), slow(700.0))),
+            ("loss", on_every_link(stage(), lossy)),
+            ("deaths", stage().fault(0.0, KILL, named(&["s1a", "p1", "p2", "s2a"]), LENGTH / 2.0)),
+            ("a split", stage().fault(0.0, CUT, named(&["s1a", "p1", "p3", "p5", "s3a"]), LENGTH)),
+            ("mute hosts", stage().fault(0.0, mute, named(&["s1a", "s1b", "p1", "p2", "p3"]), LENGTH)),
+        ];
+        let Stage(scenario) = stage();
+        let program = poletop_language::check(&scenario.program.name, &scenario.program.text).unwrap();
+        let plan = poletop_compiler::compile(&program, &scenario.grid, &Default::default()).unwrap();
+        for (trouble, Stage(scenario)) in troubles {
+            let record = crate::outcome::simulate(&scenario, Default::default()).unwrap();
+            for (board, usage) in &record.run.usage {
+                let report = Report::new(&program, &plan, Some(board), LinkModel::STANDARD).unwrap();
+                // Local gateways are not on its link.
+                let with_gateways = record.plant.field.traffic.get(board).filter(|_| attachment != Attachment::Local);
+                let traffic = usage.traffic + with_gateways.copied().unwrap_or_default();
+                let kbit_s = traffic.bytes_in.max(traffic.bytes_out) as f64 * 8.0 / 1000.0 / LENGTH;
+                let ceiling = report.busiest[0].ceiling_kbit_s;
+                let hosts_nothing = ceiling == 0.0;
+                assert!(
+                    kbit_s <= ceiling || hosts_nothing,
+                    "{attachment:?}, {trouble}: {board} had {kbit_s:.0} kbit/s of {ceiling:.0}"
+                );
+            }
+        }
+    }
+}
