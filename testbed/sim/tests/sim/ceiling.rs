@@ -39,23 +39,20 @@ fn traffic_stays_under_the_ceiling_whatever_fails_slows_or_oscillates() {
             ("a split", stage().fault(0.0, CUT, named(&["s1a", "p1", "p3", "p5", "s3a"]), LENGTH)),
             ("mute hosts", stage().fault(0.0, mute, named(&["s1a", "s1b", "p1", "p2", "p3"]), LENGTH)),
         ];
-        let Stage(scenario) = stage();
+        // An election has the new leader send plans, which no ceiling covers.
+        let (Stage(scenario), keepers) = (stage(), stage().keepers());
         let program = poletop_language::check(&scenario.program.name, &scenario.program.text).unwrap();
         let plan = poletop_compiler::compile(&program, &scenario.grid, &Default::default()).unwrap();
         for (trouble, Stage(scenario)) in troubles {
             let record = crate::outcome::simulate(&scenario, Default::default()).unwrap();
-            for (board, usage) in &record.run.usage {
+            for (board, usage) in record.run.usage.iter().filter(|(board, _)| !keepers.contains(board)) {
                 let report = Report::new(&program, &plan, Some(board), LinkModel::STANDARD).unwrap();
                 // Local gateways are not on its link.
                 let with_gateways = record.plant.field.traffic.get(board).filter(|_| attachment != Attachment::Local);
                 let traffic = usage.traffic + with_gateways.copied().unwrap_or_default();
                 let kbit_s = traffic.bytes_in.max(traffic.bytes_out) as f64 * 8.0 / 1000.0 / LENGTH;
                 let ceiling = report.busiest[0].ceiling_kbit_s;
-                let hosts_nothing = ceiling == 0.0;
-                assert!(
-                    kbit_s <= ceiling || hosts_nothing,
-                    "{attachment:?}, {trouble}: {board} had {kbit_s:.0} kbit/s of {ceiling:.0}"
-                );
+                assert!(kbit_s <= ceiling, "{attachment:?}, {trouble}: {board} had {kbit_s:.0} kbit/s of {ceiling:.0}");
             }
         }
     }

@@ -12,7 +12,9 @@ pub const HARSH_SENDS_PER_S: f64 = 8.0;
 /// The most that a child's tokens let it send to one host, that a host's let it send back, and that a host mirrors of it.
 pub const MOST_UP_PER_S: f64 = 13.5;
 pub const MOST_DOWN_PER_S: f64 = 30.0;
-pub const MOST_MIRRORED_PER_S: f64 = 11.0;
+pub const MOST_MIRRORED_PER_S: f64 = 13.5;
+/// What every board's ceiling allows for check-ins, requests for permits and word of slices.
+pub const UPKEEP_BYTES_PER_S: f64 = 3_000.0;
 /// A link must carry this many times its busy traffic, so that its board can take over as much again from one that fails.
 pub const LINK_HEADROOM: f64 = 2.0;
 /// The share of a busy edge's traffic that is left when it is calm, and sends once in each beat. Its frames are then mirrored twice.

@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use super::constants::{
     FRAMES_PER_S, IDLE_MEMORY_BYTES, LINK_HEADROOM, MEMORY_FOR_SLICES, MEMORY_PER_SLICE_BYTE, PACKET_CPU_S,
-    PACKET_OVERHEAD_BYTES, SENDS_PER_S,
+    PACKET_OVERHEAD_BYTES, SENDS_PER_S, UPKEEP_BYTES_PER_S,
 };
 use super::traffic::Flow;
 use crate::by_site::BySite;
@@ -188,7 +188,9 @@ impl Tally {
             bytes_in_per_s: controllers[IN].bytes,
             bytes_out_per_s: controllers[OUT].bytes,
             most_kbit_s: kbit_s(&|way| controllers[way].most_bytes + gateways[way].most_bytes - nearby[way].0),
-            ceiling_kbit_s: kbit_s(&|way| controllers[way].ceiling_bytes + gateways[way].ceiling_bytes - nearby[way].1),
+            ceiling_kbit_s: kbit_s(&|way| {
+                controllers[way].ceiling_bytes + gateways[way].ceiling_bytes - nearby[way].1 + UPKEEP_BYTES_PER_S
+            }),
             calm_bytes_per_s: with_controllers.calm_bytes,
             all_calm_bytes_per_s: with_controllers.calm_bytes + with_gateways.calm_bytes,
             gateway_bytes_per_s: with_gateways.bytes,

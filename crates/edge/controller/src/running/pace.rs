@@ -123,6 +123,7 @@ impl Running {
             None => Instant::NEVER,
             Some(parent) if parent.offered().is_none() => now,
             Some(parent) => {
+                let up = if self.host.is_standing_by(now) { Pass { stir: self.up.stir, ..up } } else { up };
                 up.due_after(&self.up, &parent.schedule(&out.links), parent.awaited(), parent.next_timer(&out.links))
             }
         };

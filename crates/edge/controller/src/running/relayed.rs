@@ -14,7 +14,7 @@ impl Running {
     pub(super) fn relay(&mut self, now: Instant) {
         if let Some((parent, computation)) = self.parent.as_ref().zip(self.computation.as_ref()) {
             let answer = parent.answer().filter(|_| computation.has_own_lane());
-            self.host.relay(answer, parent.bands(), now);
+            self.host.relay(answer, parent.bands(), parent.echoed_by(now), now);
         }
     }
 

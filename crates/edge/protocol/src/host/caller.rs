@@ -53,6 +53,7 @@ pub struct Caller {
     moves: Budget<2, { PACE.as_millis() as u64 }>,
     calls: CallTokens,
     pub called: Instant,
+    reminded: Instant,
     pub banding: Banding,
     pub awaiting: Awaiting,
 }
@@ -91,12 +92,14 @@ enum Timer {
     Renewal,
     /// The younger readings that the child asked for have come.
     Awaited,
-    /// The child's frame is overdue, or younger readings are wanted of it.
+    /// The younger readings that were asked of the child are overdue.
+    Reminder,
+    /// The child's frame is overdue.
     Call,
 }
 
 impl Timer {
-    const ALL: [Timer; 4] = [Timer::Owed, Timer::Renewal, Timer::Awaited, Timer::Call];
+    const ALL: [Timer; 5] = [Timer::Owed, Timer::Renewal, Timer::Awaited, Timer::Reminder, Timer::Call];
 }
 
 impl Caller {
@@ -127,6 +130,7 @@ impl Caller {
             moves: Budget::FULL,
             calls: CallTokens::FULL,
             called: Instant::LONG_AGO,
+            reminded: Instant::LONG_AGO,
             banding: Banding::default(),
             awaiting: Awaiting::NOTHING,
         }
@@ -168,6 +172,15 @@ impl Caller {
         (self.is_out_of_touch, self.chosen_until) = (true, self.due + self.schedule.patience);
     }
 
+    /// It has sent a later frame to a better host, and not to this one. Says whether that ends its use for this one.
+    pub fn leave(&mut self, now: Instant) -> bool {
+        let has_left = self.has_chosen_us(now) && self.schedule.reach() == 1 && now - self.heard > self.schedule.trip;
+        if has_left {
+            self.chosen_until = now;
+        }
+        has_left
+    }
+
     /// Whether an answer has had time to reach it, within the last tick.
     pub fn has_just_been_answered(&self, now: Instant) -> bool {
         (self.hop..self.hop + TICK).contains(&(now - self.sent_at))
@@ -182,7 +195,7 @@ impl Caller {
     }
 
     /// Until when it is listening for this host's answers.
-    fn listens_until(&self, rhythm: &Rhythm) -> Instant {
+    pub fn listens_until(&self, rhythm: &Rhythm) -> Instant {
         self.chosen_until.max(self.asked.1 + rhythm.linger + TICK)
     }
 
@@ -272,6 +285,7 @@ impl Caller {
     fn time_of(&self, timer: Timer, service: Service, now: Instant) -> Option<Instant> {
         let answer = service.answer.filter(|answer| now - answer.oldest < LEASE);
         let listens_until = self.listens_until(service.rhythm);
+        let affordable = self.calls.ready_at().max(self.called.max(self.reminded) + self.schedule.retry());
         let (from, until) = match timer {
             Timer::Owed => (answer.and(Some(self.owed))?, Instant::NEVER),
             Timer::Renewal => {
@@ -285,8 +299,11 @@ impl Caller {
                 let has_come = self.sent.as_ref()?.oldest < after && after <= answer?.oldest;
                 (has_come.then_some(self.sent_at + TICK / 4)?, listens_until)
             }
+            Timer::Reminder => {
+                let held = service.held.filter(|held| held.host == self.node)?;
+                ((self.awaiting.ours(held.frame.oldest, now)? + TICK).max(affordable), self.chosen_until)
+            }
             Timer::Call => {
-                let affordable = self.calls.ready_at().max(self.called + self.schedule.retry());
                 (service.is_needed.then(|| self.overdue_from(service, now).max(affordable))?, Instant::NEVER)
             }
         };
@@ -294,7 +311,9 @@ impl Caller {
     }
 
     fn overdue_from(&self, service: Service, now: Instant) -> Instant {
-        let Some(held) = service.held else { return Instant::LONG_AGO };
+        if service.held.is_none() {
+            return Instant::LONG_AGO;
+        }
         // Its frame may be on its way in a mirror, or another of its hosts may be about to reply.
         let in_a_batch = if service.is_mirrored { TICK / 2 } else { Duration::ZERO };
         let by_way_of_a_twin = if self.has_chosen_us(now) {
@@ -302,14 +321,9 @@ impl Caller {
         } else {
             in_a_batch.max(self.schedule.trip) + self.schedule.trip / 2
         };
-        let awaited = self
-            .awaiting
-            .ours(held.frame.oldest, now)
-            .filter(|_| held.host == self.node && self.has_chosen_us(now))
-            .map(|told| told + TICK);
         // A call holds for a lease. It is renewed while the child's frames come by no other way.
         let renewed = (self.is_out_of_touch && self.heard > self.called).then_some(self.called + CALL_LIFE - TICK);
-        [awaited, renewed].into_iter().flatten().fold(service.due + by_way_of_a_twin, Instant::min)
+        (service.due + by_way_of_a_twin).min(renewed.unwrap_or(Instant::NEVER))
     }
 
     pub fn next_timer(&self, service: Service, now: Instant) -> Instant {
@@ -333,10 +347,13 @@ impl Caller {
             return false;
         }
         let is_call = self.time_of(Timer::Call, service, now) == Some(now);
-        if is_call {
+        let is_reminder = self.time_of(Timer::Reminder, service, now) == Some(now);
+        if is_call || is_reminder {
             self.calls.take(now);
-            self.called = now;
+            *(if is_call { &mut self.called } else { &mut self.reminded }) = now;
         }
+        // A call would keep a part's host sending long after its children had left it.
+        let is_call = is_call || is_reminder && service.held.is_some_and(|held| held.frame.descent_ms == 0);
         // A child that is called for its frame has its answers from another host.
         let is_wanted = self.owed <= now || now < self.listens_until(service.rhythm);
         let answer = service.answer.filter(|answer| is_wanted && now - answer.oldest < LEASE);
@@ -348,7 +365,7 @@ impl Caller {
         // A host with nothing to give echoes nothing, so that its children turn to its twins.
         let frame = answer.and_then(|answer| Dated::new(answer, self.node, post));
         let has_frame = frame.is_some();
-        if !has_frame && !is_call {
+        if !has_frame && !is_call && !is_reminder {
             return false;
         }
         let echo = (has_frame && now - self.asked.1 < LEASE).then_some(self.asked.0);

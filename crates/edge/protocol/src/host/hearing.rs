@@ -9,7 +9,7 @@ use super::caller::Caller;
 use super::{Host, Post};
 use crate::edge::{Header, Heard, Kind, Note, Stranger};
 use crate::link::Sender;
-use crate::timing::TICK;
+use crate::timing::{CALL_LIFE, TICK};
 use crate::{Frame, Instant};
 
 impl Host {
@@ -43,6 +43,9 @@ impl Host {
         let is_a_better_twin_alive = self.twins_heard.iter().take(self.rank).any(|&heard| now - heard < 2 * TICK);
         if (up.is_chosen || up.kind == Kind::Urgent) && !is_a_better_twin_alive {
             self.first_until = self.first_until.max(until);
+        }
+        if up.counts_on_us() {
+            self.counted_until = self.counted_until.max(until);
         }
         self.need_until(until, now);
         self.places[place].due = self.callers[at].due;
@@ -102,9 +105,29 @@ impl Host {
         self.table.merge(place, heard, carrier, wins_a_tie, late)
     }
 
+    /// The parent wants its frames.
+    pub fn hear_call(&mut self, now: Instant) {
+        self.called_until = now + CALL_LIFE;
+        self.need_until(self.called_until, now);
+    }
+
+    /// It looks at every child.
+    pub(super) fn recount_users(&mut self) {
+        let last = self.callers.iter().map(|it| it.listens_until(&self.rhythm)).fold(Instant::LONG_AGO, Instant::max);
+        for until in [&mut self.used_until, &mut self.first_until, &mut self.counted_until] {
+            *until = last.min(*until);
+        }
+        self.needed_until = self.used_until.max(self.called_until);
+    }
+
     /// Whether some child counts on it.
     pub fn is_used(&self, now: Instant) -> bool {
         now < self.used_until
+    }
+
+    /// Whether it is needed only for an echo, while a better twin passes the moves on. One lost packet is enough for that.
+    pub fn is_standing_by(&self, now: Instant) -> bool {
+        now >= self.first_until.max(self.counted_until).max(self.called_until)
     }
 
     /// Whether a child has just sent it news, which it is to pass up though nobody counts on it.

@@ -28,6 +28,8 @@ pub struct Mirror {
     /// The parent's last answer, if a twin could use it, and the bands that the parent has put on the part's frames.
     pub answer: Option<Relayed>,
     pub bands: MirroredBands,
+    /// The rank of the parent's host that has echoed a frame which the sender made within two ticks.
+    pub echoed_by: Option<u8>,
     /// The sender has just told its children some news.
     pub is_telling: bool,
     pub terms: Option<Terms>,
@@ -43,6 +45,7 @@ impl Mirror {
             choice: None,
             answer: None,
             bands: MirroredBands::Unknown,
+            echoed_by: None,
             is_telling: false,
             terms: None,
             unheard: Vec::new(),

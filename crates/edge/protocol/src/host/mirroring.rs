@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use poletop_plan::Rows;
 
-use super::{Choice, Host, Lineup, Mirror, Mirrored, Place, Post, Relayed};
+use super::{Choice, Host, Lineup, Mirror, Mirrored, MirroredBands, Place, Post, Relayed};
 use crate::edge::{Bands, Change, Dated, Heard, Rhythm, Stranger};
 use crate::link::Sender;
 use crate::timing::{LEASE, TICK};
@@ -29,6 +29,7 @@ impl Host {
                 self.twins_answer = Some(Heard { host, rank: 0, boot, frame: frame.arrive(sender), came: now });
             }
         }
+        let mut has_lost_a_child = false;
         for Mirrored { place, host, boot, frame, due_in, bands } in mirror.frames {
             let Some(Place { callers, is_gateway, .. }) = self.places.get(place as usize) else { return Err(Stranger) };
             let (callers, gateway) = (callers.clone(), is_gateway.then_some(callers.start));
@@ -38,6 +39,8 @@ impl Host {
                 if self.merge(at, boot, frame.arrive(sender), Some(sender.id), false, now) {
                     self.places[place as usize].due = now + due_in.into();
                     self.hear_of(place as usize, sender, Some(age_ms), now);
+                    let is_theirs = twin < self.rank && bands != MirroredBands::Unknown;
+                    has_lost_a_child |= is_theirs && self.callers[at].leave(now);
                 }
                 self.places[place as usize].wants.hear_mirror(bands, now);
                 self.places[place as usize].carrier = Some(sender.id);
@@ -47,6 +50,9 @@ impl Host {
         }
         for place in mirror.unheard {
             self.hear_that_a_twin_lacks(place as usize, now)?;
+        }
+        if has_lost_a_child {
+            self.recount_users();
         }
         if let Some((choices, choice)) = self.choices.as_mut().zip(mirror.choice) {
             choices.note_choice(Remote { controller: sender.id, boot: sender.boot, number: choice.id }.name(), choice);
@@ -68,7 +74,8 @@ impl Host {
     }
 
     /// Takes what it now has from the parent. A new answer goes to the twins with the next batch.
-    pub fn relay(&mut self, answer: Option<&Heard>, bands: Option<&Bands>, now: Instant) {
+    pub fn relay(&mut self, answer: Option<&Heard>, bands: Option<&Bands>, echoed_by: Option<u8>, now: Instant) {
+        self.echoed_by = echoed_by;
         if now >= self.first_until {
             return;
         }
@@ -95,7 +102,7 @@ impl Host {
     }
 
     pub(super) fn mirror_due(&self) -> Instant {
-        self.outbox.due.max(self.mirror_from)
+        self.outbox.due.max(self.mirror_from).max(self.mirrors.ready_at())
     }
 
     pub(super) fn mirror(&mut self, post: &mut impl Post) {
@@ -105,6 +112,7 @@ impl Host {
         let schedule = self.rhythm.of_child(self.rhythm.depth.clamp(nearest, farthest), Duration::ZERO);
         self.mirror_from = post.now() + schedule.hold_off() * self.twins.len() as u32;
         let (now, mut is_telling) = (post.now(), std::mem::take(&mut self.has_told));
+        self.mirrors.take(now);
         let mut terms = self.is_used(now).then(|| self.rhythm.terms(now));
         let mut answer = self.answer.as_ref().filter(|_| self.owes_answer);
         self.owes_answer = false;
@@ -135,10 +143,10 @@ impl Host {
                     Some(Relayed { host: it.host, boot: it.boot, frame: Dated::new(&it.frame, twin, post)? })
                 };
                 let (choice, answer, bands) = (choice.clone(), answer.and_then(relayed), bands.clone());
-                let unheard = unheard.clone();
+                let (unheard, echoed_by) = (unheard.clone(), self.echoed_by);
                 post.mirror(
                     twin,
-                    Mirror { part: self.part, frames, choice, answer, bands, is_telling, terms, unheard },
+                    Mirror { part: self.part, frames, choice, answer, bands, echoed_by, is_telling, terms, unheard },
                 );
             }
         }

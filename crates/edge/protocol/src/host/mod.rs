@@ -30,6 +30,7 @@ use table::Table;
 pub use wants::MirroredBands;
 use wants::Wants;
 
+use crate::budget::Budget;
 use crate::edge::{Channel, Heard, Rhythm};
 use crate::{Frame, Instant};
 
@@ -99,6 +100,8 @@ pub struct Host {
     outbox: Outbox,
     /// No mirror goes sooner.
     mirror_from: Instant,
+    /// Each is one batch, to every twin.
+    mirrors: Budget<4, 50>,
     /// `None` at the root, which makes none.
     choices: Option<Choices>,
     /// Its own that the twins have yet to be told of.
@@ -109,6 +112,7 @@ pub struct Host {
     /// The same, as a better twin has mirrored it. Its rank does not travel.
     twins_answer: Option<Heard>,
     parent_wants: Wants,
+    echoed_by: Option<u8>,
     /// When the news that it has just told is to be told again, unless two twins have told it too.
     repeat_at: Instant,
     has_told: bool,
@@ -117,11 +121,15 @@ pub struct Host {
     used_until: Instant,
     /// The same, if no twin before it has been heard meanwhile.
     first_until: Instant,
+    /// The same, leaving out children that have only asked every host for an echo.
+    counted_until: Instant,
     /// When a child last sent it news, and when each twin last said that it was telling any.
     heard_news: Instant,
     twins_told: Vec<Instant>,
     /// Until when a child, or the parent, needs what it computes.
     needed_until: Instant,
+    /// The same, of the parent alone.
+    called_until: Instant,
     /// Some child is waiting for readings from after this.
     awaited: Instant,
     /// Its children have been asked for readings from after this.
@@ -158,19 +166,23 @@ impl Host {
             timers: Earliest::new(0),
             outbox: Outbox::new(count),
             mirror_from: now,
+            mirrors: Budget::FULL,
             choices: (family.depth > 0).then(|| Choices::new(count)),
             choice: None,
             answer: None,
             owes_answer: false,
             twins_answer: None,
             parent_wants: Wants::UNKNOWN,
+            echoed_by: None,
             repeat_at: Instant::NEVER,
             has_told: false,
             used_until: Instant::LONG_AGO,
             first_until: Instant::LONG_AGO,
+            counted_until: Instant::LONG_AGO,
             heard_news: Instant::LONG_AGO,
             twins_told: Vec::new(),
             needed_until: Instant::LONG_AGO,
+            called_until: Instant::LONG_AGO,
             awaited: Instant::LONG_AGO,
             awaits: Instant::LONG_AGO,
         };

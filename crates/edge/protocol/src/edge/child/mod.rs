@@ -178,6 +178,18 @@ impl Child {
         self.is_retiring = is_retiring;
     }
 
+    /// The rank of its host, if that has echoed a note from the last two ticks.
+    pub fn echoed_by(&self, now: Instant) -> Option<u8> {
+        (now - self.echoed < 2 * TICK && !self.is_retiring).then_some(self.chosen as u8)
+    }
+
+    /// That host has had the part's frames by another way since it called, and needs no more copies.
+    pub fn hear_that_a_twin_is_echoed(&mut self, rank: u8, now: Instant) {
+        if let Some(called) = self.called.get_mut(usize::from(rank)).filter(|called| now - called.at > 2 * TICK) {
+            *called = Called::NEVER;
+        }
+    }
+
     /// Whether it is retiring, and no host has called it lately.
     pub fn has_retired(&self, now: Instant) -> bool {
         self.is_retiring && self.called.iter().all(|&called| now - called.at >= CALL_LIFE)

@@ -90,11 +90,12 @@ impl Child {
             }
             Timer::Call => (!self.callers.is_empty()).then_some(Instant::LONG_AGO),
         };
-        let gap = if self.asks_in_vain() && timer != Timer::Call { RETRY } else { Duration::ZERO };
+        let gap =
+            if self.asks_in_vain() && !matches!(timer, Timer::Call | Timer::News) { RETRY } else { Duration::ZERO };
         Some(time?.max(self.sent_at() + schedule.hold_off().max(gap)))
     }
 
-    /// Whether it has gone unanswered for so long that there is no lease left to save. It then asks every host, but seldom.
+    /// Whether it has gone unanswered for so long that there is no lease left to save. It then asks every host, but seldom, unless it has news.
     pub(super) fn asks_in_vain(&self) -> bool {
         self.sent_at() - self.answered >= LEASE && !self.is_retiring
     }

@@ -273,7 +273,7 @@ fn endless_news_stays_under_the_ceiling_whoever_is_dead_and_the_last_is_sent() {
 fn a_child_whose_hosts_are_all_dead_costs_little_and_finds_any_that_returns() {
     for (phase, change) in (0..100).zip([0, 1, 1].into_iter().cycle()) {
         let mut rig = Rig::new();
-        (rig.change, rig.hosts) = (Stir { news: change, moves: change }, [Host::Dead; 4]);
+        (rig.change, rig.hosts) = (Stir { news: 0, moves: change }, [Host::Dead; 4]);
         rig.run(LEASE * 3 + STEP * phase);
         let notes = rig.run(RETRY * 40);
         assert!(notes.iter().all(|&notes| notes <= 41), "{notes:?}");
