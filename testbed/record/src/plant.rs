@@ -59,9 +59,9 @@ pub struct FieldRecord {
     /// The long runs of packets that a node lost on all of them together.
     #[serde(default)]
     pub silences: Vec<Burst>,
-    /// By gateway: the controller that it is wired to, if any.
+    /// By gateway: the controller that it is wired to, or that is alone in its area. Most have no entry.
     #[serde(default)]
-    pub wired_to: BTreeMap<String, String>,
+    pub only_controller: BTreeMap<String, String>,
     /// By controller, from second 0.
     pub traffic: BTreeMap<String, Traffic>,
     /// By controller: packets in and out, for each second since the plant started.
@@ -86,7 +86,7 @@ impl FieldRecord {
         self.links = times.into_iter().filter_map(worst).collect();
         self.bursts.extend(other.bursts);
         self.silences.extend(other.silences);
-        self.wired_to.extend(other.wired_to);
+        self.only_controller.extend(other.only_controller);
         self.forwarded.extend(other.forwarded);
         self.gateways.extend(other.gateways);
         self.out_of_service.extend(other.out_of_service);

@@ -3,11 +3,13 @@
 //! A case is one of `phantom`'s, under a program that has such readings. It fails if the reference gives another command once the
 //! readings are added for whose absence the record has no cause. A cause is a gap in the device's own samples, an outage of its
 //! gateway, or a [silence](poletop_scenario::Network::silences) of that gateway. What befalls one gateway excuses no other.
+//! If a gateway can reach only one controller, an outage of that is a cause too. A partition of it is a cause on the other side alone.
 //! A schedule's row ends at once, and not as a sample does, so those are left to `schedules`.
 //!
 //! A case is unchecked while promise 1 would wait for a change to its scope, or for two of that scope's controllers. So it is on
 //! links that are too slow for the lease.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -36,6 +38,8 @@ pub struct Causes<'a> {
     unrest: Vec<(Unrest, Cause)>,
     /// By gateway: when it may rightly be found missing.
     absences: FxHashMap<NodeId, Vec<Span>>,
+    /// By gateway: the only controller that it can reach, if so, and when that may rightly be found cut off.
+    isolations: FxHashMap<NodeId, (NodeId, Vec<Span>)>,
     /// The controllers that have run each plan.
     hosts: FxHashSet<(PlanName, NodeId)>,
     /// The revisions that have given each gateway a duty.
@@ -45,17 +49,26 @@ pub struct Causes<'a> {
 impl<'a> Causes<'a> {
     pub fn new(cuts: &Cuts<'a>) -> Self {
         let record = cuts.record;
-        let kills = record.all_faults().into_iter().filter(|fault| fault.kind == FaultKind::Kill);
-        let kills: FxHashSet<_> = kills.map(|kill| (kill.controller.as_str(), kill.at)).collect();
-        let mut absences = FxHashMap::<_, Vec<_>>::default();
-        for (name, spans) in record.outages() {
-            let counts = |&(from, until): &Span| until - from >= SHORTEST_OUTAGE || kills.contains(&(name, from));
-            let spans = spans.into_iter().filter(counts).map(|(from, until)| (from, until + WITHIN));
-            absences.entry(NodeId::of(name)).or_default().extend(spans);
+        let faults = record.all_faults().into_iter();
+        let faults: BTreeSet<_> = faults.map(|fault| (fault.controller.as_str(), fault.at, fault.kind)).collect();
+        let (mut absences, mut isolations) = (FxHashMap::<_, Vec<_>>::default(), FxHashMap::default());
+        let mut outages = record.outages();
+        for (&name, spans) in &mut outages {
+            spans.retain(|&(from, until)| {
+                until - from >= SHORTEST_OUTAGE || faults.contains(&(name, from, FaultKind::Kill))
+            });
+            spans.iter_mut().for_each(|(_, until)| *until = *until + WITHIN);
+            absences.insert(NodeId::of(name), spans.clone());
         }
-        for (gateway, pole) in &record.plant.field.wired_to {
-            let of_its_pole = absences.get(&NodeId::of(pole)).cloned().unwrap_or_default();
-            absences.entry(NodeId::of(gateway)).or_default().extend(of_its_pole);
+        for (gateway, pole) in &record.plant.field.only_controller {
+            let is_only_cut_off = |&(from, _): &Span| {
+                let worse = [FaultKind::Kill, FaultKind::Pause, FaultKind::PartitionDevices];
+                worse.into_iter().all(|kind| !faults.contains(&(pole.as_str(), from, kind)))
+            };
+            let of_its_pole = outages.get(pole.as_str()).into_iter().flatten().copied();
+            let (partitions, others): (Vec<_>, Vec<_>) = of_its_pole.partition(is_only_cut_off);
+            absences.entry(NodeId::of(gateway)).or_default().extend(others);
+            isolations.insert(NodeId::of(gateway), (NodeId::of(pole), partitions));
         }
         for silence in record.plant.field.silences.iter().filter_map(as_tried) {
             absences.entry(NodeId::of(&silence.from)).or_default().push(span_of(&silence));
@@ -66,6 +79,7 @@ impl<'a> Causes<'a> {
             record,
             unrest: unrest_with_causes(record),
             absences,
+            isolations,
             hosts: parts.map(|part| (part.plan, part.node)).collect(),
             changes: cuts.duties().map(|duty| (duty.node, duty.revision)).collect(),
         }
@@ -85,17 +99,21 @@ impl<'a> Causes<'a> {
         hosts_out.len() < 2 && worst_links(self.record, dated, served) != LinkQuality::Hopeless
     }
 
-    /// Adds each optional reading of these duties that such a cut lacks for no cause, and gives their inputs.
+    /// Adds each optional reading of these duties that such a cut lacks for no cause, and gives their inputs. It was served by the `servers`.
     pub fn fill<'p>(
         &self,
         cut: &mut Readings,
         (dated, served): Span,
         duties: &[&'p Part],
+        servers: &[NodeId],
         on: &Prepared,
     ) -> Vec<&'p Input> {
         let mut added = Vec::new();
-        let is_absent = |duty: &Part| {
-            self.absences.get(&duty.node).into_iter().flatten().any(|&(from, until)| from <= served && dated <= until)
+        let overlaps = |spans: &Vec<Span>| spans.iter().any(|&(from, until)| from <= served && dated <= until);
+        let side_of = |gateway| self.isolations.get(gateway).filter(|it| overlaps(&it.1)).map(|it| it.0);
+        let sides = FxHashSet::from_iter(servers.iter().map(side_of));
+        let is_absent = |duty: &'p Part| {
+            self.absences.get(&duty.node).is_some_and(overlaps) || !sides.contains(&side_of(&duty.node))
         };
         for (input, series) in duties.iter().filter(|duty| !is_absent(duty)).flat_map(|duty| &duty.inputs) {
             if let Some(binding) = on.inputs.iter().find(|it| it.is_optional && it.name == &*input.name)

@@ -132,7 +132,8 @@ impl<'c, 'a> Served<'c, 'a> {
             let landings = cut.servings.iter().filter_map(|(duty, serving)| self.first_landing(duty, serving));
             let span = (*expires - MAX_AGE, landings.fold(*expires, Time::min));
             if self.causes.can_judge(span, duties) {
-                let added = self.causes.fill(&mut readings, span, duties, prepared);
+                let servers = Vec::from_iter(cut.servings.iter().map(|(duty, _)| duty.node));
+                let added = self.causes.fill(&mut readings, span, duties, &servers, prepared);
                 lacking.extend((!added.is_empty()).then_some((cut, added)));
                 tally.checked += cases;
             } else {

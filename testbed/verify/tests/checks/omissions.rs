@@ -114,6 +114,29 @@ fn one_controller_that_is_out_excuses_nothing_and_two_of_the_scope_leave_it_unch
     }
 }
 
+/// The lamp is at `a`.
+#[test]
+fn a_controller_that_is_out_excuses_only_a_reading_that_had_no_other_way_to_the_output() {
+    for (kind, behind_it, is_excused) in [
+        (FaultKind::Partition, &["bus/a"][..], true),
+        (FaultKind::Partition, &["bus/b"], true),
+        (FaultKind::Partition, &["bus/c"], false),
+        (FaultKind::Partition, &["bus/a", "bus/b"], false),
+        (FaultKind::Pause, &["bus/a"], false),
+        (FaultKind::Pause, &["bus/b"], true),
+    ] {
+        let mut story = Story::new();
+        without_b(&mut story, 5);
+        story.record.plant.field.only_controller.extend(behind_it.iter().map(|&it| (it.into(), "pole".into())));
+        fault(&mut story, 7_500, kind, "pole");
+        assert_eq!(
+            poletop_verify::verify(&story.finish()).violations.omission == 0,
+            is_excused,
+            "{kind:?} {behind_it:?}"
+        );
+    }
+}
+
 #[test]
 fn a_short_stall_excuses_nothing() {
     breaks(&["omission"], |story| {
