@@ -5,7 +5,7 @@ use std::time::Duration;
 use poletop_protocol::Stir;
 use poletop_protocol::edge::Schedule;
 use poletop_protocol::host::Gist;
-use poletop_protocol::timing::{PACE, TICK};
+use poletop_protocol::timing::{LEASE, PACE, TICK};
 
 use super::Running;
 use crate::Instant;
@@ -76,7 +76,9 @@ impl Running {
     fn orphaned_from(&self, out: &Outside) -> Instant {
         let Some(parent) = self.parent.as_ref().filter(|_| self.host.is_used(out.now)) else { return Instant::NEVER };
         let (schedule, oldest) = (parent.schedule(&out.links), parent.answer().map(|answer| answer.frame.oldest));
-        let lapsing = oldest.unwrap_or(Instant::LONG_AGO) + schedule.alarm + schedule.trip + TICK / 2;
+        // One gateway whose link is too slow for any lease must not cost the others their answers.
+        let age = (schedule.alarm + schedule.trip + TICK / 2).max(LEASE * 3 / 4);
+        let lapsing = oldest.unwrap_or(Instant::LONG_AGO) + age;
         lapsing.max(self.asking_since + schedule.patience)
     }
 
