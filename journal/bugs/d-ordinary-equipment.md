@@ -40,3 +40,15 @@ In Modbus only unit 0 was amiss.
 ## `init`
 
 A switch's columns `near` and `far` are not named for a table, so `init` could not place it. It now follows any cell that names a row, buses first. A wrong guess costs only a folder that nobody runs.
+
+With two substations, five keepers are split three and two, so one fire can stop all saves.
+
+| option | outcome |
+| --- | --- |
+| Another split of substation controllers | Any odd number has a majority in one building. With an even number, a fire at either stops saves. |
+| Make a pole the fifth, by default | It survives either fire. But whoever steals that board, up a pole in a street, can then run any program anywhere, and it needs the larger binary and the memory to compile. |
+| Say so, and let `--keepers` name the pole | Chosen. Only the utility knows whether it has a third place that is safe. |
+
+## D7, D8 and D10
+
+These were fixed with [W16](w16-a-column-or-file-was-ignored.md), [W15](w15-imports-with-wrong-impedances.md) and the console's wrong answers.

@@ -72,6 +72,16 @@ impl Membership {
     }
 }
 
+/// The substation whose loss would take a majority of these keepers, in a grid that has several. A pole is in none.
+pub fn crowded_substation(grid: &Grid, keepers: &[String]) -> Result<Option<String>> {
+    let mut counts = BTreeMap::<String, usize>::new();
+    for member in read_members(controller_sheet(grid)?)?.into_iter().filter(|it| it.role == Role::Substation) {
+        *counts.entry(member.area).or_default() += usize::from(keepers.contains(&member.name));
+    }
+    let has_several = counts.len() > 1;
+    Ok(counts.into_iter().find(|&(_, count)| has_several && 2 * count > keepers.len()).map(|(area, _)| area))
+}
+
 pub fn controller_sheet(grid: &Grid) -> Result<&Sheet> {
     Ok(grid.sheets.get("controller").context("the grid has no controller.csv")?)
 }

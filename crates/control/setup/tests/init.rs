@@ -38,6 +38,29 @@ fn keepers_are_spread_over_areas_and_made_up_with_poles() {
 }
 
 #[test]
+fn a_majority_of_keepers_in_one_of_two_substations_is_found_and_a_pole_can_break_the_tie() {
+    let grid = grid(
+        "id,substation,kind a1,a,substation a2,a,substation a3,a,substation b1,b,substation b2,b,substation p,b,pole",
+    );
+    let crowded = |out: &Layout, keepers: Option<&str>| {
+        let options =
+            Options { keepers: keepers.map(|it| it.split(' ').map(Into::into).collect()), ..Options::default() };
+        let mut book = AddressBook::new(&grid, out, 7400)?;
+        let keepers = init(&grid, out, &options, |member| book.place(member))?.membership.keepers;
+        poletop_setup::crowded_substation(&grid, &keepers)
+    };
+    let [(_one, usual), (_other, named)] = [scratch(), scratch()];
+    assert_eq!(crowded(&usual, None).unwrap().as_deref(), Some("a"));
+    for (out, keepers, why) in
+        [(&usual, "a1 b1 p", "already"), (&named, "a1 a1 p", "different"), (&named, "a1 b1 q", "`q`")]
+    {
+        assert!(crowded(out, Some(keepers)).unwrap_err().to_string().contains(why));
+    }
+    assert_eq!(crowded(&named, Some("a1 a2 b1 b2 p")).unwrap(), None);
+    assert!(load(&named, "p").0.api.is_some());
+}
+
+#[test]
 fn a_grid_with_addresses_gets_them_and_a_promoted_pole_can_seal() {
     let (_folder, out) = scratch();
     let rows = "id,address,substation,kind s,10.0.0.1:70,a,substation ../p,[fd00::2]:71,a,pole q,q.coop:72,b,pole \
@@ -139,6 +162,7 @@ fn every_row_that_is_somewhere_has_a_gateway_that_knows_whom_to_ask() {
         ("bus", "id,feeder,controller,gateway b1,f,p, ../b2,f,q, b3,f,p,yard b4,f,o,yard"),
         ("inverter", "id,bus i1,b1"),
         ("switch", "id,from_bus,to_bus w,b1,b3"),
+        ("tie", "id,near,far,closed t,b1,b3,0"),
         ("tariff", "id,price day,3"),
     ];
     let mut names = init_with(&out, &tables).unwrap().gateways;
@@ -147,7 +171,7 @@ fn every_row_that_is_somewhere_has_a_gateway_that_knows_whom_to_ask() {
         assert!(out.gateway(name).canonicalize().unwrap().starts_with(out.gateways().canonicalize().unwrap()));
     }
     names.retain(|name| !name.starts_with("controller/"));
-    assert_eq!(names, ["bus/../b2", "bus/b1", "feeder/f", "switch/w", "yard"]);
+    assert_eq!(names, ["bus/../b2", "bus/b1", "feeder/f", "switch/w", "tie/t", "yard"]);
     let contacts =
         |name| gateway_of(&out, name).contacts.into_iter().map(|peer| peer.name).collect::<Vec<_>>().join(" ");
     assert_eq!(["bus/b1", "bus/../b2", "yard"].map(contacts), ["p s", "q r", "p s o"]);

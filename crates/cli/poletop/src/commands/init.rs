@@ -19,6 +19,9 @@ pub struct Init {
     /// No longer does anything: gateways call their controllers
     #[arg(long, value_name = "HOST:PORT")]
     gateway: Option<Address>,
+    /// The first keepers, if not the substation controllers that would be chosen
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    keepers: Option<Vec<String>>,
     /// Also make a profile for a person, with the role view, operate or administer
     #[arg(long = "operator", value_name = "NAME=ROLE", value_parser = operator)]
     operators: Vec<(String, Access)>,
@@ -40,7 +43,7 @@ impl Init {
         grid.warn_of_misnamed_columns(None, &mut warnings);
         crate::terminal::show(&warnings);
         let mut book = AddressBook::new(&grid, &out, self.first_port)?;
-        let options = Options { operators: self.operators, ..Options::default() };
+        let options = Options { operators: self.operators, keepers: self.keepers, ..Options::default() };
         let deployment = init(&grid, &out, &options, |member| book.place(member))?;
 
         let membership = &deployment.membership;
@@ -60,6 +63,14 @@ impl Init {
         if let [first, others @ ..] = &deployment.without_nominal_v[..] {
             let others = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
             eprintln!("warning: with a `sunspec` device but no `nominal_v`, {first}{others} will report no voltage");
+        }
+        if let Some(area) = poletop_setup::crowded_substation(&grid, &membership.keepers)? {
+            eprintln!(
+                "warning: most of the first keepers are in the substation {area}, so its loss would stop all saves"
+            );
+            eprintln!(
+                "  help: in a new cluster, give --keepers as many from each substation, and a pole to break the tie"
+            );
         }
         match membership.keepers.len() {
             1 => eprintln!("warning: with one controller nothing can be deployed, since a save needs two disks"),

@@ -38,6 +38,8 @@ pub struct Options {
     pub traces: Option<PathBuf>,
     /// People to make profiles for, besides the one named after each role.
     pub operators: Vec<(String, Access)>,
+    /// The first keepers, if they are not to be chosen.
+    pub keepers: Option<Vec<String>>,
 }
 
 #[derive(Debug)]
@@ -64,7 +66,10 @@ pub fn init(
     let earlier_grid = out.grid().exists().then(|| Grid::load(&out.grid())).transpose()?;
     let earlier = earlier_grid.as_ref().map(|grid| earlier_keepers(grid, out)).transpose()?;
     let names = earlier.as_ref().map(|keepers| keepers.iter().map(|keeper| keeper.name.clone()).collect());
-    let membership = Membership::with_keepers(grid, names)?;
+    let membership = Membership::with_keepers(grid, names.or(options.keepers.clone()))?;
+    if let Some(named) = &options.keepers {
+        check_keepers(named, &membership)?;
+    }
     let placed = membership.members.iter().map(place).collect::<Result<Vec<_>>>()?;
     let addresses = membership.members.iter().map(|member| member.name.as_str()).zip(&placed).collect();
 
@@ -96,6 +101,16 @@ pub fn init(
     let without_nominal_v = gateways.iter().flat_map(|gateway| &gateway.without_nominal_v).cloned().collect();
     let gateways = gateways.into_iter().map(|gateway| gateway.name).collect();
     Ok(Deployment { grid, membership, issued, gateways, without_nominal_v })
+}
+
+fn check_keepers(named: &[String], membership: &Membership) -> Result<()> {
+    let [distinct, first] = [named, &membership.keepers].map(HashSet::<_>::from_iter);
+    ensure!(distinct == first, "the first keepers have been chosen already: change them with `poletop keeper replace`");
+    ensure!(distinct.len() == named.len() && matches!(named.len(), 3 | 5), "name three or five different keepers");
+    for name in named {
+        ensure!(membership.members.iter().any(|it| it.name == *name), "there is no controller `{name}` to be a keeper");
+    }
+    Ok(())
 }
 
 /// A revocation goes by name alone, so revoking such a person would shut the node out as well.
