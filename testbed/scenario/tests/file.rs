@@ -39,7 +39,7 @@ fn every_event_is_read_and_put_in_order() {
         { at = 4, do = "deploy", program = "p.rules", grid = "grid" },
         { at = 4, do = "delete", relation = "ceiling", row = { feeder = "f1" } },
     ]"#;
-    let scenario = load(&format!("{START}{events}\n[links]\ndelay_ms = 20\n[devices]\nlink = \"per-device\"")).unwrap();
+    let scenario = load(&format!("{START}{events}\n[links]\ndelay_ms = 20")).unwrap();
     assert_eq!((scenario.events.len(), scenario.plant_events().count(), scenario.deployments().len()), (15, 7, 2));
     assert_eq!((scenario.length, scenario.links.delay_ms), (Duration::from_secs(10), 20.0));
     assert_eq!(scenario.devices.response_s, 0.3);
@@ -58,8 +58,7 @@ fn gateways_their_links_and_their_faults_are_read_saved_and_read_again() {
         { at = 5, do = "device_links", loss = 0.5, for = 1 },
         { at = 6, do = "device_links", gateways = ["b1"], controllers = ["pole1"], delay_ms = 80 },
     ]
-    device_links = { delay_ms = 20, loss = 0.01 }
-    devices = { gateways = "per-bus" }"#;
+    device_links = { delay_ms = 20, loss = 0.01 }"#;
     let read = load(&format!("{START}{text}")).unwrap();
     let folder = tempfile::tempdir().unwrap();
     let read_again = Scenario::load(&read.save(folder.path()).unwrap()).unwrap();

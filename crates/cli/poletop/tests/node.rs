@@ -46,9 +46,8 @@ fn one_process_runs_every_gateway_in_a_folder_and_they_stop_together() {
     std::fs::write(folder.path().join("controller.csv"), "id,substation,kind\ns,a,substation\n").unwrap();
     std::fs::write(folder.path().join("bus.csv"), "id,controller\nb1,s\nb2,s\n").unwrap();
     let nobody = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let init = format!("init . --first-port {} --gateway 127.0.0.1:7399", nobody.local_addr().unwrap().port());
-    let warnings = String::from_utf8(poletop(folder.path(), &init).output().unwrap().stderr).unwrap();
-    assert!(warnings.contains("--gateway no longer does anything"));
+    let init = format!("init . --first-port {}", nobody.local_addr().unwrap().port());
+    assert!(poletop(folder.path(), &init).output().unwrap().status.success());
 
     let mut command = poletop(folder.path(), "gateway cluster/gateways/bus --exit-with-parent --log-json");
     let mut process = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();

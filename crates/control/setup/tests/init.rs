@@ -124,20 +124,11 @@ fn a_bad_configuration_is_refused_with_the_reason() {
     let path = out.config("s");
     let refusal = || format!("{:#}", Config::load(&path).unwrap_err());
 
-    std::fs::write(&path, "metircs = '127.0.0.1:1'\n".to_owned() + &std::fs::read_to_string(&path).unwrap()).unwrap();
-    assert!(refusal().contains("unknown field `metircs`"));
-}
-
-#[test]
-fn an_older_configuration_is_accepted_with_a_warning() {
-    let (_folder, out) = scratch();
-    init_in(&out, "id,substation,kind,gateway s,a,substation,10.0.0.9:7399").unwrap();
-    let text = std::fs::read_to_string(out.config("s")).unwrap();
-    let older = format!("link = 'per-site'\n{text}[[gateway]]\nname = 'gateway'\naddress = 'own:1'\n");
-    std::fs::write(out.config("s"), older + "[[sunspec]]\ndevice = 'inverter/i7'\naddress = 'i7:502'\n").unwrap();
-    assert!(load(&out, "s").0.warning().unwrap().contains("do anything: `link`, [[gateway]], [[sunspec]];"));
-    init_in(&out, "id,substation,kind s,a,substation").unwrap();
-    assert!(load(&out, "s").0.warning().unwrap().contains("do anything: [[sunspec]];"));
+    let text = std::fs::read_to_string(&path).unwrap();
+    for key in ["metircs", "link", "gateway", "sunspec"] {
+        std::fs::write(&path, format!("{key} = '127.0.0.1:1'\n{text}")).unwrap();
+        assert!(refusal().contains(&format!("unknown field `{key}`")));
+    }
 }
 
 /// The area `a` has a substation controller, and `b` has none.

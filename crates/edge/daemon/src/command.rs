@@ -50,7 +50,6 @@ impl Node {
             let credentials = config.load_credentials()?;
             crate::keeper::needed(start_keeper, &config, &credentials)?;
             println!("{} is sound, and is for {}", self.config.display(), credentials.identity());
-            config.warning().inspect(|warning| eprintln!("warning: {warning}"));
             return Ok(ExitCode::SUCCESS);
         }
         let _flush_at_exit = self.flags.start_log();

@@ -46,10 +46,6 @@ pub struct Config {
     /// Whom to ask for slices when the disk has none, before the keepers.
     #[serde(rename = "contact", default, skip_serializing_if = "Vec::is_empty")]
     pub contacts: Vec<Peer>,
-    /// This and the next two are accepted in older files, and do nothing: controllers do not speak to equipment.
-    pub link: Option<toml::Value>,
-    pub gateway: Option<toml::Value>,
-    pub sunspec: Option<toml::Value>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,14 +86,6 @@ impl Config {
         let holder = credentials.identity();
         ensure!(holder.role.is_controller(), "{} is for {holder}, not a controller", self.credentials.display());
         Ok(credentials)
-    }
-
-    /// What to tell the user if the file has settings that do nothing.
-    pub fn warning(&self) -> Option<String> {
-        let settings = [("`link`", &self.link), ("[[gateway]]", &self.gateway), ("[[sunspec]]", &self.sunspec)];
-        let idle: Vec<_> = settings.iter().filter(|(_, value)| value.is_some()).map(|&(name, _)| name).collect();
-        let advice = "gateways call their controllers, and equipment is listed in gateway.toml, from `poletop init`";
-        (!idle.is_empty()).then(|| format!("these settings no longer do anything: {}; {advice}", idle.join(", ")))
     }
 }
 

@@ -193,9 +193,6 @@ fn measure_every(fields: &mut Fields) -> Option<Duration> {
 
 fn devices(fields: &mut Fields) -> Devices {
     let default = Devices::default();
-    // There is always a gateway for each bus, unless the grid names others. Older scenarios may say how devices connect.
-    fields.choice("gateways", &[("per-bus", ())]);
-    fields.choice("link", &[("per-site", ()), ("per-device", ())]);
     Devices {
         noise_pu: fields.number("noise_pu", 0.0..=1.0).unwrap_or(default.noise_pu),
         noise_kw: fields.number("noise_kw", 0.0..=1000.0).unwrap_or(default.noise_kw),

@@ -2,7 +2,6 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anstream::{eprintln, println};
-use poletop_edge::Address;
 use poletop_setup::init::{AddressBook, Layout, Options, init};
 use poletop_trust::Access;
 
@@ -16,9 +15,6 @@ pub struct Init {
     /// The first controller's port, on this machine
     #[arg(long, value_name = "PORT", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
     first_port: u16,
-    /// No longer does anything: gateways call their controllers
-    #[arg(long, value_name = "HOST:PORT")]
-    gateway: Option<Address>,
     /// The first keepers, if not the substation controllers that would be chosen
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     keepers: Option<Vec<String>>,
@@ -57,9 +53,6 @@ impl Init {
         println!("  grid to deploy    {}", out.grid().display());
         println!("  operate with      export POLETOP_PROFILE={}", out.profile(Access::Administer).display());
         println!("  keep off boards   {}", out.authority_key().display());
-        if self.gateway.is_some() {
-            eprintln!("warning: --gateway no longer does anything: gateways call their controllers");
-        }
         if let [first, others @ ..] = &deployment.without_nominal_v[..] {
             let others = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
             eprintln!("warning: with a `sunspec` device but no `nominal_v`, {first}{others} will report no voltage");

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -18,7 +18,7 @@ pub const PROGRAM: &str = "table pump(id; controller) at controller. fact cap(pu
 pub struct Cluster {
     /// They end when their standard input closes.
     nodes: BTreeMap<String, Child>,
-    pub gateway: SocketAddr,
+    pub host: Ipv4Addr,
     folder: tempfile::TempDir,
 }
 
@@ -39,9 +39,8 @@ fn own_address() -> Ipv4Addr {
 impl Cluster {
     /// With each controller's name and area.
     pub fn start(controllers: &[(&str, &str)]) -> Cluster {
-        let gateway = SocketAddr::from((own_address(), 7399));
         let (nodes, folder) = (BTreeMap::new(), tempfile::tempdir().unwrap());
-        let mut cluster = Cluster { nodes, gateway, folder };
+        let mut cluster = Cluster { nodes, host: own_address(), folder };
         cluster.write("controller.csv", "id,substation,kind,address\n");
         cluster.write("pump.csv", &format!("id,controller\np1,{}\n", controllers[0].0));
         cluster.write("first.rules", PROGRAM);
@@ -57,7 +56,7 @@ impl Cluster {
     pub fn add(&mut self, controllers: &[(&str, &str)]) {
         let mut rows = fs::read_to_string(self.path("controller.csv")).unwrap();
         for (name, area) in controllers {
-            rows += &format!("{name},{area},substation,{}:{}\n", self.gateway.ip(), 7400 + rows.lines().count());
+            rows += &format!("{name},{area},substation,{}:{}\n", self.host, 7400 + rows.lines().count());
         }
         self.write("controller.csv", &rows);
         self.init();
@@ -65,7 +64,7 @@ impl Cluster {
     }
 
     pub fn init(&self) {
-        let output = self.run(&format!("init . --gateway {}", self.gateway));
+        let output = self.run("init .");
         assert!(output.status.success(), "{output:?}");
     }
 

@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 fn setup(folder: &Path) -> (Setup, BTreeMap<String, UdpSocket>) {
     let case = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../cases/curtail");
     let (grid, program, scenario) = (case.join("grid"), case.join("program.rules"), folder.join("scenario.toml"));
-    let text = format!("grid = {grid:?}\nprogram = {program:?}\nseconds = 1\nsun = 0.5\ndevices.gateways = 'per-bus'");
+    let text = format!("grid = {grid:?}\nprogram = {program:?}\nseconds = 1\nsun = 0.5");
     std::fs::write(&scenario, text).unwrap();
     Authority::generate().unwrap().save(&folder.join("authority.key")).unwrap();
     let members = Roster::of(&Scenario::load(&scenario).unwrap().grid).0;

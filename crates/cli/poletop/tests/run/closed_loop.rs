@@ -77,7 +77,7 @@ fn every_kind_of_fault_is_carried_out_and_survived() {
         r#"seconds = 18
         sun = 1.0
         {STANDARD_LINKS}
-        devices = {{ noise_kw = 0.01, link = "per-device" }}
+        devices = {{ noise_kw = 0.01 }}
         event = [
             {{ at = 0.5, do = "put", relation = "ceiling", row = {{ feeder = "f1", pu = 1.045 }} }},
             {{ at = 0.5, do = "put", relation = "ceiling", row = {{ feeder = "nowhere", pu = 1.0 }} }},

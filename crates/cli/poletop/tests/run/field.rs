@@ -11,7 +11,7 @@ fn gateways_that_are_killed_paused_and_cut_cost_time_and_no_promise() {
         sun = 0.3
         {STANDARD_LINKS}
         device_{STANDARD_LINKS}
-        devices = {{ noise_pu = 0.0002, noise_kw = 0.01, gateways = "per-bus" }}
+        devices = {{ noise_pu = 0.0002, noise_kw = 0.01 }}
         event = [
             {{ at = 1, do = "sun", to = 1.0 }},
             {{ at = 3, do = "kill", gateways = ["f1b2"], for = 3 }},

@@ -37,6 +37,9 @@ impl Fixture {
         let folder = tempfile::tempdir().unwrap();
         let packed = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/stored/fixtures/{commit}.tar.gz"));
         assert!(Command::new("tar").arg("-xzf").arg(packed).current_dir(&folder).status().unwrap().success());
+        // The changelog's step for settings that are gone.
+        let step = r"sed -i '/^link = /d; /^\[\[gateway\]\]/,/^$/d' cluster/controllers/*/node.toml";
+        assert!(Command::new("sh").args(["-c", step]).current_dir(&folder).status().unwrap().success());
         let address = fs::read_to_string(folder.path().join("said/address")).unwrap().trim().to_owned();
         let turn = eventually("its turn", || TcpListener::bind((&*address, 7399)).ok());
         Fixture { running: BTreeMap::new(), address, folder, _turn: turn }

@@ -77,9 +77,6 @@ impl Writer<'_> {
             traces: self.options.traces.as_deref().map(std::path::absolute).transpose()?,
             keepers: self.keepers.clone(),
             contacts: membership.contacts(member).filter_map(|contact| self.peer(&contact.name)).collect(),
-            link: None,
-            gateway: None,
-            sunspec: None,
         })
     }
 
@@ -180,8 +177,7 @@ fn update_config(path: &Path, fresh: Config) -> Result<()> {
     if !path.exists() {
         return fresh.save(path);
     }
-    // An older file's list of SunSpec devices may be the only copy, so it stays until its owner moves it.
-    let (old, Config { listen, api, keepers, contacts, link, gateway, .. }) = (Config::read(path)?, fresh);
-    let new = Config { listen, api, keepers, contacts, link, gateway, ..old.clone() };
+    let (old, Config { listen, api, keepers, contacts, .. }) = (Config::read(path)?, fresh);
+    let new = Config { listen, api, keepers, contacts, ..old.clone() };
     if new == old { Ok(()) } else { new.save(path) }
 }

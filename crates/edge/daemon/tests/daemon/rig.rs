@@ -64,10 +64,7 @@ impl Rig {
             metrics: None,
             counters: Some(folder.path().join("counters.json")),
             traces: None,
-            link: None,
-            gateway: None,
             keepers: vec![Peer { name: "absent".into(), address: nowhere() }],
-            sunspec: None,
             contacts: Vec::new(),
         };
         let rig = Rig { authority, config, running: None, _void: void, folder };
