@@ -40,3 +40,6 @@ So a certificate that is itself in `trust` is accepted as it is. The workspace's
 
 Four of opendnp3's masters watch a running village at once: unsolicited, polling, over TLS 1.2 and over 1.3. A fifth has a stranger's certificate, and gets nothing. They set a ceiling, a toggle and the stop, the leader is killed, and they set the ceiling again.
 The other keepers are then paused, and every point must turn invalid. **A wrong guess:** the test first demanded that a feeder with a muted sensor is never valid. It was, for 0.9 s, on a true reading from before the scenario began. The masters now start after that.
+
+Random bytes never pass a checksum, so the fuzz target `control_room` also plays its input inside sound frames. Seven minutes of it, 473,675 inputs shared with that target's other readers, found nothing.
+Each run of the tests also plays 30,000 mangled conversations.
