@@ -10,11 +10,14 @@ from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from itertools import groupby, pairwise
 from time import sleep
+from typing import TypeVar
 
 from rig.grid import PORT
 
 from .bench import Bench, Case, Client, Findings, Readings, Write, needs, now
 from .yard import each
+
+S = TypeVar("S", bound="Storm")
 
 # A `beat` counts readings from 1 to 99. In `cut` and `loose`, two digits are each witness's, and the last two the bus's own.
 # One of a feeder's lamps steps at each reading of its last bus, so an answer that is one reading older takes some lamp back.
@@ -56,6 +59,7 @@ LAMPS, WITNESSES, LEASE_S = 30, 6, 2.005
 GRIDS = {
     "feeders": {"a": ("a", "p1 p1 p1"), "b": ("b", "p1 p1 p2 p2 p3 p3"), "c": ("c", "p4"), "d": ("d", "p2 p3 p4 p4")},
     "areas": {"a": ("all", "p1 p1 p2 p3"), "b": ("all", "q1 q1 q2 q3"), "c": ("all", "r1 r2 r2 r3")},
+    "wide": {"a": ("a", " ".join(["p1 p2 p3 p4"] * 9))},
 }
 
 
@@ -193,14 +197,14 @@ class Storm(Bench):
                 self.run(f"put mark feeder={feeder} n={self.count} --id {feeder}-{self.count}")
             else:
                 with open("program.rules", "w") as file:
-                    file.write(PROGRAM.format(edition=self.count % 10))
+                    file.write(self.program.format(edition=self.count % 10))
                 self.run(f"deploy program.rules --yes --insist --id edition-{self.count}")
 
-    def rage(self, lanes: Sequence[tuple[Callable[["Storm"], None], float]]) -> None:
+    def rage(self: S, lanes: Sequence[tuple[Callable[[S], None], float]]) -> None:
         """Repeats each fault, side by side with the others, with about that many seconds between."""
         end = now() + float(os.environ.get("STORM_S", "120"))
 
-        def repeat(fault: Callable[[Storm], None], gap: float) -> None:
+        def repeat(fault: Callable[[S], None], gap: float) -> None:
             while now() < end:
                 fault(self)
                 sleep(random.uniform(0.7, 1.3) * gap)
@@ -220,7 +224,9 @@ class Storm(Bench):
         return found
 
     def near(self, at: float, seconds: float = 3) -> list[str]:
-        return [f"{what} {node} {at - since:.2f} s ago, for {end - since:.1f}" for since, end, what, node in self.faults if since < at < end + seconds]
+        lag = max((lag for noted, lag in self.network.lags if at - 2 < noted < at + 1), default=0)
+        faults = [f"{what} {node} {at - since:.2f} s ago, for {end - since:.1f}" for since, end, what, node in self.faults if since < at < end + seconds]
+        return [f"THE RIG WAS {lag} s LATE"] * (lag > 0.1) + faults
 
     def series(self) -> dict[tuple[str, str], list[Write]]:
         """Every write to each output, by whichever gateway."""

@@ -1,6 +1,7 @@
 """A seeded grid with uneven feeders, the changes that a deploy makes to it, and the programs."""
 import copy
 import csv
+import os
 from pathlib import Path
 from string import Template
 
@@ -37,7 +38,8 @@ def generate(controllers, link, rng, keepers=5):
         is_substation = number < areas + seconds
         name = area + "ab"[number // areas] if is_substation else f"p{number}"
         model["controller"][name] = dict(substation=area, kind="substation" if is_substation else "pole",
-                                         address=f"{address(number)}:{PORT}", link=link, kbit_s=100000, cores=1, memory_mb=1024)
+                                         address=f"{address(number)}:{PORT}", link=link, kbit_s=100000, cores=1, memory_mb=1024,
+                                         gateway_link=os.environ.get("GATEWAY_LINK", link))
         if not is_substation:
             poles[area].append(name)
     for area, left in poles.items():

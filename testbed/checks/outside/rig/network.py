@@ -6,6 +6,8 @@ import socket
 import subprocess
 import threading
 
+from record import now
+
 from . import Helper, Void
 from .grid import PORT
 
@@ -16,7 +18,7 @@ LINKS = {"direct": (0, 0, 0), "standard": (0.02, 0.03, 1), "harsh": (0.1, 0.2, 7
 class Network:
     def __init__(self, addresses, spares, links, events):
         self.addresses, self.links, self.events = addresses, links, events
-        self.relay = None
+        self.relay, self.lags = None, []
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         if links != "direct":
             self.relay = Helper("relay.py", str(PORT), *addresses.values(), *spares.values(), stdout=subprocess.PIPE)
@@ -83,6 +85,7 @@ class Network:
     def _note_lag(self):
         for line in self.relay.stdout:
             self.events.add("relay", **json.loads(line))
+            self.lags.append((now(), json.loads(line)["lag"]))
 
     def _set(self, nodes):
         return "{ " + ", ".join(self.addresses[node] for node in nodes) + " }"
