@@ -184,7 +184,7 @@ class Client:
     def __init__(self, bench: Bench, gateway: str, devices: Iterable[str], measure: Callable[[], Readings]) -> None:
         self.path, self.devices, self.measure = str(bench.folder(gateway) / "data/equipment.sock"), list(devices), measure
         self.writes: dict[tuple[str, str], list[Write]] = {}
-        self.log = Path(f"{gateway.replace('/', '-')}.writes")
+        self.log, self.lags = Path(f"{gateway.replace('/', '-')}.writes"), bench.network.lags
         background(self._run)
 
     def of(self, device: str, output: str) -> list[Write]:
@@ -209,6 +209,8 @@ class Client:
                     rows = [{"device": device, "input": name, "values": values} for (device, name), values in self.measure().items()]
                     link.sendall(json.dumps({"type": "readings", "taken": taken, "readings": rows}).encode() + b"\n")
                     time.sleep(max(0, taken + 0.2 - now()))
+                    if (lag := now() - taken - 0.2) > 0.1:
+                        self.lags.append((now(), round(lag, 3)))
             time.sleep(0.05)
 
     def _listen(self, link: socket.socket) -> None:

@@ -27,8 +27,9 @@ class Looking(Storm):
         self.check(f"`{line.split()[0]}` answers", done.stdout, line, done.stderr)
         return json.loads(done.stdout or "{}")
 
-    def why(self) -> None:
-        bus, asked = random.choice(self.gateways), now()
+    def why(self, viewer: int) -> None:
+        """Two viewers ask of different buses, since one would otherwise share an answer that the other had begun."""
+        bus, asked = random.choice(self.gateways[viewer::2]), now()
         for it in self.look(f"why {bus[4:]} --all").get("outputs", []):
             self.check("`why` agrees with the reference", not it["disagreement"], bus, it["output"], it["disagreement"])
             if it["output"] in OUTPUTS:
@@ -74,7 +75,7 @@ class Looking(Storm):
 
 def looking(poletop: str, grid: str, kind: str) -> Findings:
     bench = Looking(poletop, grid, "harsh" if kind == "harsh" else "standard")
-    bench.rage([(Looking.why, 0.5), (Looking.why, 0.5), (Looking.watch, 1), (Looking.shadow, 5), *KINDS[kind]])
+    bench.rage([*((partial(Looking.why, viewer=n), 0.5) for n in (0, 1)), (Looking.watch, 1), (Looking.shadow, 5), *KINDS[kind]])
     for promise, cases in bench.cases.items():
         yield verdict(promise, bench.broken[promise], cases)
     if kind == "still":

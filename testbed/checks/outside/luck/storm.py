@@ -297,11 +297,11 @@ def storm(poletop: str, grid: str, kind: str) -> Findings:
     sleep(3)
     late = [(key, it) for key, writes in bench.series().items() for it in writes if it.source != "rule" and (it.at > healed or it is writes[-1])]
     yield "control is back 5 s after the last fault", is_controlled and not late, f"{late[:3] or ''} after {dict(Counter(what for _, _, what, _ in bench.faults))}"
-    yield from bench.is_safe()
     if kind in ("hosts", "saves"):
         yield from bench.is_undisturbed()
     if kind in ("hosts", "saves", "gateways"):
         yield from bench.lacks_only_the_harmed()
+    yield from bench.is_safe()  # This is last, since it keeps the equipment's threads waiting.
 
 
 def ceiling(poletop: str, grid: str) -> Findings:
