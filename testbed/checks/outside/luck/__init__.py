@@ -1,7 +1,7 @@
-"""The cases of `../bad-luck`."""
-from . import control, documented, envelopes, invented, looking, moved, news, overrides, patches, reading, saved, saving, schedules, stopping, stores, storm, totals, writing
+"""The cases of `../bad-luck`: those of every module here."""
+from importlib import import_module
+from pkgutil import iter_modules
+
 from .bench import Case
 
-CASES: dict[str, Case] = (saved.CASES | stores.CASES | saving.CASES | control.CASES | reading.CASES | writing.CASES
-                          | storm.CASES | invented.CASES | moved.CASES | overrides.CASES | patches.CASES | news.CASES
-                          | totals.CASES | documented.CASES | looking.CASES | stopping.CASES | schedules.CASES | envelopes.CASES)
+CASES: dict[str, Case] = {name: case for module in iter_modules(__path__) for name, case in getattr(import_module(f".{module.name}", __name__), "CASES", {}).items()}

@@ -200,7 +200,7 @@ class Storm(Bench):
                     file.write(self.program.format(edition=self.count % 10))
                 self.run(f"deploy program.rules --yes --insist --id edition-{self.count}")
 
-    def rage(self: S, lanes: Sequence[tuple[Callable[[S], None], float]]) -> None:
+    def rage(self: S, lanes: Sequence[tuple[Callable[[S], None], float]]) -> None:  # noqa: PYI019  # Python 3.10 has no Self.
         """Repeats each fault, side by side with the others, with about that many seconds between."""
         end = now() + float(os.environ.get("STORM_S", "120"))
 
