@@ -1,4 +1,5 @@
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anstream::println;
@@ -56,7 +57,11 @@ impl Probe {
             timeout_ms,
             ..EquipmentConfig::default()
         };
-        let report = probe(entry, Duration::from_secs(seconds), try_limit);
+        static STOP: AtomicBool = AtomicBool::new(false);
+        if try_limit.is_some() {
+            ctrlc::set_handler(|| STOP.store(true, Ordering::Relaxed))?;
+        }
+        let report = probe(entry, Duration::from_secs(seconds), try_limit, &STOP);
         let report = report.with_context(|| format!("cannot probe unit {unit} at {address}"))?;
         let verdicts = [("readings", readings(&report.watch)), ("setpoints", setpoints(&report))];
         let marked = verdicts.iter().map(|(title, verdict)| match verdict {

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::rc::Rc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -82,7 +83,8 @@ impl Watch {
 }
 
 /// Watches the device for so long. Only if there is a `trial_kw` is anything written: that limit, for as long again.
-pub fn probe(entry: EquipmentConfig, span: Duration, trial_kw: Option<Number>) -> Result<Report> {
+/// Once `stop` is set it ends early, and still puts the old limit back.
+pub fn probe(entry: EquipmentConfig, span: Duration, trial_kw: Option<Number>, stop: &AtomicBool) -> Result<Report> {
     let unit = DriverConfig { sunspec: vec![entry], ..DriverConfig::default() }.units(Path::new(""));
     let unit = unit.map_err(|error| anyhow!("{}", error.root_cause()))?.remove(0);
     let Kind::SunSpec(options) = unit.kind.clone() else { unreachable!("it was listed as an inverter") };
@@ -91,10 +93,10 @@ pub fn probe(entry: EquipmentConfig, span: Duration, trial_kw: Option<Number>) -
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let turn = &mut line.turn(&seat).await;
         let identity = inverter.introduce(turn).await?;
-        let watch = inverter.watch(turn, span).await?;
+        let watch = inverter.watch(turn, span, stop).await?;
         let [limit, reactive] = [LIMIT, REACTIVE].map(|it| inverter.controls.get(it).map(|it| it.reversion()));
         let trial = match trial_kw {
-            Some(kw) => Some(inverter.try_limit(turn, &seat.ledger, kw, span).await),
+            Some(kw) => Some(inverter.try_limit(turn, &seat.ledger, kw, span, stop).await),
             None => None,
         };
         let (models, quirks) = (inverter.reader.models(), inverter.reader.quirks.iter().map(ToString::to_string));
@@ -132,11 +134,12 @@ impl Inverter {
         Ok(texts.filter(|text| !text.is_empty()).collect())
     }
 
-    async fn watch(&mut self, turn: &mut Turn<'_>, span: Duration) -> Result<Watch> {
+    async fn watch(&mut self, turn: &mut Turn<'_>, span: Duration, stop: &AtomicBool) -> Result<Watch> {
         // The first measurement finds out which requests the device takes, and so is not timed.
         self.sensor.measure(&mut self.reader, turn).await.ok();
         let (mut watch, end, mut standing) = (Watch::default(), now() + span, None::<(Vec<u16>, Duration)>);
         while now() < end {
+            ensure!(!stop.load(Ordering::Relaxed), "it was interrupted before anything was written");
             turn.connect().await?;
             let asked = now();
             match self.sensor.measure(&mut self.reader, turn).await.and_then(if_measured) {
@@ -164,7 +167,14 @@ impl Inverter {
         Ok(watch)
     }
 
-    async fn try_limit(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, kw: Number, span: Duration) -> Result<Trial> {
+    async fn try_limit(
+        &mut self,
+        turn: &mut Turn<'_>,
+        ledger: &Ledger,
+        kw: Number,
+        span: Duration,
+        stop: &AtomicBool,
+    ) -> Result<Trial> {
         turn.connect().await?;
         self.read_controls(turn, ledger).await?;
         let control = self.controls.get(LIMIT).map_err(|why| anyhow!(why))?;
@@ -175,12 +185,13 @@ impl Inverter {
         );
         let (began, trial) = (now(), (kw, restored_kw));
         let outcome = async {
-            self.hold(turn, ledger, trial, Duration::ZERO).await?;
+            self.hold(turn, ledger, trial, Duration::ZERO, stop).await?;
             let took = now() - began;
-            Ok(Trial { took, kw: self.hold(turn, ledger, trial, span).await?, restored_kw })
+            Ok(Trial { took, kw: self.hold(turn, ledger, trial, span, stop).await?, restored_kw })
         };
         let outcome = outcome.await;
-        let restored = self.hold(turn, ledger, (restored_kw, restored_kw), Duration::ZERO).await;
+        let restored =
+            self.hold(turn, ledger, (restored_kw, restored_kw), Duration::ZERO, &AtomicBool::new(false)).await;
         restored.with_context(|| format!("its limit may not be back at {restored_kw} kW"))?;
         outcome
     }
@@ -192,9 +203,11 @@ impl Inverter {
         ledger: &Ledger,
         (value, failsafe): (Number, Number),
         span: Duration,
+        stop: &AtomicBool,
     ) -> Result<Option<Number>> {
         let end = now() + span;
         loop {
+            ensure!(!stop.load(Ordering::Relaxed), "the trial was interrupted, and the old limit is back");
             let write = Write {
                 device: self.device.clone(),
                 output: LIMIT.into(),

@@ -1,5 +1,6 @@
 //! Devices that depart from SunSpec as public reports say that real ones do, and the probe.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use poletop_drivers::DriverConfig;
@@ -202,8 +203,12 @@ fn a_meter_after_a_sleeping_inverter_does_not_speak_for_it() {
 }
 
 fn probed(device: &Device, trial_kw: Option<f64>) -> Report {
+    probed_until(device, trial_kw, &AtomicBool::new(false))
+}
+
+fn probed_until(device: &Device, trial_kw: Option<f64>, stop: &AtomicBool) -> Report {
     let mut config: DriverConfig = toml::from_str(&device.sunspec("a", "timeout_ms = 60000")).unwrap();
-    probe(config.sunspec.remove(0), Duration::from_secs(2), trial_kw.map(Number::from_f64)).unwrap()
+    probe(config.sunspec.remove(0), Duration::from_secs(2), trial_kw.map(Number::from_f64), stop).unwrap()
 }
 
 #[test]
@@ -234,5 +239,17 @@ fn a_probe_that_tries_a_limit_puts_the_old_one_back() {
     device.state().registers.extend([(PERCENT, 80), (SWITCH, 1)]);
     assert!(probed(&device, Some(4.5)).trial.unwrap().is_err(), "it may not raise a limit");
     probed(&device, Some(1.0)).trial.unwrap().unwrap();
+    assert_eq!((device.written(PERCENT), device.get(TIMER)), (vec![20, 80], 0));
+}
+
+#[test]
+fn a_probe_that_is_interrupted_puts_the_old_limit_back() {
+    static STOP: AtomicBool = AtomicBool::new(false);
+    let device = inverter(Device::over_tcp(), |function, _| {
+        STOP.fetch_or(function == 16, Ordering::Relaxed);
+        None
+    });
+    device.state().registers.extend([(PERCENT, 80), (SWITCH, 1)]);
+    assert!(probed_until(&device, Some(1.0), &STOP).trial.unwrap().is_err());
     assert_eq!((device.written(PERCENT), device.get(TIMER)), (vec![20, 80], 0));
 }
