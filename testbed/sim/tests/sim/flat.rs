@@ -164,3 +164,25 @@ fn a_pole_that_dies_with_its_wired_gateways_takes_no_other_poles_inverters_along
         assert!(!failsafes.is_empty() && failsafes.iter().all(|(it, _)| own.contains(it)), "{pole}: {failsafes:?}");
     }
 }
+
+/// Each inverter is told how many buses of the whole grid are heard. The gateway goes dark at every phase of the beat.
+#[test]
+fn a_gateway_that_goes_dark_under_a_hub_costs_the_others_only_its_own_readings() {
+    let mut stage = Stage::village("probe", 42.0).attached(Attachment::Standard);
+    stage.0.program.text = "table bus(id; controller) at controller.
+        table inverter(id; bus) at bus.
+        input voltage(bus; pu: number) at bus optional.
+        output edition(inverter; n: number) at inverter.
+        failsafe edition(I, -1) if inverter(I, _).
+        heard(count) if voltage(_, _).
+        edition(I, N) if heard(N), inverter(I, _)."
+        .into();
+    stage.0.device_links = Conditions::STANDARD;
+    let buses = cells(&stage.0.grid, "bus", ["id"]).len() as f64;
+    let darken = |stage, turn: u32| crate::field::with_fault(stage, 1.0 + 5.13 * f64::from(turn), CUT, 2.5);
+    let outcome = Outcome::with_nothing_to_converge(&(0..8).fold(stage, darken).0, Default::default());
+    let dark = outcome.inverters("id", "f1b5");
+    for inverter in outcome.record.plant.writes["edition"].keys().filter(|it| !dark.contains(&&***it)) {
+        assert_eq!(outcome.writes("edition", inverter).find(|it| it.value.to_f64() < buses - 1.0), None, "{inverter}");
+    }
+}
