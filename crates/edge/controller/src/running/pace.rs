@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use poletop_protocol::Stir;
+use poletop_protocol::edge::Awaiting;
 use poletop_protocol::edge::Schedule;
 use poletop_protocol::host::Gist;
 use poletop_protocol::timing::{LEASE, PACE, TICK};
@@ -44,7 +45,7 @@ impl Pass {
     /// When an edge with this schedule could have a use for it, news aside. Readings from after `awaited` are asked for,
     /// and a note will go anyway at `next_note`.
     fn due_after(&self, last: &Pass, schedule: &Schedule, awaited: Instant, next_note: Instant) -> Instant {
-        let has_come = self.missing != last.missing || last.oldest < awaited && awaited <= self.oldest;
+        let has_come = self.missing != last.missing || Awaiting::is_served_by(awaited, last.oldest, self.oldest);
         let fresher = schedule.worth_from(self.oldest - last.oldest).map(|age| last.oldest + age - schedule.trip * 2);
         let on_the_way = (self.oldest >= last.oldest + TICK / 4).then_some(next_note);
         let times =

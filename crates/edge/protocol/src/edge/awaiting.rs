@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::Note;
 use crate::Instant;
 use crate::link::Sender;
-use crate::timing::LEASE;
+use crate::timing::{LEASE, TICK};
 
 /// The same time seems to move by up to this much from note to note.
 const JITTER: Duration = Duration::from_millis(5);
@@ -32,6 +32,12 @@ impl Awaiting {
         if held < after && after > self.ours + JITTER {
             (self.ours, self.told, self.is_untold) = (after, after + JITTER + hop, true);
         }
+    }
+
+    /// Whether a frame with this oldest reading should follow the `last`, when readings from after `awaited` are asked for.
+    /// That is the latest time that anybody has asked for, and a slow link makes it later, so others may need less.
+    pub fn is_served_by(awaited: Instant, last: Instant, oldest: Instant) -> bool {
+        last < awaited && (awaited <= oldest || awaited <= oldest + 2 * TICK && oldest - last >= TICK / 2)
     }
 
     /// Whether no note has yet said what we are waiting for.

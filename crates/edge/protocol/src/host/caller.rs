@@ -296,7 +296,7 @@ impl Caller {
             }
             Timer::Awaited => {
                 let after = self.awaiting.theirs();
-                let has_come = self.sent.as_ref()?.oldest < after && after <= answer?.oldest;
+                let has_come = Awaiting::is_served_by(after, self.sent.as_ref()?.oldest, answer?.oldest);
                 (has_come.then_some(self.sent_at + TICK / 4)?, listens_until)
             }
             Timer::Reminder => {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Change, Child, Role};
-use crate::edge::{Post, Rhythm, Schedule};
+use crate::edge::{Awaiting, Post, Rhythm, Schedule};
 use crate::timing::{LEASE, PACE, RETRY, SOONEST, TICK};
 use crate::{Frame, Instant};
 
@@ -85,7 +85,7 @@ impl Child {
             Timer::Move if self.change != Change::None => Some(free),
             Timer::Move => Some(self.owed.max(free).max(self.moved + SOONEST)),
             Timer::Awaited => {
-                let has_come = self.sent.as_ref()?.oldest < self.awaited() && self.awaited() <= frame.oldest;
+                let has_come = Awaiting::is_served_by(self.awaited(), self.sent.as_ref()?.oldest, frame.oldest);
                 (has_come || self.awaiting.is_untold()).then_some(affordable)
             }
             Timer::Call => (!self.callers.is_empty()).then_some(Instant::LONG_AGO),
