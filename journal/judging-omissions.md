@@ -22,5 +22,4 @@ numbers that already excuse a fail-safe. In a lull on harsh links, a silence exc
 | A fail-safe was excused by the losses of a gateway that the rules can do without. | It is not. |
 | A stall of 50 ms excused five seconds. Half a second of silence excuses a reading that should last a second. | An outage counts from 200 ms. The half second stays, since a calm gateway's last frame is already that old when it begins to try, and the record does not show frames. |
 
-The second edge passed the new check in all of the simulator's tests, but failed it in 10 of 20,000 seeds of the search. **That is open,** as `known_issue_no_value_lacks_an_optional_reading_for_no_cause`.
-None has been traced, so some may be causes that the judge does not know.
+The second edge passed the new check in all of the simulator's tests, but failed it in 10 of 20,000 seeds of the search. Three of those had [a cause that the judge did not know](giving-up.md).

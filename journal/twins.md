@@ -62,8 +62,6 @@ Apart from the two that say so, nobody else has yet looked for a more general ru
 ## Open
 
 - On links that are far too slow, traffic is 3.1 times the usual, where 2.5 is promised. Half is mirrors, whose spacing is bounded by the scope's depth, which is 50 ms in a small flat scope.
-- If a pole dies just as the links to gateways become long, a twin can give a total that lacks a gateway. The test for it has passed and failed with unrelated changes, so no rule yet excludes it.
-  In its trace the gateways still keep the short links' beat of 1,010 ms when the root gives a branch up.
 - One run with a stopped clock held a value 31 ms beyond its lease. It has not come back, and the cause was not found.
 - In deep trees the route changes with nearly every answer, so a return to a value waits about 450 ms for younger readings.
 - Three of the 54 tests in `seeds.rs` fail: an omission in seed 14388, another in seed 8, and late convergence in the flat seed 50000019. The last two stop at their first failure, so there may be more.

@@ -1,0 +1,39 @@
+# When a child is given up
+
+**The problem.** In the search, 40 of 3,000 seeds served a value that lacked an `optional` reading [for no recorded cause](judging-omissions.md). The old edge had one.
+Rule 4 then said that a child is missing when its newest frame is too old.
+
+**How we knew why.** We printed each table as it gave a child up, with how overdue the child was. Only 9 of 59 failed seeds failed again on a later build, so luck decides which do.
+In most of those nine the child was not overdue at all, or had had no time to reply to a call. Its frames came as promised, and only its readings were old:
+a meter that measures once a second, a lost sample, or a harsh hop. On real processes a hub gave up a whole site a moment before that site gave up its one dark gateway.
+
+**The rule.** Age is no evidence, and nor is one host's deafness. A child is missing only when its frame is too old *and* some host has called it, and asked the twins for it, in vain.
+Until then its frame is kept for its lease, and after that the host gives no answer. So a doubt costs a moment's fail-safe, and not a wrong value.
+A dark gateway still costs its neighbours nothing, since the beat leaves about half a second between its frame being due and being too old.
+
+| change | what showed the need | what it did |
+| --- | --- | --- |
+| A child must have left calls unanswered. A frame of any age within the lease is taken. | As above. | Of the 59 seeds, 2 had an omission, and not 9. In 330 others none had. A lower limit needed its delay no more, so that went. |
+| A mirror names the children that its sender has called in vain, and a twin that hears one mirrors it. | A root with no link to a site lived on mirrors, and gave it up in a gap of 600 ms. A restarted host had no session with a gateway to call it on. | `no_value_of_a_new_plan_lacks_a_site…` was short in 3 of 80 draws, and then in none. |
+| A twin that nobody needs gives a child up only on such a word. | It gave children up after a gap in mirrors, and sent that up when it was called. | Not measured alone. |
+| The judge knows that an area with one controller has no standby. | Four seeds, three of them among the old edge's ten. | They pass. A second reader narrowed it twice: a partition excuses only readings on its other side, and a death only the dead controller's. |
+| A part does without its parent no sooner than at 1.5 s. | One gateway's round trip was measured at over a second, and its pole refused good answers for 5 s. | That seed passes. |
+| While readings are awaited, each frame that is nearly young enough goes too. | A timer behind one slow pole ended late everywhere: the slow pole's gateways ask for a later time, and only the latest was served. | In 96 draws the median lateness fell from 0.80 to 0.61 s, and the worst from 1.46 to 0.88 s. Other changes came in between. |
+
+The field in mirrors was reviewed before it went in. The form with no field has each twin mirror whatever is much fresher than the last mirror. We did not build it, since on slow links every twin would mirror most frames.
+
+## Wrong guesses
+
+- **That a part should have the time for eight calls,** shared among its hosts. A pole with wired gateways has one host, so its death cost its feeder a fail-safe in every draw. Each part now has three round trips.
+- **That any mirror of a child is a sign of life.** A twin replied with a dead gateway's last frame, and its neighbours' leases lapsed. Only a frame that replaces the held one counts.
+- **That every late note should count.** It was not tried: a gateway whose notes take over 800 ms could hold its scope in fail-safe for good, so it counts as silent.
+
+## What it costs
+
+With meters that measure once a second and harsh links to gateways, an answer is 1.5 s old with no fault. A fade of half a second then ends a lease, where it used to give a short value.
+Ten of the 13 failures in 300 flat seeds were such, and all 13 were fail-safes.
+
+## Open
+
+- A radio that fades for 600 ms is rightly given up. The judge still calls that an omission if one packet got through, even one for another plan (seed 41200288).
+- A cut of 0.7 s that begins just as a calm gateway's frame is due gives that gateway up for a moment. Its reading is then 1.57 s old, as the language allows.
