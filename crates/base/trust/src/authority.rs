@@ -2,16 +2,23 @@
 
 use std::path::Path;
 
+use poletop_plan::KeyGeneration;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose,
     PKCS_ED25519, SanType, date_time_ymd,
 };
 
-use crate::{Credentials, Error, Identity, files};
+use crate::{Certificate, Credentials, Error, Identity, PrivateKey, PublicKey, Trust, files};
+
+/// X.520's generation qualifier.
+const GENERATION: [u64; 4] = [2, 5, 4, 44];
 
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     certificate_pem: String,
+    trust: Trust,
+    /// Of the keys that it issues.
+    pub generation: KeyGeneration,
 }
 
 impl Authority {
@@ -34,13 +41,22 @@ impl Authority {
         let mut params = timeless(subject);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let certificate_pem = params.self_signed(&key)?.pem();
-        Ok(Authority { issuer: Issuer::new(params, key), certificate_pem })
+        let certificate = params.self_signed(&key)?;
+        let (certificate_pem, trust) = (certificate.pem(), Trust::in_authority(certificate.der())?);
+        Ok(Authority { issuer: Issuer::new(params, key), certificate_pem, trust, generation: KeyGeneration::FIRST })
     }
 
     /// The public half, for other people's tools.
     pub fn certificate_pem(&self) -> &str {
         &self.certificate_pem
+    }
+
+    pub fn has_issued(&self, certificate: &Certificate) -> bool {
+        certificate.trust.fingerprint() == self.trust.fingerprint()
+    }
+
+    pub fn trust(&self) -> &Trust {
+        &self.trust
     }
 
     /// A new key and its certificate.
@@ -50,8 +66,23 @@ impl Authority {
 
     /// The same for a server. Poletop goes by the identity alone, but tools such as curl want to see the host.
     pub fn issue_at(&self, identity: &Identity, host: Option<&str>) -> Result<Credentials, Error> {
-        let key = portable_key()?;
-        let mut params = timeless(identity.subject());
+        let key = PrivateKey::generate()?;
+        key.with(&self.certify(key.public(), self.generation, identity, host)?)
+    }
+
+    /// A certificate for a key that is held elsewhere, and then the authority's own, in PEM.
+    pub fn certify(
+        &self,
+        key: PublicKey,
+        generation: KeyGeneration,
+        identity: &Identity,
+        host: Option<&str>,
+    ) -> Result<String, Error> {
+        let mut subject = identity.subject();
+        if generation != KeyGeneration::FIRST {
+            subject.push(DnType::from_oid(&GENERATION), generation.to_string());
+        }
+        let mut params = timeless(subject);
         params.use_authority_key_identifier_extension = true;
         if let Some(host) = host {
             params.subject_alt_names.push(match host.parse() {
@@ -59,17 +90,8 @@ impl Authority {
                 Err(_) => SanType::DnsName(host.try_into()?),
             });
         }
-        let certificate = params.signed_by(&key, &self.issuer)?;
-        Credentials::parse(&[&key.serialize_pem(), &certificate.pem(), self.certificate_pem()].concat())
+        Ok(params.signed_by(&key, &self.issuer)?.pem() + self.certificate_pem())
     }
-}
-
-/// In version 1 of PKCS #8. ring writes version 2, which OpenSSL 3.0 cannot read, and so neither can curl or Python.
-fn portable_key() -> Result<KeyPair, Error> {
-    /// All that comes before the 32 secret bytes (RFC 8410, section 7). Version 2 has as many.
-    const HEADER: &[u8; 16] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
-    let version_2 = KeyPair::generate_for(&PKCS_ED25519)?.serialize_der();
-    Ok(KeyPair::try_from([HEADER, &version_2[HEADER.len()..][..32]].concat())?)
 }
 
 /// Valid from 1970 until the date that RFC 5280 sets aside for "never".

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use rustls::crypto::ring::sign::any_eddsa_type;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, TrustAnchor, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, TrustAnchor, UnixTime};
 use rustls::sign::CertifiedKey;
 use webpki::{EndEntityCert, KeyUsage};
 
-use crate::{Error, Identity, files};
+use crate::{Certificate, Error, Identity, files};
 
 /// Certificates are judged at this fixed moment, in 2001, and never by the clock.
 pub(crate) const NOW: UnixTime = UnixTime::since_unix_epoch(Duration::from_secs(1_000_000_000));
@@ -20,8 +20,7 @@ pub(crate) const NOW: UnixTime = UnixTime::since_unix_epoch(Duration::from_secs(
 #[derive(Clone)]
 pub struct Credentials {
     pem: Arc<str>,
-    identity: Arc<Identity>,
-    trust: Trust,
+    certificate: Arc<Certificate>,
     secret: Arc<PrivatePkcs8KeyDer<'static>>,
     pub(crate) key: Arc<CertifiedKey>,
 }
@@ -46,16 +45,10 @@ impl Credentials {
         let secret = PrivatePkcs8KeyDer::from_pem_slice(pem.as_bytes()).map_err(|_| no_key())?;
         let signer = any_eddsa_type(&secret).map_err(|_| no_key())?;
 
-        let certificates: Vec<_> = CertificateDer::pem_slice_iter(pem.as_bytes()).map_while(Result::ok).collect();
-        let [own, authority] = <[_; 2]>::try_from(certificates)
-            .map_err(|_| Error::Malformed("the holder's certificate and then the authority's"))?;
-        let anchor = webpki::anchor_from_trusted_cert(&authority).map_err(Error::Untrusted)?.to_owned();
-        let trust = Trust { anchor: Arc::new([anchor]) };
-        let identity = trust.identify(&own)?.into();
-
-        let key = CertifiedKey::new(vec![own], signer);
+        let certificate = Certificate::parse(pem)?;
+        let key = CertifiedKey::new(vec![certificate.der.clone()], signer);
         key.keys_match().map_err(|_| Error::Malformed("the key that belongs to the certificate"))?;
-        Ok(Credentials { pem: pem.into(), identity, trust, secret: secret.into(), key: key.into() })
+        Ok(Credentials { pem: pem.into(), certificate: certificate.into(), secret: secret.into(), key: key.into() })
     }
 
     /// With the private key in it.
@@ -64,17 +57,15 @@ impl Credentials {
     }
 
     pub fn identity(&self) -> &Identity {
-        &self.identity
+        &self.certificate.identity
     }
 
     pub fn trust(&self) -> &Trust {
-        &self.trust
+        &self.certificate.trust
     }
 
-    /// Whether a tool such as curl would take the certificate from a server at this host.
-    pub fn serves(&self, host: &str) -> bool {
-        let named = EndEntityCert::try_from(&self.key.cert[0]).ok().zip(ServerName::try_from(host).ok());
-        named.is_some_and(|(certificate, host)| certificate.verify_is_valid_for_subject_name(&host).is_ok())
+    pub fn certificate(&self) -> Certificate {
+        Certificate::clone(&self.certificate)
     }
 
     /// A secret that is the same at every start, and says nothing about the key or about other labels' secrets.
@@ -85,11 +76,16 @@ impl Credentials {
 
 impl fmt::Debug for Credentials {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "credentials of {}", self.identity)
+        write!(f, "credentials of {}", self.identity())
     }
 }
 
 impl Trust {
+    pub(crate) fn in_authority(certificate: &CertificateDer<'_>) -> Result<Trust, Error> {
+        let anchor = webpki::anchor_from_trusted_cert(certificate).map_err(Error::Untrusted)?.to_owned();
+        Ok(Trust { anchor: Arc::new([anchor]) })
+    }
+
     /// Names the authority, and so the cluster: a hash of its public key, in hex.
     pub fn fingerprint(&self) -> String {
         blake3::hash(&self.anchor[0].subject_public_key_info).to_string()

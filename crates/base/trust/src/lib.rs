@@ -4,7 +4,9 @@
 //! a lost one is revoked by name. `docs/threat-model.md` says what follows from that.
 
 mod authority;
+mod certificate;
 mod credentials;
+mod enrolment;
 mod files;
 mod identity;
 mod profile;
@@ -14,7 +16,10 @@ mod tls;
 use std::path::PathBuf;
 
 pub use authority::Authority;
+pub use certificate::{Certificate, PublicKey};
 pub use credentials::{Credentials, Trust};
+pub use enrolment::{PrivateKey, Request};
+pub use files::install;
 pub use identity::{Access, Identity, Role};
 pub use profile::{KeeperApi, Profile};
 pub use signature::Purpose;
@@ -30,6 +35,8 @@ pub enum Error {
     Untrusted(webpki::Error),
     #[error("the signature does not match what was signed")]
     BadSignature,
+    #[error("this is not a request as `poletop enrol request` writes it")]
+    NoRequest,
     #[error("cannot issue a certificate: {0}")]
     Issue(#[from] rcgen::Error),
 }

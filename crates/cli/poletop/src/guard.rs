@@ -84,7 +84,7 @@ impl Guard<'_> {
     }
 
     fn settle(&self, doubt: Option<String>, preview: Option<Preview>) -> Review {
-        let asks = doubt.is_some() && !self.yes && io::stdin().is_terminal() && io::stderr().is_terminal();
+        let asks = doubt.is_some() && !self.yes && can_ask();
         if asks || !self.is_quiet {
             let said = doubt.iter().filter(|_| asks || self.yes).flat_map(|doubt| doubt.lines().map(str::to_owned));
             preview.iter().flat_map(lines).chain(said).for_each(|line| eprintln!("{}", printable(&line)));
@@ -104,7 +104,11 @@ impl Guard<'_> {
     }
 }
 
-fn ask() -> bool {
+pub fn can_ask() -> bool {
+    io::stdin().is_terminal() && io::stderr().is_terminal()
+}
+
+pub fn ask() -> bool {
     eprint!("Go ahead? [y/N] ");
     let answer = io::stdin().lines().next().and_then(Result::ok).unwrap_or_default();
     ["y", "yes"].contains(&answer.trim().to_lowercase().as_str())

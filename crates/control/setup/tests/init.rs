@@ -326,7 +326,7 @@ fn a_keeper_that_moves_gets_a_certificate_for_its_new_host() {
     for (host, issued) in [("10.0.0.1", 1), ("10.0.0.1", 0), ("s.coop", 1), ("s.coop", 0)] {
         let rows = format!("id,substation,kind,address s,a,substation,{host}:70");
         assert_eq!(init_in(&out, &rows).unwrap().issued, issued);
-        assert!(load(&out, "s").1.serves(host));
+        assert!(load(&out, "s").1.certificate().serves(host));
     }
 }
 

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Address;
 
+pub const CONFIG_FILE: &str = "node.toml";
+
 /// Paths are relative to the file. The controller's name, role and area are in its certificate.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

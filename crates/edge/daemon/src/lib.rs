@@ -8,6 +8,7 @@ mod clock;
 pub mod command;
 pub mod config;
 mod disk;
+pub mod enrol;
 pub mod gateway;
 mod host;
 pub mod keeper;

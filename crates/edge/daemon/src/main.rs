@@ -16,12 +16,16 @@ enum Command {
     Node(Node),
     /// Run a gateway: the one writer to some equipment
     Gateway(Gateway),
+    /// Give this board a key that never leaves it
+    #[command(subcommand)]
+    Enrol(poletop_edge::enrol::OnBoard),
 }
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Node(node) => node.run(None),
         Command::Gateway(gateway) => gateway.run(),
+        Command::Enrol(step) => step.run(),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

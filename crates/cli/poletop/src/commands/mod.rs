@@ -12,6 +12,7 @@ mod console;
 mod delete;
 mod deploy;
 mod drop;
+mod enrol;
 mod eval;
 mod explain;
 mod facts;
@@ -160,6 +161,9 @@ commands! {
     "Set up and keep up controllers" {
         /// Make the certificates, operators' profiles and each controller's configuration for a grid
         Init(init::Init),
+        /// Give a board a key that never leaves it: the board asks, the authority signs, and the board accepts
+        #[command(subcommand)]
+        Enrol(enrol::Enrol),
         /// Run one controller
         Node(node::Node),
         /// Run a gateway: the one writer to some equipment

@@ -3,14 +3,14 @@
 use std::path::PathBuf;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use poletop_edge::config::CONFIG_FILE;
+use poletop_edge::enrol::CREDENTIALS_FILE;
 use poletop_trust::Access;
 
-pub(super) const CREDENTIALS: &str = "credentials.pem";
 pub(super) const DATA: &str = "data";
 pub(super) const COUNTERS: &str = "counters.json";
 pub(super) const SOCKET: &str = "data/equipment.sock";
 const OPERATORS: &str = "operators";
-const CONFIG: &str = "node.toml";
 
 /// The folder that `init` fills.
 #[derive(Clone, Debug)]
@@ -23,6 +23,11 @@ impl Layout {
 
     pub fn authority_certificate(&self) -> PathBuf {
         self.0.join("authority.pem")
+    }
+
+    /// The last generation of keys that the authority has begun. There is no such file during the first.
+    pub(super) fn key_generation(&self) -> PathBuf {
+        self.0.join("key-generation")
     }
 
     /// The grid to deploy: the one given, with addresses.
@@ -69,7 +74,7 @@ impl Layout {
     }
 
     pub fn gateway_credentials(&self, name: &str) -> PathBuf {
-        self.gateway(name).join(CREDENTIALS)
+        self.gateway(name).join(CREDENTIALS_FILE)
     }
 
     /// Where a gateway that lists no equipment listens for it.
@@ -83,7 +88,7 @@ impl Layout {
     }
 
     pub fn config(&self, controller: &str) -> PathBuf {
-        self.controller(controller).join(CONFIG)
+        self.controller(controller).join(CONFIG_FILE)
     }
 
     pub fn data(&self, controller: &str) -> PathBuf {

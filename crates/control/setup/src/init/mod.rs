@@ -6,6 +6,7 @@
 mod addresses;
 mod equipment;
 mod gateways;
+mod keys;
 mod layout;
 mod manifest;
 mod writer;
@@ -18,6 +19,7 @@ use crate::{Member, Membership, controller_sheet};
 pub use addresses::{AddressBook, Addresses, Endpoint};
 use anyhow::{Context, Result, bail, ensure};
 pub use gateways::{GatewayPlan, plan_gateways};
+pub use keys::{Board, Keys};
 pub use layout::Layout;
 use poletop_language::{Gateways, Grid, Sheet};
 use poletop_trust::{Access, Authority, Profile};
@@ -156,7 +158,7 @@ fn earlier_keepers(grid: &Grid, out: &Layout) -> Result<Vec<Peer>> {
 
 fn authority(out: &Layout) -> Result<Authority> {
     if out.authority_key().exists() {
-        return Ok(Authority::load(&out.authority_key())?);
+        return keys::load_authority(out);
     }
     let authority = Authority::generate()?;
     authority.save(&out.authority_key())?;

@@ -6,14 +6,15 @@ use std::path::Path;
 
 use crate::{Member, Membership};
 use anyhow::Result;
-use poletop_edge::{Address, gateway};
-use poletop_trust::{Access, Authority, Credentials, Identity, KeeperApi, Profile, Role};
+use poletop_edge::enrol::CREDENTIALS_FILE;
+use poletop_edge::gateway;
+use poletop_trust::{Access, Authority, Identity, KeeperApi, Profile, Role};
 
 use poletop_edge::config::{Config, Peer};
 
 use super::equipment::Departed;
 use super::manifest::{Digest, Manifest, digest};
-use super::{Addresses, Endpoint, GatewayPlan, Layout, Options, equipment, layout};
+use super::{Addresses, Board, Endpoint, GatewayPlan, Layout, Options, equipment, layout};
 
 pub struct Writer<'a> {
     pub out: &'a Layout,
@@ -33,39 +34,23 @@ impl Writer<'_> {
         self.addresses[member.name.as_str()].api.as_ref().filter(|_| member.role == Role::Substation)
     }
 
-    /// Whether `held` will still do.
-    fn is_current(&self, held: &Credentials, identity: &Identity) -> bool {
-        held.identity() == identity && held.pem().ends_with(self.authority.certificate_pem())
-    }
-
-    /// Says whether they are new.
-    fn credentials(&self, path: &Path, identity: &Identity, served_at: Option<&Address>) -> Result<bool> {
-        let host = served_at.map(Address::host);
-        let will_do = |held: Credentials| self.is_current(&held, identity) && host.is_none_or(|it| held.serves(it));
-        if Credentials::load(path).is_ok_and(will_do) {
-            return Ok(false);
-        }
-        self.authority.issue_at(identity, host)?.save(path)?;
-        Ok(true)
-    }
-
     /// Also says whether its key is new.
     pub fn controller(&self, member: &Member, membership: &Membership) -> Result<(Digest, bool)> {
-        let identity = Identity::controller(&member.name, member.role, &member.area);
         let (served_at, config) = (self.api(member).map(|api| &api.known_as), self.new_config(member, membership)?);
-        let digest = digest(&(self.authority.certificate_pem(), &identity, served_at, &config));
-        let files = [self.out.controller(&member.name).join(layout::CREDENTIALS), self.out.config(&member.name)];
+        let board = Board::controller(self.out, member, served_at);
+        let digest = digest(&(self.authority.certificate_pem(), &board.identity, served_at, &config));
+        let files = [board.file(), self.out.config(&member.name)];
         if self.manifest.vouches_for(&digest, &files) {
             return Ok((digest, false));
         }
-        let is_new = self.credentials(&files[0], &identity, served_at)?;
+        let is_new = board.keep_certified(&self.authority)?;
         update_config(&files[1], config).map(|()| (digest, is_new))
     }
 
     fn new_config(&self, member: &Member, membership: &Membership) -> Result<Config> {
         let addresses = self.addresses[member.name.as_str()];
         Ok(Config {
-            credentials: layout::CREDENTIALS.into(),
+            credentials: CREDENTIALS_FILE.into(),
             data: layout::DATA.into(),
             listen: addresses.peers.listen,
             api: self.api(member).map(|api| api.listen),
@@ -110,10 +95,11 @@ impl Writer<'_> {
         let (name, path) = (&plan.name, self.out.gateway_config(&plan.name));
         let contacts = Vec::from_iter(plan.contacts.iter().filter_map(|contact| self.peer(contact)));
         let digest = digest(&(self.authority.certificate_pem(), plan, &contacts));
-        if self.manifest.vouches_for(&digest, &[self.out.gateway_credentials(name), path.clone()]) {
+        let board = Board::gateway(self.out, name);
+        if self.manifest.vouches_for(&digest, &[board.file(), path.clone()]) {
             return Ok(digest);
         }
-        self.credentials(&self.out.gateway_credentials(name), &Identity::gateway(name), None)?;
+        board.keep_certified(&self.authority)?;
         let earlier = path.exists().then(|| gateway::Config::read(&path)).transpose()?;
         let mut config = earlier.clone().map_or_else(|| self.new_gateway_config(plan), Ok)?;
         config.contacts = contacts;
@@ -136,7 +122,7 @@ impl Writer<'_> {
 
     fn new_gateway_config(&self, plan: &GatewayPlan) -> Result<gateway::Config> {
         Ok(gateway::Config {
-            credentials: layout::CREDENTIALS.into(),
+            credentials: CREDENTIALS_FILE.into(),
             data: layout::DATA.into(),
             counters: self.options.counters.then(|| layout::COUNTERS.into()),
             traces: self.options.traces.as_deref().map(std::path::absolute).transpose()?,
@@ -156,7 +142,7 @@ impl Writer<'_> {
         for (path, held) in
             self.out.profiles()?.into_iter().filter_map(|it| Some((it.clone(), Profile::load(&it).ok()?)))
         {
-            if held.keepers != keepers && held.credentials.pem().ends_with(self.authority.certificate_pem()) {
+            if held.keepers != keepers && self.authority.has_issued(&held.credentials.certificate()) {
                 Profile { keepers: keepers.clone(), ..held }.save(&path)?;
             }
         }
@@ -164,7 +150,8 @@ impl Writer<'_> {
         for (name, access) in standard.iter().chain(&self.options.operators) {
             let (path, identity) = (self.out.operator(name), Identity::operator(name, *access));
             let held = Profile::load(&path).ok();
-            if !held.as_ref().is_some_and(|held| self.is_current(&held.credentials, &identity)) {
+            let certificate = held.as_ref().map(|held| held.credentials.certificate());
+            if !certificate.is_some_and(|it| it.identity == identity && self.authority.has_issued(&it)) {
                 let (historian, credentials) = (held.and_then(|held| held.historian), self.authority.issue(&identity)?);
                 Profile { historian, keepers: keepers.clone(), credentials }.save(&path)?;
             }
