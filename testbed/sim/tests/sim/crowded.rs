@@ -18,10 +18,8 @@ fn children(slice: &Slice) -> usize {
     slice.parts.iter().map(|part| part.children.len()).sum()
 }
 
-/// Each child sends once a tick, and its twins send too whenever a packet is lost.
 #[test]
-#[should_panic(expected = "frames a second")]
-fn known_issue_a_crowded_parent_gets_fewer_frames_than_one_a_tick() {
+fn a_crowded_parent_gets_fewer_frames_than_one_a_tick() {
     let stage = crowded(4.0);
     let most_children = stage.slices().iter().map(children).max().unwrap();
     let Outcome { record, verdict } = stage.play();

@@ -66,6 +66,7 @@ pub fn family(part: &Part, slice: &Slice, me: NodeId) -> Family {
     Family {
         part: Channel { plan: part.plan, child: part.position },
         depth: part.depth,
+        me,
         twins: hosts.clone().filter(|&host| host != me).collect(),
         rank: hosts.take_while(|&host| host != me).count(),
         children: below.map(member).collect(),

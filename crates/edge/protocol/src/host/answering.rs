@@ -24,9 +24,12 @@ impl Host {
             let carrier = self.twins.iter().position(|&twin| Some(twin) == place.carrier);
             let is_an_orphan = carrier.is_some_and(|twin| now - self.twins_heard[twin] > SOONEST);
             for (rank, caller) in self.callers[place.callers.clone()].iter_mut().enumerate() {
-                // Every host tells those of the child's that are at work. Each of the others is told by one.
+                // Every host tells those of the child's that are at work. Each of the others is told by one, which
+                // is its own board if that is a host here too.
                 let is_at_work = caller.has_chosen_us(now) || held.is_none_or(|held| held.host == caller.node);
-                let news = news.filter(|_| rank == 0 || is_at_work || rank % hosts == self.rank);
+                let is_paired =
+                    caller.node == self.me || rank % hosts == self.rank && !self.twins.contains(&caller.node);
+                let news = news.filter(|_| rank == 0 || is_at_work || is_paired);
                 let orphans = (is_an_orphan && is_at_work).then_some(wants);
                 if let Some(answer) = &place.answer {
                     caller.offer(answer, news, orphans, &self.rhythm, now);

@@ -22,7 +22,7 @@ pub struct Caller {
     channel: Channel,
     pub hop: Duration,
     schedule: Schedule,
-    heard: Instant,
+    pub heard: Instant,
     /// It counts on this host until then, unless it says so again.
     chosen_until: Instant,
     /// Whether it last said that this is its best host, whose bands it works to.

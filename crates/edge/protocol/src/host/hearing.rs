@@ -39,6 +39,10 @@ impl Host {
         {
             self.outbox.add(place, now);
         }
+        // Its frame may be no better than the one that is held, but the twins must learn that it has grown calm.
+        if up.is_chosen && self.callers[at].due > self.places[place].due + 2 * TICK {
+            self.outbox.add(place, now);
+        }
         self.used_until = self.used_until.max(until);
         let is_a_better_twin_alive = self.twins_heard.iter().take(self.rank).any(|&heard| now - heard < 2 * TICK);
         if (up.is_chosen || up.kind == Kind::Urgent) && !is_a_better_twin_alive {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use poletop_plan::Rows;
 
 use super::{Choice, Host, Lineup, Mirror, Mirrored, MirroredBands, Place, Post, Relayed};
-use crate::edge::{Bands, Change, Dated, Heard, Rhythm, Stranger};
+use crate::edge::{Bands, Change, Dated, Heard, Rhythm, Span, Stranger};
 use crate::link::Sender;
 use crate::timing::{LEASE, TICK};
 use crate::{Instant, Remote};
@@ -43,6 +43,9 @@ impl Host {
                     has_lost_a_child |= is_theirs && self.callers[at].leave(now);
                 }
                 self.places[place as usize].wants.hear_mirror(bands, now);
+                if due_in != Span::default() {
+                    self.places[place as usize].due = self.places[place as usize].due.max(now + due_in.into());
+                }
                 self.places[place as usize].carrier = Some(sender.id);
                 self.places[place as usize].uncalled_due = now + due_in.into();
                 self.arm(callers, now);
@@ -101,6 +104,12 @@ impl Host {
         self.parent_wants.judge(rows, now)
     }
 
+    /// When the child itself has said that it will next send.
+    fn promised(&self, place: usize) -> Instant {
+        let Place { callers, due, .. } = &self.places[place];
+        self.callers[callers.clone()].iter().max_by_key(|caller| caller.heard).map_or(*due, |caller| caller.due)
+    }
+
     pub(super) fn mirror_due(&self) -> Instant {
         self.outbox.due.max(self.mirror_from).max(self.mirrors.ready_at())
     }
@@ -134,7 +143,7 @@ impl Host {
                         host,
                         boot: heard.boot,
                         frame: Dated::new(&heard.frame, twin, post)?,
-                        due_in: (self.places[place].due - now).into(),
+                        due_in: (self.promised(place) - now).into(),
                         bands,
                     })
                 };

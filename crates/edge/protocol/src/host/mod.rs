@@ -45,6 +45,7 @@ pub struct Family {
     /// The part's channel to its parent, and how far it is from the root.
     pub part: Channel,
     pub depth: Lane,
+    pub me: NodeId,
     /// Its other hosts, best first, and how many of them are better than this one.
     pub twins: Vec<NodeId>,
     pub rank: usize,
@@ -86,6 +87,7 @@ struct Place {
 }
 
 pub struct Host {
+    me: NodeId,
     part: Channel,
     twins: Vec<NodeId>,
     /// When each of them last sent a mirror while children counted on it.
@@ -155,6 +157,7 @@ impl Host {
             called: Instant::NEVER,
         };
         let mut host = Host {
+            me: family.me,
             part: family.part,
             twins: Vec::new(),
             twins_heard: Vec::new(),

@@ -54,8 +54,14 @@ struct Rig {
 impl Rig {
     fn new() -> Rig {
         let member = |id: NodeId| Member { position: id.0 as u32, hosts: vec![id], gateways: 1, is_gateway: true };
-        let family =
-            Family { part: PART, depth: 1, twins: TWINS.into(), rank: 1, children: GATEWAYS.map(member).into() };
+        let family = Family {
+            me: NodeId(10),
+            part: PART,
+            depth: 1,
+            twins: TWINS.into(),
+            rank: 1,
+            children: GATEWAYS.map(member).into(),
+        };
         let out = Outside { now: Instant(0), notes: Vec::new(), mirrors: Vec::new() };
         Rig { host: Host::new(family, &out), out }
     }

@@ -81,6 +81,8 @@ pub struct Child {
     /// When a host last said that it does not have the plan.
     lacked_plan: Instant,
     is_retiring: bool,
+    /// See [`Child::set_passing_news_on`].
+    is_passing_news_on: bool,
 
     offered: Option<Arc<Frame>>,
     /// How that differs from the last that was sent.
@@ -133,6 +135,7 @@ impl Child {
             answered: Instant::NEVER,
             lacked_plan: Instant::LONG_AGO,
             is_retiring: false,
+            is_passing_news_on: false,
             offered: None,
             change: Change::None,
             measurement: None,
@@ -166,16 +169,21 @@ impl Child {
     }
 
     /// A child is *retiring* if it needs no answers: it has moved to a newer plan, or is a twin that nobody counts on. It sends
-    /// only to hosts that call it. Its own host counts as having just done so.
+    /// only to hosts that call it. A gateway's own host counts as having just done so.
     pub fn set_retiring(&mut self, is_retiring: bool) {
         if is_retiring && !self.is_retiring && self.sent.is_some() {
             let sent_at = self.sent_at();
-            if let Some(called) = self.called.get_mut(self.chosen) {
+            if let Some(called) = self.called.get_mut(self.chosen).filter(|_| self.role == Role::Gateway) {
                 *called = Called { at: sent_at.max(called.at), is_again: true };
             }
             self.unechoed = None;
         }
         self.is_retiring = is_retiring;
+    }
+
+    /// It is a twin that will send one frame and no more, so no host is to keep it supplied with answers.
+    pub fn set_passing_news_on(&mut self, is_passing_news_on: bool) {
+        self.is_passing_news_on = is_passing_news_on;
     }
 
     /// The rank of its host, if that has echoed a note from the last two ticks.

@@ -117,7 +117,8 @@ impl Child {
         let frame = Dated::new(frame, host, post);
         // An echo would be taken to mean that the host has the frame.
         let kind = if frame.is_some() { kind } else { Kind::Reply };
-        let (is_chosen, due_in) = (rank == self.chosen && !self.is_retiring, (self.due - now).into());
+        let (is_chosen, due_in) =
+            (rank == self.chosen && !self.is_retiring && !self.is_passing_news_on, (self.due - now).into());
         let up = Up { number: self.number, kind, is_chosen, due_in };
         let mut note = Note::new(self.channel, Header::Up(up), frame);
         self.banding.write(&mut note);

@@ -82,6 +82,8 @@ impl Child {
                 }
             }),
             Timer::Renewal => self.renewal(frame, self.sent.as_ref()?, schedule),
+            // News that has no token is left to the first host.
+            Timer::Move if self.is_passing_news_on && !self.is_retiring && self.sent.is_none() => None,
             Timer::Move if self.change != Change::None => Some(free),
             Timer::Move => Some(self.owed.max(free).max(self.moved + SOONEST)),
             Timer::Awaited => {
