@@ -1,5 +1,8 @@
 """The scenarios of the third round: the networks that utilities really have, and what gateways pay on them."""
 
+from datetime import UTC, datetime, timedelta
+from itertools import pairwise, product
+
 import catalogue
 import second_round
 import storms
@@ -16,6 +19,8 @@ TROUBLE_S = 15.0
 RETURN_S = 10.0
 # `benches/analysis` takes these from the scenario's file.
 SURGE_AT, SURGE_S = 8.0, 8.0
+# The gateways' when the plant starts.
+CALENDAR = datetime(2027, 1, 5, 12, tzinfo=UTC)
 
 
 @listed
@@ -194,3 +199,25 @@ def stops(scenario: Scenario) -> None:
         scenario.events.append({"at": at + 0.05, "do": "put", "relation": "exempt", "from": upload.name})
         scenario.add(at + 0.2 * number, "stop")
         scenario.add(at + 10, "lift", name="stop")
+
+
+@listed
+def envelopes(scenario: Scenario) -> None:
+    """A day of five-minute envelopes for every inverter, in full sun, and stops while they are on their way."""
+    scenario.put_in_the_field()
+    scenario.sun = 1.0
+    program, day = scenario.folder / scenario.edition(1), scenario.folder / f"{scenario.name}-day.csv"
+    rules = "schedule envelope(inverter; kw: number) at inverter optional.\nlimit(I, Kw) if envelope(I, Kw).\n"
+    scheduled = program.with_name(f"{scenario.name}.rules")
+    scheduled.write_text(program.read_text() + rules)
+    rows = (scenario.grid.folder / "inverter.csv").read_text().splitlines()[1:]
+    times = [f"{CALENDAR + timedelta(minutes=5 * slot):%FT%RZ}" for slot in range(24 * 12 + 1)]
+    with day.open("w") as file:
+        file.write("inverter,from,until,kw\n")
+        for row, (start, end) in product(rows, pairwise(times)):
+            file.write(f"{row.split(',')[0]},{start},{end},{2 + scenario.random.getrandbits(9) / 100:.2f}\n")
+    scenario.add(0, "deploy", program=scheduled.name)
+    scenario.events.append({"at": 8, "do": "schedule", "relation": "envelope", "from": day.name})
+    for at in range(9, int(scenario.seconds) - 2, 3):
+        scenario.add(at, "stop")
+        scenario.add(at + 1.5, "lift", name="stop")
