@@ -31,6 +31,10 @@ impl Stage {
                 text += &format!("{id},2027-01-05T12:00:{from:02}Z,2027-01-05T12:00:{until:02}Z,{kw}\n");
             }
         }
+        self.schedule_file(at, text)
+    }
+
+    fn schedule_file(self, at: f64, text: String) -> Stage {
         let file = Arc::new(Sheet::parse("envelopes.csv".into(), text).unwrap());
         self.ask(at, Request::Schedule { relation: "envelope".into(), file })
     }
@@ -100,4 +104,19 @@ fn the_judge_finds_a_save_that_is_lost_and_a_row_that_was_never_saved() {
     };
     assert!(broken(&|it| it.run.schedules[1].text = it.run.schedules[1].text.replace("Z,1\n", "Z,2\n")) > 0);
     assert!(broken(&|record| record.run.schedules.clear()) > 0);
+}
+
+#[test]
+fn a_day_of_envelopes_fills_no_narrow_link() {
+    let mut stage = Stage::with_envelopes(10.0);
+    stage.0.links.pole_kbit_s = Some(256.0);
+    let mut text = "inverter,from,until,kw\n".to_owned();
+    let time = |slot: u32| format!("2027-01-05T{}:{:02}:00Z", 12 + slot / 30, slot % 30 * 2);
+    for [id] in cells(&stage.0.grid, "inverter", ["id"]) {
+        text.extend((0..288).map(|slot| format!("{id},{},{},1.{slot}\n", time(slot), time(slot + 1))));
+    }
+    let outcome = stage.schedule_file(1.0, text).play();
+    outcome.assert_no_failsafe();
+    assert_eq!(outcome.record.run.usage.values().map(|usage| usage.traffic.overflowed).sum::<u64>(), 0);
+    assert!(first_time_at(&outcome, "f1i1", 1.0) < 5.0);
 }

@@ -18,6 +18,10 @@ use crate::tally::{Finding, Tally};
 /// By how much a gateway's calendar may differ from the record's: one turn, and a little for its clock's drift.
 const SLACK: Duration = Duration::from_millis(250);
 
+/// A large save has longer, since no link could carry it in 5 s.
+const CARRYING_A_ROW: Duration = Duration::from_micros(5);
+const LONGEST_CARRYING: Duration = Duration::from_secs(15);
+
 struct Save<'a> {
     operation: &'a Operation,
     relation: &'a str,
@@ -54,9 +58,10 @@ impl<'a> Save<'a> {
     /// From when the gateway must have it, whatever it writes.
     fn due(&self, record: &Record, reach: &Reach, watch: &Watch) -> Time {
         let since = self.operation.answered.max(watch.spells[0].from);
+        let carrying = (CARRYING_A_ROW * self.sheet.row_count() as u32).min(LONGEST_CARRYING);
         let spans = reach.clear(&watch.gateway, (since, record.run.end)).into_iter().map(|(from, to)| {
             let is_good = worst_links(record, from, from + WITHIN) == LinkQuality::Good;
-            (from + if is_good { WITHIN } else { 2 * WITHIN }, to)
+            (from + (WITHIN + carrying) * if is_good { 1 } else { 2 }, to)
         });
         spans.filter(|(due, to)| due < to && self.is_acknowledged()).map(|(due, _)| due).next().unwrap_or(Time::NEVER)
     }

@@ -106,7 +106,7 @@ impl Booklet {
 }
 
 impl Bundle {
-    /// Of its booklets. It must fit one message to a pole.
+    /// Of its booklets. A pole has no more room for it than for a slice.
     pub const LONGEST: usize = SealedSlice::LONGEST_BODY;
 
     pub fn bytes(&self) -> usize {

@@ -9,14 +9,16 @@ use crate::SiteId;
 pub enum ScheduleTalk {
     /// Between controllers: the sender may have newer bundles for the receiver. Answered by `Have`.
     News,
-    /// If it `wants` them, it is answered with some of the newer ones, in a stream.
+    /// Unless it is fetching from another source, it says how many bytes of a batch it has, and is sent a piece in a stream.
     Have {
         bundles: Vec<(SiteId, Mark)>,
-        wants: bool,
+        wanted_from: Option<usize>,
     },
-    /// They are still on their way.
+    /// The same, for each later piece.
+    More(usize),
+    /// A piece is still on its way.
     Coming,
-    /// There are none.
+    /// There are no newer ones.
     Nothing,
     /// To those who have sent `News`. It is repeated until the same is `Noted`.
     Taken(Vec<(SiteId, Uptake)>),

@@ -2,16 +2,18 @@
 //! its booklet.
 //!
 //! A controller that gets a bundle tells those after it that it has *news*, until they show that they lack nothing. Each fetches
-//! from one source at a time, a batch at a time, in a stream, so nothing queues up in front of control or a stop. Word of which gateways
+//! from one source at a time, in small `pieces`, so nothing queues up in front of control or a stop. Word of which gateways
 //! have their booklets goes back the same way. Bundles are kept only in memory: after a restart they are offered again.
 
 mod handing;
+mod pieces;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use handing::Handing;
+use pieces::{Incoming, Outgoing, Progress};
 use poletop_plan::directive::FromTheField;
 use poletop_plan::permit::in_batches;
 use poletop_plan::schedule::{Mark, ScheduleTalk, SealedBundle, SentBundle, Uptake};
@@ -32,8 +34,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(400);
 const LONGEST_RETRIES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
 /// A peer that has said nothing for this long may be gone.
 const SILENCE: Duration = Duration::from_secs(2);
-/// Of one batch to a depot, and to a pole, unless one bundle is longer.
-const BATCH_BYTES: [usize; 2] = [128 << 10, 32 << 10];
+/// To a depot, and to a pole, for which it is 70 ms of a poor link. A batch is one piece, unless one bundle is longer.
+const PIECE_BYTES: [usize; 2] = [256 << 10, 2_200];
 /// Half of a poor link. What takes longer is taken to be lost.
 const SLOWEST_BYTES_PER_S: f64 = 16_000.0;
 /// So that word of the gateways fits a datagram.
@@ -50,8 +52,8 @@ pub struct Courier {
     sites_of: BTreeMap<NodeId, BTreeSet<SiteId>>,
     /// Those who may lack some bundle.
     behind: BTreeMap<NodeId, Errand>,
-    /// The source that is being fetched from, and when that last spoke of it.
-    fetching: Option<(NodeId, Instant)>,
+    sending: BTreeMap<NodeId, Outgoing>,
+    fetching: Option<Incoming>,
     /// For each that has sent news, the sites whose uptake it has yet to note. This board's keeper is under its own id.
     untold: BTreeMap<NodeId, BTreeSet<SiteId>>,
     next_reminder: Option<Instant>,
@@ -170,13 +172,16 @@ impl Courier {
                 self.report_to(from, out.me);
                 self.ask(from, out);
             }
-            (ScheduleTalk::Have { bundles, wants }, false) => self.hear_have(from, bundles, wants, out),
+            (ScheduleTalk::Have { bundles, wanted_from }, false) => self.hear_have(from, bundles, wanted_from, out),
             (ScheduleTalk::Coming, false) => {
-                if let Some((_, spoke)) = self.fetching.as_mut().filter(|(source, _)| *source == from) {
-                    *spoke = out.now;
+                self.ask_for_more(from, out);
+            }
+            (ScheduleTalk::More(received), false) => {
+                if self.sending.get(&from).is_some_and(|outgoing| outgoing.goes_on_from(received)) {
+                    self.send_piece(from, out);
                 }
             }
-            (ScheduleTalk::Nothing, false) => _ = self.fetching.take_if(|(source, _)| *source == from),
+            (ScheduleTalk::Nothing, false) => _ = self.fetching.take_if(|it| it.source == from),
             (ScheduleTalk::Taken(all), false) => {
                 for (site, uptake) in &all {
                     if self.sites_of.get(&from).is_some_and(|theirs| theirs.contains(site)) {
@@ -206,11 +211,17 @@ impl Courier {
         stock: &Stock,
         out: &mut Outside,
     ) {
-        let Ok(batch) = out.memory.decode::<Vec<SentBundle>>(bytes) else {
+        let Some(incoming) = self.fetching.as_mut().filter(|it| it.source == from) else { return };
+        let whole = match incoming.add(bytes, out.memory) {
+            Progress::Whole(whole) => whole,
+            Progress::Partial => return self.ask_for_more(from, out),
+            Progress::Stuck => return,
+        };
+        self.fetching = None;
+        let Ok(batch) = out.memory.decode::<Vec<SentBundle>>(&whole) else {
             out.counters.malformed += 1;
             return;
         };
-        self.fetching.take_if(|(source, _)| *source == from);
         for sent in batch {
             let site = sent.site();
             if sent.edition <= self.mark_of(site).edition {
@@ -297,6 +308,7 @@ impl Courier {
         }
         self.sites_of.retain(|_, sites| !sites.is_empty());
         self.behind.retain(|peer, _| self.sites_of.contains_key(peer));
+        self.sending.retain(|peer, _| self.behind.get(peer).is_some_and(|errand| out.now < errand.sending_until));
     }
 
     fn announce(&mut self, site: SiteId, stock: &Stock, out: &Outside) {
@@ -314,42 +326,58 @@ impl Courier {
     }
 
     fn ask(&mut self, source: NodeId, out: &mut Outside) {
-        self.fetching.take_if(|&mut (_, spoke)| out.now - spoke > SILENCE);
-        let wants = self.fetching.get_or_insert((source, out.now)).0 == source;
+        self.fetching.take_if(|it| it.source != source && out.now - it.spoke > SILENCE);
+        let incoming = self.fetching.get_or_insert(Incoming::new(source, out.now));
+        let wanted_from = (incoming.source == source).then(|| incoming.bytes());
         let own = self.sites_of.get(&out.me).into_iter().flatten();
-        tell(source, ScheduleTalk::Have { bundles: own.map(|&it| (it, self.mark_of(it))).collect(), wants }, out);
+        tell(source, ScheduleTalk::Have { bundles: own.map(|&it| (it, self.mark_of(it))).collect(), wanted_from }, out);
     }
 
-    fn hear_have(&mut self, from: NodeId, bundles: Vec<(SiteId, Mark)>, wants: bool, out: &mut Outside) {
-        // A peer that has not been told of news is sent nothing, however often it asks.
-        let Some(errand) = self.behind.get_mut(&from) else { return };
+    fn ask_for_more(&mut self, source: NodeId, out: &mut Outside) {
+        if let Some(incoming) = self.fetching.as_mut().filter(|it| it.source == source) {
+            incoming.spoke = out.now;
+            out.links.send_copies(source, Message::Schedules(ScheduleTalk::More(incoming.bytes())), true);
+        }
+    }
+
+    fn hear_have(&mut self, from: NodeId, bundles: Vec<(SiteId, Mark)>, wanted_from: Option<usize>, out: &mut Outside) {
         let theirs = BTreeMap::from_iter(bundles);
-        let all = self.sites_of.get(&from).into_iter().flatten().map(|site| (&self.held[site], theirs.get(site)));
-        let mut newer =
-            all.filter(|(held, theirs)| theirs.is_none_or(|it| it.edition < held.sealed.edition)).peekable();
-        let Some((first, _)) = newer.peek() else {
+        // A peer that has not been told of news is sent nothing, however often it asks.
+        let sites = self.sites_of.get(&from).filter(|_| self.behind.contains_key(&from));
+        let mut newer = Vec::from_iter(sites.into_iter().flatten().map(|site| (&self.held[site], theirs.get(site))));
+        newer.retain(|(held, theirs)| theirs.is_none_or(|it| it.edition < held.sealed.edition));
+        // A host's own gateways wait for it, and those of a site that it stands by for do not.
+        newer.sort_by_key(|(held, _)| held.sealed.bundle.hosts.first() != Some(&from));
+        let Some((first, _)) = newer.first() else {
             self.behind.remove(&from);
-            if wants {
+            self.sending.remove(&from);
+            if wanted_from.is_some() {
                 tell(from, ScheduleTalk::Nothing, out);
             }
             return;
         };
-        if !wants {
-            return;
-        }
-        let most = BATCH_BYTES[usize::from(!first.sealed.bundle.depots.contains(&from))];
-        let (mut count, mut batch) = (0_usize, Vec::new());
-        for encoded in newer.map(|(held, theirs)| held.to_send(theirs)) {
-            if count > 0 && batch.len() + encoded.len() > most {
+        let Some(received) = wanted_from else { return };
+        let piece_bytes = PIECE_BYTES[usize::from(!first.sealed.bundle.depots.contains(&from))];
+        let (mut count, mut items) = (0_usize, Vec::new());
+        for encoded in newer.into_iter().map(|(held, theirs)| held.to_send(theirs)) {
+            if count > 0 && items.len() + encoded.len() > piece_bytes {
                 break;
             }
             count += 1;
-            batch.extend(encoded);
+            items.extend(encoded);
         }
-        *errand = Errand::sending(batch.len(), out.now);
-        self.remind(from, out.now + FIRST_RETRY);
         // A list is encoded as its length, and then its items.
-        out.actions.push_back(Action::Bulk { to: from, bytes: [encode(&(BUNDLES, count)), batch].concat() });
+        let outgoing = Outgoing::new([encode(&count), items].concat(), piece_bytes, self.sending.get(&from), received);
+        self.sending.insert(from, outgoing);
+        self.send_piece(from, out);
+    }
+
+    fn send_piece(&mut self, to: NodeId, out: &mut Outside) {
+        let Some(outgoing) = self.sending.get_mut(&to) else { return };
+        let bytes = outgoing.take_piece();
+        self.behind.insert(to, Errand::sending(bytes.len(), out.now));
+        self.remind(to, out.now + FIRST_RETRY);
+        out.actions.push_back(Action::Bulk { to, bytes });
     }
 
     fn report_to(&mut self, source: NodeId, me: NodeId) {
