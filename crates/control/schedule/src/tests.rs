@@ -63,6 +63,8 @@ fn a_time_that_could_mean_two_moments_or_none_is_refused() {
         let error = Times::new(zone, None).read(cell).unwrap_err().title;
         assert!(error.contains(why), "{cell}: {error}");
     }
+    let mut times = Times::new(chicago(), None);
+    assert!(times.read("6/21/2030").is_ok() && times.read("22/6/2030").is_err());
 }
 
 #[test]

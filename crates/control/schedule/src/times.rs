@@ -37,6 +37,8 @@ pub enum Dates {
 pub struct Times {
     zone: Option<TimeZone>,
     dates: Option<Dates>,
+    /// The order that an earlier date could only have been in.
+    shown: Option<Dates>,
     cache: FxHashMap<Box<str>, i64>,
 }
 
@@ -44,7 +46,7 @@ type Reading<T> = Result<T, Box<Diagnostic>>;
 
 impl Times {
     pub fn new(zone: Option<TimeZone>, dates: Option<Dates>) -> Times {
-        Times { zone, dates, cache: FxHashMap::default() }
+        Times { zone, dates, shown: None, cache: FxHashMap::default() }
     }
 
     /// In seconds since 1970.
@@ -64,7 +66,7 @@ impl Times {
         Ok(time.as_second())
     }
 
-    fn moment(&self, cell: &str) -> Reading<Timestamp> {
+    fn moment(&mut self, cell: &str) -> Reading<Timestamp> {
         if let Ok(time) = cell.parse::<Timestamp>() {
             return Ok(time);
         }
@@ -97,7 +99,7 @@ impl Times {
         }
     }
 
-    fn date(&self, date: &str, cell: &str) -> Reading<Date> {
+    fn date(&mut self, date: &str, cell: &str) -> Reading<Date> {
         let by = |forms: &[&str]| forms.iter().find_map(|form| Date::strptime(form, date).ok());
         let begins_with_its_year = date.bytes().take_while(u8::is_ascii_digit).count() == 4;
         if let Some(date) = by(if begins_with_its_year { &YEAR_FIRST } else { &PLAIN_DATES }) {
@@ -109,7 +111,16 @@ impl Times {
                 let error = Diagnostic::error(format!("`{date}` could be {one} or {other}"));
                 Err(error.help("say which with --dates day-first or --dates month-first").into())
             }
-            (None | Some(Dates::DayFirst), Some(date), _) | (None | Some(Dates::MonthFirst), _, Some(date)) => Ok(date),
+            (None, by_day @ Some(date), None) | (None, by_day @ None, Some(date)) => {
+                let order = if by_day.is_some() { Dates::DayFirst } else { Dates::MonthFirst };
+                let mixed = || {
+                    Diagnostic::error(format!(
+                        "`{cell}` has its day and its month the other way round from an earlier date"
+                    ))
+                };
+                if *self.shown.get_or_insert(order) == order { Ok(date) } else { Err(mixed().into()) }
+            }
+            (None | Some(Dates::DayFirst), Some(date), _) | (Some(Dates::MonthFirst), _, Some(date)) => Ok(date),
             _ => Err(not_a_time(cell).into()),
         }
     }
