@@ -214,8 +214,9 @@ impl Courier {
         let Some(incoming) = self.fetching.as_mut().filter(|it| it.source == from) else { return };
         let whole = match incoming.add(bytes, out.memory) {
             Progress::Whole(whole) => whole,
-            Progress::Partial => return self.ask_for_more(from, out),
-            Progress::Stuck => return,
+            Progress::Partial if out.links.queueing().is_zero() => return self.ask_for_more(from, out),
+            // A link that is busy with control carries only one piece for each of the source's reminders.
+            Progress::Partial | Progress::Stuck => return,
         };
         self.fetching = None;
         let Ok(batch) = out.memory.decode::<Vec<SentBundle>>(&whole) else {
