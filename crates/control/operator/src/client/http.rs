@@ -51,6 +51,10 @@ impl Call {
         Call::new(Method::GET, path, Bytes::new())
     }
 
+    pub fn mib(&self) -> u32 {
+        (self.body.len() >> 20) as u32
+    }
+
     pub async fn make(
         self,
         keeper: &KeeperApi,

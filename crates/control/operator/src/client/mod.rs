@@ -33,6 +33,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const FIRST_WAIT: Duration = Duration::from_secs(3);
 /// A large request that is sent again would only wait behind its first copy.
 const WAIT_FOR_EACH_MIB: Duration = Duration::from_millis(500);
+/// From the leader to the other keepers, on lossy links. A schedule has this long on top of the client's patience.
+const COPYING_A_MIB: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(50);
 /// An election takes this long. After it, the status of a keeper with no leader is the news.
 const STATUS_PATIENCE: Duration = Duration::from_secs(4);
@@ -141,7 +143,8 @@ impl Client {
             return Outcome::Refused { reason };
         }
         let call = Call { deadline: self.deadline, ..Call::new(Method::POST, "/v1/changes", body.into()) };
-        let deadline = self.give_up_at();
+        let is_bulky = matches!(signed.change, Change::Schedule { .. }) && self.deadline.is_none();
+        let deadline = self.give_up_at() + if is_bulky { COPYING_A_MIB * call.mib() } else { Duration::ZERO };
         let answer = block_on(async {
             let (leader, answer) = match signed.change {
                 Change::Stop { .. } => self.send_stop(&call, deadline).await?,
@@ -210,7 +213,7 @@ impl Client {
 
     /// The answer, with the place of the keeper that gave it.
     async fn ask_leader<T: DeserializeOwned>(&self, call: &Call, deadline: Instant) -> Result<(usize, T), Error> {
-        let mut wait = FIRST_WAIT.max(WAIT_FOR_EACH_MIB * (call.body.len() >> 20) as u32);
+        let mut wait = FIRST_WAIT.max(WAIT_FOR_EACH_MIB * call.mib());
         let mut error = Error { reason: "no keeper was asked".to_owned(), in_doubt: false };
         while let Some(place) = self.find_leader(deadline, &mut error).await {
             let (keeper, began) = (&self.profile.keepers[place], Instant::now());
