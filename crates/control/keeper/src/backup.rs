@@ -54,7 +54,8 @@ impl Keeper {
 
 impl BackupDraft {
     pub fn finish(self, cluster: String) -> Backup {
-        let BackupDraft(ledger, mark) = self;
+        let BackupDraft(mut ledger, mark) = self;
+        ledger.instalments.clear();
         Backup {
             cluster,
             revision: ledger.revision.0,

@@ -61,6 +61,7 @@ pub struct Desk {
     retry: Retry,
     permits: Permits,
     cutter: schedules::Cutter,
+    logging: Option<schedules::Logging>,
     /// The revision at which this leader last tried to answer a loss with a restore that came before it.
     stood_by: Revision,
 }
@@ -99,6 +100,7 @@ impl Desk {
             retry,
             permits,
             cutter: schedules::Cutter::default(),
+            logging: None,
             stood_by: Revision(0),
         }
     }
@@ -164,6 +166,7 @@ impl Keeper {
             || (is_idle && (self.publish() || self.judge_next()))
             || self.cut_schedules()
             || self.serve_gateways()
+            || self.log_an_instalment()
     }
 
     /// Sends everyone away if this keeper no longer leads in the term in which they came.

@@ -83,6 +83,8 @@ pub struct Ledger {
     restored_in: Option<u64>,
     pub overrides: Arc<Overrides>,
     pub schedules: Arc<Schedules>,
+    /// Of a save of a schedule that is being logged, or whose leader fell meanwhile.
+    pub instalments: Vec<Arc<serde_bytes::ByteBuf>>,
 }
 
 /// The end of a log. The greatest is the best.

@@ -10,6 +10,7 @@ use poletop_plan::schedule::{Booklet, Edition, Entry, Timetable};
 use poletop_schedule::{Upload, Uploaded};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 use super::{Incarnation, Ledger, Record};
 
@@ -42,12 +43,13 @@ pub struct Schedule {
     pub revision: u64,
 }
 
+/// One instalment of an encoded [`ScheduleEdit`]. Other entries may come between them, and nothing changes until the last.
 #[derive(Serialize, Deserialize)]
 pub struct ScheduleStep {
-    pub record: Record,
-    /// A [`ScheduleEdit`], which the leader has encoded on another thread.
-    #[serde(with = "serde_bytes")]
-    pub edit: Vec<u8>,
+    pub is_first: bool,
+    pub bytes: Arc<ByteBuf>,
+    /// Only the last has one.
+    pub record: Option<Record>,
     /// What the leader found that it leads to.
     #[serde(skip)]
     pub result: Option<Arc<Schedules>>,
@@ -192,8 +194,17 @@ impl Ledger {
         }
     }
 
-    pub(super) fn apply_to_schedules(&mut self, ScheduleStep { record, edit, result }: ScheduleStep) {
-        let edited = || Some(Arc::new(self.schedules.after(&postcard::from_bytes(&edit).ok()?)));
+    pub(super) fn apply_to_schedules(&mut self, ScheduleStep { is_first, bytes, record, result }: ScheduleStep) {
+        if is_first {
+            self.instalments.clear();
+        }
+        self.instalments.push(bytes);
+        let Some(record) = record else { return };
+        let instalments = std::mem::take(&mut self.instalments);
+        let edited = || {
+            let edit = Vec::from_iter(instalments.iter().map(|it| it.as_slice())).concat();
+            Some(Arc::new(self.schedules.after(&postcard::from_bytes(&edit).ok()?)))
+        };
         self.schedules = result.or_else(edited).unwrap_or_else(|| self.schedules.clone());
         self.number(record);
     }

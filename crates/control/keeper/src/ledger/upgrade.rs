@@ -42,6 +42,7 @@ pub fn upgrade(old: old::Ledger) -> Option<Ledger> {
         restored_in: None,
         overrides: Arc::default(),
         schedules: Arc::default(),
+        instalments: Vec::new(),
     };
     for (record, certificate) in old.history {
         let old::Record { revision, previous, unix_s, operator, what, statement, mut signature } = record;

@@ -1,15 +1,18 @@
 //! Schedules at the keepers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use poletop_keeper::{Answer, Backup, Change};
+use poletop_language::Number;
+use poletop_language::belonging::ids_of;
 use poletop_plan::SiteId;
 use poletop_plan::permit::ForGateways;
-use poletop_plan::schedule::Edition;
+use poletop_plan::schedule::{Edition, Row, Timetable};
+use poletop_schedule::{Upload, Uploaded};
 
-use crate::bench::{Cluster, seconds};
-use crate::operator::{CURTAIL, deploy, program, put};
+use crate::bench::{Cluster, Links, STANDARD, seconds};
+use crate::operator::{CURTAIL, deploy, grid, program, put};
 use crate::restoring::restore;
 
 /// When the keepers' calendars begin.
@@ -135,4 +138,38 @@ fn a_backup_with_too_many_rows_for_one_request_is_restored_in_several() {
     cluster.save(hours("f1i1", 199..200, 3.0));
     rest.into_iter().for_each(|change| _ = cluster.save(change));
     assert_eq!(cluster.envelopes("f1i1"), "2".repeat(199) + "3");
+}
+
+#[test]
+fn a_stop_is_saved_amid_a_large_save_which_is_whole_or_absent_if_its_leader_falls() {
+    let mut cluster = Cluster::running(3, Links { bytes_per_ms: 1_000, ..STANDARD }, 1);
+    cluster.save(deploy("envelopes.rules", &rules()));
+    let (mut dice, grid) = (fastrand::Rng::with_seed(1), grid());
+    let mut uploaded = |device: &str| {
+        let row = |second| {
+            let values = [Number::try_from(dice.i64(0..100_000_000)).unwrap()][..].into();
+            Row { from: START_S + second, until: START_S + second + 1, columns: ["kw".into()].into(), values }
+        };
+        Uploaded {
+            device: device.into(),
+            line: 0,
+            timetable: Timetable::of(&Vec::from_iter((0..5_000).map(row))).unwrap(),
+        }
+    };
+    let text = Upload(BTreeSet::from_iter(ids_of(&grid, "inverter")).into_iter().map(&mut uploaded).collect()).pack();
+    let (relation, name) = ("envelope".into(), "day.csv".into());
+    let large = Change::Schedule { relation, name, text, packed: true, beneath: false, unix_s: None };
+
+    let leader = cluster.settle(3);
+    let ticket = cluster.send_to(leader, "<a>", Some(large.clone()));
+    cluster.run_for(seconds(1));
+    cluster.save(Change::Stop { reason: "an order".into() });
+    assert!(!cluster.answers.contains_key(&ticket));
+    cluster.crash([leader]);
+    assert_eq!(cluster.envelopes("f1i0"), "");
+    cluster.start([leader]);
+    assert!(matches!(cluster.try_as("<a>", &large), Some(Answer::Saved { .. })));
+    let leader = cluster.settle(3);
+    cluster.crash([leader]);
+    assert_eq!(cluster.read().schedules.rows("envelope", "f1i0").len(), 5_000);
 }

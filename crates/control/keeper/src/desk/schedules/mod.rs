@@ -10,6 +10,7 @@ use std::sync::Arc;
 pub use listing::{ListedRow, SavedSchedules, ScheduleInForce};
 use poletop_plan::permit::{ForGateways, Permit, Standing};
 use poletop_plan::schedule::Mark;
+pub use saving::Logging;
 
 use self::cutting::{Basis, Cut};
 use super::permits::Directory;

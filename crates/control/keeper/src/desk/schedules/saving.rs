@@ -1,4 +1,4 @@
-//! The leader checks a schedule's rows on another thread, and logs them as one entry.
+//! The leader checks a schedule's rows on another thread, and logs them in instalments.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +18,16 @@ const KEPT_S: i64 = 3_600;
 const KEPT_UNWITNESSED_S: i64 = 86_400;
 /// Of all the schedules together.
 const MOST_BYTES: usize = 256 << 20;
+/// A tenth of a second at 100 Mbit/s, and about two seconds on a link that loses 1% of its packets.
+const INSTALMENT_BYTES: usize = 1 << 20;
+
+/// A save whose last instalment is yet to be logged.
+pub struct Logging {
+    accepted: Accepted,
+    /// How many bytes have been, and in which entry the last of those are.
+    logged: usize,
+    last_index: u64,
+}
 
 struct Accepted {
     edit: Vec<u8>,
@@ -51,24 +61,56 @@ impl Keeper {
             })
         };
         self.desk.job = Some((Purpose::Judge(vec![asked]), self.now));
-        self.chore(2 * Chore::BRIEF + cost::of(bytes, cost::INFLATING), judge, Keeper::log_schedule);
+        self.chore(2 * Chore::BRIEF + cost::of(bytes, cost::INFLATING), judge, Keeper::finish_judging_a_schedule);
     }
 
-    fn log_schedule(&mut self, judged: Result<Accepted, String>) {
-        // If the lead was lost meanwhile, it has been answered.
-        let Some((Purpose::Judge(mut batch), _)) = self.desk.job.take() else { return };
-        let asked = batch.remove(0);
+    fn finish_judging_a_schedule(&mut self, judged: Result<Accepted, String>) {
         let with_room = |it: Accepted| self.lack_of_room_for_schedules(it.edit.len(), &it.result).map_or(Ok(it), Err);
         match judged.and_then(with_room) {
-            _ if self.is_late(&asked, Duration::ZERO) => self.answer_as_late(asked.0),
-            Ok(Accepted { edit, result, warnings }) => {
-                let (ticket, (_, record)) = (asked.0, self.entry_for(asked.0, asked.1));
-                let answer = Answer::Saved { revision: self.ahead().next_revision().0, warnings };
-                let step = ScheduleStep { record, edit, result: Some(result) };
-                self.propose_for(vec![(ticket, answer)], Step::Schedule(Box::new(step)), None);
+            Ok(accepted) => self.desk.logging = Some(Logging { accepted, logged: 0, last_index: 0 }),
+            Err(reason) => {
+                if let Some(asked) = self.end_the_job() {
+                    self.refuse(asked, reason);
+                }
             }
-            Err(reason) => self.refuse(asked, reason),
         }
+    }
+
+    /// Gives its request, unless that has been answered because the lead was lost.
+    fn end_the_job(&mut self) -> Option<Asked> {
+        if let (Purpose::Judge(mut batch), _) = self.desk.job.take()? { batch.pop() } else { None }
+    }
+
+    /// Each waits until the one before is committed, so that a stop, a lift or a permit is never logged behind more than one.
+    pub(crate) fn log_an_instalment(&mut self) -> bool {
+        let (is_wanted, committed) = (matches!(self.desk.job, Some((Purpose::Judge(_), _))), self.ledger().tip.index);
+        let Some(Logging { accepted, logged, .. }) =
+            self.desk.logging.take_if(|it| !is_wanted || it.last_index <= committed)
+        else {
+            return false;
+        };
+        let end = accepted.edit.len().min(logged + INSTALMENT_BYTES);
+        let bytes = Arc::new(accepted.edit[logged..end].to_vec().into());
+        let mut step = Box::new(ScheduleStep { is_first: logged == 0, bytes, record: None, result: None });
+        if is_wanted && end < accepted.edit.len() {
+            if self.propose_for(Vec::new(), Step::Schedule(step), None) {
+                self.desk.logging =
+                    Some(Logging { accepted, logged: end, last_index: self.raft.raft.raft_log.last_index() });
+            } else if let Some((ticket, _)) = self.end_the_job() {
+                self.answer(ticket, Answer::Unavailable(self.unavailable()));
+            }
+            return true;
+        }
+        match self.end_the_job() {
+            Some(asked) if self.is_late(&asked, Duration::ZERO) => self.answer_as_late(asked.0),
+            Some((ticket, request)) => {
+                (step.record, step.result) = (Some(self.entry_for(ticket, request).1), Some(accepted.result));
+                let answer = Answer::Saved { revision: self.ahead().next_revision().0, warnings: accepted.warnings };
+                self.propose_for(vec![(ticket, answer)], Step::Schedule(step), None);
+            }
+            None => {}
+        }
+        true
     }
 }
 
