@@ -219,13 +219,17 @@ impl State {
         let (now, mut errands) = (Instant::now(), BTreeMap::new());
         self.avoided.retain(|_, since| now - *since < AVOID_RELAY_FOR);
         self.pending.retain(|_, pending| now - pending.inquiry.asked < PATIENCE * 2);
+        // Finding out means opening a host's slices, which is not worth doing for a whole grid that is late.
+        let is_backlogged = self.pending.len() > MOST_DIRECT;
         for inquiry in self
             .pending
             .values()
             .map(|it| &it.inquiry)
             .filter(|it| now - it.asked > PATIENCE / 2 && it.patience() >= PATIENCE)
         {
-            inquiry.rest.get_or_init(|| LONGEST_REST * u32::from(world.hosts_a_large_gateway(inquiry.controller)));
+            inquiry.rest.get_or_init(|| {
+                LONGEST_REST * u32::from(is_backlogged || world.hosts_a_large_gateway(inquiry.controller))
+            });
         }
         for (&id, pending) in self.pending.iter_mut().filter(|(_, it)| it.due.is_some_and(|due| due <= now)) {
             let controller = pending.inquiry.controller;

@@ -16,8 +16,9 @@ use poletop_trust::{Credentials, Role};
 
 use crate::config::Config;
 
-/// With this many outputs waiting it is the keeper that waits, never control.
-const MAX_OUTPUTS: usize = 64;
+/// With this many outputs waiting it is the keeper that waits, never control. It is room for a few batches of permits.
+const MAX_OUTPUTS: usize = 1_024;
+const MAX_ERRANDS: usize = 64;
 
 /// What the daemon tells a keeper. No method may wait, and dropping it stops the keeper.
 pub trait Keeper: Send {
@@ -58,7 +59,7 @@ pub enum Output {
 }
 
 /// Starts a keeper, which hands its outputs to the function that it is given.
-pub type StartKeeper = fn(&Config, &Credentials, Box<dyn Fn(Output) + Send>) -> Result<Box<dyn Keeper>>;
+pub type StartKeeper = fn(&Config, &Credentials, Box<dyn Fn(Output) + Send + Sync>) -> Result<Box<dyn Keeper>>;
 
 /// `start`, if this controller can be a keeper. It is then an error to have none.
 pub(crate) fn needed(
@@ -73,6 +74,8 @@ pub(crate) fn needed(
 pub(crate) struct Running {
     /// Dropped first, so that a service that is waiting for room can stop.
     pub outputs: Receiver<Output>,
+    /// A look at a large grid has a thousand, each of which may need a handshake. They must not come before Raft's messages.
+    pub errands: Receiver<Output>,
     pub service: Box<dyn Keeper>,
 }
 
@@ -86,11 +89,17 @@ impl Running {
     ) -> Result<Option<Running>> {
         let Some(start) = needed(start, config, credentials)? else { return Ok(None) };
         let (sender, outputs) = sync_channel(MAX_OUTPUTS);
+        let (errand_sender, errands) = sync_channel(MAX_ERRANDS);
         let output = Box::new(move |output| {
-            if sender.send(output).is_ok() {
+            let queue = if matches!(output, Output::Inquire(_)) { &errand_sender } else { &sender };
+            if queue.send(output).is_ok() {
                 let _ = waker.wake();
             }
         });
-        Ok(Some(Running { outputs, service: start(config, credentials, output).context("cannot start the keeper")? }))
+        Ok(Some(Running {
+            outputs,
+            errands,
+            service: start(config, credentials, output).context("cannot start the keeper")?,
+        }))
     }
 }

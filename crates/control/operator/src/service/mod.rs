@@ -80,7 +80,7 @@ pub struct Service {
 
 impl Service {
     /// `output` is called on the service's thread.
-    pub fn start(config: ServiceConfig, output: impl Fn(Output) + Send + 'static) -> io::Result<Service> {
+    pub fn start(config: ServiceConfig, output: impl Fn(Output) + Send + Sync + 'static) -> io::Result<Service> {
         let (inputs, queue) = queues::open();
         let headcounts = Arc::<Headcounts>::default();
         let (own_inputs, own_headcounts) = (inputs.clone(), headcounts.clone());
@@ -94,7 +94,7 @@ impl Service {
 pub fn start_keeper(
     config: &poletop_edge::Config,
     credentials: &Credentials,
-    output: Box<dyn Fn(Output) + Send>,
+    output: Box<dyn Fn(Output) + Send + Sync>,
 ) -> anyhow::Result<Box<dyn Keeper>> {
     let api = config.api.context("a keeper needs an `api` address")?;
     let keepers = config.keepers.iter().map(|keeper| keeper.contact()).collect();

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{self, Duration, SystemTime};
 use std::{io, thread};
 
-use poletop_controller::inspect::{Errand, Letter};
+use poletop_controller::inspect::Letter;
 use poletop_controller::{Canvass, Instant};
 use poletop_keeper::{
     Action, Answer, BackupDraft, CensusJob, Chore, Compiled, Config, CoverJob, Covered, Done, Job, Keeper,
@@ -69,7 +69,6 @@ pub enum Input {
     Status(oneshot::Sender<Status>),
     Snapshot(oneshot::Sender<Snapshot>),
     Backup(oneshot::Sender<Result<BackupDraft, String>>),
-    Errands(Vec<Errand>),
     Replies {
         relay: NodeId,
         replies: Vec<Letter<Vec<u8>>>,
@@ -96,7 +95,7 @@ pub struct Asked {
 
 struct Worker {
     config: ServiceConfig,
-    output: Box<dyn Fn(Output) + Send>,
+    output: Arc<dyn Fn(Output) + Send + Sync>,
     inputs: Inputs,
     inspectors: Arc<Inspectors>,
     headcounts: Arc<Headcounts>,
@@ -119,7 +118,7 @@ struct Worker {
 
 pub fn run(
     config: ServiceConfig,
-    output: Box<dyn Fn(Output) + Send>,
+    output: Box<dyn Fn(Output) + Send + Sync>,
     inputs: Inputs,
     headcounts: Arc<Headcounts>,
     queue: &Queues,
@@ -147,12 +146,13 @@ pub fn run(
     keeper.trust_administrators(Box::new(move |statement, signature| {
         trust.administrator_who_signed(statement, signature)
     }));
-    let (errands, writer) = (inputs.clone(), Writer::new(store, inputs.clone()));
+    let output = Arc::<dyn Fn(Output) + Send + Sync>::from(output);
+    let (errands, writer) = (output.clone(), Writer::new(store, inputs.clone()));
     let launcher = Launcher {
         program: config.compiler.clone(),
         limits: config.limits,
         credentials: config.credentials.clone(),
-        send_errands: Arc::new(move |all| _ = errands.offer(Input::Errands(all))),
+        send_errands: Arc::new(move |all| all.into_iter().map(Output::Inquire).for_each(&*errands)),
     };
     let (planner, inspectors) = (Arc::new(Process::new(launcher.clone())), Arc::new(Inspectors::new(&launcher)));
     let (server, refused_at, tickets, changes, reads) = Default::default();
@@ -254,7 +254,6 @@ impl Worker {
             Input::Status(reply) => drop(reply.send(self.keeper.status())),
             Input::Snapshot(reply) => drop(reply.send(self.keeper.snapshot())),
             Input::Backup(reply) => drop(reply.send(self.keeper.draft_backup())),
-            Input::Errands(errands) => errands.into_iter().map(Output::Inquire).for_each(&self.output),
             Input::Replies { relay, replies } => self.inspectors.deliver(relay, &replies),
             Input::PermitRequests { relay, requests } => self.keeper.handle_permit_requests(relay, requests),
             Input::Covered(covered) => self.keeper.handle_covered(covered),

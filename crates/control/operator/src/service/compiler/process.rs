@@ -38,6 +38,8 @@ pub struct Launcher {
 pub struct Process {
     launcher: Launcher,
     running: Mutex<Option<Running>>,
+    /// The way to the last process that was given work. `running` is locked for as long as a whole plan takes to pack.
+    mail: Mutex<Option<(Sender<ToCompiler>, Waiting)>>,
     pace: Mutex<Pace>,
 }
 
@@ -57,7 +59,12 @@ type Outcome = Result<Vec<u8>, String>;
 
 impl Process {
     pub fn new(launcher: Launcher) -> Process {
-        Process { pace: Mutex::new(Pace::new(launcher.limits.deadline)), launcher, running: Mutex::default() }
+        Process {
+            pace: Mutex::new(Pace::new(launcher.limits.deadline)),
+            launcher,
+            running: Mutex::default(),
+            mail: Mutex::default(),
+        }
     }
 
     /// Blocks until the job is done or has failed.
@@ -96,15 +103,20 @@ impl Process {
 
     /// They are dropped unless the process is at work.
     pub fn deliver(&self, relay: NodeId, replies: &[Letter<Vec<u8>>]) {
-        let is_at_work = |running: &&Running| lock(&running.waiting).as_ref().is_some_and(|all| !all.is_empty());
-        if let Some(running) = lock(&self.running).as_ref().filter(is_at_work) {
-            running.outbox.send(ToCompiler::Replies { relay, replies: replies.to_vec() }).ok();
+        if let Some((outbox, waiting)) = &*lock(&self.mail)
+            && lock(waiting).as_ref().is_some_and(|all| !all.is_empty())
+        {
+            outbox.send(ToCompiler::Replies { relay, replies: replies.to_vec() }).ok();
         }
     }
 
     /// Frees all that the process holds.
     pub fn stop(&self) {
-        let running = lock(&self.running).take();
+        let running = {
+            let mut slot = lock(&self.running);
+            *lock(&self.mail) = None;
+            slot.take()
+        };
         drop(running);
     }
 
@@ -139,6 +151,7 @@ impl Process {
         let mut slot = lock(&self.running);
         let alive = slot.take().filter(|running| lock(&running.waiting).is_some());
         let running = slot.insert(alive.map_or_else(|| Running::start(&self.launcher), Ok)?);
+        *lock(&self.mail) = Some((running.outbox.clone(), running.waiting.clone()));
         running.last_id += 1;
         let (tell, outcome) = mpsc::channel();
         if let Some(waiting) = lock(&running.waiting).as_mut() {
