@@ -4,7 +4,8 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use poletop_controller::inspect::{Batch, Checkup, Form, Letter, Question, Reply, SiteSurvey, Survey, Tally};
+use poletop_controller::inspect::{Batch, Builds, Checkup, Form, Letter, Question, Reply, SiteSurvey, Survey, Tally};
+use poletop_edge::BUILD;
 use poletop_language::Number;
 use poletop_plan::{Command, Input, NodeId, Output, Revision, SealedSlice, SiteId};
 use poletop_protocol::history::{Control, Cursor, InputName, InputSummary, OutputSummary, Pace, Page, Period, Spread};
@@ -56,11 +57,13 @@ impl Poles {
 
     /// As the depot would pass them on.
     pub fn answer_all(&mut self, questions: Vec<Letter<Question>>) -> Vec<Letter<Vec<u8>>> {
-        let mut batch = Batch::default();
+        let (mut batch, builds) = (Batch::default(), Builds { controller: BUILD.into(), gateways: BUILD.into() });
         for question in questions {
             let checkup = question.content.checkup();
             match checkup.and_then(|it| Some((it, self.tallies_if_well(question.controller, it)?))) {
-                Some((checkup, tallies)) => batch.add_well(now(), (question.id, checkup), &tallies, true),
+                Some((checkup, tallies)) => {
+                    batch.add_well(now(), (question.id, checkup), builds.clone(), &tallies, true)
+                }
                 None => batch.add_reply(now(), self.answer(question)),
             }
         }
@@ -110,6 +113,7 @@ impl Poles {
             revision: label.revision,
             is_computing: label.hosts[0] == host,
             silent: Vec::new(),
+            refused: Vec::new(),
             is_well: is_summed_up && label.hosts[0] == host,
         });
         sites.collect()
@@ -141,7 +145,7 @@ impl Poles {
 
 /// As a controller packs it.
 fn packed(sites: Vec<SiteSurvey>, reports: BTreeMap<NodeId, Option<Report>>) -> Vec<u8> {
-    Reply::Surveyed(Survey { sites, reports, living: Vec::new() }).pack()
+    Reply::Surveyed(Survey { sites, reports, ..Survey::default() }).pack()
 }
 
 /// It passes for a voltage or for a power, and compresses as badly as a real one.

@@ -268,13 +268,14 @@ impl Atlas {
                     revision: site.label.revision,
                     is_computing,
                     silent: Vec::new(),
+                    refused: Vec::new(),
                     is_well,
                 }
             };
             let mut sites = Vec::from_iter(sites.iter().map(|&at| survey(&self.sites[at])));
             sites.sort_unstable_by_key(|it| it.site);
             let digest = Checkup::digest_of_slices(sites.iter().map(|it| (it.site, it.revision)));
-            (host, (digest, Arc::new(Reply::Surveyed(Survey { sites, reports: BTreeMap::new(), living: Vec::new() }))))
+            (host, (digest, Arc::new(Reply::Surveyed(Survey { sites, ..Survey::default() }))))
         };
         self.expected.get_or_init(|| self.by_host().par_iter().map(of_host).collect())
     }

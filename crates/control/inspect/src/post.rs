@@ -5,7 +5,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use poletop_controller::inspect::{Errand, Letter, Question, Reply, Sum, Tally};
+use poletop_controller::inspect::{Builds, Errand, Letter, Question, Reply, Sum, Tally};
 use poletop_plan::NodeId;
 use poletop_protocol::report::LONGEST_REST;
 use rayon::prelude::*;
@@ -22,6 +22,8 @@ const AVOID_RELAY_FOR: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// Fewer are opened by the waiter itself.
 const REPLIES_FOR_A_CORE: usize = 64;
+/// Of questions that this board carries itself. Each takes a handshake, on the thread that also carries its heartbeats.
+const MOST_DIRECT: usize = 2_500;
 const MAX_BATCHES: usize = 16_384;
 
 type Batch = (NodeId, Instant, Vec<Letter<Vec<u8>>>);
@@ -46,6 +48,8 @@ pub struct Inquiry {
     pub is_a_checkup: bool,
     /// With its size on the way.
     reply: OnceLock<(Arc<Reply>, usize)>,
+    /// Set if the host is well. Any other has them in its reply.
+    builds: OnceLock<Builds>,
     /// Set before the reply, if the host is well and what its relay summed can be used.
     pub subtotal: OnceLock<Arc<Subtotal>>,
 }
@@ -60,6 +64,10 @@ pub struct Subtotal {
 impl Inquiry {
     pub fn reply(&self) -> Option<&Reply> {
         self.reply.get().map(|(reply, _)| &**reply)
+    }
+
+    pub fn builds(&self) -> Option<&Builds> {
+        self.builds.get().or(self.survey().map(|survey| &survey.builds))
     }
 
     pub fn reply_bytes(&self) -> usize {
@@ -129,6 +137,7 @@ impl Post {
             rest: OnceLock::new(),
             is_a_checkup: question.checkup().is_some(),
             reply: OnceLock::new(),
+            builds: OnceLock::new(),
             subtotal: OnceLock::new(),
         });
         state.last_id += 1;
@@ -197,14 +206,15 @@ impl State {
     /// If two relays have spoken for one host, the second's tallies would count it again.
     fn take_sum(&mut self, relay: NodeId, Sum { ids, tallies }: Sum) {
         let mut answered = Vec::new();
-        for id in &ids {
+        for (builds, id) in ids.iter().flat_map(|(builds, ids)| ids.iter().map(move |id| (builds, id))) {
             if self.pending.get(id).is_some_and(|it| it.relays.contains(&relay) && it.expected.is_some()) {
+                self.pending[id].inquiry.builds.set(builds.clone()).ok();
                 answered.extend(self.pending.remove(id));
             }
         }
         let groups =
             BTreeSet::from_iter(answered.iter().filter_map(|it| it.question.checkup()).flat_map(|it| &*it.groups));
-        let is_sound = answered.len() == ids.len() && tallies.keys().eq(groups);
+        let is_sound = answered.len() == ids.values().flatten().count() && tallies.keys().eq(groups);
         let subtotal = Arc::new(Subtotal { hosts: answered.iter().map(|it| it.inquiry.controller).collect(), tallies });
         for (inquiry, reply) in answered.into_iter().filter_map(|it| Some((it.inquiry, it.expected?))) {
             if is_sound {
@@ -231,12 +241,17 @@ impl State {
                 LONGEST_REST * u32::from(is_backlogged || world.hosts_a_large_gateway(inquiry.controller))
             });
         }
+        let mut direct = self.pending.values().filter(|it| it.relays.last() == Some(&me)).count();
         for (&id, pending) in self.pending.iter_mut().filter(|(_, it)| it.due.is_some_and(|due| due <= now)) {
             let controller = pending.inquiry.controller;
             let Some(site) = world.site_of(controller) else { continue };
             self.avoided.extend(pending.relays.last().map(|&relay| (relay, now)));
             let depots = if site.label.depots.contains(&me) { &[] } else { &site.label.depots[..] };
             let relay = depots.iter().copied().find(|depot| !self.avoided.contains_key(depot)).unwrap_or(me);
+            direct += usize::from(relay == me);
+            if relay == me && direct > MOST_DIRECT {
+                continue;
+            }
             pending.relays.push(relay);
             pending.due = (relay != me).then_some(now + RELAY_PATIENCE);
 

@@ -26,6 +26,9 @@ impl Inspector {
         let surveyed = self.survey(&world, (0..world.sites.len()).filter(has_another_slice));
         let whole = checked.overlaid_with(surveyed);
         let mut sites: Vec<_> = whole.sites.par_iter().map(|&site| describe(&whole, site, snapshot.due)).collect();
+        let controller_builds = add_up(sites.iter().filter_map(|site| Some((site.build.as_deref()?, 1))));
+        let gateway_builds =
+            add_up(sites.iter().flat_map(|site| &site.gateway_builds).map(|(it, &count)| (&**it, count)));
         let mut omitted = BTreeMap::new();
         for site in sites.extract_if(.., |site| only_troubled && site.is_untroubled()) {
             *omitted.entry(site.state).or_default() += 1;
@@ -35,9 +38,21 @@ impl Inspector {
             revision: world.revision.0,
             sites,
             omitted,
+            controller_builds,
+            gateway_builds,
             refresh_ms: whole.refresh.as_millis() as u32,
         })
     }
+}
+
+/// By build. A gateway that a simulated plant runs has none.
+fn add_up<'a>(counts: impl Iterator<Item = (&'a str, usize)>) -> BTreeMap<String, usize> {
+    let named = counts.filter(|&(build, count)| !build.is_empty() && count > 0);
+    itertools::Itertools::into_grouping_map(named)
+        .sum()
+        .into_iter()
+        .map(|(build, all)| (build.to_owned(), all))
+        .collect()
 }
 
 fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
@@ -93,7 +108,11 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
     let unasked =
         gateways.iter().filter(|(it, report)| holder.is_none() && report.is_none() && !picture.is_silent(index, it.id));
     let silent = holder.iter().flat_map(|holder| silent_neighbours(picture, holder));
+    let left_out = hosts.first().and_then(|&first| picture.builds_at(first)).filter(|_| is_well);
+    let reported = gateways.iter().filter_map(|&(_, report)| Some((&*report?.build, 1)));
     Site {
+        build: picture.builds_at(namesake).map(|it| it.controller.to_string()).filter(|it| !it.is_empty()),
+        gateway_builds: add_up(reported.chain(left_out.map(|it| (&*it.gateways, site.gateway_count())))),
         name: world.name(index),
         state,
         home_answers: at_home.is_some(),

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use poletop_controller::inspect::{Checkup, InputRanges, Question, Reply, SiteSurvey, Survey};
+use poletop_controller::inspect::{Builds, Checkup, InputRanges, Question, Reply, SiteSurvey, Survey};
 use poletop_keeper::Bounds;
 use poletop_plan::{NodeId, SiteId};
 use poletop_protocol::report::Report;
@@ -274,6 +274,10 @@ impl Picture<'_> {
     /// `None` if the controller has not replied.
     pub fn surveys_by(&self, controller: NodeId) -> Option<&[SiteSurvey]> {
         Some(&self.inquiries.get(&controller)?.survey()?.sites)
+    }
+
+    pub fn builds_at(&self, controller: NodeId) -> Option<&Builds> {
+        self.inquiries.get(&controller)?.builds()
     }
 
     /// Only the site's own hosts are believed. `None` if the gateway is silent, or none of them has asked it.

@@ -1,5 +1,6 @@
-//! Why devices are not read, as their gateways tell it.
+//! Why devices are not read, as their gateways and hosts tell it.
 
+use itertools::Itertools;
 use poletop_protocol::report::Report;
 
 use crate::api::Trouble;
@@ -11,7 +12,21 @@ use crate::world::{Atlas, Gateway, SiteIndex};
 pub fn at_site(picture: &Picture, site: SiteIndex) -> Vec<Trouble> {
     let gateways = picture.world.sites[site].gateways().iter();
     let told = gateways.filter_map(|gateway| Some((gateway, picture.report(site, gateway.id)?.report)));
-    told.flat_map(|(gateway, report)| at_gateway(picture.world, gateway, report)).collect()
+    let unread = told.flat_map(|(gateway, report)| at_gateway(picture.world, gateway, report));
+    unread.chain(refused(picture, site)).collect()
+}
+
+/// The devices whose readings a host does not believe.
+fn refused(picture: &Picture, index: SiteIndex) -> impl Iterator<Item = Trouble> {
+    let site = &picture.world.sites[index];
+    let surveys = picture.surveys_at(index).flat_map(|survey| &survey.sites).filter(|it| it.site == site.label.site);
+    let gateways = surveys.flat_map(|survey| &survey.refused).unique().filter_map(|&id| site.gateway(id));
+    gateways.flat_map(|gateway| &gateway.inputs).map(|(input, _)| &input.device).unique().map(|device| Trouble {
+        table: device.table.to_string(),
+        device: device.id.to_string(),
+        why: "its gateway sends values beyond what its devices could read, so it is ignored".to_owned(),
+        too_slow: false,
+    })
 }
 
 fn at_gateway<'a>(world: &'a Atlas, gateway: &'a Gateway, report: &'a Report) -> impl Iterator<Item = Trouble> {

@@ -18,6 +18,7 @@ use crate::{Gateway, Instant, Source, Write};
 
 #[derive(Default)]
 pub struct Inspection {
+    build: Arc<str>,
     /// They are answered at the end of the next `advance`, when leases and states are up to date.
     queries: BTreeMap<(NodeId, u64), Query>,
     /// Until then a long reply may still be on the link. Another would stand before the frames that renew leases.
@@ -36,6 +37,12 @@ impl Inspection {
 }
 
 impl Gateway {
+    /// Of the binary that runs it, for operators.
+    pub fn with_build(mut self, build: &str) -> Gateway {
+        self.inspection.build = build.into();
+        self
+    }
+
     /// Whether the driver's writes to an output are getting through, and if not, why not, in a phrase for an operator.
     /// It changes only what operators are shown: the gateway goes on writing.
     pub fn handle_status(&mut self, device: &DeviceName, output: &Arc<str>, status: Result<(), String>) {
@@ -111,6 +118,7 @@ impl Gateway {
         let (now, devices) = (self.out.now, &self.devices);
         let mut report = Report {
             revision: self.assignment.as_ref().map(|assignment| assignment.revision).unwrap_or_default(),
+            build: self.inspection.build.clone(),
             served_by: self.served_by(),
             calendar: devices.sensors.day_and_hour(now),
             troubles: self.troubles(),

@@ -35,6 +35,8 @@ pub struct Query {
 /// All that a gateway knows at one moment. It names everything, so it can be read whatever plan the gateway has.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
+    /// Of the gateway's binary. It is empty if the driver has not named it.
+    pub build: Arc<str>,
     /// Of its assignment, or 0.
     pub revision: Revision,
     /// The host whose answer it has applied, unless that is too old to hold a lease.

@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use poletop_inspect::api::{self, Site, SiteState, Trouble};
+use poletop_language::counted;
 
 use crate::cluster::Cluster;
 use crate::columns::{align, some_of};
@@ -19,10 +20,12 @@ impl Sites {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let mut answer = self.cluster.client()?.sites()?;
         let summary = summary(&answer);
+        let is_mixed = builds(&answer).len() > 1;
         answer.sites.retain(|site| !self.troubled || !is_well(site.state) || !troubles(site).is_empty());
         self.cluster.print(&answer, |answer| {
             let header = ["site", "state", "holder", "gateways", "slice", ""].map(str::to_owned).to_vec();
-            let mut lines = align([header].into_iter().chain(answer.sites.iter().map(row)));
+            let mut lines = align([header].into_iter().chain(answer.sites.iter().map(|site| row(site, is_mixed))));
+            lines.extend(builds(answer).into_iter().map(|build| format!("build {build}")));
             lines.push(summary);
             lines
         })?;
@@ -48,6 +51,17 @@ pub fn summary(answer: &api::Sites) -> String {
         silent.unwrap_or_default(),
         warning.unwrap_or_default()
     )
+}
+
+/// A line for each.
+pub fn builds(api::Sites { controller_builds, gateway_builds, .. }: &api::Sites) -> Vec<String> {
+    let mut users = BTreeMap::<_, Vec<_>>::new();
+    for (counts, kind) in [(controller_builds, "controller"), (gateway_builds, "gateway")] {
+        for (build, &count) in counts {
+            users.entry(build).or_default().push(counted(count, kind));
+        }
+    }
+    users.into_iter().map(|(build, users)| format!("{build}, on {}", users.join(" and "))).collect()
 }
 
 fn failsafes(sites: &[Site]) -> String {
@@ -97,12 +111,19 @@ fn is_well(state: SiteState) -> bool {
     matches!(state, SiteState::Home | SiteState::Idle)
 }
 
-fn row(site: &Site) -> Vec<String> {
+/// Builds are named only if the grid has several.
+fn row(site: &Site, is_mixed: bool) -> Vec<String> {
     let known = [site.holder.clone(), site.slice_revision.map(|it| it.to_string())];
     let [holder, slice] = known.map(|cell| cell.unwrap_or("-".to_owned()));
     let mut remarks = troubles(site);
     if site.silent_optional_gateways > 0 && site.silent_optional_gateways == site.silent_gateways.len() {
         remarks.push(format!("silent gateways, with only optional inputs: {}", some_of(&site.silent_gateways)));
+    }
+    if is_mixed {
+        remarks.extend(site.build.iter().map(|build| format!("runs {build}")));
+        remarks.extend(
+            site.gateway_builds.iter().map(|(build, &count)| format!("{} on {build}", counted(count, "gateway"))),
+        );
     }
     vec![site.name.clone(), site.state.to_string(), holder, site.gateways.to_string(), slice, remarks.join("; ")]
 }

@@ -16,6 +16,8 @@ struct Shown<'a> {
     status: &'a api::Status,
     /// In words. `poletop sites --json` has the rest.
     sites: Option<String>,
+    /// How many nodes run each build, in words too.
+    builds: Vec<String>,
     /// Which live sites a saved revision has not reached, and why.
     overdue: Vec<String>,
     /// How many an older revision still drives, by their gateways' word. `None` if the sites could not be asked.
@@ -42,15 +44,17 @@ impl Status {
         let known = sites.iter().flatten().next();
         let outdated_devices = known.map(|it| it.sites.iter().map(|site| site.outdated_devices).sum());
         let troubles = known.iter().flat_map(|it| &it.sites).flat_map(|site| site.troubles.clone()).collect();
+        let builds = known.map(sites::builds).unwrap_or_default();
         let outdated = known.and_then(sites::outdated_devices);
         let sites =
             sites.map(|sites| sites.map_or_else(|error| format!("not known: {error}"), |it| sites::summary(&it)));
-        self.cluster.print(&Shown { status: &status, sites, overdue, outdated_devices, outdated, troubles }, lines)?;
+        self.cluster
+            .print(&Shown { status: &status, sites, builds, overdue, outdated_devices, outdated, troubles }, lines)?;
         Ok(if status.role == Role::Leader { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 
-fn lines(Shown { status, sites, overdue, outdated, troubles, .. }: &Shown) -> Vec<String> {
+fn lines(Shown { status, sites, builds, overdue, outdated, troubles, .. }: &Shown) -> Vec<String> {
     let deployed = |program: &Deployed| format!("{}, since revision {}", program.name, program.revision);
     let mut lines = Vec::new();
     if status.role != Role::Leader {
@@ -66,6 +70,7 @@ fn lines(Shown { status, sites, overdue, outdated, troubles, .. }: &Shown) -> Ve
     lines.extend(status.compiling.iter().map(|job| format!("compiling {}, since {} s ago", job.what, job.for_s)));
     lines.extend(status.under_way.iter().map(|work| format!("under way {work}")));
     lines.extend(sites.iter().map(|sites| format!("sites     {sites}")));
+    lines.extend(builds.iter().map(|build| format!("build     {build}")));
     lines.extend(outdated.iter().map(|outdated| format!("BEHIND    {outdated}")));
     lines.extend(overdue.iter().map(|overdue| format!("OVERDUE   {overdue}")));
     lines.extend(sites::unread_devices(troubles));

@@ -24,6 +24,11 @@ pub struct Sites {
     /// With `troubled`, how many sites in each state have been left out.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub omitted: BTreeMap<SiteState, usize>,
+    /// How many of the controllers that answer run each build, and how many of the gateways. Omitted sites count too.
+    #[serde(default)]
+    pub controller_builds: BTreeMap<String, usize>,
+    #[serde(default)]
+    pub gateway_builds: BTreeMap<String, usize>,
     /// Asking again sooner brings the same answer.
     pub refresh_ms: u32,
 }
@@ -34,6 +39,12 @@ pub struct Site {
     pub name: String,
     pub state: SiteState,
     pub home_answers: bool,
+    /// What its own controller runs, if that answers.
+    #[serde(default)]
+    pub build: Option<String>,
+    /// How many of its gateways run each build, of those that answer.
+    #[serde(default)]
+    pub gateway_builds: BTreeMap<String, usize>,
     /// Who may compute it, best first.
     pub hosts: Vec<String>,
     /// The host that most of its gateways are served by. With no such host, the first that is computing the site.

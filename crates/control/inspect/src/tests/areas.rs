@@ -1,10 +1,13 @@
 //! Looks whose cost at the keeper does not grow with the devices: sums by area, and excerpts.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use poletop_plan::ColumnLimit;
 
 use super::rig::Village;
 use super::{FEEDER_SUM, LIMIT, OPTIONAL, REQUIRED, until};
-use crate::api::{Cell, Devices, Feeder, ModelQuery, Table};
+use crate::api::{Cell, Devices, Feeder, ModelQuery, Table, Trouble};
 use crate::census::{cell, rows_of};
 
 /// With limits of 5.5 kW, and every inverter producing 2.
@@ -92,4 +95,33 @@ fn a_question_about_one_feeder_runs_the_reference_on_that_feeder_alone() {
     assert!((total - count("bus") as f64).abs() < 0.5 && rows.bad_keys[0].why.contains("no feeder `f9`"));
     assert_eq!(inspector.devices(now, Some("feeder:f2"), false).unwrap().setpoints[0].rows.len(), count("inverter"));
     village.why("limit", "f2i1", |account| account.readings.len() == count("bus"));
+}
+
+#[test]
+fn every_nodes_build_is_counted_once_and_shown_at_its_site() {
+    let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
+    village.network().give_build("p2", "old");
+    village.network().give_build("bus/f1b5", "old");
+    let counts = |new, old| [("new".to_owned(), new), ("old".to_owned(), old)].into();
+    let buses = rows_of(&village.inspector.atlas(&village.snapshot).unwrap().deployed, "bus").count();
+    let sites = until(|| village.inspector.sites(&village.snapshot, true).unwrap(), |it| it.sites.is_empty());
+    assert_eq!((sites.controller_builds, sites.gateway_builds), (counts(11, 1), counts(buses - 1, 1)));
+    village.site("p2", |it| it.build.as_deref() == Some("old") && it.gateway_builds == counts(it.gateways - 1, 1));
+}
+
+#[test]
+fn a_gateway_whose_shares_are_refused_is_named_though_it_answers_and_its_readings_are_optional() {
+    let village = Village::start_with(&format!("{LIMIT} {OPTIONAL} {FEEDER_SUM}"), |slice| {
+        for part in slice.parts.iter_mut().map(Arc::make_mut) {
+            if let Some(place) = part.gateways.iter().position(|leaf| &*leaf.name == "bus/f1b5") {
+                let columns = [ColumnLimit::Total { low: 0, high: 1 }].into();
+                let child = &mut Arc::make_mut(&mut part.circuit).children[part.children.len() + place];
+                Arc::make_mut(&mut child.limits)[0].columns = columns;
+            }
+        }
+    });
+    let names_it =
+        |troubles: &Vec<Trouble>| matches!(&troubles[..], [it] if it.device == "f1b5" && it.why.contains("beyond"));
+    village.site("p2", |site| names_it(&site.troubles));
+    until(|| village.inspector.why(&village.snapshot, "f1i0").unwrap().troubles, names_it);
 }

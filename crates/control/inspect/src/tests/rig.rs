@@ -107,7 +107,12 @@ impl Signatures for TrustEverySeal {
 impl Village {
     /// `rules` begin on line 4. Every bus's voltage is about 1, and changes with each sample.
     pub fn start(rules: &str) -> Village {
-        let (program, grid, slices) = compile(rules, Revision(1));
+        Village::start_with(rules, |_| {})
+    }
+
+    pub fn start_with(rules: &str, tamper: impl FnMut(&mut Slice)) -> Village {
+        let (program, grid, mut slices) = compile(rules, Revision(1));
+        slices.iter_mut().for_each(tamper);
         let (to_network, errands) = mpsc::channel();
         let (inspector, mailbox) = Inspector::new(NodeId::of(KEEPER), move |all| _ = to_network.send(all));
         let nodes = slices.iter().map(|own| Node::controller(own, &slices)).chain(gateways(&grid, &slices)).collect();
@@ -193,7 +198,7 @@ fn gateways(grid: &Grid, slices: &[Slice]) -> impl Iterator<Item = Node> {
             signatures: Box::new(TrustEverySeal),
             security: Box::new(Unsecured { me: id, is_gateway: true }),
         };
-        let gateway = Box::new(Gateway::new(Instant(0), config, gateway::Saved::default()));
+        let gateway = Box::new(Gateway::new(Instant(0), config, gateway::Saved::default()).with_build("new"));
         let bus = DeviceName { table: "bus".into(), id: cell("id").into() };
         let sheet = &grid.sheets["inverter"];
         let inverter = |row| DeviceName { table: "inverter".into(), id: sheet.cell(row, 0).into() };
@@ -218,7 +223,7 @@ impl Node {
         let kept = all.iter().filter(|slice| own.keeps.contains(&slice.label.site));
         let stored =
             controller::Stored { slices: kept.map(|it| it.seal(|_| Vec::new())).collect(), earlier: Vec::new() };
-        let machine = Machine::Controller(Box::new(Controller::new(Instant(0), config, stored)));
+        let machine = Machine::Controller(Box::new(Controller::new(Instant(0), config, stored).with_build("new")));
         Node { name: own.name(), id, due: Instant(0), machine }
     }
 }
@@ -229,6 +234,16 @@ impl Network {
             Some(Node { machine: Machine::Gateway(gateway, ..), .. }) => gateway,
             _ => panic!("there is no gateway {name}"),
         }
+    }
+
+    pub fn give_build(&mut self, name: &str, build: &str) {
+        let at = self.nodes.iter().position(|node| node.name == name).unwrap();
+        let node = self.nodes.remove(at);
+        let machine = match node.machine {
+            Machine::Controller(it) => Machine::Controller(it.with_build(build).into()),
+            Machine::Gateway(it, bus, inverters) => Machine::Gateway(it.with_build(build).into(), bus, inverters),
+        };
+        self.nodes.insert(at, Node { machine, ..node });
     }
 
     fn step(&mut self) {

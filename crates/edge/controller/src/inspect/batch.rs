@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Checkup, Letter, Reply, Sum, Tally};
+use super::{Builds, Checkup, Letter, Reply, Sum, Tally};
 use crate::Instant;
 
 /// A relay holds a reply this long for others to join it.
@@ -32,9 +32,16 @@ impl Batch {
     }
 
     /// The groups are the keeper's, so a host can add only to those in which it has devices.
-    pub fn add_well(&mut self, now: Instant, (id, checkup): (u64, &Checkup), tallies: &[Tally], is_last: bool) {
+    pub fn add_well(
+        &mut self,
+        now: Instant,
+        (id, checkup): (u64, &Checkup),
+        builds: Builds,
+        tallies: &[Tally],
+        is_last: bool,
+    ) {
         let (sum, due) = self.sums.entry(checkup.round).or_insert((Sum::default(), now + SUM_FOR));
-        sum.ids.push(id);
+        sum.ids.entry(builds).or_default().push(id);
         for (&group, tally) in checkup.groups.iter().zip(tallies) {
             sum.tallies.entry(group).or_default().add(tally);
         }

@@ -49,6 +49,7 @@ impl Survey {
         slices: impl Iterator<Item = &'s Arc<Slice>>,
         form: Option<(&Form, u32)>,
     ) -> Inspection {
+        self.builds.gateways = self.reports.values().flatten().next().map(|it| it.build.clone()).unwrap_or_default();
         let own = Vec::from_iter(slices.filter(|slice| slice.label.hosts.first() == Some(&host)));
         let well = Vec::from_iter(own.iter().filter_map(|slice| self.vouch_for(slice, &checkup.ranges)));
         let has_nothing_to_tell = well.len() == own.len()
@@ -64,7 +65,7 @@ impl Survey {
             _ => None,
         };
         if has_nothing_to_tell && let Some(tallies) = tallies() {
-            return Inspection::Well(id, tallies);
+            return Inspection::Well(id, self.builds, tallies);
         }
         for (place, gateways) in well.into_iter().filter(|_| checkup.groups.is_empty()) {
             self.reports.retain(|gateway, _| !gateways.contains(gateway));
@@ -77,7 +78,7 @@ impl Survey {
     fn vouch_for(&self, slice: &Slice, ranges: &InputRanges) -> Option<(usize, BTreeSet<NodeId>)> {
         let (label, host) = (&slice.label, *slice.label.hosts.first()?);
         let place = self.sites.iter().position(|it| (it.site, it.revision) == (label.site, label.revision))?;
-        if self.sites[place].is_computing == slice.parts.is_empty() {
+        if self.sites[place].is_computing == slice.parts.is_empty() || !self.sites[place].refused.is_empty() {
             return None;
         }
         let (mut gateways, mut planned) = (BTreeSet::new(), 0);
@@ -86,6 +87,7 @@ impl Survey {
             let Some(Some(report)) = self.reports.get(&gateway) else { return None };
             let is_well = report.revision == slice.label.revision
                 && report.served_by.is_none_or(|server| server == host)
+                && report.build == self.builds.gateways
                 && report.troubles.is_empty()
                 && leaf.inputs.iter().all(|input| is_read(input, report, ranges))
                 && leaf.outputs.iter().all(|output| is_controlled(output, part.revision, report));

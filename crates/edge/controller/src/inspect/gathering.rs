@@ -86,7 +86,7 @@ impl Gathering {
         let gap = GAP.min(LONGEST_SPREAD / gateways.len().max(1) as u32);
         let reports = gateways.iter().map(|&gateway| (gateway, None)).collect();
         let awaited = gateways.into_iter().zip(0..).map(|(gateway, place)| (gateway, (out.now + gap * place, 0)));
-        let survey = Survey { sites: sites.unwrap_or_default(), reports, living: Vec::new() };
+        let survey = Survey { sites: sites.unwrap_or_default(), reports, ..Survey::default() };
         let (began, awaited) = (out.now, awaited.collect());
         Gathering {
             asker,
@@ -239,7 +239,7 @@ impl Gatherings {
             }
             awaited.keys().for_each(|&gateway| ended.give_page(gateway, Page::under_way()));
             awaited.retain(|gateway, _| !self.all.iter().any(|it| it.is_lingering && it.awaited.contains_key(gateway)));
-            let survey = Survey { sites: Vec::new(), reports: BTreeMap::new(), living: Vec::new() };
+            let survey = Survey { sites: Vec::new(), reports: BTreeMap::new(), ..Survey::default() };
             let history = self.all[at].history.clone();
             self.all.insert(
                 at,

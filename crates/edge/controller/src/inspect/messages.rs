@@ -1,6 +1,7 @@
 //! What a keeper may ask of a controller, and what it is told.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use poletop_plan::{NodeId, PlanName, Revision, SiteId};
 use poletop_protocol::history::{Cursor, Pace};
@@ -20,7 +21,7 @@ pub enum Inspection {
     /// Each is a packed [`Reply`], which is opened away from the control thread.
     Replies(Vec<Letter<Vec<u8>>>),
     /// The reply to a checkup of a host that has nothing to tell, with a tally for each group.
-    Well(u64, Vec<Tally>),
+    Well(u64, Builds, Vec<Tally>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,8 +62,8 @@ pub enum Reply {
 /// A relay's reply for several hosts that are well.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Sum {
-    /// Of the questions that they were asked.
-    pub ids: Vec<u64>,
+    /// Of the questions that they were asked, by what they run.
+    pub ids: BTreeMap<Builds, Vec<u64>>,
     /// By group.
     pub tallies: BTreeMap<u32, Tally>,
 }
@@ -72,8 +73,16 @@ impl Sum {
     pub const SENDER: NodeId = NodeId(0);
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+/// What one host runs, and the gateways whose reports it has left out. Those all run the same.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Builds {
+    pub controller: Arc<str>,
+    pub gateways: Arc<str>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Survey {
+    pub builds: Builds,
     pub sites: Vec<SiteSurvey>,
     /// For each gateway that was asked. A silent one has none.
     pub reports: BTreeMap<NodeId, Option<Report>>,
@@ -90,6 +99,8 @@ pub struct SiteSurvey {
     pub is_computing: bool,
     /// The parents and children that those parts do not hear.
     pub silent: Vec<SiteId>,
+    /// The gateways whose shares they refuse, as more than their devices could have read.
+    pub refused: Vec<NodeId>,
     /// A checkup found nothing amiss, so its gateways' reports are left out.
     pub is_well: bool,
 }

@@ -13,6 +13,7 @@ mod tally;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use batch::Batch;
@@ -39,6 +40,7 @@ const RECALLED_BURST: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(crate) struct Inquiries {
+    build: Arc<str>,
     /// Who may ask until there is a slice to say so.
     first_askers: Vec<NodeId>,
     /// For the keeper on this board: when each relay was last sent an errand.
@@ -60,16 +62,22 @@ impl Inquiries {
         Inquiries { first_askers, ..Inquiries::default() }
     }
 
-    fn hear_well(&mut self, now: Instant, (host, id): (NodeId, u64), tallies: &[Tally]) {
+    fn hear_well(&mut self, now: Instant, (host, id): (NodeId, u64), builds: Builds, tallies: &[Tally]) {
         if let Some((keeper, _, Some(checkup))) = self.awaited.remove(&(host, id)) {
             let mut others = self.awaited.values().filter(|it| it.0 == keeper).filter_map(|it| it.2.as_ref());
             let is_last = others.all(|other| other.round != checkup.round);
-            self.batches.entry(keeper).or_default().add_well(now, (id, &checkup), tallies, is_last);
+            self.batches.entry(keeper).or_default().add_well(now, (id, &checkup), builds, tallies, is_last);
         }
     }
 }
 
 impl Controller {
+    /// Of the binary that runs it, for operators.
+    pub fn with_build(mut self, build: &str) -> Controller {
+        self.inquiries.build = build.into();
+        self
+    }
+
     /// The transport has authenticated `from`.
     pub fn handle_inspection(&mut self, now: Instant, from: NodeId, bytes: &[u8]) {
         if !self.admits(from) {
@@ -110,7 +118,7 @@ impl Controller {
                         .add_reply(now, Letter { controller: from, id, content });
                 }
             }
-            Inspection::Well(id, tallies) => self.inquiries.hear_well(now, (from, id), &tallies),
+            Inspection::Well(id, builds, tallies) => self.inquiries.hear_well(now, (from, id), builds, &tallies),
             Inspection::Replies(replies) if self.inquiries.relays.contains_key(&from) => {
                 self.out.actions.push_back(Action::Inspected { relay: from, replies });
             }
@@ -195,9 +203,17 @@ impl Controller {
         let (mut sites, mut gateways) = (Vec::new(), BTreeSet::new());
         for (&site, slice) in &self.slices {
             let is_computing = self.parts.in_use_at(site, self.out.now).next().is_some();
-            let current = self.parts.in_use_at(site, self.out.now).filter(|&(_, is_current)| is_current);
-            let silent = current.flat_map(|(running, _)| running.silent_neighbours(self.out.now)).collect();
-            sites.push(SiteSurvey { site, revision: slice.label.revision, is_computing, silent, is_well: false });
+            let current = || self.parts.in_use_at(site, self.out.now).filter(|&(_, is_current)| is_current);
+            let refused = current().flat_map(|(running, _)| running.refused_gateways()).collect();
+            let silent = current().flat_map(|(running, _)| running.silent_neighbours(self.out.now)).collect();
+            sites.push(SiteSurvey {
+                site,
+                revision: slice.label.revision,
+                is_computing,
+                silent,
+                refused,
+                is_well: false,
+            });
             if is_computing || slice.label.hosts.first() == Some(&self.out.me) {
                 let leaves = slice.parts.iter().flat_map(|part| &part.gateways);
                 gateways.extend(leaves.map(|leaf| NodeId::of(&leaf.name)));
@@ -235,7 +251,8 @@ impl Controller {
             inquiries.form.take_if(|(.., wanted)| out.now - *wanted > FORM_LASTS);
             out.capture.forget_the_old(out.now);
         }
-        for Gathering { asker, id, survey, checkup, .. } in inquiries.gatherings.advance(out) {
+        for Gathering { asker, id, mut survey, checkup, .. } in inquiries.gatherings.advance(out) {
+            survey.builds.controller = self.inquiries.build.clone();
             let form = self.inquiries.form.as_ref().map(|(form, digest, _)| (form, *digest));
             let reply = match checkup {
                 Some(checkup) => survey.sum_up((id, &checkup), self.out.me, self.slices.values(), form),
