@@ -1,7 +1,8 @@
 //! Looks at the live cluster every few seconds, and brings the alarms and the metrics up to date.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -9,7 +10,7 @@ use poletop_inspect::api::Devices;
 use poletop_language::Role;
 use poletop_operator::{Client, Status};
 
-use crate::alarms::{Findings, Unread};
+use crate::alarms::{Book, Findings, Unread};
 use crate::deployed::Deployed;
 use crate::feeders::{self, Figures};
 use crate::{Shared, lock, now_ms};
@@ -18,6 +19,8 @@ use crate::{Shared, lock, now_ms};
 const PATIENCE: Duration = Duration::from_secs(6);
 /// After any keeper's role has changed: time for followers to tell the leader their alarms, even if a message is lost.
 const RETELLING: Duration = Duration::from_secs(12);
+/// How often the keepers are asked for their status while a look is under way.
+const MEANWHILE_EVERY: Duration = Duration::from_secs(2);
 
 pub fn run(shared: &Shared) {
     let client = shared.client.another().with_patience(PATIENCE);
@@ -37,17 +40,21 @@ pub fn run(shared: &Shared) {
             findings.cannot_see(&["keeper"]);
         }
         let deployed = status.as_ref().ok().filter(|status| status.program.is_some());
-        let feeders = deployed
-            .map(|status| look(shared, &client, (status, asked_ms), &mut unread, &mut findings))
-            .transpose()
-            .unwrap_or_else(|error| {
-                findings.of_historian(
-                    "look",
-                    format!("The grid cannot be seen, so no other alarm is up to date: {error:#}"),
-                );
-                findings.cannot_see_the_grid();
-                None
-            });
+        let (looked, has_later_news) = minding_the_keepers(
+            &shared.book,
+            || client.status().map_err(|error| error.to_string()),
+            || deployed.map(|status| look(shared, &client, (status, asked_ms), &mut unread, &mut findings)),
+        );
+        if has_later_news {
+            findings.cannot_see(&["keepers"]);
+            findings.cannot_see(&["keeper"]);
+        }
+        let feeders = looked.transpose().unwrap_or_else(|error| {
+            findings
+                .of_historian("look", format!("The grid cannot be seen, so no other alarm is up to date: {error:#}"));
+            findings.cannot_see_the_grid();
+            None
+        });
         let (now, mut seen) = (now_ms(), lock(&shared.seen));
         (seen.feeders, seen.looked_ms) = (feeders.unwrap_or_default(), Some(now));
         // With no keeper there is no collection either, and one alarm says enough.
@@ -72,6 +79,33 @@ pub fn run(shared: &Shared) {
             return;
         }
     }
+}
+
+/// A look that needs a new revision can take a minute on a large grid, or wait as long for keepers that have just gone. The
+/// alarm that they cannot save must not wait for that. Also says whether they were found so meanwhile.
+fn minding_the_keepers<T: Send>(
+    book: &Mutex<Book>,
+    ask: impl Fn() -> Result<Status, String>,
+    look: impl FnOnce() -> T + Send,
+) -> (T, bool) {
+    let ((done, is_done), mut has_news) = (mpsc::channel::<()>(), false);
+    std::thread::scope(|threads| {
+        let look = threads.spawn(move || {
+            let _until_it_ends = done;
+            look()
+        });
+        while is_done.recv_timeout(MEANWHILE_EVERY) == Err(RecvTimeoutError::Timeout) {
+            let (status, mut findings) = (ask(), Findings::default());
+            if !status.as_ref().is_ok_and(|status| status.leader.is_some()) {
+                findings.of_keepers(status.as_ref().map_err(String::clone));
+                findings.cannot_see(&[]);
+                // The review that follows the look reports any error of the log.
+                lock(book).review(now_ms(), &findings).ok();
+                has_news = true;
+            }
+        }
+        (look.join().expect("a look does not panic"), has_news)
+    })
 }
 
 /// The questions are asked together, so that the keeper answers them all from one survey of the gateways.
@@ -127,5 +161,24 @@ fn note_unread(shared: &Shared, unread: &mut Unread, deployed: &Deployed, device
     if next != *unread {
         shared.store.remember(Unread::FILE, &next).ok();
         *unread = next;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keepers_that_go_while_a_look_hangs_are_an_alarm_before_it_ends() {
+        let folder = tempfile::tempdir().unwrap();
+        let book = Mutex::new(Book::open(&folder.path().join("events.jsonl")).unwrap());
+        let look = || {
+            (0..600).find_map(|_| {
+                std::thread::sleep(Duration::from_millis(100));
+                lock(&book).alarms().pop()
+            })
+        };
+        let (alarm, has_news) = minding_the_keepers(&book, || Err("paused".to_owned()), look);
+        assert!(has_news && alarm.unwrap().condition.message.contains("cannot save"));
     }
 }
