@@ -6,6 +6,7 @@
 
 **Options.** Poles could give their depots up sooner. They would have to ping them every second, for ever, to gain nothing on most days. Instead the leader asks the depots, twice a second, whether they have what it pushed.
 If none has said so after 1.5 s, it offers the slice to the hosts. That costs the leader nothing between changes, and it calls poles only in an area that has lost its depots.
+[Activation](../activation.md) has since taken that over.
 
 ## Two lasting fail-safes that were the plant's
 

@@ -1,5 +1,7 @@
 # A revision that is half delivered when every keeper dies sent part of a feeder to fail-safe
 
+**Closed by [activation](../activation.md),** which replaced most of what follows. The four cases that were open are plain tests.
+
 **How it showed.** All five keepers lost power amid saves. Two poles had the last revision, and the rest of their feeder did not. Four seconds later the
 inverters of three gateways failed safe, and stayed so until a leader was back, 12 s later. That breaks P18: with every keeper down, control goes on.
 
@@ -41,16 +43,16 @@ A gateway that restarted within those 2 s still had only the new plan. It now sa
 **A long loss of every link.** A tester found that poles which heard no gateway for 10 s dropped the old plan. The last host to have computed a plan that has outlasted its handover now keeps it, until the site is computed without it:
 `control_returns_after_a_long_loss_of_every_link_with_a_revision_half_delivered`. If the site's gateways never return, it holds that memory until it restarts or the next revocation.
 
-**Open.** The scope still fails safe until a keeper is back if no plan is left that all its living nodes have.
+**What was left open.** The scope still failed safe until a keeper is back if no plan is left that all its living nodes have.
 
 - The lagging site was down or cut off for so long that the others moved, or its only host with the plan was a keeper. There is no cure, since an output's revision never falls, and the slice is on dead boards.
-  `known_issue_control_goes_on_when_poles_that_were_down_at_the_save_return_with_no_keeper` shows it.
+  `control_goes_on_when_poles_that_were_down_at_the_save_return_with_no_keeper` shows it.
 - Every living host of a site has restarted within 3 s of the new plan. We tried storing each old slice as soon as the next came. The test still failed, since nothing waits for that write and a crash within a second loses it.
   It would also have rewritten every slice that a board hosts at each change. We then tried syncing the copy of an old plan that is still awake before its slice is replaced. With one more rule, that an output does not move to a new plan only to fail safe, that cured the case below. But a second test, of a crash in the midst of those writes, failed.
   It was not kept, since there was no time to tell whether the fault was the fix's or the simulated disk's.
-  `known_issue_a_half_delivered_revision_stops_no_control_when_a_sites_hosts_restart_at_once` shows it.
+  `a_half_delivered_revision_stops_no_control_when_a_sites_hosts_restart_at_once` shows it.
 - A gateway, or every living host of a site, has lost its disk. A host could send a gateway its old assignment, and a depot could keep old slices for hosts, though none is left if the depots are dead too. The first was written, and passed in the simulator, but was never run on real processes, and so was not kept. The second has not been tried.
-  `known_issue_a_half_delivered_revision_stops_no_control_when_a_gateway_loses_its_disk` and `known_issue_a_half_delivered_revision_stops_no_control_when_a_sites_hosts_lose_their_disks` show it.
+  `a_half_delivered_revision_stops_no_control_when_a_gateway_loses_its_disk` and `a_half_delivered_revision_stops_no_control_when_a_sites_hosts_lose_their_disks` show it.
 - A gateway has restarted whose states or timers the old plan reads. It takes no command from that plan, so a timer would stand at zero, and that would be a wrong answer.
 
 **Cost.** A frame has three more bytes, there are three more messages, and the protocol's number is raised. A saved change waits, in a whole scope, for the last living site

@@ -49,4 +49,4 @@ The test now judges every plan. The old edge's first plan wrote 17 for up to 0.5
 But in 2 draws the new plans wrote 17, for 1.2 and 2 s. A gateway whose outputs have moved asks nothing more of the old plan, and has its answers only if a host happens to send them with a call.
 When none came for 3.5 s, the old plan's word was gone. So a gateway now goes on wanting an old plan for as long as that hears sites which no plan in force has heard. It costs a second plan's traffic while a site lags.
 
-A second engineer read the first rule, and saw none more general short of sealed activation. Under that a plan is inert until it has been delivered, and this rule can go.
+A second engineer read the first rule, and saw none more general short of sealed activation. Under that a plan is inert until it has been delivered, and this rule was expected to go. It [could not](../activation.md#what-could-not-go).

@@ -90,6 +90,10 @@ impl Depot {
             Action::Bulk { to, bytes } => self.send_bulk(to, FOR_CONTROLLER, &bytes),
             Action::Contact(contact) => self.transport.add_contact(&contact),
             Action::Met { peer, origin } => self.transport.add_origin(peer, origin),
+            Action::StoreShelf { edition, .. } => {
+                self.controller.handle_stored(edition);
+                self.controller.advance(now());
+            }
             Action::Store(slice) => {
                 if slice.label.depots.first() == Some(&self.id) {
                     self.progress.add(Total::Stocked(slice.label.revision.0), slice.gateways.len());

@@ -7,8 +7,8 @@ use poletop_plan::permit::PermitRequests;
 use poletop_plan::{Contact, Memory, NodeId, SealedSlice, Signatures, SiteId};
 use poletop_protocol::link::{self, Datagram, Security};
 
-use crate::Trace;
 use crate::inspect::Letter;
+use crate::{Parcel, Trace};
 
 pub struct Config {
     pub id: NodeId,
@@ -34,8 +34,8 @@ pub type SealCheck = Box<dyn Signatures + Send>;
 pub struct Stored {
     /// With those of [`Action::StoreEvidence`], in any order.
     pub slices: Vec<SealedSlice>,
-    /// As in [`Action::StoreEarlier`].
-    pub earlier: Vec<SealedSlice>,
+    /// As in [`Action::StoreShelf`].
+    pub shelf: Vec<Parcel>,
 }
 
 #[derive(Debug)]
@@ -69,8 +69,12 @@ pub enum Action {
     /// Keep for the next start, in place of the site's last. Nothing waits for it, and it may fail.
     Store(SealedSlice),
     Forget(SiteId),
-    /// The older slices whose plans are still in use. Keep them in the same way, in place of the last such list.
-    StoreEarlier(Vec<SealedSlice>),
+    /// The pending slices and the spares, in place of the last such list. Sync it, and then call
+    /// [`handle_stored`](crate::Controller::handle_stored) with the edition. If that fails, say nothing.
+    StoreShelf {
+        edition: u64,
+        parcels: Vec<Parcel>,
+    },
     /// Older slices that may have the last copy of a revocation, in place of the last such list. No later `Store` or `Forget`
     /// may take effect unless this has.
     StoreEvidence(Vec<SealedSlice>),

@@ -7,7 +7,7 @@ use poletop_plan::{
     Assignments, Memory, NodeId, Revision, SealedAssignment, SealedSlice, SignedRevocation, SiteId, Slice,
 };
 use poletop_protocol::budget::Budget;
-use poletop_protocol::message::{CheckIn, Claim, Message, Receipt};
+use poletop_protocol::message::{CheckIn, Claim, Message, Receipt, Span};
 
 use crate::Instant;
 use crate::outside::Outside;
@@ -48,7 +48,7 @@ impl Excerpts {
     }
 
     /// The gateway's assignment, with the revocations that it lacks.
-    fn answer(&mut self, gateway: NodeId, check_in: &CheckIn, now: Instant) -> Option<Message> {
+    fn answer(&mut self, gateway: NodeId, check_in: &CheckIn, waited: Span, now: Instant) -> Option<Message> {
         self.used = now;
         let excerpt = self.by_gateway.get_mut(&gateway)?;
         excerpt.tries += excerpt.budget.take(now).then_some(1)?;
@@ -57,13 +57,15 @@ impl Excerpts {
             && check_in.revision.generation() < self.revision.generation();
         let known = if is_in_doubt { 0 } else { check_in.revocations as usize };
         let lacked = self.revocations.iter().skip(known).cloned().collect();
-        Some(Message::Assignment(Box::new(excerpt.assignment.clone()), lacked))
+        Some(Message::Assignment(Box::new(excerpt.assignment.clone()), lacked, waited))
     }
 }
 
 #[derive(Default)]
 pub struct Gateways {
     cache: BTreeMap<(SiteId, Revision), Excerpts>,
+    /// How long each hosted site's last change waited to begin.
+    waited: BTreeMap<SiteId, Span>,
     /// The revision that each gateway has yet to note, and when to remind it.
     reminders: BTreeMap<NodeId, (Revision, Instant)>,
     /// The revision that each gateway last checked in with. It needs no reminder of that.
@@ -76,11 +78,19 @@ pub struct Gateways {
 
 impl Gateways {
     /// Tells a site's gateways of its new slice. So it does those that the slice before had, which may have moved.
-    pub fn announce(&mut self, slice: &Slice, sealed: &SealedSlice, before: Option<&SealedSlice>, out: &mut Outside) {
+    pub fn announce(
+        &mut self,
+        slice: &Slice,
+        sealed: &SealedSlice,
+        before: Option<&SealedSlice>,
+        waited: Span,
+        out: &mut Outside,
+    ) {
+        self.waited.insert(slice.label.site, waited);
         let rank = slice.label.hosts.iter().position(|&host| host == out.me).unwrap_or_default();
         if rank == 0 && slice.bytes_to_assign() <= out.memory.spare() {
             for (gateway, excerpt) in Assignments::of(slice).excerpts(sealed) {
-                out.links.send(gateway, Message::Assignment(Box::new(excerpt), Vec::new()));
+                out.links.send(gateway, Message::Assignment(Box::new(excerpt), Vec::new(), waited));
             }
         }
         let at = out.now + REMINDER_GAP * (rank as u32 + 1);
@@ -96,22 +106,15 @@ impl Gateways {
         }
     }
 
-    /// `is_answered` is for the receipt.
-    pub fn hear_check_in(
-        &mut self,
-        gateway: NodeId,
-        check_in: &CheckIn,
-        is_answered: bool,
-        stock: &Stock,
-        out: &mut Outside,
-    ) {
+    pub fn hear_check_in(&mut self, gateway: NodeId, check_in: &CheckIn, stock: &Stock, out: &mut Outside) {
         let has_asked_before = self.reported.insert(gateway, check_in.revision) == Some(check_in.revision);
-        let current =
-            stock.current().filter(|sealed| sealed.gateways.contains(&gateway)).max_by_key(|it| it.label.revision);
+        let slices = stock.shelf.spares().chain(stock.current());
+        let current = slices.filter(|sealed| sealed.gateways.contains(&gateway)).max_by_key(|it| it.label.revision);
         if let Some(sealed) = current.filter(|sealed| sealed.label.revision > check_in.revision) {
             let cached = self.cache.entry((sealed.label.site, sealed.label.revision));
             let excerpts = cached.or_insert_with(|| Excerpts::of(sealed, out.now, out.memory));
-            if let Some(assignment) = excerpts.answer(gateway, check_in, out.now) {
+            let waited = self.waited.get(&sealed.label.site).copied().unwrap_or_default();
+            if let Some(assignment) = excerpts.answer(gateway, check_in, waited, out.now) {
                 // The last one was probably lost. Packets are lost in runs, so it is their number that gets one through.
                 out.links.send_copies(gateway, assignment, has_asked_before && !out.links.is_strained());
             }
@@ -130,7 +133,7 @@ impl Gateways {
         }
         self.claims.extend(check_in.claim.map(|claim| (gateway, claim)));
         let claim = self.claims.get(&gateway).copied();
-        let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot, is_answered, is_strained, claim };
+        let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot, is_strained, claim };
         out.links.send(gateway, Message::Receipt(receipt));
     }
 

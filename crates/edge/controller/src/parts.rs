@@ -1,14 +1,13 @@
 //! Every part that this controller hosts. One that has heard nothing lately costs only its plan.
 //!
 //! A new slice does not stop the old one's parts. Gateways go on using an old plan until the new one serves them as
-//! well, and when the last has stopped, the old tree falls silent by itself. That can take as long as the keepers are
-//! down, if the new plan has reached only some of a scope's sites.
+//! well, and when the last has stopped, the old tree falls silent by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::{NodeId, Part, Revision, SealedSlice, SiteId, Slice};
+use poletop_plan::{NodeId, Part, Revision, SiteId, Slice};
 use poletop_protocol::edge::{Header, Kind};
 use poletop_protocol::host::Mirror;
 use poletop_protocol::link::{Expected, Sender};
@@ -16,21 +15,16 @@ use poletop_protocol::message::{Channel, Message, Note};
 use poletop_protocol::timing::HANDOVER;
 use rustc_hash::FxHashMap;
 
+use crate::Instant;
 use crate::outside::Outside;
 use crate::running::{Port, Running, most_words_of_a_choice};
-use crate::{Action, Instant};
 
-/// How long an old plan's part is kept after any host was last known to compute it.
-const SLEEPING_OVERLAP: Duration = Duration::from_secs(10);
+/// How long an old plan's part is kept, unless it is still hearing anything.
+const OVERLAP: Duration = Duration::from_secs(10);
 /// A thief could want every old plan for ever. So beyond this, a site keeps parts of only so many of its oldest slices,
 /// and none from before a revocation.
 const LONG_OVERLAP: Duration = Duration::from_secs(30);
 const MOST_LONG_OVERLAPS: usize = 4;
-/// How often a host says that an old plan is still in use, in rounds of chores, and how long that is believed.
-const ROUNDS_PER_WORD: u64 = 2;
-const WORD_LIFE: Duration = Duration::from_secs(4);
-/// Parts that lose their callers at one moment fall out of use within this time of each other.
-const FALLING_SILENT: Duration = Duration::from_secs(3);
 /// Children that come to a later host again within this time are not a new failover.
 const ONE_FAILOVER: Duration = Duration::from_secs(10);
 
@@ -45,23 +39,14 @@ pub struct Parts {
     agenda: BTreeSet<(Instant, Channel)>,
     /// Who has been told, in this round of chores, that there is no part for a channel. Once is enough.
     told: BTreeSet<(NodeId, Channel)>,
-    /// The old slices that the disk has been given.
-    stored: Vec<(SiteId, Revision)>,
 }
 
 struct Slot {
     part: Arc<Part>,
     /// The newest slice that had the part. It says who the neighbours' hosts are.
     slice: Arc<Slice>,
-    sealed: Arc<SealedSlice>,
     /// When a slice came that does not have it.
     superseded: Option<Instant>,
-    /// When it was last known to be in use, here or at another host, though the handover should have been over.
-    in_use: Instant,
-    /// When it was last in use here, unless another host has gone on with it.
-    computed: Option<Instant>,
-    /// Whether it has ever been in use so late. It may then be part of the only whole plan, and must outlast a restart.
-    is_lasting: bool,
     /// For each of its gateways, the end of the handover if that has left the site. It is empty until the part is old.
     dismissed: Vec<Instant>,
     running: Option<Box<Running>>,
@@ -101,13 +86,9 @@ impl Slot {
         (self.slice.label.site, self.slice.label.revision)
     }
 
-    /// After the handover a gateway that has left the site cannot keep an old plan in use, and no gateway can bring one
-    /// back into use.
+    /// After the handover a gateway that has left the site cannot keep an old plan in use.
     fn turns_away(&self, port: Port, now: Instant) -> bool {
-        let is_unused =
-            self.is_older_than(HANDOVER, now) && now - self.in_use > WORD_LIFE && self.in_use(now).is_none();
-        let has_left = |place| self.dismissed.get(place).is_some_and(|&time| time < now);
-        port.gateway_of(&self.part).is_some_and(|place| is_unused || has_left(place))
+        port.gateway_of(&self.part).and_then(|place| self.dismissed.get(place)).is_some_and(|&time| time < now)
     }
 }
 
@@ -128,8 +109,8 @@ impl Parts {
     }
 
     /// Takes a site's newest slice, or `None` if this controller may no longer host the site.
-    pub fn follow(&mut self, out: &Outside, site: SiteId, newest: Option<(&Arc<Slice>, &SealedSlice)>) {
-        let (now, slice) = (out.now, newest.map(|(slice, _)| slice));
+    pub fn follow(&mut self, out: &Outside, site: SiteId, slice: Option<&Arc<Slice>>) {
+        let now = out.now;
         let gateways = slice.into_iter().flat_map(|slice| &slice.parts).flat_map(|part| &part.gateways);
         let staying: BTreeSet<&str> = gateways.map(|leaf| &*leaf.name).collect();
         for slot in self.slots.values_mut().filter(|slot| slot.slice.label.site == site) {
@@ -139,25 +120,20 @@ impl Parts {
                 *time = if staying.contains(&*leaf.name) { Instant::NEVER } else { (now + HANDOVER).min(*time) };
             }
         }
-        let Some((slice, sealed)) = newest.map(|(slice, sealed)| (slice, Arc::new(sealed.clone()))) else { return };
+        let Some(slice) = slice else { return };
         for part in &slice.parts {
             let key = Channel { plan: part.plan, child: part.position };
             self.below.extend(channels_below(part).zip(0..).map(|(channel, place)| (channel, (key, place))));
             let slot = self.slots.entry(key).or_insert_with(|| Slot {
                 part: part.clone(),
                 slice: slice.clone(),
-                sealed: sealed.clone(),
                 superseded: None,
-                in_use: Instant::LONG_AGO,
-                computed: None,
-                is_lasting: false,
                 dismissed: Vec::new(),
                 running: None,
                 due: Instant::NEVER,
                 chosen: Instant::LONG_AGO,
             });
-            (slot.slice, slot.sealed) = (slice.clone(), sealed.clone());
-            (slot.superseded, slot.is_lasting, slot.dismissed) = (None, false, Vec::new());
+            (slot.slice, slot.superseded, slot.dismissed) = (slice.clone(), None, Vec::new());
             if let Some(running) = &mut slot.running {
                 running.follow_hosts(slice, out);
                 self.stirred.push(key);
@@ -181,78 +157,19 @@ impl Parts {
         expected
     }
 
-    /// An old plan that is still in use may be the only whole one, so the site's other hosts must stay ready to compute it.
-    pub fn note_old_plans_in_use(&mut self, out: &mut Outside) {
-        let (now, is_time) = (out.now, out.round.is_some_and(|round| round % ROUNDS_PER_WORD == 0));
-        for (&key, slot) in self.slots.iter().filter(|(_, slot)| is_time && slot.is_older_than(HANDOVER, now)) {
-            for &host in slot.slice.label.hosts.iter().filter(|_| slot.in_use(now).is_some()) {
-                out.links.send(host, Message::InUse(key));
-            }
-        }
-    }
-
-    /// A host that nobody calls cannot tell whether the gateways have left an old plan, or are only cut off. So the last
-    /// to compute one counts it as in use, until the site is computed without it.
-    pub fn keep_old_plans_while_cut_off(&mut self, now: Instant) {
-        let mut latest = BTreeMap::new();
-        for slot in self.slots.values_mut() {
-            slot.computed = if slot.in_use(now).is_some() { Some(now) } else { slot.computed };
-            if slot.superseded.is_none() {
-                let of_site = latest.entry(slot.slice.label.site).or_insert(Instant::LONG_AGO);
-                *of_site = slot.computed.unwrap_or(Instant::LONG_AGO).max(*of_site);
-            }
-        }
-        for slot in self.slots.values_mut().filter(|slot| slot.is_lasting) {
-            let times = latest.get(&slot.slice.label.site).zip(slot.computed);
-            if times.is_some_and(|(&newest, old)| newest - old < FALLING_SILENT) {
-                slot.in_use = now;
-            }
-        }
-    }
-
-    pub fn hear_in_use(&mut self, from: NodeId, key: Channel, now: Instant) {
-        if let Some(slot) = self.slots.get_mut(&key).filter(|slot| slot.slice.label.hosts.contains(&from)) {
-            slot.in_use = now;
-            slot.computed.take_if(|computed| now - *computed >= FALLING_SILENT);
-        }
-    }
-
-    /// The controller has just started, and each old plan that it has is from these slices on its disk.
-    pub fn note_restored(&mut self, earlier: &[SealedSlice]) {
-        self.slots.values_mut().for_each(|slot| slot.is_lasting = slot.superseded.is_some());
-        self.stored = earlier.iter().map(|sealed| (sealed.label.site, sealed.label.revision)).collect();
-    }
-
-    /// Has the disk keep the slices of old plans that are still in use.
-    pub fn store_old_plans(&mut self, out: &mut Outside) {
-        let (mut lasting, mut by_site) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
-        for slot in self.slots.values_mut().filter(|slot| slot.is_older_than(HANDOVER, out.now)) {
-            slot.is_lasting |= slot.in_use(out.now).is_some() || out.now - slot.in_use < WORD_LIFE;
-        }
-        lasting.extend(self.slots.values().filter(|slot| slot.is_lasting).map(|slot| (slot.version(), &*slot.sealed)));
-        lasting.retain(|&(site, _), _| {
-            *by_site.entry(site).and_modify(|older| *older += 1).or_default() < MOST_LONG_OVERLAPS
-        });
-        if !lasting.keys().eq(&self.stored) {
-            self.stored = lasting.keys().copied().collect();
-            out.actions.push_back(Action::StoreEarlier(lasting.into_values().cloned().collect()));
-        }
-    }
-
     /// Forgets the parts of old plans. `newest` is the highest revision that is known.
     pub fn retire(&mut self, now: Instant, newest: Revision) {
         self.told.clear();
         let long: BTreeSet<_> =
             self.slots.values().filter(|slot| slot.is_older_than(LONG_OVERLAP, now)).map(Slot::version).collect();
         let is_over = |_: &Channel, slot: &mut Slot| {
-            let is_unused = slot.in_use(now).is_none() && now - slot.in_use > SLEEPING_OVERLAP;
+            let is_unused = slot.running.as_ref().is_none_or(|running| running.is_deserted(now));
             let (site, revision) = slot.version();
             let may_stay_long = || {
                 let older = long.range((site, Revision(0))..(site, revision));
                 revision.generation() == newest.generation() && older.count() < MOST_LONG_OVERLAPS
             };
-            slot.is_older_than(SLEEPING_OVERLAP, now) && is_unused
-                || slot.is_older_than(LONG_OVERLAP, now) && !may_stay_long()
+            slot.is_older_than(OVERLAP, now) && is_unused || slot.is_older_than(LONG_OVERLAP, now) && !may_stay_long()
         };
         for (key, slot) in self.slots.extract_if(.., is_over).collect::<Vec<_>>() {
             self.agenda.remove(&(slot.due, key));
@@ -266,6 +183,10 @@ impl Parts {
             true => self.below.get(&channel).map(|&(key, place)| (key, Port::Below(place as usize))),
             false => self.slots.contains_key(&channel).then_some((channel, Port::Parent)),
         }
+    }
+
+    pub fn has_a_part_for(&self, note: &Note) -> bool {
+        self.find(note.channel, note.is_up()).is_some()
     }
 
     pub fn hear_no_such_part(&mut self, from: NodeId, channel: Channel, was_up: bool, now: Instant) {

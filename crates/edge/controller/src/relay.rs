@@ -35,8 +35,6 @@ pub struct Relay {
     last_batch: Option<Instant>,
     /// What each keeper has yet to be sent.
     windows: BTreeMap<NodeId, Window>,
-    /// The nonce of the last permit that each gateway was sent.
-    answered: BTreeMap<NodeId, u64>,
     /// The unanswered search of each idle gateway, with the revision of its assignment.
     standing: BTreeMap<NodeId, (PermitRequest, Revision)>,
     /// Those whose gateways have checked in since the last were repeated, and when that was.
@@ -63,20 +61,11 @@ impl Relay {
         self.standing.extend(standing.map(|it| (gateway, it)));
     }
 
-    /// Whether the check-in has a search that a permit has already been sent for.
-    pub fn has_answered(&self, gateway: NodeId, check_in: &CheckIn) -> bool {
-        check_in
-            .request
-            .as_ref()
-            .is_some_and(|it| it.search.is_some() && self.answered.get(&gateway) == Some(&it.nonce))
-    }
-
     /// Sends permits on to those of their gateways that are asking. Each checks the seal for itself. The leader repeats
     /// them all for any one gateway, which must not fill the link with copies for the others.
     pub fn hand_over(&mut self, keeper: NodeId, sealed: &SealedPermits, out: &mut Outside) {
         self.windows.iter_mut().for_each(|(&to, window)| window.hear_answer(sealed, to == keeper));
         for permit in sealed.permits.iter().filter(|permit| self.asking.remove(&permit.gateway)) {
-            self.answered.insert(permit.gateway, permit.nonce);
             send_if_connected(permit.gateway, Message::Permits(sealed.clone()), out);
         }
     }

@@ -21,6 +21,7 @@ use poletop_protocol::timing::{LEASE, TICK};
 
 use super::*;
 use crate::inspect::{Letter, Question};
+use crate::stock::tests::packed;
 use crate::stock::tests::signed;
 
 const PROGRAM: &str = "table bus(id; controller) at controller.
@@ -80,7 +81,7 @@ fn start(id: NodeId, stored: SealedSlice) -> Controller {
     let (check_seal, security) = (Box::new(Seals), Box::new(Unsecured { me: id, is_gateway: false }));
     let config =
         Config { id, boot: 7, contacts, keepers, trace, check_seal, security, memory: poletop_plan::Memory::UNLIMITED };
-    Controller::new(Instant(0), config, Stored { slices: vec![stored], earlier: Vec::new() })
+    Controller::new(Instant(0), config, Stored { slices: vec![stored], shelf: Vec::new() })
 }
 
 impl Victim {
@@ -213,7 +214,7 @@ impl Victim {
     }
 
     fn receive(&mut self, slice: SealedSlice) {
-        self.controller.handle_bulk(self.now, thief(), &encode(&vec![slice]));
+        self.controller.handle_bulk(self.now, thief(), &packed([slice]));
         self.wait(TICK * 10);
     }
 }
@@ -282,7 +283,7 @@ fn a_gateway_that_wants_every_old_plan_for_ever_keeps_only_a_few_in_use() {
             let (mut slice, plan) = (victim.slice.clone(), poletop_plan::PlanName(second));
             slice.label.revision = Revision(second);
             Arc::make_mut(&mut slice.parts[0]).plan = plan;
-            victim.controller.handle_bulk(victim.now, thief(), &encode(&vec![sealed(&slice)]));
+            victim.controller.handle_bulk(victim.now, thief(), &packed([sealed(&slice)]));
             plans.push(plan);
         }
         for &plan in &plans {
@@ -393,8 +394,8 @@ fn only_a_few_of_a_peers_bad_seals_are_checked_and_another_peer_is_still_heard()
         newer.label.revision = Revision(revision);
         newer.seal(|_| b"thief".into())
     }));
-    victim.controller.handle_bulk(victim.now, thief(), &encode(&forgeries));
-    victim.controller.handle_bulk(victim.now, NodeId::of("depot"), &encode(&vec![sealed(&newer)]));
+    victim.controller.handle_bulk(victim.now, thief(), &packed(forgeries));
+    victim.controller.handle_bulk(victim.now, NodeId::of("depot"), &packed([sealed(&newer)]));
     assert!(victim.controller.counters().forged < 20);
     assert_eq!(victim.hosted().label.revision, newer.label.revision);
 }
@@ -586,7 +587,7 @@ fn a_gateway_is_sent_the_revocations_that_it_lacks_and_all_of_them_if_it_goes_on
     let mut victim = after_two_revocations();
     for (known, sent) in [(0, &["one", "two"][..]), (1, &["two"]), (2, &[]), (2, &["one", "two"])] {
         let told = victim.say(victim.gateway(), Message::CheckIn(check_in(known)));
-        let [Message::Assignment(assignment, revocations), ..] = &told[..] else { panic!("{told:?}") };
+        let [Message::Assignment(assignment, revocations, _), ..] = &told[..] else { panic!("{told:?}") };
         assert_eq!(NodeId::of(&assignment.open(&Seals).unwrap().0.gateway), victim.gateway());
         assert_eq!(Vec::from_iter(revocations.iter().map(|it| &it.name)), sent);
     }
@@ -668,7 +669,7 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
         let name = ["a", "b", "c"].into_iter().find(|name| NodeId::of(name) == host).unwrap();
         let mut newer = Slice { revocations: vec![signed(name)], ..victim.slice.clone() };
         newer.label.revision = Revision::first_of(1);
-        victim.controller.handle_bulk(victim.now, thief(), &encode(&vec![sealed(&newer)]));
+        victim.controller.handle_bulk(victim.now, thief(), &packed([sealed(&newer)]));
         victim.exchange();
         assert!(is_silent(&victim));
     }

@@ -1,5 +1,5 @@
-//! The data folder: a file for each site's newest slice, one for the older slices that are still in use, and one for those
-//! that are evidence of a revocation. They are written by a thread of their own, so that control never waits for a disk.
+//! The data folder: a file for each site's newest slice, one for the pending slices and the spares, and one for older
+//! slices that are evidence of a revocation. They are written by a thread of their own, so that control never waits for a disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -11,14 +11,14 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use poletop_controller::Stored;
+use poletop_controller::{Parcel, Stored};
 use poletop_plan::{SealedSlice, SiteId};
 
 use crate::stored;
 
 /// Begins each file, so that another build's is taken as absent.
 const SLICE_FORMAT: &[u8] = b"poletop slice 6\n";
-const EARLIER: &str = "slices/earlier";
+const SHELF: &str = "slices/shelf";
 const EVIDENCE: &str = "slices/evidence";
 const RETRY: Duration = Duration::from_secs(5);
 /// A copy of another site's slice is replaced at a random time in this, which is after the busiest moment of a deploy.
@@ -45,6 +45,8 @@ struct Shared {
 struct State {
     /// Only the newest for each file, which bounds it however slow the disk is.
     pending: BTreeMap<Target, Pending>,
+    /// The edition of the shelf that has been synced since the controller was last told.
+    synced: Option<u64>,
     errors: u64,
     stopping: bool,
 }
@@ -57,7 +59,7 @@ struct Pending {
 enum Change {
     Store(SealedSlice),
     Forget(SiteId),
-    StoreEarlier(Vec<SealedSlice>),
+    StoreShelf(u64, Vec<Parcel>),
     StoreEvidence(Vec<SealedSlice>),
 }
 
@@ -65,7 +67,7 @@ enum Change {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Target {
     Evidence,
-    Earlier,
+    Shelf,
     Site(SiteId),
 }
 
@@ -74,7 +76,7 @@ impl Change {
         match self {
             Change::Store(slice) => Target::Site(slice.label.site),
             Change::Forget(site) => Target::Site(*site),
-            Change::StoreEarlier(_) => Target::Earlier,
+            Change::StoreShelf(..) => Target::Shelf,
             Change::StoreEvidence(_) => Target::Evidence,
         }
     }
@@ -84,24 +86,24 @@ impl Change {
             Change::Store(slice) => stored::replace(&path(data, slice.label.site), SLICE_FORMAT, slice),
             Change::Forget(site) if path(data, *site).try_exists()? => fs::remove_file(path(data, *site)),
             Change::Forget(_) => Ok(()),
-            Change::StoreEarlier(slices) => stored::replace(&data.join(EARLIER), SLICE_FORMAT, slices),
+            Change::StoreShelf(_, parcels) => stored::commit(&data.join(SHELF), SLICE_FORMAT, parcels),
             Change::StoreEvidence(slices) => stored::commit(&data.join(EVIDENCE), SLICE_FORMAT, slices),
         }
     }
 }
 
 impl Disk {
-    /// With all that is stored there whole.
-    pub fn open(data: &Path, own: SiteId) -> Result<(Disk, Stored)> {
+    /// With all that is stored there whole. `wake` is called when there is something for [`Disk::take_synced`].
+    pub fn open(data: &Path, own: SiteId, wake: impl Fn() + Send + 'static) -> Result<(Disk, Stored)> {
         let lock = stored::lock(data, "controller")?;
-        let (mut slices, earlier) = (load(data), stored::read(&data.join(EARLIER), SLICE_FORMAT).unwrap_or_default());
+        let (mut slices, shelf) = (load(data), stored::read(&data.join(SHELF), SLICE_FORMAT).unwrap_or_default());
         let evidence = data.join(EVIDENCE);
         let shared = Arc::new(Shared::default());
         let (theirs, data) = (shared.clone(), data.to_owned());
-        let writer = std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&data))?;
+        let writer = std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&data, wake))?;
         let filed = slices.iter().map(|slice| slice.label.site).collect();
         slices.extend(stored::read::<Vec<_>>(&evidence, SLICE_FORMAT).unwrap_or_default());
-        Ok((Disk { own, filed, shared, writer: Some(writer), _lock: lock }, Stored { slices, earlier }))
+        Ok((Disk { own, filed, shared, writer: Some(writer), _lock: lock }, Stored { slices, shelf }))
     }
 
     pub fn store(&mut self, slice: SealedSlice) {
@@ -111,8 +113,13 @@ impl Disk {
         self.queue(Change::Store(slice), wait);
     }
 
-    pub fn store_earlier(&self, slices: Vec<SealedSlice>) {
-        self.queue(Change::StoreEarlier(slices), Duration::ZERO);
+    pub fn store_shelf(&self, edition: u64, parcels: Vec<Parcel>) {
+        self.queue(Change::StoreShelf(edition, parcels), Duration::ZERO);
+    }
+
+    /// The newest edition of the shelf that has been synced since this was last asked.
+    pub fn take_synced(&self) -> Option<u64> {
+        self.shared.lock().synced.take()
     }
 
     pub fn store_evidence(&self, slices: Vec<SealedSlice>) {
@@ -155,9 +162,15 @@ impl Shared {
         self.changed.notify_one();
     }
 
-    fn write_all(&self, data: &Path) {
+    fn write_all(&self, data: &Path, wake: impl Fn()) {
         while let Some(change) = self.next_due() {
-            let Err(error) = change.make(data) else { continue };
+            let Err(error) = change.make(data) else {
+                if let Change::StoreShelf(edition, _) = change {
+                    self.lock().synced = Some(edition);
+                    wake();
+                }
+                continue;
+            };
             tracing::warn!(%error, "cannot write to the data folder; control goes on");
             let mut state = self.lock();
             state.errors += 1;
@@ -176,7 +189,10 @@ impl Shared {
         loop {
             // Until the evidence is written, its only copy is in a file that another change would replace.
             let evidence = state.pending.get(&Target::Evidence).map(|pending| (pending.due, Target::Evidence));
-            let first = evidence.or_else(|| state.pending.iter().map(|(&file, pending)| (pending.due, file)).min());
+            // A change waits for the shelf.
+            let shelf = state.pending.get(&Target::Shelf).map(|pending| (pending.due, Target::Shelf));
+            let urgent = evidence.or(shelf.filter(|&(due, _)| due <= Instant::now()));
+            let first = urgent.or_else(|| state.pending.iter().map(|(&file, pending)| (pending.due, file)).min());
             let now = Instant::now();
             state = match first {
                 Some((due, file)) if due <= now || state.stopping => {
@@ -214,7 +230,7 @@ mod tests {
 
     /// As the home of site 1.
     fn open(data: &Path) -> Result<(Disk, Stored)> {
-        Disk::open(data, NodeId(1).home_site())
+        Disk::open(data, NodeId(1).home_site(), || ())
     }
 
     fn stored(data: &Path) -> Vec<SealedSlice> {
@@ -240,14 +256,17 @@ mod tests {
     }
 
     #[test]
-    fn so_is_the_last_list_of_earlier_slices() {
+    fn the_shelf_is_said_to_be_synced_only_once_it_can_be_read() {
         let data = tempfile::tempdir().unwrap();
-        let (mut disk, _) = open(data.path()).unwrap();
-        disk.store(slice(1, 3));
-        [1, 2].into_iter().for_each(|revision| disk.store_earlier(vec![slice(1, revision)]));
+        let (sender, woken) = std::sync::mpsc::channel();
+        let (disk, _) = Disk::open(data.path(), NodeId(1).home_site(), move || sender.send(()).unwrap()).unwrap();
+        let shelf = vec![Parcel::from(slice(1, 2))];
+        disk.store_shelf(7, shelf.clone());
+        woken.recv().unwrap();
+        assert_eq!(stored::read(&data.path().join(SHELF), SLICE_FORMAT), Some(shelf.clone()));
+        assert_eq!([disk.take_synced(), disk.take_synced()], [Some(7), None]);
         drop(disk);
-        let Stored { slices, earlier } = open(data.path()).unwrap().1;
-        assert_eq!((slices, earlier), (vec![slice(1, 3)], vec![slice(1, 2)]));
+        assert_eq!(open(data.path()).unwrap().1.shelf, shelf);
     }
 
     #[test]

@@ -27,7 +27,11 @@ fn no_slice_is_opened_that_a_board_has_no_memory_for() {
     rig.config.memory_mb = Some(64);
     rig.start();
     let mut thief = Caller::new(key, rig.config.listen);
-    thief.transport.send_bulk(Instant::now(), node_id(), postcard::to_extend(&vec![sealed], vec![0]).unwrap());
+    thief.transport.send_bulk(
+        Instant::now(),
+        node_id(),
+        postcard::to_extend(&vec![poletop_controller::Parcel::from(sealed)], vec![0]).unwrap(),
+    );
     thief.pump_until("it has been read", |_| rig.totals().controller.malformed + rig.totals().revision > 0);
     assert_eq!(rig.totals().revision, 0, "it took more memory than a board has");
     thief.send_slice(2, &[]);

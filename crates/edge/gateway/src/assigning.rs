@@ -1,19 +1,21 @@
 //! Takes a new assignment. Hosts, fail-safes, revisions and revocations are believed only under a keeper's seal.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use poletop_plan::{
-    Assignment, Contact, Input, NodeId, OutputKind, Revision, RevokedDigest, SealedAssignment, SignedRevocation,
-};
+use poletop_plan::{Assignment, NodeId, Revision, RevokedDigest, SealedAssignment, SignedRevocation};
 
-use crate::Gateway;
 use crate::leaf::Leaf;
-
-/// How many old assignments the disk keeps. A host keeps no more old slices of a site for long.
-const MOST_EARLIER: usize = 4;
+use crate::{Gateway, rollout};
 
 impl Gateway {
-    pub(crate) fn hear_assignment(&mut self, sealed: SealedAssignment, revocations: &[SignedRevocation]) {
+    /// Its change has `waited` so long to begin.
+    pub(crate) fn hear_assignment(
+        &mut self,
+        sealed: SealedAssignment,
+        revocations: &[SignedRevocation],
+        waited: Duration,
+    ) {
         let Some((assignment, sealer)) = sealed.open(&*self.signatures).filter(|(it, _)| it.gateway == self.out.name)
         else {
             return self.out.counters.forged += 1;
@@ -24,55 +26,11 @@ impl Gateway {
         // If it follows a revocation that is not known here, the host's reminder will bring a check-in, and then both.
         let is_newer = self.assignment.as_ref().is_none_or(|old| old.revision < assignment.revision);
         if is_newer && self.revocations.admits(sealer, assignment.revision) {
-            self.sealed.insert(assignment.revision, sealed.clone());
             self.out.disk.change(|saved| saved.assignment = Some(sealed));
-            self.take_up(assignment);
+            self.take_up(assignment, waited);
         } else if is_newer && !self.revocations.contains(sealer) {
             // Leaving a host trusts nobody new. A standby can then renew the leases before the revocation ends them.
             self.leaves.iter_mut().for_each(|leaf| leaf.keep_only(&assignment.hosts));
-        }
-    }
-
-    /// Lets the old plans on the disk have this gateway's readings again. No output takes their answers, so none could
-    /// move a state, and a duty that reads one is left out.
-    pub(crate) fn restore_old_plans(&mut self) {
-        for sealed in self.out.disk.saved().earlier.clone() {
-            let Some((old, sealer)) = sealed.open(&*self.signatures) else { continue };
-            let is_before = |own: &Assignment| {
-                own.gateway == old.gateway
-                    && (Revision::first_of(own.revision.generation())..own.revision).contains(&old.revision)
-            };
-            if !self.assignment.as_ref().is_some_and(is_before) || !self.revocations.admits(sealer, old.revision) {
-                continue;
-            }
-            // The addresses that it has for today's hosts may be out of date.
-            let is_former =
-                |host: &&Contact| self.assignment.iter().flat_map(|own| &own.hosts).all(|it| it.name != host.name);
-            let former_hosts = Vec::from_iter(old.hosts.iter().filter(is_former).cloned());
-            let outputs = old.duties.iter().flat_map(|duty| duty.outputs.iter());
-            let states = outputs.filter(|output| matches!(output.kind, OutputKind::State(_)));
-            let is_a_state =
-                |input: &Input| states.clone().any(|it| it.device == input.device && it.name == input.name);
-            for duty in old.duties.iter().filter(|duty| !duty.inputs.iter().any(is_a_state)) {
-                if !self.leaves.iter().any(|leaf| leaf.is_for(duty)) {
-                    self.leaves.push(Leaf::new(duty.clone(), &old, &mut self.devices, &mut self.out).into_lasting());
-                    self.hosts.add_likely_hosts(&former_hosts, &mut self.out);
-                }
-            }
-            self.sealed.insert(old.revision, sealed);
-        }
-        self.order_leaves();
-    }
-
-    /// Has the disk keep the assignments of old plans that are still in use, and forgets those that no leaf is from.
-    pub(crate) fn save_old_plans(&mut self) {
-        let Gateway { sealed, leaves, out, .. } = self;
-        let now = out.now;
-        sealed.retain(|&revision, _| leaves.iter().any(|leaf| leaf.as_of() == revision));
-        let is_lasting = |revision| leaves.iter().any(|leaf| leaf.as_of() == revision && leaf.is_lasting(now));
-        let lasting = sealed.iter().filter(|&(&revision, _)| is_lasting(revision)).map(|(_, it)| it).take(MOST_EARLIER);
-        if !lasting.clone().eq(&out.disk.saved().earlier) {
-            out.disk.change(|saved| saved.earlier = lasting.cloned().collect());
         }
     }
 
@@ -80,7 +38,7 @@ impl Gateway {
     pub(crate) fn give_up_duties(&mut self, revision: Revision) {
         if let Some(old) = self.assignment.clone().filter(|old| old.revision < revision) {
             self.out.disk.change(|saved| saved.assignment = None);
-            self.take_up(Assignment { revision, duties: Vec::new(), ..old });
+            self.take_up(Assignment { revision, duties: Vec::new(), ..old }, Duration::ZERO);
         }
     }
 
@@ -111,8 +69,9 @@ impl Gateway {
         }
     }
 
-    fn take_up(&mut self, assignment: Assignment) {
+    fn take_up(&mut self, assignment: Assignment, waited: Duration) {
         let (now, out) = (self.out.now, &mut self.out);
+        let deadline = now + rollout::time_left(waited);
         out.notice(format!("has its assignment of revision {}", assignment.revision));
         self.hosts.follow(&assignment.hosts, out);
         self.devices.follow(&assignment, out);
@@ -122,7 +81,7 @@ impl Gateway {
         }
         for duty in &assignment.duties {
             if !self.leaves.iter().any(|leaf| leaf.is_for(duty)) {
-                self.leaves.push(Leaf::new(duty.clone(), &assignment, &mut self.devices, out));
+                self.leaves.push(Leaf::new(duty.clone(), &assignment, deadline, &mut self.devices, out));
             }
         }
         self.order_leaves();

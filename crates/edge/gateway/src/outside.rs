@@ -22,10 +22,7 @@ pub struct Outside {
     /// When the gateway must next be advanced.
     pub wake: Instant,
     pub time: Timekeeping,
-    /// Whether a controller has spoken of a newer assignment than the gateway has, and the keepers have yet to say where
-    /// that is, or that there is none.
-    pub is_straggling: bool,
-    /// Whether a [rollout](crate::rollout) needs to know that the keepers have one.
+    /// Whether the overrides need a new permit.
     pub awaits_the_leader: bool,
     /// That of the latest permit of this start.
     pub permit_number: Option<u64>,
@@ -82,7 +79,6 @@ impl Outside {
             now,
             wake: now,
             time: Timekeeping::NEW,
-            is_straggling: false,
             awaits_the_leader: false,
             permit_number: None,
             links,

@@ -9,13 +9,12 @@ pub struct Coverage {
     pub lacks: u32,
     pub unreached: u32,
     pub is_half_delivered: bool,
-    pub has_a_straggler: bool,
 }
 
 impl Coverage {
     pub(crate) fn of(frame: &Frame) -> Coverage {
-        let Frame { missing, lacks, unreached, is_half_delivered, has_a_straggler, .. } = *frame;
-        Coverage { missing, lacks, unreached, is_half_delivered, has_a_straggler }
+        let Frame { missing, lacks, unreached, is_half_delivered, .. } = *frame;
+        Coverage { missing, lacks, unreached, is_half_delivered }
     }
 
     /// That of a frame which is made from both.
@@ -25,13 +24,12 @@ impl Coverage {
             lacks: self.lacks | other.lacks,
             unreached: self.unreached.saturating_add(other.unreached),
             is_half_delivered: self.is_half_delivered || other.is_half_delivered,
-            has_a_straggler: self.has_a_straggler || other.has_a_straggler,
         }
     }
 
     /// A frame that says this, and nothing else.
     pub(crate) fn frame(self, id: u64, oldest: Instant) -> Frame {
-        let Coverage { missing, lacks, unreached, is_half_delivered, has_a_straggler } = self;
-        Frame { missing, lacks, unreached, is_half_delivered, has_a_straggler, ..Frame::empty(id, oldest) }
+        let Coverage { missing, lacks, unreached, is_half_delivered } = self;
+        Frame { missing, lacks, unreached, is_half_delivered, ..Frame::empty(id, oldest) }
     }
 }

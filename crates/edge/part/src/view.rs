@@ -85,9 +85,7 @@ impl View {
             let is_child = kind == Kind::Site;
             let said = match heard.as_ref().map(|heard| Coverage::of(&heard.frame)) {
                 Some(said) if is_child => said,
-                Some(Coverage { missing, unreached, has_a_straggler, .. }) => {
-                    Coverage { missing, unreached, has_a_straggler, ..Coverage::default() }
-                }
+                Some(Coverage { missing, unreached, .. }) => Coverage { missing, unreached, ..Coverage::default() },
                 None => Coverage {
                     missing: gateways,
                     unreached: if is_child { gateways } else { 0 },

@@ -26,8 +26,6 @@ pub struct Frame {
     pub unreached: u32,
     /// Some are missing because a site or a gateway that is alive does not have this plan, and may be running another.
     pub is_half_delivered: bool,
-    /// Some gateway that it covers has heard of a newer assignment, and has yet to get it. So a newer plan may lack that one.
-    pub has_a_straggler: bool,
     /// What it lacks that could make a `hold` output seem to have no value.
     pub unread: Unread,
     /// Its fields that could depend on an optional reading of a gateway that it lacks.
@@ -73,7 +71,6 @@ impl Frame {
             lacks: 0,
             unreached: 0,
             is_half_delivered: false,
-            has_a_straggler: false,
             unread: Unread::default(),
             partial: Places::default(),
             ramping: Places::default(),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::directives::{DirectiveTalk, HeadcountTalk};
 use crate::edge::Unaddressed;
-pub use crate::edge::{Channel, Note};
+pub use crate::edge::{Channel, Note, Span};
 use crate::host::Mirror;
 use crate::link::{Fragment, Lacking};
 
@@ -25,8 +25,8 @@ pub enum Message {
     /// From a gateway to a controller, which answers with `Receipt`, and first with `Assignment` if it has a newer one.
     CheckIn(CheckIn),
     Receipt(Receipt),
-    /// With the revocations that the gateway lacks.
-    Assignment(Box<SealedAssignment>, Vec<SignedRevocation>),
+    /// With the revocations that the gateway lacks, and how long its change waited to begin.
+    Assignment(Box<SealedAssignment>, Vec<SignedRevocation>, Span),
 
     /// For an operator who is looking. See [`report`](crate::report). Neither is ever on the control path.
     Question(Vec<u8>),
@@ -55,8 +55,6 @@ pub enum Message {
         channel: Channel,
         was_up: bool,
     },
-    /// To the other hosts of a site: this part of an old plan is still being computed, so they are to keep it.
-    InUse(Channel),
     /// From a gateway, in reply to a call: it has no leaf for it, and its assignment is of this revision.
     NoSuchDuty(Channel, Revision),
     /// With the receipt to a gateway that has no permit: the newest stamp in the last word of its commands that the sender has seen.
@@ -75,33 +73,50 @@ pub enum SliceTalk {
     /// The slices that the sender has. Answered by `Stocked`.
     Have(Vec<(SiteId, Revision)>),
     /// `Have` in short, for when nothing is thought to be amiss. Answered only if the receiver's slices differ.
-    HaveStill { digest: [u8; 4], newest: (SiteId, Revision) },
+    HaveStill {
+        digest: [u8; 4],
+        newest: (SiteId, Revision),
+    },
     /// `is_empty` if the sender has no slice at all for the receiver, and so knows nothing.
-    Stocked { is_empty: bool, newer: Vec<Offer> },
+    Stocked {
+        is_empty: bool,
+        newer: Vec<Offer>,
+    },
     /// The sender has just got these.
     Offers(Vec<Offer>),
     /// Answered with the slices.
     Want(Vec<SiteId>),
+    /// The same, for those that were offered as pending.
+    WantPending(Vec<SiteId>),
+    /// `Offers`, which are each to be sent back in `Confirmed` once the slice has arrived.
+    Confirm(Vec<Offer>),
+    Confirmed(Vec<Offer>),
+    /// A gateway has shown the sender that this revision has begun.
+    Begun(Revision),
     /// Encoded slices that are too small to be worth a stream.
     Sent(Vec<u8>),
     /// From a keeper's board that has no slice at all. Answered by `Have`.
     WhatHaveYou,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Offer {
     pub site: SiteId,
     pub revision: Revision,
     pub bytes: u32,
     /// It is being sent without being asked for.
     pub is_coming: bool,
+    /// Its revision has yet to begin.
+    pub is_pending: bool,
+    /// How long ago its change was published, if that is still under way.
+    pub age: Span,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckIn {
-    /// Of the gateway's assignment, if it has one.
+    /// Of the gateway's assignment, if that has any duties, and so is from a slice.
     pub site: Option<SiteId>,
-    /// Of that assignment, or 0.
+    /// Of its assignment, or 0.
     pub revision: Revision,
     /// How many revocations it knows.
     pub revocations: u32,
@@ -138,8 +153,6 @@ pub struct Receipt {
     pub is_assigned: bool,
     /// Whether the controller is a depot, or in an area that has none. It then passes every request on to the keepers.
     pub is_depot: bool,
-    /// Whether it has already passed on the keepers' answer to the search in this check-in. That is longer, and may be lost.
-    pub is_answered: bool,
     /// Whether the controller has lately been overloaded. The gateway then asks it seldom.
     pub is_strained: bool,
     /// The last [`CheckIn::claim`] that it has had from any start of the gateway.

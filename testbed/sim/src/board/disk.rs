@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::Duration;
 
+use poletop_controller::Parcel;
 use poletop_plan::{SealedSlice, SiteId};
 use poletop_record::Time;
 use poletop_scenario::Disk as Fate;
@@ -23,7 +24,8 @@ pub struct Disk {
     cached_slices: VecDeque<(Time, SiteId, Option<SealedSlice>)>,
     /// Copies that are not written yet, and when each came.
     put_off: BTreeMap<SiteId, (Time, SealedSlice)>,
-    cached_earlier: Option<(Time, Vec<SealedSlice>)>,
+    /// When the shelf will be synced, and its edition.
+    cached_shelf: Option<(Time, u64, Vec<Parcel>)>,
     /// The keeper's write in progress, and whether it replaces all the others.
     cached_record: Option<(Vec<u8>, bool)>,
     at_second_zero: Files,
@@ -32,8 +34,7 @@ pub struct Disk {
 #[derive(Clone, Default)]
 pub struct Files {
     pub slices: BTreeMap<SiteId, SealedSlice>,
-    /// Those of old plans, in one file.
-    pub earlier: Vec<SealedSlice>,
+    pub shelf: Vec<Parcel>,
     pub evidence: Vec<SealedSlice>,
     pub records: Vec<Vec<u8>>,
 }
@@ -57,9 +58,19 @@ impl Disk {
         self.put_off.insert(site, (now, slice));
     }
 
-    pub fn write_earlier(&mut self, now: Time, slices: Vec<SealedSlice>) {
-        self.sync_slices(now - SLICE_SYNC);
-        self.cached_earlier = (!self.is_full).then_some((now, slices));
+    pub fn write_shelf(&mut self, synced_at: Time, edition: u64, parcels: Vec<Parcel>) {
+        self.cached_shelf = (!self.is_full).then_some((synced_at, edition, parcels));
+    }
+
+    pub fn shelf_synced_at(&self) -> Time {
+        self.cached_shelf.as_ref().map_or(Time::NEVER, |cached| cached.0)
+    }
+
+    /// Gives the edition, if one has just been synced.
+    pub fn sync_shelf(&mut self, now: Time) -> Option<u64> {
+        let (_, edition, parcels) = self.cached_shelf.take_if(|cached| cached.0 <= now)?;
+        self.synced.shelf = parcels;
+        Some(edition)
     }
 
     /// It is synced before any later write.
@@ -70,9 +81,6 @@ impl Disk {
     }
 
     fn sync_slices(&mut self, written_by: Time) {
-        if let Some((_, slices)) = self.cached_earlier.take_if(|cached| cached.0 <= written_by) {
-            self.synced.earlier = slices;
-        }
         while let Some((_, site, slice)) = self.cached_slices.pop_front_if(|cached| cached.0 <= written_by) {
             self.synced.put_slice(site, slice);
         }
@@ -104,7 +112,7 @@ impl Disk {
     /// Each write that was not synced is lost, torn or whole. Replacing a keeper's records is a rename, so never torn.
     pub fn crash(&mut self, now: Time, random: &mut fastrand::Rng) {
         self.sync_slices(now - SLICE_SYNC);
-        self.cached_earlier = None;
+        self.cached_shelf = None;
         let put_off = std::mem::take(&mut self.put_off);
         self.cached_slices.extend(put_off.into_iter().map(|(site, (since, slice))| (since, site, Some(slice))));
         for (_, site, slice) in self.cached_slices.drain(..) {
@@ -147,7 +155,7 @@ impl Files {
     }
 
     fn corrupt(&mut self, random: &mut fastrand::Rng) {
-        self.earlier.clear();
+        self.shelf.clear();
         for slice in self.slices.values_mut() {
             if random.bool() {
                 *slice = damage(slice.clone(), |body| flip(body, random));

@@ -114,6 +114,9 @@ impl Board {
         let Some(mut process) = self.process.take() else { return };
         let (time, now) = (around.agenda.now, self.clock.monotonic(around.agenda.now));
         let keeper_due = process.keeper.as_mut().and_then(|it| self.run_keeper(it, &mut process.controller, around));
+        if let Some(edition) = self.disk.sync_shelf(time) {
+            process.controller.handle_stored(edition);
+        }
         let cells_before = process.controller.cells();
         let controller_due = process.controller.advance(now);
         process.processor.charge(TURN + CELL.mul_f64((process.controller.cells() - cells_before) as f64));
@@ -123,6 +126,7 @@ impl Board {
         }
         process.processor.settle(time);
         let due = self.clock.time_of(controller_due).min(keeper_due.unwrap_or(Time::NEVER));
+        let due = due.min(self.disk.shelf_synced_at());
         assert!(due > time, "{} would spin: it asks to be woken in the past", self.settings.name);
         process.wake_by(due, self.me.board, around);
         self.process = Some(process);
@@ -189,7 +193,9 @@ impl Board {
                 self.disk.write_copy(now, slice)
             }
             Action::Store(slice) => self.disk.write_slice(now, slice.label.site, Some(slice)),
-            Action::StoreEarlier(slices) => self.disk.write_earlier(now, slices),
+            Action::StoreShelf { edition, parcels } => {
+                self.disk.write_shelf(now + Duration::from_micros(around.random.u64(SYNC_MICROS)), edition, parcels);
+            }
             Action::StoreEvidence(slices) => self.disk.write_evidence(slices),
             Action::Forget(site) => self.disk.write_slice(now, site, None),
             Action::PermitRequests { relay, requests } if self.settings.may_keep => {

@@ -1,4 +1,4 @@
-//! While the keepers have no leader, a revision that has reached only some of a scope's sites leaves the whole scope on the one before.
+//! A revision that has reached only some of a scope's sites when the keepers die does not begin, so the whole scope stays on the one before.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -23,7 +23,7 @@ fn new_edition(length: f64) -> Stage {
     missed_by("p3", Stage::village("probe", length).deploy(2.0, second_probe()))
 }
 
-fn with_grid(stage: Stage, program: ProgramText, sheet: &str, from: &str, to: &str) -> Stage {
+pub fn with_grid(stage: Stage, program: ProgramText, sheet: &str, from: &str, to: &str) -> Stage {
     let mut grid = stage.0.grid.clone();
     assert!(grid.sheets[sheet].text().contains(from));
     let text = grid.sheets[sheet].text().replacen(from, to, 1);
@@ -97,7 +97,7 @@ fn a_bus_that_is_half_moved_is_served_by_its_old_site() {
 }
 
 /// Each inverter is told how many of its feeder's buses are heard, plus this.
-fn counting(added: u32) -> ProgramText {
+pub fn counting(added: u32) -> ProgramText {
     let text = format!(
         "table feeder(id; controller) at controller.
         table bus(id; feeder, controller) at controller.
@@ -111,13 +111,13 @@ fn counting(added: u32) -> ProgramText {
     ProgramText { name: "heard.rules".into(), text }
 }
 
-const BUSES_OF_F1: i64 = 24;
+pub const BUSES_OF_F1: i64 = 24;
 
-fn counting_village(length: f64) -> Stage {
+pub fn counting_village(length: f64) -> Stage {
     Stage::on(Stage::village("probe", 0.0).0.grid, counting(0), length)
 }
 
-fn value_at(outcome: &Outcome, inverter: &str, time: f64) -> i64 {
+pub fn value_at(outcome: &Outcome, inverter: &str, time: f64) -> i64 {
     let writes = &outcome.record.plant.writes["edition"][inverter];
     writes.iter().rfind(|write| outcome.seconds(write.at) < time).unwrap().value.to_f64() as i64
 }
@@ -146,7 +146,7 @@ fn the_feeder_is_whole_again_after_the_site_that_is_behind_has_been_cut_off() {
     assert_eq!(values_at(&outcome, 22.0), [BUSES_OF_F1].into());
 }
 
-/// The rest of the feeder has moved on by the time that they are back, and the only copies of their slices are out of reach.
+/// The rest of the feeder has moved on by the time that they are back, and their depots are dead.
 #[test]
 fn poles_that_were_down_at_the_save_leave_their_feeder_with_no_wrong_count() {
     let stage = counting_village(24.0).deploy(4.0, counting(1_000));
@@ -156,10 +156,9 @@ fn poles_that_were_down_at_the_save_leave_their_feeder_with_no_wrong_count() {
     assert!(values.iter().all(|&value| value == -1 || value % 1_000 == BUSES_OF_F1), "{values:?}");
 }
 
-/// The others have moved on, an output's revision never falls, and the only copies of the new slices are on dead boards.
+/// The others have moved on, an output's revision never falls, and only the spares of their new slices survive.
 #[test]
-#[should_panic(expected = "it is in fail-safe")]
-fn known_issue_control_goes_on_when_poles_that_were_down_at_the_save_return_with_no_keeper() {
+fn control_goes_on_when_poles_that_were_down_at_the_save_return_with_no_keeper() {
     let stage = counting_village(24.0).deploy(4.0, counting(1_000));
     let poles = named(&stage.hosts("p3")[..2]);
     let outcome = stage.fault(1.0, KILL, poles, 12.0).fault(8.0, KILL, Who::Keepers, 14.0).play();
@@ -200,8 +199,7 @@ fn restart_a_sites_poles(stage: Stage, at: f64, kill: Fault) -> Stage {
 }
 
 #[test]
-#[should_panic(expected = "it is in fail-safe")]
-fn known_issue_a_half_delivered_revision_stops_no_control_when_a_gateway_loses_its_disk() {
+fn a_half_delivered_revision_stops_no_control_when_a_gateway_loses_its_disk() {
     assert_control_outlasts(restart_a_gateway, 8.0, Disk::Empty);
 }
 
@@ -211,56 +209,54 @@ fn a_half_delivered_revision_stops_no_control_when_a_gateway_restarts_at_once() 
 }
 
 #[test]
-#[should_panic(expected = "it is in fail-safe")]
-fn known_issue_a_half_delivered_revision_stops_no_control_when_a_sites_hosts_lose_their_disks() {
+fn a_half_delivered_revision_stops_no_control_when_a_sites_hosts_lose_their_disks() {
     assert_control_outlasts(restart_a_sites_poles, 8.0, Disk::Empty);
 }
 
 #[test]
-#[should_panic(expected = "it is in fail-safe")]
-fn known_issue_a_half_delivered_revision_stops_no_control_when_a_sites_hosts_restart_at_once() {
+fn a_half_delivered_revision_stops_no_control_when_a_sites_hosts_restart_at_once() {
     assert_control_outlasts(restart_a_sites_poles, 3.0, Disk::Keep);
 }
 
 /// Each count that an inverter of f1 was given in this time.
-fn counts_in(outcome: &Outcome, span: Range<f64>) -> BTreeSet<i64> {
+pub fn counts_in(outcome: &Outcome, span: Range<f64>) -> BTreeSet<i64> {
     let writes = outcome.inverters("feeder", "f1").into_iter().flat_map(|it| outcome.writes("edition", it));
     let computed = writes.filter(|write| write.source == Source::Rule && span.contains(&outcome.seconds(write.at)));
     computed.map(|write| write.value.to_f64() as i64 % 1_000).collect()
 }
 
-/// Every site has revision 2, and only some have revision 3. One gateway goes straight from the first to the third.
+/// Every site has revision 2, and only some have revision 3. One gateway is out of touch while both come.
 #[test]
-fn a_gateway_that_has_skipped_a_plan_does_not_count_as_dead_in_it() {
+fn a_gateway_that_has_missed_two_plans_is_given_the_one_that_has_begun() {
     for stage in counting_village(16.0).deploy(2.0, counting(1_000)).deploy(2.4, counting(2_000)).draws(4) {
         let poles = named(&stage.hosts("p3")[..2]);
         let stage = with_fault(stage, 2.0, CUT, 0.7).fault(2.4, CUT, poles, 0.4);
         let outcome = stage.fault(2.8, KILL, Who::Keepers, 12.0).play();
-        assert_eq!(values_at(&outcome, 14.0), [BUSES_OF_F1].into());
+        assert_eq!(values_at(&outcome, 14.0), [1_000 + BUSES_OF_F1].into());
         assert_eq!(counts_in(&outcome, 0.0..24.0), [BUSES_OF_F1].into());
     }
 }
 
 /// Its own inverters have their fail-safe, since it can get no permit.
 #[test]
-fn a_gateway_that_restarts_with_a_revision_half_delivered_is_counted_or_fails_its_scope_safe() {
-    for (disk, expected) in [(Disk::Keep, BUSES_OF_F1), (Disk::Empty, -1)] {
+fn a_gateway_that_restarts_with_a_revision_half_delivered_is_counted() {
+    for disk in [Disk::Keep, Disk::Empty] {
         let stage = missed_by("p3", counting_village(20.0).deploy(2.0, counting(1_000)));
         let outcome = with_fault(stage.fault(2.4, KILL, Who::Keepers, 16.0), 8.0, Fault::Kill { disk }, 3.0).play();
         let own = outcome.inverters("id", "f1b5");
         for inverter in outcome.inverters("feeder", "f1") {
-            let expected = if own.contains(&inverter) { -1 } else { expected };
+            let expected = if own.contains(&inverter) { -1 } else { BUSES_OF_F1 };
             assert_eq!(value_at(&outcome, inverter, 16.0), expected, "{inverter}, {disk:?}");
         }
     }
 }
 
-/// Only the keepers could tell the gateway of f1b5 where its new hosts are, and it is out of touch while they live.
+/// The gateway of f1b5 is out of touch for as long as the keepers live. Its old hosts then give it its assignment.
 #[test]
 fn a_gateway_that_has_yet_to_find_its_hosts_in_another_area_does_not_count_as_dead() {
     let stage = with_grid(counting_village(16.0), counting(1_000), "bus", "f1b5,f1,p2", "f1b5,f1,p7");
     let outcome = with_fault(stage, 2.0, CUT, 0.7).fault(2.7, KILL, Who::Keepers, 12.0).play();
-    assert_eq!(values_at(&outcome, 14.0), [BUSES_OF_F1].into());
+    assert_eq!(values_at(&outcome, 14.0), [1_000 + BUSES_OF_F1].into());
     assert_eq!(counts_in(&outcome, 0.0..24.0), [BUSES_OF_F1].into());
 }
 
@@ -294,28 +290,39 @@ fn feeders_stay_on_their_plans_while_an_area_lacks_the_one_that_is_to_span_them_
     assert!(writes.filter(|write| write.revision.0 == 2).all(|write| outcome.seconds(write.at) > 12.8));
 }
 
-/// The poles p5 and p6 are an area with no depot. They hear every pole and gateway, but only one keeper, which dies.
-/// The old plan goes on hearing them, and no new one does.
-#[test]
-fn no_value_of_a_new_plan_lacks_a_site_that_the_old_plan_still_hears() {
+/// These poles are an area with no depot. They hear every pole and gateway, but only one keeper, which dies. Gives the counts
+/// of each draw, through eight deploys.
+fn counts_with_poles_cut_off_from_the_keepers(poles: &[&str], draws: u64) -> Vec<BTreeSet<i64>> {
     let mut stage = counting_village(14.0);
-    let controllers = stage.0.grid.sheets["controller"].text().replace("p5,s1", "p5,far").replace("p6,s1", "p6,far");
+    let far = |text: String, pole: &&str| text.replace(&format!("{pole},s1"), &format!("{pole},far"));
+    let controllers = poles.iter().fold(stage.0.grid.sheets["controller"].text().to_owned(), far);
     let inverters = "id,bus,rated_kw\nnear,f1b1,5\nnext,f1b5,5\n".to_owned();
     let sheets = [("controller".to_owned(), controllers), ("inverter".to_owned(), inverters)];
     stage.0.grid.sheets.extend(Grid::parse(sheets).unwrap().sheets);
     let keepers = stage.keepers();
     let (last, others) = keepers.split_last().unwrap();
-    let options = with_dead_links(others.iter().flat_map(|keeper| [["p5", keeper], ["p6", keeper]]));
+    let options = with_dead_links(others.iter().flat_map(|keeper| poles.iter().map(move |&pole| [pole, keeper])));
     let stage = stage.fault(0.5, KILL, named(&[last]), 12.0);
-    let mut are_right = Vec::new();
-    for stage in (1..=8).fold(stage, |stage, n| stage.deploy(2.0 + f64::from(n), counting(1_000 * n))).draws(20) {
+    let counts = |stage: Stage| {
         let outcome = stage.play_with(options);
         outcome.assert_all_saved();
         let writes = outcome.record.plant.writes["edition"].values().flatten();
         let writes = writes.filter(|write| write.revision.0 > 1 || write.source == Source::Rule);
-        let values = writes.map(|write| write.value.to_f64() as i64 % 1_000);
-        are_right.push(BTreeSet::from_iter(values) == [-1, BUSES_OF_F1].into());
-    }
-    assert!(are_right.contains(&true), "the old plan is never believed");
-    assert!(!are_right.contains(&false), "some values lack a site");
+        writes.map(|write| write.value.to_f64() as i64 % 1_000).collect()
+    };
+    let deploy = |stage: Stage, n: u32| stage.deploy(2.0 + f64::from(n), counting(1_000 * n));
+    (1..=8).fold(stage, deploy).draws(draws).map(counts).collect()
+}
+
+/// With three hosts their sites have no spare. The old plan goes on hearing them, and no new one does.
+#[test]
+fn no_value_of_a_new_plan_lacks_a_site_that_the_old_plan_still_hears() {
+    let counts = counts_with_poles_cut_off_from_the_keepers(&["p5", "p6", "p10"], 20);
+    assert!(counts.iter().all(|it| *it == [-1, BUSES_OF_F1].into()), "{counts:?}");
+}
+
+#[test]
+fn sites_that_no_keeper_can_reach_have_each_plan_from_their_spares() {
+    let counts = counts_with_poles_cut_off_from_the_keepers(&["p5", "p6"], 3);
+    assert!(counts.iter().all(|it| *it == [BUSES_OF_F1].into()), "{counts:?}");
 }

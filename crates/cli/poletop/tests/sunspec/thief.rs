@@ -119,7 +119,9 @@ fn forged_assignments(rig: &Rig, alter: impl Fn(&mut poletop_plan::Part)) -> Vec
     }
     let resealed = slice.seal(|text| stolen_key(rig).sign(Purpose::Seal, text));
     let excerpt = |sealed| Assignments::of(&slice).excerpt(NodeId::of("bus/b2"), sealed).unwrap();
-    [&resealed, &real].map(|sealed| Message::Assignment(Box::new(excerpt(sealed)), Vec::new())).into()
+    [&resealed, &real]
+        .map(|sealed| Message::Assignment(Box::new(excerpt(sealed)), Vec::new(), Default::default()))
+        .into()
 }
 
 fn take_down_p2() -> Rig {
@@ -145,7 +147,6 @@ fn false_news_a_time_in_the_future_and_a_false_receipt_lock_nothing() {
     assert!(rig.log().last("i2").at < gone + 2.0);
 
     let receipt = Message::Receipt(Receipt {
-        is_answered: false,
         revision: Revision(u64::MAX),
         is_assigned: true,
         is_depot: true,

@@ -110,17 +110,19 @@ impl Awaited {
             State::AskAt { .. } => true,
         });
         // That may have begun new turns, whose sources are asked at once.
-        let mut wants: BTreeMap<NodeId, Vec<SiteId>> = BTreeMap::new();
+        let mut wants: BTreeMap<(NodeId, bool), Vec<SiteId>> = BTreeMap::new();
         for (&site, wait) in &mut self.slices {
             if let State::AskAt { at, asks } = wait.state
                 && now >= at
             {
                 wait.state = State::AskAt { at: now + out.links.round_trip(wait.from) + PUSH_TIME, asks: asks + 1 };
                 out.behind |= asks + 1 >= DOUBTFUL_ASKS;
-                wants.entry(wait.from).or_default().push(site);
+                wants.entry((wait.from, wait.offer.is_pending)).or_default().push(site);
             }
         }
-        wants.into_iter().for_each(|(source, sites)| out.tell_twice(source, SliceTalk::Want(sites)));
+        for ((source, is_pending), sites) in wants {
+            out.tell_twice(source, if is_pending { SliceTalk::WantPending(sites) } else { SliceTalk::Want(sites) });
+        }
         self.counts.clear();
         for wait in self.slices.values() {
             *self.counts.entry(wait.from).or_default() += 1;

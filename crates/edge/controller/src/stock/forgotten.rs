@@ -82,7 +82,7 @@ impl Stock {
         evidence.sent += 1;
         if let Some(keeper) = evidence.awaited {
             let slice = evidence.slice.clone();
-            self.push(keeper, &slice);
+            self.courier.push(keeper, slice);
             self.poll(keeper, out);
         }
     }

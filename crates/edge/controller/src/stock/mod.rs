@@ -2,13 +2,21 @@
 //!
 //! Pushing makes it quick. What makes it sure is that everyone keeps telling those upstream what they have. Slices are
 //! sealed and only ever replaced by newer ones, so it is safe to take one from anybody, in any order.
+//!
+//! A new slice first spreads as *pending*, and waits on the `shelf`. Its hosts and depots are `confirming` that, and
+//! the keeper's `changes` then let its revision *begin*. `copies` says who must have it by then, and `spares` adds to those.
 
 mod awaited;
-mod bypass;
 mod canvass;
+mod changes;
+mod confirming;
+mod copies;
+mod courier;
 mod forgotten;
 mod forks;
+mod shelf;
 mod sources;
+mod spares;
 #[cfg(test)]
 pub mod tests;
 
@@ -18,28 +26,29 @@ use std::time::Duration;
 use awaited::Awaited;
 pub use canvass::Canvass;
 use canvass::Witnesses;
+use changes::Changes;
+use confirming::Questions;
+use courier::Courier;
+pub use courier::Parcel;
 use forgotten::Evidence;
 use forks::Forks;
 use poletop_plan::{Label, NodeId, Revision, Revocations, SealedSlice, SiteId, Slice};
-use poletop_protocol::message::{Message, Offer, SliceTalk, encode};
+use poletop_protocol::message::{Offer, SliceTalk, Span, encode};
+use shelf::Shelf;
 use sources::Poll;
 pub use sources::Sources;
+use spares::Spares;
 
 use crate::outside::Outside;
 use crate::{Action, Instant};
 
-/// Slices are sent in batches of about this size, so that a small one does not wait for a large one.
-const BATCH_BYTES: usize = 8_000;
-/// A batch this small goes in datagrams, twice. A stream would need a handshake that is larger, and a round trip more.
-const DATAGRAM_BYTES: usize = 3_300;
-/// A peer that asks again this soon has only not heard that the slice is coming. Its link is probably full.
-/// Datagrams come at once or never, so those are sent again after half of it.
-const SAME_WANT: Duration = Duration::from_secs(2);
 /// How often a peer that has missed a revocation is reminded of its slices: about every five seconds.
 const ROUNDS_PER_REMINDER: u64 = 10;
 /// If it has been silent this long, its address is looked up. That takes opening a slice, so it is done for a few at a time.
 const LOST: Duration = Duration::from_secs(4);
 const MOST_SOUGHT_AT_ONCE: usize = 16;
+/// A change may have to call a whole area.
+const MOST_STRANGERS: usize = 128;
 
 /// What a keeper gives the controller on its board.
 #[derive(Debug)]
@@ -62,6 +71,17 @@ impl From<Vec<SealedSlice>> for Publication {
     }
 }
 
+/// How a slice has come to be kept.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Origin {
+    Disk,
+    /// The one on this board.
+    Keeper,
+    Peer(NodeId),
+    /// Its revision has begun, this long after it was published.
+    Shelf(Duration),
+}
+
 pub struct Stock {
     /// Those that this controller hosts or is a depot for.
     kept: BTreeMap<SiteId, SealedSlice>,
@@ -69,8 +89,16 @@ pub struct Stock {
     published: BTreeMap<SiteId, SealedSlice>,
     published_for: BTreeMap<NodeId, Vec<SiteId>>,
     is_pushing: bool,
-    /// When each was pushed that no depot has yet said it has.
-    unconfirmed: BTreeMap<SiteId, Instant>,
+    changes: Changes,
+    spares: Spares,
+    /// Those who are being called and have no session, each with its own slice, which has its address.
+    strangers: BTreeMap<NodeId, SealedSlice>,
+    /// The revision of the slice in which each was last looked up.
+    looked_up: BTreeMap<NodeId, Revision>,
+    pub shelf: Shelf,
+    questions: Questions,
+    /// The revision of a gateway's assignment, from a slice that is not here. It goes with each earnest poll.
+    shown: Option<Revision>,
     pub highest_revision: Revision,
     /// The last slice to raise that, or to show another history. It tells the keeper here who is revoked.
     pub newest: Option<SealedSlice>,
@@ -86,10 +114,7 @@ pub struct Stock {
     superseded: Vec<SealedSlice>,
     evidence: Vec<Evidence>,
     witnesses: Option<Witnesses>,
-    /// What was said of each slice that was lately sent, to whom, and until when it is not sent again.
-    granted: BTreeMap<(NodeId, (SiteId, Revision)), (Offer, Instant)>,
-    offers: BTreeMap<NodeId, Vec<Offer>>,
-    outbox: BTreeMap<NodeId, Vec<SealedSlice>>,
+    courier: Courier,
 }
 
 fn audience(label: &Label) -> impl Iterator<Item = NodeId> + '_ {
@@ -110,7 +135,14 @@ fn is_time_to_remind(out: &Outside) -> bool {
 }
 
 fn offer(slice: &SealedSlice, is_coming: bool) -> Offer {
-    Offer { site: slice.label.site, revision: slice.label.revision, bytes: slice.body.len() as u32, is_coming }
+    Offer {
+        site: slice.label.site,
+        revision: slice.label.revision,
+        bytes: slice.body.len() as u32,
+        is_coming,
+        is_pending: false,
+        age: Span::default(),
+    }
 }
 
 fn version(slice: &SealedSlice) -> (SiteId, Revision) {
@@ -130,7 +162,13 @@ impl Stock {
             published: BTreeMap::new(),
             published_for: BTreeMap::new(),
             is_pushing: false,
-            unconfirmed: BTreeMap::new(),
+            changes: Changes::default(),
+            spares: Spares::default(),
+            strangers: BTreeMap::new(),
+            looked_up: BTreeMap::new(),
+            shelf: Shelf::default(),
+            questions: Questions::default(),
+            shown: None,
             highest_revision: Revision(0),
             newest: None,
             revocations: Revocations::default(),
@@ -142,9 +180,7 @@ impl Stock {
             superseded: Vec::new(),
             evidence: Vec::new(),
             witnesses: None,
-            granted: BTreeMap::new(),
-            offers: BTreeMap::new(),
-            outbox: BTreeMap::new(),
+            courier: Courier::default(),
         }
     }
 
@@ -180,18 +216,45 @@ impl Stock {
         self.lacks(label.site, label.revision) && audience(label).any(|keeper| keeper == me)
     }
 
-    /// `is_fresh` is false for one read from the disk.
-    pub fn keep(&mut self, slice: SealedSlice, is_fresh: bool, out: &mut Outside) {
+    /// Whether a pending slice or a spare is to go on the shelf. Only a keeper may ask for a spare to be kept.
+    pub fn wants_to_shelve(&self, Parcel { slice, is_spare, .. }: &Parcel, origin: Origin, me: NodeId) -> bool {
+        let (site, revision) = version(slice);
+        let may_be_spare = !matches!(origin, Origin::Peer(peer) if !self.sources.keepers().contains(&peer));
+        let is_ours = if *is_spare { may_be_spare && !is_for(me, slice) } else { is_for(me, slice) };
+        is_ours && self.lacks(site, revision) && self.shelf.get(site, revision).is_none()
+    }
+
+    pub fn keep(&mut self, slice: SealedSlice, origin: Origin, out: &mut Outside) {
         let label = &slice.label;
-        if is_fresh {
+        if origin != Origin::Disk {
             out.actions.push_back(Action::Store(slice.clone()));
-            match label.depots.iter().position(|&depot| depot == out.me) {
-                Some(0) => audience(label).for_each(|to| self.push(to, &slice)),
-                _ => label.hosts.iter().for_each(|&to| self.mention(to, &slice)),
+            let is_first_depot = label.depots.first() == Some(&out.me);
+            for to in audience(label).filter(|&to| to != out.me && (is_first_depot || label.hosts.contains(&to))) {
+                match origin {
+                    Origin::Keeper | Origin::Peer(_) if is_first_depot => self.courier.push(to, slice.clone()),
+                    Origin::Shelf(age) => self.courier.offer(to, Offer { age: age.into(), ..offer(&slice, false) }),
+                    _ => self.courier.mention(to, &slice),
+                }
             }
         }
+        self.shelf.drop_before(label.site, label.revision);
+        self.shelf.begin(label.revision, out.now);
+        self.questions.are_stirred = true;
         self.awaited.arrived(out.now, label.site, label.revision);
         self.superseded.extend(self.kept.insert(label.site, slice));
+    }
+
+    pub fn note_synced(&mut self, edition: u64) {
+        self.shelf.note_synced(edition);
+        self.questions.are_stirred = true;
+    }
+
+    /// A gateway has an assignment from this slice.
+    pub fn note_assigned(&mut self, site: SiteId, revision: Revision, now: Instant) {
+        if self.lacks(site, revision) {
+            self.shelf.begin(revision, now);
+            self.shown = Some(revision);
+        }
     }
 
     /// Follows this controller's own slice, and gives back the sites that it is no longer to keep.
@@ -206,13 +269,15 @@ impl Stock {
         dropped
     }
 
-    /// Gives back those that this controller is to keep itself.
-    pub fn publish(&mut self, publication: Publication, push: bool, out: &mut Outside) -> Vec<SealedSlice> {
-        let is_first = self.published.is_empty();
+    pub fn publish(&mut self, publication: Publication, push: bool, out: &mut Outside) {
+        let (is_first, is_a_new_cluster) = (self.published.is_empty(), self.highest_revision == Revision(0));
+        let newest_here = self.kept.values().map(|slice| slice.label.revision).max();
         let was_pushing = std::mem::replace(&mut self.is_pushing, push);
-        let (before, slices) = match publication {
+        self.sources.note_keeper_here(out.me);
+        let (mut before, slices) = match publication {
             Publication::All(slices) => {
                 self.published_for.clear();
+                self.spares = Spares::default();
                 self.forks.plan = Revision(0);
                 (std::mem::take(&mut self.published), slices)
             }
@@ -220,35 +285,65 @@ impl Stock {
                 (slices.iter().filter_map(|it| self.withdraw(it.label.site)).collect(), slices)
             }
         };
+        self.spares.choose(&slices, &self.sources.all_keepers());
+        let mut changed = BTreeSet::new();
         for slice in slices {
             let label = &slice.label;
             self.highest_revision = self.highest_revision.max(label.revision);
             self.forks.plan = self.forks.plan.max(label.revision);
             audience(label).for_each(|keeper| self.published_for.entry(keeper).or_default().push(label.site));
-            let has_changed = before.get(&label.site).is_none_or(|old| old.label.revision < label.revision);
-            if is_first || (push && !was_pushing) {
+            let old = before.remove(&label.site);
+            // The very first plan has no other to disturb.
+            let has_begun = match is_first {
+                true => is_a_new_cluster || Some(label.revision) <= newest_here,
+                false => !push && self.shelf.has_begun(label.revision),
+            };
+            let is_waiting = self.changes.in_force.contains_key(&label.site);
+            if old.as_ref().is_none_or(|old| old.label.revision < label.revision) && (is_waiting || !has_begun) {
+                changed.insert(label.site);
+                self.changes.in_force.entry(label.site).or_insert(old);
+            } else if !is_waiting {
                 // A keeper that has just started, or begun to lead, cannot tell what the depots lack.
-                first_stops(label).iter().for_each(|&to| self.mention(to, &slice));
-            } else if push && has_changed {
-                match label.depots.split_first() {
-                    Some((&first, others)) => {
-                        self.push(first, &slice);
-                        others.iter().for_each(|&depot| self.mention(depot, &slice));
-                        if !label.depots.contains(&out.me) {
-                            self.unconfirmed.entry(label.site).or_insert(out.now);
-                        }
-                    }
-                    None => label.hosts.iter().for_each(|&host| self.push(host, &slice)),
+                for &to in first_stops(label).iter().filter(|_| is_first || push && !was_pushing) {
+                    self.courier.mention(to, &slice);
+                }
+                if is_for(out.me, &slice) {
+                    self.courier.push(out.me, slice.clone());
                 }
             }
             self.published.insert(label.site, slice);
         }
+        self.add_change(changed, out);
+        self.mention_spares(|_| is_first || push && !was_pushing, out);
         self.look_for_forks_here(out.now);
-        self.published_to(out.me).cloned().collect()
+    }
+
+    /// What has been published for this controller itself.
+    pub fn take_own(&mut self, me: NodeId) -> Vec<Parcel> {
+        self.courier.take_own(me)
+    }
+
+    /// Peers that are about to be called, each with a slice that has its address.
+    pub fn take_strangers(&mut self) -> BTreeMap<NodeId, SealedSlice> {
+        std::mem::take(&mut self.strangers)
+    }
+
+    /// That takes opening a slice, so it is done for only so many at a time.
+    fn look_up(&mut self, peer: NodeId, out: &Outside) {
+        if peer != out.me
+            && out.links.heard(peer).is_none()
+            && self.strangers.len() < MOST_STRANGERS
+            && let Some(own) = self.published.get(&peer.home_site())
+            && self.looked_up.get(&peer) != Some(&own.label.revision)
+        {
+            self.looked_up.insert(peer, own.label.revision);
+            self.strangers.insert(peer, own.clone());
+        }
     }
 
     fn withdraw(&mut self, site: SiteId) -> Option<(SiteId, SealedSlice)> {
         let old = self.published.remove(&site)?;
+        self.spares.forget(&old.label);
         audience(&old.label).for_each(|keeper| self.published_for.entry(keeper).or_default().retain(|&it| it != site));
         Some((site, old))
     }
@@ -262,29 +357,33 @@ impl Stock {
         self.published_for.get(&keeper).into_iter().flatten().map(|site| &self.published[site])
     }
 
-    /// The newest here of each slice that the peer is to keep.
+    /// The site's newest published slice that has begun.
+    fn published_in_force(&self, site: SiteId) -> Option<&SealedSlice> {
+        self.changes.in_force.get(&site).map_or(self.published.get(&site), Option::as_ref)
+    }
+
+    /// The newest here that has begun, of each slice that the peer is to keep.
     fn meant_for(&self, peer: NodeId) -> BTreeMap<SiteId, &SealedSlice> {
-        let kept = self.kept.values().filter(|slice| is_for(peer, slice));
-        let mut slices: Vec<_> = self.published_to(peer).chain(kept).collect();
+        let published = self.published_to(peer).filter_map(|slice| self.published_in_force(slice.label.site));
+        let all = published.chain(self.shelf.spares()).chain(self.kept.values());
+        let mut slices = Vec::from_iter(all.filter(|slice| is_for(peer, slice)));
         slices.sort_by_key(|slice| slice.label.revision);
         slices.into_iter().map(|slice| (slice.label.site, slice)).collect()
     }
 
-    fn push(&mut self, to: NodeId, slice: &SealedSlice) {
-        self.outbox.entry(to).or_default().push(slice.clone());
-    }
-
-    /// The slice should be reaching the peer by another way. If it does not, the peer knows whom to ask.
-    fn mention(&mut self, to: NodeId, slice: &SealedSlice) {
-        self.offers.entry(to).or_default().push(offer(slice, false));
-    }
-
     pub fn hear_have(&mut self, from: NodeId, theirs: Vec<(SiteId, Revision)>, out: &mut Outside) {
-        self.note_confirmed(from, &theirs);
         // The one who asks may be the one who is ahead.
         let known = theirs.iter().filter(|(site, _)| self.kept.contains_key(site));
-        let offers: Vec<_> =
-            known.map(|&(site, revision)| Offer { site, revision, bytes: 0, is_coming: false }).collect();
+        let offers: Vec<_> = known
+            .map(|&(site, revision)| Offer {
+                site,
+                revision,
+                bytes: 0,
+                is_coming: false,
+                is_pending: false,
+                age: Span::default(),
+            })
+            .collect();
         self.hear_offers(from, &offers, true, out);
         if let Some(&newest) = theirs.iter().max_by_key(|had| had.1) {
             self.hear_newest(from, newest, out);
@@ -330,31 +429,47 @@ impl Stock {
     }
 
     pub fn hear_offers(&mut self, from: NodeId, offers: &[Offer], was_asked: bool, out: &Outside) {
-        let lacked: Vec<Offer> = offers.iter().copied().filter(|it| self.lacks(it.site, it.revision)).collect();
+        let mut lacked = Vec::from_iter(offers.iter().copied().filter(|it| self.lacks(it.site, it.revision)));
+        self.shelf.note_ages(&lacked, out.now);
+        for begun in lacked.iter().filter(|offer| !offer.is_pending) {
+            self.shelf.begin(begun.revision, out.now);
+            self.shelf.renew_spare(begun.site, begun.revision, out.now);
+        }
+        // One that has begun is awaited until it is kept, since the copy on the shelf may be a thief's.
+        lacked.retain(|offer| {
+            let is_enough = |copy: &shelf::Shelved| {
+                offer.is_pending || copy.parcel.is_spare && !self.kept.contains_key(&offer.site)
+            };
+            from != out.me && !self.shelf.get(offer.site, offer.revision).is_some_and(is_enough)
+        });
         self.awaited.hear_offers(from, &lacked, was_asked, out);
     }
 
-    pub fn hear_want(&mut self, now: Instant, from: NodeId, sites: &[SiteId]) {
+    /// A pending slice that is asked for may have begun meanwhile.
+    pub fn hear_want(&mut self, now: Instant, from: NodeId, sites: Vec<SiteId>, is_pending: bool) {
         let ours = self.meant_for(from);
-        let as_proof = |site| self.kept.get(site).filter(|_| self.sources.includes(from));
-        let wanted: BTreeMap<_, _> =
-            sites.iter().filter_map(|site| Some((site, ours.get(site).copied().or(as_proof(site))?.clone()))).collect();
-        self.granted.retain(|_, (_, until)| now < *until);
-        for slice in wanted.values() {
-            match self.granted.get(&(from, version(slice))) {
-                Some((said, _)) if is_for(from, slice) => self.offers.entry(from).or_default().push(*said),
-                Some(_) => {}
-                None => self.push(from, slice),
-            }
-        }
+        let newest = |site: SiteId| {
+            let as_proof = self.kept.get(&site).filter(|_| !is_pending && self.sources.includes(from));
+            let [as_proof, begun] = [as_proof, ours.get(&site).copied()].map(|it| it.cloned().map(Parcel::from));
+            let spare = self.published_in_force(site).filter(|_| self.spares.holder(site) == Some(from));
+            let spare = spare.map(|slice| Parcel { is_spare: !is_for(from, slice), ..slice.clone().into() });
+            let shelved = self.shelf.newest_pending(site).filter(|it| is_pending && is_for(from, &it.parcel.slice));
+            let under_way = self.parcel_under_way(from, site, is_pending, now);
+            // Of two with one revision, the later counts.
+            let all = [as_proof, shelved.map(|copy| copy.to_send(now)), under_way, spare, begun];
+            all.into_iter().flatten().max_by_key(|parcel| parcel.slice.label.revision)
+        };
+        let wanted = BTreeSet::from_iter(sites).into_iter().filter_map(newest).collect();
+        self.courier.grant(now, from, wanted);
     }
 
     pub fn hear_new_session(&mut self, peer: NodeId, out: &mut Outside) {
         self.awaited.give_up_on(out.now, peer);
-        self.granted.retain(|(to, _), _| *to != peer);
+        self.courier.forget(peer);
         // What was said of these before went nowhere, or the peer has restarted and may have lost them.
-        let theirs: Vec<_> = self.meant_for(peer).into_values().cloned().collect();
-        theirs.iter().for_each(|slice| self.mention(peer, slice));
+        let theirs = Vec::from_iter(self.meant_for(peer).into_values().cloned());
+        theirs.iter().for_each(|slice| self.courier.mention(peer, slice));
+        self.mention_spares(|holder| holder == peer, out);
         if self.sources.is_worth_asking_at_once(peer) {
             self.poll(peer, out);
         }
@@ -362,51 +477,33 @@ impl Stock {
     }
 
     pub fn advance(&mut self, out: &mut Outside) {
+        self.answer_questions(out);
         self.awaited.ask(out);
         self.ask_about_forks(out);
         self.show_evidence(out);
         if out.round.is_some() {
             self.ask_witnesses(|_| true, out);
+            self.shelf.tidy(out.now, self.kept.get(&out.me.home_site()).map(|own| own.label.revision));
+            self.courier.tidy(out.now);
         }
+        self.offer_spares(out);
         if is_time_to_remind(out) {
             self.remind(out.me);
         }
         match self.sources.due(out) {
             Poll::None => {}
             Poll::Routine(source) => self.poll_briefly(source, out),
-            Poll::Earnest(sources) => sources.into_iter().flatten().for_each(|source| self.poll(source, out)),
-        }
-        self.offers.remove(&out.me);
-        self.outbox.remove(&out.me);
-        while let Some((to, offers)) = self.offers.pop_first() {
-            out.tell_twice(to, SliceTalk::Offers(offers));
-        }
-        while let Some((to, mut slices)) = self.outbox.pop_first() {
-            slices.sort_by_key(|slice| (slice.label.site != to.home_site(), slice.body.len()));
-            let mut batch = 0;
-            for slices in slices.chunk_by(|this, next| {
-                batch += this.body.len();
-                batch + next.body.len() <= BATCH_BYTES || std::mem::take(&mut batch) == 0
-            }) {
-                let bytes = encode(&slices);
-                let is_stream = bytes.len() > DATAGRAM_BYTES;
-                // One that is sent as proof is not kept, so a peer that was offered it would ask for it for ever.
-                let offers = Vec::from_iter(slices.iter().filter(|it| is_for(to, it)).map(|it| offer(it, is_stream)));
-                if !offers.is_empty() {
-                    out.tell_twice(to, SliceTalk::Offers(offers));
-                }
-                // A full queue drops two copies together, so a strained node sends them apart.
-                let copies = if out.links.is_strained() { 1 } else { 2 };
-                let until = out.now + if is_stream { SAME_WANT } else { SAME_WANT / 4 * copies };
-                self.granted.retain(|_, (_, until)| out.now < *until);
-                self.granted.extend(slices.iter().map(|it| ((to, version(it)), (offer(it, is_stream), until))));
-                if is_stream {
-                    out.actions.push_back(Action::Bulk { to, bytes });
-                } else {
-                    out.links.send_copies(to, Message::Slices(SliceTalk::Sent(bytes)), copies > 1);
+            Poll::Earnest(sources) => {
+                for source in sources.into_iter().flatten() {
+                    if let Some(revision) = self.shown {
+                        out.tell(source, SliceTalk::Begun(revision));
+                    }
+                    self.poll(source, out);
                 }
             }
         }
+        self.shelf.store(out);
+        self.courier.send(out);
     }
 
     /// Each peer that this controller is upstream of, and that has not polled it with a revision of the newest generation.
@@ -425,8 +522,8 @@ impl Stock {
     /// A thief's slice can tell a controller to poll nobody but the thief. So after a revocation, those upstream go on
     /// offering each slice until the peer has polled them with a revision of the new generation.
     fn remind(&mut self, me: NodeId) {
-        let offers: Vec<_> = self.laggards(me).map(|(peer, slice)| (peer, offer(slice, false))).collect();
-        offers.into_iter().for_each(|(peer, offer)| self.offers.entry(peer).or_default().push(offer));
+        let owed = Vec::from_iter(self.laggards(me).map(|(peer, slice)| (peer, slice.clone())));
+        owed.iter().for_each(|(peer, slice)| self.courier.mention(*peer, slice));
     }
 
     /// Some who are about to be reminded and have been silent, each with a slice that has its true address. None is given

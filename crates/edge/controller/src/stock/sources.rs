@@ -5,6 +5,7 @@ use std::time::Duration;
 use poletop_plan::{NodeId, Slice};
 use poletop_protocol::Message;
 
+use super::copies::Keepers;
 use crate::Instant;
 use crate::outside::Outside;
 
@@ -30,6 +31,8 @@ pub struct Sources {
     depots: Vec<NodeId>,
     started: Instant,
     keepers: Vec<NodeId>,
+    /// With this controller, if it is one.
+    all_keepers: Vec<NodeId>,
     has_own_slice: bool,
     turn: usize,
     polled: Instant,
@@ -54,6 +57,7 @@ impl Sources {
             depots: usual.clone(),
             usual: if usual.is_empty() { keepers.clone() } else { usual },
             started: now,
+            all_keepers: keepers.clone(),
             keepers,
             has_own_slice: false,
             turn: first_turn,
@@ -68,7 +72,7 @@ impl Sources {
         let others = |peers: &[NodeId]| peers.iter().copied().filter(|&peer| peer != me).collect::<Vec<_>>();
         let depots = &own.label.depots;
         self.has_own_slice = true;
-        self.keepers = others(&own.keepers);
+        (self.keepers, self.all_keepers) = (others(&own.keepers), own.keepers.clone());
         self.depots = if depots.contains(&me) { Vec::new() } else { depots.clone() };
         self.usual = if self.depots.is_empty() { &self.keepers } else { &self.depots }.clone();
         // Between those, the other hosts: they may have had a slice from a source that is gone.
@@ -85,6 +89,17 @@ impl Sources {
     /// Those on other boards.
     pub fn keepers(&self) -> &[NodeId] {
         &self.keepers
+    }
+
+    pub fn all_keepers(&self) -> Keepers<'_> {
+        Keepers(&self.all_keepers)
+    }
+
+    /// It has published slices, whatever its own says.
+    pub fn note_keeper_here(&mut self, me: NodeId) {
+        if !self.all_keepers.contains(&me) {
+            self.all_keepers.push(me);
+        }
     }
 
     /// Its depots, or the keepers if it has none.

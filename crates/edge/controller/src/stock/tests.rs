@@ -1,5 +1,7 @@
 //! What a thief can and cannot do to the slices of one pole, by sealing them or by offering them.
 
+mod pending;
+
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
@@ -8,7 +10,7 @@ use poletop_plan::{Contact, Label, NodeId, Revision, SealedSlice, Signatures, Si
 use poletop_protocol::link::{Datagram, Event, Links, Route, Unsecured};
 use poletop_protocol::message::{Message, Offer, SliceTalk, encode};
 
-use crate::{Action, Config, Controller, Instant, Stored};
+use crate::{Action, Config, Controller, Instant, Parcel, Stored};
 
 /// A seal is its sealer's name, which begins with `keeper` if it is a substation controller. An administrator's
 /// signature is the statement itself.
@@ -54,6 +56,11 @@ fn sealed(sealer: &str, revision: u64, revocations: &[SignedRevocation]) -> Seal
     slice(revision, revocations).seal(|_| sealer.into())
 }
 
+/// As they are sent once they have begun.
+pub fn packed(slices: impl IntoIterator<Item = SealedSlice>) -> Vec<u8> {
+    encode(&Vec::from_iter(slices.into_iter().map(Parcel::from)))
+}
+
 struct Board {
     id: NodeId,
     controller: Controller,
@@ -62,6 +69,8 @@ struct Board {
     peers: BTreeMap<SocketAddr, Links>,
     /// One of them that hears nothing.
     deaf: Option<SocketAddr>,
+    /// The last edition that it has given its disk.
+    shelf: (u64, Vec<Parcel>),
 }
 
 fn address(peer: &str) -> SocketAddr {
@@ -74,6 +83,10 @@ fn security(name: &str) -> Box<Unsecured> {
 
 impl Board {
     fn start(name: &str, slices: Vec<SealedSlice>) -> Board {
+        Board::with_disk(name, Stored { slices, shelf: Vec::new() })
+    }
+
+    fn with_disk(name: &str, stored: Stored) -> Board {
         let (contacts, keepers, trace, peers) = Default::default();
         let (id, check_seal, security) = (id(name), Box::new(ByName), security(name));
         let config = Config {
@@ -88,16 +101,17 @@ impl Board {
         };
         Board {
             id,
-            controller: Controller::new(Instant(0), config, Stored { slices, earlier: Vec::new() }),
+            controller: Controller::new(Instant(0), config, stored),
             now: Instant(0),
             peers,
             deaf: None,
+            shelf: (0, Vec::new()),
         }
     }
 
     /// Gives back the revision that the board then keeps.
     fn receive(&mut self, slice: SealedSlice) -> u64 {
-        self.controller.handle_bulk(self.now, id("anyone"), &encode(&vec![slice]));
+        self.controller.handle_bulk(self.now, id("anyone"), &packed([slice]));
         self.revision()
     }
 
@@ -127,7 +141,9 @@ impl Board {
         }
         assert!(self.controller.advance(self.now) > self.now, "it asks to be woken in the past");
         while let Some(action) = self.controller.poll_action() {
-            if let Action::Datagram(datagram) = action
+            if let Action::StoreShelf { edition, parcels } = action {
+                self.shelf = (edition, parcels);
+            } else if let Action::Datagram(datagram) = action
                 && let Route::Origin(peer) = datagram.to
                 && Some(peer) != self.deaf
             {
@@ -226,7 +242,14 @@ fn a_depot_calls_a_pole_that_a_thief_has_told_not_to_call_it() {
 #[test]
 fn no_stream_of_offers_keeps_a_pole_from_asking_its_depot() {
     let site = id("pole").home_site();
-    let offer = |site, revision, is_coming| Offer { site, revision: Revision(revision), bytes: u32::MAX, is_coming };
+    let offer = |site, revision, is_coming| Offer {
+        site,
+        revision: Revision(revision),
+        bytes: u32::MAX,
+        is_coming,
+        is_pending: false,
+        age: Default::default(),
+    };
     let junk = |step: u64| (0..60).map(move |at| offer(NodeId(step * 60 + at).home_site(), 1, true));
     let lies: [&dyn Fn(u64) -> Vec<Offer>; 4] = [
         &|step| vec![offer(site, 100 + step, false)],
@@ -292,7 +315,7 @@ fn the_leader_calls_the_depots_of_a_slice_or_its_hosts_if_it_has_none() {
 fn a_slice_that_is_asked_for_as_proof_is_sent_but_not_offered() {
     let own = Slice { keepers: vec![id("keeper")], ..slice(40, &[]) }.seal(|_| "keeper".into());
     let offered = SliceTalk::Offers(vec![super::offer(&own, false)]);
-    for (talk, is_expected) in [(SliceTalk::Sent(encode(&vec![own.clone()])), true), (offered, false)] {
+    for (talk, is_expected) in [(SliceTalk::Sent(packed([own.clone()])), true), (offered, false)] {
         let mut board = Board::start("pole", vec![own.clone()]);
         (0..2).for_each(|_| board.hear("keeper", &SliceTalk::Want(vec![own.label.site])));
         assert_eq!(board.step_sends("keeper", &talk), is_expected);
@@ -356,7 +379,7 @@ fn pole_given(new: SealedSlice) -> Board {
 }
 
 fn shows_its_old_slice(pole: &mut Board) -> bool {
-    let shown = SliceTalk::Sent(encode(&vec![with_bob(7, true)]));
+    let shown = SliceTalk::Sent(packed([with_bob(7, true)]));
     (0..100).any(|_| pole.step_sends("keeper", &shown))
 }
 
@@ -432,7 +455,7 @@ fn no_write_takes_the_last_copy_of_a_revocation_off_the_disk() {
     let mut pole = Board::start("pole", disks.pop().unwrap());
     assert_eq!(pole.revision(), 2_000_000);
     for slice in lost {
-        let shown = SliceTalk::Sent(encode(&vec![slice]));
+        let shown = SliceTalk::Sent(packed([slice]));
         assert!((0..400).any(|_| {
             pole.hear("keeper", &SliceTalk::Want(Vec::new()));
             pole.step_sends("keeper", &shown)

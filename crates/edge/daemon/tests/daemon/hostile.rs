@@ -140,7 +140,6 @@ fn a_gateway_cannot_speak_as_a_controller_nor_a_controller_as_a_gateway() {
         claim: None,
     }));
     pole.send(Message::Receipt(Receipt {
-        is_answered: false,
         revision: Revision(9),
         is_assigned: true,
         is_depot: true,

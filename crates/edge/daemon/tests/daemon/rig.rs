@@ -288,7 +288,7 @@ impl Caller {
             revocations: revoked.to_vec(),
             contacts: Vec::new(),
         };
-        let sealed = vec![slice.seal(|body| self.sealer.sign(Purpose::Seal, body))];
+        let sealed = vec![poletop_controller::Parcel::from(slice.seal(|body| self.sealer.sign(Purpose::Seal, body)))];
         self.transport.send_bulk(Instant::now(), node_id(), postcard::to_extend(&sealed, vec![0]).unwrap());
     }
 }

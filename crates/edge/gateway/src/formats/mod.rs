@@ -38,7 +38,9 @@ impl Saved {
     }
 }
 
-fn upgrade(format3::Saved { since_format2: old, owed, earlier, commands }: format3::Saved) -> Option<Saved> {
+fn upgrade(
+    format3::Saved { since_format2: old, owed, earlier: _old_plans, commands }: format3::Saved,
+) -> Option<Saved> {
     let debt = |old: format3::Owed| {
         let (name, revision) = (old.name.into(), Revision(old.revision));
         Some(Owed { device: device(old.device), name, revision, failsafe: number(old.failsafe)? })
@@ -51,7 +53,6 @@ fn upgrade(format3::Saved { since_format2: old, owed, earlier, commands }: forma
         devices: old.devices.into_iter().map(device).collect(),
         dropped_states: all(old.dropped_states, state)?,
         owed: all(owed, debt)?,
-        earlier: earlier.into_iter().filter_map(assignment).collect(),
         commands: all(commands, command)?,
         directives: Vec::new(),
         booklet: None,

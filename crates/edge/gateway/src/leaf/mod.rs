@@ -2,7 +2,7 @@
 //!
 //! When the plan changes, the old leaf and the new run side by side. Each output moves to the new plan, for good, once
 //! that covers as many gateways as the old. The old leaf then sends only while a host answers it, for the gateways that have not moved.
-//! [`Rollout`](crate::rollout::Rollout) says how long that may take.
+//! [`rollout`](crate::rollout) says how long that may take.
 //!
 //! This file has the leaf's life and its edge. `running` has its rules, between `reading` and `obeying`.
 
@@ -19,7 +19,7 @@ use poletop_protocol::edge::{Child, Heard, Post, Role, Stranger};
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Note};
 use poletop_protocol::report::GatewayStep;
-use poletop_protocol::timing::{HANDOVER, LEASE, TICK};
+use poletop_protocol::timing::{LEASE, TICK};
 use running::{Answer, Running, Served};
 
 use crate::devices::Devices;
@@ -59,12 +59,20 @@ struct Charge {
     /// Names it in traces.
     number: u64,
     started: Instant,
+    /// When its outputs leave older plans, whatever they lose by it.
+    deadline: Instant,
     /// The revision of the last assignment that had it, which says what its states are.
     as_of: Revision,
 }
 
 impl Leaf {
-    pub fn new(duty: Duty, assignment: &Assignment, devices: &mut Devices, out: &mut Outside) -> Leaf {
+    pub fn new(
+        duty: Duty,
+        assignment: &Assignment,
+        deadline: Instant,
+        devices: &mut Devices,
+        out: &mut Outside,
+    ) -> Leaf {
         let (number, Duty { plan, revision, inputs, outputs, .. }) = (out.links.next_number(), &duty);
         let (plan, revision, channel) = (*plan, *revision, Channel { plan: *plan, child: duty.position });
         out.trace(|| Trace::Started {
@@ -74,7 +82,7 @@ impl Leaf {
             inputs: inputs.to_vec(),
             outputs: outputs.to_vec(),
         });
-        let charge = Charge { duty, number, started: out.now, as_of: assignment.revision };
+        let charge = Charge { duty, number, started: out.now, deadline, as_of: assignment.revision };
         Leaf {
             running: Running::new(&charge, &mut devices.outputs, out),
             charge,
@@ -112,17 +120,6 @@ impl Leaf {
 
     pub fn is_for(&self, duty: &Duty) -> bool {
         self.charge.duty == *duty
-    }
-
-    /// Whether it is of an old plan that may be the only whole one: it has outlasted the usual handover, or still could.
-    pub fn is_lasting(&self, now: Instant) -> bool {
-        self.superseded
-            .is_some_and(|since| self.used - since >= HANDOVER || now - since < HANDOVER || !self.edge.has_retired(now))
-    }
-
-    /// For one that was lasting when the gateway last ran.
-    pub fn into_lasting(self) -> Leaf {
-        Leaf { superseded: Some(self.used - HANDOVER), ..self }
     }
 
     pub fn is_over(&self, now: Instant) -> bool {

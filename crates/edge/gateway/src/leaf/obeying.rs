@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_part::{Commands, Order};
-use poletop_plan::{Command, Duty, OutputKind, Revision};
+use poletop_plan::{Command, Duty, OutputKind};
 use poletop_protocol::report::Obeyed;
 use poletop_protocol::timing::REPEAT;
 use poletop_protocol::{Frame, Remote};
@@ -14,7 +14,6 @@ use crate::Instant;
 use crate::devices::Devices;
 use crate::outputs::{Grant, Outputs, Port};
 use crate::outside::Outside;
-use crate::rollout::Rollout;
 use crate::states::Evidence;
 use crate::trail::{Route, Step};
 use crate::whole::Whole;
@@ -32,7 +31,6 @@ pub struct Obedience {
     awaits_all: Option<Instant>,
     /// By output.
     wholes: Vec<Whole>,
-    rollout: Rollout,
     /// By the last answer.
     is_half_delivered: bool,
 }
@@ -71,22 +69,13 @@ impl Obedience {
     pub fn new(duty: &Duty, outputs: &mut Outputs, now: Instant) -> Obedience {
         let ports = Vec::from_iter(duty.outputs.iter().map(|output| outputs.find_or_add(output, now)));
         let wholes = vec![Whole::NONE; ports.len()];
-        Obedience {
-            ports,
-            awaits_own: None,
-            awaits_all: None,
-            wholes,
-            rollout: Rollout::new(now),
-            is_half_delivered: false,
-        }
+        Obedience { ports, awaits_own: None, awaits_all: None, wholes, is_half_delivered: false }
     }
 
-    /// At the deadline, takes each output off the plans before `revision`.
-    pub fn roll_out(&mut self, revision: Revision, outputs: &mut Outputs, out: &mut Outside) -> Moved {
-        let behind = self.ports.iter().map(|&port| outputs.port(port)).filter(|port| port.is_behind(revision));
-        let Some(straggler) = behind.map(|port| port.straggler).max() else { return Moved::No };
-        let deadline = self.rollout.advance(straggler, out);
-        if !out.has_come(deadline) {
+    /// At the deadline, takes each output off older plans.
+    pub fn roll_out(&mut self, charge: &Charge, outputs: &mut Outputs, out: &mut Outside) -> Moved {
+        let revision = charge.duty.revision;
+        if !self.ports.iter().any(|&port| outputs.port(port).is_behind(revision)) || !out.has_come(charge.deadline) {
             return Moved::No;
         }
         self.ports.iter().for_each(|&port| outputs.move_on(port, revision, out.now));
@@ -99,7 +88,6 @@ impl Obedience {
 
     /// Notes what an answer of the site says of the plan's delivery.
     pub fn hear(&mut self, charge: &Charge, answer: &Frame, outputs: &mut Outputs, now: Instant) {
-        self.rollout.hear(answer, now);
         self.is_half_delivered = answer.is_half_delivered;
         self.ports.iter().for_each(|&port| outputs.reach(port).hear(charge.duty.revision, answer, now));
     }
@@ -153,8 +141,7 @@ impl Obedience {
                 continue;
             }
             let Port { right, floor, basis, .. } = *devices.outputs.port(port);
-            let is_early = self.is_half_delivered || !self.rollout.is_delivered() && floor < grant.revision;
-            if !right.covers(&output.kind) || is_early && basis.revision < grant.revision {
+            if !right.covers(&output.kind) || self.is_half_delivered && basis.revision < grant.revision {
                 continue;
             }
             let last_moment = basis.expires - REPEAT;
@@ -177,9 +164,6 @@ impl Obedience {
                 outcome.is_put_off = true;
                 out.wake_by(basis.expires - BLINK);
             } else if devices.outputs.admit(port, &grant, out.now) {
-                if frame.has_a_straggler {
-                    devices.outputs.note_straggler(port, out.now);
-                }
                 if let Some(step) = step {
                     devices.outputs.trail(port).follow(step, route, out.now);
                 }

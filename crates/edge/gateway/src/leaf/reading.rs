@@ -106,7 +106,6 @@ impl Reader {
         let restarted = Some(devices.watching_since).filter(|&at| now - at < REMEMBERED && past != Past::Untimed);
         let frame = Frame {
             unread,
-            has_a_straggler: out.is_straggling,
             ramping,
             watched: watched.map(|until| Since::new(until, oldest)),
             restarted: restarted.map(|at| Since::new(at, oldest)),

@@ -92,7 +92,7 @@ impl Running {
 
     /// At the deadline, takes each of its outputs off older plans.
     pub fn roll_out(&mut self, charge: &Charge, outputs: &mut Outputs, out: &mut Outside) {
-        if self.obedience.roll_out(charge.duty.revision, outputs, out) == Moved::Yes {
+        if self.obedience.roll_out(charge, outputs, out) == Moved::Yes {
             self.serve_again();
         }
     }

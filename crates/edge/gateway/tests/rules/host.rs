@@ -118,7 +118,7 @@ impl Plan {
     }
 
     pub fn message(&self) -> Message {
-        Message::Assignment(Box::new(self.sealed()), self.revocations.clone())
+        Message::Assignment(Box::new(self.sealed()), self.revocations.clone(), Default::default())
     }
 }
 
@@ -270,7 +270,6 @@ impl Host {
                         revision,
                         is_assigned: true,
                         is_depot: true,
-                        is_answered: false,
                         is_strained: self.is_strained,
                         claim: self.claim,
                     };

@@ -2,6 +2,7 @@
 
 use poletop_gateway::Source::{self, Failsafe, Lapse, Rule};
 use poletop_plan::{Command, OutputKind, Revision};
+use poletop_protocol::Message;
 use poletop_protocol::timing::{LEASE, TICK};
 
 use crate::assignments::after_revoking;
@@ -324,13 +325,13 @@ fn a_new_plan_that_lacks_gateways_is_in_force_within_five_seconds_whatever_it_sa
 }
 
 #[test]
-fn a_plan_that_is_half_delivered_or_gives_no_answer_is_waited_for_only_while_there_is_no_leader() {
+fn a_plan_that_is_half_delivered_or_gives_no_answer_is_in_force_at_its_deadline_with_a_leader_or_none() {
     let half = |is_partial| Some(Answer { is_half_delivered: true, is_partial, ..under(2, 5.0, 3) });
     let late = Some(Answer { age: LEASE, ..under(2, 5.0, 0) });
     let failsafe = (2.5, Failsafe);
     for (answer, expected) in [(None, failsafe), (late, failsafe), (half(true), failsafe), (half(false), (5.0, Rule))] {
         assert_eq!(written_in_a_rollout(true, |_| answer.clone()), [expected]);
-        assert_eq!(written_in_a_rollout(false, |_| answer.clone()), []);
+        assert_eq!(written_in_a_rollout(false, |_| answer.clone()), [expected]);
     }
 }
 
@@ -357,29 +358,36 @@ fn a_rollout_that_lacks_only_dead_gateways_asks_nothing_of_the_keepers() {
     assert_eq!((rig.last().value.to_f64(), rig.keepers.index), (5.0, entries));
 }
 
-/// Its answers alternate with those of plan 1, which sets 9, for this many seconds. There is no leader.
-fn serve_half_delivered(rig: &mut Rig, revision: u64, seconds: u32) {
-    rig.keepers.has_leader = false;
-    for _ in 0..seconds * 2 {
-        rig.answer(0, under(1, 9.0, 0));
-        rig.answer(0, Answer { is_half_delivered: true, ..under(revision, 5.0, 3) });
-        rig.wait(ms(500));
+#[test]
+fn a_change_that_has_waited_to_begin_has_so_much_less_time_to_roll_out() {
+    for (waited, rollout) in [(0, 3_500), (500, 3_500), (2_000, 2_000), (9_000, 1_500)] {
+        let mut rig = limited();
+        let plan = Plan::new(2, [leased("limit", 2.5)]);
+        rig.say(0, Message::Assignment(Box::new(plan.sealed()), Vec::new(), ms(waited).into()));
+        let deadline = rig.now + ms(rollout);
+        while rig.now + ms(100) < deadline {
+            rig.answer(0, under(1, 9.0, 0));
+            rig.wait(ms(100));
+            assert_eq!(rig.last().value.to_f64(), 9.0, "{waited}");
+        }
+        rig.wait(ms(101));
+        assert_eq!(rig.last().value.to_f64(), 2.5, "{waited}");
     }
 }
 
 #[test]
-fn no_output_moves_to_a_plan_that_a_living_site_lacks_even_when_its_lease_ends() {
+fn no_output_moves_before_the_deadline_to_a_plan_that_a_living_site_lacks_even_when_its_lease_ends() {
     let mut rig = limited();
     rig.answer(0, [set(9.0)]);
     rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
-    serve_half_delivered(&mut rig, 2, 70);
-    assert_eq!(rig.written(), [(9.0, Rule)]);
-    rig.wait(LEASE);
-    serve_half_delivered(&mut rig, 2, 1);
-    assert_eq!(rig.written(), [(1.5, Lapse), (9.0, Rule)]);
+    for _ in 0..11 {
+        rig.answer(0, Answer { is_half_delivered: true, ..under(2, 5.0, 3) });
+        rig.wait(TICK);
+    }
+    rig.answer(0, under(1, 9.0, 0));
+    assert_eq!(rig.written(), [(9.0, Rule), (1.5, Lapse), (9.0, Rule)]);
 
     // The site has the plan now, and its gateways are given time to join.
-    rig.answer(0, under(1, 9.0, 0));
     rig.answer(0, under(2, 5.0, 2));
     rig.wait(ms(500));
     rig.answer(0, under(2, 6.0, 0));
@@ -391,8 +399,13 @@ fn a_plan_from_before_a_revocation_is_not_kept_for_the_sake_of_a_site_that_is_be
     let mut rig = limited();
     rig.answer(0, [set(9.0)]);
     rig.deploy(after_revoking(&["a sealer"]));
-    serve_half_delivered(&mut rig, Revision::first_of(1).0, 13);
-    assert_eq!(rig.written(), [(9.0, Rule), (1.5, Lapse)]);
+    rig.keepers.has_leader = false;
+    for _ in 0..26 {
+        rig.answer(0, under(1, 9.0, 0));
+        rig.answer(0, Answer { is_half_delivered: true, is_partial: true, ..under(Revision::first_of(1).0, 5.0, 3) });
+        rig.wait(ms(500));
+    }
+    assert_eq!(rig.written(), [(9.0, Rule), (1.5, Failsafe)]);
 }
 
 #[test]

@@ -3,11 +3,10 @@
 use poletop_gateway::Source::{Lapse, Rule};
 use poletop_number::Number;
 use poletop_plan::permit::{SavedState, Terms, number_at};
-use poletop_plan::{Command, OutputKind, Revision, StateColumn, StateKind, StateSpec};
-use poletop_protocol::edge::{Down, Header};
-use poletop_protocol::message::{Message, Note, Receipt};
+use poletop_plan::{Command, OutputKind, StateColumn, StateKind, StateSpec};
+use poletop_protocol::message::Message;
 
-use crate::host::{GATEWAY, Plan, contact, device, id, input, leased, output};
+use crate::host::{GATEWAY, Plan, device, id, input, leased, output};
 use crate::leases::limited;
 use crate::restarts::control;
 use crate::rig::{Answer, Rig, START, ms, set};
@@ -345,54 +344,5 @@ fn a_running_gateway_writes_nothing_unnumbered_to_a_device_whose_permit_is_newer
         assert_eq!(rig.written(), []);
         rig.deploy(Plan::new(3, [leased("limit", 1.5)]));
         control(&mut rig);
-    }
-}
-
-/// Its old site speaks of a revision that it will never be given, and goes on calling it.
-fn is_straggling(rig: &mut Rig, revision: u64) -> bool {
-    rig.say(0, Message::Reminder(Revision(revision)));
-    for _ in 0..2 {
-        rig.wait(ms(500));
-        let (channel, call) = (rig.hosts[0].note.as_ref().unwrap().channel, Down { is_call: true, ..Down::default() });
-        rig.say(0, Message::Note(Note::new(channel, Header::Down(call), None)));
-    }
-    rig.hosts[0].readings.as_ref().unwrap().has_a_straggler
-}
-
-/// It gets no receipt at all, or gets receipts and nothing longer.
-#[test]
-fn a_gateway_whose_own_link_keeps_an_assignment_or_a_permit_from_it_is_no_straggler() {
-    let receipt = Receipt {
-        revision: Revision(2),
-        is_assigned: false,
-        is_depot: true,
-        is_answered: false,
-        is_strained: false,
-        claim: None,
-    };
-    let cases = [
-        (Some(receipt), true),
-        (None, false),
-        (Some(Receipt { is_assigned: true, ..receipt }), false),
-        (Some(Receipt { is_answered: true, ..receipt }), false),
-    ];
-    for (receipt, expected) in cases {
-        let mut rig = limited();
-        rig.hosts.iter_mut().for_each(|host| host.only_receipt = Some(receipt));
-        is_straggling(&mut rig, 2);
-        rig.wait(ms(3_000));
-        assert_eq!(is_straggling(&mut rig, 2), expected, "{receipt:?}");
-    }
-}
-
-#[test]
-fn a_gateway_straggles_only_until_the_keepers_have_dismissed_it_or_named_its_hosts() {
-    for is_assigned in [false, true] {
-        let mut rig = limited();
-        assert!(is_straggling(&mut rig, 2));
-        (rig.keepers.is_assigned, rig.keepers.hosts) =
-            (is_assigned, Vec::from_iter(is_assigned.then(|| contact("far"))));
-        take_the_device(&mut rig);
-        assert!(!is_straggling(&mut rig, 3), "{is_assigned}");
     }
 }

@@ -323,7 +323,6 @@ impl Rig {
             moves: 0,
             route,
             is_half_delivered,
-            has_a_straggler: false,
             unreached: missing,
             descent_ms: 0,
             stirs: Default::default(),

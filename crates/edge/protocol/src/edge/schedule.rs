@@ -182,7 +182,7 @@ pub struct Terms {
 }
 
 /// A duration in one byte, to the nearest hundredth of a second.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Span(u8);
 
 impl From<Duration> for Span {

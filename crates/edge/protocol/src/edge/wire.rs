@@ -126,7 +126,6 @@ fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mu
     writer.field(&frame.premature);
     writer.field(&frame.unreached);
     writer.flag(frame.is_half_delivered);
-    writer.flag(frame.has_a_straggler);
     writer.option(later);
     writer.finish(bytes);
     frame.rows.write(bytes);
@@ -155,7 +154,6 @@ fn read_frame(bytes: &[u8]) -> Option<Dated> {
         premature: reader.field()?,
         unreached: reader.field()?,
         is_half_delivered: reader.flag(),
-        has_a_straggler: reader.flag(),
         rows: reader.skip_later().and_then(|()| Rows::read(reader.bytes))?,
     };
     Some(Dated { age_ms, frame: Arc::new(frame) })
@@ -300,7 +298,6 @@ mod tests {
             lacks: 13,
             unreached: 4,
             is_half_delivered: true,
-            has_a_straggler: false,
             unread: [(0, Absence::Timer(5))].into_iter().collect(),
             partial: only(1),
             ramping: only(2),

@@ -146,7 +146,11 @@ fn cost_of_request(message: &Message) -> Option<Duration> {
     match message {
         Message::CheckIn(_) | Message::Assignment(..) | Message::Question(_) | Message::Reminder(_) => Some(REQUEST),
         Message::Slices(
-            SliceTalk::Have(_) | SliceTalk::HaveStill { .. } | SliceTalk::Want(_) | SliceTalk::WhatHaveYou,
+            SliceTalk::Have(_)
+            | SliceTalk::HaveStill { .. }
+            | SliceTalk::Want(_)
+            | SliceTalk::WantPending(_)
+            | SliceTalk::WhatHaveYou,
         ) => Some(REQUEST),
         Message::PermitRequests(requests) => Some(RELAYED * (10 + requests.len() as u32)),
         _ => None,

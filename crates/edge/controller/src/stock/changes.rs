@@ -1,0 +1,235 @@
+//! On a keeper's board: delivers the slices of a change, and only then lets it begin.
+//!
+//! Until then the board hands out the slices that the change replaces. So if the keepers die, either nothing has changed,
+//! or each new slice is on other disks. Every keeper does this for itself, and one that is no leader has usually nothing left to do.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use poletop_plan::{NodeId, Revision, SealedSlice, SiteId};
+use poletop_protocol::message::Offer;
+
+use super::copies::Keepers;
+use super::courier::Pending;
+use super::{Parcel, Stock, first_stops, is_for};
+use crate::Instant;
+use crate::outside::Outside;
+
+/// A change begins this long after it was published, even if some slice has not been delivered. Word of that is repeated for as long.
+pub const DELIVERY: Duration = Duration::from_secs(2);
+/// How often those who have not confirmed are asked again. Each slice adds a little, which bounds what a large change sends.
+const ASKING_GAP: Duration = Duration::from_millis(250);
+const GAP_FOR_EACH_SLICE: Duration = Duration::from_micros(20);
+
+#[derive(Default)]
+pub struct Changes {
+    /// No two that are being delivered have a site in common.
+    under_way: Vec<Change>,
+    /// The sites of all that has had to wait for one of those, and when the first of it was published.
+    queued: BTreeSet<SiteId>,
+    queued_at: Option<Instant>,
+    /// For each site whose newest slice has not begun: the last that has, if this board has seen it.
+    pub in_force: BTreeMap<SiteId, Option<SealedSlice>>,
+}
+
+struct Change {
+    parcels: BTreeMap<SiteId, Parcel>,
+    revisions: BTreeSet<Revision>,
+    /// Who is to keep a spare of each, for the sake of gateways that move to its site.
+    guides: BTreeMap<SiteId, BTreeSet<NodeId>>,
+    /// The slices that are yet to be confirmed as delivered, and later as begun.
+    unconfirmed: BTreeMap<SiteId, Progress>,
+    has_begun: bool,
+    published: Instant,
+    /// When it first asked about the present stage, when it is to ask next, and when that stage ends regardless.
+    first_asked: Instant,
+    next_ask: Instant,
+    deadline: Instant,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// Those who have spoken for themselves.
+    holders: BTreeSet<NodeId>,
+    /// Whether a depot has spoken for the hosts.
+    is_vouched_for: bool,
+    /// Whether only its spare is lacking.
+    is_enough: bool,
+}
+
+impl Change {
+    fn ask_afresh(&mut self, now: Instant, deadline: Instant) {
+        self.unconfirmed = self.parcels.keys().map(|&site| (site, Progress::default())).collect();
+        (self.first_asked, self.next_ask, self.deadline) = (now, now, deadline);
+    }
+
+    fn parcel_for(&self, peer: NodeId, site: SiteId, now: Instant) -> Option<Parcel> {
+        let parcel = self.parcels.get(&site)?.at_age(now - self.published);
+        Some(Parcel { is_spare: !is_for(peer, &parcel.slice), ..parcel })
+    }
+}
+
+impl Changes {
+    fn being_delivered(&self) -> impl Iterator<Item = &Change> {
+        self.under_way.iter().filter(|change| !change.has_begun)
+    }
+
+    fn must_wait(&self, sites: &BTreeSet<SiteId>) -> bool {
+        self.being_delivered().any(|change| sites.iter().any(|site| change.parcels.contains_key(site)))
+    }
+
+    /// `spare` is whoever is to have one of that slice.
+    pub fn hear_confirmed(
+        &mut self,
+        from: NodeId,
+        offer: &Offer,
+        spare: Option<NodeId>,
+        me: NodeId,
+        keepers: &Keepers,
+    ) {
+        for change in self.under_way.iter_mut().filter(|change| change.has_begun != offer.is_pending) {
+            let Some(progress) = change.unconfirmed.get_mut(&offer.site) else { continue };
+            let label = &change.parcels[&offer.site].slice.label;
+            if label.revision != offer.revision {
+                continue;
+            }
+            progress.holders.insert(from);
+            // To another depot of its area, a depot speaks only for itself.
+            progress.is_vouched_for |= label.depots.contains(&from) && (from == me || !label.depots.contains(&me));
+            let guides = change.guides.get(&offer.site).filter(|guides| !guides.is_empty());
+            progress.is_enough = (progress.is_vouched_for || keepers.can_leave(label, &progress.holders))
+                && guides.is_none_or(|guides| !guides.is_disjoint(&progress.holders));
+            if progress.is_enough && spare.is_none_or(|spare| progress.holders.contains(&spare)) {
+                change.unconfirmed.remove(&offer.site);
+            }
+        }
+    }
+}
+
+impl Stock {
+    /// The published slices of these sites are new. They are one change, or part of the next if any of the sites is in another.
+    pub(super) fn add_change(&mut self, mut sites: BTreeSet<SiteId>, out: &Outside) {
+        if self.changes.must_wait(&sites) || !self.changes.queued.is_disjoint(&sites) {
+            self.changes.queued.append(&mut sites);
+            self.changes.queued_at.get_or_insert(out.now);
+        } else if !sites.is_empty() {
+            self.deliver(sites, out.now, out);
+        }
+    }
+
+    fn deliver(&mut self, sites: BTreeSet<SiteId>, published: Instant, out: &Outside) {
+        let in_force = |site| self.changes.in_force.get(site).and_then(Option::as_ref);
+        let slices = sites.iter().filter_map(|site| Some((self.published.get(site)?, in_force(site))));
+        let parcel = |(new, old): (&SealedSlice, Option<&SealedSlice>)| {
+            let replaces = old.map_or(Revision(new.label.revision.0.saturating_sub(1)), |old| old.label.revision);
+            (new.label.site, Parcel { pending: Some(Pending { replaces }), ..new.clone().into() })
+        };
+        let mut change = Change {
+            parcels: slices.clone().map(parcel).collect(),
+            revisions: slices.clone().map(|(new, _)| new.label.revision).collect(),
+            guides: self.sources.all_keepers().spares_for_moves(slices),
+            unconfirmed: BTreeMap::new(),
+            has_begun: false,
+            published,
+            first_asked: out.now,
+            next_ask: out.now,
+            deadline: out.now,
+        };
+        // One that has spent its time in the queue still has enough to reach those who answer.
+        change.ask_afresh(out.now, (published + DELIVERY).max(out.now + 2 * ASKING_GAP));
+        for (&site, Parcel { slice, .. }) in &change.parcels {
+            let first = slice.label.depots.get(..1).unwrap_or(&slice.label.hosts);
+            let others = first.iter().copied().chain(self.spares_of(site, &change)).filter(|_| self.is_pushing);
+            for to in BTreeSet::from_iter(others.chain(is_for(out.me, slice).then_some(out.me))) {
+                self.courier.push(to, change.parcel_for(to, site, out.now).expect("the change has the site"));
+            }
+        }
+        self.changes.under_way.push(change);
+    }
+
+    fn spares_of(&self, site: SiteId, change: &Change) -> Vec<NodeId> {
+        change.guides.get(&site).into_iter().flatten().copied().chain(self.spares.holder(site)).collect()
+    }
+
+    /// The site's slice in a change that is under way, if the peer is to have that.
+    pub(super) fn parcel_under_way(
+        &self,
+        peer: NodeId,
+        site: SiteId,
+        is_pending: bool,
+        now: Instant,
+    ) -> Option<Parcel> {
+        let mut changes = self.changes.under_way.iter().rev().filter(|change| change.has_begun || is_pending);
+        changes.find_map(|change| {
+            let parcel = change.parcel_for(peer, site, now)?;
+            (!parcel.is_spare || self.spares_of(site, change).contains(&peer)).then_some(parcel)
+        })
+    }
+
+    pub fn advance_changes(&mut self, out: &mut Outside) {
+        let (mut all, mut has_any_begun) = (std::mem::take(&mut self.changes.under_way), false);
+        // A spare is asked for only twice, so that one dead pole does not hold up the sites of others.
+        for change in all.iter_mut().filter(|it| out.now >= it.next_ask.max(it.first_asked + 2 * ASKING_GAP)) {
+            change.unconfirmed.retain(|_, progress| !progress.is_enough);
+        }
+        for change in all.iter_mut().filter(|change| !change.has_begun) {
+            let has_begun_elsewhere = change.revisions.iter().all(|&revision| self.shelf.has_begun(revision));
+            if change.unconfirmed.is_empty() || out.now >= change.deadline || has_begun_elsewhere {
+                self.begin_change(change, out);
+                has_any_begun = true;
+            }
+        }
+        all.retain(|change| !change.unconfirmed.is_empty() && out.now < change.deadline);
+        self.changes.under_way = all;
+        if has_any_begun
+            && !self.changes.must_wait(&self.changes.queued)
+            && let Some(published) = self.changes.queued_at.take()
+        {
+            let sites = std::mem::take(&mut self.changes.queued);
+            self.deliver(sites, published, out);
+        }
+        let mut all = std::mem::take(&mut self.changes.under_way);
+        for change in &mut all {
+            if out.now >= change.next_ask {
+                self.ask_about(change, out);
+            }
+            out.wake_by(change.next_ask.min(change.deadline));
+        }
+        self.changes.under_way = all;
+    }
+
+    fn begin_change(&mut self, change: &mut Change, out: &Outside) {
+        change.has_begun = true;
+        change.ask_afresh(out.now, out.now + DELIVERY);
+        change.revisions.iter().for_each(|&revision| self.shelf.begin(revision, out.now));
+        for (site, parcel) in &mut change.parcels {
+            parcel.pending = None;
+            if self.changes.queued.contains(site) {
+                self.changes.in_force.insert(*site, Some(parcel.slice.clone()));
+            } else {
+                self.changes.in_force.remove(site);
+            }
+            // The shelf may have had no room for it.
+            if is_for(out.me, &parcel.slice) {
+                self.courier.push(out.me, parcel.clone());
+            }
+        }
+    }
+
+    /// A pole takes many seconds to conclude that its depots are gone. So if they are all silent, its keeper calls it.
+    fn ask_about(&mut self, change: &mut Change, out: &Outside) {
+        let gap = ASKING_GAP + GAP_FOR_EACH_SLICE * change.unconfirmed.len() as u32;
+        change.next_ask = out.now + gap;
+        for &site in change.unconfirmed.keys() {
+            let parcel = &change.parcels[&site].at_age(out.now - change.published);
+            let label = &parcel.slice.label;
+            let heard = |depot| out.links.heard(depot).unwrap_or(Instant::LONG_AGO).max(change.first_asked);
+            let is_forsaken = label.depots.iter().all(|&depot| depot != out.me && out.now - heard(depot) >= 2 * gap);
+            let direct = first_stops(label).iter().chain(label.hosts.iter().filter(|_| is_forsaken));
+            for to in BTreeSet::from_iter(direct.copied().chain(self.spares_of(site, change))) {
+                self.courier.ask_to_confirm(to, parcel);
+                self.look_up(to, out);
+            }
+        }
+    }
+}
