@@ -197,13 +197,6 @@ impl Parts {
         }
     }
 
-    /// A gateway whose assignment is older than the plan is about to fetch that. One whose is newer never will.
-    pub fn hear_no_such_duty(&mut self, from: NodeId, channel: Channel, assigned: Revision, now: Instant) {
-        if self.find(channel, true).is_some_and(|(key, _)| self.slots[&key].part.revision < assigned) {
-            self.hear_no_such_part(from, channel, false, now);
-        }
-    }
-
     /// Gives a note to the part that it is for.
     ///
     /// With no memory to spare nothing is heard, so the parts fall idle and free what they hold.

@@ -76,6 +76,17 @@ impl Trail {
         may_be_older.then_some(since[0].at)
     }
 
+    /// When the output last changed, if this would undo most of that on readings that may be older. Two plans' answers cannot
+    /// be compared for news, and the other readings have moved a little meanwhile, so such a return is seldom exact.
+    pub fn nearly_goes_back(&self, step: Step, oldest: Instant) -> Option<Instant> {
+        let left = self.left.last().filter(|left| oldest <= left.at)?;
+        let (Step::Value(before), Step::Value(present), Step::Value(next)) = (left.step?, self.last?, step) else {
+            return None;
+        };
+        let from_before = |value: Number| value.millionths().abs_diff(before.millionths());
+        (from_before(next) < from_before(present) / 2).then_some(left.at)
+    }
+
     /// When it was given its first value, if it has had no other. Any change may be a return, and so needs readings from after that.
     pub fn first_given(&self) -> Option<Instant> {
         self.left.last().filter(|left| left.step.is_none()).map(|left| left.at)

@@ -55,8 +55,8 @@ pub enum Message {
         channel: Channel,
         was_up: bool,
     },
-    /// From a gateway, in reply to a call: it has no leaf for it, and its assignment is of this revision.
-    NoSuchDuty(Channel, Revision),
+    /// From a gateway, in reply to a call: it has no leaf for it, and is being served under another plan.
+    NoSuchDuty(Channel),
     /// With the receipt to a gateway that has no permit: the newest stamp in the last word of its commands that the sender has seen.
     LastStamp(u64),
 

@@ -159,6 +159,13 @@ impl Obedience {
             {
                 awaits = awaits.into_iter().chain([replaced]).min();
                 outcome.goes_back = true;
+            } else if let Some(changed) = step
+                .filter(|_| floor < grant.revision && out.now < last_moment)
+                .and_then(|it| devices.outputs.port(port).trail.nearly_goes_back(it, frame.oldest))
+            {
+                awaits = awaits.into_iter().chain([changed]).min();
+                outcome.is_put_off = true;
+                out.wake_by(last_moment);
             } else if command == Command::Failsafe && is_for_want_of_a_gateway && out.now < basis.expires - BLINK {
                 // The missing gateway may yet be heard before the lease ends.
                 outcome.is_put_off = true;

@@ -13,7 +13,7 @@ use poletop_plan::{
 use poletop_protocol::directives::HeadcountTalk;
 use poletop_protocol::edge::Header;
 use poletop_protocol::link::{Event, Links, Unsecured};
-use poletop_protocol::message::{Claim, Message, Note, Receipt};
+use poletop_protocol::message::{Channel, Claim, Message, Note, Receipt};
 use poletop_protocol::{Frame, Instant};
 
 pub const GATEWAY: &str = "bus/b";
@@ -212,8 +212,8 @@ pub struct Host {
     pub claim: Option<Claim>,
     pub last_stamp: Option<u64>,
     pub is_strained: bool,
-    /// All that it answers a check-in with, if that is not to be as a controller would.
-    pub only_receipt: Option<Option<Receipt>>,
+    /// The last that the gateway has said it has no duty for.
+    pub lacked: Option<Channel>,
     /// How many of its questions have been answered.
     pub replies: usize,
     pub confirmation: Option<Confirmation>,
@@ -238,7 +238,7 @@ impl Host {
             claim: None,
             last_stamp: None,
             is_strained: false,
-            only_receipt: None,
+            lacked: None,
             replies: 0,
             confirmation: None,
         }
@@ -253,10 +253,6 @@ impl Host {
                     self.last_stamp = check_in.newest_stamp().or(self.last_stamp);
                     if let Some(stamp) = self.last_stamp.filter(|_| check_in.claim.is_none()) {
                         self.links.send(id(GATEWAY), Message::LastStamp(stamp));
-                    }
-                    if let Some(receipt) = self.only_receipt {
-                        receipt.into_iter().for_each(|it| self.links.send(id(GATEWAY), Message::Receipt(it)));
-                        continue;
                     }
                     let revision = Revision(self.plan.revision);
                     if revision > check_in.revision {
@@ -276,6 +272,7 @@ impl Host {
                     self.links.send(id(GATEWAY), Message::Receipt(receipt));
                 }
                 Event::Message(_, Message::Headcount(HeadcountTalk::Gateway(_, it))) => self.confirmation = Some(it),
+                Event::Message(_, Message::NoSuchDuty(channel)) => self.lacked = Some(channel),
                 Event::Message(_, Message::Reply(_)) => self.replies += 1,
                 Event::Message(_, Message::Note(note)) => {
                     self.readings = note.frame.clone().map(|dated| dated.frame).or(self.readings.take());

@@ -1,8 +1,9 @@
 //! Leases, fail-safes, outputs that are declared `hold`, and changes of plan.
 
 use poletop_gateway::Source::{self, Failsafe, Lapse, Rule};
-use poletop_plan::{Command, OutputKind, Revision};
-use poletop_protocol::Message;
+use poletop_plan::{Command, OutputKind, PlanName, Revision};
+use poletop_protocol::edge::{Down, Header};
+use poletop_protocol::message::{Channel, Message, Note};
 use poletop_protocol::timing::{LEASE, TICK};
 
 use crate::assignments::after_revoking;
@@ -206,6 +207,39 @@ fn a_new_plan_takes_an_output_back_to_its_last_value_only_on_readings_from_after
     rig.wait(TICK);
     rig.answer(0, [set(9.0)]);
     assert_eq!(rig.written(), [(9.0, Rule)]);
+}
+
+#[test]
+fn a_new_plan_nearly_undoes_the_last_change_only_on_readings_from_after_it_or_to_save_the_lease() {
+    for is_answered_again in [true, false] {
+        let mut rig = long_limited_to(2.0);
+        rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+        rig.answer(0, under(1, 3.0, 0));
+        rig.written();
+        rig.answer(0, Answer { age: ms(50), ..under(2, 2.05, 0) });
+        assert_eq!(rig.written(), []);
+        if is_answered_again {
+            rig.wait(TICK);
+            rig.answer(0, under(2, 2.05, 0));
+        } else {
+            rig.wait(LEASE - ms(60));
+        }
+        assert_eq!(rig.written(), [(2.05, Rule)]);
+    }
+}
+
+/// On poor links its assignment can be seconds behind its neighbours'.
+#[test]
+fn a_gateway_that_is_called_under_a_plan_which_it_has_yet_to_get_says_so_while_another_serves_it() {
+    let mut rig = limited();
+    rig.answer(0, [set(9.0)]);
+    let channel = Channel { plan: PlanName(99), ..rig.hosts[0].note.as_ref().unwrap().channel };
+    let call = Message::Note(Note::new(channel, Header::Down(Down { is_call: true, ..Down::default() }), None));
+    rig.say(0, call.clone());
+    assert_eq!(rig.hosts[0].lacked.take(), Some(channel));
+    rig.wait(LEASE + TICK);
+    rig.say(0, call);
+    assert_eq!(rig.hosts[0].lacked, None);
 }
 
 /// The readings are 1.1 s old when they come, as on harsh links, and the value truly returns.

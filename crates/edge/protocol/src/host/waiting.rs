@@ -30,7 +30,10 @@ impl Host {
 
     /// Whether any child is missing that has lately said so. It looks at every child.
     pub fn is_half_delivered(&self, now: Instant) -> bool {
-        self.places.iter().zip(self.frames()).any(|(place, held)| held.is_none() && now - place.lacked_plan < LACK_LIFE)
+        self.places.iter().zip(self.frames()).zip(self.departures()).any(|((place, held), departed)| {
+            let has_sent_since = departed.is_some_and(|(last, _)| last.came > place.lacked_plan);
+            held.is_none() && now - place.lacked_plan < LACK_LIFE && !has_sent_since
+        })
     }
 
     /// Somebody needs what this host computes, so it calls each child whose frame is overdue.
