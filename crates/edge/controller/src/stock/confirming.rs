@@ -25,11 +25,12 @@ pub struct Questions {
     pub are_stirred: bool,
 }
 
-fn ask_the_hosts(copy: &Shelved, courier: &mut Courier, me: NodeId) {
+/// The question also tells them the change's age.
+fn ask_the_hosts(copy: &Shelved, is_due: impl Fn(NodeId) -> bool, courier: &mut Courier, out: &Outside) {
     let label = &copy.parcel.slice.label;
-    if copy.parcel.pending.is_some() && label.depots.contains(&me) {
-        for &host in label.hosts.iter().filter(|&&host| host != me && !copy.holders.contains(&host)) {
-            courier.ask_to_confirm(host, &copy.parcel);
+    if copy.parcel.pending.is_some() && label.depots.contains(&out.me) {
+        for &host in label.hosts.iter().filter(|&&host| host != out.me && is_due(host)) {
+            courier.ask_to_confirm(host, &copy.to_send(out.now));
         }
     }
 }
@@ -48,22 +49,22 @@ impl Stock {
                 self.courier.push(to, copy.to_send(out.now));
             }
         }
-        ask_the_hosts(copy, &mut self.courier, out.me);
+        ask_the_hosts(copy, |_| true, &mut self.courier, out);
     }
 
     pub fn hear_confirm(&mut self, from: NodeId, offers: &[Offer], out: &Outside) {
         self.hear_offers(from, offers, false, out);
         let (open, asked) = self.questions.open.entry(from).or_insert((BTreeSet::new(), out.now));
         (*asked, self.questions.are_stirred) = (out.now, true);
-        for &offer in offers {
-            if open.len() >= MOST_FROM_ONE || open.insert(Offer { age: Span::default(), ..offer }) {
-                continue;
+        for &offer in offers.iter().take(MOST_FROM_ONE.saturating_sub(open.len())) {
+            let is_new = open.insert(Offer { age: Span::default(), ..offer });
+            if !is_new {
+                self.questions.impatient.insert(from);
             }
-            self.questions.impatient.insert(from);
             if let Some(copy) = self.shelf.get(offer.site, offer.revision)
                 && self.sources.all_keepers().0.contains(&from)
             {
-                ask_the_hosts(copy, &mut self.courier, out.me);
+                ask_the_hosts(copy, |host| is_new || !copy.holders.contains(&host), &mut self.courier, out);
             }
         }
     }

@@ -170,6 +170,11 @@ fn revoking_a_dead_host_leaves_alone_what_its_standby_has_renewed() {
         rig.wait(ms(1_000));
     }
     assert_eq!(rig.written(), [(9.0, Rule)]);
+    for _ in 0..2 {
+        rig.answer(1, [set(8.0)]);
+        rig.wait(ms(1_000));
+    }
+    assert_eq!(rig.written(), [(8.0, Rule)]);
 }
 
 #[test]
