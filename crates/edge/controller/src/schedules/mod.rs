@@ -25,7 +25,7 @@ use crate::outside::Outside;
 use crate::stock::Stock;
 use crate::{Action, Instant};
 
-/// What a stream of bundles begins with. One of slices begins with their number.
+/// What a stream of bundles begins with. One of slices begins with their number, and ends there if that is 0.
 pub const BUNDLES: u8 = 0;
 /// Each source leaves the work to the one before it for this long.
 const TURN: Duration = Duration::from_secs(1);
