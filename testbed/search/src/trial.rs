@@ -18,7 +18,8 @@ pub struct Trial {
     pub scenario: Scenario,
     pub temper: Temper,
     /// A program of the second edition is known to be valid only with the first facts. So a request may be refused, but
-    /// only if the reference also finds that it would leave the program invalid.
+    /// only if the reference also finds that it would leave the program invalid. So may a schedule, if deploys have overtaken
+    /// each other and left the grid without one of its devices.
     pub may_be_refused: bool,
 }
 
@@ -98,7 +99,7 @@ impl Trial {
             crate::schedules::add(&mut scenario, &mut subject, &faults, draws);
         }
         crate::attachments::declare(&mut scenario, draws);
-        Trial { scenario, temper, may_be_refused: subject.is_second_edition }
+        Trial { scenario, temper, may_be_refused: subject.is_second_edition || WITH_SCHEDULES.contains(&seed) }
     }
 }
 
