@@ -1,10 +1,11 @@
 //! Sends slices and offers of them, in batches, and none to one peer twice in quick succession.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use poletop_plan::{NodeId, Revision, SealedSlice, SiteId};
 use poletop_protocol::message::{Message, Offer, SliceTalk, Span, encode};
+use poletop_protocol::timing::OVERLOADED;
 use serde::{Deserialize, Serialize};
 
 use super::{is_for, offer, version};
@@ -15,6 +16,8 @@ use crate::{Action, Instant};
 const BATCH_BYTES: usize = 8_000;
 /// A batch this small goes in datagrams, twice. A stream would need a handshake that is larger, and a round trip more.
 const DATAGRAM_BYTES: usize = 3_300;
+/// A leader may have a whole grid's slices to send, on the thread that also carries its heartbeats. So one turn sends about this much.
+const TURN_BYTES: usize = 1 << 20;
 /// A peer that asks again this soon has only not heard that the slice is coming. Its link is probably full.
 /// Datagrams come at once or never, so those are sent again after half of it.
 const SAME_WANT: Duration = Duration::from_secs(2);
@@ -65,6 +68,8 @@ pub struct Courier {
     offers: BTreeMap<NodeId, Vec<Offer>>,
     questions: BTreeMap<NodeId, Vec<Offer>>,
     outbox: BTreeMap<NodeId, Vec<Parcel>>,
+    /// The peer at which the last turn had to stop.
+    stopped_at: Option<NodeId>,
 }
 
 impl Courier {
@@ -88,9 +93,8 @@ impl Courier {
 
     /// The peer has asked for these.
     pub fn grant(&mut self, now: Instant, to: NodeId, parcels: Vec<Parcel>) {
-        self.tidy(now);
         for parcel in parcels {
-            match self.granted.get(&(to, version(&parcel.slice))) {
+            match self.granted.get(&(to, version(&parcel.slice))).filter(|(_, until)| now < *until) {
                 Some((said, _)) if parcel.is_kept_by(to) => self.offer(to, parcel.offer(said.is_coming)),
                 Some(_) => {}
                 None => self.push(to, parcel),
@@ -100,7 +104,8 @@ impl Courier {
 
     /// The peer has restarted, or what it was sent went nowhere.
     pub fn forget(&mut self, peer: NodeId) {
-        self.granted.retain(|(to, _), _| *to != peer);
+        let [first, last] = [0, u64::MAX].map(|end| (peer, (NodeId(end).home_site(), Revision(end))));
+        self.granted.extract_if(first..=last, |_, _| true).for_each(drop);
     }
 
     /// What the keeper on this board has pushed to the board itself.
@@ -116,8 +121,22 @@ impl Courier {
         while let Some((to, offers)) = self.questions.pop_first() {
             out.tell(to, SliceTalk::Confirm(offers));
         }
-        let me = out.me;
-        for (to, mut parcels) in Vec::from_iter(self.outbox.extract_if(.., |&to, _| to != me)) {
+        // Peers take turns, so that one which keeps asking holds up no other.
+        let stopped_at = self.stopped_at.take();
+        let (first, mut sent) = (stopped_at.unwrap_or(NodeId(0)), 0);
+        let peers = self.outbox.range(first..).chain(self.outbox.range(..first)).map(|(&to, _)| to);
+        for to in Vec::from_iter(peers.filter(|&to| to != out.me)) {
+            if sent >= TURN_BYTES {
+                self.stopped_at = Some(to);
+                return out.wake_by(out.now + OVERLOADED);
+            }
+            let mut parcels = self.outbox.remove(&to).unwrap_or_default();
+            if stopped_at.is_some() {
+                // It may have asked for them while they waited here.
+                let mut seen = BTreeSet::new();
+                parcels.retain(|it| seen.insert((version(&it.slice), it.pending.is_some())));
+            }
+            sent += parcels.iter().map(|it| it.slice.body.len() + it.slice.seal.len()).sum::<usize>();
             parcels.sort_by_key(|it| (it.slice.label.site != to.home_site(), it.slice.body.len()));
             let mut bytes = 0;
             for batch in parcels.chunk_by(|this, next| {

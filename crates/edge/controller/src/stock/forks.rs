@@ -71,7 +71,6 @@ impl Stock {
     /// For a plan that has just been published.
     pub(super) fn look_for_forks_here(&mut self, now: Instant) {
         self.forks.published_at = Some(now);
-        self.forks.plan = self.published.values().map(|slice| slice.label.revision).max().unwrap_or_default();
         if let Some(forked) = self.kept.values().find(|slice| self.is_of_a_fork(slice)).cloned() {
             self.note_seen(&forked);
         }

@@ -469,3 +469,34 @@ fn evidence_leaves_the_disk_once_the_keepers_have_its_revocations() {
     pole.receive(with_bob(1_000_001, true));
     assert_eq!(disks(&pole, &[]).pop(), Some(vec![with_bob(1_000_001, true)]));
 }
+
+#[test]
+fn a_leader_sends_the_slices_of_a_large_grid_a_few_at_a_turn_and_each_once() {
+    let plan = |revision| {
+        Vec::from_iter((0..4_000).map(|pole| {
+            let (hosts, depots) = ((pole..pole + 4).map(NodeId).collect(), vec![id(&format!("depot {}", pole / 40))]);
+            let label = Label { site: NodeId(pole).home_site(), revision: Revision(revision), hosts, depots };
+            SealedSlice {
+                label,
+                body: vec![0; 4_000].into(),
+                gateways: [].into(),
+                assignments: [0; 32],
+                seal: [].into(),
+            }
+        }))
+    };
+    let Board { mut controller, mut now, .. } = Board::start("keeper", Vec::new());
+    controller.publish(now, plan(1), true);
+    controller.publish(now, plan(2), true);
+    let mut sent = Vec::new();
+    while now < Instant(0) + Duration::from_secs(1) {
+        now = controller.advance(now);
+        let streams = std::iter::from_fn(|| controller.poll_action()).filter_map(|action| match action {
+            Action::Bulk { bytes, .. } => postcard::from_bytes::<Vec<super::Parcel>>(&bytes).ok(),
+            _ => None,
+        });
+        sent.push(streams.flatten().count());
+    }
+    assert!(sent.iter().all(|&slices| slices <= 320), "{sent:?}");
+    assert_eq!(sent.iter().sum::<usize>(), 4_000);
+}
