@@ -1,5 +1,7 @@
 //! What the plant's gateways are told at each start, and the made-up addresses by which boards know all other nodes.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
@@ -47,10 +49,12 @@ pub fn signer(_text: &[u8], signature: &[u8]) -> Option<NodeId> {
 }
 
 /// What `poletop init` would have written for each gateway.
-pub fn configure(areas: Arc<Areas>, trace: bool) -> Configure {
+pub fn configure(areas: Arc<Areas>, trace: bool, restarts_upgrade: bool) -> Configure {
+    let started = RefCell::new(BTreeSet::new());
     Box::new(move |GatewayInfo { name, controller, .. }, boot| {
         let contacts = areas.named(controller).into_iter().flat_map(|(home, area)| area.gateway_contacts(home));
         let id = NodeId::of(name);
+        let is_a_restart = !started.borrow_mut().insert(id);
         Config {
             name: name.clone(),
             boot,
@@ -61,7 +65,10 @@ pub fn configure(areas: Arc<Areas>, trace: bool) -> Configure {
                 .collect(),
             trace,
             signatures: Box::new(Checksums),
-            security: Box::new(Unsecured { me: id, is_gateway: true }),
+            security: crate::next_build::security(
+                Unsecured { me: id, is_gateway: true },
+                is_a_restart && restarts_upgrade,
+            ),
         }
     })
 }

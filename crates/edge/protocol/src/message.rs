@@ -65,6 +65,9 @@ pub enum Message {
     /// Whether they are in force.
     Headcount(HeadcountTalk),
     Schedules(ScheduleTalk),
+
+    /// What a later build has added: fields of the message that follows, or a message of a new kind. This build skips it.
+    Later(Vec<u8>),
 }
 
 /// How slices spread. See the controller's `stock`.
