@@ -27,6 +27,7 @@ From the request until the inverter has 0 and its gateway's disk has the stop, o
 | simulated | saved | p99 | last |
 | --- | --- | --- | --- |
 | 38,000 inverters, during a deploy and an upload of 19,000 rows; two stops | 100 and 110 ms | 296 and 300 ms | 436 and 314 ms |
+| the same on the third design's edge, seed 4202; one stop | 130 ms | 297 ms | 318 ms |
 | 76,000 inverters, calm | 80 ms | 300 ms | 317 ms |
 
 190,000 inverters did not fit the simulator in 8 GB, so a million is not measured. The leader sends one datagram to each depot, so little should change.
