@@ -8,7 +8,7 @@ use poletop_record::Source;
 use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, Request, Roster, cells};
 
 use crate::outcome::Outcome;
-use crate::stage::{CUT, KILL, SILENCE, Stage, example, named, second_probe, seconds};
+use crate::stage::{CUT, KILL, SILENCE, Stage, example, name_of, named, second_probe, seconds};
 
 /// Both are on the feeder f1.
 const GATEWAY: &str = "bus/f1b5";
@@ -165,10 +165,9 @@ fn a_pole_that_dies_with_its_wired_gateways_takes_no_other_poles_inverters_along
     }
 }
 
-/// Each inverter is told how many buses of the whole grid are heard. The gateway goes dark at every phase of the beat.
-#[test]
-fn a_gateway_that_goes_dark_under_a_hub_costs_the_others_only_its_own_readings() {
-    let mut stage = Stage::village("probe", 42.0).attached(Attachment::Standard);
+/// Each inverter is told how many buses of the whole grid are heard.
+fn counting_buses(length: f64) -> (Stage, f64) {
+    let mut stage = Stage::village("probe", length);
     stage.0.program.text = "table bus(id; controller) at controller.
         table inverter(id; bus) at bus.
         input voltage(bus; pu: number) at bus optional.
@@ -179,6 +178,31 @@ fn a_gateway_that_goes_dark_under_a_hub_costs_the_others_only_its_own_readings()
         .into();
     stage.0.device_links = Conditions::STANDARD;
     let buses = cells(&stage.0.grid, "bus", ["id"]).len() as f64;
+    (stage, buses)
+}
+
+/// Its gateways still reach it, and it answers them with the little that it hears.
+#[test]
+fn no_total_is_short_for_one_host_that_is_cut_off() {
+    for attachment in [Attachment::Standard, Attachment::Local] {
+        let (stage, buses) = counting_buses(7.0);
+        let stage = stage.attached(attachment);
+        let root = stage.slices().into_iter().find(|slice| slice.parts.iter().any(|part| part.parent.is_none()));
+        for host in root.unwrap().label.hosts {
+            let host = name_of(&Roster::of(&stage.0.grid), host).to_owned();
+            let Stage(scenario) = Stage(stage.0.clone()).fault(1.0, CUT, named(&[&host]), 6.0);
+            let outcome = Outcome::with_nothing_to_converge(&scenario, Default::default());
+            let mut writes = outcome.record.plant.writes["edition"].values().flatten();
+            assert_eq!(writes.find(|it| it.source == Source::Rule && it.value.to_f64() < buses), None, "{host}");
+        }
+    }
+}
+
+/// It does so at every phase of the beat.
+#[test]
+fn a_gateway_that_goes_dark_under_a_hub_costs_the_others_only_its_own_readings() {
+    let (stage, buses) = counting_buses(42.0);
+    let stage = stage.attached(Attachment::Standard);
     let darken = |stage, turn: u32| crate::field::with_fault(stage, 1.0 + 5.13 * f64::from(turn), CUT, 2.5);
     let outcome = Outcome::with_nothing_to_converge(&(0..8).fold(stage, darken).0, Default::default());
     let dark = outcome.inverters("id", "f1b5");

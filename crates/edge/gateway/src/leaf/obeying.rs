@@ -119,7 +119,8 @@ impl Obedience {
             let Port { obeyed: last, basis, .. } = devices.outputs.port(port);
             let has_lapsed = matches!(output.kind, OutputKind::Leased { .. }) && basis.expires <= out.now;
             let last = last.as_ref().filter(|_| !has_lapsed);
-            if frame.premature.has(place) && last.is_none_or(|last| last.command != command) {
+            let is_a_change = last.is_none_or(|last| last.command != command);
+            if frame.premature.has(place) && is_a_change {
                 awaits = awaits.or(Some(out.now));
                 continue;
             }
@@ -148,6 +149,12 @@ impl Obedience {
             let is_for_want_of_a_gateway = basis.missing < frame.missing || !is_whole;
             let step = Step::of(&command, devices.outputs.port(port), is_for_want_of_a_gateway)
                 .filter(|_| matches!(output.kind, OutputKind::Leased { .. }));
+            let is_short = basis.missing < frame.missing && frame.partial.has(place) && is_a_change;
+            let hopes_until = match command {
+                Command::Failsafe if is_for_want_of_a_gateway => basis.expires - BLINK,
+                _ if is_short => last_moment,
+                _ => Instant::LONG_AGO,
+            };
             // An output stays with an older plan that covers more gateways, for as long as its lease allows. If the new
             // command lacks their readings it waits even beyond that, since they may only be on another plan.
             let wait_until = if frame.partial.has(place) { Instant::NEVER } else { last_moment };
@@ -166,10 +173,10 @@ impl Obedience {
                 awaits = awaits.into_iter().chain([changed]).min();
                 outcome.is_put_off = true;
                 out.wake_by(last_moment);
-            } else if command == Command::Failsafe && is_for_want_of_a_gateway && out.now < basis.expires - BLINK {
-                // The missing gateway may yet be heard before the lease ends.
+            } else if out.now < hopes_until {
+                // The missing gateway may yet be heard before the lease ends, if only by another host.
                 outcome.is_put_off = true;
-                out.wake_by(basis.expires - BLINK);
+                out.wake_by(hopes_until);
             } else if devices.outputs.admit(port, &grant, out.now) {
                 if let Some(step) = step {
                     devices.outputs.trail(port).follow(step, route, out.now);
