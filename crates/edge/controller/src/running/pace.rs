@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use poletop_protocol::Stir;
-use poletop_protocol::edge::Awaiting;
-use poletop_protocol::edge::Schedule;
+use poletop_protocol::edge::{Awaiting, Heard, Schedule};
 use poletop_protocol::host::Gist;
 use poletop_protocol::timing::{LEASE, PACE, TICK};
 
@@ -76,11 +75,12 @@ impl Running {
     /// from above are then still served, and the rest go to their fail-safes.
     fn orphaned_from(&self, out: &Outside) -> Instant {
         let Some(parent) = self.parent.as_ref().filter(|_| self.host.is_used(out.now)) else { return Instant::NEVER };
-        let (schedule, oldest) = (parent.schedule(&out.links), parent.answer().map(|answer| answer.frame.oldest));
+        let schedule = parent.schedule(&out.links);
         // One gateway whose link is too slow for any lease must not cost the others their answers.
         let age = (schedule.alarm + schedule.trip + TICK / 2).max(LEASE * 3 / 4);
-        let lapsing = oldest.unwrap_or(Instant::LONG_AGO) + age;
-        lapsing.max(self.asking_since + schedule.patience)
+        // An old answer that has only just come shows that the parent is there.
+        let lapsing = |it: &Heard| (it.came + TICK).min(it.frame.oldest + (LEASE - TICK)).max(it.frame.oldest + age);
+        parent.answer().map_or(Instant::LONG_AGO, lapsing).max(self.asking_since + schedule.patience)
     }
 
     /// The table as a pass down would use it, and whether that would have news.

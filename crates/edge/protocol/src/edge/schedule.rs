@@ -17,6 +17,8 @@ pub type NewsTokens = Budget<4, 1_500>;
 pub type TickTokens = Budget<2, { PACE.as_millis() as u64 }>;
 /// Each is any other packet of a child's.
 pub type RepairTokens = Budget<9, 200>;
+/// Each is one answer that is repeated unasked.
+pub type RepeatTokens = Budget<6, 200>;
 /// Each is one call to a child.
 pub type CallTokens = Budget<4, 400>;
 
@@ -144,6 +146,12 @@ impl Schedule {
     /// and then it may be so because it is full. One that is too slow to serve a lease has one note in flight.
     pub fn hold_off(&self) -> Duration {
         if self.hop < LATE * 2 { self.hop.saturating_sub(LATE) } else { self.hop }
+    }
+
+    /// The time between repeats of a note that a lease hangs on. There are none unless the link is too slow for asking, and
+    /// not so slow as to be full.
+    pub fn repeat_gap(&self) -> Option<Duration> {
+        (self.trip > TICK && self.hold_off().is_zero()).then_some(TICK / 5)
     }
 
     /// How many hosts get every frame. It is two if none has time for a second try, and three if the link is slow as well.

@@ -8,12 +8,15 @@ use poletop_plan::{Band, NodeId};
 use super::wants::Wants;
 use crate::budget::Budget;
 use crate::edge::{
-    Awaiting, Banding, CallTokens, Change, Channel, Dated, Down, Header, Heard, Kind, NewsTokens, Note, Post, Rhythm,
-    Schedule, Up,
+    Awaiting, Banding, CallTokens, Change, Channel, Dated, Down, Header, Heard, Kind, NewsTokens, Note, Post,
+    RepeatTokens, Rhythm, Schedule, Up,
 };
 use crate::link::Sender;
 use crate::timing::{CALL_LIFE, LEASE, PACE, TICK};
 use crate::{Frame, Instant};
+
+/// Of an answer on a slow link, if the child has been losing answers, or its last is about to lapse.
+const REPEATS: u8 = 2;
 
 /// A gateway, or one host of a part below.
 pub struct Caller {
@@ -39,6 +42,8 @@ pub struct Caller {
     has_moved: bool,
     /// When it was last sent a move that it was not waiting for.
     pub told_move: Instant,
+    /// How many more times its answer may go unasked.
+    repeats: u8,
     sent: Option<Arc<Frame>>,
     sent_at: Instant,
     /// When it was last told the host's rhythm, and the beat of that.
@@ -51,6 +56,7 @@ pub struct Caller {
     news: NewsTokens,
     /// Each is one answer that has moved.
     moves: Budget<2, { PACE.as_millis() as u64 }>,
+    spares: RepeatTokens,
     calls: CallTokens,
     pub called: Instant,
     reminded: Instant,
@@ -120,6 +126,7 @@ impl Caller {
             owed: Instant::NEVER,
             has_moved: false,
             told_move: Instant::LONG_AGO,
+            repeats: 0,
             sent: None,
             sent_at: Instant::LONG_AGO,
             told_terms: Instant::LONG_AGO,
@@ -128,6 +135,7 @@ impl Caller {
             crossed: Instant::LONG_AGO,
             news: NewsTokens::FULL,
             moves: Budget::FULL,
+            spares: RepeatTokens::FULL,
             calls: CallTokens::FULL,
             called: Instant::LONG_AGO,
             reminded: Instant::LONG_AGO,
@@ -161,6 +169,9 @@ impl Caller {
         };
         if up.kind == Kind::Urgent {
             self.told_terms = Instant::LONG_AGO;
+            if !self.is_alarmed(now) {
+                self.repeats = REPEATS;
+            }
         }
         (self.owed, self.asked) = (self.owed.min(by), (up.number, now));
         self.chosen_until.max(now + rhythm.linger + TICK)
@@ -340,6 +351,20 @@ impl Caller {
         self.has_moved && self.asked.1 <= self.sent_at
     }
 
+    /// Whether it has reason to be urgent, even if it has had every answer.
+    fn is_alarmed(&self, now: Instant) -> bool {
+        self.sent.as_ref().is_none_or(|sent| now - sent.oldest + self.hop >= self.schedule.alarm)
+    }
+
+    fn plan_repeat(&mut self, now: Instant) {
+        if let Some(gap) = self.schedule.repeat_gap().filter(|_| self.repeats > 0)
+            && self.spares.take(now)
+        {
+            self.owe(now + gap);
+        }
+        self.repeats = self.repeats.saturating_sub(1);
+    }
+
     /// Sends a note, if one is due. The part has this many `hosts`. Says whether an answer went.
     pub fn send(&mut self, service: Service, hosts: usize, post: &mut impl Post) -> bool {
         let now = post.now();
@@ -360,7 +385,13 @@ impl Caller {
         if let Some(answer) = answer {
             self.moves.take(now);
             self.has_moved = false;
+            if self.is_alarmed(now) && self.sent.as_ref().is_some_and(|sent| answer.oldest - sent.oldest >= PACE) {
+                self.repeats = REPEATS;
+            }
             (self.owed, self.sent, self.sent_at) = (Instant::NEVER, Some(answer.clone()), now);
+        }
+        if answer.is_some() {
+            self.plan_repeat(now);
         }
         // A host with nothing to give echoes nothing, so that its children turn to its twins.
         let frame = answer.and_then(|answer| Dated::new(answer, self.node, post));

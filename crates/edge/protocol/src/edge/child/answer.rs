@@ -1,15 +1,22 @@
 //! Which answer a child holds, and how it asks for a younger one.
 
 use super::Child;
-use crate::Instant;
 use crate::edge::{Heard, Post};
 use crate::timing::LEASE;
 use crate::timing::TICK;
+use crate::{Frame, Instant};
 
 impl Child {
     /// Whether this answer should replace the one that is held.
     pub fn prefers(&self, new: &Heard, post: &impl Post) -> bool {
-        self.answer.as_ref().is_none_or(|held| held.yields_to(new, post.now() - self.schedule(post).late))
+        // Leases still rest on the fuller answer, and one that is late can still renew them.
+        let renews = |fuller: &Frame| {
+            post.now() - fuller.oldest < LEASE
+                && new.frame.oldest > fuller.oldest + TICK / 4
+                && new.frame.fullness_beside(fuller).is_ge()
+        };
+        self.fuller.as_deref().is_some_and(renews)
+            || self.answer.as_ref().is_none_or(|held| held.yields_to(new, post.now() - self.schedule(post).late))
     }
 
     /// Holds an answer that [`Child::hear`] has given.

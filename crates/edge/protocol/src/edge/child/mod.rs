@@ -89,6 +89,8 @@ pub struct Child {
     change: Change,
     /// See [`Child::expect_measurement`].
     measurement: Option<Instant>,
+    /// How many more times the last measurement may go. It has as many tries as a quick meter would have had meanwhile.
+    repeats: u32,
     /// The last frame that went other than in reply to a call.
     sent: Option<Arc<Frame>>,
     /// The number of that note, and each note of the last lease, newest first.
@@ -139,6 +141,7 @@ impl Child {
             offered: None,
             change: Change::None,
             measurement: None,
+            repeats: 0,
             sent: None,
             number: 0,
             notes: VecDeque::new(),

@@ -1,6 +1,7 @@
 //! Sending the frame on offer, once a timer has rung.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::timers::Timer;
 use super::{Change, Child, Ranks, Role, Sent, Unechoed};
@@ -92,6 +93,8 @@ impl Child {
         // The next beat that is a tick away, unless that is too late for this frame or would bring no fresher one.
         let beat = self.rhythm.map_or(Instant::NEVER, |rhythm| rhythm.beat_after(now + PACE));
         let renewal = frame.oldest + schedule.renewal;
+        let gain = self.sent.as_ref().map_or(Duration::ZERO, |sent| frame.oldest - sent.oldest).min(LEASE / 2);
+        self.repeats = self.repeats.max((gain.as_millis() / PACE.as_millis()) as u32).saturating_sub(1);
         let promised = self.due;
         self.due = match self.role {
             Role::Aggregator => (beat + frame.descent() + schedule.trip).min(renewal + schedule.trip),

@@ -105,7 +105,11 @@ impl Child {
     fn renewal(&self, frame: &Frame, sent: &Frame, schedule: &Schedule) -> Option<Instant> {
         let worth_from = match self.role {
             Role::Gateway if self.measurement.is_some() => {
-                return (frame.oldest > sent.oldest).then(|| self.sent_at() + PACE);
+                let gap = match frame.oldest - sent.oldest {
+                    gain if gain >= PACE => Duration::ZERO,
+                    gain => schedule.repeat_gap().filter(|_| self.repeats > 0).or((!gain.is_zero()).then_some(PACE))?,
+                };
+                return Some(self.sent_at() + gap);
             }
             // Where every sample is sent, each goes as soon as it has been taken.
             Role::Gateway if self.due - self.sent_at() <= SOONEST && frame.oldest - sent.oldest >= PACE => {
