@@ -56,3 +56,28 @@ so they share `CLOCK_BOOTTIME`, and `taken` is simply required.
 `tokio-modbus` frames TCP and RTU, and `serial2-tokio` opens ports (it added two crates to the lock file). The `sunspec` crate
 supplies offsets only. Its client takes the line one request at a time and panics on a short answer, so the walk over the list of
 models is ours. The test of 800 spoilt answers came over from the first driver. It covers TCP only.
+
+## The fine print of the Modbus drivers
+
+Users need none of this, so `docs/drivers.md` leaves it out. The tests are `cargo test -p poletop-drivers`, and install their Python libraries under `target/`.
+
+**Order of requests.** A request whose answer is overdue, by 100 ms or twice what its unit usually takes, is given up for a fail-safe or for a reversion timer that is about to end,
+unless it is a `hold` command. A failed device that is owed its fail-safe is tried with it about twice a second, and those tries give way to units that answer. A SunSpec inverter
+that has been silent for 3 s may have been replaced, so it is first asked, in one request, whether its controls are where they were. Its maximum power is read every 10 s, after
+each failure, and at each poll while it gives none. A model that it refuses to give counts as it last was.
+
+**Dating.** A change vouches only for what is read with it or after it. So the signs of life are read first, and where that cannot be, the values of the next poll are taken.
+While a slow device's next measurement is due it is polled every 50 ms, so that it is dated closely. Other requests wait if they would make a reading older than 1.2 s, but one always
+goes after two measurements in a row. If a register map's reads take too long, those within 120 registers of each other are joined across their gaps, unless the device refuses that.
+
+**Late and repeated answers on a serial line.** `modbus/answers.rs` and `modbus/repeats.rs` give the method and its reasons. The wait for late answers takes about 0.5 s, and 2 s at most.
+A marker asks for one register more or fewer than usual, and the second of two like reads for two more. Listening for an answer too many lasts 100 ms, or twice what the unit usually takes.
+An answer that nobody asked for costs the poll that it came in. So do two like answers in a row, the first time, if only listening guards the poll, or the unit has lost or repeated an answer in the last 2 s.
+
+**The timer's length** goes by the device's second slowest recent answer, with the measurements that a write must wait for. It becomes 3 s once "busy" answers have twice in a minute
+kept it from being restarted in time, or once if it leads to full power.
+
+**Point by point,** the timer is started before a computed value is written, and stopped only after the fail-safe is in force. A point that acknowledges a number and moves to another,
+as when it rounds, is taken to have it. It is sent the number once more, and after that every 2 s, or once in nine write gaps if that is longer. One that does not move may be at a limit of
+its own, or may have ignored the number, which is sent again at each poll. If it is nearer to that number than a control that is off, it is switched on all the same, and no timer is left to
+switch it off once its fail-safe is due.
