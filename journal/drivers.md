@@ -66,7 +66,7 @@ unless it is a `hold` command. A failed device that is owed its fail-safe is tri
 that has been silent for 3 s may have been replaced, so it is first asked, in one request, whether its controls are where they were. Its maximum power is read every 10 s, after
 each failure, and at each poll while it gives none. A model that it refuses to give counts as it last was.
 
-**Dating.** A change vouches only for what is read with it or after it. So the signs of life are read first, and where that cannot be, the values of the next poll are taken.
+**Dating.** A reading ages from the poll before its own, but a `for` counts it only from its answer, since it may have been measured just then. A change vouches only for what is read with it or after it. So the signs of life are read first, and where that cannot be, the values of the next poll are taken.
 While a slow device's next measurement is due it is polled every 50 ms, so that it is dated closely. Other requests wait if they would make a reading older than 1.2 s, but one always
 goes after two measurements in a row. If a register map's reads take too long, those within 120 registers of each other are joined across their gaps, unless the device refuses that.
 
