@@ -105,3 +105,14 @@ left 52%. In that run it waited for a core for another 46% of the time, so its l
 
 The four plays of `benches/j1/run` on `b700979` kept every promise, but all were void: the machine was busy, and the plant ran 35 to 65 ms late.
 The one with `curtail-weighted.rules` was made again on `a7d5f48`, and was not void: 309 bus-seconds over the limit, against 204,809 in the void run with no control.
+
+## How it is attached now
+
+The Python process ([`equipment.py`](../testbed/plant/python/poletop_opendss/equipment.py)) is a client of
+[the gateway's socket](../docs/driver-socket.md), served by the product's own driver. All the plant's gateways share that one socket.
+
+- It offers every bus and inverter, and obeys the writes to `limit` and `reactive`. The plant plays an inverter's own
+  reversion timer, so those writes carry no lease.
+- After each solution it sends `voltage(pu)` for every bus and inverter, and `power(kw, kvar, available_kw)`. These are true
+  values. The plant samples them every 200 ms, adds noise and faults, and gives them to each device's gateway.
+- The weather comes as writes to the device `feeder/ID`, whose outputs are `sun`, `load` and `source`. The first is at second 0.

@@ -55,3 +55,9 @@ Python had its own gateway, TLS, episodes, events and record. Three ways to atta
 The Python package lost 1,138 lines and gained 95. Its writes carry no lease, since the plant plays the reversion timer for both
 kinds of physics. On the European feeder, with field links and quick inverters, `prices.rules` delivers 81.1% and `vars-first.rules`
 69.6%, both at 1.098 pu (`benches/control-quality --european MASTER.dss --rows prices vars-first --inverters quick`).
+
+## How the runner uses it
+
+`poletop run` starts several plants with `--steered`, each serving some substation areas, and steers them with the JSON lines of `testbed/plant/src/process/protocol.rs`.
+Their gateways start up to 8 ms apart, so that the handshakes do not make the plant late. If it is late anyway they are told so, and like any overloaded node they then blame no host
+for its silence. Each has a clock that agrees with no other, and that has a new origin at every start.
