@@ -90,3 +90,10 @@ same blue, and "worst first" was in order of name. Tiles now have a bar for what
 There was also no way from a customer's inverter to its feeder, and a table's heading scrolled out of sight.
 
 J1's diagram was a grey comb of 3,433 buses, with no inverter to be seen or clicked. Neighbouring buses are now drawn as one, which gives 85 stretches.
+
+## Working on it
+
+The page is in `console/`: TypeScript, Preact, CodeMirror and uPlot. The login is in `crates/cli/console`. `console/dist` is
+committed, so that `cargo build` needs no Node. After a change, run `npm run build` there, and `scripts/test-console`,
+which leaves screenshots in `target/screenshots`. `console/tests/tour.js` photographs every page of a larger run, and
+`benches/consoles` holds twenty consoles open against a cluster.

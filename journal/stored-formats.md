@@ -39,3 +39,32 @@ for permits. The frozen replay has those, copied from the code that wrote them, 
 
 **Wrong guess.** The first script waited for a breaker that never closed. A gateway that has Modbus equipment gets no socket, so
 the voltage that the rule needed never came.
+
+## Changing a format
+
+The tests run today's build on whole clusters that the binaries of earlier releases filled:
+
+    cargo test --test stored
+
+The fixtures are in `crates/cli/poletop/tests/stored/fixtures`, beside the script `make`, which has any build write one. Each has
+throwaway keys of its own. Add one for each release, and never make an old one again.
+
+The reader of an earlier format is *frozen*. It has its own types, and for the keepers its own replay of the log, since an
+entry must keep the meaning that it was saved with. It uses no type of today's ledger. Each format is read as the next, and
+one function makes today's values from the last.
+
+| | frozen | makes today's values |
+| --- | --- | --- |
+| Keepers | `keeper/src/formats/format*` | `keeper/src/ledger/upgrade.rs` |
+| Gateways | `gateway/src/formats/format*` | `gateway/src/formats/mod.rs` |
+| Sealed assignments | `plan/src/earlier/assignment3.rs` | `plan/src/earlier/assignment.rs` |
+| What both store | `plan/src/earlier/format*` | `plan/src/earlier/mod.rs` |
+
+To change a stored type:
+
+1. If its format has been in a release, first copy its types and its replay into a new frozen module, and raise `DISK_FORMAT` or
+   `Saved::FORMAT`. The keepers' records then get a table with the new number. One number serves until the next release.
+2. Change the type, and mend the function that no longer compiles.
+
+The archive's records and the historian's files name their fields. So a new field with a default, or a new column that may be
+empty, needs no new format. Any other change there needs a new table, or a new number in `format`.
