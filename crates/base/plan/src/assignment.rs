@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::hash_tree::{Hash, HashTree};
 use crate::{
-    Circuit, Contact, Input, Lane, Leaf, Memory, NodeId, Output, Part, PlanName, Revision, RevokedDigest, SealedSlice,
-    Shape, Signatures, SiteId, Slice, Word, deflate, earlier,
+    Circuit, Contact, Input, KeyId, Lane, Leaf, Memory, NodeId, Output, Part, PlanName, Revision, RevokedDigest,
+    SealedSlice, Shape, Signatures, SiteId, Slice, Word, deflate, earlier,
 };
 
 /// Of an assignment with no hosts and no devices, with its proof.
@@ -181,12 +181,12 @@ impl Assignments {
 
 impl SealedAssignment {
     /// The assignment and who sealed it, unless it is forged or damaged.
-    pub fn open(&self, signatures: &dyn Signatures) -> Option<(Assignment, NodeId)> {
+    pub fn open(&self, signatures: &dyn Signatures) -> Option<(Assignment, KeyId)> {
         let inflate = |bytes| Memory::UNLIMITED.inflate(bytes, MOST_INFLATION * Assignment::LONGEST + LONGEST_PLAIN);
         let inflated = self.bytes.strip_prefix(&DEFLATED).map(inflate).transpose().ok()?;
         let bytes = inflated.as_ref().unwrap_or(&self.bytes);
         let root = HashTree::root_above(leaf(bytes), &self.path);
-        let sealer = signatures.sealed_by(&[self.slice, root].concat(), &self.seal)?;
+        let sealer = signatures.sealing_key(&[self.slice, root].concat(), &self.seal)?;
         let assignment: Assignment = match bytes.strip_prefix(&FORMAT) {
             Some(bytes) => postcard::from_bytes(bytes).ok()?,
             None => earlier::assignment::read(bytes)?,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::hash_tree::short;
 use crate::overrides::{Piece, Reach};
 use crate::schedule::Uptake;
-use crate::{NodeId, Signatures, SiteId};
+use crate::{KeyGeneration, KeyId, NodeId, Signatures, SiteId};
 
 /// Names one override. It is a hash of the request that made it, so keepers agree on it with no leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -140,9 +140,14 @@ impl Directive {
 }
 
 impl SealedDirective {
+    /// Of the key that it says has sealed it.
+    pub fn key_generation(&self, signatures: &dyn Signatures) -> KeyGeneration {
+        signatures.generation_in(&self.seal)
+    }
+
     /// `None` if it is forged or damaged.
-    pub fn sealer(&self, signatures: &dyn Signatures) -> Option<NodeId> {
-        signatures.sealed_by(&self.directive.text(), &self.seal)
+    pub fn sealer(&self, signatures: &dyn Signatures) -> Option<KeyId> {
+        signatures.sealing_key(&self.directive.text(), &self.seal)
     }
 }
 

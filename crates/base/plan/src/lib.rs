@@ -33,7 +33,7 @@ pub use circuit::*;
 pub use command::{Command, OutputKind, StateColumn, StateKind, StateSpec, TimedAtom};
 pub use formula::Formula;
 pub use frame::{Band, Interval, Rows};
-pub use keys::KeyGeneration;
+pub use keys::{Floor, Floors, KeyGeneration, KeyId};
 pub use limit::{ColumnLimit, Limit};
 pub use memory::{Memory, Unread, deflate};
 pub use names::{Contact, DeviceName, NodeId, PlanName, Revision, SiteId};

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::directive::{DirectiveId, Headcount, SealedDirective};
 use crate::schedule::{Mark, SealedBundle};
 use crate::write::{Delivery, Sending};
-use crate::{Assignment, Contact, DeviceName, NodeId, Revision, Signatures, SiteId, Slice};
+use crate::{Assignment, Contact, DeviceName, KeyId, NodeId, Revision, Signatures, SiteId, Slice};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Permit {
@@ -388,8 +388,8 @@ impl SealedPermits {
     }
 
     /// `None` if they are forged or damaged.
-    pub fn sealer(&self, signatures: &dyn Signatures) -> Option<NodeId> {
-        signatures.sealed_by(&text(&self.permits), &self.seal)
+    pub fn sealer(&self, signatures: &dyn Signatures) -> Option<KeyId> {
+        signatures.sealing_key(&text(&self.permits), &self.seal)
     }
 }
 

@@ -10,17 +10,29 @@
 //! newer than all that the thief sealed, so it replaces that as any deploy would, and no revision ever has to go back.
 //!
 //! The thief cannot follow. To reach the new generation it must show every revocation, and one of them is its own.
+//!
+//! A [`Floor`] is a revocation too, but of old keys and not of a name. So it begins a generation of revisions, in which
+//! the keepers seal everything afresh, and it travels and is recovered as the others are.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Revision};
+use crate::{Floor, Floors, KeyGeneration, KeyId, NodeId, Revision};
 
 /// Checks signatures against the grid's authority. The keys are the caller's, so that a simulation needs none.
 pub trait Signatures {
     /// The substation controller that sealed `body`, if one did.
     fn sealed_by(&self, body: &[u8], seal: &[u8]) -> Option<NodeId>;
+
+    /// Of the certificate in a seal, which this does not check.
+    fn generation_in(&self, _seal: &[u8]) -> KeyGeneration {
+        KeyGeneration::FIRST
+    }
+
+    fn sealing_key(&self, body: &[u8], seal: &[u8]) -> Option<KeyId> {
+        Some(KeyId { holder: self.sealed_by(body, seal)?, generation: self.generation_in(seal) })
+    }
 
     /// Whether an operator with the role `administer` signed this statement of a change.
     fn is_an_administrators(&self, statement: &str, signature: &[u8]) -> bool;
@@ -29,18 +41,44 @@ pub trait Signatures {
 /// An administrator's order to shut out a controller or a gateway, just as they signed it. No keeper can forge one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedRevocation {
-    /// The name in the certificate that is revoked.
+    /// The name in the certificate that is revoked. It is empty in a floor for the whole grid.
     pub name: String,
     /// The id of the administrator's request.
     pub request: String,
     /// Over [`SignedRevocation::statement`].
     pub signature: Vec<u8>,
+    /// If set, the name stays, and only its keys of earlier generations are shut out.
+    pub below: Option<KeyGeneration>,
 }
 
 impl SignedRevocation {
+    /// The name, if that is what is revoked.
+    pub fn revoked(&self) -> Option<&str> {
+        self.below.is_none().then_some(&self.name)
+    }
+
+    /// `None` if it is about the whole grid.
+    pub fn holder(&self) -> Option<&str> {
+        Some(&*self.name).filter(|name| !name.is_empty())
+    }
+
+    pub fn floor(&self) -> Option<Floor> {
+        Some(Floor::new(self.holder(), self.below?))
+    }
+
+    /// Whether both shut out the same keys, on whoever's order.
+    pub fn is_of_the_same_as(&self, other: &SignedRevocation) -> bool {
+        (&self.name, self.below) == (&other.name, other.below)
+    }
+
     /// The text that an operator signs to ask the keepers for this change.
     pub fn statement(&self) -> String {
-        format!(r#"[{},{{"do":"revoke","controller":{}}}]"#, quoted(&self.request), quoted(&self.name))
+        let (request, name) = (quoted(&self.request), quoted(&self.name));
+        match (self.below, self.holder()) {
+            (None, _) => format!(r#"[{request},{{"do":"revoke","controller":{name}}}]"#),
+            (Some(below), Some(_)) => format!(r#"[{request},{{"do":"retire_keys","name":{name},"below":{below}}}]"#),
+            (Some(below), None) => format!(r#"[{request},{{"do":"retire_keys","below":{below}}}]"#),
+        }
     }
 }
 
@@ -82,7 +120,7 @@ impl AnyRevocation {
     pub fn is_of_the_same_as(&self, other: &AnyRevocation) -> bool {
         match self {
             AnyRevocation::Operator(it) => other.is_of_the_operator(&it.operator),
-            AnyRevocation::Node(it) => matches!(other, AnyRevocation::Node(other) if other.name == it.name),
+            AnyRevocation::Node(it) => matches!(other, AnyRevocation::Node(other) if other.is_of_the_same_as(it)),
         }
     }
 }
@@ -91,15 +129,19 @@ fn quoted(text: &str) -> String {
     serde_json::Value::from(text).to_string()
 }
 
-/// Stands for a set of revoked names, in whatever order. That of none is short.
+/// Stands for a set of revoked names and floors, in whatever order. That of none is short.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RevokedDigest(pub(crate) Option<[u8; 32]>);
 
 impl RevokedDigest {
     pub fn of<'a>(revocations: impl IntoIterator<Item = &'a SignedRevocation>) -> RevokedDigest {
-        let names = BTreeSet::from_iter(revocations.into_iter().map(|revocation| &revocation.name));
-        let bytes = postcard::to_stdvec(&names).expect("names always encode");
-        RevokedDigest((!names.is_empty()).then(|| blake3::derive_key("poletop 1 revocations", &bytes)))
+        let all = Vec::from_iter(revocations);
+        let names = BTreeSet::from_iter(all.iter().filter_map(|it| it.revoked()));
+        let floors = BTreeSet::from_iter(all.iter().filter_map(|it| it.floor()));
+        // Assignments that earlier releases sealed have a digest of the names alone.
+        let bytes = if floors.is_empty() { postcard::to_stdvec(&names) } else { postcard::to_stdvec(&(names, floors)) };
+        let bytes = bytes.expect("they always encode");
+        RevokedDigest((!all.is_empty()).then(|| blake3::derive_key("poletop 1 revocations", &bytes)))
     }
 }
 
@@ -130,35 +172,58 @@ impl Revision {
 #[derive(Clone, Debug, Default)]
 pub struct Revocations {
     revoked: BTreeSet<NodeId>,
+    floors: Floors,
 }
 
 impl Revocations {
     /// Adds those of `list` that an administrator signed, and says whether any was new.
     pub fn learn(&mut self, list: &[SignedRevocation], signatures: &dyn Signatures) -> bool {
-        let known = self.revoked.len();
+        let known = self.count();
         for revocation in list {
-            let id = NodeId::of(&revocation.name);
-            if self.contains(id) {
+            if self.knows(revocation) {
                 continue;
             }
             // No keeper lists a bad signature, so the rest of such a list is not worth the cost of checking.
             if !signatures.is_an_administrators(&revocation.statement(), &revocation.signature) {
                 break;
             }
-            self.revoked.insert(id);
+            match revocation.floor() {
+                Some(floor) => self.floors.0.insert(floor),
+                None => self.revoked.insert(NodeId::of(&revocation.name)),
+            };
         }
-        self.revoked.len() > known
+        self.count() > known
+    }
+
+    pub fn knows(&self, revocation: &SignedRevocation) -> bool {
+        match revocation.floor() {
+            Some(floor) => self.floors.0.contains(&floor),
+            None => self.contains(NodeId::of(&revocation.name)),
+        }
+    }
+
+    fn count(&self) -> usize {
+        self.revoked.len() + self.floors.0.len()
+    }
+
+    /// Whether the key is retired, or its holder revoked.
+    pub fn bars(&self, key: KeyId) -> bool {
+        self.contains(key.holder) || self.floors.have_retired(key)
+    }
+
+    pub fn floors(&self) -> &Floors {
+        &self.floors
     }
 
     /// Whether to believe what `sealer` has sealed as `revision`. The caller must also refuse it if anything inside
     /// has a higher revision than that.
-    pub fn admits(&self, sealer: NodeId, revision: Revision) -> bool {
-        !self.contains(sealer) && revision <= self.last_revision()
+    pub fn admits(&self, sealer: KeyId, revision: Revision) -> bool {
+        !self.bars(sealer) && revision <= self.last_revision()
     }
 
     /// The highest revision that it admits.
     pub fn last_revision(&self) -> Revision {
-        Revision(Revision::first_of(self.revoked.len() as u64 + 1).0 - 1)
+        Revision(Revision::first_of(self.count() as u64 + 1).0 - 1)
     }
 
     pub fn contains(&self, node: NodeId) -> bool {

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::path::Path;
 
-use poletop_plan::KeyGeneration;
+use poletop_plan::{KeyGeneration, KeyId, NodeId};
 use rcgen::{PKCS_ED25519, PublicKeyData, SignatureAlgorithm};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -62,7 +62,17 @@ impl Certificate {
     }
 }
 
-pub(crate) fn generation_of(certificate: &X509Certificate) -> Option<KeyGeneration> {
+/// The key at the other end of a connection, as for [`Identity::of_peer`].
+pub fn key_of_peer(certificates: Option<&[CertificateDer<'_>]>) -> Option<KeyId> {
+    key_claimed_by(certificates?.first()?)
+}
+
+pub(crate) fn key_claimed_by(certificate: &[u8]) -> Option<KeyId> {
+    let generation = generation_of(&X509Certificate::from_der(certificate).ok()?.1)?;
+    Some(KeyId { holder: NodeId::of(&Identity::claimed_by(certificate).ok()?.name), generation })
+}
+
+fn generation_of(certificate: &X509Certificate) -> Option<KeyGeneration> {
     match certificate.subject().iter_by_oid(&OID_X509_GENERATION_QUALIFIER).next() {
         Some(number) => number.as_str().ok()?.parse().ok().map(KeyGeneration),
         None => Some(KeyGeneration::FIRST),

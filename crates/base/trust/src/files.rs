@@ -19,6 +19,15 @@ pub fn read<T, E: Display>(path: &Path, parse: impl FnOnce(&str) -> Result<T, E>
     parse(&text).map_err(|error| about(path, error))
 }
 
+/// It differs once the file has been replaced, written, or given to another owner.
+pub type Stamp = (u64, u64, i64, i64);
+
+/// `None` if there is no such file, or it is a pipe, which can be read only once.
+pub fn stamp(path: &Path) -> Option<Stamp> {
+    let file = std::fs::metadata(path).ok().filter(|it| it.is_file())?;
+    Some((file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
+}
+
 /// Replaces the file whole. Like any temporary file it has mode 0600 from the start, so the key is never exposed.
 pub fn write_secret(path: &Path, text: &str) -> Result<(), Error> {
     let write = || -> io::Result<File> { Ok(draft(path, text)?.persist(path)?) };

@@ -1,7 +1,7 @@
 //! Who is who. One [`Authority`] issues each holder its [`Credentials`], which give it mutual TLS and signatures.
 //!
 //! Nothing here reads the wall clock: boards boot in 1970, and clocks get stepped. So certificates do not expire, and
-//! a lost one is revoked by name. `docs/threat-model.md` says what follows from that.
+//! a lost one is revoked by name, or retired by its generation. `docs/threat-model.md` says what follows from that.
 
 mod authority;
 mod certificate;
@@ -16,13 +16,13 @@ mod tls;
 use std::path::PathBuf;
 
 pub use authority::Authority;
-pub use certificate::{Certificate, PublicKey};
+pub use certificate::{Certificate, PublicKey, key_of_peer};
 pub use credentials::{Credentials, Trust};
 pub use enrolment::{PrivateKey, Request};
 pub use files::install;
 pub use identity::{Access, Identity, Role};
 pub use profile::{KeeperApi, Profile};
-pub use signature::Purpose;
+pub use signature::{Purpose, key_behind};
 pub use tls::server_name;
 
 #[derive(Debug, thiserror::Error)]

@@ -38,14 +38,15 @@ impl Profile {
         files::read(path, |text| -> Result<Profile, Box<dyn std::error::Error>> {
             // Only the message: toml's own display would quote the file, and the key with it.
             let file: ProfileFile = toml::from_str(text).map_err(|error| error.message().to_owned())?;
-            let credentials = Credentials::parse(&file.credentials)?;
+            let credentials =
+                Credentials::parse(&file.credentials)?.kept_in(path, |it| Ok(Profile::load(it)?.credentials));
             Ok(Profile { keepers: file.keepers, historian: file.historian, credentials })
         })
     }
 
     pub fn save(&self, path: &Path) -> Result<(), Error> {
         let (historian, keepers) = (self.historian.clone(), self.keepers.clone());
-        let file = ProfileFile { historian, credentials: self.credentials.pem().to_owned(), keepers };
+        let file = ProfileFile { historian, credentials: self.credentials.pem(), keepers };
         files::write_secret(path, &toml::to_string(&file).expect("a profile always encodes"))
     }
 }

@@ -1,6 +1,6 @@
 //! Signatures that anyone in the grid can check: 64 bytes of Ed25519, then the signer's certificate.
 
-use poletop_plan::{NodeId, Signatures};
+use poletop_plan::{KeyGeneration, KeyId, NodeId, Signatures};
 use rustls::SignatureScheme;
 use rustls::pki_types::CertificateDer;
 use webpki::EndEntityCert;
@@ -36,11 +36,17 @@ impl Purpose {
 
 impl Credentials {
     pub fn sign(&self, purpose: Purpose, message: &[u8]) -> Vec<u8> {
-        let signer = self.key.key.choose_scheme(&[SignatureScheme::ED25519]).expect("the key is Ed25519");
+        let key = self.key();
+        let signer = key.key.choose_scheme(&[SignatureScheme::ED25519]).expect("the key is Ed25519");
         let mut signature = signer.sign(&purpose.digest(message)).expect("Ed25519 signs anything");
-        signature.extend_from_slice(&self.key.cert[0]);
+        signature.extend_from_slice(&key.cert[0]);
         signature
     }
+}
+
+/// The key that a signature says has made it. This checks nothing.
+pub fn key_behind(signature: &[u8]) -> Option<KeyId> {
+    crate::certificate::key_claimed_by(signature.get(ED25519_BYTES..)?)
 }
 
 impl Trust {
@@ -76,6 +82,10 @@ impl Trust {
 impl Signatures for Trust {
     fn sealed_by(&self, body: &[u8], seal: &[u8]) -> Option<NodeId> {
         self.sealer(body, seal).map(|sealer| NodeId::of(&sealer.name))
+    }
+
+    fn generation_in(&self, seal: &[u8]) -> KeyGeneration {
+        key_behind(seal).map(|key| key.generation).unwrap_or_default()
     }
 
     fn is_an_administrators(&self, statement: &str, signature: &[u8]) -> bool {

@@ -8,9 +8,9 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::crypto::ring::{cipher_suite, kx_group};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::server::NoServerSessionStorage;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::sign::SingleCertAndKey;
+use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::time_provider::TimeProvider;
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible, ServerConfig,
@@ -33,7 +33,7 @@ impl Credentials {
             .expect("ring has TLS 1.3")
             .dangerous()
             .with_custom_certificate_verifier(self.verifier(accept))
-            .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(self.key.clone())));
+            .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(self.key())));
         config.resumption = Resumption::disabled();
         config.enable_sni = false;
         config
@@ -45,7 +45,7 @@ impl Credentials {
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("ring has TLS 1.3")
             .with_client_cert_verifier(self.verifier(accept))
-            .with_cert_resolver(Arc::new(SingleCertAndKey::from(self.key.clone())));
+            .with_cert_resolver(Arc::new(self.clone()));
         // A resumed session would skip the verifier, and tickets cost bytes.
         config.send_tls13_tickets = 0;
         config.session_storage = Arc::new(NoServerSessionStorage {});
@@ -54,6 +54,13 @@ impl Credentials {
 
     fn verifier(&self, accept: impl Fn(&Identity) -> bool + Send + Sync + 'static) -> Arc<Verifier> {
         Arc::new(Verifier { trust: self.trust().clone(), accept: Box::new(accept) })
+    }
+}
+
+/// So that a server shows its new certificate as soon as it has one.
+impl ResolvesServerCert for Credentials {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.key())
     }
 }
 

@@ -1,6 +1,8 @@
 use std::os::unix::fs::PermissionsExt;
 
-use poletop_trust::{Access, Authority, Credentials, Identity, KeeperApi, Profile, Purpose, Role, server_name};
+use poletop_trust::{
+    Access, Authority, Credentials, Identity, KeeperApi, Profile, Purpose, Role, install, key_behind, server_name,
+};
 use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
 
 fn controller(authority: &Authority, name: &str, role: Role) -> Credentials {
@@ -83,4 +85,34 @@ fn files_come_back_the_same_and_only_their_owner_can_read_them() {
     for path in [key, profile] {
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     }
+}
+
+#[test]
+fn credentials_follow_their_file_only_to_a_key_of_the_same_holder_that_is_no_older() {
+    let (folder, mut authority) = (tempfile::tempdir().unwrap(), Authority::generate().unwrap());
+    let (path, me) = (folder.path().join("credentials.pem"), Identity::controller("p", Role::Pole, "a"));
+    let mut issue = |identity: &Identity, generation| {
+        authority.generation.0 = generation;
+        authority.issue(identity).unwrap().pem()
+    };
+    let (held, newer) = (issue(&me, 2), issue(&me, 3));
+    install(&path, &held).unwrap();
+    let credentials = Credentials::load(&path).unwrap();
+    let clone = credentials.clone();
+    assert!(!credentials.renew().unwrap());
+    for (text, problem) in [
+        (issue(&me, 1), "generation 1, and 2 is in use"),
+        (issue(&Identity::controller("other", Role::Pole, "a"), 3), "it is for other"),
+        (issue(&Identity::controller("p", Role::Substation, "a"), 3), "needs a restart"),
+        (Authority::generate().unwrap().issue(&me).unwrap().pem(), "another grid's"),
+        (newer[..200].to_owned(), "expected the holder's certificate"),
+    ] {
+        install(&path, &text).unwrap();
+        let error = credentials.renew().unwrap_err().to_string();
+        assert!(error.contains(problem), "{error}");
+        assert!(!credentials.renew().unwrap() && clone.pem() == held);
+    }
+    install(&path, &newer).unwrap();
+    assert!(credentials.renew().unwrap());
+    assert_eq!(key_behind(&clone.sign(Purpose::Seal, b"")).unwrap().generation.0, 3);
 }

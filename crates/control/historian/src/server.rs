@@ -8,8 +8,8 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use poletop_operator::Caller;
 use poletop_operator::api::Answer;
+use poletop_operator::{Caller, RetiredKeys};
 use poletop_trust::Access;
 use serde::Deserialize;
 
@@ -66,7 +66,7 @@ async fn acknowledge(
     operator: Operator,
     Json(request): Json<Acknowledge>,
 ) -> Answered<Alarms> {
-    let Caller { name, access } = &operator.0;
+    let Caller { name, access, .. } = &operator.0;
     if *access < Access::Operate {
         let reason = format!("{name} has the role {}, and this needs the role operate", access.word());
         return Err(Refusal(StatusCode::FORBIDDEN, reason));
@@ -128,6 +128,9 @@ impl FromRequestParts<Arc<Shared>> for Operator {
         let refuse = |reason| Refusal(StatusCode::FORBIDDEN, reason);
         let caller = parts.extensions.get::<Option<Caller>>().cloned().flatten();
         let caller = caller.ok_or_else(|| refuse("this needs an operator's certificate".to_owned()))?;
+        if shared.revoked.has_retired(caller.key) {
+            return Err(refuse(RetiredKeys::refusal(&caller.name)));
+        }
         shared.revoked.bars(&caller.name).map_or(Ok(Operator(caller)), |reason| Err(refuse(reason)))
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use poletop_controller::inspect::{Builds, Checkup, InputRanges, Question, Reply, SiteSurvey, Survey};
 use poletop_keeper::Bounds;
-use poletop_plan::{NodeId, SiteId};
+use poletop_plan::{KeyGeneration, NodeId, SiteId};
 use poletop_protocol::report::Report;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -269,6 +269,11 @@ impl Picture<'_> {
     pub fn overlaid_with(mut self, later: Picture) -> Self {
         self.inquiries.extend(later.inquiries);
         self
+    }
+
+    /// `None` unless the controller has replied in full.
+    pub fn key_generation_of(&self, controller: NodeId) -> Option<KeyGeneration> {
+        Some(self.inquiries.get(&controller).filter(|it| !it.is_a_checkup)?.survey()?.key_generation)
     }
 
     /// `None` if the controller has not replied.

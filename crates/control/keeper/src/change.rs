@@ -10,6 +10,7 @@ use poletop_plan::overrides::spell_bounds;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::RetiredKeys;
 use crate::text::printable;
 
 /// Of a change's statement, which the history keeps. Files are not in it, so this limits names and single rows.
@@ -164,6 +165,14 @@ pub enum Change {
     Revoke { controller: String },
     /// Shuts an operator out for good, by the name in their certificate. What they have saved stays.
     RevokeOperator { operator: String },
+    /// Shuts out old keys for good. Their names stay, and so does all that they have saved.
+    RetireKeys {
+        /// A controller, a gateway or an operator. With none, it is everyone's keys.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        name: Option<String>,
+        /// The lowest generation of key that still counts.
+        below: u32,
+    },
     /// Says that the gateways which hold these devices are off their wires, so that their new gateways may write to them.
     Release {
         /// Each as `table/id`. In a roll call it may name an absent gateway, or be `*` for all of those.
@@ -502,6 +511,9 @@ impl Change {
             Change::Drop => write!(f, "drop the shadow program"),
             Change::ReplaceKeeper { old, new } => write!(f, "replace keeper {old} with {new}"),
             Change::Revoke { controller } => write!(f, "revoke {controller}"),
+            Change::RetireKeys { name, below } => {
+                write!(f, "retire {}", RetiredKeys { name: name.clone(), below: *below })
+            }
             Change::RevokeOperator { operator } => write!(f, "revoke the operator {operator}"),
             Change::Release { devices } => write!(f, "release {}", devices.join(", ")),
             Change::SendCommand { device, output } => write!(f, "send the command {output} to {device}"),

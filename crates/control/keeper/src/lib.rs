@@ -23,6 +23,7 @@ mod drivers;
 mod formats;
 mod founding;
 mod job;
+mod keys;
 mod ledger;
 mod log;
 mod overrides;
@@ -51,6 +52,7 @@ pub use driver::{Action, Administrator, Answer, Config, Seal, Signer, Ticket, Un
 pub use drivers::cannot_write;
 pub use formats::{Migrated, migrate};
 pub use job::{Compiled, Job, Planner, Sealed, Shelved, Transfer, Work, check_central_run};
+pub use keys::{KeyReader, RetiredKeys};
 pub use ledger::{Bounds, DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
 pub use overrides::{Census, CensusJob, CoverJob, Covered, OverrideInForce};
 use poletop_controller::Instant;
@@ -99,6 +101,7 @@ pub struct Keeper {
     promised: u64,
     disk: Disk,
     chores: Chores,
+    key_behind: KeyReader,
     desk: Desk,
     overrides: OverrideDesk,
     parcels: Parcels,
@@ -184,6 +187,7 @@ impl Keeper {
             promised: found.promised,
             disk: Disk::with(&disk),
             chores: Chores::default(),
+            key_behind: |_| None,
             desk: Desk::new(config.seal, config.signer),
             overrides: OverrideDesk::default(),
             parcels: Parcels::default(),
@@ -330,7 +334,13 @@ impl Keeper {
     fn is_revoked(&self, node: NodeId) -> bool {
         // Its disk may end in a revocation that was never saved. Each that was has begun a generation.
         let saved = if self.is_committed() { usize::MAX } else { self.ledger().confirmed.generation() as usize };
-        self.ledger().content.revoked_names().take(saved).any(|name| NodeId::of(name) == node)
+        self.ledger()
+            .content
+            .revoked
+            .iter()
+            .take(saved)
+            .filter_map(|it| it.revoked())
+            .any(|name| NodeId::of(name) == node)
     }
 
     fn send_pieces(&mut self) {

@@ -34,8 +34,7 @@ impl Ledger {
         match revocation {
             AnyRevocation::Operator(it) => self.content.bars(&it.operator).is_none(),
             AnyRevocation::Node(it) => {
-                let keepers = self.everyone().map(|keeper| &*keeper.name);
-                !self.content.revoked_names().chain(keepers).any(|name| name == it.name)
+                !self.content.has_revocation(it) && self.everyone().all(|keeper| Some(&*keeper.name) != it.revoked())
             }
         }
     }
@@ -70,8 +69,12 @@ impl Keeper {
             let (statement, signature) = revocation.signed();
             let Some(signer) = (self.recalled.administrator)(&statement, signature) else { break };
             let is_revoked_here = known.iter().chain([&revocation]).any(|it| it.is_of_the_operator(&signer));
-            known.extend((!is_revoked_here && ledger.content.bars(&signer).is_none()).then_some(revocation));
+            let is_barred =
+                ledger.content.bars(&signer).is_some() || self.is_by_a_retired_key(signature, &ledger.content);
+            known.extend((!is_revoked_here && !is_barred).then_some(revocation));
         }
+        // Once a floor is logged, nothing that the keys below it signed can be taken back.
+        known.sort_by_key(|it| if let AnyRevocation::Node(it) = it { it.below } else { None });
         self.recalled.revocations = known;
     }
 

@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 use crate::ledger::{Hold, Incarnation};
 use crate::text::{printable, shortened};
 use crate::wire::{Body, Standing};
-use crate::{Action, Keeper, OverrideInForce, ProgramText, Record, Snapshot, Unavailable};
+use crate::{Action, Keeper, OverrideInForce, ProgramText, Record, RetiredKeys, Snapshot, Unavailable};
 
 /// Several seconds of a poor link.
 const LONG_PARCEL_BYTES: usize = 100_000;
@@ -33,6 +33,8 @@ pub struct Status {
     /// Absent from an older build's answer, as during an upgrade.
     #[serde(default)]
     pub revoked_operators: Vec<String>,
+    #[serde(default)]
+    pub retired_keys: Vec<RetiredKeys>,
     /// What has gone wrong since this keeper started, and any loss that no operator has answered.
     pub alarms: Vec<String>,
     /// What this keeper has been compiling for two seconds or more.
@@ -190,6 +192,7 @@ impl Keeper {
             overrides: self.overrides(OVERRIDES_SHOWN),
             override_count: self.overrides_in_force().len(),
             revoked: content.revoked_names().map(str::to_owned).collect(),
+            retired_keys: content.revoked.iter().filter_map(RetiredKeys::by).collect(),
             revoked_operators: content.revoked_operators.clone(),
             alarms: self.all_alarms(),
         }

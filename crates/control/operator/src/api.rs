@@ -123,6 +123,7 @@ pub fn access_needed(change: &Change) -> Access {
         | Change::ReplaceKeeper { .. }
         | Change::Release { .. }
         | Change::Revoke { .. }
+        | Change::RetireKeys { .. }
         | Change::RevokeOperator { .. } => Access::Administer,
     }
 }

@@ -89,7 +89,7 @@ fn accept(signed: &Path, folder: &Path) -> Result<()> {
     } else if sent.exists() && read(&own)? != read(&sent)? {
         eprintln!("warning: {} is kept, and differs from {}", own.display(), sent.display());
     }
-    install(&credentials, key.with(&pem)?.pem())?;
+    install(&credentials, &key.with(&pem)?.pem())?;
     if *source == key_file {
         fs::remove_file(&key_file)?;
         // It may have been moved, and not copied.

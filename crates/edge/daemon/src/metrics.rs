@@ -157,7 +157,7 @@ fn messages(links: link::Counters, late_answers: u64, malformed: u64, forged: u6
         ("dials", "Attempts to open a session", links.dials),
         ("connected", "Sessions opened", links.connected),
         ("refused", "Handshakes refused: no certificate, another authority's, or the wrong one", links.refused),
-        ("revoked", "Handshakes refused because the peer is revoked", links.revoked),
+        ("revoked", "Handshakes refused because the peer is revoked or its key retired", links.revoked),
         ("deferred", "Handshakes put off because there were too many at once", links.deferred),
         ("stray", "Packets that belong to no session or connection", links.stray),
         ("discarded", "Packets for a session that were not made with its keys", links.forged),

@@ -8,9 +8,9 @@
 
 use std::sync::Arc;
 
-use poletop_plan::NodeId;
+use poletop_plan::{KeyGeneration, NodeId};
 use poletop_protocol::link::{Agreed, Cipher, Handshake, MAX_DATAGRAM, Security, TAG_BYTES};
-use poletop_trust::{Credentials, Purpose, Role, Trust};
+use poletop_trust::{Certificate, Credentials, Purpose, Role, Trust, key_behind};
 use snow::params::DHChoice;
 use snow::resolvers::{CryptoResolver, DefaultResolver, FallbackResolver, RingResolver};
 use snow::{Builder, HandshakeState, StatelessTransportState};
@@ -27,6 +27,7 @@ struct Keys {
     static_key: [u8; 32],
     proof: Vec<u8>,
     trust: Trust,
+    generation: KeyGeneration,
 }
 
 impl Noise {
@@ -35,7 +36,17 @@ impl Noise {
         let mut pair = DefaultResolver.resolve_dh(&DHChoice::Curve25519).expect("it is compiled in");
         pair.set(&static_key);
         let proof = credentials.sign(Purpose::SessionKey, pair.pubkey());
-        Noise(Arc::new(Keys { static_key, proof, trust: credentials.trust().clone() }))
+        let Certificate { trust, generation, .. } = credentials.certificate();
+        Noise(Arc::new(Keys { static_key, proof, trust, generation }))
+    }
+
+    /// Has a daemon's credentials follow their file. If they have changed, it gives what the links should now use.
+    pub(crate) fn renew(credentials: &Credentials) -> Option<Box<Noise>> {
+        let renewed = credentials.renew().inspect_err(|error| tracing::error!("keeps the key that it has: {error}"));
+        renewed.ok()?.then(|| {
+            tracing::info!(generation = credentials.certificate().generation.0, "has taken up its new credentials");
+            Box::new(Noise::new(credentials))
+        })
     }
 }
 
@@ -62,12 +73,19 @@ impl Keys {
         let (proof, payload): (&[u8], &[u8]) = postcard::from_bytes(&plain[..length]).ok()?;
         let identity = self.trust.signer(Purpose::SessionKey, state.get_remote_static()?, proof).ok()?;
         let (id, is_gateway) = (NodeId::of(&identity.name), identity.role == Role::Gateway);
-        (is_gateway || identity.role.is_controller()).then(|| Peer { id, is_gateway, payload: payload.to_vec() })
+        let key_generation = key_behind(proof)?.generation;
+        (is_gateway || identity.role.is_controller()).then(|| Peer {
+            id,
+            key_generation,
+            is_gateway,
+            payload: payload.to_vec(),
+        })
     }
 }
 
 struct Peer {
     id: NodeId,
+    key_generation: KeyGeneration,
     is_gateway: bool,
     payload: Vec<u8>,
 }
@@ -75,11 +93,16 @@ struct Peer {
 impl Peer {
     fn agree(self, finished: HandshakeState) -> Option<Agreed> {
         let cipher = Box::new(SessionKeys(finished.into_stateless_transport_mode().ok()?));
-        Some(Agreed { peer: self.id, is_gateway: self.is_gateway, payload: self.payload, cipher })
+        let Peer { id, key_generation, is_gateway, payload } = self;
+        Some(Agreed { peer: id, key_generation, is_gateway, payload, cipher })
     }
 }
 
 impl Security for Noise {
+    fn key_generation(&self) -> KeyGeneration {
+        self.0.generation
+    }
+
     fn initiate(&mut self, payload: &[u8]) -> (Vec<u8>, Box<dyn Handshake>) {
         let call = Call { keys: self.0.clone(), ephemeral_key: rand::random(), payload: payload.to_vec() };
         (call.begin().0, Box::new(call))

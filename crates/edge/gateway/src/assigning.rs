@@ -20,7 +20,7 @@ impl Gateway {
         else {
             return self.out.counters.forged += 1;
         };
-        if !self.revocations.contains(sealer) && self.are_sealed(revocations, &assignment) {
+        if !self.revocations.bars(sealer) && self.are_sealed(revocations, &assignment) {
             self.learn(revocations);
         }
         // If it follows a revocation that is not known here, the host's reminder will bring a check-in, and then both.
@@ -28,7 +28,7 @@ impl Gateway {
         if is_newer && self.revocations.admits(sealer, assignment.revision) {
             self.out.disk.change(|saved| saved.assignment = Some(sealed));
             self.take_up(assignment, waited);
-        } else if is_newer && !self.revocations.contains(sealer) {
+        } else if is_newer && !self.revocations.bars(sealer) {
             // Leaving a host trusts nobody new. A standby can then renew the leases before the revocation ends them.
             self.leaves.iter_mut().for_each(|leaf| leaf.keep_only(&assignment.hosts));
         }
@@ -52,19 +52,24 @@ impl Gateway {
     /// Stops at the first that no administrator has signed.
     pub(crate) fn learn(&mut self, revocations: &[SignedRevocation]) {
         for revocation in revocations {
-            let revoked = NodeId::of(&revocation.name);
-            if self.revocations.contains(revoked) {
+            if self.revocations.knows(revocation) {
                 continue;
             }
             if !self.revocations.learn(std::slice::from_ref(revocation), &*self.signatures) {
                 return self.out.counters.forged += 1;
             }
-            self.out.links.revoke(revoked);
-            self.hosts.distrust(revoked);
-            self.permits.distrust(revoked);
-            self.distrust_directives_of(revoked);
-            self.leaves.iter_mut().for_each(|leaf| leaf.forget(revoked));
-            self.devices.outputs.void_grants(|host| host == revoked, self.out.now);
+            let mut cut_off = self.out.links.raise_floors(self.revocations.floors());
+            if let Some(revoked) = revocation.revoked().map(NodeId::of) {
+                self.out.links.revoke(revoked);
+                cut_off.push(revoked);
+            }
+            self.permits.distrust(&self.revocations);
+            self.distrust_barred_directives();
+            for revoked in cut_off {
+                self.hosts.distrust(revoked);
+                self.leaves.iter_mut().for_each(|leaf| leaf.forget(revoked));
+                self.devices.outputs.void_grants(|host| host == revoked, self.out.now);
+            }
             self.out.disk.change(|saved| saved.revocations.push(revocation.clone()));
         }
     }

@@ -119,6 +119,7 @@ impl Gateway {
         let mut report = Report {
             revision: self.assignment.as_ref().map(|assignment| assignment.revision).unwrap_or_default(),
             build: self.inspection.build.clone(),
+            key_generation: self.out.links.key_generation(),
             served_by: self.served_by(),
             calendar: devices.sensors.day_and_hour(now),
             troubles: self.troubles(),

@@ -157,15 +157,19 @@ impl Gateway {
     /// revocation has said which are in force, and those have come.
     fn discard_void_directives(&mut self) {
         let is_current = self.overrides.listed.is_some() && !self.overrides.lacks_a_listed_piece();
-        let is_void = |id: DirectiveId, sealer| self.revocations.contains(sealer) && (id.is_a_lift() || is_current);
+        // A permit that was on its way may be from before the revocation, and list the very pieces that it voids.
+        let is_listed = |id| self.overrides.listed.as_ref().is_some_and(|(listed, _)| listed.contains(&id));
+        let is_void =
+            |id: DirectiveId, sealer| self.revocations.bars(sealer) && (id.is_a_lift() || is_current && !is_listed(id));
         if self.overrides.directives.discard(is_void) > 0 {
             self.save_overrides();
         }
     }
 
     /// What the last permit listed is no longer to be trusted.
-    pub(crate) fn distrust_directives_of(&mut self, revoked: NodeId) {
-        let has_sealed_a_piece = |held: &Held| held.sealer == revoked && held.sealed.directive.piece().is_some();
+    pub(crate) fn distrust_barred_directives(&mut self) {
+        let has_sealed_a_piece =
+            |held: &Held| self.revocations.bars(held.sealer) && held.sealed.directive.piece().is_some();
         if self.overrides.directives.all().any(has_sealed_a_piece) {
             self.overrides.listed = None;
         }
@@ -178,7 +182,7 @@ impl Gateway {
         out.wake_by(due);
         out.awaits_the_leader |= match &overrides.listed {
             Some((_, since)) => overrides.lacks_a_listed_piece() && out.has_come(*since + PATIENCE),
-            None => overrides.directives.all().any(|held| revocations.contains(held.sealer)),
+            None => overrides.directives.all().any(|held| revocations.bars(held.sealer)),
         };
     }
 }

@@ -251,6 +251,11 @@ impl Witness {
         }
         self.word.clone()
     }
+
+    /// It is made again if it still has news.
+    pub fn drop_word(&mut self) {
+        self.word = None;
+    }
 }
 
 impl Gateway {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use poletop_number::Number;
 use poletop_plan::overrides::Override;
 pub use poletop_plan::write::Source;
-use poletop_plan::{Command, DeviceName, Memory, NodeId, Revision, Rows, deflate};
+use poletop_plan::{Command, DeviceName, KeyGeneration, Memory, NodeId, Revision, Rows, deflate};
 use serde::{Deserialize, Serialize};
 
 use crate::Remote;
@@ -39,6 +39,7 @@ pub struct Report {
     pub build: Arc<str>,
     /// Of its assignment, or 0.
     pub revision: Revision,
+    pub key_generation: KeyGeneration,
     /// The host whose answer it has applied, unless that is too old to hold a lease.
     pub served_by: Option<NodeId>,
     /// Every fresh sample that the equipment offers, whether or not the program reads it, and then every state.

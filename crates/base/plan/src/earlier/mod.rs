@@ -15,7 +15,7 @@ use crate::write::{Delivery, Sending};
 use crate::{DeviceName, NodeId, SignedRevocation};
 
 pub fn revocation(old::Revocation { name, request, signature }: old::Revocation) -> SignedRevocation {
-    SignedRevocation { name, request, signature }
+    SignedRevocation { name, request, signature, below: None }
 }
 
 pub fn state(old: old::State) -> Option<SavedState> {

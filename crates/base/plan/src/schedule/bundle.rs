@@ -204,5 +204,5 @@ fn text(edition: Edition, heading: Hash, root: Hash) -> Hash {
 }
 
 fn is_believed(edition: Edition, text: Hash, seal: &[u8], (seals, revoked): (&dyn Signatures, &Revocations)) -> bool {
-    seals.sealed_by(&text, seal).is_some_and(|sealer| revoked.admits(sealer, Revision::first_of(edition.generation)))
+    seals.sealing_key(&text, seal).is_some_and(|sealer| revoked.admits(sealer, Revision::first_of(edition.generation)))
 }

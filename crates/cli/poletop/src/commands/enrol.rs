@@ -61,6 +61,7 @@ impl Sign {
         let (generation, authority) = (keys.authority.generation, keys.authority.trust().fingerprint());
         println!("Signed as generation {generation}, by the authority {authority}.");
         println!("Take each folder to its board's `enrol accept`. There is no secret in it.");
+        println!("A key that a board had before works until `poletop rotate retire NAME --below {generation}`.");
         Ok(())
     }
 }

@@ -36,6 +36,7 @@ mod report;
 mod restore;
 mod revoke;
 mod rollback;
+mod rotate;
 mod run;
 mod scada;
 mod schedule;
@@ -183,6 +184,9 @@ commands! {
         Restore(restore::Restore),
         /// Shut a stolen or broken controller, or an operator, out for good
         Revoke(revoke::Revoke),
+        /// Replace keys and keep their names: issue new ones, and then retire the old
+        #[command(subcommand)]
+        Rotate(rotate::Rotate),
         /// Let moved devices be written by their new gateways, when the old ones are gone and cannot let go
         Release(release::Release),
         /// Print a script that completes poletop's commands in a shell

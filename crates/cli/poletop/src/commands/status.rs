@@ -79,6 +79,7 @@ fn lines(Shown { status, sites, builds, overdue, outdated, troubles, .. }: &Show
         _ => format!("held      {device}, until gateway {holder} lets go of it"),
     }));
     lines.extend(status.revoked.iter().map(|controller| format!("revoked   {controller}")));
+    lines.extend(status.retired_keys.iter().map(|keys| format!("retired   {keys}")));
     lines.extend(status.revoked_operators.iter().map(|operator| format!("revoked   the operator {operator}")));
     lines.extend(status.commands_in_doubt.iter().map(|command| format!("ALARM     {command}")));
     for alarm in &status.alarms {

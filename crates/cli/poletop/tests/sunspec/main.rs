@@ -7,6 +7,7 @@ mod curtail;
 mod failover;
 mod feeder;
 mod gateways;
+mod keys;
 mod overrides;
 mod promises;
 mod relay;

@@ -16,7 +16,7 @@ impl Rig {
         assert!(ended_with == Some(status) && said.contains(words), "`{line}` gave {ended_with:?}: {said}");
     }
 
-    fn try_command(&self, line: &str) -> (Option<i32>, String) {
+    pub fn try_command(&self, line: &str) -> (Option<i32>, String) {
         let output = self.poletop(&Vec::from_iter(line.split(' '))).output().unwrap();
         (output.status.code(), String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned())
     }

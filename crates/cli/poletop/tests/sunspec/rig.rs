@@ -33,7 +33,7 @@ pub struct Rig {
     folder: TempDir,
 }
 
-struct Process(Child);
+pub struct Process(pub Child);
 
 impl Drop for Process {
     fn drop(&mut self) {
@@ -112,7 +112,7 @@ impl Rig {
         }
     }
 
-    fn config(&self, node: &str) -> PathBuf {
+    pub fn config(&self, node: &str) -> PathBuf {
         if is_gateway(node) { self.layout.gateway_config(node) } else { self.layout.config(node) }
     }
 

@@ -4,15 +4,23 @@ use crate::feeder::{CONTROLLERS, FAILSAFE, GATEWAYS, INVERTERS};
 use crate::overrides::KEEPERS;
 use crate::rig::Rig;
 
-const RULES: &str = "schedule envelope(inverter; kw: 0..5) at inverter. limit(I, Kw) if envelope(I, Kw).";
+pub const RULES: &str = "schedule envelope(inverter; kw: 0..5) at inverter. limit(I, Kw) if envelope(I, Kw).";
 
 impl Rig {
     /// Each row is an inverter, from and until so many seconds from now, and its kW.
-    fn write_envelopes(&self, rows: &[(&str, i64, i64, u32)]) {
+    pub fn write_envelopes(&self, rows: &[(&str, i64, i64, u32)]) {
         let now = jiff::Timestamp::now().as_second();
         let time = |seconds| jiff::Timestamp::from_second(now + seconds).unwrap().strftime("%F %T");
         let lines = rows.iter().map(|(id, from, until, kw)| format!("{id},{},{},{kw}\n", time(from), time(until)));
         self.write("day.csv", &format!("Inverter,From,Until,kW\n{}", String::from_iter(lines)));
+    }
+
+    /// It restarts the gateway.
+    pub fn trust_clock(&mut self, gateway: &'static str, is_trusted: bool) {
+        self.kill(gateway);
+        let trust = format!("trust_clock = {is_trusted}\ncredentials =");
+        self.edit(&format!("cluster/gateways/{gateway}/gateway.toml"), "credentials =", &trust);
+        self.start(gateway);
     }
 }
 
@@ -20,10 +28,7 @@ impl Rig {
 fn a_schedule_is_saved_shown_and_followed_and_outlasts_the_loss_of_every_disk_by_a_backup() {
     let mut rig = Rig::feeder_running(RULES);
     for gateway in GATEWAYS {
-        rig.kill(gateway);
-        let trust = format!("trust_clock = {}\ncredentials =", gateway != "bus/b4");
-        rig.edit(&format!("cluster/gateways/{gateway}/gateway.toml"), "credentials =", &trust);
-        rig.start(gateway);
+        rig.trust_clock(gateway, gateway != "bus/b4");
     }
     let save = "schedule envelope --from day.csv --zone UTC";
     rig.write_envelopes(&[("i1", -60, 9_000, 2), ("i9", -60, 9_000, 2)]);

@@ -137,3 +137,9 @@ impl std::fmt::Display for SiteState {
         self.serialize(f)
     }
 }
+
+/// The generation of each node's key, by its name. It is null if the node does not answer. The revoked are left out.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct KeysInUse {
+    pub generations: BTreeMap<String, Option<u32>>,
+}

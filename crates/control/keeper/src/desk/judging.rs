@@ -9,7 +9,7 @@ use super::requests::Asked;
 use crate::job::{Product, Task};
 use crate::ledger::{Refusal, Saved, Saving, Step};
 use crate::text::shortened;
-use crate::{Answer, Change, Keeper, Record, Request, Ticket};
+use crate::{Answer, Change, Keeper, Record, Request, RetiredKeys, Ticket};
 
 /// Of a record's description. Its statement has the whole change.
 const WHAT_BYTES: usize = 1_000;
@@ -67,7 +67,13 @@ impl Keeper {
     /// A reason to refuse it, whatever its change.
     pub(crate) fn objection_to_anything(&self, request: &Request) -> Option<String> {
         let is_alone = self.ledger().seats.voters.len() < 2;
-        if is_alone { Some(ALONE.to_owned()) } else { self.ahead().content.bars(&request.operator) }
+        if is_alone {
+            Some(ALONE.to_owned())
+        } else if self.is_by_a_retired_key(&request.signature, &self.ahead().content) {
+            Some(RetiredKeys::refusal(&request.operator))
+        } else {
+            self.ahead().content.bars(&request.operator)
+        }
     }
 
     /// A reason to refuse it that needs no compile.
@@ -77,6 +83,9 @@ impl Keeper {
             // So that someone is always left to administer.
             Change::RevokeOperator { operator } if *operator == request.operator => {
                 Some("an operator cannot revoke themselves: use another administrator's profile".to_owned())
+            }
+            Change::RetireKeys { name, below } => {
+                self.objection_to_retiring(&RetiredKeys { name: name.clone(), below: *below }, &request.signature)
             }
             Change::Revoke { controller } if self.is_leaving(controller) => Some(format!(
                 "{controller} has been replaced, but keeps its seat until its successor answers and others have the \

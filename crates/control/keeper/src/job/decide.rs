@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use poletop_language::{Diagnostic, Diagnostics, Gateways, Grid, NamedRow, Program, Sheet};
 use poletop_plan::write::Delivery;
-use poletop_plan::{Contact, Revision, SignedRevocation};
+use poletop_plan::{Contact, KeyGeneration, Revision, SignedRevocation};
 
 use crate::change::Terms;
 use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, puts, spelt, stack_of};
@@ -95,7 +95,15 @@ impl Judge<'_> {
             Change::Promote { fingerprint, .. } => self.promote(&fingerprint),
             Change::Drop => Ok(Edit::Shadow(None)),
             Change::ReplaceKeeper { old, new } => self.replace_keeper(&old, &new),
-            Change::Revoke { controller } => self.revoke(SignedRevocation { name: controller, request: id, signature }),
+            Change::Revoke { controller } => {
+                self.revoke(SignedRevocation { name: controller, request: id, signature, below: None })
+            }
+            Change::RetireKeys { name, .. } if name.as_deref() == Some("") => refuse("nobody has an empty name"),
+            Change::RetireKeys { below: ..=1, .. } => refuse("the first generation of keys is 1, so none is below it"),
+            Change::RetireKeys { name, below } => {
+                let (name, below) = (name.unwrap_or_default(), Some(KeyGeneration(below)));
+                self.retire_keys(SignedRevocation { name, request: id, signature, below })
+            }
             Change::RevokeOperator { operator } => match content.bars(&operator) {
                 Some(reason) => refuse(reason + " already"),
                 None => Ok(Edit::RevokeOperator(operator)),
@@ -232,6 +240,17 @@ impl Judge<'_> {
         }
         seat.name = new.into();
         Ok(Edit::Keepers(keepers))
+    }
+
+    fn retire_keys(&self, floor: SignedRevocation) -> Result<Edit, Diagnostics> {
+        // One that the keepers have lost must be repeated, though a higher one has been.
+        let is_one_lost = self.revision >= self.content.next_generation();
+        let covers =
+            |it: &SignedRevocation| it.below >= floor.below && it.holder().is_none_or(|name| name == floor.name);
+        if self.content.revoked.iter().any(|it| it.is_of_the_same_as(&floor) || covers(it) && !is_one_lost) {
+            return refuse("those keys are retired already");
+        }
+        Ok(Edit::Revoke(floor))
     }
 
     fn revoke(&self, revocation: SignedRevocation) -> Result<Edit, Diagnostics> {

@@ -297,8 +297,10 @@ impl Job {
                 } else {
                     let mut warnings = plan.warnings.clone();
                     warnings.0.retain(|warning| plan.unfit.0.iter().any(|error| error.title == warning.title));
-                    if let [Edit::Revoke(revoked)] = edits {
-                        warnings.0.extend(doubt_of_revoking(&content, &revoked.name));
+                    if let [Edit::Revoke(revocation)] = edits
+                        && let Some(name) = revocation.revoked()
+                    {
+                        warnings.0.extend(doubt_of_revoking(&content, name));
                         warnings.0.extend(hostless(&plan.slices));
                     }
                     warnings.0.extend(uncovered(&content, edits));

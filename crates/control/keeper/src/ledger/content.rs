@@ -169,7 +169,12 @@ impl Content {
     }
 
     pub fn revoked_names(&self) -> impl Iterator<Item = &str> {
-        self.revoked.iter().map(|revocation| revocation.name.as_str())
+        self.revoked.iter().filter_map(SignedRevocation::revoked)
+    }
+
+    /// Whether it has this one, on whoever's order.
+    pub fn has_revocation(&self, revocation: &SignedRevocation) -> bool {
+        self.revoked.iter().any(|it| it.is_of_the_same_as(revocation))
     }
 
     pub fn edit(&mut self, edit: Edit, revision: Revision) {

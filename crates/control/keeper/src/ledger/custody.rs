@@ -183,7 +183,7 @@ impl Custody {
                 self.roll_call.release(devices);
             }
             Edit::Settle { device, output, delivery } => self.settle(device, output, *delivery),
-            Edit::Revoke(revocation) => {
+            Edit::Revoke(revocation) if revocation.revoked().is_some() => {
                 self.writers.remove(&NodeId::of(&revocation.name));
                 // It may have been a thief's, so nothing is known of what its devices were sent.
                 let said = self.commands.values_mut().filter(|(speaker, _)| *speaker == NodeId::of(&revocation.name));

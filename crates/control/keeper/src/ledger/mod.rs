@@ -44,7 +44,7 @@ pub use trimming::HISTORY_RECORDS;
 pub use upgrade::upgrade;
 
 use crate::text::shortened;
-use crate::{Answer, Change};
+use crate::{Answer, Change, RetiredKeys};
 
 /// A retry comes within seconds. After this many later refusals it is judged afresh.
 const REFUSALS_KEPT: usize = 256;
@@ -362,7 +362,9 @@ impl Ledger {
             AnyRevocation::Operator(it) => {
                 (format!("the operator {}", it.operator), Edit::RevokeOperator(it.operator.clone()))
             }
-            AnyRevocation::Node(it) => (it.name.clone(), Edit::Revoke(it.clone())),
+            AnyRevocation::Node(it) => {
+                (RetiredKeys::by(it).map_or(it.name.clone(), |keys| keys.to_string()), Edit::Revoke(it.clone()))
+            }
         };
         let what = format!("revoke {whom} again, as the controllers' slices show");
         let (previous, next) = (self.revision.0, self.content.revision_for(&edit, self.next_revision()));

@@ -130,7 +130,7 @@ impl Content {
     /// Adds what no restore takes back.
     pub fn add_what_lasts_of(&mut self, other: &Content) {
         for revocation in &other.revoked {
-            if !self.revoked_names().any(|name| name == revocation.name) {
+            if !self.has_revocation(revocation) {
                 self.revoked.push(revocation.clone());
             }
         }

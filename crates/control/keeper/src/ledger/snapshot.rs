@@ -183,6 +183,10 @@ impl Snapshot {
         self.content.model().map(|model| model.hash) == other.content.model().map(|model| model.hash)
     }
 
+    pub fn revoked_names(&self) -> impl Iterator<Item = &str> {
+        self.content.revoked_names()
+    }
+
     /// The revoked gateways that have devices in this grid model, and had none in the earlier one.
     pub fn revoked_gateways_back_since(&self, earlier: &Snapshot) -> Vec<String> {
         crate::job::revoked_gateways_brought_back(&earlier.content, &self.content)

@@ -8,14 +8,14 @@ use std::time::Duration;
 use poletop_controller::{Canvass, Instant};
 use poletop_keeper::{Action, Answer, Config, Job, Keeper, Role, Snapshot, Ticket, Unavailable};
 use poletop_plan::permit::{ForGateways, Permit};
-use poletop_plan::{Contact, NodeId, Revision, SealedSlice};
+use poletop_plan::{Contact, KeyGeneration, KeyId, NodeId, Revision, SealedSlice};
 
 pub const NAMES: [&str; 6] = ["s1a", "s1b", "s2a", "s2b", "s3a", "s3b"];
 const YEAR_2027: Duration = Duration::from_secs(1_800_000_000);
 
 /// A gateway's signature is its name.
 fn signer(_text: &[u8], signature: &[u8]) -> Option<NodeId> {
-    str::from_utf8(signature).ok().map(NodeId::of)
+    Some(key_behind(signature)?.holder)
 }
 
 /// So is an administrator's. Most requests here have none, which stands for one that is not revoked.
@@ -153,6 +153,7 @@ impl Cluster {
                 if self.chore_factor.is_some() {
                     keeper.hand_over_every_chore();
                 }
+                keeper.read_keys_with(key_behind);
                 self.boards[at].keeper.insert(keeper).trust_administrators(Box::new(administrator));
                 self.drive(at);
             }
@@ -365,4 +366,10 @@ impl Board {
         }
         self.disk.push(record);
     }
+}
+
+/// A signature is its signer's name. A `+` after it stands for a key of the second generation.
+fn key_behind(signature: &[u8]) -> Option<KeyId> {
+    let holder = NodeId::of(str::from_utf8(signature).ok()?.trim_end_matches('+'));
+    Some(KeyId { holder, generation: KeyGeneration(if signature.ends_with(b"+") { 2 } else { 1 }) })
 }

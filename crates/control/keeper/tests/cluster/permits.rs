@@ -226,6 +226,18 @@ fn an_administrator_frees_a_device_by_releasing_it_or_by_revoking_its_holder() {
 }
 
 #[test]
+fn a_gateway_whose_old_key_is_retired_still_holds_its_device_and_lets_go_only_by_its_new_one() {
+    let (mut cluster, _) = moved();
+    cluster.save(Change::RetireKeys { name: Some(OLD.into()), below: 2 });
+    cluster.assert_refuses(Change::RetireKeys { name: Some(OLD.into()), below: 2 }, "retired already");
+    let number = cluster.permit(OLD).number;
+    for (signature, is_freed) in [(OLD.to_owned(), false), (format!("{OLD}+"), true)] {
+        cluster.say_let_go(OLD, &signature, number);
+        assert_eq!(cluster.may_write(NEW), is_freed);
+    }
+}
+
+#[test]
 fn a_gateway_that_is_revoked_holds_nothing_and_is_granted_nothing() {
     let mut cluster = Cluster::of(5);
     cluster.permit(OLD);

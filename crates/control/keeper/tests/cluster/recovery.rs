@@ -415,6 +415,36 @@ fn no_revocation_comes_back_from_a_slice_unless_an_administrator_who_is_not_revo
 }
 
 #[test]
+fn a_lost_floor_comes_back_and_so_does_a_revocation_that_the_retired_key_had_signed() {
+    let (mut cluster, backup) = backup_before(&[(b"ann", "bob")]);
+    cluster.save_signed(b"ann+", "<floor>", Change::RetireKeys { name: Some("ann".into()), below: 2 });
+    restore(&mut cluster, &backup);
+    cluster.assert_refuses(put(LOW), "HAVE BEEN LOST");
+    assert!(is_shut_out(&mut cluster, "bob"));
+
+    let (leader, ticket) = (cluster.settle(3), Ticket(cluster.requests.len() as u64));
+    cluster.requests.push("<late>".to_owned());
+    let late = Request { signature: b"ann".into(), ..Request::unsigned("<late>", deploy("curtail.rules", CURTAIL)) };
+    cluster.boards[leader].keeper.as_mut().unwrap().submit(ticket, late);
+    cluster.run_for(seconds(3));
+    assert!(matches!(&cluster.answers[&ticket], Answer::Refused { reason } if reason.contains("is retired")));
+}
+
+#[test]
+fn a_floor_carries_the_very_statement_that_the_administrator_signed() {
+    for name in [None, Some("a\"nn".to_owned())] {
+        let (request, below) = ("<1>".to_owned(), Some(poletop_plan::KeyGeneration(7)));
+        let floor = poletop_plan::SignedRevocation {
+            name: name.clone().unwrap_or_default(),
+            request,
+            signature: Vec::new(),
+            below,
+        };
+        assert_eq!(floor.statement(), Change::RetireKeys { name, below: 7 }.statement("<1>"));
+    }
+}
+
+#[test]
 fn a_slice_carries_the_very_statement_that_the_administrator_signed() {
     let (cluster, _) = backup_before(&[(b"ann", "b\"ob")]);
     let slices = cluster.plans.values().flatten();

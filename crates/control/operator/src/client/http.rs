@@ -108,6 +108,10 @@ async fn connect(
     me: &Credentials,
     accept: impl Fn(&Identity) -> bool + Send + Sync + 'static,
 ) -> Result<SendRequest<Full<Bytes>>, AnyError> {
+    // A historian, a console or a SCADA link runs for longer than a key lasts.
+    if let Err(error) = me.renew() {
+        tracing::error!("keeps the key that it has: {error}");
+    }
     let config = me.client_config(accept);
     let stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use poletop_inspect::api::{
-    Checked, Comparison, Deploys, Devices, Draft, GridModel, Periods, PeriodsQuery, Preview, Relations, Rows, Sites,
-    Why,
+    Checked, Comparison, Deploys, Devices, Draft, GridModel, KeysInUse, Periods, PeriodsQuery, Preview, Relations,
+    Rows, Sites, Why,
 };
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
@@ -66,6 +66,10 @@ impl Client {
 
     pub fn why(&self, device: &str) -> Result<Why, Error> {
         self.look(&Call::get(format!("/v1/why/{}", escape(device))))
+    }
+
+    pub fn keys(&self) -> Result<KeysInUse, Error> {
+        self.look(&Call::get("/v1/keys"))
     }
 
     pub fn sites(&self) -> Result<Sites, Error> {

@@ -129,6 +129,7 @@ mod tests {
             compiling: Vec::new(),
             held: Vec::new(),
             commands_in_doubt: Vec::new(),
+            retired_keys: Vec::new(),
             revoked_operators: Vec::new(),
             alarms: alarms.iter().map(|&alarm| alarm.into()).collect(),
         })

@@ -5,7 +5,8 @@ use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use poletop_keeper::Request;
-use poletop_trust::{Access, Credentials, Identity, Purpose, Trust};
+use poletop_plan::KeyId;
+use poletop_trust::{Access, Credentials, Identity, Purpose, Trust, key_of_peer};
 use tokio_rustls::rustls::{ServerConfig, ServerConnection};
 
 use super::routes::Api;
@@ -19,10 +20,11 @@ pub type Refusal = (StatusCode, Json<Answer>);
 pub struct Caller {
     pub name: String,
     pub access: Access,
+    pub key: KeyId,
 }
 
 /// One who may make some changes. So a viewer cannot make a keeper read megabytes.
-pub struct Changer(Caller);
+pub struct Changer(pub(super) Caller);
 
 pub fn tls_config(keeper: &Credentials) -> ServerConfig {
     keeper.server_config(|client| client.role.access().is_some())
@@ -35,7 +37,7 @@ pub fn refusal(code: StatusCode, reason: impl Into<String>) -> Refusal {
 impl Caller {
     pub fn of(connection: &ServerConnection) -> Option<Caller> {
         let Identity { name, role, .. } = Identity::of_peer(connection.peer_certificates())?;
-        Some(Caller { name, access: role.access()? })
+        Some(Caller { name, access: role.access()?, key: key_of_peer(connection.peer_certificates())? })
     }
 
     fn require(&self, needed: Access) -> Result<(), Refusal> {
@@ -78,12 +80,12 @@ impl FromRequestParts<Api> for Caller {
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Caller, Refusal> {
         let caller = parts.extensions.get::<Option<Caller>>().cloned().flatten();
         let caller = caller.ok_or_else(|| refusal(StatusCode::UNAUTHORIZED, "this needs an operator's certificate"))?;
-        admit(api, &caller.name).await.map(|()| caller)
+        admit(api, &caller).await.map(|()| caller)
     }
 }
 
-pub async fn admit(api: &Api, operator: &str) -> Result<(), Refusal> {
-    let bar = api.ask(|reply| Input::Bars(operator.to_owned(), reply)).await?;
+pub async fn admit(api: &Api, caller: &Caller) -> Result<(), Refusal> {
+    let bar = api.ask(|reply| Input::Bars(caller.clone(), reply)).await?;
     bar.map_or(Ok(()), |reason| Err(refusal(StatusCode::UNAUTHORIZED, reason)))
 }
 

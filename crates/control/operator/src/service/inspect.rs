@@ -6,8 +6,8 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use poletop_inspect::api::{
-    Checked, Comparison, Deploys, Devices, DevicesQuery, Draft, GridModel, ModelQuery, Periods, PeriodsQuery, Preview,
-    Relations, Rows, RowsQuery, ShadowQuery, Sites, SitesQuery, Why,
+    Checked, Comparison, Deploys, Devices, DevicesQuery, Draft, GridModel, KeysInUse, ModelQuery, Periods,
+    PeriodsQuery, Preview, Relations, Rows, RowsQuery, ShadowQuery, Sites, SitesQuery, Why,
 };
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -29,6 +29,7 @@ pub fn paths() -> OpenApiRouter<Api> {
         .routes(routes!(model))
         .routes(routes!(why))
         .routes(routes!(sites))
+        .routes(routes!(keys))
         .routes(routes!(shadow))
         .routes(routes!(preview))
         .routes(routes!(periods))
@@ -90,6 +91,12 @@ async fn model(State(api): State<Api>, _: Caller, Query(query): Query<ModelQuery
 ))]
 async fn why(State(api): State<Api>, _: Caller, Path(device): Path<String>) -> Looked {
     look(api, Question::Why { device }).await
+}
+
+/// Asks every controller, and every gateway that the program uses, which generation of key it has.
+#[utoipa::path(get, path = "/v1/keys", responses((status = 200, body = KeysInUse), (status = 422, body = Answer)))]
+async fn keys(State(api): State<Api>, _: Caller) -> Looked {
+    look(api, Question::Keys).await
 }
 
 /// Who holds each site, and what is stale or unreachable.

@@ -171,7 +171,7 @@ impl Api {
     ) -> Result<(T, Share), Refusal> {
         let parsed = self.budget.read(by.name(), body, most).await?;
         // They may have been revoked while they were sending it.
-        admit(self, by.name()).await.map(|()| parsed)
+        admit(self, &by.0).await.map(|()| parsed)
     }
 
     pub async fn ask<T>(&self, input: impl FnOnce(oneshot::Sender<T>) -> Input) -> Result<T, Refusal> {

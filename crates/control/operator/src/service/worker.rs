@@ -12,7 +12,7 @@ use poletop_controller::inspect::Letter;
 use poletop_controller::{Canvass, Instant};
 use poletop_keeper::{
     Action, Answer, BackupDraft, CensusJob, Chore, Compiled, Config, CoverJob, Covered, Done, Job, Keeper,
-    OverrideInForce, Record, Request, Snapshot, Status, Ticket, Unavailable,
+    OverrideInForce, Record, Request, RetiredKeys, Snapshot, Status, Ticket, Unavailable,
 };
 use poletop_plan::directive::{Directive, Headcount};
 use poletop_plan::permit::PermitRequests;
@@ -29,7 +29,7 @@ use super::queues::{Inputs, Queues};
 use super::server::Server;
 use super::store::RecordStore;
 use super::viewers::Inspectors;
-use super::{Output, ServiceConfig, heap, history};
+use super::{Caller, Output, ServiceConfig, heap, history};
 use crate::api::{History, HistoryQuery};
 
 const RETRY: Duration = Duration::from_secs(2);
@@ -65,7 +65,7 @@ pub enum Input {
     ReadAnywhere(oneshot::Sender<Result<Snapshot, Unavailable>>),
     History(Snapshot, HistoryQuery, oneshot::Sender<Result<History, String>>),
     /// Why this operator is to be turned away, if so.
-    Bars(String, oneshot::Sender<Option<String>>),
+    Bars(Caller, oneshot::Sender<Option<String>>),
     Status(oneshot::Sender<Status>),
     Snapshot(oneshot::Sender<Snapshot>),
     Backup(oneshot::Sender<Result<BackupDraft, String>>),
@@ -139,6 +139,7 @@ pub fn run(
     };
     let mut keeper = Keeper::new(Instant(0), wall(), keeper_config, disk);
     keeper.limit_memory(config.memory);
+    keeper.read_keys_with(poletop_trust::key_behind);
     if store.has_set_aside {
         keeper.alarm(SET_ASIDE.to_owned());
     }
@@ -250,7 +251,10 @@ impl Worker {
                 self.reads.insert(ticket, reply);
                 self.keeper.read(ticket);
             }
-            Input::Bars(operator, reply) => drop(reply.send(self.keeper.bars(&operator))),
+            Input::Bars(Caller { name, key, .. }, reply) => {
+                let retired = || self.keeper.has_retired(key).then(|| RetiredKeys::refusal(&name));
+                drop(reply.send(self.keeper.bars(&name).or_else(retired)));
+            }
             Input::Status(reply) => drop(reply.send(self.keeper.status())),
             Input::Snapshot(reply) => drop(reply.send(self.keeper.snapshot())),
             Input::Backup(reply) => drop(reply.send(self.keeper.draft_backup())),

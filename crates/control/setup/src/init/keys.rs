@@ -9,7 +9,8 @@ use poletop_edge::Address;
 use poletop_edge::enrol::{CERTIFICATE_FILE, CREDENTIALS_FILE};
 use poletop_language::Grid;
 use poletop_plan::KeyGeneration;
-use poletop_trust::{Authority, Certificate, Credentials, Identity, PublicKey, Request, Role, install};
+use poletop_trust::{Authority, Certificate, Credentials, Identity, Profile, PublicKey, Request, Role, install};
+use rayon::prelude::*;
 
 use super::{Layout, earlier_keepers, plan_gateways};
 use crate::{Member, Membership};
@@ -88,6 +89,14 @@ pub struct Keys {
     boards: BTreeMap<String, Board>,
 }
 
+/// How many have new keys.
+pub struct Issued {
+    pub boards: usize,
+    pub operators: usize,
+    /// The boards that were passed over.
+    pub enrolled: Vec<String>,
+}
+
 impl Keys {
     /// Whatever it certifies is of the next generation, and so newer than every key that there is.
     pub fn open(out: Layout) -> Result<Keys> {
@@ -120,6 +129,38 @@ impl Keys {
     pub fn enrol(&self, boards: &[(&Board, PublicKey)]) -> Result<()> {
         self.begin_generation()?;
         boards.iter().try_for_each(|(board, key)| board.certify(&self.authority, *key, self.authority.generation))
+    }
+
+    /// Makes new keys for these boards and operators, or for all if none is named. Enrolled boards must make their own.
+    pub fn issue(&self, names: &[String]) -> Result<Issued> {
+        let is_wanted = |name: &String| names.is_empty() || names.contains(name);
+        let mut profiles =
+            Vec::from_iter(self.out.profiles()?.into_iter().filter_map(|it| Some((Profile::load(&it).ok()?, it))));
+        profiles.retain(|(held, _)| {
+            is_wanted(&held.credentials.identity().name) && self.authority.has_issued(&held.credentials.certificate())
+        });
+        for name in names {
+            let is_an_operator = profiles.iter().any(|(held, _)| held.credentials.identity().name == *name);
+            ensure!(
+                is_an_operator || self.boards.contains_key(name),
+                "there is no controller, gateway or operator `{name}`"
+            );
+            ensure!(
+                !self.boards.get(name).is_some_and(Board::is_enrolled),
+                "`{name}` makes its own keys: enrol it again"
+            );
+        }
+        let wanted = self.boards.values().filter(|board| is_wanted(&board.identity.name));
+        let (enrolled, boards): (Vec<_>, Vec<_>) = wanted.partition(|board| board.is_enrolled());
+        let enrolled = enrolled.into_iter().map(|board| board.identity.name.clone()).collect();
+        let issued = Issued { boards: boards.len(), operators: profiles.len(), enrolled };
+
+        self.begin_generation()?;
+        boards.par_iter().try_for_each(|board| board.issue(&self.authority))?;
+        for (held, path) in profiles {
+            Profile { credentials: self.authority.issue(held.credentials.identity())?, ..held }.save(&path)?;
+        }
+        Ok(issued)
     }
 
     fn begin_generation(&self) -> Result<()> {

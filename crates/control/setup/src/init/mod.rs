@@ -19,7 +19,7 @@ use crate::{Member, Membership, controller_sheet};
 pub use addresses::{AddressBook, Addresses, Endpoint};
 use anyhow::{Context, Result, bail, ensure};
 pub use gateways::{GatewayPlan, plan_gateways};
-pub use keys::{Board, Keys};
+pub use keys::{Board, Issued, Keys};
 pub use layout::Layout;
 use poletop_language::{Gateways, Grid, Sheet};
 use poletop_trust::{Access, Authority, Profile};

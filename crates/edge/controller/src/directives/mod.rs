@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use headcount::Headcounts;
 use poletop_plan::directive::{DirectiveId, FromTheField, Headcount, SealedDirective};
-use poletop_plan::{Label, NodeId, SealedSlice, Signatures};
+use poletop_plan::{KeyId, Label, NodeId, SealedSlice, Signatures};
 use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, TURN};
 use poletop_protocol::link::Sender;
 
@@ -92,10 +92,11 @@ impl Default for Carrier {
 
 impl Carrier {
     /// From the keeper on this board.
-    pub fn spread(&mut self, all: Vec<SealedDirective>, out: &Outside) {
+    pub fn spread(&mut self, all: Vec<SealedDirective>, seals: &dyn Signatures, out: &Outside) {
         for sealed in all {
             self.found.remove(&sealed.directive.id());
-            self.directives.add(Held { sealed, sealer: out.me }, None, out.now);
+            let sealer = KeyId { holder: out.me, generation: sealed.key_generation(seals) };
+            self.directives.add(Held { sealed, sealer }, None, out.now);
         }
         self.has_new_pieces = true;
     }
@@ -108,7 +109,7 @@ impl Carrier {
     pub fn note_new_slices(&mut self, stock: &Stock) {
         self.has_new_peers = true;
         self.sought.clear();
-        self.directives.discard(|_, sealer| stock.revocations.contains(sealer));
+        self.directives.discard(|_, sealer| stock.revocations.bars(sealer));
     }
 
     /// A gateway that has lost its disk knows none of its hosts yet, so whichever controller it reaches offers what is for it.

@@ -86,7 +86,12 @@ impl Gathering {
         let gap = GAP.min(LONGEST_SPREAD / gateways.len().max(1) as u32);
         let reports = gateways.iter().map(|&gateway| (gateway, None)).collect();
         let awaited = gateways.into_iter().zip(0..).map(|(gateway, place)| (gateway, (out.now + gap * place, 0)));
-        let survey = Survey { sites: sites.unwrap_or_default(), reports, ..Survey::default() };
+        let survey = Survey {
+            sites: sites.unwrap_or_default(),
+            reports,
+            key_generation: out.links.key_generation(),
+            ..Survey::default()
+        };
         let (began, awaited) = (out.now, awaited.collect());
         Gathering {
             asker,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use poletop_plan::{NodeId, PlanName, Revision, SiteId};
+use poletop_plan::{KeyGeneration, NodeId, PlanName, Revision, SiteId};
 use poletop_protocol::history::{Cursor, Pace};
 use poletop_protocol::report::Report;
 use serde::{Deserialize, Serialize};
@@ -88,6 +88,8 @@ pub struct Survey {
     pub reports: BTreeMap<NodeId, Option<Report>>,
     /// Those of the silent that have sent something else lately. Their readings are not known, and need not be missing.
     pub living: Vec<NodeId>,
+    /// Of the controller's own key.
+    pub key_generation: KeyGeneration,
 }
 
 /// Of one site that the controller may host.

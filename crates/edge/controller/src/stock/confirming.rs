@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use poletop_plan::NodeId;
+use poletop_plan::{KeyId, NodeId};
 use poletop_protocol::message::{Offer, SliceTalk, Span};
 
 use super::changes::DELIVERY;
@@ -37,7 +37,7 @@ fn ask_the_hosts(copy: &Shelved, is_due: impl Fn(NodeId) -> bool, courier: &mut 
 
 impl Stock {
     /// Takes a pending slice or a spare, whose seal has been checked. `is_fresh` is false for one read from the disk.
-    pub fn shelve(&mut self, parcel: Parcel, sealer: NodeId, is_fresh: bool, out: &Outside) {
+    pub fn shelve(&mut self, parcel: Parcel, sealer: KeyId, is_fresh: bool, out: &Outside) {
         let (site, revision) = version(&parcel.slice);
         self.shelf.add(parcel, sealer, out.now);
         self.awaited.arrived(out.now, site, revision);

@@ -51,7 +51,7 @@ impl Stock {
         self.evidence.extend(superseded.into_iter().map(fresh));
         // A thief's slice may list anything, and be of any size.
         self.evidence.retain(|Evidence { slice, .. }| {
-            signatures.sealed_by(&slice.text(), &slice.seal).is_some_and(|it| !self.revocations.contains(it))
+            signatures.sealing_key(&slice.text(), &slice.seal).is_some_and(|it| !self.revocations.bars(it))
         });
         let mut known = newest.revocations(memory);
         self.evidence.retain(|evidence| {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use poletop_plan::{Memory, NodeId, PlanName, Revision, SealedSlice, SiteId};
+use poletop_plan::{KeyId, Memory, NodeId, PlanName, Revision, Revocations, SealedSlice, SiteId};
 use poletop_protocol::message::Offer;
 
 use super::changes::DELIVERY;
@@ -44,7 +44,7 @@ pub struct Shelf {
 
 pub struct Shelved {
     pub parcel: Parcel,
-    sealer: NodeId,
+    sealer: KeyId,
     /// When it was published or, once it has begun, when it did or was last offered as a spare.
     since: Instant,
     /// The first edition of the shelf that has it.
@@ -108,7 +108,7 @@ impl Shelf {
         bytes * COPIES_TO_WRITE <= memory.spare()
     }
 
-    pub fn add(&mut self, parcel: Parcel, sealer: NodeId, now: Instant) {
+    pub fn add(&mut self, parcel: Parcel, sealer: KeyId, now: Instant) {
         let (key, is_pending) = (version(&parcel.slice), parcel.pending.is_some());
         let (since, edition, holders) = (now - Duration::from(parcel.age), self.edition + 1, BTreeSet::new());
         self.copies.insert(key, Shelved { parcel, sealer, since, edition, holders, plans: None });
@@ -198,8 +198,8 @@ impl Shelf {
         }
     }
 
-    pub fn distrust(&mut self, revoked: NodeId) {
-        self.copies.retain(|_, copy| copy.sealer != revoked);
+    pub fn distrust(&mut self, revocations: &Revocations) {
+        self.copies.retain(|_, copy| !revocations.bars(copy.sealer));
     }
 
     /// `own` is the revision of this controller's own slice. The disk may go on having what is dropped, which is as harmless

@@ -34,7 +34,7 @@ fn id(name: &str) -> NodeId {
 }
 
 pub fn signed(name: &str) -> SignedRevocation {
-    let unsigned = SignedRevocation { name: name.into(), request: "1".into(), signature: Vec::new() };
+    let unsigned = SignedRevocation { name: name.into(), request: "1".into(), signature: Vec::new(), below: None };
     SignedRevocation { signature: unsigned.statement().into(), ..unsigned }
 }
 

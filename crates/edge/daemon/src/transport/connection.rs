@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use poletop_plan::NodeId;
-use poletop_trust::{Identity, Role};
+use poletop_plan::{KeyId, NodeId};
+use poletop_trust::{Identity, Role, key_of_peer};
 use quinn_proto::{ConnectionError, ConnectionEvent, Dir, StreamEvent, StreamId, VarInt};
 use rustls::pki_types::CertificateDer;
 
@@ -90,10 +90,17 @@ impl Connection {
         }
     }
 
+    fn certificates(&self) -> Option<Vec<CertificateDer<'static>>> {
+        Some(*self.quic.crypto_session().peer_identity()?.downcast().ok()?)
+    }
+
+    /// `None` until the peer has shown it.
+    pub fn peer_key(&self) -> Option<KeyId> {
+        key_of_peer(self.certificates().as_deref())
+    }
+
     fn identify(&self) -> Change {
-        let certificates = self.quic.crypto_session().peer_identity();
-        let certificates = certificates.and_then(|any| any.downcast::<Vec<CertificateDer<'static>>>().ok());
-        let identity = Identity::of_peer(certificates.as_deref().map(Vec::as_slice));
+        let identity = Identity::of_peer(self.certificates().as_deref());
         Change::Authenticated(identity.expect("the handshake has read the same certificate"))
     }
 

@@ -69,10 +69,15 @@ impl Transport {
     /// The handshake is over, and the certificate is this grid's.
     pub(super) fn welcome(&mut self, now: Instant, handle: ConnectionHandle, identity: &Identity) {
         let id = NodeId::of(&identity.name);
-        if self.revoked.contains(&id) {
+        let key = self.connection(handle).peer_key();
+        if self.revoked.contains(&id) || key.is_none_or(|key| self.floors.have_retired(key)) {
             self.counters.revoked += 1;
             if self.counters.revoked.is_power_of_two() {
-                tracing::warn!(peer = identity.name, total = self.counters.revoked, "refused a revoked controller");
+                tracing::warn!(
+                    peer = identity.name,
+                    total = self.counters.revoked,
+                    "refused a revoked controller or a retired key"
+                );
             }
             return self.close(now, handle, "revoked");
         }
@@ -116,8 +121,8 @@ impl Transport {
         }
     }
 
-    pub(super) fn close_all(&mut self, now: Instant, reason: &'static str, which: impl Fn(Option<NodeId>) -> bool) {
-        let chosen = self.connections.iter().filter(|(_, connection)| which(connection.peer));
+    pub(super) fn close_all(&mut self, now: Instant, reason: &'static str, which: impl Fn(&Connection) -> bool) {
+        let chosen = self.connections.iter().filter(|(_, connection)| which(connection));
         for handle in chosen.map(|(&handle, _)| handle).collect::<Vec<_>>() {
             self.close(now, handle, reason);
         }

@@ -20,7 +20,7 @@ use admission::Admission;
 use bulk::Limits;
 use connection::{Change, Connection, Stage};
 use peer::Peer;
-use poletop_plan::{Contact, NodeId};
+use poletop_plan::{Contact, Floors, NodeId};
 use poletop_trust::{Credentials, Role};
 use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, Transmit};
 use rustc_hash::FxHashMap;
@@ -57,6 +57,7 @@ pub struct Transport {
     connections: FxHashMap<ConnectionHandle, Box<Connection>>,
     peers: FxHashMap<NodeId, Peer>,
     revoked: BTreeSet<NodeId>,
+    floors: Floors,
     admission: Admission,
     dials_under_way: u32,
     /// Connections that may have something to send. They wait for `advance`, so that it shares packets.
@@ -104,6 +105,7 @@ impl Transport {
             connections: FxHashMap::default(),
             peers: FxHashMap::default(),
             revoked: BTreeSet::new(),
+            floors: Floors::default(),
             admission: Admission::new(now),
             dials_under_way: 0,
             touched: Vec::new(),
@@ -138,7 +140,20 @@ impl Transport {
     /// All who are revoked now. Their connections are closed.
     pub fn set_revoked(&mut self, now: Instant, revoked: &[NodeId]) {
         self.revoked = revoked.iter().copied().collect();
-        self.close_all(now, "revoked", |peer| peer.is_some_and(|peer| revoked.contains(&peer)));
+        self.close_all(now, "revoked", |it| it.peer.is_some_and(|peer| revoked.contains(&peer)));
+    }
+
+    /// The connections of keys below these are closed.
+    pub fn raise_floors(&mut self, now: Instant, floors: &Floors) {
+        self.floors = floors.clone();
+        self.close_all(now, "retired", |it| it.peer_key().is_some_and(|key| floors.have_retired(key)));
+    }
+
+    /// Its credentials have been renewed. Its connections end now, and not when the slices that retire the old key are on them.
+    /// The endpoint is made again, so that the resets of the next start are believed.
+    pub fn note_new_key(&mut self, now: Instant) {
+        self.close_all(now, "a new key", |_| true);
+        self.endpoint = settings::endpoint(&self.credentials);
     }
 
     /// Tells every peer, so that none goes on sending to nobody.

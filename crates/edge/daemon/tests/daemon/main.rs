@@ -4,6 +4,7 @@
 
 mod gateway;
 mod hostile;
+mod keys;
 mod rig;
 
 use std::sync::Arc;

@@ -10,7 +10,7 @@ use poletop_edge::config::Peer;
 use poletop_edge::noise::Noise;
 use poletop_edge::transport::Transport;
 use poletop_edge::{Config, Node, PROTOCOL, Stopper, Totals, gateway};
-use poletop_plan::{Contact, Label, NodeId, Revision, SignedRevocation, Slice};
+use poletop_plan::{Contact, KeyGeneration, Label, NodeId, Revision, SignedRevocation, Slice};
 use poletop_protocol::Message;
 use poletop_protocol::link::{self, Event, Links};
 use poletop_protocol::message::SliceTalk;
@@ -91,8 +91,12 @@ impl Rig {
     }
 
     pub fn revocation(&self, name: &str, access: Access) -> SignedRevocation {
+        self.revocation_below(name, None, access)
+    }
+
+    pub fn revocation_below(&self, name: &str, below: Option<KeyGeneration>, access: Access) -> SignedRevocation {
         let operator = self.authority.issue(&Identity::operator("ann", access)).unwrap();
-        let unsigned = SignedRevocation { name: name.into(), request: "1".into(), signature: Vec::new() };
+        let unsigned = SignedRevocation { name: name.into(), request: "1".into(), signature: Vec::new(), below };
         SignedRevocation { signature: operator.sign(Purpose::Change, unsigned.statement().as_bytes()), ..unsigned }
     }
 

@@ -21,6 +21,8 @@ impl Saved {
     /// own. So going back a release keeps the `kept` states and the versions, and so does coming forward again.
     pub fn stored(&self) -> impl Serialize {
         let Saved { revocations, states, number, devices, dropped_states, owed, .. } = self;
+        let of_names = revocations.iter().filter_map(|it| Some((it.revoked()?, &it.request, &it.signature)));
+        let revocations = Vec::from_iter(of_names);
         let (no_assignment, no_earlier, no_commands) = (None::<()>, &[(); 0][..], &[(); 0][..]);
         let first =
             (no_assignment, revocations, states, number, devices, dropped_states, owed, no_earlier, no_commands);
@@ -77,7 +79,12 @@ mod tests {
         let row =
             SavedState { device: device.clone(), name: "tripped".into(), columns: vec![("on".into(), Number::ONE)] };
         Saved {
-            revocations: vec![SignedRevocation { name: "p".into(), request: "1".into(), signature: vec![2] }],
+            revocations: vec![SignedRevocation {
+                name: "p".into(),
+                request: "1".into(),
+                signature: vec![2],
+                below: None,
+            }],
             states: vec![row.clone()],
             number: 100_007,
             devices: [device.clone()].into(),

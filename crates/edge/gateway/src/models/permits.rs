@@ -187,7 +187,7 @@ impl Story {
             Step::TakePermit(_) => {
                 let is_taken = |it: &Permit| gateway.permits.awaits(it) || self.has(Flaw::TakesAPermitWithAnyNonce);
                 let permit = gateway.coming.clone().filter(is_taken)?;
-                gateway.permits.take(&permit, NodeId(0), out);
+                gateway.permits.take(&permit, poletop_plan::KeyId::first_of(NodeId(0)), out);
                 gateway.coming.take_if(|_| !self.has(Flaw::TakesAPermitWithAnyNonce));
             }
             Step::TakeAssignment(_, revision) => {

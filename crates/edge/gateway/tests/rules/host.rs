@@ -7,8 +7,8 @@ use poletop_number::Number;
 use poletop_plan::directive::{Confirmation, DirectiveId};
 use poletop_plan::permit::{Permit, PermitRequest, SavedState, SealedPermits, SentCommand, Terms, number_at};
 use poletop_plan::{
-    Assignments, Contact, DeviceName, Input, Label, Leaf, NodeId, Output, OutputKind, Part, PlanName, Revision,
-    SealedAssignment, Shape, Signatures, SignedRevocation, Slice,
+    Assignments, Contact, DeviceName, Input, KeyGeneration, Label, Leaf, NodeId, Output, OutputKind, Part, PlanName,
+    Revision, SealedAssignment, Shape, Signatures, SignedRevocation, Slice,
 };
 use poletop_protocol::directives::HeadcountTalk;
 use poletop_protocol::edge::Header;
@@ -54,12 +54,17 @@ pub fn input(name: &str, columns: &[&str]) -> Input {
 }
 
 /// A seal is the hash of what is sealed, and then the sealer's name. That begins with `keeper` if it may seal.
+/// A `+` after it stands for a key of the second generation.
 pub struct Seals;
 
 impl Signatures for Seals {
     fn sealed_by(&self, body: &[u8], seal: &[u8]) -> Option<NodeId> {
         let name = str::from_utf8(seal.strip_prefix(blake3::hash(body).as_bytes())?).ok()?;
-        name.starts_with("keeper").then(|| id(name))
+        name.starts_with("keeper").then(|| id(name.trim_end_matches('+')))
+    }
+
+    fn generation_in(&self, seal: &[u8]) -> KeyGeneration {
+        KeyGeneration(if seal.ends_with(b"+") { 2 } else { 1 })
     }
 
     fn is_an_administrators(&self, statement: &str, signature: &[u8]) -> bool {
@@ -72,7 +77,12 @@ pub fn seal_of(sealer: &str) -> impl FnOnce(&[u8]) -> Vec<u8> {
 }
 
 pub fn revocation(name: &str) -> SignedRevocation {
-    let unsigned = SignedRevocation { name: name.into(), request: "1".into(), signature: Vec::new() };
+    let unsigned = SignedRevocation { name: name.into(), request: "1".into(), signature: Vec::new(), below: None };
+    SignedRevocation { signature: unsigned.statement().into(), ..unsigned }
+}
+
+pub fn retiring_the_first_key_of(name: &str) -> SignedRevocation {
+    let unsigned = SignedRevocation { below: Some(KeyGeneration(2)), ..revocation(name) };
     SignedRevocation { signature: unsigned.statement().into(), ..unsigned }
 }
 

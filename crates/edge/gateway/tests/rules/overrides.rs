@@ -13,7 +13,7 @@ use poletop_protocol::directives::{DirectiveTalk, HeadcountTalk};
 use poletop_protocol::timing::LEASE;
 
 use crate::assignments::after_revoking;
-use crate::host::{GATEWAY, Plan, id, leased, output, seal_of};
+use crate::host::{GATEWAY, Plan, id, leased, output, retiring_the_first_key_of, seal_of};
 use crate::leases::{limited, long_limited_to};
 use crate::rig::{Answer, Rig, START, ms, set};
 
@@ -208,6 +208,38 @@ fn a_thiefs_override_ends_after_its_revocation_and_a_genuine_one_that_it_sealed_
     rig.give(sealed_afresh);
     rig.compute(5.0);
     assert_eq!(rig.last().value.to_f64(), 2.0);
+    assert!(rig.written().iter().all(|&(value, _)| value <= 2.0));
+}
+
+#[test]
+fn a_retired_keys_override_stands_until_it_is_sealed_afresh_and_a_thiefs_seals_end() {
+    let mut rig = long_limited_to(5.0);
+    rig.give(at_most(2.0));
+    rig.give(piece(2, (None, Some(1.0)), "i"));
+    // The first permit after the floor was sealed just before it.
+    (rig.keepers.leader, rig.keepers.directives) = ("keeper+", vec![at_most(2.0).id()]);
+    let after = Plan {
+        sealer: "keeper+",
+        revocations: vec![retiring_the_first_key_of("keeper")],
+        ..after_revoking(&["nobody"])
+    };
+    rig.written();
+    rig.deploy(after.clone());
+    (0..3).for_each(|_| rig.compute(5.0));
+    assert_eq!(rig.last().value.to_f64(), 2.0);
+
+    let sealed_afresh = Directive { generation: 1, ..at_most(2.0) };
+    rig.keepers.directives = vec![sealed_afresh.id()];
+    rig.give_as("keeper+", sealed_afresh);
+    for _start in 0..2 {
+        rig.give(lift(1));
+        rig.give(piece(3, (None, Some(1.0)), "i"));
+        rig.say(0, Plan { sealer: "keeper", revision: after.revision + 1, ..after.clone() }.message());
+        (0..3).for_each(|_| rig.compute(5.0));
+        assert_eq!((rig.last().value.to_f64(), rig.gateway.assignment().unwrap().revision.0), (2.0, after.revision));
+        rig.restart(rig.disk.clone());
+        rig.wait(LEASE + START);
+    }
     assert!(rig.written().iter().all(|&(value, _)| value <= 2.0));
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use peer::Peer;
 use poletop_plan::directive::{Confirmation, Directive, DirectiveId, Headcount, SealedDirective, Subject};
-use poletop_plan::{NodeId, Revocations, Signatures};
+use poletop_plan::{KeyId, NodeId, Revocations, Signatures};
 use serde::{Deserialize, Serialize};
 
 use crate::link::Links;
@@ -63,7 +63,7 @@ pub struct Tally {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Held {
     pub sealed: SealedDirective,
-    pub sealer: NodeId,
+    pub sealer: KeyId,
 }
 
 /// What one node has, and what it owes.
@@ -93,7 +93,7 @@ impl Held {
             links.note_forgery(from);
             return None;
         };
-        (!revocations.contains(sealer)).then_some(Held { sealed, sealer })
+        (!revocations.bars(sealer)).then_some(Held { sealed, sealer })
     }
 }
 
@@ -174,7 +174,7 @@ impl Directives {
     }
 
     /// Forgets those whose seals no longer count, and says how many they were.
-    pub fn discard(&mut self, is_void: impl Fn(DirectiveId, NodeId) -> bool) -> usize {
+    pub fn discard(&mut self, is_void: impl Fn(DirectiveId, KeyId) -> bool) -> usize {
         let void = Vec::from_iter(self.held.iter().filter(|&(&id, held)| is_void(id, held.sealer)).map(|(&id, _)| id));
         void.iter().for_each(|&id| self.forget(id));
         void.len()

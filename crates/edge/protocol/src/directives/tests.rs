@@ -29,7 +29,7 @@ struct Chain {
 
 fn sealed(subject: u64, content: Content, seal: &[u8]) -> Held {
     let sealed = Directive { subject: Subject(subject), generation: 0, content }.seal(|_| seal.to_vec());
-    Held { sealed, sealer: NodeId(99) }
+    Held { sealed, sealer: KeyId::first_of(NodeId(99)) }
 }
 
 fn stop(subject: u64, seal: &[u8]) -> Held {

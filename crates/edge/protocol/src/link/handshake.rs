@@ -26,7 +26,7 @@ const MOST_SESSIONS: usize = 3;
 
 /// A call of ours that has not been answered.
 pub struct Dial {
-    index: Index,
+    pub index: Index,
     hello: Vec<u8>,
     handshake: Box<dyn Handshake>,
     made: Instant,
@@ -140,12 +140,12 @@ impl Links {
 
     /// The session and the peer's clock, unless the peer is shut out.
     fn admit(&mut self, agreed: Agreed, ours: Index, theirs: Index) -> Option<(Session, Instant)> {
-        if self.revoked.contains(&agreed.peer) || agreed.peer == self.me {
+        if self.bars(agreed.peer, agreed.key_generation) || agreed.peer == self.me {
             self.counters.revoked += 1;
             return None;
         }
         let (boot, clock) = postcard::from_bytes(&agreed.payload).ok()?;
-        Some((Session::new(ours, theirs, boot, self.now, agreed.cipher), clock))
+        Some((Session::new(ours, theirs, boot, self.now, agreed), clock))
     }
 
     /// The caller has used its keys.
@@ -153,7 +153,7 @@ impl Links {
         let Unproven { session, peer, is_gateway, clock, .. } = call;
         let clock = PeerClock::new(session.opened, clock);
         self.peers.entry(peer).or_default().ration.charge_for_session(self.now);
-        (!self.revoked.contains(&peer)).then(|| {
+        (!self.bars(peer, session.key_generation)).then(|| {
             self.install(peer, is_gateway, session, clock, origin);
             peer
         })

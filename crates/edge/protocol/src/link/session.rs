@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use poletop_plan::KeyGeneration;
+
 use super::clock::{Stamp, millis};
 use super::header::{Header, Index};
-use super::security::{Cipher, TAG_BYTES};
+use super::security::{Agreed, Cipher, TAG_BYTES};
 use crate::Instant;
 
 /// Nothing is taken on a session that is this old, so no datagram can be held back until its stamp has wrapped round.
@@ -19,6 +21,10 @@ pub struct Session {
     /// Of the peer's start that made it.
     pub boot: u64,
     pub opened: Instant,
+    /// Of the peer's key.
+    pub key_generation: KeyGeneration,
+    /// This node has changed its key since.
+    pub has_our_old_key: bool,
     cipher: Box<dyn Cipher>,
     sent: u32,
     /// The highest counter received, and a bit for it and each of the 127 before.
@@ -34,13 +40,26 @@ pub enum Refusal {
 }
 
 impl Session {
-    pub fn new(ours: Index, theirs: Index, boot: u64, opened: Instant, cipher: Box<dyn Cipher>) -> Session {
-        Session { ours, theirs, boot, opened, cipher, sent: 0, highest: 0, seen: 1, tallied: [0; 2] }
+    pub fn new(ours: Index, theirs: Index, boot: u64, opened: Instant, agreed: Agreed) -> Session {
+        let Agreed { key_generation, cipher, .. } = agreed;
+        Session {
+            ours,
+            theirs,
+            boot,
+            opened,
+            key_generation,
+            has_our_old_key: false,
+            cipher,
+            sent: 0,
+            highest: 0,
+            seen: 1,
+            tallied: [0; 2],
+        }
     }
 
     /// Whether it is time for new keys. There are as many counters again, and as much time again, to use meanwhile.
     pub fn is_worn(&self, now: Instant) -> bool {
-        self.sent > u32::MAX / 2 || now - self.opened > LONGEST_SESSION / 2
+        self.has_our_old_key || self.sent > u32::MAX / 2 || now - self.opened > LONGEST_SESSION / 2
     }
 
     pub fn has_expired(&self, now: Instant) -> bool {

@@ -32,6 +32,7 @@ impl Keyed {
         let (peer, share, payload): (_, u64, _) = postcard::from_bytes(message).ok()?;
         Some(Agreed {
             peer,
+            key_generation: Default::default(),
             is_gateway: false,
             payload,
             cipher: Box::new(Keyed { key: self.key + share, peer, ..self }),

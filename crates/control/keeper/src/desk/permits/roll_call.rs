@@ -36,7 +36,7 @@ impl Keeper {
                 && !heard.contains(&gateway)
                 && NodeId::of(&word.gateway) == gateway
                 && self.ahead().content.revoked_names().all(|name| *name != *word.gateway)
-                && (self.desk.signer)(&word.text(), &word.signature) == Some(gateway)
+                && self.has_signed(gateway, &word.text(), &word.signature)
             {
                 heard.insert(gateway);
                 let held = holders.get(&gateway).into_iter().flat_map(|(_, devices)| devices).cloned();

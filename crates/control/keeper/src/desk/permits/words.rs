@@ -41,7 +41,7 @@ impl Keeper {
             let said = word.commands.iter().filter(|it| it.output.len() <= LONGEST_OUTPUT && is_its_own(&it.device));
             let said = said.filter(|it| !it.is_from_after(highest_number));
             let said = Vec::from_iter(said.filter(|it| it.is_news_to(custody.commands_of(&it.device))));
-            if !said.is_empty() && (self.desk.signer)(&word.text(), &word.signature) == Some(gateway) {
+            if !said.is_empty() && self.has_signed(gateway, &word.text(), &word.signature) {
                 news.extend(said.into_iter().map(|command| (gateway, command.clone())));
             }
         }
@@ -65,7 +65,7 @@ impl Keeper {
                 was_given && own.contains(*device) && !custody.is_held(device) && !custody.is_unclaimed(device)
             };
             let taken = Vec::from_iter(word.devices.iter().filter(is_taken));
-            if !taken.is_empty() && (self.desk.signer)(&word.text(), &word.signature) == Some(gateway) {
+            if !taken.is_empty() && self.has_signed(gateway, &word.text(), &word.signature) {
                 devices.extend(taken.into_iter().cloned());
             }
         }
@@ -74,10 +74,14 @@ impl Keeper {
         }
     }
 
+    pub(super) fn has_signed(&self, gateway: NodeId, text: &[u8], signature: &[u8]) -> bool {
+        (self.desk.signer)(text, signature) == Some(gateway)
+            && !self.is_by_a_retired_key(signature, &self.ahead().content)
+    }
+
     fn log_letting_go(&mut self, batch: &[Taken]) {
         let holders = self.ahead().custody.holders();
-        let is_its_own =
-            |gateway, let_go: &LetGo| (self.desk.signer)(&let_go.text(), &let_go.signature) == Some(gateway);
+        let is_its_own = |gateway, let_go: &LetGo| self.has_signed(gateway, &let_go.text(), &let_go.signature);
         let said = batch.iter().filter_map(|it| Some((it.gateway, it.request.let_go.as_ref()?)));
         let obeyed: BTreeMap<_, _> = said
             .filter(|(gateway, let_go)| holders.get(gateway).is_some_and(|&(since, _)| since < let_go.number))

@@ -12,8 +12,7 @@ use super::Question;
 /// The first message on the process's standard input.
 #[derive(Serialize, Deserialize)]
 pub struct Setup {
-    /// In PEM. They seal the slices.
-    pub credentials: String,
+    pub keeper: NodeId,
     pub memory_mb: u64,
 }
 
@@ -24,6 +23,8 @@ pub enum ToCompiler {
         id: u64,
         #[serde(with = "serde_bytes")]
         job: Vec<u8>,
+        /// In PEM. They seal its slices, and may have been renewed since the last job.
+        credentials: String,
     },
     Question {
         id: u64,

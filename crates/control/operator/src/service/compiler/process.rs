@@ -74,7 +74,11 @@ impl Process {
                 self.stop();
             }
             let began = Instant::now();
-            let result = self.call(limit, |id, transfer| ToCompiler::Job { id, job: transfer.pack_job(job) });
+            let result = self.call(limit, |id, transfer| ToCompiler::Job {
+                id,
+                job: transfer.pack_job(job),
+                credentials: self.launcher.credentials.pem(),
+            });
             let took = began.elapsed();
             (result.and_then(|bytes| self.unpack(job, &bytes)), took)
         });
@@ -174,7 +178,7 @@ impl Running {
         let running = Running { child, outbox, waiting: waiting.clone(), transfer: Transfer::default(), last_id: 0 };
 
         let memory_mb = memory_allowed_mb(launcher.limits.memory_mb);
-        let setup = Setup { credentials: launcher.credentials.pem().to_owned(), memory_mb };
+        let setup = Setup { keeper: NodeId::of(&launcher.credentials.identity().name), memory_mb };
         thread::Builder::new().name("to compiler".into()).spawn(move || {
             messages::write(&mut input, &setup)?;
             unsent.iter().try_for_each(|message| messages::write(&mut input, &message))

@@ -15,6 +15,7 @@ const WHY_MS: u32 = 1_000;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
     Relations,
+    Keys,
     Rows {
         relation: String,
         key: Option<String>,
@@ -47,6 +48,7 @@ impl Question {
     pub(super) fn answer(&self, inspector: &Inspector, now: &Snapshot) -> Encoded {
         match self {
             Question::Relations => encode(inspector.relations(now), |_| STATIC_MS),
+            Question::Keys => encode(inspector.keys(now), |_| 0),
             Question::Rows { relation, key } => {
                 encode(inspector.rows(now, relation, key.as_deref()), |rows| rows.freshness.refresh_ms)
             }

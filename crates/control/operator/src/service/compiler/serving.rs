@@ -8,7 +8,6 @@ use std::{io, panic, process, thread};
 use anyhow::Context;
 use poletop_inspect::Inspector;
 use poletop_keeper::{Job, Planner, Seal, Transfer};
-use poletop_plan::NodeId;
 use poletop_trust::{Credentials, Purpose};
 
 use super::limits;
@@ -29,10 +28,7 @@ pub fn serve_as_compiler() -> anyhow::Result<()> {
     let setup: Setup = messages::read(&mut input).context("this command is only for a keeper to start")?;
     limits::confine(setup.memory_mb)?;
 
-    let credentials = Credentials::parse(&setup.credentials)?;
-    let me = NodeId::of(&credentials.identity().name);
-    let seal: Seal = Arc::new(move |body| credentials.sign(Purpose::Seal, body));
-    let (inspector, mailbox) = Inspector::new(me, |errands| tell_keeper(&FromCompiler::Errands(errands)));
+    let (inspector, mailbox) = Inspector::new(setup.keeper, |errands| tell_keeper(&FromCompiler::Errands(errands)));
     let inspector = Arc::new(inspector);
     let (jobs, queue) = mpsc::channel();
     let transfer = Arc::new(Mutex::new(Transfer::default()));
@@ -41,8 +37,10 @@ pub fn serve_as_compiler() -> anyhow::Result<()> {
 
     while let Some(message) = messages::read(&mut input) {
         match message {
-            ToCompiler::Job { id, job } => {
-                let job = lock(&transfer).unpack_job(&job, seal.clone()).context("a job cannot be read")?;
+            ToCompiler::Job { id, job, credentials } => {
+                let credentials = Credentials::parse(&credentials)?;
+                let seal: Seal = Arc::new(move |body| credentials.sign(Purpose::Seal, body));
+                let job = lock(&transfer).unpack_job(&job, seal).context("a job cannot be read")?;
                 jobs.send((id, job)).ok();
             }
             // Each has a thread, since they mostly wait for controllers.

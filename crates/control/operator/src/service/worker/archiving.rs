@@ -84,7 +84,10 @@ impl Worker {
         // These must not wait for a keeper that may be gone for good, and a repeat of one is refused as it is.
         let is_urgent = matches!(
             asked.request.change,
-            Change::ReplaceKeeper { .. } | Change::Revoke { .. } | Change::RevokeOperator { .. }
+            Change::ReplaceKeeper { .. }
+                | Change::Revoke { .. }
+                | Change::RevokeOperator { .. }
+                | Change::RetireKeys { .. }
         );
         // A copy of it may have been saved meanwhile, and even archived.
         match (self.archived(&asked.request.id), verdict) {

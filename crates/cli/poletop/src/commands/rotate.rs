@@ -1,0 +1,134 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anstream::{eprintln, println};
+use anyhow::{Context, Result, bail, ensure};
+use poletop_operator::{Change, printable};
+use poletop_setup::init::{Issued, Keys, Layout};
+
+use crate::columns::some_of;
+use crate::saving::Saving;
+
+#[derive(clap::Subcommand)]
+pub enum Rotate {
+    /// First, where the authority's key is: make keys of a new generation. It needs no network
+    Issue(Issue),
+    /// Then, once those are in use: have the whole grid refuse the old ones
+    Retire(Box<Retire>),
+}
+
+#[derive(clap::Args)]
+pub struct Issue {
+    /// Controllers, gateways or operators
+    #[arg(required_unless_present = "all")]
+    names: Vec<String>,
+    /// For everyone but the enrolled boards, which make their own keys
+    #[arg(long, conflicts_with = "names")]
+    all: bool,
+    /// The folder that `poletop init` wrote
+    #[arg(long, value_name = "DIR", default_value = "cluster")]
+    out: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct Retire {
+    /// A controller's id in controller.csv, or a gateway's name, such as bus/b7
+    #[arg(required_unless_present = "all")]
+    name: Option<String>,
+    /// The name is an operator's, so there is no node to ask
+    #[arg(long)]
+    operator: bool,
+    /// The keys of every controller, gateway and operator
+    #[arg(long, conflicts_with_all = ["name", "operator"])]
+    all: bool,
+    /// The generation of the new keys, as `rotate issue` or `enrol sign` gave it
+    #[arg(long, value_name = "GENERATION", value_parser = clap::value_parser!(u32).range(2..))]
+    below: u32,
+    /// Cut off the nodes that still use an old key or do not answer, until they have a new one
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    saving: Saving,
+}
+
+impl Rotate {
+    pub fn run(self) -> Result<ExitCode> {
+        match self {
+            Rotate::Issue(issue) => issue.run().map(|()| ExitCode::SUCCESS),
+            Rotate::Retire(retire) => retire.run(),
+        }
+    }
+}
+
+impl Issue {
+    fn run(self) -> Result<()> {
+        let keys = Keys::open(Layout(self.out.clone()))?;
+        let (Issued { boards, operators, enrolled }, generation) =
+            (keys.issue(&self.names)?, keys.authority.generation);
+        println!("{}: new keys of generation {generation}", self.out.display());
+        if boards > 0 {
+            println!("  boards        {boards}: copy each one's credentials.pem over its own. None needs a restart");
+        }
+        if operators > 0 {
+            println!("  operators     {operators}: give each their profile, and any historian or SCADA link too");
+        }
+        if !enrolled.is_empty() {
+            println!("  enrol again   {}", printable(&some_of(&enrolled)));
+        }
+        let whose = match &self.names[..] {
+            [] => "--all",
+            [name] => name,
+            _ => "NAME",
+        };
+        println!("  and then      poletop rotate retire {whose} --below {generation}");
+        Ok(())
+    }
+}
+
+impl Retire {
+    fn run(self) -> Result<ExitCode> {
+        match self.check_the_nodes() {
+            Ok(()) => self.saving.save(Change::RetireKeys { name: self.name, below: self.below }),
+            Err(error) => self.saving.give_up(error),
+        }
+    }
+
+    /// Names each node that this might cut off, and fails unless that has been asked for.
+    fn check_the_nodes(&self) -> Result<()> {
+        if self.operator {
+            return Ok(());
+        }
+        let client = self.saving.client()?;
+        let mut old = match client.keys() {
+            Err(_) if self.force => return Ok(()),
+            found => found.context("the nodes cannot be asked for their keys, so this needs --force")?.generations,
+        };
+        if let Some(name) = &self.name {
+            old.retain(|node, _| node == name);
+            ensure!(
+                !old.is_empty() || self.force,
+                "the program in force has no controller or gateway {name}. For an operator add --operator, and for a \
+                 gateway that it does not use, --force"
+            );
+        }
+        old.retain(|_, generation| *generation < Some(self.below));
+        for (node, generation) in &old {
+            match generation {
+                Some(generation) => eprintln!("{} still uses a key of generation {generation}", printable(node)),
+                None => eprintln!("{} does not answer", printable(node)),
+            }
+        }
+        ensure!(
+            old.is_empty() || self.force,
+            "nothing is retired, since those nodes might be cut off. Give them their new keys, or repeat this with --force"
+        );
+        if let Some(keeper) = client.status()?.keepers.iter().find(|it| old.get(&it.name).is_some_and(Option::is_some))
+        {
+            bail!(
+                "{} is a keeper, so it cannot be cut off: give it its new key, or `poletop keeper replace` it",
+                keeper.name
+            );
+        }
+        Ok(())
+    }
+}
