@@ -28,6 +28,8 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Twins: the child's end, the wire and the gateway](twins.md) | Yes |
 | [Hosts and mirrors](mirrors.md) | Yes |
 | [The gate between the two edges](the-gate.md) | Yes |
+| [When a child is given up](giving-up.md) | Yes |
+| [Slack in deep trees](slack-in-deep-trees.md) | Yes |
 | [Failover with no owner](hedging.md) | No: see [twins](twins.md) |
 | [Making hedging cheap to start and to stop](cheap-hedging.md) | No: see [twins](twins.md) |
 | [Rehoming: the device is the witness](rehoming.md) | No: see [hedging](hedging.md) |
@@ -56,7 +58,8 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 
 | entry | does it stand? |
 | --- | --- |
-| [How slices spread, and how a plan replaces another](slices.md) | In part: see [twins](twins.md) |
+| [Deliver a plan, and then let it begin](activation.md) | Yes |
+| [How slices spread, and how a plan replaces another](slices.md) | In part: see [activation](activation.md) |
 | [The second after a deploy](deploy-burst.md) | A record |
 | [What `promote` names](promote.md) | Yes |
 | [Outputs that nothing writes](dropped-outputs.md) | Yes |
@@ -69,6 +72,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [What a gateway believes, and how its versions survive](gateway-versions.md) | In part: see [boot-records](boot-records.md) |
 | [Why versions went back, and what a restarted gateway now waits for](boot-records.md) | Yes |
 | [Overrides](overrides.md) | Yes |
+| [Schedules](schedules.md) | Yes |
 | [The gateway's drivers](drivers.md) | Yes |
 | [The gateway: late writes, and the cost of leases](gateway.md) | No: see [gateway-versions](gateway-versions.md) |
 | [Stock inverters](sunspec.md) | No: see [drivers](drivers.md) |

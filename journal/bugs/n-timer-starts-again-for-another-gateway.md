@@ -25,4 +25,4 @@ was true again at once, in 17 draws of 600. No dip is now forgiven by a past tha
 **Open.** In each that is left, one reading took over from another less than 2 s before that one's gateway failed, and the answer then came from a host that never had its last frame: after a failover, or as the gateway returned to a standby or a new plan. The timer counts from the rise.
 The dip that such a host shows is either in a time that no earlier answer has covered, or comes just as a gateway returns, which is how a real dip is told late. Ignoring it would end timers early, so that was not tried.
 Having the answer say which gateways its host has never heard would settle the second case, and has not been tried either. In the first, no living node may have the readings.
-`known_issue_a_timer_runs_on_when_a_gateway_and_its_pole_die_just_after_another_reading_has_taken_over` is expected to fail.
+`a_timer_runs_on_when_a_gateway_and_its_pole_die_just_after_another_reading_has_taken_over` is expected to fail.
