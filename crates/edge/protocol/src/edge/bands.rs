@@ -56,34 +56,17 @@ pub struct Banding {
     /// The digest of those that the neighbour last said it works to.
     acknowledged: u8,
     theirs: Option<Bands>,
-    /// The calm bands that were last worked out, told or not, and whether any word had left those before them.
-    tried: Vec<Interval>,
-    had_left: bool,
 }
 
 impl Banding {
     /// Puts these bands on the neighbour's rows. Says whether it should be told soon, and not merely with the next note.
     pub fn wish(&mut self, rows: &Rows, bands: &[Band]) -> bool {
-        let bands = &self.leave_busy(rows, bands);
         let told = self.ours.as_ref().map(|ours| ours.of(rows)).unwrap_or_default();
         let fit = fit(&told, rows, bands);
         if fit != Fit::Good || told.len() < bands.len() {
             self.ours = Some(Bands::new(rows, bands));
         }
         fit == Fit::Wrong
-    }
-
-    /// A word that leaves its calm band twice running would leave the next before that arrived, so it is given none.
-    fn leave_busy(&mut self, rows: &Rows, bands: &[Band]) -> Vec<Band> {
-        let (mut kept, mut has_left) = (bands.to_vec(), false);
-        for ((band, &word), tried) in kept.iter_mut().zip(&rows.words).zip(&self.tried) {
-            has_left |= !tried.contains(word);
-            if self.had_left && !tried.contains(word) {
-                band.calm = Band::busy(word).calm;
-            }
-        }
-        (self.tried, self.had_left) = (bands.iter().map(|band| band.calm).collect(), has_left);
-        kept
     }
 
     /// Whether we have put any on rows of this shape.

@@ -20,12 +20,7 @@ impl Host {
         for ((place, held), answer) in self.places.iter_mut().zip(self.table.frames()).zip(answers) {
             place.answer = answer;
             let (wants, is_its_own) = (&place.wants, now - place.sent_news < self.rhythm.linger + TICK);
-            let news = has_news.then_some(News {
-                wants,
-                is_its_own,
-                is_busy: place.is_busy,
-                is_first: now < self.first_until,
-            });
+            let news = has_news.then_some(News { wants, is_its_own, is_first: now < self.first_until });
             let carrier = self.twins.iter().position(|&twin| Some(twin) == place.carrier);
             let is_an_orphan = carrier.is_some_and(|twin| now - self.twins_heard[twin] > SOONEST);
             for (rank, caller) in self.callers[place.callers.clone()].iter_mut().enumerate() {

@@ -85,8 +85,6 @@ pub struct News<'a> {
     pub wants: &'a Wants,
     /// Whether it has lately sent news itself. It can use that only once an answer names it.
     pub is_its_own: bool,
-    /// Whether it sends at every tick, and so is answered by its own host, or soon finds that dead.
-    pub is_busy: bool,
     /// Whether the host is first for any child. The one that this child counts on may then be dead.
     pub is_first: bool,
 }
@@ -234,9 +232,6 @@ impl Caller {
             Change::Move if now < self.told_news => Some(self.told_news),
             // Any twin may be the first with news, but only the child's own host follows that with the moves.
             Change::Move if now - self.told_news < 2 * TICK && !self.has_chosen_us(now) => None,
-            Change::Move if news.is_some_and(|news| news.is_busy && !news.is_its_own) && !self.has_chosen_us(now) => {
-                None
-            }
             // It may be busy with moves of its own, and must have a token left for its own news.
             Change::Move => self.news.take_spare(now).then(|| spaced(self.told_news)),
             _ => None,
@@ -246,8 +241,7 @@ impl Caller {
             return self.owe(time);
         }
         let has_moved = |sent: &Arc<Frame>| {
-            answer.has_moved_from(sent)
-                || Change::between(&sent.rows, &answer.rows, self.banding.theirs()) > Change::None
+            answer.has_moved_from(sent) || self.banding.has_left(&sent.rows, &answer.rows, |band| band.calm)
         };
         let is_fuller =
             now < self.listens_until(rhythm) && self.sent.as_ref().is_some_and(|it| answer.missing < it.missing);

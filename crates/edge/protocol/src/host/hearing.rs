@@ -9,7 +9,7 @@ use super::caller::Caller;
 use super::{Host, Post};
 use crate::edge::{Header, Heard, Kind, Note, Stranger};
 use crate::link::Sender;
-use crate::timing::{CALL_LIFE, SOONEST, TICK};
+use crate::timing::{CALL_LIFE, TICK};
 use crate::{Frame, Instant};
 
 impl Host {
@@ -54,7 +54,6 @@ impl Host {
         self.need_until(until, now);
         self.places[place].due = self.callers[at].due;
         if !was_called_for {
-            self.places[place].is_busy = Duration::from(up.due_in) <= SOONEST;
             self.places[place].uncalled_due = self.callers[at].due;
             self.places[place].carrier.take_if(|_| up.counts_on_us());
         } else if was_ours || now > self.places[place].uncalled_due + TICK / 2 {

@@ -127,8 +127,6 @@ pub struct Outbox {
     /// The places of the children that have been called since the last mirror.
     pub called: BTreeSet<u32>,
     pub due: Instant,
-    /// By place: when every twin was last sent a frame.
-    pub sent_to_all: Vec<Instant>,
 }
 
 impl Outbox {
@@ -138,7 +136,6 @@ impl Outbox {
             rows: vec![(false, Instant::LONG_AGO); children],
             called: BTreeSet::new(),
             due: Instant::NEVER,
-            sent_to_all: vec![Instant::LONG_AGO; children],
         }
     }
 
@@ -146,7 +143,7 @@ impl Outbox {
         if !std::mem::replace(&mut self.rows[place].0, true) {
             self.places.push(place);
         }
-        self.due = self.due.min(now + std::time::Duration::from_millis(180));
+        self.due = self.due.min(now + TICK / 2);
     }
 
     /// Whether the twins could give this child up before its next frame, if they never got the one that is waiting.

@@ -7,7 +7,7 @@ use poletop_plan::Rows;
 use super::{Choice, Host, Lineup, Mirror, Mirrored, MirroredBands, Place, Post, Relayed};
 use crate::edge::{Bands, Change, Dated, Heard, Rhythm, Span, Stranger};
 use crate::link::Sender;
-use crate::timing::{LEASE, SOONEST, TICK};
+use crate::timing::{LEASE, TICK};
 use crate::{Instant, Remote};
 
 impl Host {
@@ -46,7 +46,6 @@ impl Host {
                 if due_in != Span::default() {
                     self.places[place as usize].due = self.places[place as usize].due.max(now + due_in.into());
                 }
-                self.places[place as usize].is_busy = Duration::from(due_in) <= SOONEST;
                 self.places[place as usize].carrier = Some(sender.id);
                 self.places[place as usize].uncalled_due = now + due_in.into();
                 self.arm(callers, now);
@@ -136,38 +135,15 @@ impl Host {
             }
             let bands = self.parent_wants.mirror(now);
             let wants = Vec::from_iter(batch.iter().map(|&(place, _)| self.places[place].wants.mirror(now)));
-            let gap = Duration::from_millis(500);
-            let skipped = Vec::from_iter(
-                batch
-                    .iter()
-                    .map(|&(place, _)| {
-                        let skip = self.places[place].is_busy && now - self.outbox.sent_to_all[place] < gap;
-                        if !skip {
-                            self.outbox.sent_to_all[place] = now;
-                        }
-                        (place, skip)
-                    })
-                    .filter(|it| it.1)
-                    .map(|it| it.0),
-            );
-            for (at, &twin) in self.twins.iter().enumerate() {
-                let is_far = at > self.rank && now - self.twins_heard[at] > LEASE;
+            for &twin in &self.twins {
                 let mirrored = |(&(place, heard), bands): (&(usize, &Heard), _)| {
-                    if is_far && skipped.contains(&place) {
-                        return None;
-                    }
-                    let extra = if is_far && self.places[place].is_busy {
-                        gap.saturating_sub(TICK / 2)
-                    } else {
-                        Duration::ZERO
-                    };
                     let host = Some(heard.host).filter(|_| !self.places[place].is_gateway);
                     Some(Mirrored {
                         place: place as u32,
                         host,
                         boot: heard.boot,
                         frame: Dated::new(&heard.frame, twin, post)?,
-                        due_in: (self.promised(place) + extra - now).into(),
+                        due_in: (self.promised(place) - now).into(),
                         bands,
                     })
                 };
@@ -175,11 +151,7 @@ impl Host {
                 let relayed = |it: &Heard| {
                     Some(Relayed { host: it.host, boot: it.boot, frame: Dated::new(&it.frame, twin, post)? })
                 };
-                let (choice, answer, bands) = (
-                    choice.clone().filter(|_| !is_far || skipped.is_empty()),
-                    answer.filter(|_| !is_far || skipped.is_empty()).and_then(relayed),
-                    bands.clone(),
-                );
+                let (choice, answer, bands) = (choice.clone(), answer.and_then(relayed), bands.clone());
                 let (unheard, echoed_by) = (unheard.clone(), self.echoed_by);
                 post.mirror(
                     twin,

@@ -72,8 +72,6 @@ struct Place {
     /// When its next frame should have come, and the next that this host has not called for.
     due: Instant,
     uncalled_due: Instant,
-    /// Whether it last promised a frame for the next tick.
-    is_busy: bool,
     /// The twin that its frames came by when they last came unasked, if they did not come directly.
     carrier: Option<NodeId>,
     /// When it last said that it does not have the plan.
@@ -151,7 +149,6 @@ impl Host {
             answer: None,
             due: Instant::LONG_AGO,
             uncalled_due: Instant::LONG_AGO,
-            is_busy: false,
             carrier: None,
             lacked_plan: Instant::LONG_AGO,
             had_no_frame: Instant::LONG_AGO,
