@@ -1,5 +1,6 @@
 //! Compares each board's load with what it can bear, and finds the rule to blame.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
@@ -51,7 +52,7 @@ pub struct Overload {
 impl Outlook<'_> {
     /// By resource, and the worst first.
     pub fn overloaded(&self) -> Vec<Overload> {
-        let mut found = Vec::new();
+        let (mut found, commonest) = (Vec::new(), LazyCell::new(|| self.commonest_rule()));
         for (site, load) in self.sites() {
             let board = &self.layout.site_list.at(site).board;
             let kbit_s = board.kbit_s(self.links, load.is_pole).unwrap_or(f64::INFINITY);
@@ -70,11 +71,21 @@ impl Outlook<'_> {
             for (resource, needs, has) in demands.into_iter().filter(|(_, needs, has)| needs > has) {
                 let overload = |blame| Overload { traffic: load.clone(), resource, needs, has, blame };
                 let cause = if resource == Resource::Memory { load.largest_hosted } else { site };
-                found.extend(self.blame(cause, resource).map(overload));
+                // A board may only be a twin, or renew the leases of rules that its gateways run.
+                let otherwise = || commonest.clone().filter(|_| load.all_bytes_per_s() > 0.0);
+                found.extend(self.blame(cause, resource).or_else(otherwise).map(overload));
             }
         }
         found.sort_by(|a, b| a.resource.cmp(&b.resource).then((b.needs / b.has).total_cmp(&(a.needs / a.has))));
         found
+    }
+
+    /// The one with most instances in the plan.
+    fn commonest_rule(&self) -> Option<Origin> {
+        let nodes = self.layout.scopes.iter().flat_map(|scope| &scope.nodes);
+        let of_gateways = nodes.clone().flat_map(|node| &node.gateways_work).map(|(work, it)| (work, &it.1));
+        let all = nodes.flat_map(|node| &node.work).chain(of_gateways);
+        greatest(all.map(|(work, &count)| (work.rule, count as f64))).map(|rule| Origin::of(self.program, rule))
     }
 
     /// The scope, the likely bytes and the rule to blame, if the longest frame is too long for one message.
