@@ -9,7 +9,7 @@ use super::caller::Caller;
 use super::{Host, Post};
 use crate::edge::{Header, Heard, Kind, Note, Stranger};
 use crate::link::Sender;
-use crate::timing::{CALL_LIFE, RETRY, TICK};
+use crate::timing::{CALL_LIFE, TICK};
 use crate::{Frame, Instant};
 
 impl Host {
@@ -18,10 +18,6 @@ impl Host {
         let (Some(at), Header::Up(up)) = (self.caller(place, sender.id), note.header) else { return Err(Stranger) };
         self.hear_of(place, sender, note.frame.as_ref().map(|frame| frame.age_ms), post.now());
         if note.frame.is_none() && !up.counts_on_us() {
-            return Ok(());
-        }
-        if up.kind == Kind::Urgent && !up.is_chosen && self.leaves_first_try_to_others(at, post.now()) {
-            self.callers[at].heard = post.now();
             return Ok(());
         }
         let is_urgent_again = up.kind == Kind::Urgent && self.callers[at].has_just_been_answered(post.now());
@@ -82,12 +78,6 @@ impl Host {
         }
         self.arm(self.places[place].callers.clone(), now);
         Ok(())
-    }
-
-    /// Whether it is an idle reserve of a host that has just been heard. It would otherwise wake for each lost packet.
-    fn leaves_first_try_to_others(&self, at: usize, now: Instant) -> bool {
-        let mut heard = self.twins_heard.iter().take(self.rank.saturating_sub(1));
-        heard.any(|&heard| now - heard < RETRY + TICK / 2) && !self.is_used(now) && now - self.callers[at].heard > RETRY
     }
 
     fn oldest_of(&self, place: usize) -> Instant {

@@ -9,14 +9,14 @@ use super::MirroredBands;
 use super::table::Table;
 use crate::edge::{Channel, Dated, Heard, Span, Terms};
 use crate::past::{Picks, Since};
-use crate::timing::{LEASE, PACE, TICK};
+use crate::timing::{LEASE, TICK};
 use crate::{Frame, Instant};
 
 /// More of one child's frames, and of all its twins' choices, than a host gets while an answer is on its way.
 const FRAMES_KEPT: usize = 16;
 const CHOICES_KEPT: usize = 48;
 /// A mirror is closed at about this many bytes, so that it fits in a datagram.
-const FULL: usize = 1_000;
+const FULL: usize = 900;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Mirror {
@@ -143,7 +143,7 @@ impl Outbox {
         if !std::mem::replace(&mut self.rows[place].0, true) {
             self.places.push(place);
         }
-        self.due = self.due.min(now + PACE);
+        self.due = self.due.min(now + TICK / 2);
     }
 
     /// Whether the twins could give this child up before its next frame, if they never got the one that is waiting.
@@ -152,10 +152,10 @@ impl Outbox {
         is_waiting && frame.oldest - mirrored > 2 * TICK
     }
 
-    /// Gives the places whose frames are waiting. Those that are ahead stay, to go once more.
-    pub fn take(&mut self, table: &Table, now: Instant) -> Vec<usize> {
+    /// Gives the frames that are waiting, in batches. Those that are ahead stay, to go once more.
+    pub fn take<'a>(&mut self, table: &'a Table, now: Instant) -> Vec<Vec<(usize, &'a Heard)>> {
+        let (mut batches, mut batch, mut bytes) = (Vec::new(), Vec::new(), 0);
         self.due = Instant::NEVER;
-        let mut taken = Vec::new();
         for place in std::mem::take(&mut self.places) {
             let Some(heard) = table.heard_directly(place) else {
                 self.rows[place].0 = false;
@@ -166,26 +166,17 @@ impl Outbox {
             if is_ahead {
                 self.add(place, now);
             }
-            taken.push(place);
+            let size = 32 + 3 * heard.frame.size();
+            if bytes + size > FULL && !batch.is_empty() {
+                batches.push(std::mem::take(&mut batch));
+                bytes = 0;
+            }
+            batch.push((place, heard));
+            bytes += size;
         }
-        taken
+        batches.push(batch);
+        batches
     }
-}
-
-/// The frames at these places, divided into packets. There is always one.
-pub fn batches<'a>(table: &'a Table, places: &[usize]) -> Vec<Vec<(usize, &'a Heard)>> {
-    let (mut batches, mut batch, mut bytes) = (Vec::new(), Vec::new(), 0);
-    for (place, heard) in places.iter().filter_map(|&place| Some((place, table.heard_directly(place)?))) {
-        let size = 28 + 3 * heard.frame.size();
-        if bytes + size > FULL && !batch.is_empty() {
-            batches.push(std::mem::take(&mut batch));
-            bytes = 0;
-        }
-        batch.push((place, heard));
-        bytes += size;
-    }
-    batches.push(batch);
-    batches
 }
 
 /// The choices that a host's twins have lately made, and the frames that they may have made them of.

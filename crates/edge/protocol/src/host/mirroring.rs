@@ -1,26 +1,14 @@
 //! A host passes frames on to its twins, and takes theirs.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use poletop_plan::Rows;
 
-use super::mirror::batches;
-use super::reserves::Audience;
 use super::{Choice, Host, Lineup, Mirror, Mirrored, MirroredBands, Place, Post, Relayed};
 use crate::edge::{Bands, Change, Dated, Heard, Rhythm, Span, Stranger};
 use crate::link::Sender;
-use crate::timing::{LEASE, PACE};
+use crate::timing::{LEASE, TICK};
 use crate::{Instant, Remote};
-
-/// What goes with the first packet of a batch.
-#[derive(Clone, Default, PartialEq)]
-struct Heading {
-    choice: Option<Choice>,
-    answer: Option<Heard>,
-    is_telling: bool,
-    unheard: Vec<u32>,
-}
 
 impl Host {
     pub fn hear_mirror(&mut self, sender: Sender, mirror: Mirror, now: Instant) -> Result<(), Stranger> {
@@ -31,9 +19,6 @@ impl Host {
         if let Some(terms) = mirror.terms.filter(|_| twin < self.rank || !self.is_used(now)) {
             let theirs @ Rhythm { beat, beat_at, .. } = Rhythm::from_terms(terms, now);
             self.rhythm = if self.is_used(now) { Rhythm { beat, beat_at, ..self.rhythm } } else { theirs };
-        }
-        if twin > self.rank && (mirror.terms.is_some() || mirror.choice.is_some() || !mirror.unheard.is_empty()) {
-            self.reserves.hear_one_at_work(now);
         }
         if mirror.is_telling {
             self.twins_told[twin] = now;
@@ -100,7 +85,7 @@ impl Host {
         self.parent_wants.hear(bands, now);
         if let Some(new) = answer.filter(|new| self.answer.as_ref().is_none_or(|old| old.remote() != new.remote())) {
             (self.answer, self.owes_answer) = (Some(new.clone()), true);
-            self.outbox.due = self.outbox.due.min(now + PACE);
+            self.outbox.due = self.outbox.due.min(now + TICK / 2);
         }
     }
 
@@ -126,74 +111,39 @@ impl Host {
     }
 
     pub(super) fn mirror_due(&self) -> Instant {
-        self.outbox.due.min(self.reserves.due()).max(self.mirror_from).max(self.mirrors.ready_at())
+        self.outbox.due.max(self.mirror_from).max(self.mirrors.ready_at())
     }
 
     pub(super) fn mirror(&mut self, post: &mut impl Post) {
         // The round trip to a silent twin is not measured, and one slow twin must not hold the others up.
-        let (now, hops) = (post.now(), self.twins.iter().map(|&twin| post.hop(twin)));
+        let hops = self.twins.iter().map(|&twin| post.hop(twin));
         let (nearest, farthest) = (hops.clone().min().unwrap_or_default(), hops.max().unwrap_or_default());
         let schedule = self.rhythm.of_child(self.rhythm.depth.clamp(nearest, farthest), Duration::ZERO);
-        self.mirror_from = now + schedule.hold_off() * self.twins.len() as u32;
+        self.mirror_from = post.now() + schedule.hold_off() * self.twins.len() as u32;
+        let (now, mut is_telling) = (post.now(), std::mem::take(&mut self.has_told));
         self.mirrors.take(now);
-
-        let (heading, places) = (self.take_heading(now), self.outbox.take(&self.table, now));
-        // A twin can add news to the parent's answer only if it has every frame, and two tellers are too few.
-        let first_reserve = self.twins.len().min(self.rank + 1 + usize::from(self.answer.is_some()));
-        self.mirror_to(Audience::Seconds, 0..first_reserve, &heading, &places, post);
-        self.reserves.add(&places, &self.table, !heading.unheard.is_empty(), now);
-        let reserves = first_reserve..self.twins.len();
-        match self.reserves.take(&self.table, now) {
-            Some(places) => self.mirror_to(Audience::Reserves, reserves, &heading, &places, post),
-            // They could not use a choice, or the answer to one, without its frames.
-            None => self.mirror_to(
-                Audience::Reserves,
-                reserves,
-                &Heading { choice: None, answer: None, ..heading },
-                &[],
-                post,
-            ),
-        }
-    }
-
-    fn take_heading(&mut self, now: Instant) -> Heading {
-        let called = std::mem::take(&mut self.outbox.called).into_iter();
-        let owes_answer = std::mem::take(&mut self.owes_answer);
-        Heading {
-            choice: self.choice.take(),
-            answer: self.answer.clone().filter(|_| owes_answer),
-            is_telling: std::mem::take(&mut self.has_told),
-            unheard: called.filter(|&place| self.places[place as usize].called < now).collect(),
-        }
-    }
-
-    fn mirror_to(
-        &mut self,
-        audience: Audience,
-        twins: Range<usize>,
-        heading: &Heading,
-        places: &[usize],
-        post: &mut impl Post,
-    ) {
-        if twins.is_empty() || places.is_empty() && *heading == Heading::default() {
-            return;
-        }
-        let (now, mut heading) = (post.now(), heading.clone());
         let mut terms = self.is_used(now).then(|| self.rhythm.terms(now));
-        let next_batch = if audience == Audience::Reserves { self.reserves.next_batch() + PACE / 2 } else { now };
-        for batch in batches(&self.table, places) {
-            let (Heading { choice, answer, is_telling, unheard }, terms) = (std::mem::take(&mut heading), terms.take());
-            let (bands, echoed_by) = (self.parent_wants.mirror(audience, now), self.echoed_by);
-            let mirror = Mirror { choice, bands, echoed_by, is_telling, terms, unheard, ..Mirror::empty(self.part) };
-            let wants = Vec::from_iter(batch.iter().map(|&(place, _)| self.places[place].wants.mirror(audience, now)));
-            for &twin in &self.twins[twins.clone()] {
+        let mut answer = self.answer.as_ref().filter(|_| self.owes_answer);
+        self.owes_answer = false;
+        let called = std::mem::take(&mut self.outbox.called).into_iter();
+        let mut unheard = Vec::from_iter(called.filter(|&place| self.places[place as usize].called < now));
+        for batch in self.outbox.take(&self.table, now) {
+            let (choice, terms, is_telling) = (self.choice.take(), terms.take(), std::mem::take(&mut is_telling));
+            let (answer, unheard) = (answer.take(), std::mem::take(&mut unheard));
+            if batch.is_empty() && unheard.is_empty() && choice.is_none() && answer.is_none() && !is_telling {
+                continue;
+            }
+            let bands = self.parent_wants.mirror(now);
+            let wants = Vec::from_iter(batch.iter().map(|&(place, _)| self.places[place].wants.mirror(now)));
+            for &twin in &self.twins {
                 let mirrored = |(&(place, heard), bands): (&(usize, &Heard), _)| {
+                    let host = Some(heard.host).filter(|_| !self.places[place].is_gateway);
                     Some(Mirrored {
                         place: place as u32,
-                        host: Some(heard.host).filter(|_| !self.places[place].is_gateway),
+                        host,
                         boot: heard.boot,
                         frame: Dated::new(&heard.frame, twin, post)?,
-                        due_in: (self.promised(place).max(next_batch) - now).into(),
+                        due_in: (self.promised(place) - now).into(),
                         bands,
                     })
                 };
@@ -201,8 +151,12 @@ impl Host {
                 let relayed = |it: &Heard| {
                     Some(Relayed { host: it.host, boot: it.boot, frame: Dated::new(&it.frame, twin, post)? })
                 };
-                let answer = answer.as_ref().and_then(relayed);
-                post.mirror(twin, Mirror { frames, answer, ..mirror.clone() });
+                let (choice, answer, bands) = (choice.clone(), answer.and_then(relayed), bands.clone());
+                let (unheard, echoed_by) = (unheard.clone(), self.echoed_by);
+                post.mirror(
+                    twin,
+                    Mirror { part: self.part, frames, choice, answer, bands, echoed_by, is_telling, terms, unheard },
+                );
             }
         }
     }

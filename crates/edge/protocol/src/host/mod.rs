@@ -10,7 +10,6 @@ mod earliest;
 mod hearing;
 mod mirror;
 mod mirroring;
-mod reserves;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -26,7 +25,6 @@ use earliest::Earliest;
 pub use mirror::{Choice, Lineup, Mirror, Mirrored, Relayed};
 use mirror::{Choices, Outbox};
 use poletop_plan::{Lane, NodeId};
-use reserves::Reserves;
 pub use table::Gist;
 use table::Table;
 pub use wants::MirroredBands;
@@ -102,7 +100,6 @@ pub struct Host {
     /// By caller.
     timers: Earliest,
     outbox: Outbox,
-    reserves: Reserves,
     /// No mirror goes sooner.
     mirror_from: Instant,
     /// Each is one batch, to every twin.
@@ -171,7 +168,6 @@ impl Host {
             callers: Vec::new(),
             timers: Earliest::new(0),
             outbox: Outbox::new(count),
-            reserves: Reserves::new(count),
             mirror_from: now,
             mirrors: Budget::FULL,
             choices: (family.depth > 0).then(|| Choices::new(count)),

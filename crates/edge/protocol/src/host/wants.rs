@@ -3,7 +3,6 @@
 use poletop_plan::Rows;
 use serde::{Deserialize, Serialize};
 
-use super::reserves::Audience;
 use crate::Instant;
 use crate::edge::{Bands, Change};
 use crate::timing::{LEASE, TICK};
@@ -32,8 +31,8 @@ pub struct Wants {
     is_first_hand: bool,
     /// The neighbour is known to have given others since.
     is_outdated: bool,
-    /// By audience: when they were last mirrored whole, and their digest then.
-    mirrored: [(Instant, u8); 2],
+    /// When they were last mirrored whole, and their digest then.
+    mirrored: (Instant, u8),
 }
 
 impl Wants {
@@ -42,7 +41,7 @@ impl Wants {
         heard: Instant::LONG_AGO,
         is_first_hand: false,
         is_outdated: false,
-        mirrored: [(Instant::LONG_AGO, 0); 2],
+        mirrored: (Instant::LONG_AGO, 0),
     };
 
     pub fn hear(&mut self, bands: Option<&Bands>, now: Instant) {
@@ -61,15 +60,15 @@ impl Wants {
     }
 
     /// A busy neighbour's change at nearly every tick, and are not worth following. Others are repeated, in case of loss.
-    pub fn mirror(&mut self, audience: Audience, now: Instant) -> MirroredBands {
+    pub fn mirror(&mut self, now: Instant) -> MirroredBands {
         let Some(bands) = self.bands(now).filter(|_| self.is_first_hand).cloned() else {
             return MirroredBands::Unknown;
         };
-        let (at, digest) = self.mirrored[audience as usize];
+        let (at, digest) = self.mirrored;
         if now - at < if digest == bands.digest() { LEASE * 2 } else { TICK * 3 } {
             return MirroredBands::Digest(bands.digest());
         }
-        self.mirrored[audience as usize] = (now, bands.digest());
+        self.mirrored = (now, bands.digest());
         MirroredBands::Whole(bands)
     }
 
