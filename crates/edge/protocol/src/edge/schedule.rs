@@ -157,7 +157,7 @@ impl Schedule {
     /// How many hosts get every frame. It is two if none has time for a second try, and three if the link is slow as well.
     /// But copies only make a link that is much too slow worse.
     pub fn reach(&self) -> usize {
-        if self.renewal < self.patience && self.hold_off() < TICK { 2 + usize::from(self.trip > TICK) } else { 2 }
+        if self.renewal < self.patience && self.hold_off() < TICK { 2 + usize::from(self.trip > TICK) } else { 1 }
     }
 
     /// Of each note, if the parent has only so many hosts. They make up for the paths that are lacking.

@@ -139,8 +139,12 @@ impl Outbox {
         }
     }
 
-    /// No frame is mirrored, since the second host has each from the child.
-    pub fn add(&mut self, _: usize, _: Instant) {}
+    pub fn add(&mut self, place: usize, now: Instant) {
+        if !std::mem::replace(&mut self.rows[place].0, true) {
+            self.places.push(place);
+        }
+        self.due = self.due.min(now + TICK / 2);
+    }
 
     /// Whether the twins could give this child up before its next frame, if they never got the one that is waiting.
     pub fn is_ahead(&self, place: usize, frame: &Frame) -> bool {

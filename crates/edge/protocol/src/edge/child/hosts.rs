@@ -80,7 +80,7 @@ impl Child {
         let last = self.sent.as_ref().filter(|_| self.role == Role::Gateway);
         let has_no_second_try = last.is_some_and(|last| second_try > last.oldest + schedule.deadline);
         let reach = match kind {
-            Kind::News => all.min(2),
+            Kind::News => all,
             _ => schedule.reach().max(1 + usize::from(has_no_second_try)).min(all),
         };
         let room = if kind == Kind::Plain { WINDOW } else { 2 * WINDOW }.saturating_sub(self.flying.len()).max(1);
