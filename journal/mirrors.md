@@ -76,6 +76,7 @@ That spends every child's tokens, so its own feeder's news waits as a move. And 
 
 The last row is the commit "Try telling news only to a child whose firm band it leaves", which is taken back. Its first half is how news is already judged on the way up, and should go in. Its second half would
 lose a twin's news that changes only a value, as when a gateway compares the feeder's peak with a limit. For that, mirrors must carry each child's bands, and a twin must know on which side of them the child was.
+[That has since been built](news-and-bytes.md).
 
 ## A wrong answer on the way
 
@@ -87,5 +88,4 @@ two plans. An alias was dated by when the note was read, and is now dated by whe
 - **Deep trees have little slack.** Under `probe.rules` an answer is 600 to 700 ms old with no fault, so a failover takes about 1 s, and some tests fail by 10 to 100 ms on some draws.
 - **The guard on returns ends leases in deep trees,** as the model said that it would. Each change of a child's host is a new route, and younger readings take 600 ms over four levels. Twins could continue
   each other's routes, since each knows the others' choices.
-- **One lost packet of a gateway sets three twins of its aggregator sending up.** A parent of 37 poles gets 6.1 frames a second from each, where the old edge gave it under 4.7.
 - A mirrored frame has 8 bytes for its maker's start, which the twin nearly always knows.

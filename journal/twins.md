@@ -52,8 +52,8 @@ Apart from the two that say so, nobody else has yet looked for a more general ru
 
 - Rule 4's "only the lease gives up a required child".
 - The old pacing of heavy frames.
-- The form in which a child always sends to two hosts and nothing is mirrored. Mirrors are now the larger cost on slow links, so it deserves a measurement.
-- A child whose hosts are all dead does not slow down. It sends about ten packets a second.
+
+[News and bytes](news-and-bytes.md) has the form that always sends to two hosts, and what became of slow links, dead hosts and news after a failure.
 
 ## Checks
 
@@ -61,7 +61,6 @@ Apart from the two that say so, nobody else has yet looked for a more general ru
 
 ## Open
 
-- On links that are far too slow, traffic is 3.1 times the usual, where 2.5 is promised. Half is mirrors, whose spacing is bounded by the scope's depth, which is 50 ms in a small flat scope.
 - One run with a stopped clock held a value 31 ms beyond its lease. It has not come back, and the cause was not found.
 - In deep trees the route changes with nearly every answer, so a return to a value waits about 450 ms for younger readings.
 - Three of the 54 tests in `seeds.rs` fail: an omission in seed 14388, another in seed 8, and late convergence in the flat seed 50000019. The last two stop at their first failure, so there may be more.

@@ -279,3 +279,11 @@ fn a_standby_must_have_room_to_replace_what_it_stands_by_for() {
     assert_eq!(unfit("id,substation,memory_mb\nc,here,\nd,here,\n"), "");
     assert!(unfit("id,substation,memory_mb\nc,here,\nd,here,16\n").contains("`d` could need"));
 }
+
+#[test]
+fn a_board_that_is_too_weak_is_found_though_every_rule_runs_at_gateways() {
+    let (program, mut grid) = (example("voltvar"), Grid::load(&repository("examples/grids/village")).unwrap());
+    grid.describe_controllers("cores", |_| "0.000001");
+    let overloaded = report(&program, &plan(&program, &grid)).overloaded;
+    assert!(overloaded.iter().any(|it| it.resource == Resource::Cpu));
+}
