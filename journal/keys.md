@@ -43,6 +43,19 @@ meant "call again" and ends nothing. There is no new message or timer.
 - Keepers take back no lost revocation that a retired key signed, or a thief could revoke anyone by faking a loss. So they log lost floors last.
 - A floor above the leader's own key would be sealed by a key that it retires, and one above the caller's could leave no administrator. Both are refused.
 
+## The size of `poletop-edge`
+
+It must be under 8 MB stripped, and had outgrown that before enrolment was added. On x86-64:
+
+| Build | MB |
+| --- | --- |
+| `--release`, with the whole workspace, before this work | 10.1 |
+| The same after it, and after an hour of other changes | 10.7 |
+| Alone, with fat LTO and one codegen unit | 8.9 |
+| `--profile edge`: that, with all but the control path and the ciphers built for size | 7.2 |
+
+The packages and the ARM builds now use the last. Its CPU time has not been compared with the first's, nor its size measured on ARM.
+
 ## Not done
 
 - Commands know no floors. Operators and historians cannot be asked which key they have, nor can gateways that the program does not use.
