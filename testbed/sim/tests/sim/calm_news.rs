@@ -5,6 +5,7 @@ use poletop_language::{Attachment, Grid};
 use poletop_record::Report;
 use poletop_scenario::{Fault, Happening, PlantEvent};
 
+use crate::dead_link::with_dead_links;
 use crate::outcome::Outcome;
 use crate::stage::{KILL, SILENCE, Stage, named, program_at, repository, seconds};
 
@@ -77,4 +78,31 @@ fn other_feeders_news_delays_no_reaction_under_a_grid_wide_cap() {
     // A lost packet may delay the last two.
     let place = apart.len() - 3;
     assert!(together[place] < 1.25 * apart[place], "{together:?} against {apart:?}");
+}
+
+/// The feeder's first two hosts are cut off from each other, so each has a table of its own. Other feeders have news all the time, in the same scope.
+#[test]
+fn no_cut_comes_back_with_a_twins_answer_that_has_more_of_other_feeders_news() {
+    let mut stage = Stage::village("probe", 24.0).attached(Attachment::Standard);
+    stage.0.program.text = PROGRAM.replace("limit(I, 40) if", "limit(I, 20 * Own) if voltage(B, Own),")
+        + "input power(inverter; kw: number, limit_kw: number) at inverter.
+        solar(sum P) if power(_, P, _).
+        limit(I, 0) if inverter(I, _), solar(Kw), Kw > 100000.";
+    stage.0.devices.noise_pu = 0.001;
+    let hosts = stage.hosts_of("bus/f1b5");
+    let options = with_dead_links(hosts[1..].iter().map(|twin| [hosts[0].as_str(), twin]).take(1));
+    for (bus, period) in [("f2b1", 0.46), ("f2b3", 0.62), ("f3b1", 0.74), ("f4b1", 0.54)] {
+        let (buses, period, lasting) = (vec![bus.into()], seconds(period), Some(seconds(23.0)));
+        let churn = PlantEvent::Oscillate { buses, centre_pu: 1.2, amplitude_pu: 0.05, period, lasting };
+        stage.0.add(seconds(0.0), Happening::Plant(churn));
+    }
+    (0..10).for_each(|turn| stage.0.add(seconds(2.0 + 2.1 * f64::from(turn)), swell("f1b5", 1.3, 1.0)));
+    for outcome in stage.draws(3).map(|stage| stage.play_with(options)) {
+        for inverter in outcome.inverters("feeder", "f1") {
+            let mut cuts = Vec::from_iter(outcome.writes("limit", inverter).map(|it| it.value.to_f64() < 50.0));
+            cuts.dedup();
+            let count = cuts.iter().filter(|&&is_cut| is_cut).count();
+            assert_eq!(count, 10, "seed {}: {inverter}", outcome.record.run.seed);
+        }
+    }
 }

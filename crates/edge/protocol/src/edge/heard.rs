@@ -23,10 +23,30 @@ pub struct Heard {
     pub came: Instant,
 }
 
+/// Why a host would rather have a new frame than the one that it holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Favour {
+    None,
+    /// Its maker wants this host's answers, and can use one to another's frame only if no mirror was lost.
+    AtWork,
+    /// It has come directly, and the other by a twin, which could claim any id or count.
+    FirstHand,
+}
+
 impl Heard {
     /// Whether `new` should be held in its place. A frame is *late* if it has a reading from before `late`.
-    pub fn yields_to(&self, new: &Heard, late: Instant) -> bool {
+    pub fn yields_to(&self, new: &Heard, favour: Favour, late: Instant) -> bool {
         let (held, frame) = (&*self.frame, &*new.frame);
+        let is_level =
+            frame.oldest + TICK / 2 >= held.oldest && frame.news >= held.news && frame.moves_beside(held).is_ge();
+        let is_favoured = match favour {
+            Favour::None => false,
+            Favour::AtWork => is_level,
+            Favour::FirstHand => is_level && !new.is_from_same_start(self) || frame.oldest >= held.oldest,
+        };
+        if is_favoured && frame.fullness_beside(held).is_ge() {
+            return true;
+        }
         if new.is_from_same_start(self) {
             return frame.id > held.id && (held.oldest < late || frame.fullness_beside(held).is_ge());
         }

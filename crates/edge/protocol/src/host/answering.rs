@@ -17,12 +17,13 @@ impl Host {
     pub fn offer(&mut self, answers: impl Iterator<Item = Option<Arc<Frame>>>, has_news: bool, now: Instant) {
         let mut is_telling = false;
         let hosts = 1 + self.twins.len();
-        for ((place, held), answer) in self.places.iter_mut().zip(self.table.frames()).zip(answers) {
+        let is_best = self.twins_heard.iter().take(self.rank).all(|&heard| now - heard > SOONEST);
+        for (at, (place, answer)) in self.places.iter_mut().zip(answers).enumerate() {
+            let held = self.table.held(at);
             place.answer = answer;
             let (wants, is_its_own) = (&place.wants, now - place.sent_news < self.rhythm.linger + TICK);
             let news = has_news.then_some(News { wants, is_its_own, is_first: now < self.first_until });
-            let carrier = self.twins.iter().position(|&twin| Some(twin) == place.carrier);
-            let is_an_orphan = carrier.is_some_and(|twin| now - self.twins_heard[twin] > SOONEST);
+            let is_an_orphan = is_best && held.is_some() || self.table.heard_directly(at).is_some();
             for (rank, caller) in self.callers[place.callers.clone()].iter_mut().enumerate() {
                 // Every host tells those of the child's that are at work. Each of the others is told by one, which
                 // is its own board if that is a host here too.

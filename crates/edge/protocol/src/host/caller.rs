@@ -373,6 +373,7 @@ impl Caller {
         }
         let is_call = self.time_of(Timer::Call, service, now) == Some(now);
         let is_reminder = self.time_of(Timer::Reminder, service, now) == Some(now);
+        let is_awaited = self.time_of(Timer::Awaited, service, now).is_some();
         if is_call || is_reminder {
             self.calls.take(now);
             *(if is_call { &mut self.called } else { &mut self.reminded }) = now;
@@ -410,7 +411,11 @@ impl Caller {
         self.banding.write(&mut note);
         note.bands.take_if(|_| !self.takes_our_bands(now));
         self.awaiting.write(&mut note, service.held.map_or(Instant::LONG_AGO, |held| held.frame.oldest), now);
-        post.post_copies(self.node, note, if has_frame { self.schedule.copies(hosts) } else { 1 });
+        post.post_copies(
+            self.node,
+            note,
+            if has_frame { self.schedule.copies(hosts).max(1 + u8::from(is_awaited)) } else { 1 },
+        );
         has_frame
     }
 }

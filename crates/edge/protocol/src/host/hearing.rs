@@ -7,7 +7,7 @@ use poletop_plan::NodeId;
 
 use super::caller::Caller;
 use super::{Host, Post};
-use crate::edge::{Header, Heard, Kind, Note, Stranger};
+use crate::edge::{Favour, Header, Heard, Kind, Note, Stranger};
 use crate::link::Sender;
 use crate::timing::{CALL_LIFE, TICK};
 use crate::{Frame, Instant};
@@ -26,15 +26,15 @@ impl Host {
         let (now, until) = (post.now(), self.callers[at].hear(sender, &note, up, &self.rhythm, post));
         self.awaited = self.awaited.max(self.callers[at].awaiting.theirs());
         let was_called_for = up.kind == Kind::Reply && !up.counts_on_us();
-        // One of a child's hosts can use the answer to another's frame only if no mirror was lost, so it is better to have its own.
         let author = self.table.held(place).and_then(|held| self.caller(place, held.host)).filter(|&it| it != at);
-        let wins_a_tie =
+        let is_at_work =
             up.counts_on_us() && author.is_some_and(|it| is_urgent_again || !self.callers[it].has_chosen_us(now));
+        let favour = if is_at_work { Favour::AtWork } else { Favour::None };
         // A child that sends to several hosts needs only one of them to pass that on, unless its frames have been getting lost.
         let before = self.oldest_of(place);
         let last = self.table.held(place).filter(|held| held.host == sender.id).map(|held| held.frame.clone());
         if let Some(dated) = note.frame
-            && self.merge(at, sender.boot, dated.arrive(sender), None, wins_a_tie, now)
+            && self.merge(at, sender.boot, dated.arrive(sender), None, favour, now)
             && (up.is_chosen || up.kind == Kind::News || self.oldest_of(place) - before > 3 * TICK)
         {
             self.outbox.add(place, now);
@@ -91,7 +91,7 @@ impl Host {
         boot: u64,
         frame: Arc<Frame>,
         carrier: Option<NodeId>,
-        wins_a_tie: bool,
+        favour: Favour,
         now: Instant,
     ) -> bool {
         let Caller { node, place, hop, .. } = &self.callers[at];
@@ -106,7 +106,7 @@ impl Host {
         }
         self.expire(now);
         self.table.wait_if_empty(now);
-        self.table.merge(place, heard, carrier, wins_a_tie, late)
+        self.table.merge(place, heard, carrier, favour, late)
     }
 
     /// The parent wants its frames.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use poletop_plan::Rows;
 
 use super::{Choice, Host, Lineup, Mirror, Mirrored, MirroredBands, Place, Post, Relayed};
-use crate::edge::{Bands, Change, Dated, Heard, Rhythm, Span, Stranger};
+use crate::edge::{Bands, Change, Dated, Favour, Heard, Rhythm, Span, Stranger};
 use crate::link::Sender;
 use crate::timing::{LEASE, TICK};
 use crate::{Instant, Remote};
@@ -36,7 +36,7 @@ impl Host {
             // The twin may have a newer slice, which gives the child another host.
             if let Some(at) = gateway.or_else(|| self.caller(place as usize, host?)) {
                 let age_ms = frame.age_ms;
-                if self.merge(at, boot, frame.arrive(sender), Some(sender.id), false, now) {
+                if self.merge(at, boot, frame.arrive(sender), Some(sender.id), Favour::None, now) {
                     self.places[place as usize].due = now + due_in.into();
                     self.hear_of(place as usize, sender, Some(age_ms), now);
                     let is_theirs = twin < self.rank && bands != MirroredBands::Unknown;

@@ -3,8 +3,8 @@
 use poletop_plan::{Lane, NodeId};
 
 use super::earliest::Earliest;
-use crate::edge::Heard;
-use crate::timing::{LEAST_LIMIT, TICK};
+use crate::edge::{Favour, Heard};
+use crate::timing::LEAST_LIMIT;
 use crate::{Frame, Instant, Stir};
 
 /// What can be told of a table without computing anything from it.
@@ -159,26 +159,12 @@ impl Table {
     }
 
     /// Says whether the frame was kept. A frame is late if it has a reading from before `late`.
-    pub fn merge(
-        &mut self,
-        place: usize,
-        new: Heard,
-        carrier: Option<NodeId>,
-        wins_a_tie: bool,
-        late: Instant,
-    ) -> bool {
+    pub fn merge(&mut self, place: usize, new: Heard, carrier: Option<NodeId>, favour: Favour, late: Instant) -> bool {
         let (row, own) = (&mut self.rows[place], usize::from(self.lane));
         if let Some(held) = &row.held {
             let (old, frame) = (&*held.frame, &*new.frame);
-            // A twin could claim any id or count of news.
-            let is_first_hand = row.carrier.is_some() && carrier.is_none();
-            let is_as_good = frame.fullness_beside(old).is_ge()
-                && (is_first_hand && frame.oldest >= old.oldest
-                    || wins_a_tie
-                        && frame.oldest + TICK / 2 >= old.oldest
-                        && frame.news >= old.news
-                        && frame.moves_beside(old).is_ge());
-            if !is_as_good && !held.yields_to(&new, late) {
+            let favour = if row.carrier.is_some() && carrier.is_none() { Favour::FirstHand } else { favour };
+            if !held.yields_to(&new, favour, late) {
                 return false;
             }
             if !new.is_from_same_start(held) {

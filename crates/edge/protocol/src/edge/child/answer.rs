@@ -1,9 +1,8 @@
 //! Which answer a child holds, and how it asks for a younger one.
 
 use super::Child;
-use crate::edge::{Heard, Post};
-use crate::timing::LEASE;
-use crate::timing::TICK;
+use crate::edge::{Favour, Heard, Post};
+use crate::timing::{LEASE, TICK};
 use crate::{Frame, Instant};
 
 impl Child {
@@ -16,7 +15,7 @@ impl Child {
                 && new.frame.fullness_beside(fuller).is_ge()
         };
         self.fuller.as_deref().is_some_and(renews)
-            || self.answer.as_ref().is_none_or(|held| held.yields_to(new, post.now() - self.schedule(post).late))
+            || self.answer.as_ref().is_none_or(|held| held.yields_to(new, Favour::None, post.now() - self.schedule(post).late))
     }
 
     /// Holds an answer that [`Child::hear`] has given.

@@ -39,6 +39,7 @@ pub struct Stranger;
 #[derive(Clone, Copy)]
 struct Sent {
     at: Instant,
+    /// Its own host has until then before any other may take its place. For an urgent note there is no time to give.
     echo_due: Instant,
 }
 

@@ -109,7 +109,7 @@ impl Child {
             self.due = self.due.min(promised);
         }
         self.notes.retain(|note| now - note.at < LEASE);
-        self.notes.push_front(Sent { at: now, echo_due });
+        self.notes.push_front(Sent { at: now, echo_due: if kind == Kind::Urgent { now } else { echo_due } });
         (self.sent, self.number) = (Some(frame.clone()), self.number.wrapping_add(1));
         (self.change, self.owed) = (Change::None, Instant::NEVER);
         self.answered = if self.is_retiring { now } else { self.answered.min(now) };
@@ -125,9 +125,10 @@ impl Child {
         let up = Up { number: self.number, kind, is_chosen, due_in };
         let mut note = Note::new(self.channel, Header::Up(up), frame);
         self.banding.write(&mut note);
+        let asks = u8::from(self.awaiting.is_untold());
         self.awaiting.write(&mut note, self.answers_oldest(), now);
         self.flying.extend((kind != Kind::Reply).then_some(now));
-        let copies = if kind == Kind::Reply { 1 } else { self.schedule(post).copies(self.hosts.len()) };
+        let copies = if kind == Kind::Reply { 1 } else { self.schedule(post).copies(self.hosts.len()).max(1 + asks) };
         post.post_copies(host, note, copies);
     }
 }

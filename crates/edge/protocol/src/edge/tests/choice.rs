@@ -1,45 +1,57 @@
 //! The whole choice of frame, in every state within small bounds. `--nocapture` shows how many states there are.
 //!
-//! News happens, and gateways restart, at any step of time. Each host may at any moment make a frame of any past step that is
-//! no earlier than its last, whole or not. Any frame may be lost, overtaken, or heard again.
+//! Readings change, and gateways restart, at any step of time. Each host may at any moment make a frame of any past step that is
+//! no earlier than its last, whole or not. Any frame may be lost, overtaken, heard again, or favoured.
 
 use std::sync::Arc;
 
 use poletop_plan::NodeId;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use crate::edge::Heard;
+use crate::edge::{Favour, Heard};
 use crate::timing::TICK;
 use crate::{Frame, Instant};
 
-const NO_GOING_BACK: &str = "it never goes back to a frame from before news that it has held";
+const NO_GOING_BACK: &str = "it never goes back to a frame from before a change that it has held";
 const NO_LOSS: &str = "it gives up no gateway before its frame is late";
 const SETTLES: &str = "with no new frames it settles";
 const FRESHER_WINS: &str = "a late frame gives way to the freshest";
 /// A frame is late at this many steps.
 const LATE: u8 = 3;
 
-type Rule = fn(&Heard, &Heard, Instant) -> bool;
+type Rule = fn(&Heard, &Heard, Favour, Instant) -> bool;
 
 struct Choosing {
     hosts: usize,
     steps: usize,
     frames: usize,
+    changes: Changes,
+    /// Whether a frame may have changes from after its oldest reading, as in a calm scope.
+    is_calm: bool,
     rule: Rule,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum Changes {
+    News,
+    Moves,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Made {
     rank: usize,
     id: u8,
+    /// The steps of its oldest reading, and of its count.
     taken: u8,
+    counted: u8,
     /// A bit for each gateway.
     lacks: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 struct State {
-    /// The count of news at each step so far.
+    changes: Changes,
+    /// The count of changes at each step so far.
     counts: Vec<u8>,
     made: Vec<Made>,
     /// With the step at which it came.
@@ -52,7 +64,7 @@ struct State {
 enum Step {
     Tick { count: u8 },
     Make(Made),
-    Hear(Made),
+    Hear(Made, Favour),
 }
 
 /// One step is a little fresher, and two are much fresher.
@@ -65,21 +77,33 @@ impl State {
         self.counts.len() as u8 - 1
     }
 
-    fn heard(&self, Made { rank, id, taken, lacks }: Made, came: u8) -> Heard {
-        let (news, missing) = (self.counts[usize::from(taken)].into(), lacks.count_ones());
-        let frame = Arc::new(Frame { news, missing, lacks, ..Frame::empty(id.into(), time(taken)) });
+    fn heard(&self, Made { rank, id, taken, counted, lacks }: Made, came: u8) -> Heard {
+        let (count, missing) = (self.counts[usize::from(counted)], lacks.count_ones());
+        let (news, moves) = match self.changes {
+            Changes::News => (count.into(), count.into()),
+            Changes::Moves => (0, u16::from(count).wrapping_sub(2)),
+        };
+        let frame = Arc::new(Frame { news, moves, missing, lacks, ..Frame::empty(id.into(), time(taken)) });
         Heard { host: NodeId(rank as u64), rank, boot: 1, frame, came: time(came) }
     }
 
     /// Says whether it now holds the frame in place of another.
-    fn hear(&mut self, new: Made, now: u8, rule: Rule) -> bool {
+    fn hear(&mut self, new: Made, favour: Favour, now: u8, rule: Rule) -> bool {
         let late = time(now + 1) - TICK * LATE.into();
-        let is_taken = self.held.is_none_or(|(held, came)| rule(&self.heard(held, came), &self.heard(new, now), late));
+        let is_taken =
+            self.held.is_none_or(|(held, came)| rule(&self.heard(held, came), &self.heard(new, now), favour, late));
         if let Some((old, _)) = self.held.filter(|_| is_taken) {
-            // Only a frame that covers more may be from before the news, or one whose count a restart has made meaningless.
-            let between = self.counts.get(usize::from(new.taken)..=usize::from(old.taken)).unwrap_or_default();
-            self.has_gone_back |=
-                between.first() != between.last() && between.is_sorted() && old.lacks & !new.lacks == 0;
+            let between = self.counts.get(usize::from(new.counted)..=usize::from(old.counted)).unwrap_or_default();
+            let excuses = [
+                old.lacks & !new.lacks != 0,
+                // A restart has made the count meaningless.
+                !between.is_sorted(),
+                // A lease is worth more. This and the next can be so only in a calm scope.
+                new.taken > old.taken && now - old.taken >= LATE
+                    || self.changes == Changes::Moves && new.taken > old.taken + 1,
+                favour == Favour::FirstHand && new.taken >= old.taken,
+            ];
+            self.has_gone_back |= between.first() != between.last() && !excuses.contains(&true);
             self.has_lost |= new.lacks & !old.lacks != 0 && now - old.taken < LATE;
         }
         self.held = if is_taken { Some((new, now)) } else { self.held };
@@ -88,7 +112,7 @@ impl State {
 
     /// Hears every frame again, and says how often that changed the one that is held.
     fn hear_all(&mut self, now: u8, rule: Rule) -> usize {
-        self.made.clone().into_iter().map(|made| usize::from(self.hear(made, now, rule))).sum()
+        self.made.clone().into_iter().map(|made| usize::from(self.hear(made, Favour::None, now, rule))).sum()
     }
 }
 
@@ -97,7 +121,14 @@ impl Model for Choosing {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State { counts: vec![1], made: Vec::new(), held: None, has_gone_back: false, has_lost: false }]
+        vec![State {
+            changes: self.changes,
+            counts: vec![1],
+            made: Vec::new(),
+            held: None,
+            has_gone_back: false,
+            has_lost: false,
+        }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -107,12 +138,16 @@ impl Model for Choosing {
         }
         for rank in (0..self.hosts).filter(|_| state.made.len() < self.frames) {
             let last = state.made.iter().rfind(|made| made.rank == rank);
-            let (id, earliest) = last.map_or((1, 0), |last| (last.id + 1, last.taken));
+            let (id, earliest, known) = last.map_or((1, 0, 0), |last| (last.id + 1, last.taken, last.counted));
             for taken in earliest..=state.now() {
-                steps.extend([0, 0b001, 0b110].map(|lacks| Step::Make(Made { rank, id, taken, lacks })));
+                for counted in taken.max(known)..=if self.is_calm { state.now() } else { taken } {
+                    steps.extend([0, 0b001, 0b110].map(|lacks| Step::Make(Made { rank, id, taken, counted, lacks })));
+                }
             }
         }
-        steps.extend(state.made.iter().copied().map(Step::Hear));
+        for favour in [Favour::None, Favour::AtWork, Favour::FirstHand] {
+            steps.extend(state.made.iter().map(|&made| Step::Hear(made, favour)));
+        }
     }
 
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
@@ -120,7 +155,7 @@ impl Model for Choosing {
         match step {
             Step::Tick { count } => state.counts.push(count),
             Step::Make(made) => state.made.insert(state.made.partition_point(|&other| other < made), made),
-            Step::Hear(made) => _ = state.hear(made, last.now(), self.rule),
+            Step::Hear(made, favour) => _ = state.hear(made, favour, last.now(), self.rule),
         }
         Some(state)
     }
@@ -144,37 +179,71 @@ impl Model for Choosing {
     }
 }
 
-#[test]
-fn the_choice_holds_among_three_hosts() {
-    let checker =
-        Choosing { hosts: 3, steps: 4, frames: 3, rule: Heard::yields_to }.checker().threads(2).spawn_bfs().join();
+const SMALL: Choosing =
+    Choosing { hosts: 2, steps: 3, frames: 2, changes: Changes::News, is_calm: false, rule: Heard::yields_to };
+
+fn assert_holds(choosing: Choosing) {
+    let checker = choosing.checker().threads(2).spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
+}
+
+fn assert_breaks(choosing: Choosing, property: &'static str) {
+    let checker = choosing.checker().finish_when(HasDiscoveries::AllOf([property].into()));
+    println!("{property}: {:?}", checker.spawn_bfs().join().assert_any_discovery(property).into_actions());
+}
+
+#[test]
+fn the_choice_holds_among_three_hosts() {
+    assert_holds(Choosing { hosts: 3, steps: 4, frames: 3, ..SMALL });
+}
+
+#[test]
+fn the_choice_holds_between_two_hosts_of_a_calm_scope() {
+    for changes in [Changes::News, Changes::Moves] {
+        assert_holds(Choosing { steps: 4, changes, is_calm: true, ..SMALL });
+    }
+}
+
+#[test]
+fn dates_alone_lose_a_move_in_a_calm_scope() {
+    let rule: Rule = |held, new, favour, late| {
+        let frame = Arc::new(Frame { moves: held.frame.moves, ..Frame::clone(&new.frame) });
+        held.yields_to(&Heard { frame, ..new.clone() }, favour, late)
+    };
+    assert_breaks(Choosing { changes: Changes::Moves, is_calm: true, rule, ..SMALL }, NO_GOING_BACK);
 }
 
 #[test]
 fn each_flaw_breaks_its_property() {
     let flaws: [(Rule, _); 6] = [
         // Whoever spoke last wins.
-        (|held, new, _| new.frame != held.frame, NO_GOING_BACK),
+        (|held, new, _, _| new.frame != held.frame, NO_GOING_BACK),
         // A host's frames are never overtaken.
         (
-            |held, new, late| new.host == held.host && new.frame != held.frame || held.yields_to(new, late),
+            |held, new, favour, late| {
+                new.host == held.host && new.frame != held.frame || held.yields_to(new, favour, late)
+            },
             NO_GOING_BACK,
         ),
         // More news always wins.
-        (|held, new, late| new.frame.news > held.frame.news || held.yields_to(new, late), NO_LOSS),
+        (|held, new, favour, late| new.frame.news > held.frame.news || held.yields_to(new, favour, late), NO_LOSS),
         // Gateways are only counted.
-        (|held, new, late| new.frame.missing < held.frame.missing || held.yields_to(new, late), NO_LOSS),
+        (
+            |held, new, favour, late| new.frame.missing < held.frame.missing || held.yields_to(new, favour, late),
+            NO_LOSS,
+        ),
         // Any other host wins a tie.
-        (|held, new, late| new.host != held.host && new.frame == held.frame || held.yields_to(new, late), SETTLES),
+        (
+            |held, new, favour, late| {
+                new.host != held.host && new.frame == held.frame || held.yields_to(new, favour, late)
+            },
+            SETTLES,
+        ),
         // Nothing is ever late.
-        (|held, new, _| held.yields_to(new, Instant::LONG_AGO), FRESHER_WINS),
+        (|held, new, favour, _| held.yields_to(new, favour, Instant::LONG_AGO), FRESHER_WINS),
     ];
     for (rule, property) in flaws {
-        let checker = Choosing { hosts: 2, steps: 3, frames: 2, rule }
-            .checker()
-            .finish_when(HasDiscoveries::AllOf([property].into()));
-        println!("{property}: {:?}", checker.spawn_bfs().join().assert_any_discovery(property).into_actions());
+        assert_breaks(Choosing { rule, ..SMALL }, property);
     }
 }
