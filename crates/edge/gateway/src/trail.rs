@@ -1,4 +1,4 @@
-//! The values that a leased output has lately left. It returns to none on readings older than those that made it leave.
+//! The values that an output has lately left. It returns to none on readings older than those that made it leave.
 //!
 //! An answer is known to have no older reading in two cases: all its readings were taken after the change, or it has come by the
 //! same [route](poletop_protocol::Frame::route). Any other may lack a reading that the device has already been given. The output then keeps

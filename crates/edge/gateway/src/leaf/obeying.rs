@@ -147,8 +147,12 @@ impl Obedience {
             }
             let last_moment = basis.expires - REPEAT;
             let is_for_want_of_a_gateway = basis.missing < frame.missing || !is_whole;
+            let is_leased = matches!(output.kind, OutputKind::Leased { .. });
+            // Between two commands that are declared `hold`, `asking` has a stricter guard.
+            let was_leased = devices.outputs.port(port).last.as_ref().is_some_and(|last| last.lease.is_some());
             let step = Step::of(&command, devices.outputs.port(port), is_for_want_of_a_gateway)
-                .filter(|_| matches!(output.kind, OutputKind::Leased { .. }));
+                .filter(|&step| is_leased || step != Step::Failsafe);
+            let guarded = step.filter(|_| is_leased || was_leased);
             let is_short = basis.missing < frame.missing && frame.partial.has(place) && is_a_change;
             let hopes_until = match command {
                 Command::Failsafe if is_for_want_of_a_gateway => basis.expires - BLINK,
@@ -162,11 +166,11 @@ impl Obedience {
                 outcome.is_put_off = true;
                 out.wake_by(wait_until);
             } else if let Some(replaced) =
-                step.and_then(|it| devices.outputs.port(port).trail.goes_back(it, route, frame.oldest))
+                guarded.and_then(|it| devices.outputs.port(port).trail.goes_back(it, route, frame.oldest))
             {
                 awaits = awaits.into_iter().chain([replaced]).min();
                 outcome.goes_back = true;
-            } else if let Some(changed) = step
+            } else if let Some(changed) = guarded
                 .filter(|_| floor < grant.revision && out.now < last_moment)
                 .and_then(|it| devices.outputs.port(port).trail.nearly_goes_back(it, frame.oldest))
             {
@@ -178,13 +182,13 @@ impl Obedience {
                 outcome.is_put_off = true;
                 out.wake_by(hopes_until);
             } else if devices.outputs.admit(port, &grant, out.now) {
-                if let Some(step) = step {
-                    devices.outputs.trail(port).follow(step, route, out.now);
-                }
                 let version = match output.kind {
                     OutputKind::State(_) => devices.states.obey(output, &command, evidence, out).then_some(0),
                     _ => devices.outputs.obey(port, &output.kind, &command, &grant, out),
                 };
+                if let Some(step) = step.filter(|_| is_leased || version.is_some()) {
+                    devices.outputs.trail(port).follow(step, route, out.now);
+                }
                 let needed = match output.kind {
                     OutputKind::State(_) => devices.states.awaits(output),
                     OutputKind::Hold { .. } => devices.outputs.port(port).asking.awaits(),

@@ -242,6 +242,26 @@ fn a_gateway_that_is_called_under_a_plan_which_it_has_yet_to_get_says_so_while_a
     assert_eq!(rig.hosts[0].lacked, None);
 }
 
+#[test]
+fn a_new_plan_that_changes_an_outputs_kind_does_not_take_it_back_on_older_readings() {
+    let [leased, held] = [leased("limit", 1.5), output("limit", OutputKind::Hold { reads_optional: false })];
+    for (before, after) in [(held.clone(), leased.clone()), (leased, held)] {
+        let mut rig = Rig::new(Plan::new(1, [before]));
+        for value in [9.0, 8.0] {
+            rig.wait(TICK * 2);
+            rig.answer(0, [set(value)]);
+        }
+        let changed = rig.now;
+        rig.wait(TICK);
+        rig.deploy(Plan::new(2, [after]));
+        rig.answer(0, Answer { age: rig.now - changed + TICK, ..[set(9.0)].into() });
+        rig.wait(TICK);
+        assert_eq!(rig.written(), [(9.0, Rule), (8.0, Rule)]);
+        rig.answer(0, [set(9.0)]);
+        assert_eq!(rig.written().pop(), Some((9.0, Rule)));
+    }
+}
+
 /// The readings are 1.1 s old when they come, as on harsh links, and the value truly returns.
 #[test]
 #[should_panic(expected = "it failed safe")]

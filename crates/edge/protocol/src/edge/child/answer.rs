@@ -15,7 +15,10 @@ impl Child {
                 && new.frame.fullness_beside(fuller).is_ge()
         };
         self.fuller.as_deref().is_some_and(renews)
-            || self.answer.as_ref().is_none_or(|held| held.yields_to(new, Favour::None, post.now() - self.schedule(post).late))
+            || self
+                .answer
+                .as_ref()
+                .is_none_or(|held| held.yields_to(new, Favour::None, post.now() - self.schedule(post).late))
     }
 
     /// Holds an answer that [`Child::hear`] has given.
