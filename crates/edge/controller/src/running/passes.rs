@@ -29,8 +29,10 @@ impl Running {
     pub(super) fn consider(&mut self, answer: Heard, out: &mut Outside) {
         let Some(mut computation) = self.take_computation(out) else { return };
         self.adopt_choices(&answer.frame, &mut computation, out.now);
-        if let Some(parent) = self.parent.as_mut().filter(|_| computation.can_join(&answer.frame)) {
-            parent.take(answer);
+        match &mut self.parent {
+            Some(parent) if computation.can_join(&answer.frame) => parent.take(answer),
+            Some(parent) => parent.refuse(&answer),
+            None => {}
         }
         self.computation = Some(computation);
     }

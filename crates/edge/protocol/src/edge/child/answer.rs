@@ -1,6 +1,6 @@
 //! Which answer a child holds, and how it asks for a younger one.
 
-use super::Child;
+use super::{Child, Unechoed};
 use crate::edge::{Favour, Heard, Post};
 use crate::timing::{LEASE, TICK};
 use crate::{Frame, Instant};
@@ -29,6 +29,14 @@ impl Child {
         let held = self.answer.take().map(|held| held.frame).filter(|held| held.missing < answer.frame.missing);
         self.fuller = held.or(self.fuller.take().filter(|fuller| fuller.missing < answer.frame.missing));
         self.answer = Some(answer);
+    }
+
+    /// It cannot use this answer, which is to a twin's frame. Its host answers its own if that is sent urgently.
+    pub fn refuse(&mut self, answer: &Heard) {
+        if answer.rank == self.chosen && self.sent.is_some() && !self.is_retiring {
+            let since = self.sent_at();
+            self.unechoed.get_or_insert(Unechoed { since, next_try: since + TICK });
+        }
     }
 
     /// The answer that is held, however old it is.

@@ -57,10 +57,14 @@ impl Child {
         if rank == self.chosen {
             self.echoed = self.echoed.max(sent);
         } else if is_first && has_failed || is_better && now <= sent + schedule.patience {
-            // The new host may not have been sent the later notes. It must be told, once a better one has had time to echo too.
-            (self.chosen, self.echoed) = (rank, self.sent_at());
-            self.owed = self.owed.min(now + schedule.trip / 2);
+            // A better one may yet echo too.
+            self.choose(rank, now + schedule.trip / 2);
         }
+    }
+
+    /// The new host is to be told by then. It may not have been sent the last notes, so it owes no echo.
+    pub(super) fn choose(&mut self, rank: usize, told_by: Instant) {
+        (self.chosen, self.echoed, self.owed) = (rank, self.sent_at(), self.owed.min(told_by));
     }
 
     /// The host that it counts on.
