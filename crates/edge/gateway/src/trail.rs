@@ -66,14 +66,14 @@ impl Route {
 }
 
 impl Trail {
-    /// When the output last left this, if some of the answer's readings were taken before then, and another route made that
-    /// change or any since.
+    /// If some of the answer's readings were taken before the output left this, and another route made that change or any
+    /// since: when it last changed. Readings from after then may take it anywhere, so it need ask only once.
     pub fn goes_back(&self, step: Step, route: Route, oldest: Instant) -> Option<Instant> {
         self.last.filter(|&last| last != step)?;
         let may_be_it = |left: &Left| left.step.map_or(step != Step::Failsafe, |left| left == step);
         let since = &self.left[self.left.iter().rposition(may_be_it)?..];
         let may_be_older = oldest <= since[0].at && since.iter().any(|left| !route.follows(left.route));
-        may_be_older.then_some(since[0].at)
+        since.last().filter(|_| may_be_older).map(|left| left.at)
     }
 
     /// When the output last changed, if this would undo most of that on readings that may be older. Two plans' answers cannot

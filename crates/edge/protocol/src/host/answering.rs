@@ -88,9 +88,11 @@ impl Host {
 
     /// Asks every child that counts on it for readings that were all taken after this. It looks at each only if that is a new time.
     pub fn await_readings(&mut self, after: Instant, now: Instant) {
-        if after <= self.awaits + TICK / 20 || now - after >= LEASE {
+        if after <= self.awaits || now - after >= LEASE {
             return;
         }
+        // The same time seems a little later in some notes than in others, and those must be served too.
+        let after = after + TICK / 20;
         self.awaits = after;
         for caller in &mut self.callers {
             if let Some(held) = self.table.held(caller.place).filter(|_| caller.has_chosen_us(now)) {

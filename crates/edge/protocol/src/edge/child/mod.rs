@@ -221,8 +221,9 @@ impl Child {
         let is_no_worse =
             |new: &Frame, held: &Frame| new.fullness_beside(held).is_ge() && new.oldest + 2 * TICK >= held.oldest;
         let is_as_good = held.is_none_or(|held| new.as_ref().is_some_and(|new| is_no_worse(&new.frame, &held.frame)));
-        if let Some(better) = held.filter(|_| rank == self.chosen && !is_as_good && new.is_some()) {
-            self.choose(better.rank, now);
+        let is_fuller = |held: &&Heard| new.as_ref().is_some_and(|new| new.frame.missing > held.frame.missing);
+        if let Some(fuller) = held.filter(|_| rank == self.chosen).filter(is_fuller) {
+            self.choose(fuller.rank, now);
         } else if let Some(echo) = down.echo.filter(|_| is_as_good) {
             self.hear_echo(rank, echo, &schedule, post);
         }
