@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use poletop_plan::NodeId;
 
-use crate::timing::TICK;
+use crate::timing::{SOONEST, TICK};
 use crate::{Frame, Instant, Remote};
 
 /// A frame, and the start of the host that made it.
@@ -54,9 +54,14 @@ impl Heard {
             // The same readings look a little younger by one way than by another.
             return frame.oldest > held.oldest + TICK / 2;
         }
-        // Moves are not worth much of a lease.
+        // Moves are not worth much of a lease, nor leaving a better host that is about to send them too.
+        let is_followed = self.rank < new.rank && new.came - self.came < SOONEST;
         let are_of_an_age = frame.oldest.max(held.oldest) - frame.oldest.min(held.oldest) < 2 * TICK;
-        let moves = if are_of_an_age { frame.moves_beside(held) } else { Ordering::Equal };
+        let moves = match frame.moves_beside(held) {
+            Ordering::Greater if is_followed => Ordering::Equal,
+            moves if are_of_an_age => moves,
+            _ => Ordering::Equal,
+        };
         // Counts fall when a node restarts. But readings that were all taken after a change cannot have missed it.
         let changes = match frame.news.cmp(&held.news).then(moves) {
             Ordering::Less if frame.oldest > self.came => Ordering::Equal,

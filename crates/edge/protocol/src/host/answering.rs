@@ -23,7 +23,8 @@ impl Host {
             place.answer = answer;
             let (wants, is_its_own) = (&place.wants, now - place.sent_news < self.rhythm.linger + TICK);
             let news = has_news.then_some(News { wants, is_its_own, is_first: now < self.first_until });
-            let is_an_orphan = is_best && held.is_some() || self.table.heard_directly(at).is_some();
+            let is_an_orphan =
+                is_best && held.is_some() || !place.is_gateway && self.table.heard_directly(at).is_some();
             for (rank, caller) in self.callers[place.callers.clone()].iter_mut().enumerate() {
                 // Every host tells those of the child's that are at work. Each of the others is told by one, which
                 // is its own board if that is a host here too.

@@ -64,7 +64,13 @@ impl Child {
 
     /// The new host is to be told by then. It may not have been sent the last notes, so it owes no echo.
     pub(super) fn choose(&mut self, rank: usize, told_by: Instant) {
-        (self.chosen, self.echoed, self.owed) = (rank, self.sent_at(), self.owed.min(told_by));
+        (self.chosen, self.echoed, self.told_by) = (rank, self.sent_at(), told_by);
+    }
+
+    /// When its host must be sent a note, to learn of new bands or that it is chosen.
+    pub(super) fn owed(&self) -> Instant {
+        let has_changed = self.notes.front().is_some_and(|last| last.chosen != self.chosen);
+        if has_changed { self.owed.min(self.told_by) } else { self.owed }
     }
 
     /// The host that it counts on.

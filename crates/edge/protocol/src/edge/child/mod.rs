@@ -39,6 +39,7 @@ pub struct Stranger;
 #[derive(Clone, Copy)]
 struct Sent {
     at: Instant,
+    chosen: usize,
     /// Its own host has until then before any other may take its place. For an urgent note there is no time to give.
     echo_due: Instant,
 }
@@ -68,6 +69,8 @@ pub struct Child {
     hosts: Vec<NodeId>,
     /// The rank of the best host that has echoed its latest frames.
     chosen: usize,
+    /// When that host is to be told so, unless the last note did.
+    told_by: Instant,
     /// When the last note that it has echoed was sent.
     echoed: Instant,
     /// When the hosts before it were last sent a frame.
@@ -109,7 +112,7 @@ pub struct Child {
     moved: Instant,
 
     banding: Banding,
-    /// When its host must be sent a note, to learn of new bands or that it is chosen.
+    /// When its host must be sent a note, to learn of new bands.
     owed: Instant,
     awaiting: Awaiting,
     news: NewsTokens,
@@ -130,6 +133,7 @@ impl Child {
             moved: Instant::LONG_AGO,
             hosts,
             chosen: 0,
+            told_by: Instant::NEVER,
             echoed: Instant::LONG_AGO,
             tried_better: Instant::LONG_AGO,
             rhythm: None,

@@ -109,7 +109,11 @@ impl Child {
             self.due = self.due.min(promised);
         }
         self.notes.retain(|note| now - note.at < LEASE);
-        self.notes.push_front(Sent { at: now, echo_due: if kind == Kind::Urgent { now } else { echo_due } });
+        self.notes.push_front(Sent {
+            at: now,
+            chosen: self.chosen,
+            echo_due: if kind == Kind::Urgent { now } else { echo_due },
+        });
         (self.sent, self.number) = (Some(frame.clone()), self.number.wrapping_add(1));
         (self.change, self.owed) = (Change::None, Instant::NEVER);
         self.answered = if self.is_retiring { now } else { self.answered.min(now) };

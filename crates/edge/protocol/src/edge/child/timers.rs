@@ -85,7 +85,7 @@ impl Child {
             // News that has no token is left to the first host.
             Timer::Move if self.is_passing_news_on && !self.is_retiring && self.sent.is_none() => None,
             Timer::Move if self.change != Change::None => Some(free),
-            Timer::Move => Some(self.owed.max(free).max(self.moved + SOONEST)),
+            Timer::Move => Some(self.owed().max(free).max(self.moved + SOONEST)),
             Timer::Awaited => {
                 let has_come = Awaiting::is_served_by(self.awaited(), self.sent.as_ref()?.oldest, frame.oldest);
                 (has_come || self.awaiting.is_untold()).then_some(affordable)
