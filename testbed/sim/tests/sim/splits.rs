@@ -133,10 +133,8 @@ fn most_of_the_slowest_failovers_take_under_a_second() {
     assert!(late <= 22, "{late} of 60 were late");
 }
 
-/// A reading waits a little over a second to be in the setpoints.
 #[test]
-#[should_panic(expected = "waited 1.")]
-fn known_issue_t07_the_slowest_failovers_take_under_a_second() {
+fn the_slowest_failovers_take_under_a_second() {
     Stage::village("probe", 10.0).draws(80).for_each(hosts_are_cut_off_from_the_reserve);
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Instant;
 use crate::budget::Budget;
-use crate::timing::{LATE, LEASE, LEAST_LIMIT, PACE, SHORTEST_TIMEOUT, TICK};
+use crate::timing::{LATE, LEASE, LEAST_LIMIT, PACE, SHORTEST_TIMEOUT, SOONEST, TICK};
 
 /// Each sends news to every host, or to every child.
 pub type NewsTokens = Budget<4, 1_500>;
@@ -96,7 +96,9 @@ impl Rhythm {
         });
         // A gateway on a worse link than the best sends between the beats too.
         let renewal = lowest.map(|(rhythm, hop)| rhythm.of_child(hop, Duration::ZERO).renewal).max();
-        Rhythm { late, beat: renewal.unwrap_or_default().saturating_sub(TICK + depth / 2).max(TICK), ..root }
+        // A dead host shows only when the wave reaches it, and another may be dead on the next level.
+        let spare = TICK + depth / 2 + if descent.is_zero() { Duration::ZERO } else { SOONEST };
+        Rhythm { late, beat: renewal.unwrap_or_default().saturating_sub(spare).max(TICK), ..root }
     }
 
     /// For a child that is `hop` away, and `descent` from its own farthest gateway.

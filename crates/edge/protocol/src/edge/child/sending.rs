@@ -129,7 +129,7 @@ impl Child {
         let up = Up { number: self.number, kind, is_chosen, due_in };
         let mut note = Note::new(self.channel, Header::Up(up), frame);
         self.banding.write(&mut note);
-        let asks = u8::from(self.awaiting.is_untold());
+        let asks = u8::from(self.role == Role::Gateway && self.awaiting.is_untold());
         self.awaiting.write(&mut note, self.answers_oldest(), now);
         self.flying.extend((kind != Kind::Reply).then_some(now));
         let copies = if kind == Kind::Reply { 1 } else { self.schedule(post).copies(self.hosts.len()).max(1 + asks) };
