@@ -48,7 +48,7 @@ impl Pass {
         let fresher = schedule.worth_from(self.oldest - last.oldest).map(|age| last.oldest + age - schedule.trip * 2);
         let on_the_way = (self.oldest >= last.oldest + TICK / 4).then_some(next_note);
         let times =
-            [has_come.then_some(last.at), fresher, on_the_way, (self.stir != last.stir).then_some(last.at + PACE)];
+            [has_come.then_some(last.at), fresher, on_the_way, (self.stir != last.stir).then_some(last.at + TICK)];
         times.into_iter().flatten().min().map_or(Instant::NEVER, |time| time.max(last.at + TICK / 4))
     }
 }
