@@ -15,6 +15,9 @@ use crate::below::Kind;
 use crate::replay::{Pasts, restarted_at, watched_until};
 use crate::{Computation, Coverage, Node, Received, View};
 
+/// What a part's own news counts for in its answers. A twin that lacks some cannot make up for it with that of other branches.
+const OWN_NEWS: u32 = 1 << 10;
+
 /// An answer of the parent, or none, with the views that make one cut with it.
 #[derive(Clone)]
 pub struct Joined {
@@ -145,8 +148,8 @@ impl Computation {
             };
             let (missing, unreached) = (with_own(|it| it.missing), with_own(|it| it.unreached));
             coverage = Coverage { missing, unreached, ..coverage.and(own.coverage) };
-            // Other branches' news must not make up for any that this view lacks.
-            (oldest, news, moves) = (oldest.min(own.oldest), own.news, moves.wrapping_add(own.moves));
+            news = news.wrapping_add(own.news.wrapping_mul(if parent.is_some() { OWN_NEWS } else { 1 }));
+            (oldest, moves) = (oldest.min(own.oldest), moves.wrapping_add(own.moves));
         }
         // The parent's age covers these too, but our own knowledge does not rest on its word.
         oldest = views_up().map(|view| view.oldest).fold(oldest, Instant::min);

@@ -39,8 +39,8 @@ pub struct Frame {
     /// If its past reaches back beyond the start of any gateway behind it: the latest such start. That gateway shows its
     /// readings as missing until then, though they may have counted.
     pub restarted: Option<Since>,
-    /// The sum of the gateways' counts of news. Of two hosts' frames, the one with more has seen more. An answer
-    /// counts only the gateways below the last part that added readings to it.
+    /// The sum of the gateways' counts of news. Of two hosts' frames, the one with more has seen more. In an answer,
+    /// those below a part that added readings to it count for far more.
     pub news: u32,
     /// The same for moves. It wraps. In a calm scope a move changes no date, so nothing else tells which frame has it.
     pub moves: u16,
