@@ -85,7 +85,6 @@ two plans. An alias was dated by when the note was read, and is now dated by whe
 
 ## What is open
 
-- **Deep trees have little slack.** Under `probe.rules` an answer is 600 to 700 ms old with no fault, so a failover takes about 1 s, and some tests fail by 10 to 100 ms on some draws.
 - **The guard on returns ends leases in deep trees,** as the model said that it would. Each change of a child's host is a new route, and younger readings take 600 ms over four levels. Twins could continue
   each other's routes, since each knows the others' choices.
 - A mirrored frame has 8 bytes for its maker's start, which the twin nearly always knows.

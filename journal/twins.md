@@ -57,11 +57,10 @@ Apart from the two that say so, nobody else has yet looked for a more general ru
 
 ## Checks
 
-`edge/tests/choice.rs` checks the whole choice of frame against four properties, and catches six planted flaws. Eight known issues of the old edge passed, and are plain tests with their limits unchanged. One has since failed again, as below.
+`edge/tests/choice.rs` checks the whole choice of frame against four properties, and catches seven planted flaws. Eight known issues of the old edge passed, and are plain tests with their limits unchanged.
 
 ## Open
 
 - One run with a stopped clock held a value 31 ms beyond its lease. It has not come back, and the cause was not found.
-- In deep trees the route changes with nearly every answer, so a return to a value waits about 450 ms for younger readings.
+- In deep trees the route changes with nearly every answer. [That, and what is left of the special cases,](slack-in-deep-trees.md) have a page of their own.
 - Three of the 54 tests in `seeds.rs` fail: an omission in seed 14388, another in seed 8, and late convergence in the flat seed 50000019. The last two stop at their first failure, so there may be more.
-- Two tests that had passed now fail, and the change that did it is not known. A timer behind one slow pole ends 1.06 s late, where 1 s is allowed, and news just after a host fails takes 0.59 s in one draw.

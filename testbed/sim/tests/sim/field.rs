@@ -46,7 +46,9 @@ fn wrong_bands_cost_traffic_or_time_and_no_promise() {
         (stage.0.wrong_bands, stage.0.devices.noise_pu, stage.0.seed) = (wrong_bands, noise_pu, seed);
         let outcome = stage.play();
         outcome.assert_no_failsafe();
-        outcome.record.run.usage.values().map(|usage| usage.traffic.packets_out).sum::<u64>()
+        let between_controllers = outcome.record.run.usage.values().map(|usage| usage.traffic.packets_out);
+        let with_gateways = outcome.record.plant.field.traffic.values().map(|it| it.packets_in + it.packets_out);
+        between_controllers.chain(with_gateways).sum::<u64>()
     };
     for seed in 1..=3 {
         let [wide, right, narrow, _] =
