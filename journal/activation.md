@@ -44,6 +44,11 @@ Simulated, with 240 controllers on standard links, one run each. Times are from 
 
 Each controller syncs one more file for a change. While any site has fewer than two living hosts, each change that reaches it takes 2 s longer, at all of its sites.
 
+It is more code, not less: about 1,400 lines came, and 650 went.
+
+Of 450 seeds from 20, 30 and 50 million, 8 failed before and 8 with the first version. Of 400 new seeds from 21.2 and 31.2 million, 2 failed with the last, both by late convergence.
+One of those, 31205039, has 96 poles on harsh links. Five draws of its first half minute had 840 to 1,150 inverter-seconds of fail-safe, against 2,300 to 2,900 with the first twins.
+
 ## What went
 
 The frame's straggler flag and the receipt's flag for it, the rollout's three states and its wait for a leader, the message `InUse`, old plans on controllers' and gateways' disks, and the rules for keeping those while cut off.
