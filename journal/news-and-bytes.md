@@ -33,6 +33,7 @@ The time of 0 ms is the testbed's: there a gateway reaches every controller with
 
 `news_is_as_quick_just_after_a_host_has_failed` failed on 3 draws of 16, by up to 0.67 s. A host that took over had no bands from its parent, and dealt its gateways bands with no threshold in them. For half a second a crossing
 was then only a move. The host now goes on with the mirrored bands, but that alone left the failures at 3 of 16. They fell to none once a part's news also counted as news at its parent, though no gateway had counted it.
+A later build failed one draw of 8 in another way, with fail-safes a second after a host was cut off. That was not traced.
 
 ## A crowded parent
 
@@ -49,6 +50,8 @@ The test allows 4.7 frames a second from each child. Draws differ by over 1, mos
 | A twin on one of the parent's boards is told by that board. | 4.8, of 8 |
 | An aggregator that falls out of use does not count itself as called. | 4.6, of 8 |
 | Twins learn when a child has grown calm, and so do not all call it. | **4.3**, of 8 |
+
+Later fixes for timers send more frames while younger readings are awaited, as they are just after a start: 11 a second from each child. The mean is now 4.6, and **only 7 draws of 12 pass.**
 
 ## Storms
 
