@@ -145,25 +145,26 @@ fn a_pole_whose_clock_stands_still_for_a_moment_costs_no_failsafe() {
     }
 }
 
-/// The words of each miss of promise 1, in some still minutes with no fault and harsh links on both hops.
-fn misses_on_harsh_links(stage: Stage) -> impl Iterator<Item = String> {
-    misses(stage, Conditions::HARSH, 40)
-}
-
-fn misses(mut stage: Stage, links: Conditions, draws: u64) -> impl Iterator<Item = String> {
+/// Readings stand still, nothing fails, and both hops have these links.
+fn still_draws(
+    mut stage: Stage,
+    links: Conditions,
+    draws: u64,
+) -> impl Iterator<Item = (poletop_record::Record, poletop_verify::Verdict)> {
     (stage.0.links, stage.0.device_links) = (links, links);
     stage.0.add(seconds(0.0), Happening::Plant(PlantEvent::Freeze { lasting: None }));
-    stage.draws(draws).flat_map(|Stage(scenario)| {
-        let verdict = poletop_verify::verify(&crate::outcome::simulate(&scenario, Default::default()).unwrap());
-        verdict.examples.into_iter().map(|violation| violation.what)
+    stage.draws(draws).map(|Stage(scenario)| {
+        let record = crate::outcome::simulate(&scenario, Default::default()).unwrap();
+        let verdict = poletop_verify::verify(&record);
+        (record, verdict)
     })
 }
 
 #[test]
 #[should_panic(expected = "(failsafe) until")]
 fn known_issue_t03_only_a_long_burst_of_loss_ends_a_lease_on_harsh_links() {
-    let mut misses = misses(Stage::village("probe", 60.0), Conditions::HARSH, 120);
-    assert_eq!(misses.find(|it| it.contains("(failsafe) until")), None);
+    let mut misses = still_draws(Stage::village("probe", 60.0), Conditions::HARSH, 120).flat_map(|it| it.1.examples);
+    assert_eq!(misses.find(|it| it.what.contains("(failsafe) until")), None);
 }
 
 /// The program can do without some readings, and each inverter's limit depends on all of them.
@@ -173,19 +174,34 @@ fn backstop(length: f64) -> Stage {
     stage
 }
 
-fn is_of_a_short_value(miss: &str) -> bool {
-    miss.contains("(rule) until") || miss.contains("and with these readings")
+/// Runs of loss may excuse a short value or a fail-safe, but together for no more time than the benchmark allows on harsh links.
+fn assert_no_value_is_short(links: Conditions, draws: u64) {
+    let (mut wrong_s, mut all_s) = (0.0, 0.0);
+    for (record, verdict) in still_draws(backstop(60.0), links, draws) {
+        assert_eq!(verdict.violations.omission, 0, "{verdict}");
+        assert_eq!(verdict.examples.iter().find(|it| it.what.contains("(rule) until")), None);
+        let (from, end) = (record.run.zero + seconds(5.0), record.run.end);
+        for writes in record.plant.writes["limit"].values() {
+            let mut held_s = std::collections::BTreeMap::new();
+            for (write, until) in writes.iter().zip(writes.iter().skip(1).map(|it| it.at).chain([end])) {
+                *held_s.entry(write.value).or_insert(0.0) += (until.max(from) - write.at.max(from)).as_secs_f64();
+            }
+            all_s += (end - from).as_secs_f64();
+            wrong_s += (end - from).as_secs_f64() - held_s.into_values().fold(0.0, f64::max);
+        }
+    }
+    assert!(wrong_s < 0.0025 * all_s, "{wrong_s} of {all_s} inverter-seconds");
 }
 
 #[test]
 fn no_value_is_computed_without_a_living_gateway_on_harsh_links() {
-    assert_eq!(misses_on_harsh_links(backstop(60.0)).find(|it| is_of_a_short_value(it)), None);
+    assert_no_value_is_short(Conditions::HARSH, 40);
 }
 
 #[test]
 fn no_value_is_computed_without_a_living_gateway_on_quick_links_that_lose_runs_of_packets() {
     let links = Conditions { loss: 0.1, burst: 3.0, ..Conditions::STANDARD };
-    assert_eq!(misses(backstop(60.0), links, 6).find(|it| is_of_a_short_value(it)), None);
+    assert_no_value_is_short(links, 6);
 }
 
 /// What another gateway's inverter is given, and when, after this has befallen one gateway at 6 s.
@@ -204,7 +220,10 @@ fn a_gateway_that_is_heard_but_late_is_done_without_as_a_dead_one_is() {
     for links in [Conditions::STANDARD, Conditions::HARSH] {
         let late = Fault::Links(ConditionsChange { delay_ms: Some(1_700.0), ..Default::default() });
         let (late, without) = (writes_beside(late, links), writes_beside(KILL, links).last().unwrap().1);
-        assert!(matches!(late[..], [(Source::Rule, value, at)] if value == without && at < 8.0), "{late:?}");
+        assert!(
+            matches!(late[..], [(Source::Rule, value, at)] if value == without && (6.5..8.0).contains(&at)),
+            "{late:?}"
+        );
     }
 }
 

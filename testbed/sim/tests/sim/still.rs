@@ -108,6 +108,17 @@ fn harsh_links_to_gateways_seldom_end_a_lease() {
     assert!(share < RUNS_OF_LOSS, "{share}");
 }
 
+/// An answer is 1.5 s old when it comes, so a lost note cannot be asked for again. Without repeats the share is 0.1 or more.
+#[test]
+fn meters_that_measure_once_a_second_seldom_end_a_lease_on_harsh_links() {
+    let share = share_in_failsafe(1, |mut stage| {
+        (stage.0.device_links, stage.0.gateways.has_one_radio) = (Conditions::HARSH, true);
+        stage.0.devices.measure_every = seconds(1.0);
+        stage
+    });
+    assert!(share < 0.07, "{share}");
+}
+
 /// A pole has few gateways here, so its edges are brisk.
 #[test]
 fn a_feeder_of_small_poles_hardly_ever_ends_a_lease_on_harsh_links() {

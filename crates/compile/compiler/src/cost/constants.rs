@@ -11,7 +11,7 @@ pub const SENDS_PER_S: f64 = 5.6;
 pub const HARSH_SENDS_PER_S: f64 = 8.0;
 /// The most that a child's tokens let it send to one host, that a host's let it send back, and that a host mirrors of it.
 pub const MOST_UP_PER_S: f64 = 13.5;
-pub const MOST_DOWN_PER_S: f64 = 30.0;
+pub const MOST_DOWN_PER_S: f64 = 35.0;
 pub const MOST_MIRRORED_PER_S: f64 = 13.5;
 /// What every board's ceiling allows for check-ins, requests for permits and word of slices.
 pub const UPKEEP_BYTES_PER_S: f64 = 3_000.0;
