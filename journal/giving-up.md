@@ -19,6 +19,7 @@ A dark gateway still costs its neighbours nothing, since the beat leaves about h
 | The judge knows that an area with one controller has no standby. | Four seeds, three of them among the old edge's ten. | They pass. A second reader narrowed it twice: a partition excuses only readings on its other side, and a death only the dead controller's. |
 | A part does without its parent no sooner than at 1.5 s. | One gateway's round trip was measured at over a second, and its pole refused good answers for 5 s. | That seed passes. |
 | While readings are awaited, each frame that is nearly young enough goes too. | A timer behind one slow pole ended late everywhere: the slow pole's gateways ask for a later time, and only the latest was served. | In 96 draws the median lateness fell from 0.80 to 0.61 s, and the worst from 1.46 to 0.88 s. Other changes came in between. |
+| An answer that lacks more gateways changes an output only at the last moment of its lease. | A host that was cut off answered its gateways with the little that it heard. They obeyed before any twin had been asked, and the guard on returns then kept the wrong value. | `no_total_is_short_for_one_host_that_is_cut_off` failed in 3 of 5 draws, and then in none of 10. Two seeds failed in 4 of 10 draws, and then in 1. |
 
 The field in mirrors was reviewed before it went in. The form with no field has each twin mirror whatever is much fresher than the last mirror. We did not build it, since on slow links every twin would mirror most frames.
 
@@ -33,7 +34,32 @@ The field in mirrors was reviewed before it went in. The form with no field has 
 With meters that measure once a second and harsh links to gateways, an answer is 1.5 s old with no fault. A fade of half a second then ends a lease, where it used to give a short value.
 Ten of the 13 failures in 300 flat seeds were such, and all 13 were fail-safes.
 
+So where a round trip is over 150 ms, the notes that a lease hangs on are now repeated 40 ms apart. In 9 of 16 traced relapses a gateway had lost 8 to 17 answers in a row, and had had time to ask only twice.
+The repeats and the last-moment rule were both reviewed. These are 40 seeds that had failed, in two new draws each. The rules were tuned on them.
+
+| each with those above it | draws that failed |
+| --- | --- |
+| before | 44 |
+| An urgent frame is answered three times. A late, full answer may replace one that lacks more. | 34 |
+| So is an answer that comes just before a lapse. A measurement no longer waits a tick behind an urgent frame. | 31 |
+| A slow meter's measurement goes up to five times. | 25 |
+| Repeats have tokens of their own, where they had used those for calls. Only the seeds that still failed were run. | 19 |
+
+With such meters, harsh links and two levels, the time in fail-safe is 10 to 13% without repeats (4 draws), and 1.6 to 4.3% with them (8 draws).
+
+## A child that no output can do without
+
+The model gives such a child up only by the lease, which needs a flag from the compiler. We tried its best case by giving *every* child up only by the lease, under a program whose readings are all required.
+In the last case above that gave 3.2% in fail-safe, against 2.5%, as means of 8 draws. So the flag was not built. A child that is heard now keeps its frame for the lease anyway, and a gateway puts off a fail-safe until its lease ends.
+
+## Values that outlasted their lease
+
+Five seeds held a value 10 to 184 ms too long, each after a controller's clock had stood still. In four, a datagram to it was then held up for longer than the pause, which is [the known limit](bugs/n-clock-that-stands-still.md):
+by a slow link (31201124, 21205214, 41202220), or in a slow board's own queue (70000026). Seed 31201476 has the same faults, and was not traced. Nor was 41200041, a sixth.
+One of the simulator's tests was once 6 ms over, and did not fail again in 880 draws. On harsh links the longest delay equals the quickest round trip, so any queue would put it within that limit.
+
 ## Open
 
+- If no twin has an answer for a whole lease, a gateway takes the short one of a host that is cut off (one draw in five of seed 31201648).
 - A radio that fades for 600 ms is rightly given up. The judge still calls that an omission if one packet got through, even one for another plan (seed 41200288).
 - A cut of 0.7 s that begins just as a calm gateway's frame is due gives that gateway up for a moment. Its reading is then 1.57 s old, as the language allows.

@@ -50,7 +50,7 @@ Apart from the two that say so, nobody else has yet looked for a more general ru
 
 ## Not built
 
-- Rule 4's "only the lease gives up a required child".
+- Rule 4's "only the lease gives up a required child", which [would gain nothing](giving-up.md).
 - The old pacing of heavy frames.
 
 [News and bytes](news-and-bytes.md) has the form that always sends to two hosts, and what became of slow links, dead hosts and news after a failure.

@@ -17,7 +17,7 @@ A seed can also pass merely because timing has moved.
 had instead, for under 0.3 s, a computed value that was not the reference's. Most have harsh links on both hops. In 20000178, which was traced, the scope has four harsh hops, and its answers are 1.3 to 1.5 s old when they
 reach a gateway, so two lost packets are enough. The planner refuses such a scope. Passing smaller gains on, and more tries to gateways, cut the fail-safe of a still feeder on two harsh hops tenfold.
 Those counts are from before [brisk edges](n-harsh-links-end-leases-early.md), and before [wrong values](n-value-without-a-living-gateway.md) became fail-safes. [T3](t03-harsh-links-were-let-off.md) says what is left to try.
-`known_issue_c16_with_harsh_links_only_a_long_run_of_loss_ends_a_lease` shows it.
+`with_harsh_links_only_a_long_run_of_loss_ends_a_lease` showed it, and has passed since [repeats](../giving-up.md).
 
 Five other seeds converge late in the first place, by 0.3 to 15 s of fail-safe: 9000679, 23000027, 23000304, 24000721 and 24000959. Each has 85 to 204 controllers on harsh links, and each failed on d39087b too.
 `known_issue_c16_a_large_grid_on_harsh_links_converges_in_time` shows one.
