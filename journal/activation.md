@@ -22,8 +22,8 @@ Four cases still left a feeder in fail-safe until a keeper was back, since a nod
 - **It is harmless to forget that a revision has begun.** The slice is still on the shelf, and the first gateway or neighbour to speak begins it again.
 - **A depot speaks for its area,** in one message for each revision. A keeper calls poles only if all their depots have been silent for two of its questions. The gap between questions grows with the change, by 20 µs a slice.
 - **Every keeper delivers for itself.** Followers hand out slices too, and would otherwise begin a change that a dead leader had never sent. So no state passes from one leader to the next.
-- **A site has one change under way.** Later ones are merged behind it, so a stream of saves cannot keep replacing a slice before it is confirmed. One queue for the whole grid would let a dead area delay every fact by 2 s.
-- **The wait comes out of the rollout.** 2 s and then 3.5 s would break the promised 5. So offers carry the change's age, and the assignment passes it on. A fixed rollout of 2.5 s would have cost every slow gateway a second.
+- **A site has one change under way.** Later ones are merged behind it, so a stream of saves cannot keep replacing a slice before it is confirmed. One queue for the whole grid would let a dead area delay every fact by 1.5 s.
+- **The wait comes out of the rollout.** 1.5 s and then 3.5 s would leave none of the promised 5 for the assignment to come. So offers carry the change's age, and the assignment passes it on. A fixed rollout of 2.5 s would have cost every slow gateway a second.
 
 ## Spares
 
@@ -42,7 +42,7 @@ Simulated, with 240 controllers on standard links, one run each. Times are from 
 | two deploys | 468, 508 | 942, 956 |
 | four facts | 269 to 349 | 306 to 441 |
 
-Each controller syncs one more file for a change. While any site has fewer than two living hosts, each change that reaches it takes 2 s longer, at all of its sites.
+Each controller syncs one more file for a change. While any site has fewer than two living hosts, each change that reaches it takes 1.5 s longer, at all of its sites.
 
 It is more code, not less: about 1,400 lines came, and 650 went.
 
@@ -55,12 +55,13 @@ The frame's straggler flag and the receipt's flag for it, the rollout's three st
 
 ## What could not go
 
-A change begins after 2 s regardless, so a living site can still lack the plan, if it is cut off from every copy. Counting it as dead would give short totals. So `is_half_delivered` and [`Reach`](bugs/n-new-plan-lacks-a-living-site.md) stay, and only turn such a value into a fail-safe.
+A change begins after 1.5 s regardless, so a living site can still lack the plan, if it is cut off from every copy. Counting it as dead would give short totals. So `is_half_delivered` and [`Reach`](bugs/n-new-plan-lacks-a-living-site.md) stay, and only turn such a value into a fail-safe.
 The gateway keeps one deadline, since a host that merely stopped answering would leave a lease to run for 2 s more.
 
 ## Wrong guesses
 
 - **That the age could travel with the slice alone.** A follower that is also a depot shelves its own copy first, with its own later start. A change was then in force after 5.2 s. The oldest age of any slice of the revision now counts.
+- **That a change could wait 2 s, and leave its rollout 1.5 s.** A new plan waits 1.8 s for a dead gateway before it first answers. So while one area was dead, the outside check saw a healthy feeder fail safe for 0.3 to 0.8 s at every save. The wait is now 1.5 s, and no rollout is under 2.5 s.
 - **That a gateway whose assignment is older than a plan is about to fetch it.** On harsh links one had not after 5 s, and a value lacked it (seed 31202784). A gateway now says that it lacks a plan whenever another plan is serving it, and no revisions are compared.
 
 ## A value that nearly came back

@@ -21,6 +21,8 @@ const REMINDER_PERIOD: Duration = Duration::from_secs(1);
 const CACHE_LIFE: Duration = Duration::from_secs(10);
 /// A gateway that needs so many tries to enter a new generation is sent every revocation.
 const TRIES_FOR_ALL_REVOCATIONS: u32 = 4;
+/// Of how many revisions it is remembered how long they waited to begin.
+const MOST_WAITS: usize = 64;
 
 /// One slice, cut up for its gateways. That takes time in proportion to their number, and after a start or a deploy they
 /// all ask, again and again until they are answered. So it must be done once, and not for each check-in.
@@ -64,8 +66,8 @@ impl Excerpts {
 #[derive(Default)]
 pub struct Gateways {
     cache: BTreeMap<(SiteId, Revision), Excerpts>,
-    /// How long each hosted site's last change waited to begin.
-    waited: BTreeMap<SiteId, Span>,
+    /// How long each of the latest revisions waited to begin.
+    waited: BTreeMap<Revision, Span>,
     /// The revision that each gateway has yet to note, and when to remind it.
     reminders: BTreeMap<NodeId, (Revision, Instant)>,
     /// The revision that each gateway last checked in with. It needs no reminder of that.
@@ -77,16 +79,17 @@ pub struct Gateways {
 }
 
 impl Gateways {
+    /// A gateway may get its assignment from a depot or a spare too, so this is for every revision that begins here.
+    pub fn note_wait(&mut self, revision: Revision, waited: Duration) {
+        self.waited.insert(revision, waited.into());
+        if self.waited.len() > MOST_WAITS {
+            self.waited.pop_first();
+        }
+    }
+
     /// Tells a site's gateways of its new slice. So it does those that the slice before had, which may have moved.
-    pub fn announce(
-        &mut self,
-        slice: &Slice,
-        sealed: &SealedSlice,
-        before: Option<&SealedSlice>,
-        waited: Span,
-        out: &mut Outside,
-    ) {
-        self.waited.insert(slice.label.site, waited);
+    pub fn announce(&mut self, slice: &Slice, sealed: &SealedSlice, before: Option<&SealedSlice>, out: &mut Outside) {
+        let waited = self.waited.get(&slice.label.revision).copied().unwrap_or_default();
         let rank = slice.label.hosts.iter().position(|&host| host == out.me).unwrap_or_default();
         if rank == 0 && slice.bytes_to_assign() <= out.memory.spare() {
             for (gateway, excerpt) in Assignments::of(slice).excerpts(sealed) {
@@ -113,7 +116,7 @@ impl Gateways {
         if let Some(sealed) = current.filter(|sealed| sealed.label.revision > check_in.revision) {
             let cached = self.cache.entry((sealed.label.site, sealed.label.revision));
             let excerpts = cached.or_insert_with(|| Excerpts::of(sealed, out.now, out.memory));
-            let waited = self.waited.get(&sealed.label.site).copied().unwrap_or_default();
+            let waited = self.waited.get(&sealed.label.revision).copied().unwrap_or_default();
             if let Some(assignment) = excerpts.answer(gateway, check_in, waited, out.now) {
                 // The last one was probably lost. Packets are lost in runs, so it is their number that gets one through.
                 out.links.send_copies(gateway, assignment, has_asked_before && !out.links.is_strained());

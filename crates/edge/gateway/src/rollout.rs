@@ -9,7 +9,8 @@ use std::time::Duration;
 pub const ROLLOUT: Duration = Duration::from_millis(3_500);
 /// For that wait and the rollout together. The rest of the 5 s is for the assignment to come, past dead hosts.
 const WITH_THE_WAIT: Duration = Duration::from_secs(4);
-const SHORTEST: Duration = Duration::from_millis(1_500);
+/// A new plan waits almost 2 s for a dead gateway before it first answers.
+const SHORTEST: Duration = Duration::from_millis(2_500);
 
 /// For a change that has waited so long to begin.
 pub fn time_left(waited: Duration) -> Duration {

@@ -5,6 +5,7 @@ use poletop_record::Source;
 use poletop_scenario::{Fault, ProgramText, Request};
 
 use crate::field::with_fault;
+use crate::half_delivered::{counting, counting_village};
 use crate::outcome::Outcome;
 use crate::stage::{CUT, KILL, Stage, named, seconds};
 
@@ -75,6 +76,18 @@ fn a_site_that_lacks_a_change_and_then_dies_holds_up_no_other() {
     for inverter in outcome.inverters("feeder", "f1").into_iter().filter(|it| !lost.contains(it)) {
         assert_eq!(in_force(&outcome, 1, "limit", inverter).0, -2.0, "{inverter}");
         assert_eq!(in_force(&outcome, 1, "flag", inverter), (2.0, Source::Rule), "{inverter}");
+    }
+}
+
+/// The poles of the second area are dead, so each change waits to begin. Its plan then waits for the dead gateway.
+#[test]
+fn changes_that_wait_for_a_dead_site_and_then_for_a_dead_gateway_cost_the_others_no_failsafe() {
+    let stage = with_fault(counting_village(10.0), 0.0, KILL, 10.0).fault(0.0, KILL, named(&["p7", "p8"]), 10.0);
+    let outcome = stage.deploy(4.0, counting(1_000)).deploy(4.05, counting(2_000)).play();
+    let dead = outcome.inverters("id", "f1b5");
+    for inverter in outcome.inverters("feeder", "f1").into_iter().filter(|it| !dead.contains(it)) {
+        let mut writes = outcome.writes("edition", inverter).filter(|it| outcome.seconds(it.at) > 4.0);
+        assert_eq!(writes.find(|write| write.source != Source::Rule), None, "{inverter}");
     }
 }
 

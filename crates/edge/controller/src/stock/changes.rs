@@ -16,7 +16,7 @@ use crate::Instant;
 use crate::outside::Outside;
 
 /// A change begins this long after it was published, even if some slice has not been delivered. Word of that is repeated for as long.
-pub const DELIVERY: Duration = Duration::from_secs(2);
+pub const DELIVERY: Duration = Duration::from_millis(1_500);
 /// How often those who have not confirmed are asked again. Each slice adds a little, which bounds what a large change sends.
 const ASKING_GAP: Duration = Duration::from_millis(250);
 const GAP_FOR_EACH_SLICE: Duration = Duration::from_micros(20);

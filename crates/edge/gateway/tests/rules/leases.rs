@@ -414,7 +414,7 @@ fn a_rollout_that_lacks_only_dead_gateways_asks_nothing_of_the_keepers() {
 
 #[test]
 fn a_change_that_has_waited_to_begin_has_so_much_less_time_to_roll_out() {
-    for (waited, rollout) in [(0, 3_500), (500, 3_500), (2_000, 2_000), (9_000, 1_500)] {
+    for (waited, rollout) in [(0, 3_500), (500, 3_500), (1_000, 3_000), (9_000, 2_500)] {
         let mut rig = limited();
         let plan = Plan::new(2, [leased("limit", 2.5)]);
         rig.say(0, Message::Assignment(Box::new(plan.sealed()), Vec::new(), ms(waited).into()));
