@@ -86,7 +86,7 @@ def upgrade(poletop: str, name: str) -> Findings:
     sets = sorted(it.name for it in (bench.case / "readings").iterdir())
     bench.read(sets[0])
     bench.start(*bench.controllers, *bench.gateways)
-    for gateway in bench.gateways * (os.environ.get("GATEWAY_LINK") == "wired"):
+    for gateway in [it for it in bench.gateways if it.startswith("bus/")] * (os.environ.get("GATEWAY_LINK") == "wired"):
         bench.network.cut([gateway], [it for it in bench.controllers if it != bench.row(gateway)["controller"]])
     bench.must(f"deploy {bench.case}/program.rules --grid cluster/grid --timeout 30s")
     needs(lambda: not bench.wrong(), "control by the earlier build")
