@@ -228,6 +228,19 @@ fn a_new_plan_nearly_undoes_the_last_change_only_on_readings_from_after_it_or_to
     }
 }
 
+/// Each host has heard one piece of news that the other has not. The inverter's own power has moved, so the cut is not quite the same.
+#[test]
+#[should_panic(expected = "the cut came back")]
+fn known_issue_a_cut_that_one_host_has_lifted_is_not_made_again_by_another_on_older_readings() {
+    let mut rig = long_limited_to(2.0);
+    rig.answer(0, Answer { news: Some(50), ..[set(2.1)].into() });
+    rig.wait(TICK);
+    rig.answer(1, Answer { news: Some(51), age: ms(150), ..[set(3.0)].into() });
+    assert_eq!(rig.last().value.to_f64(), 3.0);
+    rig.answer(0, Answer { news: Some(51), age: ms(100), ..[set(2.05)].into() });
+    assert_eq!(rig.last().value.to_f64(), 3.0, "the cut came back");
+}
+
 /// On poor links its assignment can be seconds behind its neighbours'.
 #[test]
 fn a_gateway_that_is_called_under_a_plan_which_it_has_yet_to_get_says_so_while_another_serves_it() {
