@@ -92,6 +92,8 @@ pub enum ToClient<'a> {
     Renew {
         device: String,
         output: &'a str,
+        /// The lease may have ended at the client before it reads this.
+        value: f64,
         version: u64,
         expires: Option<f64>,
     },
@@ -123,7 +125,13 @@ impl<'a> ToClient<'a> {
 
     pub fn renew(write: &'a Write) -> ToClient<'a> {
         let expires = write.expires().map(|expires| expires.as_secs_f64());
-        ToClient::Renew { device: write.device.to_string(), output: &write.output, version: write.version, expires }
+        ToClient::Renew {
+            device: write.device.to_string(),
+            output: &write.output,
+            value: write.value.to_f64(),
+            version: write.version,
+            expires,
+        }
     }
 
     pub fn to_line(&self) -> Vec<u8> {

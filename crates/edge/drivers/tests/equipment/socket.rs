@@ -69,6 +69,7 @@ fn clients_are_told_what_is_in_force_and_then_every_write_and_renewal() {
     for client in &mut clients {
         let (renewal, lapse) = (client.receive(), client.receive());
         assert_eq!((&renewal["type"], &renewal["expires"]), (&json!("renew"), &json!((expires + LONG).as_secs_f64())));
+        assert_eq!(renewal["value"], 3.25, "a client whose lease has ended has dropped the value");
         assert_eq!((&lapse["source"], &lapse["new"]), (&json!("lapse"), &json!(true)), "the expired value is skipped");
     }
 
