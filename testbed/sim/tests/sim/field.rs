@@ -146,25 +146,29 @@ fn a_pole_whose_clock_stands_still_for_a_moment_costs_no_failsafe() {
 }
 
 /// Readings stand still, nothing fails, and both hops have these links.
-fn still_draws(
-    mut stage: Stage,
-    links: Conditions,
-    draws: u64,
-) -> impl Iterator<Item = (poletop_record::Record, poletop_verify::Verdict)> {
+fn still(mut stage: Stage, links: Conditions) -> Stage {
     (stage.0.links, stage.0.device_links) = (links, links);
     stage.0.add(seconds(0.0), Happening::Plant(PlantEvent::Freeze { lasting: None }));
-    stage.draws(draws).map(|Stage(scenario)| {
-        let record = crate::outcome::simulate(&scenario, Default::default()).unwrap();
-        let verdict = poletop_verify::verify(&record);
-        (record, verdict)
-    })
+    stage
+}
+
+fn judged(Stage(scenario): Stage) -> (poletop_record::Record, poletop_verify::Verdict) {
+    let record = crate::outcome::simulate(&scenario, Default::default()).unwrap();
+    let verdict = poletop_verify::verify(&record);
+    (record, verdict)
 }
 
 #[test]
-#[should_panic(expected = "(failsafe) until")]
-fn known_issue_t03_only_a_long_burst_of_loss_ends_a_lease_on_harsh_links() {
-    let mut misses = still_draws(Stage::village("probe", 60.0), Conditions::HARSH, 120).flat_map(|it| it.1.examples);
-    assert_eq!(misses.find(|it| it.what.contains("(failsafe) until")), None);
+fn only_a_long_burst_of_loss_ends_a_lease_on_harsh_links() {
+    let draws = Vec::from_iter(still(Stage::village("probe", 60.0), Conditions::HARSH).draws(120));
+    std::thread::scope(|threads| {
+        for some in draws.chunks(10) {
+            threads.spawn(move || {
+                let mut misses = some.iter().flat_map(|it| judged(Stage(it.0.clone())).1.examples);
+                assert_eq!(misses.find(|it| it.what.contains("(failsafe) until")), None);
+            });
+        }
+    });
 }
 
 /// The program can do without some readings, and each inverter's limit depends on all of them.
@@ -177,7 +181,7 @@ fn backstop(length: f64) -> Stage {
 /// Runs of loss may excuse a short value or a fail-safe, but together for no more time than the benchmark allows on harsh links.
 fn assert_no_value_is_short(links: Conditions, draws: u64) {
     let (mut wrong_s, mut all_s) = (0.0, 0.0);
-    for (record, verdict) in still_draws(backstop(60.0), links, draws) {
+    for (record, verdict) in still(backstop(60.0), links).draws(draws).map(judged) {
         assert_eq!(verdict.violations.omission, 0, "{verdict}");
         assert_eq!(verdict.examples.iter().find(|it| it.what.contains("(rule) until")), None);
         let (from, end) = (record.run.zero + seconds(5.0), record.run.end);
