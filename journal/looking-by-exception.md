@@ -35,8 +35,32 @@ even an optional one, costs what it did.
 
 The console's first look is slower, since it now prepares the reference and takes a survey that `status` used to leave ready. Asking eight batches at once gains little on links with no delay. On real ones each batch waits for its slowest gateway.
 
+## Sums by area
+
+That left a reply from each controller, and the console's grid and the alarms still fetched every reading and setpoint. "Curtailed" needs each inverter's rating, and a feeder's sum needs its feeder, and only the grid model has those.
+
+| | |
+| --- | --- |
+| Put ratings and feeders in the slices | A new rating would be a new slice, and the runtime would know of feeders. |
+| Send them with every question | About 25 MB a look at a million inverters, which is what the readings cost. |
+| A round for the areas, and then a second for whatever was not well | The keeper would keep nothing for each node. But a silent gateway would be waited for twice, and some gateway always is silent. |
+| **Send each host a *form* once, and have its depot add up the tallies** | One round. Trouble is described by the same code as before. |
+
+The question has a digest of the slices and the form that the keeper expects. A host with nothing at all to tell answers "well", with a tally for each feeder, and its depot sends one sum for all such hosts. Any other host sends its reports, and
+its devices are *itemized*. The console and the historian add their figures for those to the sums. A blackout therefore costs what every look did before.
+
+The keeper still names each host in its question, in about 30 bytes, and keeps a record for each. That is what lets a reply come by a second depot. If two depots speak for one host, the second's sum would count it twice, so that sum is
+dropped and its hosts are surveyed. The feeders of a tally are the keeper's, so a stolen pole can sway only those on which it has devices.
+
+## A feeder by itself
+
+`why`, a feeder's page and SCADA's points asked only the sites that they needed, but first prepared the reference on the whole grid, after every fact. At a million that takes over 30 s and some gigabytes. The planner already knows how a grid falls into
+pieces, so the inspector now runs the reference on the pieces that a question's keys name. It follows every tie, open or not. Testing which ties are crossed would need the neighbours' pieces too, and was not built.
+
+[The figures](keepers-at-a-million.md) are with the keepers' others.
+
 ## Not done
 
-**The console's grid and the alarms still fetch every reading and setpoint,** and the console downloads the whole model. Both miss their targets by far, and so does the historian, which was not profiled. SCADA asks only the sites behind its points, but prepares the reference for the whole grid at each revision.
-
-A host could send the count, sum, least and most of each column for each scope. But "curtailed" needs each inverter's rating, which only the model has, and the alarms keep the time since which each device has been unread.
+- A site with any missing reading is never well. On a grid where most buses have no meter, nothing would be summed.
+- A program's own `alarm` views are evaluated on every reading behind them.
+- The historian keeps its own copy of the whole grid, which takes 38 s of one core at a million and is made again for each revision. Explaining a minute takes 19 s more. It needs the pieces too.

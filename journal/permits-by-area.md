@@ -52,7 +52,17 @@ In the blackout all five keepers also compile, on the same four cores.
 ## Open
 
 **Poles pass requests on after 3 s,** in case their depots cannot reach the leader. The benchmark has no poles. At a million inverters, 59,000 of them would each call five keepers, which the windows bound only to two datagrams a second each.
-A depot should tell its gateways that it hears a keeper, so that they leave the poles alone. That changes the check-in, and was not built.
+Their handshakes alone are 59 s of each keeper's budget. This is worked out, and not measured.
+
+| | |
+| --- | --- |
+| A depot tells its gateways that it hears a keeper | While the keepers are down it hears none, so every pole would be calling when they came back. |
+| Poles wait for longer on a larger grid | The same, and no pole knows the grid's size. |
+| Poles send requests to their depot, which passes them on | It does not help if the depot is the one that is cut off. |
+| A pole *refers* its requests to a depot, which sends one back if the pole is to call | It does so at once for a gateway that it does not hear itself, and otherwise for one pole in 7 s. That is 450 poles a second at a million. |
+
+The last was built, with its tests, on the branch `keepers-relay`, and is not merged. It adds no field and no duration. It changes the timing of any slow start, and with it seed 32 had a needless lapse and two tests of known issues passed.
+We did not find out whether it caused those.
 
 ## At ten million, on paper
 
