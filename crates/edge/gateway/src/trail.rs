@@ -33,7 +33,7 @@ pub enum Step {
 struct Left {
     /// `None` for the value that an earlier start or another gateway gave it, which may have been any.
     step: Option<Step>,
-    /// When it was replaced, and by what way the answer came that did so.
+    /// When, and by what way, the answer came that replaced it.
     at: Instant,
     route: Route,
 }
@@ -93,15 +93,16 @@ impl Trail {
     }
 
     /// Notes where the answer takes this output. A value that ends a fail-safe also replaces the one from before that.
-    pub fn follow(&mut self, step: Step, route: Route, now: Instant) {
+    pub fn follow(&mut self, step: Step, route: Route, read_by: Instant) {
         if self.last == Some(step) {
             return;
         }
         let ended_failsafe = self.last.filter(|&last| last == Step::Failsafe);
         let left = ended_failsafe.into_iter().chain(self.last_value).filter(|&left| left != step);
         let left = left.map(Some).chain(self.last.is_none().then_some(None));
-        self.left.retain(|left| now - left.at < LEASE);
-        self.left.extend(left.map(|step| Left { step, at: now, route }));
+        let at = self.left.last().map_or(read_by, |last| read_by.max(last.at));
+        self.left.retain(|left| at - left.at < LEASE);
+        self.left.extend(left.map(|step| Left { step, at, route }));
         self.last = Some(step);
         self.last_value = self.last.filter(|&last| last != Step::Failsafe).or(self.last_value);
     }

@@ -227,7 +227,7 @@ impl Leaf {
             return Served::Taken;
         }
         let received = Received { sender: heard.host, boot: heard.boot, frame: heard.frame.clone() };
-        running.serve(&self.charge, &Answer { received, host: &host.name }, devices, out)
+        running.serve(&self.charge, &Answer { received, host: &host.name, came: heard.came }, devices, out)
     }
 
     /// Sends up what the rules make of the newest readings, if that is worth sending.

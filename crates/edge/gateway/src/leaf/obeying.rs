@@ -43,6 +43,8 @@ pub struct Origin<'a> {
     pub route: Route,
     /// Whether they rest on the gateway's own readings alone.
     pub is_local: bool,
+    /// All their readings had been taken by then.
+    pub read_by: Instant,
     /// The name of the host whose answer they rest on.
     pub host: &'a Arc<str>,
     pub expires: Instant,
@@ -187,7 +189,7 @@ impl Obedience {
                     _ => devices.outputs.obey(port, &output.kind, &command, &grant, out),
                 };
                 if let Some(step) = step.filter(|_| is_leased || version.is_some()) {
-                    devices.outputs.trail(port).follow(step, route, out.now);
+                    devices.outputs.trail(port).follow(step, route, origin.read_by);
                 }
                 let needed = match output.kind {
                     OutputKind::State(_) => devices.states.awaits(output),

@@ -14,11 +14,11 @@ use poletop_protocol::{Frame, Remote};
 use super::Charge;
 use super::obeying::{Moved, Obedience, Origin, Outcome};
 use super::reading::Reader;
-use crate::Trace;
 use crate::devices::Devices;
 use crate::outputs::Outputs;
 use crate::outside::Outside;
 use crate::trail::Route;
+use crate::{Instant, Trace};
 
 pub struct Running {
     /// This gateway.
@@ -60,6 +60,7 @@ pub struct Answer<'a> {
     pub received: Received,
     /// The name of the host that sent it.
     pub host: &'a Arc<str>,
+    pub came: Instant,
 }
 
 impl Running {
@@ -206,6 +207,7 @@ impl Running {
                 id: parent.map_or(0, |parent| parent.number),
             },
             is_local: parent.is_none(),
+            read_by: if cut == own { out.now } else { answer.came },
             host: answer.host,
             expires: commands.cut.oldest.min(frame.oldest) + LEASE,
         };
