@@ -169,13 +169,9 @@ impl Leaf {
         }
     }
 
-    /// An output may have entered service since the last answer came, and need not wait for the next. But its first value may
-    /// change only on younger readings, so that must have a lease which lasts until those can come.
-    pub fn serve_again(&mut self, out: &Outside) {
-        let could_come = out.now + TICK + self.edge.rhythm(&out.links).depth * 4;
-        if self.edge.answer().is_some_and(|answer| answer.frame.oldest + LEASE < could_come) {
-            self.edge.await_readings(out.now, &out.links);
-        } else if let Some(running) = &mut self.running {
+    /// An output may have entered service since the last answer came, and need not wait for the next.
+    pub fn serve_again(&mut self) {
+        if let Some(running) = &mut self.running {
             running.serve_again();
         }
     }
