@@ -45,6 +45,12 @@ impl Awaiting {
         self.is_untold
     }
 
+    /// Whether the neighbour is gathering such readings already, so that our request can go with the frame that we owe it.
+    /// `sent` is the oldest reading of our last.
+    pub fn can_ride(&self, sent: Instant) -> bool {
+        self.ours <= self.theirs && sent < self.theirs
+    }
+
     /// The time that the neighbour has been told, while we are still waiting.
     pub fn ours(&self, held: Instant, now: Instant) -> Option<Instant> {
         (held < self.ours && now - self.ours < LEASE).then_some(self.told)

@@ -88,7 +88,8 @@ impl Child {
             Timer::Move => Some(self.owed().max(free).max(self.moved + SOONEST)),
             Timer::Awaited => {
                 let has_come = Awaiting::is_served_by(self.awaited(), self.sent.as_ref()?.oldest, frame.oldest);
-                (has_come || self.awaiting.is_untold()).then_some(affordable)
+                let can_ride = self.role == Role::Aggregator && self.awaiting.can_ride(self.sent.as_ref()?.oldest);
+                (has_come || self.awaiting.is_untold() && !can_ride).then_some(affordable)
             }
             Timer::Call => (!self.callers.is_empty()).then_some(Instant::LONG_AGO),
         };
