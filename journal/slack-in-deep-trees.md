@@ -63,7 +63,7 @@ Each of these was found in the trace of one failing draw. Only the first was mea
 | Requests for younger readings that were under 10 ms apart counted as one, and the later was then not served until the next beat. | A host asks for 10 ms more. A gateway's request, and the answer to it, go twice. |
 | An output asked for readings from after one change, and then for those from after the next. | It asks for the latest. |
 | A permit came, and the first value was given from an answer that had come 0.3 s before. Any change then needed readings from after the permit, which took too long over five levels. | A change is dated by when its answer came. To wait for the next answer instead cured one test and broke another, and was taken back. |
-| At a start every pole passed on each gateway's request, which the root had had from the others. The crowded parent got 182 frames a second. | Such a request goes with the pole's next frame. |
+| At a start every pole passed on each gateway's request, which the root had had from the others. The crowded parent got 182 frames a second. | Such a request goes with the pole's next frame, which gave 176. So do a busy pole's readings that are only nearly young enough. |
 | With the count of moves, whichever twin had computed last won, so two took turns. | Moves do not count against a better host that is still sending. |
 
 ## Two wrong answers

@@ -88,6 +88,10 @@ impl Child {
             Timer::Move => Some(self.owed().max(free).max(self.moved + SOONEST)),
             Timer::Awaited => {
                 let has_come = Awaiting::is_served_by(self.awaited(), self.sent.as_ref()?.oldest, frame.oldest);
+                // While values move, a frame that is only nearly young enough goes within a tick anyway.
+                let is_busy =
+                    self.role == Role::Aggregator && self.sent_at() == self.moved && self.due - self.moved <= SOONEST;
+                let has_come = has_come && (!is_busy || self.awaited() <= frame.oldest);
                 let can_ride = self.role == Role::Aggregator && self.awaiting.can_ride(self.sent.as_ref()?.oldest);
                 (has_come || self.awaiting.is_untold() && !can_ride).then_some(affordable)
             }
