@@ -204,6 +204,10 @@ fn a_gateway_whose_link_is_queueing_tries_once_more_before_its_leases_end() {
         let mut rig = Rig::new();
         rig.run(STEP * phase);
         (rig.hosts, rig.wire.hop) = ([Host::Dead; 4], SECOND);
+        // An answer that is already on its way renews the leases.
+        while !rig.replies.is_empty() {
+            rig.step();
+        }
         let left = rig.child.answer().unwrap().frame.oldest + LEASE - rig.wire.now;
         assert!(rig.run(left).iter().any(|&notes| notes > 0), "in phase {phase}");
     }
