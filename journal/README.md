@@ -45,8 +45,10 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 
 | entry | does it stand? |
 | --- | --- |
-| [Silence, derived from the rules](bands.md) | In part: see [mirrors](mirrors.md) |
+| [Who is told news, and what twins cost](news-and-bytes.md) | Yes |
+| [Silence, derived from the rules](bands.md) | In part: see [news-and-bytes](news-and-bytes.md) |
 | [Short headers](short-headers.md) | Yes |
+| [What a packet costs a controller](cost-of-a-packet.md) | Yes |
 | [Control leaves QUIC for Noise sessions](noise-sessions.md) | Yes |
 | [The transport between controllers](transport.md) | In part: see [noise-sessions](noise-sessions.md) |
 | [A dial that finished late](late-dial.md) | In part: see [noise-sessions](noise-sessions.md) |
@@ -92,6 +94,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 
 | entry | does it stand? |
 | --- | --- |
+| [The keepers at a million](keepers-at-a-million.md) | Yes |
 | [Keepers that cannot trust their disks](keeper-recovery.md) | Yes |
 | [The thread that runs Raft](the-raft-thread.md) | Yes |
 | [Permits by area](permits-by-area.md) | Yes |
@@ -109,6 +112,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 
 | entry | does it stand? |
 | --- | --- |
+| [DNP3](dnp3.md) | Yes |
 | [Looking at a grid by exception](looking-by-exception.md) | Yes |
 | [Inspection when nobody holds a site](asking-gateways.md) | In part: see [looking-by-exception](looking-by-exception.md) |
 | [Looking inside a running cluster](inspecting.md) | In part: see [asking-gateways](asking-gateways.md) |
@@ -121,6 +125,8 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 
 | entry | does it stand? |
 | --- | --- |
+| [Enrolling boards and rotating keys](keys.md) | Yes |
+| [Letting a later build add a field](added-fields.md) | Yes |
 | [Packages](packages.md) | Yes |
 | [ARM boards, under QEMU](arm.md) | Yes |
 
@@ -128,6 +134,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 
 | entry | does it stand? |
 | --- | --- |
+| [Breaking twins](breaking-twins.md) | A record |
 | [The checks: believe the plant, and make the traces prove themselves](checks.md) | Yes |
 | [Judging values that lack an optional reading](judging-omissions.md) | Yes |
 | [The simulator](simulator.md) | Yes |
@@ -198,3 +205,15 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [A second reading, as a new maintainer](second-reading.md) | A record |
 | [First use, and the first whole run of the tests](first-use.md) | A record |
 | [First use, after gateways and timers](second-first-use.md) | A record |
+
+## Where the designs that lost are
+
+| design | commit |
+| --- | --- |
+| The edge whose standbys sleep | `fd85cddb` |
+| Sending every frame to two hosts, with no mirrors | `2610704b` |
+| Mirroring moves only to the next twin | `55c3341d` |
+| Four ways to spare a busy part's bytes | `f8336414` |
+| News by firm bands alone | `8dd72ebd` |
+| A simple rival to bands | `f0679339` |
+| Differential dataflow as the planner | `c040c51a` |

@@ -35,11 +35,11 @@ of those that are open. Where a first case is named as a script, it is the finde
 
 - [T1: `history_and_alarms_come_through_failures` failed more often than it passed](t01-flaky-history-test.md)
 - [T2: fault tests had been loosened after they failed](t02-loosened-fault-tests.md)
-- [T3: on harsh links, `convergence` asked only that a device be right at two moments](t03-harsh-links-were-let-off.md) **Partly open.**
+- [T3: on harsh links, `convergence` asked only that a device be right at two moments](t03-harsh-links-were-let-off.md) *Its known issue is a plain test since twins and activation.*
 - [T4: `duplicate` let off every `hold` output](t04-hold-outputs-let-off.md)
 - [T5: the fault search avoided what was known to fail](t05-the-search-avoided-faults.md)
 - [T6: a void run exited with 0, and states were judged only at the end](t06-void-runs-passed.md)
-- [T7: the simulator's tests had perfect links to devices](t07-perfect-links-to-devices.md) **Partly open.**
+- [T7: the simulator's tests had perfect links to devices](t07-perfect-links-to-devices.md) *Its known issue is a plain test since twins and activation.*
 - [T8: planted bugs no longer applied, and two seeds failed by the rig's own fault](t08-planted-bugs.md) **Partly open.**
 - [T9: the README claimed more than was so](t09-claims.md)
 
@@ -158,11 +158,11 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A controller whose clock stood still in a pause served stale setpoints](n-clock-that-stands-still.md) **Partly open.**
 - [A command to a write-only switch was lost, in two ways, while the driver asked whether the switch was there](n-command-lost-at-a-knock.md)
 - [The console did not mark a feeder whose inverter's power was missing](n-console-misses-a-missing-power.md)
-- [Poles with dozens of gateways fill their harsh links](n-crowded-poles-on-harsh-links.md) **Partly open.**
+- [Poles with dozens of gateways fill their harsh links](n-crowded-poles-on-harsh-links.md) *Its known issue is a plain test since twins and activation.*
 - [A site that was cut off from the keepers was never overdue](n-cut-off-site-is-not-overdue.md)
 - [One damaged file stopped the historian, or silently lost history or alarms](n-damage-to-the-historians-other-files.md)
 - [A damaged file of the history stopped reports, or falsified them](n-damaged-history-files.md)
-- [A dead gateway delays its feeder's corrections](n-dead-gateway-delays-corrections.md) **Open.**
+- [A dead gateway delays its feeder's corrections](n-dead-gateway-delays-corrections.md) *Its known issue is a plain test since twins and activation.*
 - [One dead gateway held a deploy up for 10 s](n-dead-gateway-holds-up-a-deploy.md)
 - [One dead link denied an area its permits](n-dead-link-denies-permits.md)
 - [Deleting one waiting row deleted others](n-delete-of-a-waiting-row-takes-others.md)
@@ -182,7 +182,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A gateway went back and forth between a host that had returned and its standby](n-gateway-flaps-between-hosts.md) **Partly open.**
 - [A gateway that a deploy left with no duty was never told](n-gateway-left-with-no-duty.md)
 - [A gateway that died together with its pole raised no alarm](n-gateway-lost-with-its-pole.md)
-- [A revision that is half delivered when every keeper dies sent part of a feeder to fail-safe](n-half-delivered-revision.md) **Partly open.**
+- [A revision that is half delivered when every keeper dies sent part of a feeder to fail-safe](n-half-delivered-revision.md) *Its known issue is a plain test since twins and activation.*
 - [On harsh links a few lost packets ended a lease](n-harsh-links-end-leases-early.md)
 - [The historian was slow to catch up, and stored nothing until it had](n-historian-slow-to-catch-up.md) **Partly open.**
 - [A step of the historian's calendar cleared an alarm, held one back, or deleted the history](n-historians-calendar-steps.md)
@@ -206,7 +206,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A device's last fail-safe was given up within a second](n-last-failsafe-given-up-too-soon.md)
 - [Eight seeds in 20,000 converge late on links that are not harsh](n-late-on-good-links.md) **Open.**
 - [A device left its fail-safe for 15 ms](n-lease-that-is-all-but-over.md)
-- [With gateways over 400 ms there and back, a dead pole caused fail-safes](n-long-links-defeat-failover.md) **Partly open.**
+- [With gateways over 400 ms there and back, a dead pole caused fail-safes](n-long-links-defeat-failover.md) *Its known issue is a plain test since twins and activation.*
 - [After a restore, the backup's facts were shown as in force](n-lost-facts-shown-as-in-force.md)
 - [The Modbus driver sent a `hold` command twice after a lost answer, and for ever after "acknowledge"](n-modbus-command-sent-again.md)
 - [Model 704: a refused reversion point blocked the fail-safe, and `VarSet` had no bound](n-model-704-refusals.md)
@@ -273,7 +273,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A frozen device's old value passed for fresh if it came back in the middle of a poll](n-thaw-in-the-middle-of-a-poll.md)
 - [A thief's stamp on a `hold` command made every later record lose](n-thiefs-stamp-outlives-it.md)
 - [A timer missed short dips, and counted time that nobody had seen](n-timer-misses-dips.md) **Partly open.**
-- [A timer that had ended started again for a gateway that it did not need](n-timer-starts-again-for-another-gateway.md) **Partly open.**
+- [A timer that had ended started again for a gateway that it did not need](n-timer-starts-again-for-another-gateway.md) *Its known issue is a plain test since twins and activation.*
 - [A total could cross its limit with no gateway saying so](n-total-crosses-unseen.md)
 - [Traffic can still be twice its usual rate two seconds after a narrow link has healed](n-traffic-lingers-after-a-queue.md) **Open.**
 - [Two seats moved at once, and left one copy of the archive](n-two-seats-move-at-once.md)
@@ -291,3 +291,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [One stalled gateway was taken for a queue, and a healthy feeder failed safe](n-one-stalled-gateway-slows-its-pole.md)
 - [A repeated serial answer was misread where two registers had been equal](a-repeat-between-equal-registers.md)
 - [After a restore, a device that had moved since the backup had two writers](n-two-writers-after-a-restore.md)
+- [D1 to D6 and D9: ordinary inverters, meters and masters were refused](d-ordinary-equipment.md)
+- [A change took 9 s to pass an area's dead depots](n-change-waits-for-dead-depots.md)
+- [A gateway's frames were filed under a start that had died](n-frames-of-a-dead-start.md)
+- [A cut that one host has lifted is made again by another](n-lifted-cut-nearly-comes-back.md) **Open.**
