@@ -32,3 +32,5 @@ three hosts of its parent, and the one that wakes then tries those of each child
 at once, on waking, took the late draws from half to one in forty. But in a grid that was split in many parts it woke standbys more often than `hosts_that_can_do_no_better_do_not_take_turns` allows, so it was not kept.
 Asking two hosts on waking, and four after a silence, left 10 late draws in 80. In those that were traced the failover took 0.4 to 0.5 s from its first unanswered ask, and the rest was spent before that: a part asks only once a tick, and the
 answer in force was already over half a second old. What is left to try is to pass moves on more often than once a tick, which would raise every grid's traffic.
+
+With twins, [that is cured](../slack-in-deep-trees.md), and the test is `the_slowest_failovers_take_under_a_second`.
