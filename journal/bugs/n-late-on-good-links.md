@@ -11,4 +11,4 @@ Seed 26011742 shrinks to a move during which two of three keepers restart, one w
 
 **Open.** Sending every datagram to the contact cured the first three. It was not kept, since it would lose each peer whose contact is out of date. Left to try is to send to both after a silence,
 which would double an idle gateway's traffic, or to repeat a check-in that is not answered. Nothing has been tried for the other five.
-`known_issue_an_idle_gateway_soon_has_new_work_though_its_controller_has_moved` and `seeds_with_many_faults_on_good_links_converge_in_time`, whose seeds pass with twins, are expected to fail.
+`known_issue_an_idle_gateway_soon_has_new_work_though_its_controller_has_moved` is expected to fail. The other seeds pass with twins, in `seeds_with_many_faults_on_good_links_converge_in_time`.
