@@ -49,10 +49,20 @@ In the blackout all five keepers also compile, on the same four cores.
 **Roofline,** on paper. A million inverters have 260,000 gateways, whose permits fill about 52,000 datagrams. At 30 µs each, sealing is 1.6 s of a core, and sending is as much of the control thread. Looking at them is
 0.8 s of the keeper's thread. They are 55 MB, or 4.4 s at 100 Mbit/s, and two fifths of that is seals. One seal over a hash tree for each area would save those.
 
-## Open
+## Poles take turns
 
-**Poles pass requests on after 3 s,** in case their depots cannot reach the leader. The benchmark has no poles. At a million inverters, 59,000 of them would each call five keepers, which the windows bound only to two datagrams a second each.
-A depot should tell its gateways that it hears a keeper, so that they leave the poles alone. That changes the check-in, and was not built.
+A gateway that has waited 3 s asks its poles to pass its request on, in case their depots cannot reach the leader. After a blackout every gateway has waited that long. At a million inverters 59,000 poles would each call five keepers,
+whose budget is 1,000 handshakes a second. This was worked out and not measured, since the benchmark has no poles.
+
+| | |
+| --- | --- |
+| A depot tells its gateways that it hears a keeper | While the keepers are down it hears none, so every pole would be calling when they came back. |
+| Poles wait for longer on a larger grid | The same, and no pole knows the grid's size. |
+| Poles send requests to their depot, which passes them on | It does not help if the depot is the one that is cut off. |
+| **A pole *refers* its requests to a depot, which sends one back if the pole is to call** | It does so at once for a gateway that it does not hear itself, and otherwise for one pole in 7 s. |
+
+That is at most 450 poles a second at a million. It adds no field, and both times existed: the 2 s for which a request lives, and the 7 s after which a pole has lost its depots. A pole whose depot is silent for either calls by itself.
+The cost falls on an area whose depots hear their gateways and cannot reach the leader: its poles are let through one by one, where before all were in 3 s.
 
 ## At ten million, on paper
 

@@ -1,11 +1,14 @@
 //! Carries gateways' requests for permits to the keepers, and the leader's answers back.
 //!
 //! A gateway goes on asking all its hosts and contacts until it is answered. The depots pass its requests on, and a pole
-//! does so only if they have failed, so that five boards are not called by all.
+//! does so only by [`referral`], so that five boards are not called by all.
 //!
 //! An idle gateway asks only now and then, and must still be told of work at once. The keepers may restart meanwhile,
 //! so a depot repeats its last search for as long as it checks in with the same assignment.
 
+mod referral;
+#[cfg(test)]
+mod tests;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,8 +18,11 @@ use poletop_plan::permit::{ForGateways, PermitRequest, PermitRequests, SealedPer
 use poletop_plan::{NodeId, Revision};
 use poletop_protocol::message::{CheckIn, Message};
 
+use self::referral::{Referral, Turns};
+use self::window::REQUEST_LIFE;
 pub use self::window::Window;
 use crate::outside::Outside;
+use crate::stock::{Sources, Stock};
 use crate::{Action, Controller, Instant};
 
 /// Requests that come within this time of the last batch share the next.
@@ -40,6 +46,8 @@ pub struct Relay {
     /// Those whose gateways have checked in since the last were repeated, and when that was.
     to_repeat: BTreeSet<NodeId>,
     repeated: Option<Instant>,
+    referral: Referral,
+    turns: Turns,
 }
 
 impl Relay {
@@ -65,12 +73,37 @@ impl Relay {
     /// them all for any one gateway, which must not fill the link with copies for the others.
     pub fn hand_over(&mut self, keeper: NodeId, sealed: &SealedPermits, out: &mut Outside) {
         self.windows.iter_mut().for_each(|(&to, window)| window.hear_answer(sealed, to == keeper));
+        self.referral.let_through(out.now);
         for permit in sealed.permits.iter().filter(|permit| self.asking.remove(&permit.gateway)) {
             send_if_connected(permit.gateway, Message::Permits(sealed.clone()), out);
         }
     }
 
-    pub fn advance(&mut self, keepers: &[NodeId], out: &mut Outside) {
+    /// Gives the keeper on this board a batch from another controller, unless no honest one could have made it.
+    pub fn hear_batch(&mut self, from: NodeId, requests: PermitRequests, stock: &Stock, out: &mut Outside) {
+        if requests.len() > BATCH_BYTES / size_of::<NodeId>() {
+            return out.counters.malformed += 1;
+        }
+        if requests.is_empty() {
+            return;
+        }
+        if stock.sources.depots().contains(&from) {
+            self.referral.let_through(out.now);
+        } else if stock.is_depot_of(from, out.me) {
+            let is_asking_here = |gateway| {
+                self.asking.contains(gateway) && out.links.heard(*gateway).is_some_and(|at| out.now - at < REQUEST_LIFE)
+            };
+            let mut sent_back = requests.iter().find(|(gateway, _)| !is_asking_here(gateway));
+            if sent_back.is_none() && self.turns.is_turn_of(from, out.now) {
+                self.turns.give_to(from, out.now);
+                sent_back = requests.first();
+            }
+            out.links.send(from, Message::PermitRequests(Vec::from_iter(sent_back.cloned())));
+        }
+        out.actions.push_back(Action::PermitRequests { relay: from, requests });
+    }
+
+    pub fn advance(&mut self, sources: &Sources, out: &mut Outside) {
         if !self.to_repeat.is_empty() && self.repeated.is_none_or(|last| out.now - last >= REPEAT_GAP) {
             self.repeated = Some(out.now);
             for gateway in std::mem::take(&mut self.to_repeat) {
@@ -88,6 +121,9 @@ impl Relay {
         }
         self.last_batch = Some(out.now);
         let requests = std::mem::take(&mut self.requests);
+        let last_heard = sources.depots().iter().filter_map(|&depot| Some((out.links.heard(depot)?, depot))).max();
+        let depot = if requests.is_empty() { None } else { self.referral.refer(out.now, last_heard) };
+        let keepers = if depot.is_some() { &[] } else { sources.keepers() };
         self.windows.retain(|keeper, _| keepers.contains(keeper));
         // Any keeper may be the leader, or be about to become it. This board may have one too.
         for &keeper in keepers {
@@ -100,17 +136,12 @@ impl Relay {
             }
         }
         for batch in in_batches(requests, BATCH_BYTES) {
+            if let Some(depot) = depot {
+                out.links.send(depot, Message::PermitRequests(batch.clone()));
+            }
             out.actions.push_back(Action::PermitRequests { relay: out.me, requests: batch });
         }
     }
-}
-
-/// Gives the keeper on this board a batch from another controller, unless no honest one could have made it.
-pub fn hear_batch(relay: NodeId, requests: PermitRequests, out: &mut Outside) {
-    if requests.len() > BATCH_BYTES / size_of::<NodeId>() {
-        return out.counters.malformed += 1;
-    }
-    out.actions.push_back(Action::PermitRequests { relay, requests });
 }
 
 /// Summons those of the holders that have called here.

@@ -36,7 +36,7 @@ use poletop_plan::{Label, NodeId, Revision, Revocations, SealedSlice, SiteId, Sl
 use poletop_protocol::message::{Offer, SliceTalk, Span, encode};
 use shelf::Shelf;
 use sources::Poll;
-pub use sources::Sources;
+pub use sources::{LOST_DEPOTS, Sources};
 use spares::Spares;
 
 use crate::outside::Outside;
@@ -198,6 +198,13 @@ impl Stock {
     /// There are none but on a keeper's board.
     pub fn published(&self) -> impl Iterator<Item = &SealedSlice> {
         self.published.values()
+    }
+
+    /// Whether the peer is a pole of this controller's area.
+    pub fn is_depot_of(&self, peer: NodeId, me: NodeId) -> bool {
+        self.kept
+            .get(&peer.home_site())
+            .is_some_and(|it| it.label.depots.contains(&me) && !it.label.depots.contains(&peer))
     }
 
     pub fn is_pushing(&self) -> bool {

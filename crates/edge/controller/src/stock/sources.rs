@@ -21,7 +21,7 @@ const FORSAKEN: Duration = Duration::from_secs(4);
 /// silent this long...
 const QUIET_DEPOTS: Duration = Duration::from_secs(3);
 /// ...and the keepers are asked instead once two such pings have gone unanswered.
-const LOST_DEPOTS: Duration = Duration::from_secs(7);
+pub const LOST_DEPOTS: Duration = Duration::from_secs(7);
 /// A controller that knows of a newer slice cannot wait so long. It asks the keepers once its depots have ignored this many polls.
 const MOST_IGNORED: u32 = 2;
 
@@ -84,6 +84,10 @@ impl Sources {
     /// Whether it has no depot above it: it is one, or its area has none.
     pub fn is_depot(&self) -> bool {
         self.depots.is_empty()
+    }
+
+    pub fn depots(&self) -> &[NodeId] {
+        &self.depots
     }
 
     /// Those on other boards.
