@@ -61,7 +61,7 @@ Their handshakes alone are 59 s of each keeper's budget. This is worked out, and
 | Poles send requests to their depot, which passes them on | It does not help if the depot is the one that is cut off. |
 | A pole *refers* its requests to a depot, which sends one back if the pole is to call | It does so at once for a gateway that it does not hear itself, and otherwise for one pole in 7 s. That is 450 poles a second at a million. |
 
-The last was built, with its tests, on the branch `keepers-relay`, and is not merged. It adds no field and no duration. It changes the timing of any slow start, and with it seed 32 had a needless lapse and two tests of known issues passed.
+The last was built, with its tests, in commit `7376fcc7`, and is not in use. It adds no field and no duration. It changes the timing of any slow start, and with it seed 32 had a needless lapse and two tests of known issues passed.
 We did not find out whether it caused those.
 
 ## At ten million, on paper
