@@ -11,3 +11,10 @@
 **Cost.** If a later plan gives it work again, and it restarts before it has that, it writes no fail-safe until it has a permit, as a new gateway does. One that crashed in the second after it lost its work still has the old risk.
 
 **Test.** `a_gateway_that_had_no_work_writes_nothing_under_an_old_plan_that_a_host_still_has`.
+
+## Again, in two more ways
+
+Seed 21201083 showed the same write with twins, in 16 of 36 draws. Two controllers had come back with old disks. Either hosts vouched for the gateway by a claim from before it was idle, or a new permit gave it the device again while
+it still had their old assignment. Each allowed a fail-safe with no version.
+
+A start whose disk shows that it was left with no work now takes no host's word, and counts every device of a permit as gained. Mending only the first way left 9 of 24 draws failing. With both, none of the 36 does.

@@ -95,7 +95,7 @@ fn output() -> Output {
 impl Board {
     /// Its silence is over, and it has no assignment: a host can give it the one that its disk would have had.
     fn start(boot: u64, synced: Saved) -> Board {
-        let permits = Permits::new(NOW - Duration::from_secs(10), boot << 32);
+        let permits = Permits::new(NOW - Duration::from_secs(10), boot << 32, &crate::Saved::default());
         let (outputs, assigned, backup, has_had_an_old_disk, coming, is_letting_go, with_driver) = Default::default();
         let disk = outside(NOW, synced.clone()).disk;
         Board {
