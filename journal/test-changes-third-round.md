@@ -63,3 +63,8 @@ On the new edge's branch:
 | A band takes five bytes, and not three. Five feeders may be deep, and not four. | New forms and budgets. | A little looser. |
 
 Eleven `known_issue_` tests only lost their `should_panic`, eight of them on that branch. Its authors say that one of those has since failed again.
+
+## An inverter that came back after its feeder had settled
+
+`curtailment_drives_stock_inverters_through_faults` failed once. It mended two inverters and moved the source together, and one was read again only after the feeder had settled. `curtail.rules` then rightly holds it at its 1.5 kW, which the
+test cannot tell from its fail-safe. It now waits for both to be read before it moves the source. A second reader traced the same cause, and found it as strict.

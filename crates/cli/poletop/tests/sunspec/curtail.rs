@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use nix::sys::signal::Signal;
 use serde_json::Value;
 
-use crate::rig::Rig;
+use crate::rig::{PATIENCE, Rig};
 
 const PROGRAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../examples/programs/curtail.rules");
 const CONTROLLERS: [&str; 5] = ["s1", "s2", "s3", "p1", "p2"];
@@ -92,6 +92,12 @@ fn curtailment_drives_stock_inverters_through_faults() {
     regulates(&mut rig, "two broken", 1.007, &broken);
     rig.ask("hangs well");
     rig.ask("babbles well");
+    // If one came back after the feeder had settled, the rules would rightly hold it where it is, which looks like its fail-safe.
+    let mended = Instant::now();
+    while !broken.iter().all(|it| rig.log_of("bus/b1").contains(&format!("read rightly again device=inverter/{it}"))) {
+        assert!(mended.elapsed() < PATIENCE, "they were never read again");
+        std::thread::sleep(Duration::from_millis(100));
+    }
     regulates(&mut rig, "mended", 1.015, &[]);
 
     // A leaf, and then the root.

@@ -172,7 +172,7 @@ impl Rig {
         Paused(children.filter(|&child| kill(child, Signal::SIGSTOP).is_ok()).collect())
     }
 
-    fn log_of(&self, node: &str) -> String {
+    pub fn log_of(&self, node: &str) -> String {
         fs::read_to_string(self.config(node).with_file_name("log")).unwrap_or_default()
     }
 
