@@ -16,6 +16,7 @@ SCENARIOS = [
     "busy",
     "field-faults",
     "field-first-hosts",
+    "busy-faults",
     "cellular",
     "harsh-field",
     "wired",
@@ -60,11 +61,13 @@ def _service(scenario: str, least: float | None = None, most: float | None = Non
     yield Target("% in fail-safe, of servable", scenario, read("servable.failsafe_share", PERCENT), most)
 
 
-def _faults(scenario: str) -> Iterator[Target]:
+def _faults(scenario: str, allowance: float = 1) -> Iterator[Target]:
     yield Target("episodes, first host alone failed", scenario, read("reaction_ms.first_host_failed.count"), least=100)
-    yield Target("p99, first host alone failed, ms", scenario, read("reaction_ms.first_host_failed.p99"), 150)
-    yield Target("p99, a host failed, ms", scenario, read("reaction_ms.host_failed.p99"), 200)
-    yield Target("slowest, a host failed, ms", scenario, read("reaction_ms.host_failed.max"), 600)
+    yield Target(
+        "p99, first host alone failed, ms", scenario, read("reaction_ms.first_host_failed.p99"), 150 * allowance
+    )
+    yield Target("p99, a host failed, ms", scenario, read("reaction_ms.host_failed.p99"), 200 * allowance)
+    yield Target("slowest, a host failed, ms", scenario, read("reaction_ms.host_failed.max"), 600 * allowance)
     yield from _service(scenario, most=0)
 
 
@@ -92,6 +95,7 @@ TARGETS = [
     Target("cores of all controllers", "busy", read("controller.cores")),
     *_faults("field-faults"),
     *_faults("field-first-hosts"),
+    *_faults("busy-faults", 1.5),
     *_reaction("cellular", 155),
     Target("a gateway, B/s", "cellular", read(GATEWAY_BYTES), 800),
     Target("p99, ms", "harsh-field", read(HEALTHY_P99), 750),

@@ -74,6 +74,20 @@ def busy(scenario: Scenario) -> None:
 
 
 @listed
+def busy_faults(scenario: Scenario) -> None:
+    """As `field-faults`, but every feeder begins to curtail as the controllers fail.
+
+    A feeder that is already curtailing starts no episode. So this times the onset, as `busy` does.
+    """
+    scenario.put_in_the_field()
+    times = catalogue.every(storms.GAP_S, scenario)
+    for at in times:
+        storms.half_silent(scenario, at, storms.scattered(scenario))
+    timed = {it.id: [at + scenario.random.uniform(-0.2, 0.1) for at in times] for it in scenario.grid.feeders}
+    add_episodes(scenario, timed=timed)
+
+
+@listed
 def field_churn(scenario: Scenario) -> None:
     """As `churn`, in the field, and with no closing freeze."""
     scenario.put_in_the_field()
