@@ -4,14 +4,15 @@
 //! revision end nothing, so none of them can actuate a device twice.
 //!
 //! The rules may ask for nothing only because an optional reading is missing, or because a state has started afresh. So an
-//! answer with no value ends nothing if it lacks anything that the last one with a value did not. If the value then returns
+//! answer with no value ends nothing if it lacks anything that the last one with a value did not. Another plan's rules may need
+//! what the last one's could do without, so until they have given the value, only an answer that lacks nothing ends it. If the value then returns
 //! though nothing that was lacking has, it is a new command, unless it could depend on a ramp that is still on its way.
 //! A ramp explains nothing if the rules would have given no value whatever its row.
 //!
 //! Where a fault may still be why a command ended, the same value is next given as one that may be in force, and the device decides.
 
 use poletop_number::Number;
-use poletop_plan::Command;
+use poletop_plan::{Command, Revision};
 use poletop_protocol::{Absence, Unread};
 
 use crate::Instant;
@@ -23,7 +24,9 @@ pub struct Asking {
     asked: Option<Asked>,
     /// When `asked` last changed. Hosts answer out of order, so only younger readings may change it again.
     changed: Instant,
-    /// What the last answer that gave a value lacked.
+    /// That of the last answer.
+    revision: Revision,
+    /// What the last answer that gave a value lacked, if that was under the same revision.
     lacked: Lack,
     /// Until when that answer is good, unless one has come since that could not say.
     sure_until: Instant,
@@ -88,6 +91,7 @@ impl Asking {
         Asking {
             asked: None,
             changed: now,
+            revision: Revision::default(),
             lacked: Lack::default(),
             sure_until: now,
             gap: None,
@@ -113,12 +117,21 @@ impl Asking {
     }
 
     /// The output has been written under a lease, so no earlier command is in force.
-    pub fn end(&mut self) {
-        (self.asked, self.leftover) = (None, Leftover::None);
+    pub fn end(&mut self, now: Instant) {
+        (self.asked, self.leftover, self.changed) = (None, Leftover::None, now);
+    }
+
+    /// The output has just been declared `hold`, and has this value under a lease. That is now its command.
+    pub fn take_over(&mut self, value: Number, leased_until: Instant) {
+        (self.asked, self.leftover) = (Some(Asked::Value(value)), Leftover::None);
+        (self.gap, self.sure_until) = (None, leased_until);
     }
 
     /// `reads_optional` if the output could depend on an optional input.
     pub fn hear(&mut self, command: &Command, grant: &Grant, reads_optional: bool, now: Instant) -> Option<Effect> {
+        if self.revision != grant.revision {
+            (self.revision, self.lacked) = (grant.revision, Lack::default());
+        }
         let (oldest, lack) = (grant.oldest, Lack::of(grant));
         let is_young = oldest > self.changed;
         let is_partial = reads_optional && lack.has_more_readings_missing_than(&self.lacked)
@@ -174,8 +187,8 @@ impl Asking {
         }
     }
 
-    /// This answer gives the value, or finds it in force under a lease.
-    pub fn note_value(&mut self, value: Number, grant: &Grant) {
+    /// This answer gives the value.
+    fn note_value(&mut self, value: Number, grant: &Grant) {
         (self.asked, self.lacked, self.gap, self.leftover) =
             (Some(Asked::Value(value)), Lack::of(grant), None, Leftover::None);
         self.sure_until = self.sure_until.max(grant.expires);

@@ -414,3 +414,38 @@ fn an_output_that_is_newly_declared_hold_keeps_its_value_and_is_not_actuated() {
         assert!(rig.last().cancels_lease_of(&leased), "{:?}", rig.last());
     }
 }
+
+#[test]
+fn a_value_that_was_leased_is_ended_only_by_readings_from_after_its_write() {
+    let mut rig = Rig::new(Plan::new(1, [leased("tap", 0.0)]));
+    rig.wait(LEASE);
+    answer(&mut rig, [set(3.0)]);
+    rig.deploy(with_tap(2));
+    answer(&mut rig, Answer { age: ms(1_500), ..[Command::Hold].into() });
+    let kept = rig.last().clone();
+    assert!(kept.hold.is_some());
+    answer(&mut rig, [set(3.0)]);
+    assert_eq!(rig.last().version, kept.version);
+    answer(&mut rig, [Command::Hold]);
+    answer(&mut rig, [set(3.0)]);
+    assert_eq!(rig.last().version, kept.version + 1);
+}
+
+#[test]
+fn a_new_plan_ends_no_command_for_want_of_anything_even_if_the_old_one_did_without_it() {
+    let olds = [Plan::new(1, [leased("tap", 0.0)]), with_optional_input()];
+    for (old, absence) in olds.iter().flat_map(|old| [(old, Absence::Timer(0)), (old, Optional(0))]) {
+        for lacked_before in [vec![], vec![absence]] {
+            let mut rig = Rig::new(old.clone());
+            answer(&mut rig, Answer { absences: lacked_before, ..[set(3.0)].into() });
+            let version = rig.last().version;
+            rig.deploy(Plan::new(2, [output("tap", OutputKind::Hold { reads_optional: true })]));
+            answer(&mut rig, Answer { absences: vec![absence], ..[Command::Hold].into() });
+            answer(&mut rig, [set(3.0)]);
+            assert_eq!(rig.last().version, version, "{absence:?}");
+            answer(&mut rig, [Command::Hold]);
+            answer(&mut rig, [set(3.0)]);
+            assert_eq!(rig.last().version, version + 1, "{absence:?}");
+        }
+    }
+}
