@@ -68,6 +68,8 @@ pub struct Confirmation {
 pub enum FromTheField {
     /// It has these, and the keeper has not given it them. They come again until it does.
     Found(Vec<Directive>),
+    /// Some node has lifts of these whose seals no longer count. It goes on asking for them.
+    VoidLifts(Vec<Subject>),
     /// Each replaces any earlier one of its gateway.
     Confirmations(Headcount, Vec<(NodeId, Confirmation)>),
     /// Which gateways have their schedules. Each replaces any earlier word of its site.

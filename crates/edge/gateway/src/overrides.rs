@@ -8,9 +8,9 @@ use std::time::Duration;
 use poletop_number::Number;
 use poletop_plan::directive::{Confirmation, DirectiveId, Subject};
 use poletop_plan::overrides::{Override, Piece};
-use poletop_plan::{Contact, DeviceName, NodeId};
+use poletop_plan::{Contact, DeviceName, NodeId, Revocations};
 use poletop_protocol::Message;
-use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN};
+use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, ask_for_lifts};
 
 use crate::outputs::Port;
 use crate::{Gateway, Instant};
@@ -34,7 +34,7 @@ impl Overrides {
     /// The disk's are not checked again, or a certificate that has expired would lift them.
     pub fn new(saved: &[Held], now: Instant) -> Overrides {
         let mut directives = Directives::new(LIFTS_KEPT);
-        saved.iter().for_each(|held| directives.add(held.clone(), None, now));
+        directives.restore(saved, now);
         Overrides { directives, edition: 0, listed: None, has_news: true }
     }
 
@@ -71,6 +71,10 @@ impl Overrides {
         found.dedup_by_key(|(subject, _)| *subject);
         found.into_iter().map(|(_, terms)| terms).collect()
     }
+}
+
+fn is_a_barred_piece(held: &Held, revocations: &Revocations) -> bool {
+    revocations.bars(held.sealer) && held.sealed.directive.piece().is_some()
 }
 
 impl Gateway {
@@ -161,28 +165,33 @@ impl Gateway {
         let is_listed = |id| self.overrides.listed.as_ref().is_some_and(|(listed, _)| listed.contains(&id));
         let is_void =
             |id: DirectiveId, sealer| self.revocations.bars(sealer) && (id.is_a_lift() || is_current && !is_listed(id));
-        if self.overrides.directives.discard(is_void) > 0 {
+        if self.overrides.directives.discard(is_void, self.out.now) > 0 {
             self.save_overrides();
         }
     }
 
     /// What the last permit listed is no longer to be trusted.
     pub(crate) fn distrust_barred_directives(&mut self) {
-        let has_sealed_a_piece =
-            |held: &Held| self.revocations.bars(held.sealer) && held.sealed.directive.piece().is_some();
-        if self.overrides.directives.all().any(has_sealed_a_piece) {
+        if self.overrides.directives.all().any(|held| is_a_barred_piece(held, &self.revocations)) {
             self.overrides.listed = None;
         }
+        self.discard_void_directives();
         self.overrides.has_news = true;
     }
 
     pub(crate) fn advance_overrides(&mut self) {
-        let Gateway { overrides, out, revocations, .. } = self;
+        let Gateway { overrides, out, revocations, assignment, .. } = self;
+        let hosts = assignment.as_ref().map_or(&[][..], |it| &it.hosts);
+        if let Some((lifts, tries)) = overrides.directives.poll_void_lifts(out.now)
+            && !hosts.is_empty()
+        {
+            ask_for_lifts(hosts[tries % hosts.len()].id(), &lifts, &mut out.links);
+        }
         let due = overrides.directives.advance(out.now, &mut out.links);
         out.wake_by(due);
         out.awaits_the_leader |= match &overrides.listed {
             Some((_, since)) => overrides.lacks_a_listed_piece() && out.has_come(*since + PATIENCE),
-            None => overrides.directives.all().any(|held| revocations.bars(held.sealer)),
+            None => overrides.directives.all().any(|held| is_a_barred_piece(held, revocations)),
         };
     }
 }

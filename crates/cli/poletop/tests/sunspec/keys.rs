@@ -198,3 +198,48 @@ fn a_node_that_force_has_cut_off_is_back_once_it_has_its_key_and_neither_a_histo
     rig.await_words("put off inverter=i1", "Saved");
     rig.wait_for(&["i1"], 0.0, 0.0);
 }
+
+impl Rig {
+    fn rotate_every_key(&self) {
+        self.open_an_office();
+        self.expect("rotate issue --all --out office", 0, "generation 2");
+        CONTROLLERS.into_iter().chain(GATEWAYS).for_each(|node| self.deliver(&self.key_file(node)));
+        self.deliver_profiles();
+        self.await_words("rotate retire --all --below 2", "Saved");
+    }
+
+    fn saved_by(&self, gateway: &str) -> Vec<u8> {
+        let files = fs::read_dir(self.config(gateway).with_file_name("data")).unwrap().flatten();
+        files.flat_map(|file| fs::read(file.path()).unwrap_or_default()).collect()
+    }
+}
+
+#[test]
+fn a_lift_outlasts_the_rotation_of_every_key_and_then_the_loss_of_the_keepers_log() {
+    let mut rig = Rig::feeder();
+    rig.expect("override wo-1 limit --at-most 1 --on inverter/i2 --reason crew", 0, "Saved");
+    rig.wait_for(&["i2"], 20.0, 0.0);
+    rig.run(&["backup", "before.backup"]);
+    let subject = u64::from_str_radix(&rig.client().status().unwrap().overrides[0].id, 16).unwrap();
+    rig.expect("lift wo-1", 0, "Saved");
+    rig.wait_for(&["i2"], NORMAL, 0.0);
+    // From now on only the gateway has the lift, so each controller must pass its question on.
+    CONTROLLERS.iter().for_each(|node| rig.stop(node));
+    CONTROLLERS.iter().for_each(|node| rig.start(node));
+    rig.rotate_every_key();
+    let lift_of_the_next_generation = [&subject.to_le_bytes()[..], &[1, 0]].concat();
+    eventually("the lift is sealed afresh", || {
+        rig.saved_by("bus/b2").windows(10).any(|it| it == lift_of_the_next_generation)
+    });
+
+    let nodes = [&CONTROLLERS[..], &GATEWAYS].concat();
+    nodes.iter().for_each(|node| rig.stop(node));
+    KEEPERS.iter().for_each(|keeper| rig.empty_disk(keeper));
+    let since = rig.log().now;
+    nodes.iter().for_each(|node| rig.start(node));
+    rig.await_words("status", "retired   all keys below generation 2");
+    rig.run(&["restore", "before.backup", "--yes"]);
+    rig.await_words("overrides", "No override is in force");
+    rig.wait_for_steady(&INVERTERS, NORMAL);
+    assert!(rig.log().since("i2", since).iter().all(|change| change.percent != 20.0));
+}

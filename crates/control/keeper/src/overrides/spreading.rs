@@ -116,6 +116,16 @@ impl Keeper {
         }
     }
 
+    /// Seals afresh those of these lifts that are saved. Any other was a thief's, or is lost.
+    pub fn handle_void_lifts(&mut self, subjects: Vec<Subject>) {
+        let spreading = &mut self.overrides.spreading;
+        for subject in subjects {
+            if spreading.followed.lifted.contains(&subject) {
+                spreading.give_lift(subject);
+            }
+        }
+    }
+
     fn generation(&self) -> u64 {
         self.ledger().content.revoked.len() as u64
     }

@@ -219,3 +219,19 @@ fn a_piece_that_comes_back_after_its_lift_is_answered_with_the_lift() {
     assert_eq!(BTreeSet::from_iter(cluster.directives().iter().map(Directive::id)), [old[0].subject.lift()].into());
     assert!(cluster.overrides().is_empty());
 }
+
+#[test]
+fn a_void_lift_is_sealed_afresh_only_if_it_was_saved() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(stop());
+    let lifted = cluster.directives()[0].subject;
+    cluster.save(lift("stop"));
+    cluster.save(tag("wo-12", "feeder/f1"));
+    cluster.run_for(seconds(1));
+    let (both, leader) = (Vec::from_iter(cluster.directives().iter().map(|it| it.subject)), cluster.settle(3));
+    cluster.for_gateways.clear();
+    cluster.boards[leader].keeper.as_mut().unwrap().handle_void_lifts(both);
+    cluster.run_for(seconds(1));
+    assert_eq!(Vec::from_iter(cluster.directives().iter().map(Directive::id)), [lifted.lift()]);
+    assert_eq!(cluster.overrides(), ["wo-12"]);
+}

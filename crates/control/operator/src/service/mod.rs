@@ -123,6 +123,7 @@ impl Keeper for Service {
     fn deliver_from_the_field(&self, news: FromTheField) {
         match news {
             FromTheField::Found(found) => _ = self.inputs.offer(Input::Found(found)),
+            FromTheField::VoidLifts(subjects) => _ = self.inputs.offer(Input::VoidLifts(subjects)),
             FromTheField::Uptake(news) => self.headcounts.deliver_uptake(news),
             FromTheField::Confirmations(headcount, answers) => self.headcounts.deliver(headcount, answers),
         }

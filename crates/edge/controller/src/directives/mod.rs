@@ -11,7 +11,7 @@ use std::time::Duration;
 use headcount::Headcounts;
 use poletop_plan::directive::{DirectiveId, FromTheField, Headcount, SealedDirective};
 use poletop_plan::{KeyId, Label, NodeId, SealedSlice, Signatures};
-use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, TURN};
+use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, TURN, ask_for_lifts};
 use poletop_protocol::link::Sender;
 
 use crate::outside::Outside;
@@ -106,10 +106,10 @@ impl Carrier {
     }
 
     /// A gateway may now have other hosts or depots, and a sealer may be revoked.
-    pub fn note_new_slices(&mut self, stock: &Stock) {
+    pub fn note_new_slices(&mut self, stock: &Stock, now: Instant) {
         self.has_new_peers = true;
         self.sought.clear();
-        self.directives.discard(|_, sealer| stock.revocations.bars(sealer));
+        self.directives.discard(|_, sealer| stock.revocations.bars(sealer), now);
     }
 
     /// A gateway that has lost its disk knows none of its hosts yet, so whichever controller it reaches offers what is for it.
@@ -165,7 +165,8 @@ impl Carrier {
         self.address(stock, out)
     }
 
-    pub fn advance(&mut self, out: &mut Outside) {
+    pub fn advance(&mut self, stock: &Stock, out: &mut Outside) {
+        self.renew_lifts(stock, out);
         let due = self.directives.advance(out.now, &mut out.links);
         out.wake_by(due);
         self.headcounts.advance(&self.directives, out);
@@ -173,6 +174,26 @@ impl Carrier {
             self.found.retain(|&id| self.directives.get(id).is_some());
             let found = self.found.iter().filter_map(|&id| self.directives.get(id).cloned()).collect();
             out.actions.push_back(Action::FromTheField(FromTheField::Found(found)));
+        }
+    }
+
+    /// Asks upstream, and any keeper on this board, for its own void lifts and for those that its peers have asked for.
+    fn renew_lifts(&mut self, stock: &Stock, out: &mut Outside) {
+        let mut lifts = self.directives.poll_void_lifts(out.now).map_or(Vec::new(), |(own, _)| own);
+        if out.round.is_some() {
+            lifts.extend(self.directives.take_lifts_asked_for());
+        }
+        if lifts.is_empty() {
+            return;
+        }
+        // A question ends at a keeper's board, or it could go round for ever.
+        if stock.published().next().is_some() {
+            let subjects = lifts.iter().map(|lift| lift.subject).collect();
+            out.actions.push_back(Action::FromTheField(FromTheField::VoidLifts(subjects)));
+        } else {
+            for &peer in stock.sources.upstream() {
+                ask_for_lifts(peer, &lifts, &mut out.links);
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use poletop_plan::{
     Assignments, Contact, DeviceName, Input, KeyGeneration, Label, Leaf, NodeId, Output, OutputKind, Part, PlanName,
     Revision, SealedAssignment, Shape, Signatures, SignedRevocation, Slice,
 };
-use poletop_protocol::directives::HeadcountTalk;
+use poletop_protocol::directives::{DirectiveTalk, HeadcountTalk};
 use poletop_protocol::edge::Header;
 use poletop_protocol::link::{Event, Links, Unsecured};
 use poletop_protocol::message::{Channel, Claim, Message, Note, Receipt};
@@ -227,6 +227,7 @@ pub struct Host {
     /// How many of its questions have been answered.
     pub replies: usize,
     pub confirmation: Option<Confirmation>,
+    pub directive_talk: Vec<DirectiveTalk>,
 }
 
 impl Host {
@@ -251,6 +252,7 @@ impl Host {
             lacked: None,
             replies: 0,
             confirmation: None,
+            directive_talk: Vec::new(),
         }
     }
 
@@ -282,6 +284,7 @@ impl Host {
                     self.links.send(id(GATEWAY), Message::Receipt(receipt));
                 }
                 Event::Message(_, Message::Headcount(HeadcountTalk::Gateway(_, it))) => self.confirmation = Some(it),
+                Event::Message(_, Message::Directives(talk)) => self.directive_talk.push(talk),
                 Event::Message(_, Message::NoSuchDuty(channel)) => self.lacked = Some(channel),
                 Event::Message(_, Message::Reply(_)) => self.replies += 1,
                 Event::Message(_, Message::Note(note)) => {

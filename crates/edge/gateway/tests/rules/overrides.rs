@@ -243,6 +243,67 @@ fn a_retired_keys_override_stands_until_it_is_sealed_afresh_and_a_thiefs_seals_e
     assert!(rig.written().iter().all(|&(value, _)| value <= 2.0));
 }
 
+fn lifted_by_a_key_that_is_then_retired() -> Rig {
+    let mut rig = stopped();
+    rig.give(lift(1));
+    (rig.keepers.leader, rig.keepers.directives) = ("keeper+", Vec::new());
+    let revocations = vec![retiring_the_first_key_of("keeper")];
+    rig.deploy(Plan { sealer: "keeper+", revocations, ..after_revoking(&["nobody"]) });
+    rig
+}
+
+impl Rig {
+    /// Whether it asks for the lift in the next few seconds, and whether it gives that to a host.
+    fn asks_for_and_gives_the_lift(&mut self) -> [bool; 2] {
+        (0..10).for_each(|_| self.compute(5.0));
+        let said = Vec::from_iter(self.hosts.iter_mut().flat_map(|host| host.directive_talk.drain(..)));
+        [
+            said.iter().any(|it| matches!(it, DirectiveTalk::Stock { lacks, .. } if *lacks == [lift(1).id()])),
+            said.iter().any(|it| matches!(it, DirectiveTalk::Give(sealed) if sealed.directive.id().is_a_lift())),
+        ]
+    }
+}
+
+#[test]
+fn a_lift_whose_key_is_retired_is_asked_for_until_it_is_sealed_afresh_and_then_answers_restored_keepers() {
+    let mut rig = lifted_by_a_key_that_is_then_retired();
+    for _start in 0..2 {
+        assert_eq!(rig.asks_for_and_gives_the_lift(), [true, false]);
+        rig.restart(rig.disk.clone());
+        rig.wait(LEASE + START);
+    }
+    rig.give_as("keeper+", Directive { generation: 1, ..lift(1) });
+    rig.restart(rig.disk.clone());
+    rig.wait(LEASE + START);
+    rig.hosts.iter_mut().for_each(|host| host.directive_talk.clear());
+    rig.give_as("keeper+", Directive { generation: 1, ..at_most(0.0) });
+    assert_eq!((rig.asks_for_and_gives_the_lift(), rig.equipment()[0]), ([false, true], 5.0));
+}
+
+#[test]
+fn a_thiefs_lift_ends_nothing_and_goes_nowhere_once_its_key_is_retired() {
+    let mut rig = lifted_by_a_key_that_is_then_retired();
+    rig.restart(rig.disk.clone());
+    rig.wait(LEASE + START);
+    rig.give_as("keeper+", Directive { generation: 1, ..at_most(0.0) });
+    for _start in 0..2 {
+        rig.give(lift(1));
+        assert_eq!((rig.asks_for_and_gives_the_lift(), rig.equipment()[0]), ([true, false], 0.0));
+        rig.restart(rig.disk.clone());
+        rig.wait(LEASE + START);
+    }
+}
+
+/// The gateway sees just what it does in the last test, where the override must stand.
+#[test]
+#[should_panic(expected = "the override is back")]
+fn known_issue_a_lift_that_only_a_retired_key_has_sealed_outlasts_the_keepers_log() {
+    let mut rig = lifted_by_a_key_that_is_then_retired();
+    rig.give_as("keeper+", Directive { generation: 1, ..at_most(0.0) });
+    (0..10).for_each(|_| rig.compute(5.0));
+    assert_eq!(rig.equipment()[0], 5.0, "the override is back");
+}
+
 #[test]
 fn it_is_confirmed_only_once_the_disk_and_the_equipment_have_it() {
     let mut rig = long_limited_to(5.0);

@@ -1,19 +1,22 @@
 //! How [directives](poletop_plan::directive) pass between two nodes, whichever is the nearer to the keepers.
 //!
 //! A node says which peers it owes each directive, and goes on offering it until the peer has it. A new session makes it all
-//! owed again. A peer that has a piece is owed its lift. Nothing is sent while nothing is owed.
+//! owed again. A peer that has a piece is owed its lift. Nothing is sent while nothing is owed, or needs `renewing`.
 
 mod peer;
+mod renewing;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use peer::Peer;
 use poletop_plan::directive::{Confirmation, Directive, DirectiveId, Headcount, SealedDirective, Subject};
 use poletop_plan::{KeyId, NodeId, Revocations, Signatures};
+use renewing::Renewal;
+pub use renewing::ask_for_lifts;
 use serde::{Deserialize, Serialize};
 
 use crate::link::Links;
@@ -70,7 +73,11 @@ pub struct Held {
 #[derive(Clone, Debug)]
 pub struct Directives {
     held: BTreeMap<DirectiveId, Held>,
-    /// Oldest first. A piece that comes back after its lift has been forgotten goes on to the keepers, who forget none.
+    /// The lifts whose seals no longer count.
+    void: BTreeMap<DirectiveId, Held>,
+    renewal: Renewal,
+    asked_for: BTreeSet<DirectiveId>,
+    /// Oldest first, void or not. A piece that comes back after its lift has been forgotten goes on to the keepers, who forget none.
     lifts: VecDeque<DirectiveId>,
     most_lifts: usize,
     peers: BTreeMap<NodeId, Peer>,
@@ -104,13 +111,25 @@ fn acknowledge(to: NodeId, id: DirectiveId, links: &mut Links) {
 impl Directives {
     pub fn new(most_lifts: usize) -> Directives {
         let (held, lifts, peers) = (BTreeMap::new(), VecDeque::new(), BTreeMap::new());
-        Directives { held, lifts, most_lifts, peers, due: Instant::NEVER }
+        let (void, asked_for) = (BTreeMap::new(), BTreeSet::new());
+        Directives { held, void, renewal: Renewal::IDLE, asked_for, lifts, most_lifts, peers, due: Instant::NEVER }
     }
 
-    /// In an order in which they can be [added](Directives::add) again.
+    /// Takes back what [`all`](Directives::all) gave. A lift that has a piece beside it must have been void.
+    pub fn restore(&mut self, all: &[Held], now: Instant) {
+        for held in all {
+            let lift = held.sealed.directive.subject.lift();
+            if self.held.contains_key(&lift) {
+                self.make_void(lift, now);
+            }
+            self.add(held.clone(), None, now);
+        }
+    }
+
+    /// The lifts, oldest first and with the void ones, and then the pieces.
     pub fn all(&self) -> impl Iterator<Item = &Held> {
         let pieces = self.held.iter().filter(|(id, _)| !id.is_a_lift()).map(|(_, held)| held);
-        self.lifts.iter().map(|id| &self.held[id]).chain(pieces)
+        self.lifts.iter().filter_map(|id| self.held.get(id).or(self.void.get(id))).chain(pieces)
     }
 
     /// Those that are in force.
@@ -161,7 +180,9 @@ impl Directives {
             peer.replace_pieces_with(lift, now);
             self.due = self.due.min(peer.due);
         }
-        self.lifts.push_back(lift);
+        if self.void.remove(&lift).is_none() {
+            self.lifts.push_back(lift);
+        }
         if self.lifts.len() > self.most_lifts {
             self.forget(self.lifts[0]);
         }
@@ -169,14 +190,23 @@ impl Directives {
 
     fn forget(&mut self, id: DirectiveId) {
         self.held.remove(&id);
+        self.void.remove(&id);
         self.lifts.retain(|&lift| lift != id);
         self.peers.values_mut().for_each(|peer| peer.forget(id));
     }
 
-    /// Forgets those whose seals no longer count, and says how many they were.
-    pub fn discard(&mut self, is_void: impl Fn(DirectiveId, KeyId) -> bool) -> usize {
+    fn make_void(&mut self, lift: DirectiveId, now: Instant) {
+        self.void.extend(self.held.remove_entry(&lift));
+        self.peers.values_mut().for_each(|peer| peer.forget(lift));
+        self.renewal = Renewal::begin(now);
+    }
+
+    /// Ends the effect of those whose seals no longer count, and says how many they were.
+    pub fn discard(&mut self, is_void: impl Fn(DirectiveId, KeyId) -> bool, now: Instant) -> usize {
         let void = Vec::from_iter(self.held.iter().filter(|&(&id, held)| is_void(id, held.sealer)).map(|(&id, _)| id));
-        void.iter().for_each(|&id| self.forget(id));
+        for &id in &void {
+            if id.is_a_lift() { self.make_void(id, now) } else { self.forget(id) }
+        }
         void.len()
     }
 
@@ -215,6 +245,9 @@ impl Directives {
                 links.send(from, Message::Directives(DirectiveTalk::Stock { has, lacks }));
             }
             DirectiveTalk::Stock { has, lacks } => {
+                for &lift in lacks.iter().filter(|id| id.is_a_lift()) {
+                    self.hear_wish_for(lift, from, now);
+                }
                 let peer = self.peers.get_mut(&from)?;
                 peer.hear_stock(&has, &lacks, now);
                 self.due = self.due.min(peer.due);
@@ -246,6 +279,6 @@ impl Directives {
             }
             self.due = self.peers.values().map(|peer| peer.due).min().unwrap_or(Instant::NEVER);
         }
-        self.due
+        self.due.min(self.renewal_due())
     }
 }

@@ -14,7 +14,9 @@ const LONGEST_RETRY: Duration = Duration::from_millis(800);
 /// A peer with no session is called so many times. After that it is left until it calls.
 const MOST_CALLS: u32 = 4;
 /// So many ids fit a datagram.
-const MOST_OFFERED: usize = 64;
+pub const MOST_OFFERED: usize = 64;
+/// Beyond so many, the lifts that a peer has asked for are forgotten. It asks again.
+const MOST_AWAITED: usize = 512;
 /// So many directives go together, this far apart, which is well within a peer's ration.
 const MOST_GIVEN: usize = 8;
 const GIVING_GAP: Duration = Duration::from_millis(25);
@@ -25,6 +27,8 @@ pub struct Peer {
     owed: BTreeSet<DirectiveId>,
     /// Those of `owed` that are to be given, and not only offered.
     wanted: BTreeSet<DirectiveId>,
+    /// The lifts that it has asked for, and is owed as soon as they come.
+    awaited: BTreeSet<DirectiveId>,
     /// The shortest with which it has been owed anything.
     wait: Duration,
     pub due: Instant,
@@ -33,14 +37,18 @@ pub struct Peer {
 
 impl Default for Peer {
     fn default() -> Peer {
-        let [has, owed, wanted] = [const { BTreeSet::new() }; 3];
-        Peer { has, owed, wanted, wait: LAST_TURN, due: Instant::NEVER, unanswered: 0 }
+        let [has, owed, wanted, awaited] = [const { BTreeSet::new() }; 4];
+        Peer { has, owed, wanted, awaited, wait: LAST_TURN, due: Instant::NEVER, unanswered: 0 }
     }
 }
 
 impl Peer {
     pub fn is_owed(&self, subject: Subject) -> bool {
         self.owed.range(subject.pieces()).next().is_some()
+    }
+
+    pub fn is_owed_this(&self, id: DirectiveId) -> bool {
+        self.owed.contains(&id)
     }
 
     pub fn is_silent(&self) -> bool {
@@ -73,6 +81,26 @@ impl Peer {
         if dropped != [0; 3] {
             self.owe(lift, self.wait, now);
         }
+        if self.awaited.remove(&lift) {
+            self.give_again(lift, now);
+        }
+    }
+
+    pub fn note_that_it_awaits(&mut self, lift: DirectiveId) {
+        if self.awaited.len() == MOST_AWAITED {
+            self.awaited.clear();
+        }
+        self.awaited.insert(lift);
+    }
+
+    /// Whatever it has said before. It does not alter this node's turn.
+    pub fn give_again(&mut self, lift: DirectiveId, now: Instant) {
+        if self.wanted.is_empty() {
+            (self.due, self.unanswered) = (now, 0);
+        }
+        self.has.remove(&lift);
+        self.owed.insert(lift);
+        self.wanted.insert(lift);
     }
 
     /// It needs no old lift again unless it shows a piece of that subject.
