@@ -59,8 +59,7 @@ The packages and the ARM builds now use the last. Its CPU time has not been comp
 ## Not done
 
 - Commands know no floors. Operators and historians cannot be asked which key they have, nor can gateways that the program does not use.
-- Lifts that a retired key sealed are forgotten in the field, as after a revocation. If the keepers then lose their log too, an older backup brings that override back.
-- Keepers that are restored, and retire an administrator's key again before a controller has shown them a revocation that it signed, do not take that one back.
+- At first, lifts and revocations under a retired key did not outlast a restore. [That has its own entry](rotation-and-restores.md).
 - The simulator has no keys, so no rotation has been tried on lossy links or on a large grid.
 
 `cargo test --workspace --test sunspec --test daemon keys::` repeats the runs on real processes.

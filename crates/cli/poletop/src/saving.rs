@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anstream::eprintln;
 use anyhow::bail;
 use poletop_inspect::api::Preview;
-use poletop_language::NamedRow;
+use poletop_language::{NamedRow, counted};
 use poletop_operator::{Change, Client, Outcome, printable};
 use serde::Serialize;
 
@@ -107,6 +107,18 @@ impl Saving {
         self.save_and_show(change, |_| None::<()>, |()| Vec::new())
     }
 
+    /// For a change that may shut out the signer of earlier revocations. It goes on to those even after a refusal, so that a
+    /// command which was cut short can be repeated.
+    pub fn save_and_sign_again(self, change: Change) -> anyhow::Result<ExitCode> {
+        let client = self.client()?;
+        let code = self.save(change)?;
+        let was_cut_short = || client.status().is_ok_and(|status| !status.to_sign_again.is_empty());
+        if code == ExitCode::SUCCESS || code == ExitCode::FAILURE && was_cut_short() {
+            return Ok(sign_again(&client, code));
+        }
+        Ok(code)
+    }
+
     /// Once it is saved, also prints what `look` finds. In JSON that is the outcome's `effect`.
     pub fn save_and_show<T: Serialize>(
         self,
@@ -131,6 +143,21 @@ impl Saving {
             });
         Ok(exit_code(&outcome, printed))
     }
+}
+
+/// `code` is what became of the change before. The command succeeds only if this does too.
+pub fn sign_again(client: &Client, code: ExitCode) -> ExitCode {
+    match client.sign_revocations_again() {
+        Ok(0) => {}
+        Ok(count) => remark(&format!("Signed {} again, whose signer no longer counts", counted(count, "revocation"))),
+        Err(error) if code == ExitCode::SUCCESS => {
+            remark("Unknown: earlier revocations may have yet to be signed again. Repeat this command to do that");
+            error.to_string().lines().for_each(|line| remark(&printable(line)));
+            return ExitCode::from(UNKNOWN);
+        }
+        Err(_) => {}
+    }
+    code
 }
 
 /// Prints any warnings, or why the change is not saved. Gives the line for one that is.

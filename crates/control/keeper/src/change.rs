@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use poletop_language::leave::{ALL_OTHERS, Leave};
-use poletop_language::{Grid, MAX_PROGRAM_BYTES, NamedRow, Sheet};
+use poletop_language::{Grid, MAX_PROGRAM_BYTES, NamedRow, Sheet, counted};
 use poletop_plan::Revision;
 use poletop_plan::overrides::spell_bounds;
 use serde::{Deserialize, Serialize};
@@ -172,6 +172,11 @@ pub enum Change {
         name: Option<String>,
         /// The lowest generation of key that still counts.
         below: u32,
+    },
+    /// Puts the caller's signature on revocations whose own signers no longer count, so that restored keepers can take them back.
+    SignAgain {
+        /// For each statement that `to_sign_again` lists in the status, a signature as on a change, in hex.
+        signatures: BTreeMap<String, String>,
     },
     /// Says that the gateways which hold these devices are off their wires, so that their new gateways may write to them.
     Release {
@@ -454,6 +459,12 @@ impl Change {
                 beneath,
                 unix_s,
             },
+            Change::SignAgain { signatures } => Change::SignAgain {
+                signatures: signatures
+                    .iter()
+                    .map(|(statement, signature)| (hash(statement), hash(signature)))
+                    .collect(),
+            },
             other => other.clone(),
         };
         serde_json::to_string(&(id, change)).expect("a change always encodes")
@@ -515,6 +526,7 @@ impl Change {
                 write!(f, "retire {}", RetiredKeys { name: name.clone(), below: *below })
             }
             Change::RevokeOperator { operator } => write!(f, "revoke the operator {operator}"),
+            Change::SignAgain { signatures } => write!(f, "sign {} again", counted(signatures.len(), "revocation")),
             Change::Release { devices } => write!(f, "release {}", devices.join(", ")),
             Change::SendCommand { device, output } => write!(f, "send the command {output} to {device}"),
             Change::DismissCommand { device, output } => write!(f, "dismiss the command {output} to {device}"),

@@ -33,6 +33,7 @@ mod room;
 mod routing;
 mod seating;
 mod sending;
+mod signing_again;
 mod standing;
 mod status;
 mod successors;

@@ -46,6 +46,10 @@ impl Keeper {
         self.recalled.administrator = administrator;
     }
 
+    pub(crate) fn administrator_who_signed(&self, statement: &str, signature: &[u8]) -> Option<String> {
+        (self.recalled.administrator)(statement, signature)
+    }
+
     /// `shows_a_loss` if the controller has just seen a revision that the ledger lacks.
     pub(crate) fn recall_from(&mut self, slice: &SealedSlice, shows_a_loss: bool) {
         let name = Some((slice.label.site, slice.label.revision));
@@ -67,7 +71,7 @@ impl Keeper {
                 continue;
             }
             let (statement, signature) = revocation.signed();
-            let Some(signer) = (self.recalled.administrator)(&statement, signature) else { break };
+            let Some(signer) = self.administrator_who_signed(&statement, signature) else { break };
             let is_revoked_here = known.iter().chain([&revocation]).any(|it| it.is_of_the_operator(&signer));
             let is_barred =
                 ledger.content.bars(&signer).is_some() || self.is_by_a_retired_key(signature, &ledger.content);

@@ -35,6 +35,9 @@ pub struct Status {
     pub revoked_operators: Vec<String>,
     #[serde(default)]
     pub retired_keys: Vec<RetiredKeys>,
+    /// The statements of revocations whose signers are revoked, or whose keys are retired. It lists 100 at most.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub to_sign_again: Vec<String>,
     /// What has gone wrong since this keeper started, and any loss that no operator has answered.
     pub alarms: Vec<String>,
     /// What this keeper has been compiling for two seconds or more.
@@ -193,6 +196,7 @@ impl Keeper {
             override_count: self.overrides_in_force().len(),
             revoked: content.revoked_names().map(str::to_owned).collect(),
             retired_keys: content.revoked.iter().filter_map(RetiredKeys::by).collect(),
+            to_sign_again: self.to_sign_again(),
             revoked_operators: content.revoked_operators.clone(),
             alarms: self.all_alarms(),
         }

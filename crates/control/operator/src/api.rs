@@ -124,6 +124,7 @@ pub fn access_needed(change: &Change) -> Access {
         | Change::Release { .. }
         | Change::Revoke { .. }
         | Change::RetireKeys { .. }
+        | Change::SignAgain { .. }
         | Change::RevokeOperator { .. } => Access::Administer,
     }
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow, bail};
 use poletop_operator::{Backup, Change, Client, Outcome, printable};
 
 use crate::cluster::local_time;
-use crate::saving::{Consent, Saving};
+use crate::saving::{Consent, Saving, sign_again};
 
 /// Of the records that are sent to the keepers, as JSON. A request may have twice as much.
 const ARCHIVE_BYTES: usize = 32 << 20;
@@ -57,7 +57,7 @@ impl Restore {
                 bail!("the later rows of the backup's schedules are not restored. Repeat the restore\n{reason}");
             }
         }
-        Ok(code)
+        Ok(if code == ExitCode::SUCCESS { sign_again(&client, code) } else { code })
     }
 }
 

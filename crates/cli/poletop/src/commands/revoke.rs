@@ -18,10 +18,10 @@ pub struct Revoke {
 impl Revoke {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let Revoke { name, operator, saving } = self;
-        saving.save(if operator {
-            Change::RevokeOperator { operator: name }
+        if operator {
+            saving.save_and_sign_again(Change::RevokeOperator { operator: name })
         } else {
-            Change::Revoke { controller: name }
-        })
+            saving.save(Change::Revoke { controller: name })
+        }
     }
 }

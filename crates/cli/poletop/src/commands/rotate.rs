@@ -88,7 +88,7 @@ impl Issue {
 impl Retire {
     fn run(self) -> Result<ExitCode> {
         match self.check_the_nodes() {
-            Ok(()) => self.saving.save(Change::RetireKeys { name: self.name, below: self.below }),
+            Ok(()) => self.saving.save_and_sign_again(Change::RetireKeys { name: self.name, below: self.below }),
             Err(error) => self.saving.give_up(error),
         }
     }

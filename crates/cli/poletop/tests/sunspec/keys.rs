@@ -243,3 +243,26 @@ fn a_lift_outlasts_the_rotation_of_every_key_and_then_the_loss_of_the_keepers_lo
     rig.wait_for_steady(&INVERTERS, NORMAL);
     assert!(rig.log().since("i2", since).iter().all(|change| change.percent != 20.0));
 }
+
+#[test]
+fn a_revocation_by_an_old_key_comes_back_to_restored_keepers_that_have_retired_that_key_again() {
+    let mut rig = Rig::feeder();
+    rig.run(&["backup", "before.backup"]);
+    rig.expect("revoke --operator view", 0, "Saved");
+    let since = rig.wait_for(&INVERTERS, NORMAL, 2.5);
+    rig.rotate_every_key();
+    rig.expect("put off inverter=i1", 0, "Saved");
+    rig.wait_for(&["i1"], 0.0, 2.5);
+    rig.assert_untouched(&INVERTERS[1..], since, "the rotation began");
+
+    CONTROLLERS.into_iter().chain(GATEWAYS).for_each(|node| rig.stop(node));
+    for keeper in KEEPERS {
+        rig.empty_disk(keeper);
+        rig.start(keeper);
+    }
+    rig.run(&["restore", "before.backup", "--yes"]);
+    rig.expect("rotate retire administer --operator --below 2", 0, "Saved");
+    assert_eq!(rig.client().status().unwrap().revoked_operators, [""; 0]);
+    CONTROLLERS.into_iter().filter(|node| !KEEPERS.contains(node)).for_each(|node| rig.start(node));
+    eventually("the revocation is back", || rig.client().status().unwrap().revoked_operators == ["view"]);
+}

@@ -9,7 +9,7 @@ use super::requests::Asked;
 use crate::job::{Product, Task};
 use crate::ledger::{Refusal, Saved, Saving, Step};
 use crate::text::shortened;
-use crate::{Answer, Change, Keeper, Record, Request, RetiredKeys, Ticket};
+use crate::{Answer, Change, Keeper, Record, Request, RetiredKeys, Ticket, signing_again};
 
 /// Of a record's description. Its statement has the whole change.
 const WHAT_BYTES: usize = 1_000;
@@ -87,6 +87,7 @@ impl Keeper {
             Change::RetireKeys { name, below } => {
                 self.objection_to_retiring(&RetiredKeys { name: name.clone(), below: *below }, &request.signature)
             }
+            Change::SignAgain { signatures } => self.objection_to_signatures(&signing_again::from_hex(signatures)),
             Change::Revoke { controller } if self.is_leaving(controller) => Some(format!(
                 "{controller} has been replaced, but keeps its seat until its successor answers and others have the \
                  archive. Revoke it once `poletop status` no longer lists it. \

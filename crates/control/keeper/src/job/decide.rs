@@ -10,7 +10,7 @@ use poletop_plan::{Contact, KeyGeneration, Revision, SignedRevocation};
 use crate::change::Terms;
 use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, puts, spelt, stack_of};
 use crate::ledger::{Content, Edit, Fact, GridModel};
-use crate::{Change, Request, spell};
+use crate::{Change, Request, signing_again, spell};
 
 /// How a delete names the grid model's own row.
 const OF_THE_MODEL: Revision = Revision(0);
@@ -108,6 +108,7 @@ impl Judge<'_> {
                 Some(reason) => refuse(reason + " already"),
                 None => Ok(Edit::RevokeOperator(operator)),
             },
+            Change::SignAgain { signatures } => Ok(Edit::SignAgain(signing_again::from_hex(&signatures))),
             Change::Release { devices } if devices.is_empty() => refuse("name at least one device to release"),
             Change::Release { devices } => Ok(Edit::Release(devices)),
             Change::SendCommand { device, output } => Ok(Edit::Settle { device, output, delivery: Delivery::Failed }),

@@ -35,6 +35,7 @@ pub use self::transfer::Transfer;
 use self::trial::Trial;
 pub use self::trial::check_central_run;
 use crate::ledger::{Content, Edit, LineageChange, facts};
+use crate::signing_again::{from_hex, sign_those_of_operators};
 use crate::{Change, Request, Seal};
 
 const UNTRIED: &str = "warning: this program ranks rows, and so as not to hold up the rollback it was not tried on today's \
@@ -185,6 +186,9 @@ impl Job {
                     self.operator_revocations
                         .push((self.revision, OperatorRevocation { operator, request, signature }));
                 }
+                if let [Request { change: Change::SignAgain { signatures }, .. }] = &changes[..] {
+                    sign_those_of_operators(&mut self.operator_revocations, &from_hex(signatures));
+                }
                 let must_fit = changes.iter().any(|request| request.change.must_fit());
                 let product = self.decide(changes).and_then(|edits| self.produce_most(&edits, planner));
                 product.and_then(|it| if must_fit && !it.unfit.is_empty() { Err(it.unfit) } else { Ok(it) })
@@ -285,6 +289,7 @@ impl Job {
                     [] | [Edit::Replan
                         | Edit::Revoke(_)
                         | Edit::RevokeOperator(_)
+                        | Edit::SignAgain(_)
                         | Edit::Release(_)
                         | Edit::Keepers(_)]
                 ) {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{DroppedOutput, Fact, Facts, GridModel, ModelHash, ModelPatch, Recovery, changed_keys, encoded_size};
 use crate::ProgramText;
+use crate::signing_again::NewSignatures;
 
 /// How far back a rollback can go. Every snapshot carries all of these, and a grid model is megabytes.
 const DEPLOYS_KEPT: usize = 32;
@@ -139,6 +140,8 @@ pub enum Edit {
         patch: Arc<ModelPatch>,
         rows: Vec<PatchedRow>,
     },
+    /// Of revocations. Each signature has been checked.
+    SignAgain(NewSignatures),
 }
 
 /// The few scopes and slices that one revision touches, out of thousands.
@@ -226,6 +229,15 @@ impl Content {
                 self.lineage = Arc::default();
             }
             Edit::RevokeOperator(operator) => self.revoked_operators.push(operator),
+            Edit::SignAgain(mut signatures) => {
+                for revocation in &mut self.revoked {
+                    if let Some(signature) = signatures.remove(&revocation.statement()) {
+                        revocation.signature = signature;
+                    }
+                }
+                // With no lineage, the next plan takes them to every site.
+                self.lineage = Arc::default();
+            }
             Edit::Replan => {}
         }
     }

@@ -43,6 +43,7 @@ pub use snapshot::{FactRow, Record, Snapshot};
 pub use trimming::HISTORY_RECORDS;
 pub use upgrade::upgrade;
 
+use crate::signing_again::sign_those_of_operators;
 use crate::text::shortened;
 use crate::{Answer, Change, RetiredKeys};
 
@@ -352,6 +353,9 @@ impl Ledger {
         if Custody::is_changed_by(of_devices) {
             let number = self.permit_number(self.tip.index);
             Arc::make_mut(&mut self.custody).edit(of_devices, number, &self.content);
+        }
+        if let Edit::SignAgain(signatures) = &edit {
+            sign_those_of_operators(&mut self.operator_revocations, signatures);
         }
         Arc::make_mut(&mut self.content).edit(edit, self.revision);
         self.bound_dropped_outputs();

@@ -353,7 +353,7 @@ fn a_revoked_administrator_stays_revoked_though_every_keeper_is_restored() {
 }
 
 impl Cluster {
-    fn save_signed(&mut self, signature: &[u8], id: &str, change: Change) {
+    pub fn save_signed(&mut self, signature: &[u8], id: &str, change: Change) {
         let (leader, ticket) = (self.settle(3), Ticket(self.requests.len() as u64));
         self.requests.push(id.to_owned());
         let request = Request { signature: signature.into(), ..Request::unsigned(id, change) };

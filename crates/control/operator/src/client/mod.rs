@@ -8,6 +8,7 @@ mod inspect;
 mod overrides;
 mod relay;
 mod search;
+mod signing_again;
 mod witness;
 
 use std::path::PathBuf;

@@ -54,6 +54,13 @@ impl Search {
         self.answers().find(|(_, it)| it.name != *name && it.leader.as_ref() == Some(name)).map(|(place, _)| place)
     }
 
+    /// What the leader wants signed again, if another keeper bears it out. The profile has so many keepers.
+    pub fn to_sign_again(&self, leader: usize, listed: usize) -> Option<&[String]> {
+        let Status { name, to_sign_again, .. } = self.0.get(&leader)?.as_ref().ok()?;
+        let agrees = |(_, other): (_, &Status)| other.name != *name && other.to_sign_again == *to_sign_again;
+        (listed == 1 || self.answers().any(agrees)).then_some(to_sign_again)
+    }
+
     fn answers(&self) -> impl Iterator<Item = (usize, &Status)> {
         self.0.iter().filter_map(|(&place, heard)| Some((place, heard.as_ref().ok()?)))
     }
@@ -130,6 +137,7 @@ mod tests {
             held: Vec::new(),
             commands_in_doubt: Vec::new(),
             retired_keys: Vec::new(),
+            to_sign_again: Vec::new(),
             revoked_operators: Vec::new(),
             alarms: alarms.iter().map(|&alarm| alarm.into()).collect(),
         })
@@ -145,6 +153,17 @@ mod tests {
         let status = Search(answers.into_iter().enumerate().collect()).status().unwrap();
         assert_eq!(status.name, "c");
         assert_eq!(status.alarms, ["a loss", "a is full"]);
+    }
+
+    #[test]
+    fn nothing_is_signed_again_on_the_word_of_one_keeper() {
+        let listing = |name, statement: &str| {
+            heard(name, Role::Follower, 1, &[]).map(|it| Status { to_sign_again: vec![statement.into()], ..it })
+        };
+        let answers =
+            [listing("thief", "false"), listing("thief", "false"), listing("a", "true"), listing("b", "true")];
+        let search = Search(answers.into_iter().enumerate().collect());
+        assert_eq!([0, 2].map(|leader| search.to_sign_again(leader, 4)), [None, Some(&["true".to_owned()][..])]);
     }
 
     #[test]
