@@ -1,4 +1,5 @@
-//! Times the planner on a generated grid: all of it, and then one more inverter or bus at a time. It measures the slices too.
+//! Times the planner on a generated grid: all of it, one more inverter or bus at a time, and a new program. It measures the
+//! slices too, and prints a digest of the plan, which no tuning may change.
 //!
 //! `cargo run --release -p poletop-compiler --example compile_time -- examples/programs/curtail.rules 2400`
 
@@ -36,6 +37,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     sizes.sort();
     let (median, largest, all) = (sizes[sizes.len() / 2], sizes[sizes.len() - 1], sizes.iter().sum::<usize>());
     println!("slices: median {median} bytes, largest {largest}, {all} in all, packed in {:.2?}", start.elapsed());
+    println!("digest: {:016x}", plan.lineage.keys().fold(0, |all, hash| all ^ hash));
     options.lineage = plan.lineage.clone();
 
     for (table, mut text) in texts {
@@ -54,5 +56,12 @@ fn main() -> Result<(), Box<dyn Error>> {
         times.sort();
         println!("one more {table}: median {:.1?}, worst {:.1?}", times[CHANGES / 2], times[CHANGES - 1]);
     }
+
+    let program = poletop_language::check("new.rules", &format!("{}\n// Edited.\n", program.source.text))?;
+    let start = Instant::now();
+    planner.plan(&program, &grid, &options)?;
+    println!("a new program: {:.2?}", start.elapsed());
+    // Freeing it all would only blur a profile.
+    std::mem::forget((planner, grid));
     Ok(())
 }
