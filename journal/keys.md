@@ -43,6 +43,10 @@ meant "call again" and ends nothing. There is no new message or timer.
 - Keepers take back no lost revocation that a retired key signed, or a thief could revoke anyone by faking a loss. So they log lost floors last.
 - A floor above the leader's own key would be sealed by a key that it retires, and one above the caller's could leave no administrator. Both are refused.
 
+**One did go wrong.** An outside check gave a gateway its new key only after a forced `retire`, and it then ran its old plan for 13 s more. Its hosts had hung up, and dropped their reminders, since
+"a gateway checks in whenever a session begins". But the gateway had never hung up, so it took the new session for a renewal, and waited for its routine check-in. A host that hangs up, for whatever reason, now keeps
+the reminder until the gateway is back (`a_gateway_that_was_hung_up_on_is_told_of_a_change_as_soon_as_it_is_back`).
+
 ## The size of `poletop-edge`
 
 It must be under 8 MB stripped, and had outgrown that before enrolment was added. On x86-64:

@@ -103,6 +103,12 @@ impl Gateways {
         }
     }
 
+    pub fn handle_connected(&mut self, peer: NodeId, now: Instant) {
+        if let Some((_, due)) = self.reminders.get_mut(&peer).filter(|(_, due)| *due == Instant::NEVER) {
+            *due = now;
+        }
+    }
+
     pub fn hear_noted(&mut self, gateway: NodeId, noted: Revision) {
         if self.reminders.get(&gateway).is_some_and(|&(revision, _)| revision <= noted) {
             self.reminders.remove(&gateway);
@@ -144,9 +150,14 @@ impl Gateways {
         self.cache.retain(|_, excerpts| out.now - excerpts.used < CACHE_LIFE);
         self.reminders.retain(|&gateway, (revision, due)| {
             if *due <= out.now {
-                // A gateway checks in whenever a session begins, so one that has none needs no reminder.
-                if out.links.heard(gateway).is_none() || self.reported.get(&gateway) >= Some(revision) {
+                if self.reported.get(&gateway) >= Some(revision) {
                     return false;
+                }
+                if out.links.heard(gateway).is_none() {
+                    // A gateway checks in when it first meets this start of ours. If it has, then we have hung up on it since,
+                    // and it will take its next session for a mere renewal.
+                    *due = Instant::NEVER;
+                    return self.reported.contains_key(&gateway);
                 }
                 out.links.send(gateway, Message::Reminder(*revision));
                 *due = out.now + REMINDER_PERIOD;

@@ -801,3 +801,25 @@ fn a_page_that_takes_many_seconds_on_its_link_is_fetched_and_each_reply_is_in_ti
     });
     assert_eq!((page.expect("it never came").periods[0].len(), questions), (60_000, 1));
 }
+
+#[test]
+fn a_gateway_that_was_hung_up_on_is_told_of_a_change_as_soon_as_it_is_back() {
+    use poletop_plan::{Floor, Floors, KeyGeneration};
+    let mut victim = Victim::new(false, 0);
+    let (gateway, site) = (victim.gateway(), Some(victim.slice.label.site));
+    let check_in =
+        CheckIn { site, revision: Revision(1), revocations: 0, request: None, lacks_a_depot: false, claim: None };
+    victim.say(gateway, Message::CheckIn(check_in));
+    victim.controller.out.links.raise_floors(&Floors::from_iter([Floor::new(None, KeyGeneration(2))]));
+    let mut newer = victim.slice.clone();
+    newer.label.revision = Revision(2);
+    victim.receive(sealed(&newer));
+    victim.wait(LEASE);
+
+    // The rig has no second key, so the floor goes instead.
+    victim.controller.out.links.raise_floors(&Floors::default());
+    let place = victim.meet(gateway);
+    victim.peers[place].1.change_key(Box::new(Unsecured { me: gateway, is_gateway: true }));
+    (0..4).for_each(|_| victim.exchange());
+    assert!(victim.told(place).iter().any(|it| matches!(it, Message::Reminder(Revision(2)))));
+}
