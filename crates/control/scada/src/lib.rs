@@ -22,6 +22,7 @@ mod tls;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use poletop_operator::Client;
@@ -79,8 +80,12 @@ pub fn start(points: Points, folder: &Path, client: Client) -> anyhow::Result<Ve
     }
     for port in &station.points.dnp3 {
         let tls = port.tls.as_ref().map(|files| files.load(folder)).transpose()?;
-        let (name, dnp3) =
-            (if tls.is_some() { "DNP3 over TLS" } else { "DNP3" }, dnp3::Outstation::new(port.station, tls));
+        let name = if tls.is_some() { "DNP3 over TLS" } else { "DNP3" };
+        let dnp3 = Arc::new(dnp3::Outstation::new(port.station, tls));
+        thread::spawn({
+            let (dnp3, station) = (dnp3.clone(), station.clone());
+            move || dnp3.watch_for_those_away(&station)
+        });
         addresses
             .push(listen(name, port, &station, move |station, stream, opened| dnp3.serve(station, stream, opened))?);
     }

@@ -7,14 +7,17 @@ use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use rustls::client::danger::HandshakeSignatureValid;
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{
-    DigitallySignedStruct, DistinguishedName, RootCertStore, ServerConfig, ServerConnection, SignatureScheme,
+    CertificateError, DigitallySignedStruct, DistinguishedName, RootCertStore, ServerConfig, ServerConnection,
+    SignatureScheme,
 };
 use serde::Deserialize;
+use x509_parser::prelude::{FromDer, X509Certificate, X509Version};
 
 use crate::commands::Verdict;
 use crate::conversation::{Order, Protocol};
@@ -35,12 +38,11 @@ impl Files {
         let key =
             PrivateKeyDer::from_pem_file(&key).with_context(|| format!("cannot read a key in {}", key.display()))?;
         #[allow(deprecated, reason = "ring has no post-quantum exchange, but it is the provider that poletop links")]
-        let (provider, mut roots) = (Arc::new(rustls::crypto::ring::default_provider()), RootCertStore::empty());
-        let listed = certificates(&trust)?;
-        listed.iter().try_for_each(|it| roots.add(it.clone())).with_context(|| format!("in {}", trust.display()))?;
-        let signed = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let masters =
+            ListedOrSigned::new(certificates(&trust)?, &provider).with_context(|| format!("in {}", trust.display()))?;
         let config = ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
-        let config = config.with_client_cert_verifier(Arc::new(ListedOrSigned { listed, signed }));
+        let config = config.with_client_cert_verifier(Arc::new(masters));
         let config = config.with_single_cert(certificates(&own)?, key);
         Ok(Arc::new(config.with_context(|| format!("cannot use {} with its key", own.display()))?))
     }
@@ -57,7 +59,26 @@ fn certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
 #[derive(Debug)]
 struct ListedOrSigned {
     listed: Vec<CertificateDer<'static>>,
-    signed: Arc<dyn ClientCertVerifier>,
+    /// `None` if no listed certificate is an authority's.
+    signed: Option<Arc<dyn ClientCertVerifier>>,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl ListedOrSigned {
+    fn new(listed: Vec<CertificateDer<'static>>, provider: &Arc<CryptoProvider>) -> anyhow::Result<ListedOrSigned> {
+        let mut roots = RootCertStore::empty();
+        for certificate in &listed {
+            let (_, parsed) = X509Certificate::from_der(certificate)?;
+            // Version 1 cannot say what it is, and is accepted from no master.
+            if parsed.is_ca() || parsed.version() == X509Version::V1 {
+                roots.add(certificate.clone())?;
+            }
+        }
+        let signed = (!roots.is_empty())
+            .then(|| WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build())
+            .transpose()?;
+        Ok(ListedOrSigned { listed, signed, algorithms: provider.signature_verification_algorithms })
+    }
 }
 
 type Checked = Result<HandshakeSignatureValid, rustls::Error>;
@@ -72,7 +93,7 @@ impl ClientCertVerifier for ListedOrSigned {
         if self.listed.iter().any(|listed| listed == own) {
             return Ok(ClientCertVerified::assertion());
         }
-        self.signed.verify_client_cert(own, chain, now)
+        self.signed.as_ref().ok_or(CertificateError::UnknownIssuer)?.verify_client_cert(own, chain, now)
     }
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
@@ -80,15 +101,15 @@ impl ClientCertVerifier for ListedOrSigned {
     }
 
     fn verify_tls12_signature(&self, message: &[u8], own: &CertificateDer<'_>, it: &DigitallySignedStruct) -> Checked {
-        self.signed.verify_tls12_signature(message, own, it)
+        rustls::crypto::verify_tls12_signature(message, own, it, &self.algorithms)
     }
 
     fn verify_tls13_signature(&self, message: &[u8], own: &CertificateDer<'_>, it: &DigitallySignedStruct) -> Checked {
-        self.signed.verify_tls13_signature(message, own, it)
+        rustls::crypto::verify_tls13_signature(message, own, it, &self.algorithms)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.signed.supported_verify_schemes()
+        self.algorithms.supported_schemes()
     }
 }
 
@@ -138,5 +159,30 @@ impl<P: Protocol> Protocol for Tls<P> {
             self.connection.write_tls(&mut bytes)?;
         }
         Ok(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+
+    use super::*;
+
+    #[test]
+    fn a_listed_certificate_vouches_for_others_only_if_it_is_an_authoritys() {
+        #[allow(deprecated, reason = "it is the provider that poletop links")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let kinds = [IsCa::Ca(BasicConstraints::Unconstrained), IsCa::ExplicitNoCa, IsCa::NoCa];
+        let admitted = kinds.map(|is_ca| {
+            let (key, mut params) = (KeyPair::generate().unwrap(), CertificateParams::default());
+            params.distinguished_name.push(DnType::CommonName, "listed");
+            params.is_ca = is_ca;
+            let listed = params.self_signed(&key).unwrap();
+            let other =
+                CertificateParams::default().signed_by(&KeyPair::generate().unwrap(), &Issuer::new(params, key));
+            let masters = ListedOrSigned::new(vec![listed.der().clone()], &provider).unwrap();
+            [listed, other.unwrap()].map(|it| masters.verify_client_cert(it.der(), &[], UnixTime::now()).is_ok())
+        });
+        assert_eq!(admitted, [[true, true], [true, false], [true, false]]);
     }
 }

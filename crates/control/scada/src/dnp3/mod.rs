@@ -13,7 +13,8 @@ use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, TcpStream};
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use rustls::ServerConfig;
 
@@ -23,21 +24,30 @@ use self::link::LinkLayer;
 use self::session::Session;
 use crate::commands::Verdict;
 use crate::conversation::{self, Order, Protocol};
+use crate::incoming::LOOK_EVERY;
 use crate::tls::Tls;
 use crate::{Station, lock};
 
 /// Events are kept between connections for so many masters. The one that called longest ago is forgotten first.
 const MOST_MASTERS: usize = 64;
+/// The cluster is polled for so long on behalf of a master that is away. Each value then turns invalid, and that event marks the gap.
+const AWAITED_FOR: Duration = Duration::from_secs(3_600);
 
 /// Its IP address, and its address in DNP3.
 type Master = (IpAddr, u16);
+
+/// What is kept for a master whose session has ended.
+struct Away {
+    since: Instant,
+    events: Events,
+}
 
 /// All the connections to one port.
 pub struct Outstation {
     address: u16,
     tls: Option<Arc<ServerConfig>>,
     /// When each master's newest session began, and its events once that has ended.
-    masters: Mutex<HashMap<Master, (Instant, Option<Events>)>>,
+    masters: Mutex<HashMap<Master, (Instant, Option<Away>)>>,
 }
 
 impl Outstation {
@@ -51,6 +61,29 @@ impl Outstation {
             Some(config) => conversation::serve(station, Tls::new(config.clone(), connection)?, stream, opened),
             None => conversation::serve(station, connection, stream, opened),
         }
+    }
+
+    /// Keeps events for the masters that are away, for as long as the process lasts.
+    pub fn watch_for_those_away(&self, station: &Station) -> ! {
+        loop {
+            let now = Instant::now();
+            self.note_changes_for_those_away(station, now);
+            if self.awaits_a_master(now) {
+                station.image.while_serving(|| thread::sleep(LOOK_EVERY));
+            } else {
+                thread::sleep(LOOK_EVERY);
+            }
+        }
+    }
+
+    pub fn note_changes_for_those_away(&self, station: &Station, now: Instant) {
+        for away in lock(&self.masters).values_mut().filter_map(|(_, away)| away.as_mut()) {
+            away.events.note_changes(station, now);
+        }
+    }
+
+    pub fn awaits_a_master(&self, now: Instant) -> bool {
+        lock(&self.masters).values().filter_map(|(_, away)| away.as_ref()).any(|away| now < away.since + AWAITED_FOR)
     }
 
     pub fn connection<'s>(&'s self, station: &'s Station, from: IpAddr, now: Instant) -> Connection<'s> {
@@ -70,7 +103,7 @@ pub struct Connection<'s> {
 impl Connection<'_> {
     fn begin(&mut self, master: Master, now: Instant) {
         let mut masters = lock(&self.outstation.masters);
-        let kept = masters.insert(master, (now, None)).and_then(|(_, events)| events);
+        let kept = masters.insert(master, (now, None)).and_then(|(_, away)| away).map(|away| away.events);
         if masters.len() > MOST_MASTERS {
             let oldest = masters.values().map(|&(began, _)| began).min();
             masters.retain(|_, &mut (began, _)| Some(began) != oldest);
@@ -87,7 +120,7 @@ impl Drop for Connection<'_> {
             && let Some((newest, kept)) = lock(&self.outstation.masters).get_mut(&master)
             && *newest == began
         {
-            *kept = Some(session.events);
+            *kept = Some(Away { since: Instant::now(), events: session.events });
         }
     }
 }

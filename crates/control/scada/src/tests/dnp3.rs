@@ -162,6 +162,23 @@ fn events_stay_until_they_are_confirmed_even_through_a_new_connection() {
 }
 
 #[test]
+fn what_comes_and_goes_while_a_master_is_away_is_told_when_it_is_back() {
+    let (station, outstation) = (with_points(EXAMPLE), Outstation::new(1, None));
+    let mut master = Master::of(&outstation, &station);
+    master.measure(0, 1.04);
+    assert!(!outstation.awaits_a_master(Instant::now()));
+    drop(master);
+    let left = Instant::now();
+    assert_eq!([1_800, 3_600].map(|s| outstation.awaits_a_master(left + Duration::from_secs(s))), [true, false]);
+    for value in [1.07, 1.03] {
+        station.image.update(0, &Ok(Sample { value, as_of: left }));
+        outstation.note_changes_for_those_away(&station, left);
+    }
+    let mut master = Master::of(&outstation, &station);
+    assert_eq!(events(&master.say(0xc1, &READ_EVENTS)[0]), [(1, 1.04), (1, 1.07), (1, 1.03)]);
+}
+
+#[test]
 fn a_report_is_repeated_until_it_is_confirmed_and_a_read_waits_for_that() {
     let (station, outstation) = (with_points(EXAMPLE), Outstation::new(1, None));
     let mut master = Master::of(&outstation, &station);
