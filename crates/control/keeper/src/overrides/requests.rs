@@ -177,17 +177,17 @@ impl Keeper {
         &mut self,
         ticket: Ticket,
         request: &Request,
-        warnings: String,
+        mut warnings: String,
         step: impl FnOnce(Option<Record>) -> OverrideStep,
     ) {
         let (Request { id, change, operator, signature }, revision) = (request.clone(), self.ledger().confirmed.0);
-        let line = Record {
-            revision,
-            operator,
-            signature,
-            statement: change.statement(&id),
-            ..self.record(change.to_string())
-        };
+        let mut what = change.to_string();
+        // It was found in the field, so the history lacks its id.
+        if self.ahead().overrides.lifted.contains(&request.subject()) {
+            what = format!("WITHOUT EFFECT, as a repeat of what has been lifted: {what}");
+            warnings += "warning: this has been lifted since, and is NOT in force. To give it again, leave out --id\n";
+        }
+        let line = Record { revision, operator, signature, statement: change.statement(&id), ..self.record(what) };
         self.log_override(vec![(ticket, Answer::Saved { revision, warnings })], step(Some(line)));
     }
 }

@@ -235,3 +235,19 @@ fn a_void_lift_is_sealed_afresh_only_if_it_was_saved() {
     assert_eq!(Vec::from_iter(cluster.directives().iter().map(Directive::id)), [lifted.lift()]);
     assert_eq!(cluster.overrides(), ["wo-12"]);
 }
+
+#[test]
+fn the_history_says_that_a_stop_from_the_field_has_no_effect_if_it_is_repeated_after_its_lift() {
+    let mut cluster = Cluster::of(3);
+    cluster.crash(1..3);
+    cluster.run_for(seconds(10));
+    cluster.send_to(0, "<a>", Some(stop()));
+    cluster.start(1..3);
+    cluster.settle(3);
+    cluster.show_them(&cluster.directives());
+    cluster.save(lift("stop"));
+    let answer = cluster.try_as("<a>", &stop());
+    assert!(matches!(answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("NOT in force")));
+    cluster.run_for(seconds(1));
+    assert!(cluster.overrides().is_empty() && cluster.history().pop().unwrap().starts_with("WITHOUT EFFECT"));
+}
