@@ -30,12 +30,17 @@ impl Links {
     /// A peer whose datagrams are held up meanwhile does not show the loss, and goes on dating them too late.
     /// This is called only after a contradiction, since links that have merely become quicker make peers leap too.
     pub(super) fn allow_for_loss(&mut self) {
-        let (now, lost) = (self.now, self.lost_since(self.now - LEASE));
-        if lost.is_zero() {
+        let now = self.now;
+        if self.lost_since(now - LEASE).is_zero() {
             return;
         }
-        for connection in self.peers.values_mut().filter_map(|peer| peer.connection.as_mut()) {
-            connection.clock.allow_for_loss(lost, now - LEASE, now);
+        // A peer knows of no time from before its handshake.
+        let clocks = self.peers.values().filter_map(|peer| Some(&peer.connection.as_ref()?.clock));
+        let starts = clocks.map(|clock| (clock.known_from() - clock.round_trip()).max(now - LEASE));
+        let losses = Vec::from_iter(starts.map(|then| (self.lost_since(then), then)));
+        let connections = self.peers.values_mut().filter_map(|peer| peer.connection.as_mut());
+        for (connection, (lost, then)) in connections.zip(losses) {
+            connection.clock.allow_for_loss(lost, then, now);
         }
     }
 
@@ -46,6 +51,6 @@ impl Links {
     }
 
     fn rise_of(&self, peer: NodeId, since: Instant) -> Duration {
-        self.connection(peer).and_then(|connection| connection.clock.rise_since(since, self.now)).unwrap_or_default()
+        self.connection(peer).map(|connection| connection.clock.rise_seen_since(since, self.now)).unwrap_or_default()
     }
 }
