@@ -62,13 +62,11 @@ impl Membership {
     }
 
     /// Whom a gateway beside `home` asks for its first assignment: that controller, and its area's substation
-    /// controllers. In an area that has none, it asks all the others.
+    /// controllers. If that would be only the one, it asks all the others, or one fault could keep an idle gateway from new work.
     pub fn gateway_contacts<'a>(&'a self, home: &'a Member) -> impl Iterator<Item = &'a Member> {
-        let area = || self.area_of(home);
-        let has_depot = area().any(|other| other.role == Role::Substation);
-        let others =
-            area().filter(move |other| other.name != home.name && (other.role == Role::Substation || !has_depot));
-        [home].into_iter().chain(others)
+        let others = || self.area_of(home).filter(|other| other.name != home.name);
+        let has_depot = others().any(|other| other.role == Role::Substation);
+        [home].into_iter().chain(others().filter(move |other| other.role == Role::Substation || !has_depot))
     }
 }
 
