@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_plan::{
-    Assignments, Memory, NodeId, Revision, SealedAssignment, SealedSlice, SignedRevocation, SiteId, Slice,
+    Assignments, Label, Memory, NodeId, Revision, SealedAssignment, SealedSlice, SignedRevocation, SiteId, Slice,
 };
 use poletop_protocol::budget::Budget;
-use poletop_protocol::message::{CheckIn, Claim, Message, Receipt, Span};
+use poletop_protocol::message::{Age, CheckIn, Claim, Message, Receipt};
 
 use crate::Instant;
 use crate::outside::Outside;
@@ -21,8 +21,6 @@ const REMINDER_PERIOD: Duration = Duration::from_secs(1);
 const CACHE_LIFE: Duration = Duration::from_secs(10);
 /// A gateway that needs so many tries to enter a new generation is sent every revocation.
 const TRIES_FOR_ALL_REVOCATIONS: u32 = 4;
-/// Of how many revisions it is remembered how long they waited to begin.
-const MOST_WAITS: usize = 64;
 
 /// One slice, cut up for its gateways. That takes time in proportion to their number, and after a start or a deploy they
 /// all ask, again and again until they are answered. So it must be done once, and not for each check-in.
@@ -50,7 +48,13 @@ impl Excerpts {
     }
 
     /// The gateway's assignment, with the revocations that it lacks.
-    fn answer(&mut self, gateway: NodeId, check_in: &CheckIn, waited: Span, now: Instant) -> Option<Message> {
+    fn answer(
+        &mut self,
+        gateway: NodeId,
+        check_in: &CheckIn,
+        ages: Vec<(Revision, Age)>,
+        now: Instant,
+    ) -> Option<Message> {
         self.used = now;
         let excerpt = self.by_gateway.get_mut(&gateway)?;
         excerpt.tries += excerpt.budget.take(now).then_some(1)?;
@@ -59,15 +63,13 @@ impl Excerpts {
             && check_in.revision.generation() < self.revision.generation();
         let known = if is_in_doubt { 0 } else { check_in.revocations as usize };
         let lacked = self.revocations.iter().skip(known).cloned().collect();
-        Some(Message::Assignment(Box::new(excerpt.assignment.clone()), lacked, waited))
+        Some(Message::Assignment(Box::new(excerpt.assignment.clone()), lacked, ages))
     }
 }
 
 #[derive(Default)]
 pub struct Gateways {
     cache: BTreeMap<(SiteId, Revision), Excerpts>,
-    /// How long each of the latest revisions waited to begin.
-    waited: BTreeMap<Revision, Span>,
     /// The revision that each gateway has yet to note, and when to remind it.
     reminders: BTreeMap<NodeId, (Revision, Instant)>,
     /// The revision that each gateway last checked in with. It needs no reminder of that.
@@ -78,22 +80,22 @@ pub struct Gateways {
     stamps: BTreeMap<NodeId, u64>,
 }
 
-impl Gateways {
-    /// A gateway may get its assignment from a depot or a spare too, so this is for every revision that begins here.
-    pub fn note_wait(&mut self, revision: Revision, waited: Duration) {
-        self.waited.insert(revision, waited.into());
-        if self.waited.len() > MOST_WAITS {
-            self.waited.pop_first();
-        }
-    }
+/// The ages of a slice's change, and of those before it. The gateway may have moved from the `former` site.
+fn ages(label: &Label, former: Option<SiteId>, stock: &Stock, now: Instant) -> Vec<(Revision, Age)> {
+    let sites = former.filter(|&site| site != label.site).into_iter().chain([label.site]);
+    let earlier = sites.flat_map(|site| stock.ages.before(site, label.revision, now));
+    earlier.chain([(label.revision, stock.ages.of((label.site, label.revision), now))]).collect()
+}
 
+impl Gateways {
     /// Tells a site's gateways of its new slice. So it does those that the slice before had, which may have moved.
-    pub fn announce(&mut self, slice: &Slice, sealed: &SealedSlice, before: Option<&SealedSlice>, out: &mut Outside) {
-        let waited = self.waited.get(&slice.label.revision).copied().unwrap_or_default();
+    pub fn announce(&mut self, slice: &Slice, sealed: &SealedSlice, stock: &Stock, out: &mut Outside) {
+        let before = stock.current().find(|kept| kept.label.site == slice.label.site);
         let rank = slice.label.hosts.iter().position(|&host| host == out.me).unwrap_or_default();
         if rank == 0 && slice.bytes_to_assign() <= out.memory.spare() {
+            let ages = ages(&sealed.label, None, stock, out.now);
             for (gateway, excerpt) in Assignments::of(slice).excerpts(sealed) {
-                out.links.send(gateway, Message::Assignment(Box::new(excerpt), Vec::new(), waited));
+                out.links.send(gateway, Message::Assignment(Box::new(excerpt), Vec::new(), ages.clone()));
             }
         }
         let at = out.now + REMINDER_GAP * (rank as u32 + 1);
@@ -122,8 +124,8 @@ impl Gateways {
         if let Some(sealed) = current.filter(|sealed| sealed.label.revision > check_in.revision) {
             let cached = self.cache.entry((sealed.label.site, sealed.label.revision));
             let excerpts = cached.or_insert_with(|| Excerpts::of(sealed, out.now, out.memory));
-            let waited = self.waited.get(&sealed.label.revision).copied().unwrap_or_default();
-            if let Some(assignment) = excerpts.answer(gateway, check_in, waited, out.now) {
+            let ages = ages(&sealed.label, check_in.site, stock, out.now);
+            if let Some(assignment) = excerpts.answer(gateway, check_in, ages, out.now) {
                 // The last one was probably lost. Packets are lost in runs, so it is their number that gets one through.
                 out.links.send_copies(gateway, assignment, has_asked_before && !out.links.is_strained());
             }

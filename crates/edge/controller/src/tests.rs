@@ -574,6 +574,33 @@ fn a_gateway_that_checks_in_without_end_draws_only_a_few_replies() {
     assert!(told.len() < 700 && (10..200).contains(&assignments), "{} replies, {assignments} assignments", told.len());
 }
 
+#[test]
+fn a_changes_age_counts_its_time_in_a_queue_and_reaches_gateways_and_twins_that_ask_later() {
+    let (mut victim, second) = (Victim::new(false, 1), Duration::from_secs(1));
+    let (me, twin, site) = (victim.controller.out.me, victim.slice.label.hosts[0], victim.slice.label.site);
+    let place = victim.meet(twin);
+    for (revision, age) in [(2, second), (3, Duration::ZERO)] {
+        victim.slice.label.revision = Revision(revision);
+        let parcels = vec![Parcel { age: age.into(), ..sealed(&victim.slice).into() }];
+        victim.peers[place].1.send(me, Message::Slices(SliceTalk::Sent(encode(&parcels))));
+    }
+    victim.peers[place].1.flush();
+    // The controller is paused, and then runs for as long.
+    victim.now = victim.now + second;
+    victim.wait(second);
+
+    let tenths = |age: poletop_protocol::message::Age| (age.known().unwrap().as_millis() + 50) / 100;
+    let told = victim.say(victim.gateway(), Message::CheckIn(check_in(0)));
+    let [Message::Assignment(_, _, ages), ..] = &told[..] else { panic!("{told:?}") };
+    assert_eq!(Vec::from_iter(ages.iter().map(|&(revision, age)| (revision.0, tenths(age)))), [(2, 30), (3, 20)]);
+
+    let told = victim.say(twin, Message::Slices(SliceTalk::Want(vec![site])));
+    let sent =
+        told.iter().find_map(|it| if let Message::Slices(SliceTalk::Sent(bytes)) = it { Some(bytes) } else { None });
+    let parcels: Vec<Parcel> = poletop_plan::Memory::UNLIMITED.decode(sent.unwrap()).unwrap();
+    assert_eq!(tenths(parcels[0].age), 20);
+}
+
 fn after_two_revocations() -> Victim {
     let mut victim = Victim::new(false, 1);
     let mut newer = Slice { revocations: vec![signed("one"), signed("two")], ..victim.slice.clone() };

@@ -4,17 +4,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_plan::{Assignment, NodeId, Revision, RevokedDigest, SealedAssignment, SignedRevocation};
+use poletop_protocol::message::Age;
 
 use crate::leaf::Leaf;
 use crate::{Gateway, rollout};
 
 impl Gateway {
-    /// Its change has `waited` so long to begin.
+    /// `ages` are those of its change and of some before it.
     pub(crate) fn hear_assignment(
         &mut self,
         sealed: SealedAssignment,
         revocations: &[SignedRevocation],
-        waited: Duration,
+        ages: &[(Revision, Age)],
     ) {
         let Some((assignment, sealer)) = sealed.open(&*self.signatures).filter(|(it, _)| it.gateway == self.out.name)
         else {
@@ -27,7 +28,7 @@ impl Gateway {
         let is_newer = self.assignment.as_ref().is_none_or(|old| old.revision < assignment.revision);
         if is_newer && self.revocations.admits(sealer, assignment.revision) {
             self.out.disk.change(|saved| saved.assignment = Some(sealed));
-            self.take_up(assignment, waited);
+            self.take_up(assignment, ages);
         } else if is_newer && !self.revocations.bars(sealer) {
             // Leaving a host trusts nobody new. A standby can then renew the leases before the revocation ends them.
             self.leaves.iter_mut().for_each(|leaf| leaf.keep_only(&assignment.hosts));
@@ -38,7 +39,7 @@ impl Gateway {
     pub(crate) fn give_up_duties(&mut self, revision: Revision) {
         if let Some(old) = self.assignment.clone().filter(|old| old.revision < revision) {
             self.out.disk.change(|saved| saved.assignment = None);
-            self.take_up(Assignment { revision, duties: Vec::new(), ..old }, Duration::ZERO);
+            self.take_up(Assignment { revision, duties: Vec::new(), ..old }, &[]);
         }
     }
 
@@ -74,9 +75,17 @@ impl Gateway {
         }
     }
 
-    fn take_up(&mut self, assignment: Assignment, waited: Duration) {
+    /// Until the soonest deadline of those changes that are new here.
+    fn time_left(&self, ages: &[(Revision, Age)]) -> Duration {
+        let own = self.assignment.as_ref().map(|own| own.revision);
+        let round_trip = self.served_by().map(|host| self.out.links.round_trip(host));
+        let missed = ages.iter().filter(|&&(revision, _)| Some(revision) > own);
+        missed.map(|&(_, age)| rollout::time_left(age, round_trip)).fold(rollout::ROLLOUT, Duration::min)
+    }
+
+    fn take_up(&mut self, assignment: Assignment, ages: &[(Revision, Age)]) {
+        let deadline = self.out.now + self.time_left(ages);
         let (now, out) = (self.out.now, &mut self.out);
-        let deadline = now + rollout::time_left(waited);
         out.notice(format!("has its assignment of revision {}", assignment.revision));
         self.hosts.follow(&assignment.hosts, out);
         self.devices.follow(&assignment, out);

@@ -2,17 +2,33 @@
 //!
 //! A saved change is in force within 5 s, so each plan has one deadline. Whatever is still on an older plan is then moved:
 //! to the new plan's answer, or else to its fail-safe. Until then each output moves when it loses nothing by it.
+//!
+//! The time runs from the save, and not from the assignment, which may come late or bring several changes at once.
 
 use std::time::Duration;
 
-/// From the assignment to the deadline, unless the change has waited long to begin.
+use poletop_protocol::message::Age;
+use poletop_protocol::timing::TICK;
+
+/// From the assignment to the deadline, unless the change has been long on its way.
 pub const ROLLOUT: Duration = Duration::from_millis(3_500);
-/// For that wait and the rollout together. The rest of the 5 s is for the assignment to come, past dead hosts.
-const WITH_THE_WAIT: Duration = Duration::from_secs(4);
+/// For that way and the rollout together, if that leaves the rollout its [`SHORTEST`].
+const USUAL: Duration = Duration::from_secs(4);
 /// A new plan waits almost 2 s for a dead gateway before it first answers.
 const SHORTEST: Duration = Duration::from_millis(2_500);
+const PROMISED: Duration = Duration::from_secs(5);
+/// What an [`Age`] may leave out: a round trip for each hop.
+const ON_LINKS: Duration = Duration::from_millis(400);
+/// For both together, even at the cost of a fail-safe.
+const LATEST: Duration = PROMISED.saturating_sub(ON_LINKS);
 
-/// For a change that has waited so long to begin.
-pub fn time_left(waited: Duration) -> Duration {
-    WITH_THE_WAIT.saturating_sub(waited).clamp(SHORTEST, ROLLOUT)
+/// For a change of this age. `round_trip` is to the host whose answers hold the leases, if any does.
+pub fn time_left(age: Age, round_trip: Option<Duration>) -> Duration {
+    let Some(age) = age.known().filter(|&age| age < LATEST) else {
+        // An outage was in its way, so the time starts again. But with no lease there is nothing to stay for.
+        return if round_trip.is_some() { SHORTEST } else { Duration::ZERO };
+    };
+    let wanted = USUAL.saturating_sub(age).clamp(SHORTEST, ROLLOUT);
+    // The 5 s are promised only on good links.
+    if round_trip > Some(TICK) { wanted } else { wanted.min(LATEST - age) }
 }

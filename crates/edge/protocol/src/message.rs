@@ -1,5 +1,7 @@
 //! Everything that nodes say to each other in datagrams. A datagram holds any number of messages.
 
+use std::time::Duration;
+
 use poletop_plan::permit::{PermitRequest, PermitRequests, SealedPermits};
 use poletop_plan::schedule::ScheduleTalk;
 use poletop_plan::{NodeId, Revision, SealedAssignment, SignedRevocation, SiteId};
@@ -25,8 +27,8 @@ pub enum Message {
     /// From a gateway to a controller, which answers with `Receipt`, and first with `Assignment` if it has a newer one.
     CheckIn(CheckIn),
     Receipt(Receipt),
-    /// With the revocations that the gateway lacks, and how long its change waited to begin.
-    Assignment(Box<SealedAssignment>, Vec<SignedRevocation>, Span),
+    /// With the revocations that the gateway lacks, and the ages of its change and of those just before, which it may have missed.
+    Assignment(Box<SealedAssignment>, Vec<SignedRevocation>, Vec<(Revision, Age)>),
 
     /// For an operator who is looking. See [`report`](crate::report). Neither is ever on the control path.
     Question(Vec<u8>),
@@ -111,8 +113,30 @@ pub struct Offer {
     pub is_coming: bool,
     /// Its revision has yet to begin.
     pub is_pending: bool,
-    /// How long ago its change was published, if that is still under way.
-    pub age: Span,
+    pub age: Age,
+}
+
+/// How long ago a change was published, at least. Beyond about 6 s that is of no use, and is not known.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Age(u8);
+
+impl Age {
+    pub const UNKNOWN: Age = Age(u8::MAX);
+    const UNIT: Duration = Duration::from_millis(25);
+
+    pub fn known(self) -> Option<Duration> {
+        (self != Age::UNKNOWN).then(|| Age::UNIT * self.0.into())
+    }
+
+    pub fn after(self, time: Duration) -> Age {
+        self.known().map_or(Age::UNKNOWN, |age| (age + time).into())
+    }
+}
+
+impl From<Duration> for Age {
+    fn from(age: Duration) -> Age {
+        (age.as_millis() / Age::UNIT.as_millis()).try_into().map_or(Age::UNKNOWN, Age)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -40,7 +40,6 @@ struct Change {
     /// The slices that are yet to be confirmed as delivered, and later as begun.
     unconfirmed: BTreeMap<SiteId, Progress>,
     has_begun: bool,
-    published: Instant,
     /// When it first asked about the present stage, when it is to ask next, and when that stage ends regardless.
     first_asked: Instant,
     next_ask: Instant,
@@ -63,8 +62,8 @@ impl Change {
         (self.first_asked, self.next_ask, self.deadline) = (now, now, deadline);
     }
 
-    fn parcel_for(&self, peer: NodeId, site: SiteId, now: Instant) -> Option<Parcel> {
-        let parcel = self.parcels.get(&site)?.at_age(now - self.published);
+    fn parcel_for(&self, peer: NodeId, site: SiteId) -> Option<Parcel> {
+        let parcel = self.parcels.get(&site)?.clone();
         Some(Parcel { is_spare: !is_for(peer, &parcel.slice), ..parcel })
     }
 }
@@ -130,7 +129,6 @@ impl Stock {
             guides: self.sources.all_keepers().spares_for_moves(slices),
             unconfirmed: BTreeMap::new(),
             has_begun: false,
-            published,
             first_asked: out.now,
             next_ask: out.now,
             deadline: out.now,
@@ -138,10 +136,11 @@ impl Stock {
         // One that has spent its time in the queue still has enough to reach those who answer.
         change.ask_afresh(out.now, (published + DELIVERY).max(out.now + 2 * ASKING_GAP));
         for (&site, Parcel { slice, .. }) in &change.parcels {
+            self.ages.note((site, slice.label.revision), (out.now - published).into(), out.now);
             let first = slice.label.depots.get(..1).unwrap_or(&slice.label.hosts);
             let others = first.iter().copied().chain(self.spares_of(site, &change)).filter(|_| self.is_pushing);
             for to in BTreeSet::from_iter(others.chain(is_for(out.me, slice).then_some(out.me))) {
-                self.courier.push(to, change.parcel_for(to, site, out.now).expect("the change has the site"));
+                self.courier.push(to, change.parcel_for(to, site).expect("the change has the site"));
             }
         }
         self.changes.under_way.push(change);
@@ -152,16 +151,10 @@ impl Stock {
     }
 
     /// The site's slice in a change that is under way, if the peer is to have that.
-    pub(super) fn parcel_under_way(
-        &self,
-        peer: NodeId,
-        site: SiteId,
-        is_pending: bool,
-        now: Instant,
-    ) -> Option<Parcel> {
+    pub(super) fn parcel_under_way(&self, peer: NodeId, site: SiteId, is_pending: bool) -> Option<Parcel> {
         let mut changes = self.changes.under_way.iter().rev().filter(|change| change.has_begun || is_pending);
         changes.find_map(|change| {
-            let parcel = change.parcel_for(peer, site, now)?;
+            let parcel = change.parcel_for(peer, site)?;
             (!parcel.is_spare || self.spares_of(site, change).contains(&peer)).then_some(parcel)
         })
     }
@@ -221,7 +214,7 @@ impl Stock {
         let gap = ASKING_GAP + GAP_FOR_EACH_SLICE * change.unconfirmed.len() as u32;
         change.next_ask = out.now + gap;
         for &site in change.unconfirmed.keys() {
-            let parcel = &change.parcels[&site].at_age(out.now - change.published);
+            let parcel = &change.parcels[&site];
             let label = &parcel.slice.label;
             let heard = |depot| out.links.heard(depot).unwrap_or(Instant::LONG_AGO).max(change.first_asked);
             let is_forsaken = label.depots.iter().all(|&depot| depot != out.me && out.now - heard(depot) >= 2 * gap);

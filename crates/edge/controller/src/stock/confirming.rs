@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_plan::{KeyId, NodeId};
-use poletop_protocol::message::{Offer, SliceTalk, Span};
+use poletop_protocol::message::{Age, Offer, SliceTalk};
 
 use super::changes::DELIVERY;
 use super::shelf::Shelved;
@@ -30,7 +30,7 @@ fn ask_the_hosts(copy: &Shelved, is_due: impl Fn(NodeId) -> bool, courier: &mut 
     let label = &copy.parcel.slice.label;
     if copy.parcel.pending.is_some() && label.depots.contains(&out.me) {
         for &host in label.hosts.iter().filter(|&&host| host != out.me && is_due(host)) {
-            courier.ask_to_confirm(host, &copy.to_send(out.now));
+            courier.ask_to_confirm(host, &copy.to_send());
         }
     }
 }
@@ -39,6 +39,9 @@ impl Stock {
     /// Takes a pending slice or a spare, whose seal has been checked. `is_fresh` is false for one read from the disk.
     pub fn shelve(&mut self, parcel: Parcel, sealer: KeyId, is_fresh: bool, out: &Outside) {
         let (site, revision) = version(&parcel.slice);
+        if is_fresh {
+            self.ages.note((site, revision), parcel.age, out.now);
+        }
         self.shelf.add(parcel, sealer, out.now);
         self.awaited.arrived(out.now, site, revision);
         self.questions.are_stirred = true;
@@ -46,7 +49,7 @@ impl Stock {
         let label = &copy.parcel.slice.label;
         if label.depots.first() == Some(&out.me) {
             for to in audience(label).filter(|&to| to != out.me) {
-                self.courier.push(to, copy.to_send(out.now));
+                self.courier.push(to, copy.to_send());
             }
         }
         ask_the_hosts(copy, |_| true, &mut self.courier, out);
@@ -57,7 +60,7 @@ impl Stock {
         let (open, asked) = self.questions.open.entry(from).or_insert((BTreeSet::new(), out.now));
         (*asked, self.questions.are_stirred) = (out.now, true);
         for &offer in offers.iter().take(MOST_FROM_ONE.saturating_sub(open.len())) {
-            let is_new = open.insert(Offer { age: Span::default(), ..offer });
+            let is_new = open.insert(Offer { age: Age::UNKNOWN, ..offer });
             if !is_new {
                 self.questions.impatient.insert(from);
             }

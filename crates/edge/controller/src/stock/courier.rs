@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use poletop_plan::{NodeId, Revision, SealedSlice, SiteId};
-use poletop_protocol::message::{Message, Offer, SliceTalk, Span, encode};
+use poletop_protocol::message::{Age, Message, Offer, SliceTalk, encode};
 use poletop_protocol::timing::OVERLOADED;
 use serde::{Deserialize, Serialize};
 
-use super::{is_for, offer, version};
+use super::{Ages, is_for, offer, version};
 use crate::outside::Outside;
 use crate::{Action, Instant};
 
@@ -30,8 +30,8 @@ pub struct Parcel {
     pub pending: Option<Pending>,
     /// The receiver is neither a host nor a depot of the site, and is to keep a spare copy.
     pub is_spare: bool,
-    /// As in an [`Offer`].
-    pub age: Span,
+    /// Set as it is sent, as an [`Offer`]'s is.
+    pub age: Age,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,17 +42,13 @@ pub struct Pending {
 
 impl From<SealedSlice> for Parcel {
     fn from(slice: SealedSlice) -> Parcel {
-        Parcel { slice, pending: None, is_spare: false, age: Span::default() }
+        Parcel { slice, pending: None, is_spare: false, age: Age::UNKNOWN }
     }
 }
 
 impl Parcel {
     pub(super) fn offer(&self, is_coming: bool) -> Offer {
         Offer { is_pending: self.pending.is_some(), age: self.age, ..offer(&self.slice, is_coming) }
-    }
-
-    pub(super) fn at_age(&self, age: Duration) -> Parcel {
-        Parcel { age: age.into(), ..self.clone() }
     }
 
     /// One that is sent as proof is not kept, so a peer that was offered it would ask for it for ever.
@@ -82,7 +78,7 @@ impl Courier {
         self.offer(to, offer(slice, false));
     }
 
-    pub fn offer(&mut self, to: NodeId, offer: Offer) {
+    fn offer(&mut self, to: NodeId, offer: Offer) {
         self.offers.entry(to).or_default().push(offer);
     }
 
@@ -113,7 +109,10 @@ impl Courier {
         self.outbox.remove(&me).unwrap_or_default()
     }
 
-    pub fn send(&mut self, out: &mut Outside) {
+    pub fn send(&mut self, ages: &Ages, out: &mut Outside) {
+        for offer in self.offers.values_mut().chain(self.questions.values_mut()).flatten() {
+            offer.age = ages.of((offer.site, offer.revision), out.now);
+        }
         self.offers.remove(&out.me);
         while let Some((to, offers)) = self.offers.pop_first() {
             out.tell_twice(to, SliceTalk::Offers(offers));
@@ -135,6 +134,9 @@ impl Courier {
                 // It may have asked for them while they waited here.
                 let mut seen = BTreeSet::new();
                 parcels.retain(|it| seen.insert((version(&it.slice), it.pending.is_some())));
+            }
+            for parcel in &mut parcels {
+                parcel.age = ages.of(version(&parcel.slice), out.now);
             }
             sent += parcels.iter().map(|it| it.slice.body.len() + it.slice.seal.len()).sum::<usize>();
             parcels.sort_by_key(|it| (it.slice.label.site != to.home_site(), it.slice.body.len()));

@@ -6,6 +6,7 @@
 //! A new slice first spreads as *pending*, and waits on the `shelf`. Its hosts and depots are `confirming` that, and
 //! the keeper's `changes` then let its revision *begin*. `copies` says who must have it by then, and `spares` adds to those.
 
+mod ages;
 mod awaited;
 mod canvass;
 mod changes;
@@ -23,6 +24,7 @@ pub mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ages::Ages;
 use awaited::Awaited;
 pub use canvass::Canvass;
 use canvass::Witnesses;
@@ -33,7 +35,7 @@ pub use courier::Parcel;
 use forgotten::Evidence;
 use forks::Forks;
 use poletop_plan::{Label, NodeId, Revision, Revocations, SealedSlice, SiteId, Slice};
-use poletop_protocol::message::{Offer, SliceTalk, Span, encode};
+use poletop_protocol::message::{Age, Offer, SliceTalk, encode};
 use shelf::Shelf;
 use sources::Poll;
 pub use sources::Sources;
@@ -78,8 +80,8 @@ pub enum Origin {
     /// The one on this board.
     Keeper,
     Peer(NodeId),
-    /// Its revision has begun, this long after it was published.
-    Shelf(Duration),
+    /// Its revision has begun.
+    Shelf,
 }
 
 pub struct Stock {
@@ -96,6 +98,7 @@ pub struct Stock {
     /// The revision of the slice in which each was last looked up.
     looked_up: BTreeMap<NodeId, Revision>,
     pub shelf: Shelf,
+    pub ages: Ages,
     questions: Questions,
     /// The revision of a gateway's assignment, from a slice that is not here. It goes with each earnest poll.
     shown: Option<Revision>,
@@ -141,7 +144,7 @@ fn offer(slice: &SealedSlice, is_coming: bool) -> Offer {
         bytes: slice.body.len() as u32,
         is_coming,
         is_pending: false,
-        age: Span::default(),
+        age: Age::UNKNOWN,
     }
 }
 
@@ -167,6 +170,7 @@ impl Stock {
             strangers: BTreeMap::new(),
             looked_up: BTreeMap::new(),
             shelf: Shelf::default(),
+            ages: Ages::default(),
             questions: Questions::default(),
             shown: None,
             highest_revision: Revision(0),
@@ -232,7 +236,6 @@ impl Stock {
             for to in audience(label).filter(|&to| to != out.me && (is_first_depot || label.hosts.contains(&to))) {
                 match origin {
                     Origin::Keeper | Origin::Peer(_) if is_first_depot => self.courier.push(to, slice.clone()),
-                    Origin::Shelf(age) => self.courier.offer(to, Offer { age: age.into(), ..offer(&slice, false) }),
                     _ => self.courier.mention(to, &slice),
                 }
             }
@@ -381,7 +384,7 @@ impl Stock {
                 bytes: 0,
                 is_coming: false,
                 is_pending: false,
-                age: Span::default(),
+                age: Age::UNKNOWN,
             })
             .collect();
         self.hear_offers(from, &offers, true, out);
@@ -430,7 +433,11 @@ impl Stock {
 
     pub fn hear_offers(&mut self, from: NodeId, offers: &[Offer], was_asked: bool, out: &Outside) {
         let mut lacked = Vec::from_iter(offers.iter().copied().filter(|it| self.lacks(it.site, it.revision)));
-        self.shelf.note_ages(&lacked, out.now);
+        if self.sources.upstream().contains(&from) || self.sources.keepers().contains(&from) {
+            for offer in lacked.iter().filter(|offer| self.kept.contains_key(&offer.site)) {
+                self.ages.note((offer.site, offer.revision), offer.age, out.now);
+            }
+        }
         for begun in lacked.iter().filter(|offer| !offer.is_pending) {
             self.shelf.begin(begun.revision, out.now);
             self.shelf.renew_spare(begun.site, begun.revision, out.now);
@@ -454,9 +461,9 @@ impl Stock {
             let spare = self.published_in_force(site).filter(|_| self.spares.holder(site) == Some(from));
             let spare = spare.map(|slice| Parcel { is_spare: !is_for(from, slice), ..slice.clone().into() });
             let shelved = self.shelf.newest_pending(site).filter(|it| is_pending && is_for(from, &it.parcel.slice));
-            let under_way = self.parcel_under_way(from, site, is_pending, now);
+            let under_way = self.parcel_under_way(from, site, is_pending);
             // Of two with one revision, the later counts.
-            let all = [as_proof, shelved.map(|copy| copy.to_send(now)), under_way, spare, begun];
+            let all = [as_proof, shelved.map(shelf::Shelved::to_send), under_way, spare, begun];
             all.into_iter().flatten().max_by_key(|parcel| parcel.slice.label.revision)
         };
         let wanted = BTreeSet::from_iter(sites).into_iter().filter_map(newest).collect();
@@ -485,6 +492,7 @@ impl Stock {
             self.ask_witnesses(|_| true, out);
             self.shelf.tidy(out.now, self.kept.get(&out.me.home_site()).map(|own| own.label.revision));
             self.courier.tidy(out.now);
+            self.ages.tidy(out.now);
         }
         self.offer_spares(out);
         if is_time_to_remind(out) {
@@ -503,7 +511,7 @@ impl Stock {
             }
         }
         self.shelf.store(out);
-        self.courier.send(out);
+        self.courier.send(&self.ages, out);
     }
 
     /// Each peer that this controller is upstream of, and that has not polled it with a revision of the newest generation.

@@ -8,9 +8,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use poletop_plan::{KeyId, Memory, NodeId, PlanName, Revision, Revocations, SealedSlice, SiteId};
-use poletop_protocol::message::Offer;
 
-use super::changes::DELIVERY;
 use super::{Parcel, version};
 use crate::outside::Outside;
 use crate::{Action, Instant};
@@ -25,16 +23,13 @@ const FILING: Duration = Duration::from_secs(6);
 const SPARE_LIFE: Duration = Duration::from_secs(600);
 /// Writing the shelf takes this many times its size in memory.
 const COPIES_TO_WRITE: usize = 3;
-/// A change that has waited longer has been without its keepers, so the time in which it must be in force starts again.
-const OLDEST: Duration = DELIVERY.saturating_add(Duration::from_secs(1));
 
 #[derive(Default)]
 pub struct Shelf {
     copies: BTreeMap<(SiteId, Revision), Shelved>,
     begun: VecDeque<Revision>,
-    /// Those that have begun and are to be run or kept here, and the greatest age that any had reached.
+    /// Those that have begun and are to be run or kept here.
     ready: Vec<SealedSlice>,
-    waited: Duration,
     /// The last edition that was given to the disk, and the last that it has synced.
     edition: u64,
     synced: u64,
@@ -45,7 +40,7 @@ pub struct Shelf {
 pub struct Shelved {
     pub parcel: Parcel,
     sealer: KeyId,
-    /// When it was published or, once it has begun, when it did or was last offered as a spare.
+    /// When it came or, once it has begun, when it did or was last offered as a spare.
     since: Instant,
     /// The first edition of the shelf that has it.
     edition: u64,
@@ -56,8 +51,8 @@ pub struct Shelved {
 }
 
 impl Shelved {
-    pub fn to_send(&self, now: Instant) -> Parcel {
-        Parcel { is_spare: false, ..self.parcel.at_age(now - self.since) }
+    pub fn to_send(&self) -> Parcel {
+        Parcel { is_spare: false, ..self.parcel.clone() }
     }
 
     fn is_pending(&self) -> bool {
@@ -110,7 +105,7 @@ impl Shelf {
 
     pub fn add(&mut self, parcel: Parcel, sealer: KeyId, now: Instant) {
         let (key, is_pending) = (version(&parcel.slice), parcel.pending.is_some());
-        let (since, edition, holders) = (now - Duration::from(parcel.age), self.edition + 1, BTreeSet::new());
+        let (since, edition, holders) = (now, self.edition + 1, BTreeSet::new());
         self.copies.insert(key, Shelved { parcel, sealer, since, edition, holders, plans: None });
         self.has_changed = true;
         if !is_pending || self.has_begun(key.1) {
@@ -119,14 +114,6 @@ impl Shelf {
         let mut pending = self.copies.range(all_of(key.0)).filter(|(_, copy)| copy.is_pending());
         if let Some((&oldest, _)) = pending.nth_back(MOST_PENDING) {
             self.copies.remove(&oldest);
-        }
-    }
-
-    /// Each keeper publishes a change in its own time. The first counts.
-    pub fn note_ages(&mut self, offers: &[Offer], now: Instant) {
-        let ages = BTreeMap::from_iter(offers.iter().map(|offer| (offer.revision, Duration::from(offer.age))));
-        for ((_, revision), copy) in self.copies.iter_mut().filter(|(_, copy)| copy.is_pending()) {
-            copy.since = copy.since.min(now - ages.get(revision).copied().unwrap_or_default());
         }
     }
 
@@ -166,9 +153,6 @@ impl Shelf {
             (self.has_changed, self.has_a_spare_begun) = (true, true);
         } else {
             self.ready.push(copy.parcel.slice.clone());
-            if now - copy.since < OLDEST {
-                self.waited = self.waited.max(now - copy.since);
-            }
         }
         (copy.parcel.pending, copy.since) = (None, now);
         self.drop_before(site, revision);
@@ -182,8 +166,8 @@ impl Shelf {
         !self.ready.is_empty()
     }
 
-    pub fn take_ready(&mut self) -> (Vec<SealedSlice>, Duration) {
-        (std::mem::take(&mut self.ready), std::mem::take(&mut self.waited))
+    pub fn take_ready(&mut self) -> Vec<SealedSlice> {
+        std::mem::take(&mut self.ready)
     }
 
     /// Whether any spare has begun since this was last asked.

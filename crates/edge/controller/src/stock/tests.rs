@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use poletop_plan::{Contact, Label, NodeId, Revision, SealedSlice, Signatures, SignedRevocation, Slice};
 use poletop_protocol::link::{Datagram, Event, Links, Route, Unsecured};
-use poletop_protocol::message::{Message, Offer, SliceTalk, encode};
+use poletop_protocol::message::{Age, Message, Offer, SliceTalk, encode};
 
 use crate::{Action, Config, Controller, Instant, Parcel, Stored};
 
@@ -248,7 +248,7 @@ fn no_stream_of_offers_keeps_a_pole_from_asking_its_depot() {
         bytes: u32::MAX,
         is_coming,
         is_pending: false,
-        age: Default::default(),
+        age: Age::UNKNOWN,
     };
     let junk = |step: u64| (0..60).map(move |at| offer(NodeId(step * 60 + at).home_site(), 1, true));
     let lies: [&dyn Fn(u64) -> Vec<Offer>; 4] = [

@@ -222,6 +222,8 @@ pub struct Host {
     pub claim: Option<Claim>,
     pub last_stamp: Option<u64>,
     pub is_strained: bool,
+    /// Whether its slice has the gateway.
+    pub is_assigned: bool,
     /// The last that the gateway has said it has no duty for.
     pub lacked: Option<Channel>,
     /// How many of its questions have been answered.
@@ -249,6 +251,7 @@ impl Host {
             claim: None,
             last_stamp: None,
             is_strained: false,
+            is_assigned: true,
             lacked: None,
             replies: 0,
             confirmation: None,
@@ -267,7 +270,7 @@ impl Host {
                         self.links.send(id(GATEWAY), Message::LastStamp(stamp));
                     }
                     let revision = Revision(self.plan.revision);
-                    if revision > check_in.revision {
+                    if revision > check_in.revision && self.is_assigned {
                         self.links.send(id(GATEWAY), self.plan.message());
                     }
                     self.must_relay = check_in.lacks_a_depot;
@@ -276,7 +279,7 @@ impl Host {
                     }
                     let receipt = Receipt {
                         revision,
-                        is_assigned: true,
+                        is_assigned: self.is_assigned,
                         is_depot: true,
                         is_strained: self.is_strained,
                         claim: self.claim,

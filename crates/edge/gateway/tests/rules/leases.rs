@@ -22,7 +22,7 @@ pub fn long_limited_to(value: f64) -> Rig {
     rig
 }
 
-fn under(revision: u64, value: f64, missing: u32) -> Answer {
+pub fn under(revision: u64, value: f64, missing: u32) -> Answer {
     Answer { revision: Some(revision), missing, ..[set(value)].into() }
 }
 
@@ -423,23 +423,6 @@ fn a_rollout_that_lacks_only_dead_gateways_asks_nothing_of_the_keepers() {
         rig.wait(TICK);
     }
     assert_eq!((rig.last().value.to_f64(), rig.keepers.index), (5.0, entries));
-}
-
-#[test]
-fn a_change_that_has_waited_to_begin_has_so_much_less_time_to_roll_out() {
-    for (waited, rollout) in [(0, 3_500), (500, 3_500), (1_000, 3_000), (9_000, 2_500)] {
-        let mut rig = limited();
-        let plan = Plan::new(2, [leased("limit", 2.5)]);
-        rig.say(0, Message::Assignment(Box::new(plan.sealed()), Vec::new(), ms(waited).into()));
-        let deadline = rig.now + ms(rollout);
-        while rig.now + ms(100) < deadline {
-            rig.answer(0, under(1, 9.0, 0));
-            rig.wait(ms(100));
-            assert_eq!(rig.last().value.to_f64(), 9.0, "{waited}");
-        }
-        rig.wait(ms(101));
-        assert_eq!(rig.last().value.to_f64(), 2.5, "{waited}");
-    }
 }
 
 #[test]

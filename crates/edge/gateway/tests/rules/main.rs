@@ -13,6 +13,7 @@ mod questions;
 mod relay;
 mod restarts;
 mod rig;
+mod rollouts;
 mod sensors;
 mod states;
 mod write_only;
