@@ -80,7 +80,9 @@ impl Obedience {
         if !self.ports.iter().any(|&port| outputs.port(port).is_behind(revision)) || !out.has_come(charge.deadline) {
             return Moved::No;
         }
-        self.ports.iter().for_each(|&port| outputs.move_on(port, revision, out.now));
+        for (&port, output) in self.ports.iter().zip(charge.duty.outputs.iter()) {
+            outputs.move_on(port, revision, output.kind.failsafe(), out.now);
+        }
         Moved::Yes
     }
 

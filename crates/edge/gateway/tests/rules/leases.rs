@@ -567,10 +567,9 @@ fn a_command_that_rests_on_a_timer_in_doubt_renews_a_lease_but_begins_none() {
     assert_eq!(rig.written(), [(1.5, Lapse)]);
 }
 
-/// The fail-safe at the second plan's deadline is the third's, and revisions may not fall.
+/// Revisions may not fall, so the fail-safe at the second plan's deadline must not be the third's.
 #[test]
-#[should_panic(expected = "it stayed at its fail-safe")]
-fn known_issue_a_plan_that_answers_just_after_its_deadline_ends_the_failsafe_though_another_has_come() {
+fn a_plan_that_answers_just_after_its_deadline_ends_the_failsafe_though_another_has_come() {
     let mut rig = limited();
     rig.answer(0, [set(9.0)]);
     for revision in [2, 3] {
