@@ -409,7 +409,10 @@ fn later_changes_do_not_put_off_the_end_of_an_old_plan() {
         rig.answer(0, under(1, 9.0, 0));
         rig.deploy(Plan::new(revision, [leased("limit", 1.5)]));
     }
-    assert_eq!(rig.written(), [(9.0, Rule), (1.5, Failsafe)]);
+    assert_eq!(rig.written(), [(9.0, Rule), (1.5, Failsafe), (1.5, Failsafe)]);
+    let writes = rig.writes.last_chunk::<3>().unwrap();
+    let times = writes.each_ref().map(|(at, write)| (*at - writes[0].0, write.revision.0));
+    assert_eq!(times, [(ms(0), 1), (ms(3_500), 2), (ms(3_700), 3)]);
 }
 
 #[test]
