@@ -28,6 +28,16 @@ impl<'a> Reach<'a> {
         Reach { blocked: blocked.concat(), outages }
     }
 
+    /// With its only controller out, a gateway has no host that is in touch.
+    pub fn by_way_of_hosts(record: &'a Record) -> Self {
+        let mut reach = Reach::new(record);
+        for (gateway, controller) in &record.plant.field.only_controller {
+            let spans = reach.outages.get(controller.as_str()).cloned().unwrap_or_default();
+            reach.outages.entry(gateway).or_default().extend(spans);
+        }
+        reach
+    }
+
     /// The stretches of this span in which nothing was in the way.
     pub fn clear(&self, gateway: &str, (from, until): Span) -> Vec<Span> {
         let obstacles = self.outages.get(gateway).into_iter().flatten().chain(&self.blocked).copied();

@@ -118,7 +118,8 @@ impl<'c, 'a> Changes<'c, 'a> {
     /// Each case, or `None` for one that is unchecked. Call [`Changes::note`] first.
     pub fn times(&self) -> Vec<Option<InForce>> {
         let record = self.cuts.record;
-        let (spells, reach, mut writers, mut times) = (self.spells(), Reach::new(record), BTreeMap::new(), Vec::new());
+        let (spells, reach, mut writers, mut times) =
+            (self.spells(), Reach::by_way_of_hosts(record), BTreeMap::new(), Vec::new());
         for (&revision, &saved) in &self.saved {
             let altered = self.altered_by(revision);
             let altered = BTreeSet::from_iter(altered.iter().map(|(output, device)| (&**output, &**device)));

@@ -45,3 +45,14 @@ fn only_an_outage_that_was_in_the_way_excuses_that_and_only_while_it_lasted() {
         assert_eq!(verify(&story.finish()).violations.in_force, violations, "{node} until {until}");
     }
 }
+
+#[test]
+fn a_poles_outage_is_in_the_way_only_of_a_gateway_that_can_reach_no_other_controller() {
+    for (wired, until, violations) in [("bus/a", 6_000, 0), ("bus/a", 4_000, 1), ("bus/b", 6_000, 1)] {
+        let mut story = ignoring_a_stop();
+        story.record.plant.field.only_controller.insert(wired.into(), "lone".into());
+        fault(&mut story, 1_000, FaultKind::Pause, "lone");
+        fault(&mut story, until, FaultKind::Resume, "lone");
+        assert_eq!(verify(&story.finish()).violations.in_force, violations, "{wired} until {until}");
+    }
+}
