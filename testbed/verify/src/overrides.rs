@@ -120,6 +120,12 @@ impl Bounds<'_, '_> {
         self.asked_for_by(at).count()
     }
 
+    /// Whether one of them, or its lift, may have been on its way.
+    pub fn were_changing(&self, at: Time) -> bool {
+        let mut spans = self.0.iter().flat_map(|it| [(it.operation.sent, it.operation.answered), it.lifted]);
+        spans.any(|(from, to)| from <= at && (at <= to || at - to <= WITHIN))
+    }
+
     pub fn may_cap_at(&self, value: Number, at: Time) -> bool {
         self.asked_for_by(at).any(|it| it.allowed.at_most == Some(value))
     }

@@ -10,9 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::Duration;
 
-use poletop_language::{Gateways, Number, Program};
+use poletop_language::{Gateways, Grid, Number, Program, Role};
 use poletop_plan::Revision;
-use poletop_record::{Answer, Record, Source, Time};
+use poletop_record::{Answer, Record, Source, Time, Write};
 
 use super::MAX_AGE;
 use super::convergence::{LinkQuality, worst_links};
@@ -82,11 +82,24 @@ impl<'c, 'a> Changes<'c, 'a> {
         }
     }
 
+    /// An output that the program no longer leases stays at its last fail-safe, which an override or a lift has written again.
+    fn is_an_overrides_doing(&self, history: &History, write: &Write) -> bool {
+        let is_unleased = || {
+            let newest = self.saved.iter().rfind(|&(_, &saved)| saved <= write.at);
+            let writers = newest.and_then(|(&newest, _)| Writers::under(self.cuts.record, newest));
+            writers.is_some_and(|writers| !writers.leases(history.output, history.device))
+        };
+        write.source == Source::Failsafe && self.cuts.overrides.of(history).were_changing(write.at) && is_unleased()
+    }
+
     fn spells(&self) -> BTreeMap<(&str, &str), Spells> {
         let (record, mut all) = (self.cuts.record, BTreeMap::<_, Spells>::new());
         for history in History::all(record) {
             let spells = all.entry((history.output, history.device)).or_default();
-            for (at, write) in history.writes.iter().enumerate().filter(|(_, write)| write.source != Source::Lapse) {
+            for (at, write) in history.writes.iter().enumerate() {
+                if write.source == Source::Lapse || self.is_an_overrides_doing(&history, write) {
+                    continue;
+                }
                 let replaced = history.writes.get(at + 1).map_or(record.run.end, |next| next.at);
                 let until = if write.expires == Time::NEVER { write.at } else { write.expires.min(replaced) };
                 extend(spells.entry(write.revision).or_default(), (write.at, until));
@@ -172,6 +185,7 @@ fn extend(spans: &mut Vec<Span>, (from, until): Span) {
 /// Which gateway has each output under one revision.
 struct Writers<'a> {
     program: Program,
+    grid: &'a Grid,
     gateways: Gateways<'a>,
 }
 
@@ -179,7 +193,14 @@ impl<'a> Writers<'a> {
     fn under(record: &'a Record, revision: Revision) -> Option<Self> {
         let saved = record.revisions.get(&revision)?;
         let program = poletop_language::check(&saved.program.name, &saved.program.text).ok()?;
-        Some(Writers { program, gateways: Gateways::of(&saved.grid) })
+        Some(Writers { program, grid: &saved.grid, gateways: Gateways::of(&saved.grid) })
+    }
+
+    fn leases(&self, output: &str, device: &str) -> bool {
+        let relations = &self.program.relations;
+        let output = self.program.relation_named(output).map(|output| &relations[output]);
+        let table = output.filter(|it| it.has_setpoints() && it.role != Role::Hold).and_then(|it| it.device_table());
+        table.is_some_and(|table| self.grid.find(&relations[table].name, "id", device).is_some())
     }
 
     fn of(&self, output: &str, device: &str) -> Option<String> {

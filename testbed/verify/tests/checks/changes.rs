@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use poletop_plan::Revision;
-use poletop_record::{Answer, FaultKind, HistoryEntry};
+use poletop_record::{Answer, FaultKind, HistoryEntry, Operation, OverrideRequest, Source, Write};
+use poletop_scenario::{Override, Overriding};
 use poletop_verify::{times_in_force, verify};
 
 use crate::fault;
@@ -54,5 +55,33 @@ fn a_poles_outage_is_in_the_way_only_of_a_gateway_that_can_reach_no_other_contro
         fault(&mut story, 1_000, FaultKind::Pause, "lone");
         fault(&mut story, until, FaultKind::Resume, "lone");
         assert_eq!(verify(&story.finish()).violations.in_force, violations, "{wired} until {until}");
+    }
+}
+
+#[test]
+fn an_old_failsafe_may_be_written_again_only_as_an_override_changes_on_an_output_that_is_leased_no_more() {
+    let dropping: fn() -> Story = || ignoring("glow", "shine");
+    let cases = [
+        (dropping, "glow", 7_900, Source::Failsafe, 0),
+        (dropping, "glow", 7_900, Source::Rule, 1),
+        (dropping, "glow", 1_000, Source::Failsafe, 1),
+        (dropping, "shine", 7_900, Source::Failsafe, 1),
+        (ignoring_a_stop, "glow", 7_900, Source::Failsafe, 1),
+    ];
+    for (case, (story, output, lifted, source, violations)) in cases.into_iter().enumerate() {
+        let mut story = story();
+        story.last_write().expires = ms(3_000);
+        let again = Write { at: ms(8_000), version: 6, source, expires: ms(9_900), ..*story.last_write() };
+        story.writes().push(again);
+        let terms =
+            Override { name: "work".into(), output: output.into(), on: vec!["lamp/l".into()], ..Override::stop() };
+        for (sent, asked) in [(500, Overriding::Override(terms)), (lifted, Overriding::Lift { name: "work".into() })] {
+            let operation =
+                Operation { verb: "override".into(), ..operation("work", ms(sent), Answer::Saved(Revision(1))) };
+            story.record.run.overrides.push(OverrideRequest { operation, asked });
+        }
+        let mut record = story.finish();
+        (record.traces, record.plant.traces) = (Vec::new(), Vec::new());
+        assert_eq!(verify(&record).violations.in_force, violations, "case {case}");
     }
 }
