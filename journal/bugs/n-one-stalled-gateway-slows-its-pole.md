@@ -21,8 +21,8 @@ The fault was older than the deadline, which only turned a delay into a fail-saf
 
 **Wrong guesses.** We blamed the work of running many plans at once, and then a strained gateway that drops all but the newest. The healthy gateway was not strained at any deadline.
 
-**Not cured.** When a plan has no answer at its deadline, the gateway writes the fail-safe of its *newest* plan, and then takes no answer of those between. In a stream that makes the fail-safe last until the newest has answered, which was up to 3.8 s.
-Its test is `known_issue_a_plan_that_answers_just_after_its_deadline_ends_the_failsafe_though_another_has_come`.
+**Cured later.** When a plan had no answer at its deadline, the gateway wrote the fail-safe of its *newest* plan, and then took no answer of those between. In a stream that made the fail-safe last until the newest had answered, which was up to 3.8 s.
+It now writes that of the plan whose deadline it is. If no plan answers, that costs one write for each change, as it would if all did. The test is `a_plan_that_answers_just_after_its_deadline_ends_the_failsafe_though_another_has_come`.
 
 **Test.** `late_replies_from_one_gateway_stretch_no_timeout_until_another_is_late_too`, and the real case above. Two stories in the simulator, with a stalling gateway beside one dead one and beside three, passed without the fix, and were dropped. We did not find out why.
 
