@@ -9,6 +9,9 @@ its assignment about 8 s after the others. An idle gateway sends little, and a s
 
 Seed 26011742 shrinks to a move during which two of three keepers restart, one with an old disk, and the holder's disk is corrupt. The holder had its permit 7 s after its start. The seeds 26009600, 26016763, 26009587 and 26006793 were not traced.
 
-**Open.** Sending every datagram to the contact cured the first three. It was not kept, since it would lose each peer whose contact is out of date. Left to try is to send to both after a silence,
-which would double an idle gateway's traffic, or to repeat a check-in that is not answered. Nothing has been tried for the other five.
-`known_issue_an_idle_gateway_soon_has_new_work_though_its_controller_has_moved` is expected to fail. The other seeds pass with twins, in `seeds_with_many_faults_on_good_links_converge_in_time`.
+**Fix.** Every other check-in of a run that goes unanswered is sent to the contact. That adds no packet, and a peer whose contact is out of date is still reached by the rest. Seed 41300046 showed why the wait was so long:
+the controller's last receipt had said that it was strained, so it was asked once in 2.5 s, and the fourth datagram left after 10 s.
+
+Sending every datagram to the contact also cured the first three. It was not kept, since it would lose each peer whose contact is out of date.
+
+**Tests.** `an_idle_gateway_soon_has_new_work_though_its_controller_has_moved`. The other seeds pass with twins, in `seeds_with_many_faults_on_good_links_converge_in_time`.
