@@ -1,11 +1,11 @@
-//! The values that an output has lately left. It returns to none on readings older than those that made it leave.
+//! The changes that an output has lately made. It undoes none on readings that may be older than those that made it.
 //!
 //! An answer is known to have no older reading in two cases: all its readings were taken after the change, or it has come by the
-//! same [route](poletop_protocol::Frame::route). Any other may lack a reading that the device has already been given. The output then keeps
-//! what it has, even if that lapses, and asks for readings from after the change.
+//! same [route](poletop_protocol::Frame::route). Any other may lack a reading that the device has already been given, however much news it
+//! has counted. The output then keeps what it has, and asks for readings from after the change.
 
 use poletop_number::Number;
-use poletop_plan::{Command, Revision};
+use poletop_plan::{Band, Command, Revision};
 use poletop_protocol::timing::LEASE;
 use poletop_protocol::{Instant, Remote};
 
@@ -33,9 +33,19 @@ pub enum Step {
 struct Left {
     /// `None` for the value that an earlier start or another gateway gave it, which may have been any.
     step: Option<Step>,
+    to: Step,
     /// When, and by what way, the answer came that replaced it.
     at: Instant,
     route: Route,
+}
+
+/// A step that would undo a change, on readings that may be older.
+#[derive(Clone, Copy)]
+pub struct Return {
+    /// Readings from after this would settle it.
+    pub changed: Instant,
+    /// Whether it is to the very value that was left. That is a duplicate actuation, which not even a lapse excuses.
+    pub is_exact: bool,
 }
 
 /// A route's number means something only under one plan, and from one start of one host.
@@ -65,26 +75,39 @@ impl Route {
     }
 }
 
+impl Left {
+    /// Whether the step is on the old side of the middle of this change. Other readings move meanwhile, so a return is seldom exact.
+    /// A change within the calm band is noise, and has no sides.
+    fn is_undone_at(&self, step: Step) -> bool {
+        match (self.step, self.to, step) {
+            (Some(Step::Value(from)), Step::Value(to), Step::Value(value)) => {
+                let [from, to, value] = [from, to, value].map(Number::millionths);
+                !Band::of_setpoint(from).calm.contains(to) && value.abs_diff(from) < value.abs_diff(to)
+            }
+            (_, to, step) => to == Step::Failsafe && step != to,
+        }
+    }
+}
+
 impl Trail {
+    /// Judges a step by an answer that has come by this route, and has no reading from before `oldest`.
+    pub fn goes_back(&self, step: Step, route: Route, oldest: Instant) -> Option<Return> {
+        let last = self.last.filter(|&last| last != step)?;
+        if let Some(changed) = self.repeats(step, route, oldest) {
+            return Some(Return { changed, is_exact: true });
+        }
+        let mut unseen = self.left.iter().filter(|left| oldest <= left.at && !route.follows(left.route));
+        let undone = unseen.rfind(|left| left.is_undone_at(step) && !left.is_undone_at(last))?;
+        Some(Return { changed: undone.at, is_exact: false })
+    }
+
     /// If some of the answer's readings were taken before the output left this, and another route made that change or any
     /// since: when it last changed. Readings from after then may take it anywhere, so it need ask only once.
-    pub fn goes_back(&self, step: Step, route: Route, oldest: Instant) -> Option<Instant> {
-        self.last.filter(|&last| last != step)?;
+    fn repeats(&self, step: Step, route: Route, oldest: Instant) -> Option<Instant> {
         let may_be_it = |left: &Left| left.step.map_or(step != Step::Failsafe, |left| left == step);
         let since = &self.left[self.left.iter().rposition(may_be_it)?..];
         let may_be_older = oldest <= since[0].at && since.iter().any(|left| !route.follows(left.route));
         since.last().filter(|_| may_be_older).map(|left| left.at)
-    }
-
-    /// When the output last changed, if this would undo most of that on readings that may be older. Two plans' answers cannot
-    /// be compared for news, and the other readings have moved a little meanwhile, so such a return is seldom exact.
-    pub fn nearly_goes_back(&self, step: Step, oldest: Instant) -> Option<Instant> {
-        let left = self.left.last().filter(|left| oldest <= left.at)?;
-        let (Step::Value(before), Step::Value(present), Step::Value(next)) = (left.step?, self.last?, step) else {
-            return None;
-        };
-        let from_before = |value: Number| value.millionths().abs_diff(before.millionths());
-        (from_before(next) < from_before(present) / 2).then_some(left.at)
     }
 
     /// When it was given its first value, if it has had no other. Any change may be a return, and so needs readings from after that.
@@ -102,7 +125,7 @@ impl Trail {
         let left = left.map(Some).chain(self.last.is_none().then_some(None));
         let at = self.left.last().map_or(read_by, |last| read_by.max(last.at));
         self.left.retain(|left| at - left.at < LEASE);
-        self.left.extend(left.map(|step| Left { step, at, route }));
+        self.left.extend(left.map(|left| Left { step: left, to: step, at, route }));
         self.last = Some(step);
         self.last_value = self.last.filter(|&last| last != Step::Failsafe).or(self.last_value);
     }

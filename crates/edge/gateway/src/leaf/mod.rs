@@ -43,6 +43,8 @@ pub struct Leaf {
     edge: Child,
     /// The answers that have come since it was last served, in order.
     arrived: Vec<Heard>,
+    /// The last answer that would take an output back, and when it may do so to save a lease.
+    last_resort: Option<(Instant, Heard)>,
     /// When it or any host last had a use for it.
     used: Instant,
     /// When an assignment came that does not have it.
@@ -89,6 +91,7 @@ impl Leaf {
             hosts: assignment.hosts.clone(),
             edge: Child::new(channel, assignment.hosts.iter().map(Contact::id).collect(), Role::Gateway),
             arrived: Vec::new(),
+            last_resort: None,
             used: out.now,
             superseded: None,
             doubted: None,
@@ -142,6 +145,7 @@ impl Leaf {
     fn follow_hosts(&mut self) {
         let hosts = Vec::from_iter(self.hosts.iter().map(Contact::id));
         self.arrived.retain(|answer| hosts.get(answer.rank) == Some(&answer.host));
+        self.last_resort.take_if(|(_, answer)| hosts.get(answer.rank) != Some(&answer.host));
         self.edge.set_hosts(hosts);
     }
 
@@ -155,6 +159,7 @@ impl Leaf {
 
     pub fn forget(&mut self, revoked: NodeId) {
         self.arrived.retain(|answer| answer.host != revoked);
+        self.last_resort.take_if(|(_, answer)| answer.host == revoked);
         self.edge.forget(revoked);
     }
 
@@ -190,14 +195,17 @@ impl Leaf {
     /// Hands each answer that has come to the outputs. One that would take an output back is not held, so that another
     /// host's answer with the same news may still replace the last.
     pub fn serve(&mut self, devices: &mut Devices, out: &mut Outside) {
-        for answer in std::mem::take(&mut self.arrived) {
+        let due = self.last_resort.take_if(|(from, _)| *from <= out.now).map(|(_, answer)| answer);
+        for answer in std::mem::take(&mut self.arrived).into_iter().chain(due) {
             // A twin's answer is often refused only for being a sample behind, which is no reason to stir the whole scope.
             let adds_nothing = |held: &Heard| {
                 held.frame.news == answer.frame.news && answer.frame.oldest - held.frame.oldest < 2 * TICK
             };
             let matters = !self.edge.answer().is_some_and(adds_nothing);
-            if self.edge.prefers(&answer, &out.links) && self.obey(&answer, devices, out) == Served::Taken {
-                self.edge.take(answer);
+            match self.edge.prefers(&answer, &out.links).then(|| self.obey(&answer, devices, out)) {
+                Some(Served::Taken) => self.edge.take(answer),
+                Some(Served::RefusedUntil(time)) if time < Instant::NEVER => self.last_resort = Some((time, answer)),
+                _ => {}
             }
             if matters {
                 self.ask_for_what_is_awaited(out);
@@ -205,6 +213,9 @@ impl Leaf {
         }
         if let Some(answer) = self.edge.answer().cloned() {
             self.obey(&answer, devices, out);
+        }
+        if let Some((from, _)) = self.last_resort {
+            out.wake_by(from);
         }
     }
 

@@ -56,8 +56,8 @@ pub struct Outcome {
     pub obeyed: Vec<(u32, u64, Command)>,
     /// Some output may take the same command later.
     pub is_put_off: bool,
-    /// Some output would go back to a value that it has left, on readings that may be older.
-    pub goes_back: bool,
+    /// Some output would undo a change on readings that may be older, and will not do so before this.
+    pub refused_until: Option<Instant>,
 }
 
 /// Whether outputs have been taken off older plans.
@@ -163,24 +163,18 @@ impl Obedience {
                 _ if is_short => last_moment,
                 _ => Instant::LONG_AGO,
             };
+            let trail = &devices.outputs.port(port).trail;
+            let goes_back = guarded.and_then(|step| trail.goes_back(step, route, frame.oldest));
             // An output stays with an older plan that covers more gateways, for as long as its lease allows. If the new
             // command lacks their readings it waits even beyond that, since they may only be on another plan.
             let wait_until = if frame.partial.has(place) { Instant::NEVER } else { last_moment };
             if floor < grant.revision && basis.missing < frame.missing && out.now < wait_until {
                 outcome.is_put_off = true;
                 out.wake_by(wait_until);
-            } else if let Some(replaced) =
-                guarded.and_then(|it| devices.outputs.port(port).trail.goes_back(it, route, frame.oldest))
-            {
-                awaits = awaits.into_iter().chain([replaced]).min();
-                outcome.goes_back = true;
-            } else if let Some(changed) = guarded
-                .filter(|_| floor < grant.revision && out.now < last_moment)
-                .and_then(|it| devices.outputs.port(port).trail.nearly_goes_back(it, frame.oldest))
-            {
-                awaits = awaits.into_iter().chain([changed]).min();
-                outcome.is_put_off = true;
-                out.wake_by(last_moment);
+            } else if let Some(back) = goes_back.filter(|back| back.is_exact || out.now < last_moment) {
+                let until = if back.is_exact { Instant::NEVER } else { last_moment };
+                awaits = awaits.into_iter().chain([back.changed]).min();
+                outcome.refused_until = outcome.refused_until.into_iter().chain([until]).min();
             } else if out.now < hopes_until {
                 // The missing gateway may yet be heard before the lease ends, if only by another host.
                 outcome.is_put_off = true;

@@ -51,8 +51,10 @@ enum Stirred {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Served {
     Taken,
-    /// It is to a choice that this start of the gateway has not made, or would take an output back.
+    /// It is to a choice that this start of the gateway has not made.
     Refused,
+    /// It would take an output back. From this time, that is better than the lapse which would follow.
+    RefusedUntil(Instant),
 }
 
 /// A frame from a host of the site.
@@ -211,7 +213,8 @@ impl Running {
             host: answer.host,
             expires: commands.cut.oldest.min(frame.oldest) + LEASE,
         };
-        let Outcome { obeyed, is_put_off, goes_back } = self.obedience.obey(charge, commands, &origin, devices, out);
+        let Outcome { obeyed, is_put_off, refused_until } =
+            self.obedience.obey(charge, commands, &origin, devices, out);
         if cut == own {
             self.reader.record(charge, own.number, parent, out);
             out.trace(|| Trace::Answered { answer: own.number, lane: charge.duty.depth, parent });
@@ -223,6 +226,6 @@ impl Running {
         if is_put_off {
             self.serve_again();
         }
-        Ok(if goes_back { Served::Refused } else { Served::Taken })
+        Ok(refused_until.map_or(Served::Taken, Served::RefusedUntil))
     }
 }

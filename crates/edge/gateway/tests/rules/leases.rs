@@ -228,17 +228,67 @@ fn a_new_plan_nearly_undoes_the_last_change_only_on_readings_from_after_it_or_to
     }
 }
 
+/// The first host gives one command, and the second replaces it, on readings that are 150 ms old.
+fn changed_by_the_second_host(before: Command, after: Command) -> Rig {
+    let mut rig = long_limited_to(2.0);
+    rig.answer(0, Answer { news: Some(50), ..[before].into() });
+    rig.wait(TICK);
+    rig.answer(1, Answer { news: Some(51), age: ms(150), ..[after].into() });
+    assert_eq!(rig.written().len(), 3);
+    rig
+}
+
 /// Each host has heard one piece of news that the other has not. The inverter's own power has moved, so the cut is not quite the same.
 #[test]
-#[should_panic(expected = "the cut came back")]
-fn known_issue_a_cut_that_one_host_has_lifted_is_not_made_again_by_another_on_older_readings() {
-    let mut rig = long_limited_to(2.0);
-    rig.answer(0, Answer { news: Some(50), ..[set(2.1)].into() });
-    rig.wait(TICK);
-    rig.answer(1, Answer { news: Some(51), age: ms(150), ..[set(3.0)].into() });
+fn a_cut_that_one_host_has_lifted_is_not_made_again_by_another_on_older_readings() {
+    let mut rig = changed_by_the_second_host(set(2.1), set(3.0));
     assert_eq!(rig.last().value.to_f64(), 3.0);
     rig.answer(0, Answer { news: Some(51), age: ms(100), ..[set(2.05)].into() });
     assert_eq!(rig.last().value.to_f64(), 3.0, "the cut came back");
+}
+
+#[test]
+fn a_change_either_way_is_undone_only_by_its_own_route_or_on_later_readings_whatever_the_count_of_news() {
+    let lifts = [(2.1, set(3.0), 2.5), (2.1, set(3.0), 0.5)];
+    let cuts = [(2.9, set(1.0), 2.0), (2.9, set(1.0), 5.0), (2.9, Command::Failsafe, 2.8)];
+    for (before, after, back) in lifts.into_iter().chain(cuts) {
+        for (host, route, age, is_taken) in [(0, 0, 100, false), (1, 1, 100, false), (1, 0, 100, true), (0, 0, 0, true)]
+        {
+            let mut rig = changed_by_the_second_host(set(before), after.clone());
+            rig.wait(ms(50));
+            rig.answer(host, Answer { news: Some(60), route, age: ms(age), ..[set(back)].into() });
+            assert_eq!(rig.written().len(), usize::from(is_taken), "to {back} by {host} and {route}, {age} ms old");
+        }
+    }
+}
+
+#[test]
+fn a_small_step_in_between_does_not_let_another_host_undo_a_change() {
+    let mut rig = changed_by_the_second_host(set(2.9), set(1.0));
+    for (news, value) in [(52, 1.1), (53, 2.8)] {
+        rig.answer(0, Answer { news: Some(news), age: ms(100), ..[set(value)].into() });
+    }
+    assert_eq!(rig.written(), [(1.1, Rule)]);
+}
+
+#[test]
+fn noise_from_one_host_does_not_delay_a_cut_from_another() {
+    let mut rig = changed_by_the_second_host(set(2.9), set(2.91));
+    rig.answer(0, Answer { news: Some(52), age: ms(100), ..[set(1.0)].into() });
+    assert_eq!(rig.written(), [(1.0, Rule)]);
+}
+
+#[test]
+fn a_change_is_undone_as_its_lease_ends_only_by_an_answer_that_prolongs_that() {
+    for (age, expected) in [(100, (2.05, Rule)), (300, (1.5, Lapse))] {
+        let mut rig = changed_by_the_second_host(set(2.1), set(3.0));
+        rig.wait(ms(90));
+        rig.answer(0, Answer { news: Some(52), age: ms(age), ..[set(2.05)].into() });
+        rig.wait(ms(1_600));
+        assert_eq!(rig.written(), []);
+        rig.wait(ms(200));
+        assert_eq!(rig.written(), [expected]);
+    }
 }
 
 /// On poor links its assignment can be seconds behind its neighbours'.
