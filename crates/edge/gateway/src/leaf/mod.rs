@@ -196,6 +196,9 @@ impl Leaf {
     /// host's answer with the same news may still replace the last.
     pub fn serve(&mut self, devices: &mut Devices, out: &mut Outside) {
         let due = self.last_resort.take_if(|(from, _)| *from <= out.now).map(|(_, answer)| answer);
+        if due.is_some() {
+            self.serve_again();
+        }
         for answer in std::mem::take(&mut self.arrived).into_iter().chain(due) {
             // A twin's answer is often refused only for being a sample behind, which is no reason to stir the whole scope.
             let adds_nothing = |held: &Heard| {
