@@ -17,6 +17,8 @@ pub struct Trail {
     last: Option<Step>,
     /// The last of them that was a value.
     last_value: Option<Step>,
+    /// That of the last answer, whether or not it changed anything.
+    route: Option<Route>,
     /// Oldest first.
     left: Vec<Left>,
 }
@@ -96,6 +98,8 @@ impl Trail {
         if let Some(changed) = self.repeats(step, route, oldest) {
             return Some(Return { changed, is_exact: true });
         }
+        // Along one route, only newer readings can have made the step.
+        self.route.filter(|&last| !route.follows(last))?;
         let mut unseen = self.left.iter().filter(|left| oldest <= left.at && !route.follows(left.route));
         let undone = unseen.rfind(|left| left.is_undone_at(step) && !left.is_undone_at(last))?;
         Some(Return { changed: undone.at, is_exact: false })
@@ -117,6 +121,7 @@ impl Trail {
 
     /// Notes where the answer takes this output. A value that ends a fail-safe also replaces the one from before that.
     pub fn follow(&mut self, step: Step, route: Route, read_by: Instant) {
+        self.route = Some(route);
         if self.last == Some(step) {
             return;
         }

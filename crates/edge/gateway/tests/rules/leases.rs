@@ -263,12 +263,13 @@ fn a_change_either_way_is_undone_only_by_its_own_route_or_on_later_readings_what
 }
 
 #[test]
-fn a_small_step_in_between_does_not_let_another_host_undo_a_change() {
-    let mut rig = changed_by_the_second_host(set(2.9), set(1.0));
-    for (news, value) in [(52, 1.1), (53, 2.8)] {
-        rig.answer(0, Answer { news: Some(news), age: ms(100), ..[set(value)].into() });
+fn a_host_that_has_shown_a_change_may_undo_it_but_its_small_step_lets_no_other_do_so() {
+    for (host, expected) in [(0, 2.8), (2, 1.1)] {
+        let mut rig = changed_by_the_second_host(set(2.9), set(1.0));
+        rig.answer(0, Answer { news: Some(52), age: ms(100), ..[set(1.1)].into() });
+        rig.answer(host, Answer { news: Some(53), age: ms(100), ..[set(2.8)].into() });
+        assert_eq!(rig.last().value.to_f64(), expected);
     }
-    assert_eq!(rig.written(), [(1.1, Rule)]);
 }
 
 #[test]
