@@ -84,7 +84,7 @@ impl Left {
         match (self.step, self.to, step) {
             (Some(Step::Value(from)), Step::Value(to), Step::Value(value)) => {
                 let [from, to, value] = [from, to, value].map(Number::millionths);
-                !Band::of_setpoint(from).calm.contains(to) && value.abs_diff(from) < to.abs_diff(from) / 2
+                !Band::of_setpoint(from).calm.contains(to) && value.abs_diff(from) < value.abs_diff(to)
             }
             (_, to, step) => to == Step::Failsafe && step != to,
         }
