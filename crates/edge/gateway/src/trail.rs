@@ -5,6 +5,7 @@
 //! has counted. The output then keeps what it has, and asks for readings from after the change.
 
 use poletop_number::Number;
+use poletop_part::OWN_NEWS;
 use poletop_plan::{Band, Command, Revision};
 use poletop_protocol::timing::LEASE;
 use poletop_protocol::{Instant, Remote};
@@ -57,6 +58,8 @@ pub struct Route {
     pub way: Remote,
     /// That of the answer. Hosts take turns, so one may come after a later one.
     pub id: u64,
+    /// The answer's count.
+    pub news: u32,
 }
 
 impl Step {
@@ -74,6 +77,13 @@ impl Step {
 impl Route {
     fn follows(self, earlier: Route) -> bool {
         (self.plan, self.way) == (earlier.plan, earlier.way) && self.id >= earlier.id
+    }
+
+    /// Whether newer readings account for a step from the `last` answer to this one. Along one route nothing else can. Under a parent
+    /// the route changes with nearly every answer, so it is enough that the same host has had news from its own gateways.
+    fn has_cause_to_leave(self, last: Route) -> bool {
+        let is_same_host = Route { way: Remote { number: last.way.number, ..self.way }, ..self }.follows(last);
+        self.follows(last) || is_same_host && self.news.saturating_sub(last.news) > OWN_NEWS / 2
     }
 }
 
@@ -98,8 +108,7 @@ impl Trail {
         if let Some(changed) = self.repeats(step, route, oldest) {
             return Some(Return { changed, is_exact: true });
         }
-        // Along one route, only newer readings can have made the step.
-        self.route.filter(|&last| !route.follows(last))?;
+        self.route.filter(|&last| !route.has_cause_to_leave(last))?;
         let mut unseen = self.left.iter().filter(|left| oldest <= left.at && !route.follows(left.route));
         let undone = unseen.rfind(|left| left.is_undone_at(step) && !left.is_undone_at(last))?;
         Some(Return { changed: undone.at, is_exact: false })

@@ -16,7 +16,7 @@ use crate::replay::{Pasts, restarted_at, watched_until};
 use crate::{Computation, Coverage, Node, Received, View};
 
 /// What a part's own news counts for in its answers. A twin that lacks some cannot make up for it with that of other branches.
-const OWN_NEWS: u32 = 1 << 10;
+pub const OWN_NEWS: u32 = 1 << 10;
 
 /// An answer of the parent, or none, with the views that make one cut with it.
 #[derive(Clone)]

@@ -29,7 +29,7 @@ mod view;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-pub use answer::{Basis, Joined, Unusable};
+pub use answer::{Basis, Joined, OWN_NEWS, Unusable};
 pub use bands::Wishes;
 use below::{Below, Kind};
 use choice::Choice;

@@ -207,6 +207,7 @@ impl Running {
                 plan: charge.duty.revision,
                 way: parent.map_or(Remote { number: 0, ..own }, |parent| Remote { number: frame.route, ..parent }),
                 id: parent.map_or(0, |parent| parent.number),
+                news: frame.news,
             },
             is_local: parent.is_none(),
             read_by: if cut == own { out.now } else { answer.came },

@@ -129,13 +129,16 @@ fn a_value_does_not_come_back_after_one_from_an_answer_that_lacked_a_gateway() {
 /// The third host is behind the other two, and passes through a value that the device has never had.
 #[test]
 fn a_host_that_is_catching_up_does_not_take_an_output_through_its_old_values() {
-    let mut rig = long_limited_to(9.0);
-    rig.answer(0, [set(9.0)]);
-    rig.answer(1, [set(8.0)]);
-    rig.wait(TICK);
-    rig.answer(2, Answer { age: ms(400), ..[set(10.0)].into() });
-    rig.answer(2, Answer { age: ms(300), ..[set(9.0)].into() });
-    assert_eq!(rig.written(), [(9.0, Rule), (8.0, Rule), (10.0, Rule)]);
+    for (passed, expected) in [(7.0, &[(9.0, Rule), (8.0, Rule), (7.0, Rule)][..]), (10.0, &[(9.0, Rule), (8.0, Rule)])]
+    {
+        let mut rig = long_limited_to(9.0);
+        rig.answer(0, [set(9.0)]);
+        rig.answer(1, [set(8.0)]);
+        rig.wait(TICK);
+        rig.answer(2, Answer { age: ms(400), ..[set(passed)].into() });
+        rig.answer(2, Answer { age: ms(300), ..[set(9.0)].into() });
+        assert_eq!(rig.written(), expected);
+    }
 }
 
 #[test]
@@ -269,6 +272,16 @@ fn a_host_that_has_shown_a_change_may_undo_it_but_its_small_step_lets_no_other_d
         rig.answer(0, Answer { news: Some(52), age: ms(100), ..[set(1.1)].into() });
         rig.answer(host, Answer { news: Some(53), age: ms(100), ..[set(2.8)].into() });
         assert_eq!(rig.last().value.to_f64(), expected);
+    }
+}
+
+#[test]
+fn a_change_of_route_above_a_site_does_not_delay_a_cut_for_that_sites_own_news() {
+    for (host, is_taken) in [(1, true), (0, false)] {
+        let mut rig = changed_by_the_second_host(set(2.1), set(3.0));
+        let news = Some(51 + poletop_part::OWN_NEWS);
+        rig.answer(host, Answer { news, route: 1, age: ms(100), ..[set(1.0)].into() });
+        assert_eq!(rig.written().len(), usize::from(is_taken));
     }
 }
 
