@@ -68,7 +68,7 @@ The gateway keeps one deadline, since a host that merely stopped answering would
 
 The outside check saw an inverter released under one revision, cut again under the next for 32 ms, and released again. The new plan's first answer was from before the news. Its value differed a little from the one that the output had left, so the rule against returns let it by.
 
-Refusing every change on readings from before the last would keep a busy output on its old plan until the deadline. Freezing the old plan meanwhile would risk a lapse. So an output puts off only a move that would undo over half of its last change, on readings that may be older, and only while its lease and the deadline allow.
+Refusing every change on readings from before the last would keep a busy output on its old plan until the deadline. Freezing the old plan meanwhile would risk a lapse. So an output puts off only a move that would undo over half of its last change, on readings that may be older, and only while its lease and the deadline allow. That has since become [one rule for plans and hosts](bugs/n-lifted-cut-nearly-comes-back.md).
 
 ## Left open
 

@@ -1,20 +1,48 @@
-# A cut that one host has lifted is made again by another
+# A cut that one host had lifted was made again by another
 
-**Open.** An over-voltage ends, and an inverter is released. It is then cut again on the voltage from before, and released again. The outside check saw that in 48 of 3,882 releases, in a run with flickering relays.
+An over-voltage ended, and an inverter was released. It was then cut again on the voltage from before, and released again. The outside check saw that in 48 of 3,882 releases, in a run with flickering relays.
+Four cases were traced in the equipment's log. Each was between two hosts of one site. The second cut came within 45 ms, and stood for 20 to 396.
 
-Four cases were traced in the equipment's log. Each was under one revision, and between two hosts of the site:
+**Cause.** Hosts' answers are compared by one sum of news. A host that lacks the voltage's news ties or wins if it has heard any other first. The second cut differed a little from the first, since the inverter's power had moved,
+and so the rule against returns let it by. A cut could be eased in the same way, and a stop by the rules ended, which is the unsafe direction.
 
-| released by | cut again by, and ms later | stood for, ms |
-| --- | --- | --- |
-| `p7` | `p12`, 11 | 20 |
-| `p10` | `s0b`, 45 | 396 |
-| `p10` | `p15`, 0 | 68 |
-| `p8` | `p13`, 24 | 146 |
+**Fix.** One rule in `gateway/src/trail.rs` now covers hosts and [plans](../activation.md#a-value-that-nearly-came-back): an output undoes no change on readings that may be older than those that made it.
 
-**Likely cause.** Hosts' answers are compared by one sum of news. A host that lacks the voltage's news ties or wins if it has heard any other first. The records do not have the counts, so that is by reading.
-The second cut differs a little from the first, since the inverter's power has moved, and so the rule against returns lets it by. Each value is right for some cut of fresh readings.
+- To *undo* is to cross back over the middle of the change, by any amount. A change within the calm band is noise, and is guarded only against an exact return.
+- The route of the answer in force may undo a change at once, since its next answer differs only by newer readings. So may the same host, if it has had news from its own gateways.
+- A refused answer is not held, so that a twin's can still replace the last. It is kept aside, and taken at the last moment if it would save the lease. An exact return never is.
 
-**Left to try.** [Between plans](../activation.md#a-value-that-nearly-came-back), an output puts off a value that would undo over half of its last change on readings that may be older. The same could hold between routes, with no new field.
-But a true cut that closely follows a release would then wait for younger readings, and noise would often ask the whole scope for those. It needs measuring on `churn` and `two-teams`, and was not built.
+## The options
 
-**Test.** `known_issue_a_cut_that_one_host_has_lifted_is_not_made_again_by_another_on_older_readings`.
+These are simulated, on 80 controllers with seed 911, one run each. A *blip* is a change of over 1% that another host mostly undid within 50 ms, and that was made again within 150 ms. A few may be true.
+Runs diverge, so differences of a few percent in bytes mean little.
+
+| blips; a gateway's B/s | `busy` | `field-churn` | `two-teams` |
+| --- | --- | --- | --- |
+| before | 298; 642 | 110; 1,712 | 1; 968 |
+| refuse a value within half the change of the old one, as between plans | 37; 560 | 8; 1,770 | 0; 1,000 |
+| refuse any value beyond the middle | 0; 578 | 0; 1,825 | 0; 1,106 |
+| the same, but the route in force may undo | 3; 576 | 0; 1,785 | 0; 1,074 |
+| that, but allow a step of over twice the change | 27; 568 | 35; 1,756 | 0; 1,017 |
+| that, but ask for younger readings after a refused move too, and not only after news | 13; 680 | 0; 1,799 | 0; 1,081 |
+| **that, and a host may undo for its own news** | 3; 576 | 0; 1,785 | 0; 1,068 |
+
+Each of the last three rows varies the fourth. **A wrong guess** was that a host's route seldom changes. Under a grid-wide total it changes with nearly every answer, since the parent's twins take turns.
+With the fourth row, 3,721 true reversals under `two-teams` waited a median of 540 ms for the whole grid's readings. That is the reason for the last row, whose waits were not counted again.
+
+## What it costs
+
+| before; after | `busy` | `field-churn` | `two-teams` | `field-faults` | `harsh-field` |
+| --- | --- | --- | --- | --- | --- |
+| p99, ms | 95; 95 | 594; 525 | 1; 1 | 58; 57 | 442; 576 |
+| inverter-seconds in fail-safe | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0.4; 0.2 |
+| the busiest board, kB/s | 175; 121 | 271; 287 | 198; 211 | 164; 168 | 292; 296 |
+
+A true reversal by a new route waits for the old route, or for younger readings. In `busy`, counting its start, that was 3.0% of writes, with a median of 80 ms, where exact returns alone had been 1.1% and 13 ms.
+
+## What is left
+
+- Another route may still undo up to half of a change, or a change of under 1%, or give a value that goes on in the same direction.
+- If a site's own news comes in the same answer as older readings from above, those can undo a change that came from above. Only a route for each lane would tell them apart, and that is a new field.
+
+**Tests.** In `gateway/tests/rules/leases.rs`, `a_cut_that_one_host_has_lifted_is_not_made_again_by_another_on_older_readings` and the five after it.
