@@ -13,6 +13,7 @@ mod running;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use obeying::Moved;
 use poletop_part::Received;
 use poletop_plan::{Assignment, Contact, Duty, NodeId, Revision};
 use poletop_protocol::edge::{Child, Heard, Post, Role, Stranger};
@@ -179,6 +180,9 @@ impl Leaf {
         if let Some(running) = &mut self.running {
             running.serve_again();
         }
+        if let Some((from, _)) = &mut self.last_resort {
+            *from = Instant::LONG_AGO;
+        }
     }
 
     pub fn recall(&self, number: u64) -> Option<GatewayStep> {
@@ -187,8 +191,10 @@ impl Leaf {
 
     /// At the deadline, takes each of its outputs off older plans.
     pub fn roll_out(&mut self, outputs: &mut Outputs, out: &mut Outside) {
-        if let Some(running) = &mut self.running {
-            running.roll_out(&self.charge, outputs, out);
+        if let Some(running) = &mut self.running
+            && running.obedience.roll_out(&self.charge, outputs, out) == Moved::Yes
+        {
+            self.serve_again();
         }
     }
 
@@ -196,9 +202,6 @@ impl Leaf {
     /// host's answer with the same news may still replace the last.
     pub fn serve(&mut self, devices: &mut Devices, out: &mut Outside) {
         let due = self.last_resort.take_if(|(from, _)| *from <= out.now).map(|(_, answer)| answer);
-        if due.is_some() {
-            self.serve_again();
-        }
         for answer in std::mem::take(&mut self.arrived).into_iter().chain(due) {
             // A twin's answer is often refused only for being a sample behind, which is no reason to stir the whole scope.
             let adds_nothing = |held: &Heard| {

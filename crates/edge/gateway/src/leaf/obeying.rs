@@ -175,6 +175,8 @@ impl Obedience {
                 let until = if back.is_exact { Instant::NEVER } else { last_moment };
                 awaits = awaits.into_iter().chain([back.changed]).min();
                 outcome.refused_until = outcome.refused_until.into_iter().chain([until]).min();
+                outcome.is_put_off |= !back.is_exact;
+                out.wake_by(until);
             } else if out.now < hopes_until {
                 // The missing gateway may yet be heard before the lease ends, if only by another host.
                 outcome.is_put_off = true;

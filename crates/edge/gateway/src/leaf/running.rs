@@ -12,7 +12,7 @@ use poletop_protocol::timing::LEASE;
 use poletop_protocol::{Frame, Remote};
 
 use super::Charge;
-use super::obeying::{Moved, Obedience, Origin, Outcome};
+use super::obeying::{Obedience, Origin, Outcome};
 use super::reading::Reader;
 use crate::devices::Devices;
 use crate::outputs::Outputs;
@@ -91,13 +91,6 @@ impl Running {
     /// An output may have entered service since the last answer came, and need not wait for the next.
     pub fn serve_again(&mut self) {
         self.served = None;
-    }
-
-    /// At the deadline, takes each of its outputs off older plans.
-    pub fn roll_out(&mut self, charge: &Charge, outputs: &mut Outputs, out: &mut Outside) {
-        if self.obedience.roll_out(charge, outputs, out) == Moved::Yes {
-            self.serve_again();
-        }
     }
 
     /// Takes the newest readings, and gives the frame to offer the site. Call [`Running::note_sent`] if that is sent.

@@ -305,6 +305,21 @@ fn a_change_is_undone_as_its_lease_ends_only_by_an_answer_that_prolongs_that() {
     }
 }
 
+#[test]
+fn a_new_plan_whose_answer_would_undo_a_change_is_in_force_at_its_deadline_with_no_failsafe() {
+    let mut rig = long_limited_to(2.0);
+    rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+    for _ in 0..30 {
+        rig.answer(0, under(1, 2.0, 0));
+        rig.wait(ms(100));
+    }
+    rig.answer(0, under(1, 3.0, 0));
+    rig.answer(0, Answer { age: ms(50), ..under(2, 2.05, 0) });
+    assert_eq!(rig.written(), [(2.0, Rule), (3.0, Rule)]);
+    rig.wait(ms(600));
+    assert_eq!(rig.written(), [(2.05, Rule)]);
+}
+
 /// On poor links its assignment can be seconds behind its neighbours'.
 #[test]
 fn a_gateway_that_is_called_under_a_plan_which_it_has_yet_to_get_says_so_while_another_serves_it() {
