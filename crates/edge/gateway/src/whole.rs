@@ -1,7 +1,7 @@
 //! A gateway that is only on another plan is not absent.
 //!
 //! Rules may do without optional readings, and so give other values once a gateway has been given up. But some are missing only because
-//! they or their site lack the plan, or are behind a site that an older plan still hears. While any are, a [partial](Frame::partial)
+//! they or their site lack the plan, or are behind a site that an older plan or another host still hears. While any are, a [partial](Frame::partial)
 //! command can only confirm the last *whole* one, and any other counts as a fail-safe.
 
 use poletop_plan::{Command, Revision};
@@ -63,7 +63,7 @@ pub struct Whole {
 impl Whole {
     pub const NONE: Whole = Whole { command: Command::Failsafe, missing: 0 };
 
-    /// What to make of the answer's command to this output, and whether that is whole. `lacks_a_living_site` is the word of an older plan.
+    /// What to make of the answer's command to this output, and whether that is whole. `lacks_a_living_site` is the word of an older plan or another host.
     pub fn vet(
         &mut self,
         answer: &Frame,

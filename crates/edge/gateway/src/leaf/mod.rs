@@ -240,7 +240,8 @@ impl Leaf {
             return Served::Taken;
         }
         let received = Received { sender: heard.host, boot: heard.boot, frame: heard.frame.clone() };
-        running.serve(&self.charge, &Answer { received, host: &host.name, came: heard.came }, devices, out)
+        let is_disputed = self.edge.is_disputed(heard, out.now);
+        running.serve(&self.charge, &Answer { received, host: &host.name, came: heard.came, is_disputed }, devices, out)
     }
 
     /// Sends up what the rules make of the newest readings, if that is worth sending.

@@ -63,6 +63,8 @@ pub struct Answer<'a> {
     /// The name of the host that sent it.
     pub host: &'a Arc<str>,
     pub came: Instant,
+    /// Whether it does without a site that another host still reaches.
+    pub is_disputed: bool,
 }
 
 impl Running {
@@ -195,6 +197,7 @@ impl Running {
         let cut = parent.filter(|_| !self.computation.has_own_lane()).unwrap_or(own);
         let Received { frame, .. } = &answer.received;
         let origin = Origin {
+            is_disputed: answer.is_disputed,
             cut,
             route: Route {
                 plan: charge.duty.revision,

@@ -31,6 +31,28 @@ impl Child {
         self.answer = Some(answer);
     }
 
+    /// A site is given up on the word of two hosts, or a lease after the last answer that reached it.
+    pub(super) fn note_reach(&mut self, new: &Heard) {
+        self.narrower.retain(|rank| *rank != new.rank);
+        if self.is_disputed(new, new.came) {
+            self.narrower.push(new.rank);
+            if self.narrower.len() < self.hosts.len().min(2) {
+                return;
+            }
+        }
+        let is_the_same =
+            |old: &Heard| new.frame.unreached == old.frame.unreached && new.frame.oldest < old.frame.oldest + TICK / 2;
+        if !self.widest.as_ref().is_some_and(is_the_same) {
+            self.narrower.clear();
+        }
+        self.widest = Some(new.clone());
+    }
+
+    /// Whether this answer does without a site that has not been given up. Its maker may then only be cut off.
+    pub fn is_disputed(&self, answer: &Heard, now: Instant) -> bool {
+        self.widest.as_ref().is_some_and(|it| it.frame.unreached < answer.frame.unreached && now - it.came < LEASE)
+    }
+
     /// It cannot use this answer, which is to a twin's frame. Its host answers its own if that is sent urgently.
     pub fn refuse(&mut self, answer: &Heard) {
         if answer.rank == self.chosen && self.sent.is_some() && !self.is_retiring {

@@ -80,6 +80,9 @@ pub struct Child {
     answer: Option<Heard>,
     /// An earlier answer that lacked fewer gateways. Another host may still have such, and is asked until that lapses.
     fuller: Option<Arc<Frame>>,
+    /// The last answer that reached every site which has not been given up, and the hosts that have reached fewer since.
+    widest: Option<Heard>,
+    narrower: Ranks,
     /// When it last got a fresher answer that could hold a lease, or it first asked for one.
     answered: Instant,
     /// When a host last said that it does not have the plan.
@@ -139,6 +142,8 @@ impl Child {
             rhythm: None,
             answer: None,
             fuller: None,
+            widest: None,
+            narrower: Ranks::new(),
             answered: Instant::NEVER,
             lacked_plan: Instant::LONG_AGO,
             is_retiring: false,
@@ -219,6 +224,9 @@ impl Child {
         let late = now - schedule.late;
         let heard = |frame| Heard { host: sender.id, rank, boot: sender.boot, frame, came: now };
         let new = note.frame.take().map(|dated| heard(dated.arrive(sender)));
+        if let Some(new) = &new {
+            self.note_reach(new);
+        }
 
         // A host that has less to give than another is no better for being heard.
         let held = self.answer.as_ref().filter(|held| held.frame.oldest >= late && held.host != sender.id);

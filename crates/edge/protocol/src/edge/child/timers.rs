@@ -75,7 +75,8 @@ impl Child {
             Timer::Alarm => (!self.is_retiring).then(|| {
                 let alarm = (self.answers_oldest() + schedule.alarm).max(self.answered + TICK);
                 let next_try = affordable.max(self.sent_at() + schedule.retry());
-                if self.fuller.as_ref().is_some_and(|it| next_try < it.oldest + LEASE) {
+                let is_disputed = self.answer.as_ref().is_some_and(|it| self.is_disputed(it, next_try));
+                if is_disputed || self.fuller.as_ref().is_some_and(|it| next_try < it.oldest + LEASE) {
                     next_try
                 } else {
                     alarm.max(next_try)

@@ -328,3 +328,21 @@ fn a_frame_that_was_overtaken_is_dropped_unless_its_sender_has_restarted() {
     rig.run(LEASE);
     assert_eq!([1, 2].map(|boot| hear_from_the_first(&mut rig, boot, 1, 0).is_some()), [false, true]);
 }
+
+#[test]
+fn an_answer_without_a_site_is_disputed_until_a_second_host_agrees_or_a_lease_has_passed() {
+    let Rig { mut child, wire, .. } = Rig::new();
+    let (now, short) = (wire.now, Frame { missing: 2, lacks: 1, unreached: 2, ..Frame::empty(1 << 40, wire.now) });
+    let hear = |child: &mut Child, host: u64, frame: &Frame| {
+        let sender = Sender { id: NodeId(host), is_gateway: false, boot: 0, sent: now };
+        let frame = Dated { age_ms: 0, frame: Arc::new(frame.clone()) };
+        child.hear(sender, Note::new(CHANNEL, Header::Down(Down::default()), Some(frame)), &wire).unwrap();
+    };
+    let answer = crate::edge::Heard { host: NodeId(1), rank: 1, boot: 0, frame: Arc::new(short.clone()), came: now };
+    hear(&mut child, 0, &Frame::empty(1 << 39, now));
+    hear(&mut child, 0, &short);
+    hear(&mut child, 0, &short);
+    assert!(child.is_disputed(&answer, now + LEASE - STEP) && !child.is_disputed(&answer, now + LEASE));
+    hear(&mut child, 1, &short);
+    assert!(!child.is_disputed(&answer, now));
+}
