@@ -49,8 +49,15 @@ pub struct Offered {
 }
 
 impl Offered {
-    fn new(name: &str, columns: &[impl AsRef<str>]) -> Arc<Offered> {
-        Arc::new(Offered { name: name.into(), columns: columns.iter().map(|column| column.as_ref().into()).collect() })
+    fn new(name: &str, columns: &[impl AsRef<str>]) -> Offered {
+        Offered { name: name.into(), columns: columns.iter().map(|column| column.as_ref().into()).collect() }
+    }
+}
+
+/// A copy shares nothing. Each sample counts a reference to its columns, so plants on other cores would fight over one count.
+impl Clone for Offered {
+    fn clone(&self) -> Offered {
+        Offered::new(&self.name, &self.columns)
     }
 }
 
@@ -68,7 +75,7 @@ pub struct Declared {
 #[derive(Clone)]
 pub struct Input {
     pub table: String,
-    pub offered: Arc<Offered>,
+    pub offered: Offered,
     /// The name of the key column, if a program of the scenario uses this input. Only then is it recorded.
     pub key: Option<String>,
     /// With the place of each offered column among the meter's.
@@ -117,7 +124,7 @@ impl Input {
         Input { is_ever_played, is_kept, meter: input.meter.filter(|_| !is_kept), ..input }
     }
 
-    fn new(table: &str, offered: Arc<Offered>, key: Option<String>) -> Input {
+    fn new(table: &str, offered: Offered, key: Option<String>) -> Input {
         let is_wanted = key.is_some() || !offered.columns.is_empty();
         let meter = meter_of(&offered.name, table).filter(|_| is_wanted).and_then(|(meter, all)| {
             let places = offered.columns.iter().map(|column| all.iter().position(|name| **name == **column));
