@@ -1,6 +1,7 @@
 //! One gateway's box: its clock and disk, which outlast a crash, and the gateway that runs on it, which does not.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_gateway::{Action, Calendar, Gateway, Instant, Saved, SensorId, Trace, Write};
@@ -48,10 +49,10 @@ pub struct FieldGateway {
     drift_ppm: f64,
     random: Random,
     process: Option<Box<Process>>,
-    disk: Saved,
-    disk_at_second_zero: Saved,
+    disk: Arc<Saved>,
+    disk_at_second_zero: Arc<Saved>,
     /// What the disk would have, if it had taken every save and suffered nothing.
-    newest_save: Saved,
+    newest_save: Arc<Saved>,
     /// Whether it has had less than that at a start, since the start that last numbered a write.
     pub is_disk_old: bool,
     pub has_numbered_a_write: bool,
@@ -71,7 +72,7 @@ struct Process {
     /// There while it is paused.
     backlog: Option<Vec<(SocketAddr, Vec<u8>)>>,
     /// A save, with its edition and when it will be synced.
-    saving: Option<(Saved, u64, Time)>,
+    saving: Option<(Arc<Saved>, u64, Time)>,
 }
 
 impl FieldGateway {
@@ -98,7 +99,7 @@ impl FieldGateway {
             process,
             disk,
             disk_at_second_zero,
-            newest_save: Saved::default(),
+            newest_save: Arc::default(),
             is_disk_old: false,
             has_numbered_a_write: false,
             traces,
@@ -116,7 +117,8 @@ impl FieldGateway {
         config.trace &= keeps_record;
         self.commands.keeps_record = keeps_record;
         self.traces.extend(config.trace.then(|| Traces::new(NodeId::of(&self.info.name), config.boot)));
-        let (mut gateway, read_back) = (Gateway::new(self.clock.at(now), config, self.disk.clone()), self.read_back);
+        let (mut gateway, read_back) =
+            (Gateway::new(self.clock.at(now), config, Saved::clone(&self.disk)), self.read_back);
         gateway.set_write_only(move |_, _| !read_back);
         if let Some(kind) = self.wrong_bands {
             gateway.distort_bands(crate::wrong_bands::distortion(kind));
@@ -150,7 +152,7 @@ impl FieldGateway {
         match fate {
             Disk::Keep => {}
             Disk::Old => self.disk = self.disk_at_second_zero.clone(),
-            Disk::Empty | Disk::Corrupt => self.disk = Saved::default(),
+            Disk::Empty | Disk::Corrupt => self.disk = Arc::default(),
         }
     }
 
@@ -351,9 +353,9 @@ impl FieldGateway {
 
     /// Gives a time to be woken, as [`Node::advance`] does.
     pub fn save(&mut self, now: Time, edition: u64, saved: Saved) -> Option<Time> {
-        self.newest_save.clone_from(&saved);
+        self.newest_save = Arc::new(saved);
         let process = self.process.as_mut().filter(|_| !self.is_disk_full)?;
-        process.saving = Some((saved, edition, now + SYNC));
+        process.saving = Some((self.newest_save.clone(), edition, now + SYNC));
         self.wake_by(now, now + SYNC)
     }
 

@@ -139,6 +139,7 @@ impl Plant {
         let mut devices: Vec<(&DeviceName, bool, Vec<usize>)> = inventory.served_devices().map(gateways).collect();
         devices.sort_by_key(|(.., gateways)| (phase_of[gateways[0]], gateways[0]));
         let polls = self.settings.measure_every.div_duration_f64(Devices::POLL).round() as u8;
+        self.devices.reserve_exact(devices.len());
         for (name, driven, gateways) in devices {
             let first_poll =
                 if polls > 1 { random_for(seed, "meter", &name.to_string()).random_range(0..polls) } else { 0 };

@@ -61,7 +61,7 @@ pub struct Board {
     pub clock: Clock,
     pub disk: Disk,
     settings: Settings,
-    process: Option<Process>,
+    process: Option<Box<Process>>,
     /// One for each start, if it traces.
     pub traces: Vec<Traces>,
     /// By the processes that have ended.
@@ -153,7 +153,7 @@ impl Board {
         let is_charged = !around.options.keepers_work_for_free;
         let keeper = may_keep.then(|| Box::new(KeeperThread::new(self.keeper_from_disk(time, boot), is_charged)));
         self.traces.extend(trace.then(|| Traces::new(id, boot)));
-        self.process = Some(Process::new(controller, keeper, Processor::new(*cores)));
+        self.process = Some(Box::new(Process::new(controller, keeper, Processor::new(*cores))));
         self.run(around);
     }
 

@@ -98,7 +98,7 @@ impl Board {
     }
 
     fn hear_peer(&mut self, Arrival { from, message }: Arrival, around: &Surroundings) {
-        let Some(Process { controller, .. }) = &mut self.process else { return };
+        let Some(Process { controller, .. }) = self.process.as_deref_mut() else { return };
         let (now, id) = (self.clock.monotonic(around.agenda.now), around.directory.places[from].id);
         match message {
             Message::Datagram(bytes) => controller.handle_datagram(now, around.address_of(from).into(), &bytes),
