@@ -39,7 +39,7 @@ pub fn member(incarnation: Incarnation, log: Log) -> RawNode<Log> {
 }
 
 impl Keeper {
-    pub(crate) fn is_leader(&self) -> bool {
+    pub fn is_leader(&self) -> bool {
         self.raft.raft.state == StateRole::Leader
     }
 

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use mio::Waker;
@@ -19,6 +20,8 @@ use crate::config::Config;
 /// With this many outputs waiting it is the keeper that waits, never control. It is room for a few batches of permits.
 const MAX_OUTPUTS: usize = 1_024;
 const MAX_ERRANDS: usize = 64;
+/// The log tells of a turn of the keeper's thread or the control thread that takes this long. A few in a row would cost an election.
+pub const LONG_TURN: Duration = Duration::from_millis(250);
 
 /// What the daemon tells a keeper. No method may wait, and dropping it stops the keeper.
 pub trait Keeper: Send {
@@ -73,10 +76,14 @@ pub(crate) fn needed(
 
 pub(crate) struct Running {
     /// Dropped first, so that a service that is waiting for room can stop.
-    pub outputs: Receiver<Output>,
-    /// A look at a large grid has a thousand, each of which may need a handshake. They must not come before Raft's messages.
-    pub errands: Receiver<Output>,
+    pub outputs: Outputs,
     pub service: Box<dyn Keeper>,
+}
+
+pub(crate) struct Outputs {
+    own: Receiver<Output>,
+    /// A look at a large grid has a thousand, each of which may need a handshake. They must not come before Raft's messages.
+    errands: Receiver<Output>,
 }
 
 impl Running {
@@ -88,18 +95,49 @@ impl Running {
         waker: Arc<Waker>,
     ) -> Result<Option<Running>> {
         let Some(start) = needed(start, config, credentials)? else { return Ok(None) };
-        let (sender, outputs) = sync_channel(MAX_OUTPUTS);
-        let (errand_sender, errands) = sync_channel(MAX_ERRANDS);
-        let output = Box::new(move |output| {
-            let queue = if matches!(output, Output::Inquire(_)) { &errand_sender } else { &sender };
+        let (outputs, output) = Outputs::open(move || _ = waker.wake());
+        let service = start(config, credentials, Box::new(output)).context("cannot start the keeper")?;
+        Ok(Some(Running { outputs, service }))
+    }
+}
+
+impl Outputs {
+    /// With the function that adds one, which waits for room and then calls `wake`.
+    fn open(wake: impl Fn() + Send + Sync) -> (Outputs, impl Fn(Output) + Send + Sync) {
+        let [(own_sender, own), (errand_sender, errands)] = [MAX_OUTPUTS, MAX_ERRANDS].map(sync_channel);
+        let output = move |output| {
+            let queue = if matches!(output, Output::Inquire(_)) { &errand_sender } else { &own_sender };
             if queue.send(output).is_ok() {
-                let _ = waker.wake();
+                wake();
             }
-        });
-        Ok(Some(Running {
-            outputs,
-            errands,
-            service: start(config, credentials, output).context("cannot start the keeper")?,
-        }))
+        };
+        (Outputs { own, errands }, output)
+    }
+
+    pub fn poll(&self) -> Option<Output> {
+        self.own.try_recv().or_else(|_| self.errands.try_recv()).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn a_historians_errands_neither_hold_up_the_keepers_thread_nor_come_before_its_messages() {
+        let (wake, woken) = channel();
+        let (outputs, output) = Outputs::open(move || _ = wake.send(()));
+        let wait = || woken.recv_timeout(Duration::from_secs(60)).expect("it is still waiting for room");
+        let (output, errand) =
+            (Arc::new(output), || Errand { relay: NodeId(1), contacts: Vec::new(), questions: Vec::new() });
+        let from_inspector = output.clone();
+        thread::spawn(move || (0..2 * MAX_OUTPUTS).for_each(|_| from_inspector(Output::Inquire(errand()))));
+        (0..MAX_ERRANDS).for_each(|_| wait());
+        thread::spawn(move || output(Output::Send { to: NodeId(2), bytes: Vec::new() }));
+        wait();
+        assert!(matches!([(); 2].map(|()| outputs.poll()), [Some(Output::Send { .. }), Some(Output::Inquire(_))]));
     }
 }

@@ -10,6 +10,7 @@ use std::{io, thread};
 
 use poletop_controller::inspect::Letter;
 use poletop_controller::{Canvass, Instant};
+use poletop_edge::keeper::LONG_TURN;
 use poletop_keeper::{
     Action, Answer, BackupDraft, CensusJob, Chore, Compiled, Config, CoverJob, Covered, Done, Job, Keeper,
     OverrideInForce, Record, Request, RetiredKeys, Snapshot, Status, Ticket, Unavailable,
@@ -35,8 +36,6 @@ use crate::api::{History, HistoryQuery};
 const RETRY: Duration = Duration::from_secs(2);
 /// How often the log repeats that a store cannot be opened.
 const REMINDER: Duration = Duration::from_secs(60);
-/// The log tells of a turn that takes this long, since a few in a row would cost an election.
-const LONG_TURN: Duration = Duration::from_millis(250);
 const SET_ASIDE: &str = "an earlier release has saved changes since this one last ran, and the keeper goes on from those. \
     What this release had saved before is SET ASIDE: `poletop history` lists it, so that it can be saved again";
 
@@ -179,7 +178,7 @@ pub fn run(
         changes,
         reads,
     };
-    let mut patience = worker.settle();
+    let (mut patience, mut leads) = (worker.settle(), false);
     loop {
         let (input, began) = (queue.wait(patience), time::Instant::now());
         if input.is_some_and(|input| !worker.take(input)) {
@@ -188,6 +187,10 @@ pub fn run(
         patience = worker.settle();
         if began.elapsed() >= LONG_TURN {
             tracing::info!(ms = began.elapsed().as_millis(), "the keeper's thread was held up");
+        }
+        if worker.keeper.is_leader() != leads {
+            leads = !leads;
+            tracing::info!("the keeper {}", if leads { "leads" } else { "no longer leads" });
         }
     }
 }

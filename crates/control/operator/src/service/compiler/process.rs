@@ -232,3 +232,31 @@ fn unreadable() -> String {
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
+
+#[cfg(test)]
+mod tests {
+    use poletop_trust::{Authority, Identity, Role};
+
+    use super::*;
+
+    #[test]
+    fn the_keepers_thread_hands_over_replies_to_a_historians_errands_while_its_next_question_is_being_packed() {
+        let identity = Identity::controller("k", Role::Substation, "s");
+        let process = Arc::new(Process::new(Launcher {
+            program: "true".into(),
+            limits: Limits::new(None, None),
+            credentials: Authority::generate().unwrap().issue(&identity).unwrap(),
+            send_errands: Arc::new(drop),
+        }));
+        let pack = |_, _: &mut Transfer| {
+            let (process, (tell, told)) = (process.clone(), mpsc::channel());
+            thread::spawn(move || {
+                process.deliver(NodeId(1), &[]);
+                tell.send(())
+            });
+            told.recv_timeout(Duration::from_secs(60)).expect("the replies waited for the packing");
+            ToCompiler::Replies { relay: NodeId(1), replies: Vec::new() }
+        };
+        process.send(pack).unwrap();
+    }
+}
