@@ -3,6 +3,7 @@
 //! Gateways keep an hour whether or not it has been fetched. So any failure here is mended by the next round.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -22,8 +23,9 @@ use crate::{Shared, lock, now_ms};
 const CURSORS: &str = "cursors.json";
 /// The minute of the batch that is being stored and how many it had before, until the cursors have that batch.
 const STORING: &str = "storing.json";
-/// It bounds what a keeper holds in memory for one question.
-const GATEWAYS_IN_A_QUESTION: usize = 2_000;
+/// On a large grid nearly every question waits seconds for a silent gateway, so they are made few. The end of this range bounds
+/// what a keeper holds in memory for one.
+const GATEWAYS_IN_A_QUESTION: Range<usize> = 2_000..8_000;
 /// Each mostly waits for its slowest gateway. A keeper works on 16 questions at once, and operators need some of those.
 const QUESTIONS_AT_ONCE: usize = 8;
 /// After a period's end, for the gateways whose idea of the time is a little late.
@@ -56,7 +58,7 @@ impl Uncollected {
 
     /// Those that have long answered every question but the historian's. A silent one has an alarm of its own.
     pub fn among(&mut self, deployed: &Deployed, is_silent: impl Fn(&str) -> bool) -> Vec<String> {
-        let wanted: FxHashSet<_> = deployed.gateways.iter().map(|(name, _)| name).collect();
+        let wanted: FxHashSet<_> = deployed.layout.gateways.iter().map(|(name, _)| name).collect();
         self.0.retain(|gateway, missed| *missed > 0 && wanted.contains(gateway) && !is_silent(gateway));
         self.0.iter().filter(|&(_, &missed)| missed >= MOST_MISSED).map(|(gateway, _)| gateway.clone()).collect()
     }
@@ -147,56 +149,30 @@ pub fn fetch(
     rest: impl Fn(Duration) -> bool,
     mut keep: impl FnMut(Time, Vec<Collected>) -> Result<()>,
 ) -> Result<()> {
-    let (period_ms, mut fetched) = (i64::from(period_s) * 1_000, Fetched::new());
+    let mut fetched = Fetched::new();
     let cursor = |name: &String| (name.clone(), cursors.get(name).copied().unwrap_or_default());
-    let mut wanted: Vec<_> = deployed.gateways.iter().map(|(name, _)| cursor(name)).collect();
+    let mut wanted: Vec<_> = deployed.layout.gateways.iter().map(|(name, _)| cursor(name)).collect();
     let former = deployed.moves.former_gateways(Time(began_ms));
     wanted.extend(former.keys().map(cursor));
     // A gateway that still has more after this is lying or very slow, and must not hold up the others' next minutes.
     for _ in 0..PERIODS_KEPT {
         let (asked, mut rest_ms, mut whole_before) = (Instant::now(), 0, Time(i64::MAX));
         let all = std::mem::take(&mut wanted);
-        let batches = Vec::from_iter(all.chunks(GATEWAYS_IN_A_QUESTION));
+        let size =
+            all.len().div_ceil(QUESTIONS_AT_ONCE).clamp(GATEWAYS_IN_A_QUESTION.start, GATEWAYS_IN_A_QUESTION.end);
+        let batches = Vec::from_iter(all.chunks(size));
         let answers = ask_side_by_side(&batches, |some| {
-            ask(&PeriodsQuery {
-                unix_ms: now_ms(),
-                period_s,
-                after: some.iter().cloned().collect(),
-                former: former.clone(),
-            })
+            let after = some.iter().cloned().collect();
+            let query = PeriodsQuery { unix_ms: now_ms(), period_s, after, former: former.clone() };
+            let periods = ask(&query)?;
+            deployed.note_assignments(&periods);
+            Ok(Answer::open(&query, periods, began_ms))
         })?;
-        for (some, answer) in batches.into_iter().zip(answers) {
-            rest_ms = rest_ms.max(answer.rest_ms);
-            deployed.note_assignments(&answer);
-            for (gateway, text) in answer.pages {
-                let page = hex::decode(text).ok().and_then(|bytes| postcard::from_bytes::<Page>(&bytes).ok());
-                let Some(mut page) = page else { continue };
-                if page.is_under_way() {
-                    wanted.extend(some.iter().find(|(name, _)| *name == gateway).cloned());
-                    continue;
-                }
-                let periods = std::mem::take(&mut page.periods);
-                let (page, name, mut last) = (Arc::new(page), Arc::<str>::from(gateway.as_str()), None);
-                for bytes in periods {
-                    let Some(period) = Period::decode(&bytes) else { continue };
-                    let (time, is_aligned) = place(&page, &period, period_ms);
-                    last = Some((period.number, Time(time.0.saturating_add(is_aligned.into()))))
-                        .filter(|_| time.0 > 0 && time.0 <= began_ms - period_ms);
-                    if last.is_some() {
-                        let it = Collected {
-                            gateway: name.clone(),
-                            page: page.clone(),
-                            number: period.number,
-                            bytes,
-                            is_aligned,
-                        };
-                        fetched.entry(time).or_default().push(it);
-                    }
-                }
-                if let Some((number, is_past)) = last.filter(|_| page.has_more) {
-                    wanted.push((gateway, [page.boot, number]));
-                    whole_before = whole_before.min(is_past);
-                }
+        for answer in answers {
+            (rest_ms, whole_before) = (rest_ms.max(answer.rest_ms), whole_before.min(answer.whole_before));
+            wanted.extend(answer.unfinished);
+            for (time, period) in answer.periods {
+                fetched.entry(time).or_default().push(period);
             }
         }
         fetched.extract_if(..whole_before, |_, _| true).try_for_each(|(time, collected)| keep(time, collected))?;
@@ -207,8 +183,51 @@ pub fn fetch(
     fetched.into_iter().try_for_each(|(time, collected)| keep(time, collected))
 }
 
+/// What one question has brought.
+struct Answer {
+    periods: Vec<(Time, Collected)>,
+    /// The gateways that have more, each with its cursor.
+    unfinished: Vec<(String, [u32; 2])>,
+    /// None of those has more for an earlier minute.
+    whole_before: Time,
+    rest_ms: u32,
+}
+
+impl Answer {
+    /// It takes only the periods that were over by `began_ms`.
+    fn open(query: &PeriodsQuery, Periods { pages, rest_ms, .. }: Periods, began_ms: i64) -> Answer {
+        let period_ms = i64::from(query.period_s) * 1_000;
+        let mut answer = Answer { periods: Vec::new(), unfinished: Vec::new(), whole_before: Time(i64::MAX), rest_ms };
+        for (name, text) in pages {
+            let page = hex::decode(text).ok().and_then(|bytes| postcard::from_bytes::<Page>(&bytes).ok());
+            let Some(mut page) = page else { continue };
+            if page.is_under_way() {
+                answer.unfinished.extend(query.after.get(&name).map(|&cursor| (name, cursor)));
+                continue;
+            }
+            let periods = std::mem::take(&mut page.periods);
+            let (page, gateway, mut last) = (Arc::new(page), Arc::<str>::from(name.as_str()), None);
+            for bytes in periods {
+                let Some(period) = Period::decode(&bytes) else { continue };
+                let ((time, is_aligned), number) = (place(&page, &period, period_ms), period.number);
+                last = Some((number, Time(time.0.saturating_add(is_aligned.into()))))
+                    .filter(|_| time.0 > 0 && time.0 <= began_ms - period_ms);
+                if last.is_some() {
+                    let (gateway, page) = (gateway.clone(), page.clone());
+                    answer.periods.push((time, Collected { gateway, page, number, bytes, is_aligned }));
+                }
+            }
+            if let Some((number, is_past)) = last.filter(|_| page.has_more) {
+                answer.unfinished.push((name, [page.boot, number]));
+                answer.whole_before = answer.whole_before.min(is_past);
+            }
+        }
+        answer
+    }
+}
+
 /// The answers are in the order of the batches. After an error no more are asked.
-fn ask_side_by_side<T: Sync>(batches: &[T], ask: impl Fn(&T) -> Result<Periods> + Sync + Send) -> Result<Vec<Periods>> {
+fn ask_side_by_side<T: Sync>(batches: &[T], ask: impl Fn(&T) -> Result<Answer> + Sync + Send) -> Result<Vec<Answer>> {
     let threads = rayon::ThreadPoolBuilder::new().num_threads(batches.len().clamp(1, QUESTIONS_AT_ONCE)).build()?;
     threads.install(|| batches.par_iter().with_max_len(1).map(ask).collect())
 }
@@ -233,9 +252,11 @@ pub fn save(
     // The cursors on the disk may have been lost.
     let (mut metered, earlier) = (Metered::default(), store.names_at(time)?);
     for &name in &earlier {
-        let rows = store.read::<DeviceRow>(name)?.into_iter().inspect(|row| metered.add(row));
-        let stored: BTreeSet<_> = rows.map(|it| (it.gateway, it.boot, it.period)).collect();
-        collected.retain(|it| !stored.contains(&(it.gateway.to_string(), it.page.boot.into(), it.number.into())));
+        let rows = store.read::<DeviceRow>(name)?;
+        let rows = bearing_on(&collected, &rows);
+        rows.iter().for_each(|row| metered.add(row));
+        let stored: FxHashSet<_> = rows.iter().map(|it| (it.gateway.as_str(), it.boot, it.period)).collect();
+        collected.retain(|it| !stored.contains(&(&*it.gateway, it.page.boot.into(), it.number.into())));
     }
     if !collected.is_empty() {
         store.remember(STORING, &Some((time.0, earlier.len())))?;
@@ -247,9 +268,19 @@ pub fn save(
     Ok(())
 }
 
+/// The rows that have a gateway or a device in common with these periods.
+fn bearing_on<'r>(collected: &[Collected], rows: &'r [DeviceRow]) -> Vec<&'r DeviceRow> {
+    let gateways: FxHashSet<&str> = collected.iter().map(|it| &*it.gateway).collect();
+    let mut devices = FxHashSet::<&str>::default();
+    for Collected { page, .. } in collected {
+        devices.extend(page.inputs.iter().map(|it| &*it.device.id).chain(page.outputs.iter().map(|it| &*it.0.id)));
+    }
+    rows.par_iter().filter(|row| gateways.contains(&*row.gateway) || devices.contains(&*row.device)).collect()
+}
+
 /// The gateways that have only optional inputs and have never been heard. They are for buses that have no meter.
 fn unbuilt<'d>(deployed: &'d Deployed, cursors: &Cursors) -> FxHashSet<&'d str> {
-    let optional = deployed.gateways.iter().filter(|(_, is_optional)| *is_optional);
+    let optional = deployed.layout.gateways.iter().filter(|(_, is_optional)| *is_optional);
     optional.map(|(name, _)| name.as_str()).filter(|&name| !cursors.contains_key(name)).collect()
 }
 

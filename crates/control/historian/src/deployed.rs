@@ -1,19 +1,21 @@
 //! The historian's own copy of the program, the grid model and the facts, and the time for which each was in force.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex};
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
 use anyhow::{Result, anyhow};
-use poletop_inspect::Prepared;
-use poletop_inspect::api::{Cell, Periods, Site, SiteState, Table};
-use poletop_language::{CONTROLLER, Gateways, Grid, Kind, Program, Sheet};
+use poletop_inspect::api::{Cell, GridModel, Periods, Site, SiteState, Table};
+use poletop_language::{Grid, Kind, Program, Sheet};
 use poletop_operator::api::Record;
 use poletop_operator::{Client, Status};
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
+use crate::layout::{Layout, cell};
 use crate::moves::Moves;
 use crate::places::{self, Changes, NewGrid, Place, Places};
+use crate::references::{self, References};
 use crate::store::{CUSTOMERS, Store, Time};
 use crate::{lock, now_ms};
 
@@ -30,17 +32,17 @@ const MOST_KEPT: usize = 6;
 /// One revision.
 pub struct Deployed {
     pub revision: u64,
-    pub prepared: Prepared,
-    /// Those that the program has work for, in order of site. Each says whether it has only optional inputs.
-    pub gateways: Vec<(String, bool)>,
-    /// The name of the site of each of those.
-    sites: BTreeMap<String, String>,
-    pub places: Places,
-    changes: Changes,
+    pub program: Program,
+    /// With the facts in force.
+    grid: Grid,
+    pub references: References,
     /// By gateway, the revision of the assignment that this revision gives it, as far as the keepers have said.
-    assignments: Mutex<BTreeMap<String, u64>>,
+    assignments: RwLock<FxHashMap<String, u64>>,
     ceilings: FxHashMap<String, f64>,
-    pub moves: Moves,
+    /// All the revisions of one deploy share these three.
+    pub layout: Arc<Layout>,
+    changes: Arc<Changes>,
+    pub moves: Arc<Moves>,
 }
 
 /// Oldest first.
@@ -58,46 +60,61 @@ struct Term {
 
 impl Deployed {
     pub fn new(revision: u64, program: Program, grid: &Grid) -> Result<Deployed> {
-        let prepared = Prepared::on(program, grid).map_err(|errors| anyhow!("{errors}"))?;
-        let (relations, names) = (&prepared.program().relations, Gateways::of(grid));
-        let mut gateways = BTreeMap::new();
-        for device in prepared.all_devices() {
-            let relation = &relations[device.relation];
-            let table = relation.device_table().map_or("", |table| &relations[table].name);
-            *gateways.entry((device.site, names.name(table, device.id))).or_insert(true) &=
-                relation.kind == Kind::Input { optional: true };
+        let prepare = || References::default().then(&program, grid, references::ROWS);
+        let (layout, references) = rayon::join(|| Layout::of(&program, grid), prepare);
+        Ok(Deployed {
+            revision,
+            grid: grid.clone(),
+            layout: Arc::new(layout?),
+            references: references?,
+            program,
+            assignments: RwLock::default(),
+            ceilings: ceilings(grid),
+            changes: Arc::default(),
+            moves: Arc::default(),
+        })
+    }
+
+    /// A later revision of the same deploy, which has these files of facts.
+    pub fn with_facts(&self, revision: u64, facts: Grid) -> Result<Deployed> {
+        let mut grid = self.grid.clone();
+        for fact in self.program.relations.iter().filter(|it| it.kind == Kind::Fact) {
+            grid.sheets.remove(&fact.name);
         }
-        let site = |at: usize| prepared.model().rows[CONTROLLER][at][0].as_text().map(ToString::to_string);
-        let sites = gateways.keys().filter_map(|(at, name)| Some((name.clone(), site(*at)?))).collect();
-        let gateways = gateways.into_iter().map(|((_, name), is_optional)| (name, is_optional)).collect();
-        let ceilings = grid.sheets.get("ceiling").into_iter().flat_map(|sheet| {
-            let ceiling = |row| Some((cell(sheet, row, "feeder")?.to_owned(), cell(sheet, row, "pu")?.parse().ok()?));
-            (0..sheet.row_count()).filter_map(ceiling)
-        });
-        let (places, ceilings, (moves, changes, assignments)) =
-            (places(grid, &names), ceilings.collect(), Default::default());
-        Ok(Deployed { revision, gateways, sites, places, changes, assignments, ceilings, moves, prepared })
+        grid.sheets.extend(facts.sheets);
+        Ok(Deployed {
+            revision,
+            program: self.program.clone(),
+            references: self.references.then(&self.program, &grid, references::ROWS)?,
+            assignments: RwLock::default(),
+            ceilings: ceilings(&grid),
+            grid,
+            layout: self.layout.clone(),
+            changes: self.changes.clone(),
+            moves: self.moves.clone(),
+        })
     }
 
     /// Takes note of the devices that had other places in the last revision that the store has seen.
     pub fn after(self, store: &Store, grids: &[NewGrid], now: Time) -> Deployed {
-        Deployed { changes: Changes::note(store, (self.revision, &self.places), grids, now), ..self }
+        Deployed { changes: Changes::note(store, (self.revision, &self.layout.places), grids, now).into(), ..self }
     }
 
     /// For a time at which this revision or an earlier one was in force.
     pub fn places_at(&self, time: Time) -> Cow<'_, Places> {
-        self.changes.undo(&self.places, time)
+        self.changes.undo(&self.layout.places, time)
     }
 
     pub fn note_assignments(&self, answer: &Periods) {
         if answer.revision == self.revision {
-            lock(&self.assignments).extend(answer.assignments.clone());
+            self.assignments.write().unwrap_or_else(PoisonError::into_inner).extend(answer.assignments.clone());
         }
     }
 
     /// Whether a gateway whose assignment had this revision was running this one. A saved change may be long on its way.
     pub fn had_reached(&self, gateway: &str, assignment: u64) -> bool {
-        assignment == self.revision || lock(&self.assignments).get(gateway) == Some(&assignment)
+        assignment == self.revision
+            || self.assignments.read().unwrap_or_else(PoisonError::into_inner).get(gateway) == Some(&assignment)
     }
 
     /// Those that are silent, and those that nobody could ask.
@@ -110,20 +127,20 @@ impl Deployed {
     pub fn gateways_at_lost<'a>(&'a self, sites: &'a [Site]) -> impl Iterator<Item = &'a str> {
         let lost = sites.iter().filter(|site| matches!(site.state, SiteState::Unreachable | SiteState::Unheld));
         let lost = BTreeSet::from_iter(lost.map(|site| &site.name));
-        self.sites.iter().filter(move |(_, site)| lost.contains(site)).map(|(gateway, _)| gateway.as_str())
+        self.layout.sites.iter().filter(move |(_, site)| lost.contains(site)).map(|(gateway, _)| gateway.as_str())
     }
 
     /// Takes note of the devices that were behind other gateways in the last revision that the store has seen.
     pub fn following(self, store: &Store, deploys: &[u64], now: Time) -> Deployed {
-        let devices = self.places.iter().flat_map(|(table, all)| all.iter().map(move |it| (table, it)));
+        let devices = self.layout.places.iter().flat_map(|(table, all)| all.iter().map(move |it| (table, it)));
         let moves = Moves::note(
             store,
             devices.map(|(table, (id, place))| (&*place.gateway, &**table, &**id)),
-            &self.sites,
+            &self.layout.sites,
             deploys,
             now,
         );
-        Deployed { moves, ..self }
+        Deployed { moves: moves.into(), ..self }
     }
 
     /// Whether a gateway may speak for a device, by table and id, in the minute that began at this time.
@@ -133,7 +150,7 @@ impl Deployed {
 
     /// The table of the devices of an input or an output. The usual inputs are read even if the program has none.
     pub fn table_of(&self, relation: &str) -> &str {
-        let program = self.prepared.program();
+        let program = &self.program;
         match program.relation_named(relation).and_then(|id| program.relations[id].device_table()) {
             Some(table) => &program.relations[table].name,
             None if relation == "voltage" => "bus",
@@ -144,11 +161,11 @@ impl Deployed {
 
     /// The ids of a table, each with its place.
     pub fn places(&self, table: &str) -> impl Iterator<Item = (&str, &Place)> + use<'_> {
-        self.places.get(table).into_iter().flatten().map(|(id, place)| (id.as_str(), place))
+        self.layout.places.get(table).into_iter().flatten().map(|(id, place)| (id.as_str(), place))
     }
 
     pub fn place(&self, table: &str, id: &str) -> &Place {
-        places::find(&self.places, table, id)
+        places::find(&self.layout.places, table, id)
     }
 
     /// Each with its feeder.
@@ -157,37 +174,12 @@ impl Deployed {
     }
 
     pub fn has_device(&self, id: &str) -> bool {
-        self.places.values().any(|places| places.contains_key(id))
+        self.layout.places.values().any(|places| places.contains_key(id))
     }
 
     pub fn ceiling_pu(&self, feeder: &str) -> f64 {
         self.ceilings.get(feeder).copied().unwrap_or(USUAL_CEILING_PU)
     }
-}
-
-fn cell<'s>(sheet: &'s Sheet, row: usize, column: &str) -> Option<&'s str> {
-    Some(sheet.cell(row, sheet.column(column)?)).filter(|cell| !cell.is_empty())
-}
-
-fn places(grid: &Grid, gateways: &Gateways) -> Places {
-    let mut feeders: FxHashMap<&str, Arc<str>> = FxHashMap::default();
-    if let Some(buses) = grid.sheets.get("bus") {
-        feeders.extend(
-            (0..buses.row_count())
-                .filter_map(|row| Some((cell(buses, row, "id")?, cell(buses, row, "feeder")?.into()))),
-        );
-    }
-    let of_table = |(table, sheet): (&String, &Arc<Sheet>)| {
-        let place = |row| {
-            let own = |name: &str| cell(sheet, row, if table == name { "id" } else { name });
-            let feeder = own("feeder").map(Arc::from).or_else(|| feeders.get(own("bus")?).cloned());
-            let rated_kw = cell(sheet, row, "rated_kw").and_then(|it| it.parse().ok());
-            let (id, bus) = (cell(sheet, row, "id")?, own("bus").map(str::to_owned));
-            Some((id.to_owned(), Place { gateway: gateways.name(table, id).into(), bus, feeder, rated_kw }))
-        };
-        (table.clone(), (0..sheet.row_count()).filter_map(place).collect())
-    };
-    grid.sheets.iter().map(of_table).collect()
 }
 
 impl Deployments {
@@ -197,24 +189,29 @@ impl Deployments {
         if let Some(known) = still_serves(&mut terms, status.revision, is_led, asked_ms) {
             return Ok(known);
         }
-        let model = if is_led { client.leaders_model()? } else { client.model()? };
-        let now = now_ms();
-        let text = client.program_at(model.revision)?;
-        let program = poletop_language::check(&text.name, &text.text).map_err(|errors| anyhow!("{errors}"))?;
-        let grid = Grid { sheets: model.tables.iter().map(sheet).collect::<Result<_>>()? };
-        let deployed = Deployed::new(model.revision, program, &grid)?;
         if !is_led {
-            let deployed = Arc::new(deployed);
+            let (deployed, now) = (Arc::new(fetch(client, client.model()?)?), now_ms());
             terms.push(Term { deployed: deployed.clone(), from_ms: now, until_ms: now, is_saved: false });
             return Ok(deployed);
         }
-        let records = client.history(Some(RECORDS_READ))?.records;
-        let all = client.deploys()?;
-        let deploys: Vec<_> = all.deploys.iter().map(|it| it.revision).filter(|&it| it <= model.revision).collect();
-        let oldest = deploys.first().filter(|&&revision| revision > 1);
-        let oldest = oldest.map(|&revision| NewGrid { may_follow_others: true, ..date(revision, &records) });
-        let grids = Vec::from_iter(oldest.into_iter().chain(all.new_grids.iter().map(|&it| date(it, &records))));
-        let deployed = Arc::new(deployed.following(store, &deploys, Time(now)).after(store, &grids, Time(now)));
+        let (known, model) = match terms.last().and_then(|last| Some((last, new_facts(client, &last.deployed)?))) {
+            Some((last, facts)) => (Some(last.deployed.clone()), facts),
+            None => (None, client.leaders_model()?),
+        };
+        let (now, records) = (now_ms(), client.history(Some(RECORDS_READ))?.records);
+        let deployed = Arc::new(match known {
+            Some(known) => known.with_facts(model.revision, grid(model)?)?,
+            None => {
+                let all = client.deploys()?;
+                let deploys =
+                    Vec::from_iter(all.deploys.iter().map(|it| it.revision).filter(|&it| it <= model.revision));
+                let oldest = deploys.first().filter(|&&revision| revision > 1);
+                let oldest = oldest.map(|&revision| NewGrid { may_follow_others: true, ..date(revision, &records) });
+                let grids =
+                    Vec::from_iter(oldest.into_iter().chain(all.new_grids.iter().map(|&it| date(it, &records))));
+                fetch(client, model)?.following(store, &deploys, Time(now)).after(store, &grids, Time(now))
+            }
+        });
         begin_term(&mut terms, deployed.clone(), &records, now);
         Ok(deployed)
     }
@@ -274,12 +271,34 @@ fn date(revision: u64, records: &[Record]) -> NewGrid {
     }
 }
 
-fn sheet(table: &Table) -> Result<(String, Arc<Sheet>)> {
-    let rows = table.rows.iter().map(|row| row.iter().map(Cell::to_string).collect());
-    let records: Vec<Vec<String>> = [table.columns.clone()].into_iter().chain(rows).collect();
-    let sheet =
-        Sheet::from_records(format!("{}.csv", table.name), records.iter().map(|it| it.iter().map(String::as_str)));
-    Ok((table.name.clone(), Arc::new(sheet.map_err(|errors| anyhow!("{errors}"))?)))
+/// The leader's, if no deploy has come since this revision.
+fn new_facts(client: &Client, known: &Deployed) -> Option<GridModel> {
+    let (facts, all) = (client.leaders_facts().ok()?, client.deploys().ok()?);
+    (all.revision >= facts.revision && all.deploys.last()?.revision <= known.revision).then_some(facts)
+}
+
+fn fetch(client: &Client, model: GridModel) -> Result<Deployed> {
+    let text = client.program_at(model.revision)?;
+    let program = poletop_language::check(&text.name, &text.text).map_err(|errors| anyhow!("{errors}"))?;
+    Deployed::new(model.revision, program, &grid(model)?)
+}
+
+fn grid(model: GridModel) -> Result<Grid> {
+    Ok(Grid { sheets: model.tables.into_par_iter().map(sheet).collect::<Result<_>>()? })
+}
+
+fn sheet(Table { name, columns, rows }: Table) -> Result<(String, Arc<Sheet>)> {
+    let text = |cell| if let Cell::Text(text) = cell { text } else { cell.to_string() };
+    let rows = rows.into_iter().map(|row| row.into_iter().map(text).collect());
+    let records: Vec<Vec<String>> = [columns].into_iter().chain(rows).collect();
+    let sheet = Sheet::from_records(format!("{name}.csv"), records.iter().map(|it| it.iter().map(String::as_str)));
+    Ok((name, Arc::new(sheet.map_err(|errors| anyhow!("{errors}"))?)))
+}
+
+fn ceilings(grid: &Grid) -> FxHashMap<String, f64> {
+    let Some(sheet) = grid.sheets.get("ceiling") else { return FxHashMap::default() };
+    let ceiling = |row| Some((cell(sheet, row, "feeder")?.to_owned(), cell(sheet, row, "pu")?.parse().ok()?));
+    (0..sheet.row_count()).filter_map(ceiling).collect()
 }
 
 #[cfg(test)]

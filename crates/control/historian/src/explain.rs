@@ -6,11 +6,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use poletop_inspect::Prepared;
 use poletop_inspect::api::Variable;
-use poletop_language::{Kind, Number, Readings, Relation, RelationId, RuleId};
+use poletop_language::{Kind, Number, Program, Readings, Relation, RelationId, RuleId};
 use poletop_protocol::history::{Control, InputName, InputSummary, OutputSummary, Spread};
 use poletop_protocol::report::is_clock;
 use poletop_reference::{Explanation, Reference};
+use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::deployed::Deployed;
@@ -23,10 +25,18 @@ const UNTRUSTED: &str = "its controller had no value that it could trust";
 /// By output, and then by device.
 type Reasons = BTreeMap<String, FxHashMap<String, Reason>>;
 
-type Summaries<'a> = Vec<(&'a InputName, &'a InputSummary)>;
+/// One gateway's, by input and device. The last is the latest.
+type Summaries<'a> = FxHashMap<(&'a str, &'a str), Vec<(&'a InputName, &'a InputSummary)>>;
 
 enum Reason {
-    Explained(Explanation),
+    /// The one that wins, with its variables as they are stored.
+    Rule {
+        rule: RuleId,
+        value: Number,
+        variables: Option<String>,
+    },
+    /// No rule does.
+    Explained(Box<Explanation>),
     Lacks(Lacking),
 }
 
@@ -63,35 +73,55 @@ struct Evidence<'a> {
     unbuilt: &'a FxHashSet<&'a str>,
     /// By gateway, the periods that ended with the minute.
     periods: FxHashMap<&'a str, Vec<&'a Opened<'a>>>,
-    /// By gateway, input and device, the summaries in those periods. The last is the latest.
-    summaries: FxHashMap<(&'a str, &'a str, &'a str), Summaries<'a>>,
 }
 
 pub struct Replay<'d> {
     deployed: &'d Deployed,
     at_the_end: Reasons,
     at_the_worst: Reasons,
+    /// By rule, where it is, and its text.
+    quotes: Vec<(String, String)>,
+}
+
+impl From<Explanation> for Reason {
+    fn from(explanation: Explanation) -> Reason {
+        let Explanation::Rule { winner, .. } = explanation else { return Reason::Explained(Box::new(explanation)) };
+        let variables = winner.variables.into_iter().map(|(name, value)| Variable { name, value: (&value).into() });
+        let variables = serde_json::to_string(&Vec::from_iter(variables)).ok();
+        Reason::Rule { rule: winner.rule, value: winner.value, variables }
+    }
 }
 
 impl<'a> Evidence<'a> {
     fn new(deployed: &'a Deployed, opened: &'a [Opened], unbuilt: &'a FxHashSet<&'a str>) -> Evidence<'a> {
-        let (periods, summaries) = Default::default();
-        let mut evidence = Evidence { deployed, unbuilt, periods, summaries };
+        let mut periods = FxHashMap::<_, Vec<_>>::default();
         for opened in opened.iter().filter(|it| it.source.is_aligned) {
-            evidence.periods.entry(&opened.source.gateway).or_default().push(opened);
-            for (name, summary) in opened.inputs().filter(|(it, _)| *it.device.table == *deployed.table_of(&it.name)) {
-                let key = (&*opened.source.gateway, &*name.name, &*name.device.id);
-                evidence.summaries.entry(key).or_default().push((name, summary));
+            periods.entry(&*opened.source.gateway).or_default().push(opened);
+        }
+        Evidence { deployed, unbuilt, periods }
+    }
+
+    fn summaries(&self, gateway: &str) -> Summaries<'a> {
+        let (mut all, periods) = (Summaries::default(), self.periods.get(gateway).into_iter().flatten());
+        for (name, summary) in periods.flat_map(|it| it.inputs()) {
+            if *name.device.table == *self.deployed.table_of(&name.name) {
+                all.entry((&name.name, &name.device.id)).or_default().push((name, summary));
             }
         }
-        evidence
+        all
     }
 
     /// As the program would have got it: its own columns, in its own order.
-    fn reading(&self, input: &Relation, device: &str, gateway: &str, moment: Moment) -> Result<Vec<Number>, Lack> {
+    fn reading(
+        &self,
+        input: &Relation,
+        device: &str,
+        (gateway, summaries): (&str, &Summaries),
+        moment: Moment,
+    ) -> Result<Vec<Number>, Lack> {
         let absent = if self.unbuilt.contains(gateway) { Lack::Missing } else { Lack::Unrecorded };
         let periods = self.periods.get(gateway).ok_or(absent)?;
-        let values = match self.summaries.get(&(gateway, &*input.name, device)) {
+        let values = match summaries.get(&(&*input.name, device)) {
             Some(all) if moment == Moment::Worst && !all.iter().all(|&(name, it)| is_unbroken(input, name, it)) => None,
             Some(all) => all.last().and_then(|(name, summary)| pick(input, &name.columns, summary.last.as_ref()?)),
             None if is_clock(&input.name) => {
@@ -105,14 +135,16 @@ impl<'a> Evidence<'a> {
     }
 
     /// With those that are lacking, surest first. An optional one that is known to have been missing is no lack.
-    fn readings(&self, moment: Moment) -> (Readings, Vec<Lacking>) {
-        let (prepared, mut readings, mut lacking) = (&self.deployed.prepared, Readings::default(), Vec::new());
+    fn readings(&self, prepared: &Prepared, moment: Moment) -> (Readings, Vec<Lacking>) {
+        let (mut readings, mut lacking, mut by_gateway) = (Readings::default(), Vec::new(), FxHashMap::default());
         for (id, input) in prepared.program().relations.iter().enumerate() {
             let Kind::Input { optional } = input.kind else { continue };
             let by_device = readings.inputs.entry(input.name.clone()).or_default();
-            for (device, ..) in prepared.devices(id) {
-                let gateway = &self.deployed.place(self.deployed.table_of(&input.name), device).gateway;
-                match self.reading(input, device, gateway, moment) {
+            let table = self.deployed.table_of(&input.name);
+            for device in prepared.model().devices(prepared.program(), id) {
+                let gateway = &self.deployed.place(table, device).gateway;
+                let summaries = by_gateway.entry(gateway).or_insert_with(|| self.summaries(gateway));
+                match self.reading(input, device, (gateway, summaries), moment) {
                     Ok(values) => _ = by_device.insert(device.clone(), values),
                     Err(Lack::Missing | Lack::CutOff) if optional => {}
                     Err(why) => {
@@ -126,19 +158,44 @@ impl<'a> Evidence<'a> {
     }
 
     fn reasons(&self, moment: Moment) -> Reasons {
-        let (prepared, (readings, lacking)) = (&self.deployed.prepared, self.readings(moment));
-        let outputs = prepared.program().relations.iter().enumerate().filter(|(_, it)| it.has_setpoints());
-        prepared.with_reference(|reference| {
-            let run = reference.evaluate(&readings);
-            let of_output = |id| {
-                let explained =
-                    run.explain_all(id).into_iter().map(|(it, why)| (it.to_owned(), Reason::Explained(why)));
-                // A later reason for the same device replaces an earlier.
-                explained.chain(devices_that_lack(reference, id, &lacking)).collect()
-            };
-            outputs.map(|(id, output)| (output.name.clone(), of_output(id))).collect()
+        let Deployed { program, references, .. } = self.deployed;
+        let outputs = Vec::from_iter((0..program.relations.len()).filter(|&id| program.relations[id].has_setpoints()));
+        let wanted = references.par_iter().filter(|it| moment == Moment::End || self.had_a_failsafe_in(it, &outputs));
+        let mut found: Vec<_> = wanted.map(|prepared| self.reasons_in(prepared, &outputs, moment)).collect();
+        let of_output = |(at, &id): (usize, &RelationId)| {
+            let mut by_device = FxHashMap::default();
+            by_device.reserve(found.iter().map(|it| it[at].len()).sum());
+            by_device.extend(found.iter_mut().flat_map(|it| std::mem::take(&mut it[at])));
+            (program.relations[id].name.clone(), by_device)
+        };
+        outputs.iter().enumerate().map(of_output).collect()
+    }
+
+    fn had_a_failsafe_in(&self, prepared: &Prepared, outputs: &[RelationId]) -> bool {
+        outputs.iter().any(|&id| {
+            let table = self.deployed.table_of(&prepared.program().relations[id].name);
+            let devices = prepared.model().devices(prepared.program(), id);
+            let periods = devices.filter_map(|device| self.periods.get(&*self.deployed.place(table, device).gateway));
+            periods.flatten().any(|it| had_failsafe(it))
         })
     }
+
+    /// For each of these outputs, by device. A later reason for the same device replaces an earlier.
+    fn reasons_in(&self, prepared: &Prepared, outputs: &[RelationId], moment: Moment) -> Vec<Vec<(String, Reason)>> {
+        let (readings, lacking) = self.readings(prepared, moment);
+        prepared.with_reference(|reference| {
+            let run = reference.evaluate(&readings);
+            let of_output = |&id| {
+                let explained = run.explain_all(id).into_iter().map(|(it, why)| (it.to_owned(), why.into()));
+                explained.chain(devices_that_lack(reference, id, &lacking)).collect()
+            };
+            outputs.iter().map(of_output).collect()
+        })
+    }
+}
+
+fn had_failsafe(opened: &Opened) -> bool {
+    opened.period.outputs.iter().any(|it| it.ms[Control::Failsafe as usize] > 0)
 }
 
 /// Whether the program had the reading throughout: with no gap, with all its columns, and within its range.
@@ -168,15 +225,16 @@ impl<'d> Replay<'d> {
     /// `unbuilt` are the gateways that are taken not to exist, so that their readings were missing.
     pub fn of(deployed: &'d Deployed, opened: &[Opened], unbuilt: &FxHashSet<&str>) -> Replay<'d> {
         let evidence = Evidence::new(deployed, opened, unbuilt);
-        let had_failsafe = |it: &Opened| it.period.outputs.iter().any(|it| it.ms[Control::Failsafe as usize] > 0);
-        let at_the_worst = opened.iter().any(had_failsafe).then(|| evidence.reasons(Moment::Worst));
-        Replay { deployed, at_the_end: evidence.reasons(Moment::End), at_the_worst: at_the_worst.unwrap_or_default() }
+        let at_the_worst =
+            if opened.par_iter().any(had_failsafe) { evidence.reasons(Moment::Worst) } else { Reasons::new() };
+        let quotes = (0..deployed.program.rules.len()).map(|rule| quote(&deployed.program, rule)).collect();
+        Replay { deployed, at_the_end: evidence.reasons(Moment::End), at_the_worst, quotes }
     }
 
     /// Why the rules gave this setpoint no value, in words.
     fn cause(&self, row: &SetpointRow) -> Option<String> {
-        let prepared = &self.deployed.prepared;
-        if let Some(why) = prepared.program().relation_named(&row.output).and_then(|id| prepared.why_unknown(id)) {
+        let Deployed { program, references, .. } = self.deployed;
+        if let Some(why) = program.relation_named(&row.output).and_then(|id| references.why_unknown(id)) {
             return Some(format!("{UNTRUSTED}. Why is not known, since {why}"));
         }
         let is_sure = |reason: &&Reason| !matches!(reason, Reason::Lacks(Lacking { why: Lack::Unrecorded, .. }));
@@ -186,7 +244,7 @@ impl<'d> Replay<'d> {
 
     /// `None` if it explains no fail-safe.
     fn describe(&self, reason: &Reason) -> Option<String> {
-        let relations = &self.deployed.prepared.program().relations;
+        let relations = &self.deployed.program.relations;
         let missing =
             |input: RelationId, device: &str| format!("the {} of {device} was missing", relations[input].name);
         Some(match reason {
@@ -197,22 +255,23 @@ impl<'d> Replay<'d> {
                     format!("{UNTRUSTED}. Why is not known, since {gateway} has no record of that time")
                 }
             },
-            Reason::Explained(Explanation::Rule { .. }) => return None,
-            Reason::Explained(Explanation::MissingReading { input, device }) => missing(*input, device),
-            Reason::Explained(Explanation::Fault { rule, fault, .. }) => {
-                format!("the rule at {} had a fault, {fault}", self.quote(*rule).0)
-            }
-            Reason::Explained(Explanation::NoCandidate) => "no rule gave it a value".to_owned(),
-            Reason::Explained(Explanation::Conflict(_)) => "rules gave it different values".to_owned(),
+            Reason::Rule { .. } => return None,
+            Reason::Explained(explanation) => match &**explanation {
+                Explanation::Rule { .. } => return None,
+                Explanation::MissingReading { input, device } => missing(*input, device),
+                Explanation::Fault { rule, fault, .. } => {
+                    format!("the rule at {} had a fault, {fault}", self.quotes[*rule].0)
+                }
+                Explanation::NoCandidate => "no rule gave it a value".to_owned(),
+                Explanation::Conflict(_) => "rules gave it different values".to_owned(),
+            },
         })
     }
+}
 
-    /// Where a rule is, and its text.
-    fn quote(&self, rule: RuleId) -> (String, String) {
-        let program = self.deployed.prepared.program();
-        let (line, text) = program.quote(rule);
-        (format!("{}:{line}", program.used_file(rule).unwrap_or_else(|| program.source.name.clone())), text)
-    }
+fn quote(program: &Program, rule: RuleId) -> (String, String) {
+    let (line, text) = program.quote(rule);
+    (format!("{}:{line}", program.used_file(rule).unwrap_or_else(|| program.source.name.clone())), text)
 }
 
 fn find<'r>(all: &'r Reasons, row: &SetpointRow) -> Option<&'r Reason> {
@@ -223,13 +282,11 @@ fn find<'r>(all: &'r Reasons, row: &SetpointRow) -> Option<&'r Reason> {
 pub fn add_reasons(row: &mut SetpointRow, summary: &OutputSummary, replay: Option<&Replay>) {
     row.revision = replay.map(|replay| replay.deployed.revision as i64);
     if let Some(replay) = replay.filter(|_| summary.last.1 == Control::Rule)
-        && let Some(Reason::Explained(Explanation::Rule { winner, .. })) = find(&replay.at_the_end, row)
+        && let Some(Reason::Rule { rule, value, variables }) = find(&replay.at_the_end, row)
     {
-        let (place, text) = replay.quote(winner.rule);
-        let variables =
-            winner.variables.iter().map(|(name, value)| Variable { name: name.clone(), value: value.into() });
-        row.variables = serde_json::to_string(&variables.collect::<Vec<_>>()).ok();
-        (row.rule, row.rule_text, row.rule_value) = (Some(place), Some(text), Some(winner.value.to_f64()));
+        let (place, text) = replay.quotes[*rule].clone();
+        row.variables.clone_from(variables);
+        (row.rule, row.rule_text, row.rule_value) = (Some(place), Some(text), Some(value.to_f64()));
     }
     let troubles = [Control::Failsafe, Control::Lapsed, Control::Unwritten].map(|it| (summary.ms[it as usize], it));
     row.cause =

@@ -14,11 +14,13 @@ mod explain;
 mod feeders;
 #[doc(hidden)]
 pub mod fuzzing;
+mod layout;
 mod metrics;
 mod minute;
 mod moves;
 mod past;
 mod places;
+mod references;
 mod revoked;
 mod server;
 pub mod store;

@@ -8,13 +8,17 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use poletop_protocol::history::{Control, InputName, InputSummary, OutputSummary, Page, Period, Spread};
-use rustc_hash::FxHashSet;
+use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::deployed::Deployed;
 use crate::explain::{self, Replay};
 use crate::places::{self, Places};
 use crate::store::{Batch, CUSTOMERS, DeviceRow, FeederRow, SetpointRow, Time};
+
+/// The rows of so many periods are made on one core.
+const PERIODS_IN_A_RUN: usize = 512;
 
 /// One period of one gateway. It stays encoded until its minute's turn, since an hour of a large grid may be waiting.
 #[derive(Serialize, Deserialize)]
@@ -48,6 +52,12 @@ impl<'c> Opened<'c> {
     fn end(&self) -> Time {
         let length_ms = i64::from(self.period.length_ms);
         Time(self.period.began_ms.saturating_add(self.source.page.to_unix_ms).saturating_add(length_ms))
+    }
+
+    /// The table and id of each of its devices, some of them twice.
+    fn device_names(&self) -> impl Iterator<Item = (&str, &str)> {
+        let read = self.inputs().map(|(name, _)| (&*name.device.table, &*name.device.id));
+        read.chain(self.outputs().map(|(device, ..)| device))
     }
 
     /// By table and id.
@@ -124,6 +134,10 @@ fn span(row: &DeviceRow) -> [f64; 2] {
 }
 
 impl Metered {
+    fn has(&self, (table, id): (&str, &str)) -> bool {
+        !self.0.is_empty() && self.0.contains_key(&(table.to_owned(), id.to_owned()))
+    }
+
     pub fn add(&mut self, row: &DeviceRow) {
         let metering = Metering { gateway: row.gateway.clone(), span: span(row), counted_s: row.metered_s };
         self.0.entry((row.kind.clone(), row.device.clone())).or_default().push(metering);
@@ -168,21 +182,39 @@ pub fn rows(
         opened = open(batches, |gateway, device| is_its_own(gateway, device) || !read.contains(&device));
     }
     let end = opened.iter().filter(|it| it.source.is_aligned).map(Opened::end).min().unwrap_or(time);
-    let places = in_force.map_or_else(|| newest.places_at(end), |deployed| Cow::Borrowed(&deployed.places));
+    let places = in_force.map_or_else(|| newest.places_at(end), |deployed| Cow::Borrowed(&deployed.layout.places));
     let replay = in_force.map(|deployed| Replay::of(deployed, &opened, unbuilt));
     // A gateway can have two periods in a minute as it learns the time, and its power must not be counted twice.
-    let last_periods: BTreeMap<&str, u32> = opened.iter().map(|it| (&*it.source.gateway, it.source.number)).collect();
+    let last_periods: FxHashMap<&str, u32> = opened.iter().map(|it| (&*it.source.gateway, it.source.number)).collect();
+
+    let rows_of = |run: &[Opened], mut metered: Option<&mut Metered>| {
+        let mut batch = Batch::default();
+        for opened in run {
+            let was_obeyed = deployed.had_reached(&opened.source.gateway, opened.period.revision.0);
+            let replay = replay.as_ref().filter(|_| opened.source.is_aligned && was_obeyed);
+            let is_last = last_periods[&*opened.source.gateway] == opened.source.number;
+            add_rows(&mut batch, time, opened, &places, replay, is_last, metered.as_deref_mut());
+        }
+        batch
+    };
+    // Order matters only for a device that two gateways may have metered.
+    let moved = moved_devices(&opened, deployed);
+    let needs_order = |it: &Opened| {
+        it.batch + 1 == batches.len() && it.device_names().any(|device| moved.contains(&device) || metered.has(device))
+    };
+    let runs = opened.chunk_by(|one, next| one.batch == next.batch).flat_map(|all| all.chunks(PERIODS_IN_A_RUN));
+    let runs = Vec::from_iter(runs);
+    let made: Vec<_> = runs.par_iter().map(|run| (!run.iter().any(needs_order)).then(|| rows_of(run, None))).collect();
 
     let mut all: Vec<Batch> = batches.iter().map(|_| Batch::default()).collect();
-    for opened in &opened {
-        let was_obeyed = deployed.had_reached(&opened.source.gateway, opened.period.revision.0);
-        let replay = replay.as_ref().filter(|_| opened.source.is_aligned && was_obeyed);
-        let is_last = last_periods[&*opened.source.gateway] == opened.source.number;
-        let metered = (opened.batch + 1 == batches.len()).then_some(&mut metered);
-        add_rows(&mut all[opened.batch], time, opened, &places, replay, is_last, metered);
-    }
+    let gather = || {
+        for (run, made) in runs.iter().zip(made) {
+            all[run[0].batch].append(made.unwrap_or_else(|| rows_of(run, Some(&mut metered))));
+        }
+    };
+    let count = || places.get(CUSTOMERS).into_iter().flatten().filter_map(|(_, it)| it.feeder.as_deref()).counts();
+    let ((), inverters) = rayon::join(gather, count);
     add_peaks(&mut all, &places, deployed);
-    let inverters = places.get(CUSTOMERS).into_iter().flatten().filter_map(|(_, it)| it.feeder.as_deref()).counts();
     for row in all.iter_mut().flat_map(|batch| batch.feeders.values_mut()) {
         row.ceiling_pu = in_force.map(|deployed| deployed.ceiling_pu(&row.feeder));
         row.inverters = inverters.get(&*row.feeder).map_or(0, |&count| count as i64);
@@ -190,9 +222,17 @@ pub fn rows(
     all
 }
 
+/// By table and id, those that some gateway speaks for which is not theirs in this revision.
+fn moved_devices<'o>(opened: &'o [Opened], deployed: &Deployed) -> FxHashSet<(&'o str, &'o str)> {
+    let of_others =
+        |it: &'o Opened| it.device_names().filter(|(table, id)| deployed.place(table, id).gateway != it.source.gateway);
+    opened.par_iter().flat_map_iter(of_others).collect()
+}
+
 /// A gateway is believed only about the devices that it `stands_for`, by table and id.
-fn open(batches: &[Vec<Collected>], stands_for: impl Fn(&str, (&str, &str)) -> bool) -> Vec<Opened<'_>> {
+fn open(batches: &[Vec<Collected>], stands_for: impl Fn(&str, (&str, &str)) -> bool + Sync) -> Vec<Opened<'_>> {
     let sources = batches.iter().enumerate().flat_map(|(batch, all)| all.iter().map(move |source| (batch, source)));
+    let sources = Vec::from_iter(sources).into_par_iter();
     sources.filter_map(|(batch, it)| Opened::new(batch, it, |table, id| stands_for(&it.gateway, (table, id)))).collect()
 }
 
@@ -261,19 +301,21 @@ fn add_rows(
 
 /// Tells each setpoint which bus of its feeder went highest. Of two that are level it is the same in any order.
 fn add_peaks(batches: &mut [Batch], places: &Places, deployed: &Deployed) {
-    let mut peaks: BTreeMap<String, (f64, Option<String>)> = BTreeMap::new();
-    for row in batches.iter().flat_map(|batch| &batch.devices) {
-        let Some((feeder, pu)) = row.feeder.as_ref().zip(row.highest_pu) else { continue };
-        let own = (pu, places::find(places, &row.kind, &row.device).bus.clone());
-        if peaks.get(feeder).is_none_or(|peak| *peak < own) {
-            peaks.insert(feeder.clone(), own);
+    let (devices, setpoints): (Vec<_>, Vec<_>) = batches.iter_mut().map(|it| (&it.devices, &mut it.setpoints)).unzip();
+    let mut peaks = FxHashMap::<&str, (f64, Option<&String>)>::default();
+    for row in devices.into_iter().flatten() {
+        let Some((feeder, pu)) = row.feeder.as_deref().zip(row.highest_pu) else { continue };
+        let own = || (pu, places::find(places, &row.kind, &row.device).bus.as_ref());
+        let peak = peaks.entry(feeder).or_insert_with(own);
+        if peak.0 <= pu && *peak < own() {
+            *peak = own();
         }
     }
-    for row in batches.iter_mut().flat_map(|batch| &mut batch.setpoints) {
-        let Some(feeder) = &row.feeder else { continue };
-        (row.peak_pu, row.peak_bus) = peaks.get(feeder).map_or((None, None), |(pu, bus)| (Some(*pu), bus.clone()));
+    setpoints.into_par_iter().flatten().for_each(|row| {
+        let Some(feeder) = row.feeder.as_deref() else { return };
+        (row.peak_pu, row.peak_bus) = peaks.get(feeder).map_or((None, None), |(pu, bus)| (Some(*pu), bus.cloned()));
         row.ceiling_pu = row.revision.map(|_| deployed.ceiling_pu(feeder));
-    }
+    });
 }
 
 fn setpoint_row(device: &DeviceRow, output: &str, summary: &OutputSummary) -> SetpointRow {

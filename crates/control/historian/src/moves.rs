@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::collect::LONGEST_DELAY;
@@ -49,8 +50,10 @@ impl Moves {
         now: Time,
     ) -> Moves {
         let before: Saved = store.recall(FILE);
+        let mut ties = Vec::from_iter(ties);
+        ties.par_sort_unstable();
         let present: BTreeSet<Tie> =
-            ties.map(|(gateway, table, id)| (gateway.into(), table.into(), id.into())).collect();
+            ties.into_iter().map(|(gateway, table, id)| (gateway.into(), table.into(), id.into())).collect();
         let still_matter = before.ended.iter().filter(|(_, time)| is_recent(*time, now));
         let newly_ended = before.present.difference(&present).map(|tie| (tie.clone(), now));
         let ended = still_matter.cloned().chain(newly_ended).collect();

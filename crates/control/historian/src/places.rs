@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::collect::LONGEST_DELAY;
@@ -13,7 +14,7 @@ use crate::store::{Store, Time};
 const FILE: &str = "places.json";
 
 /// By table and then id.
-pub type Places = BTreeMap<String, BTreeMap<String, Place>>;
+pub type Places = BTreeMap<String, FxHashMap<String, Place>>;
 
 /// Where a device is, as far as the grid model says.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -49,8 +50,8 @@ struct Change {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Saved {
-    places: Places,
+struct Saved<'p> {
+    places: Cow<'p, Places>,
     /// When those were first seen, and in which revision.
     seen: Time,
     revision: u64,
@@ -71,7 +72,7 @@ impl Changes {
     pub fn note(store: &Store, (revision, places): (u64, &Places), grids: &[NewGrid], now: Time) -> Changes {
         let Saved { places: before, seen, revision: seen_in, mut changes } = store.recall(FILE);
         let unseen: Vec<_> = grids.iter().filter(|grid| (seen_in + 1..=revision).contains(&grid.revision)).collect();
-        if unseen.is_empty() && before == *places {
+        if unseen.is_empty() && *before == *places {
             return changes;
         }
         changes.0.retain(|change| now.0 - change.by.0 < LONGEST_DELAY.as_millis() as i64);
@@ -86,7 +87,7 @@ impl Changes {
         } else if !unseen.is_empty() {
             changes.0.push(Change { after: Time(0), by, were: Places::new(), has_gap: true });
         }
-        let saved = Saved { places: places.clone(), seen: now, revision, changes };
+        let saved = Saved { places: Cow::Borrowed(places), seen: now, revision, changes };
         // A full disk must not stop the alarms, which need the new revision too.
         if let Err(error) = store.remember(FILE, &saved) {
             tracing::warn!("cannot note where the devices are: {error:#}");

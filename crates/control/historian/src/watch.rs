@@ -117,7 +117,7 @@ fn look(
     findings: &mut Findings,
 ) -> Result<BTreeMap<Arc<str>, Figures>> {
     let deployed = shared.deployments.refresh(&shared.client, &shared.store, status, asked_ms)?;
-    let views = deployed.prepared.program().relations.iter().enumerate().filter(|(_, it)| it.role == Role::Alarm);
+    let views = deployed.program.relations.iter().enumerate().filter(|(_, it)| it.role == Role::Alarm);
     let (sites, devices, views) = std::thread::scope(|threads| {
         let (sites, devices) = (threads.spawn(|| client.troubled_sites()), threads.spawn(|| client.all_devices()));
         let views: Vec<_> = views.map(|(id, view)| threads.spawn(move || (id, client.rows(&view.name, &[])))).collect();

@@ -37,6 +37,7 @@ mod world;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 pub use drafts::{check, deploys, program_at};
+pub use poletop_compiler::{Pieces, sites_of_rows};
 pub use poletop_controller::inspect::Errand;
 use poletop_keeper::{Bounds, Snapshot};
 use poletop_language::Diagnostics;

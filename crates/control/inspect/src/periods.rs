@@ -36,6 +36,7 @@ impl Inspector {
             }
         }
         let (began, unix_ms) = (std::time::Instant::now(), time_now(query.unix_ms, arrived, SystemTime::now()));
+        let mut inquiries = Vec::new();
         for ranks in [0..1, 1..usize::MAX] {
             let mut by_host: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
             for (&gateway, (_, hosts, after)) in &wanted {
@@ -49,9 +50,10 @@ impl Inspector {
             let pace = Pace { unix_ms, period_s: query.period_s };
             let ask =
                 |(host, gateways)| self.post.ask(host, Question::History(pace, gateways), self.surveys.patience(host));
-            let inquiries: Vec<_> = by_host.into_iter().map(ask).collect();
+            inquiries.extend(by_host.into_iter().map(ask));
             self.post.wait(&world, || !inquiries.iter().any(|inquiry| inquiry.is_awaited()));
-            for inquiry in inquiries {
+            // A first host's reply may have come while the others were being asked.
+            for inquiry in inquiries.extract_if(.., |inquiry| inquiry.reply().is_some()) {
                 periods.rest_ms = periods.rest_ms.max((1e3 * inquiry.reply_bytes() as f64 / POLE_BYTES_PER_S) as u32);
                 for (gateway, report) in inquiry.survey().into_iter().flat_map(|survey| &survey.reports) {
                     let is_its_host = wanted.get(gateway).is_some_and(|it| it.1.contains(&inquiry.controller));

@@ -21,12 +21,14 @@ impl Inspector {
     pub fn model(&self, snapshot: &Snapshot, query: &ModelQuery) -> Result<GridModel, Error> {
         let world = self.atlas(snapshot)?;
         let (whole, only) = (world.whole_grid()?, query.only.as_deref());
-        let grid = match (&query.feeder, &query.feeder_of) {
+        let mut grid = match (&query.feeder, &query.feeder_of) {
             (None, None) => whole.clone(),
             (Some(feeder), None) => model_of(whole, Some(feeder)),
             (None, Some(device)) => model_of(whole, feeder_with(whole, device)),
             (Some(_), Some(_)) => return Err(Error::Refused("give `feeder` or `feeder_of`, but not both".to_owned())),
         };
+        let is_a_fact = |name: &str| world.program.relations.iter().any(|it| it.name == name && it.kind == Kind::Fact);
+        grid.sheets.retain(|name, _| !query.facts || is_a_fact(name));
         let names = || grid.sheets.keys().map(String::as_str);
         let table = |name: &str| match grid.sheets.get(name) {
             Some(sheet) => Ok(sheet_table(name, sheet)),

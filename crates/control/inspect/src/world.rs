@@ -47,6 +47,13 @@ impl Prepared {
         Prepared::try_new((program, model, ids, sites), |(program, model, ..)| outgrown::prepare(program, model))
     }
 
+    /// For running the reference alone, which needs only the rows that the program reads. It lists no [`Prepared::devices`].
+    pub fn without_sites(program: Program, grid: &Grid) -> Result<Prepared, Diagnostics> {
+        let model = Model::bind(&program, grid)?;
+        let owner = (program, model, GatewayIds::new(), SiteIndices::new());
+        Prepared::try_new(owner, |(program, model, ..)| outgrown::prepare(program, model))
+    }
+
     /// On some rows of the atlas's grid. A device whose gateway has no work is put at its controller's site.
     fn on_excerpt(atlas: &Atlas, grid: &Grid) -> Result<Prepared, Diagnostics> {
         let (program, model) = (atlas.program.clone(), Model::bind(&atlas.program, grid)?);
@@ -95,7 +102,8 @@ impl Prepared {
     /// The devices of an input or output, each with its site and its gateway. Any other relation has none.
     pub fn devices(&self, relation: RelationId) -> impl Iterator<Item = (&Arc<str>, SiteIndex, NodeId)> {
         let (program, model, gateways, sites) = self.borrow_owner();
-        program.relations[relation].device_table().into_iter().flat_map(move |table| {
+        let table = program.relations[relation].device_table().filter(|table| sites.contains_key(table));
+        table.into_iter().flat_map(move |table| {
             let ids = model.devices(program, relation).zip(&gateways[&table]).zip(&sites[&table]);
             ids.filter_map(|((id, &gateway), &site)| Some((id, site?, gateway)))
         })

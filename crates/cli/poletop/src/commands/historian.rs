@@ -38,6 +38,7 @@ pub struct Historian {
 impl Historian {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let Historian { data: folder, listen, metrics, keep, keep_totals, look: look_every, period, cluster } = self;
+        crate::allocator::prefer_speed();
         let period_s = period.as_secs().try_into().unwrap_or(u16::MAX);
         // A log that nobody reads must not stop the historian: lines beyond the limit are dropped.
         let log = tracing_appender::non_blocking::NonBlockingBuilder::default().buffered_lines_limit(4096);

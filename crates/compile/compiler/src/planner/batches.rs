@@ -1,9 +1,10 @@
 //! Gathers the rows that are to be compiled, and deals them into batches, each a small grid of its own.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use poletop_language::{Grid, Program, RelationId, Sheet};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::links::LinkColumns;
 use super::rows::{LinkId, RowId, Rows, header, sheet_of};
@@ -80,11 +81,30 @@ impl<'a> Division<'a> {
     }
 
     /// The pieces with these ids, and all that bridges join to them.
-    pub fn over_all_bridges(self, mut ids: Vec<LinkId>) -> Group {
-        let (mut group, mut pieces) = (Group::default(), FxHashMap::default());
+    pub fn over_all_bridges(self, ids: Vec<LinkId>) -> Group {
+        self.bridged_group(ids, &mut FxHashMap::default())
+    }
+
+    /// All the groups that bridges make, in so many lots. A group's lot depends on no other group.
+    pub fn lots(self, count: usize) -> Vec<Vec<Group>> {
+        let (mut lots, mut pieces) = (Vec::from_iter((0..count).map(|_| Vec::new())), FxHashMap::default());
+        let ids = self.rows.all_ids();
+        pieces.reserve(ids.len());
+        for id in ids {
+            let is_local = |&row| !self.links.is_lookup(self.rows.get(row).relation());
+            if !pieces.contains_key(&id) && self.rows.members(id).first().is_some_and(is_local) {
+                let group = self.bridged_group(vec![id], &mut pieces);
+                lots[FxBuildHasher.hash_one(group.ids.iter().min()) as usize % count].push(group);
+            }
+        }
+        lots
+    }
+
+    fn bridged_group(self, mut ids: Vec<LinkId>, pieces: &mut FxHashMap<LinkId, LinkId>) -> Group {
+        let mut group = Group::default();
         while let Some(id) = ids.pop() {
             let known = group.ids.len();
-            self.add_piece(id, &mut group, &mut pieces);
+            self.add_piece(id, &mut group, pieces);
             ids.extend(group.ids[known..].iter().flat_map(|&id| self.bridged_to(id)));
         }
         group

@@ -1,6 +1,7 @@
 //! Cuts the pieces that some ids are in out of a grid, for whoever would look at a few feeders of a large one.
 
 use poletop_language::{Grid, Model, Program, RelationId};
+use rayon::prelude::*;
 
 use super::batches::Division;
 use super::links::LinkColumns;
@@ -38,5 +39,19 @@ impl Pieces {
         let division = Division { program: &self.program, links, rows: &self.rows };
         let group = division.over_all_bridges(ids.map(|(table, id)| LinkId::new(table, id)).collect());
         Some(division.excerpt(&[group], whole).grid)
+    }
+
+    /// Cuts the whole into such grids, of about so many rows each, and works on them side by side. A change to one piece
+    /// seldom changes any grid but its own.
+    pub fn divide<T: Send>(&mut self, whole: &Grid, rows: usize, work: impl Fn(&Grid) -> T + Sync) -> Vec<T> {
+        let links = self.links.as_ref().filter(|_| Model::can_bind_in_pieces(&self.program, whole));
+        let Some(links) = links.filter(|_| whole.row_count() > rows) else { return vec![work(whole)] };
+        // Each has a copy of the shared rows, which must not outweigh its own.
+        let shared = self.program.relations.iter().enumerate().filter(|&(id, _)| links.is_shared(id));
+        let shared_rows = shared.filter_map(|(_, it)| Some(whole.sheets.get(&it.name)?.row_count())).sum();
+        self.rows.follow(&self.program, links, whole);
+        let division = Division { program: &self.program, links, rows: &self.rows };
+        let lots = division.lots((whole.row_count() / rows.max(shared_rows)).next_power_of_two());
+        lots.into_par_iter().with_max_len(1).map(|groups| work(&division.excerpt(&groups, whole).grid)).collect()
     }
 }

@@ -5,9 +5,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use itertools::Itertools;
+use poletop_inspect::Prepared;
 use poletop_inspect::api::{Cell, Doubts, Rows, Sites};
 use poletop_language::{RelationId, Type};
 use poletop_operator::{Role, Status};
+use rayon::prelude::*;
 
 use super::Unread;
 use crate::api::{Alarm, Condition, Priority};
@@ -139,7 +141,7 @@ impl Findings {
     }
 
     pub fn of_sites(&mut self, deployed: &Deployed, sites: &Sites, revoked: &[String]) {
-        let optional: BTreeSet<_> = deployed.gateways.iter().filter(|it| it.1).map(|it| &it.0).collect();
+        let optional: BTreeSet<_> = deployed.layout.gateways.iter().filter(|it| it.1).map(|it| &it.0).collect();
         deployed.gateways_at_lost(&sites.sites).for_each(|gateway| self.cannot_see(&["gateway", gateway]));
         for site in &sites.sites {
             let name = &site.name;
@@ -236,8 +238,8 @@ impl Findings {
 
     /// The boards go on as ever, but an alarm that is left out can be neither raised nor cleared.
     pub fn of_rules_left_out(&mut self, deployed: &Deployed) {
-        let (prepared, relations) = (&deployed.prepared, &deployed.prepared.program().relations);
-        let unknown = (0..relations.len()).filter_map(|id| Some((&relations[id].name, prepared.why_unknown(id)?)));
+        let (references, relations) = (&deployed.references, &deployed.program.relations);
+        let unknown = (0..relations.len()).filter_map(|id| Some((&relations[id].name, references.why_unknown(id)?)));
         let (names, reasons): (Vec<_>, Vec<_>) = unknown.unzip();
         if let Some(why) = reasons.first() {
             let names = names.iter().join(", ");
@@ -249,7 +251,7 @@ impl Findings {
 
     /// The rows of one `alarm` view. A row that could rest on a reading that the keepers lack is not cleared.
     pub fn of_view(&mut self, deployed: &Deployed, id: RelationId, rows: &Rows, unread: &Unread) {
-        let relations = &deployed.prepared.program().relations;
+        let relations = &deployed.program.relations;
         let (view, name) = (&relations[id], relations[id].name.as_str());
         let structural = || (0..view.columns.len()).filter(|&at| !view.columns[at].measured);
         let start = || ["program", name].map(str::to_owned).into_iter();
@@ -276,7 +278,10 @@ impl Findings {
 
 /// The rows of a view that could depend on a reading that cannot be had, each with when the last of those was lost.
 fn rows_behind(deployed: &Deployed, view: RelationId, unread: &Unread) -> Vec<(Vec<Option<Cell>>, i64)> {
-    let (readings, times): (Vec<_>, Vec<_>) = unread.newest_first(deployed).into_iter().unzip();
-    let rows = deployed.prepared.with_reference(|reference| reference.first_affecting(view, &readings));
-    rows.iter().map(|(row, at)| (row.iter().map(|cell| cell.as_ref().map(Cell::from)).collect(), times[*at])).collect()
+    let in_one = |prepared| {
+        let (readings, times): (Vec<_>, Vec<_>) = unread.newest_first(prepared).into_iter().unzip();
+        let rows = Prepared::with_reference(prepared, |reference| reference.first_affecting(view, &readings));
+        rows.into_iter().map(move |(row, at)| (row.iter().map(|it| it.as_ref().map(Cell::from)).collect(), times[at]))
+    };
+    deployed.references.par_iter().flat_map_iter(in_one).collect()
 }

@@ -5,15 +5,15 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
+use poletop_inspect::Prepared;
 use poletop_language::RelationId;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-
-use crate::deployed::Deployed;
 
 /// By input and then device, every reading that has ever been had. One that is lost has the time of the first look that
 /// lacked it. So a bus that has never had a meter is not here, and holds up no alarm.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
-pub struct Unread(BTreeMap<String, BTreeMap<String, Option<i64>>>);
+pub struct Unread(BTreeMap<String, FxHashMap<String, Option<i64>>>);
 
 impl Unread {
     pub const FILE: &str = "readings.json";
@@ -37,10 +37,13 @@ impl Unread {
         self.0.get(input).into_iter().flatten().filter_map(|(device, &since_ms)| Some((device.as_str(), since_ms?)))
     }
 
-    /// Those of the program's own inputs. The last to be lost comes first.
-    pub fn newest_first(&self, deployed: &Deployed) -> Vec<((RelationId, &str), i64)> {
-        let inputs = deployed.prepared.program().relations.iter().enumerate().filter(|(_, it)| it.kind.is_input());
-        let readings = inputs.flat_map(|(id, input)| self.of(&input.name).map(move |(it, since)| ((id, it), since)));
+    /// Those that this reference would read. The last to be lost comes first.
+    pub fn newest_first<'p>(&self, prepared: &'p Prepared) -> Vec<((RelationId, &'p str), i64)> {
+        let inputs = prepared.program().relations.iter().enumerate().filter(|(_, it)| it.kind.is_input());
+        let readings = inputs.flat_map(|(id, input)| {
+            let (known, devices) = (self.0.get(&input.name), prepared.model().devices(prepared.program(), id));
+            devices.filter_map(move |device| Some(((id, &**device), (*known?.get(&**device)?)?)))
+        });
         readings.sorted_by_key(|&(_, since)| Reverse(since)).collect()
     }
 }

@@ -10,12 +10,14 @@ use anyhow::{Context, Result, ensure};
 use axum::body::Bytes;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::column::reader::get_typed_column_reader;
+use parquet::column::writer::ColumnCloseResult;
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::parser::parse_message_type;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 /// The key under which a file carries a note of our own.
@@ -23,6 +25,8 @@ const NOTE: &str = "poletop";
 /// The key of its checksum, and how the value begins, so that it is found before anything in the file is believed.
 const CHECKSUM: &str = "poletop-blake3:";
 const HASH_DIGITS: usize = 64;
+/// Row groups are encoded and decoded side by side.
+const ROWS_IN_A_GROUP: usize = 1 << 16;
 
 /// Milliseconds since 1970, which other readers see as a timestamp.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -75,7 +79,7 @@ impl<F: Field> Field for Option<F> {
 }
 
 /// Made by [`row!`].
-pub trait Row: Default + Clone {
+pub trait Row: Default + Clone + Send + Sync {
     /// Of the folder that holds its files.
     const TABLE: &str;
     fn columns() -> Vec<(&'static str, (&'static str, &'static str))>;
@@ -147,6 +151,16 @@ pub fn read_column<'a, F: Field + 'a>(
 
 /// The file appears whole and synced, or not at all.
 pub fn write<R: Row>(path: &Path, rows: &[R], note: String) -> Result<()> {
+    let groups: Vec<Bytes> = rows.par_chunks(ROWS_IN_A_GROUP).map(file_of_one_group).collect::<Result<_>>()?;
+    let mut writer = writer::<R>(note)?;
+    groups.into_iter().try_for_each(|group| copy_group(group, &mut writer))?;
+    let mut bytes = writer.into_inner()?;
+    let (place, checksum) = checksum(&bytes).context("the file has no place for its checksum")?;
+    bytes[place].copy_from_slice(checksum.as_bytes());
+    replace(path, |mut file| Ok(file.write_all(&bytes)?))
+}
+
+fn writer<R: Row>(note: String) -> Result<SerializedFileWriter<Vec<u8>>> {
     let column = |(name, (before, after))| format!("optional {before} {name} {after};");
     let schema = format!("message {} {{ {} }}", R::TABLE, R::columns().into_iter().map(column).collect::<String>());
     let properties = WriterProperties::builder()
@@ -155,15 +169,34 @@ pub fn write<R: Row>(path: &Path, rows: &[R], note: String) -> Result<()> {
             KeyValue::new(NOTE.to_owned(), note),
             KeyValue::new(CHECKSUM.to_owned(), format!("{CHECKSUM}{:HASH_DIGITS$}", "")),
         ]));
-    let mut writer =
-        SerializedFileWriter::new(Vec::new(), Arc::new(parse_message_type(&schema)?), Arc::new(properties.build()))?;
+    Ok(SerializedFileWriter::new(Vec::new(), Arc::new(parse_message_type(&schema)?), Arc::new(properties.build()))?)
+}
+
+fn file_of_one_group<R: Row>(rows: &[R]) -> Result<Bytes> {
+    let mut writer = writer::<R>(String::new())?;
     let mut group = writer.next_row_group()?;
     R::write(rows, &mut group)?;
     group.close()?;
-    let mut bytes = writer.into_inner()?;
-    let (place, checksum) = checksum(&bytes).context("the file has no place for its checksum")?;
-    bytes[place].copy_from_slice(checksum.as_bytes());
-    replace(path, |mut file| Ok(file.write_all(&bytes)?))
+    Ok(writer.into_inner()?.into())
+}
+
+/// As it is, without decoding it.
+fn copy_group(file: Bytes, writer: &mut SerializedFileWriter<Vec<u8>>) -> Result<()> {
+    let (reader, mut copy) = (SerializedFileReader::new(file.clone())?, writer.next_row_group()?);
+    let group = reader.metadata().row_group(0);
+    for column in group.columns() {
+        let closed = ColumnCloseResult {
+            bytes_written: column.compressed_size().try_into()?,
+            rows_written: group.num_rows().try_into()?,
+            metadata: column.clone(),
+            bloom_filter: None,
+            column_index: None,
+            offset_index: None,
+        };
+        copy.append_column(&file, closed)?;
+    }
+    copy.close()?;
+    Ok(())
 }
 
 /// Where a file's checksum is, and what it should be: the hash of all its other bytes. `None` for an older file.
@@ -176,12 +209,14 @@ fn checksum(bytes: &[u8]) -> Option<(Range<usize>, String)> {
 /// The rows of a file, with the note that was written with them. An error means that it is damaged.
 pub fn read<R: Row>(bytes: Vec<u8>) -> Result<(Vec<R>, String)> {
     ensure!(checksum(&bytes).is_none_or(|(place, it)| bytes[place] == *it.as_bytes()), "its checksum is wrong");
-    let (reader, mut rows) = (SerializedFileReader::new(Bytes::from(bytes))?, Vec::new());
-    for group in 0..reader.num_row_groups() {
-        let (group, first) = (reader.get_row_group(group)?, rows.len());
-        rows.resize(first + usize::try_from(group.metadata().num_rows())?, R::default());
-        R::read(&mut rows[first..], &*group)?;
-    }
+    let reader = SerializedFileReader::new(Bytes::from(bytes))?;
+    let read_group = |group| {
+        let group = reader.get_row_group(group)?;
+        let mut rows = vec![R::default(); usize::try_from(group.metadata().num_rows())?];
+        R::read(&mut rows, &*group).map(|()| rows)
+    };
+    let groups: Vec<_> = (0..reader.num_row_groups()).into_par_iter().map(read_group).collect::<Result<_>>()?;
+    let rows = itertools::concat(groups);
     let mut notes = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
     Ok((rows, notes.find(|it| it.key == NOTE).and_then(|it| it.value.clone()).unwrap_or_default()))
 }

@@ -26,6 +26,7 @@ use itertools::Itertools;
 use jiff::Timestamp;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
+use rayon::prelude::*;
 pub use rows::*;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -58,6 +59,16 @@ pub struct Batch {
     pub devices: Vec<DeviceRow>,
     pub setpoints: Vec<SetpointRow>,
     pub feeders: BTreeMap<String, FeederRow>,
+}
+
+impl Batch {
+    pub fn append(&mut self, mut other: Batch) {
+        self.devices.append(&mut other.devices);
+        self.setpoints.append(&mut other.setpoints);
+        for (feeder, row) in other.feeders {
+            self.feeders.entry(feeder).and_modify(|sums| sums.add(&row)).or_insert(row);
+        }
+    }
 }
 
 /// The files that hold one batch, one in each table.
@@ -128,14 +139,19 @@ impl Store {
     }
 
     /// The file of devices comes last and makes the batch count. After a crash, the others are written over.
-    pub fn append(&self, time: Time, batch: Batch, pages: &impl Serialize) -> Result<()> {
+    pub fn append(&self, time: Time, batch: Batch, pages: &(impl Serialize + Sync)) -> Result<()> {
         let name = Name { time, part: self.names_at(time)?.last().map_or(0, |last| last.part + 1) };
-        let mut pages = postcard::to_stdvec(pages)?;
-        pages.extend(*blake3::hash(&pages).as_bytes());
-        columns::replace(&self.pages_path(name), |mut file| Ok(file.write_all(&pages)?))?;
-        self.write_setpoints(name, &batch.setpoints)?;
+        let (pages, setpoints) =
+            rayon::join(|| self.write_pages(name, pages), || self.write_setpoints(name, &batch.setpoints));
+        pages.and(setpoints)?;
         columns::write(&self.path::<FeederRow>(name)?, &batch.feeders.into_values().collect_vec(), String::new())?;
         columns::write(&self.path::<DeviceRow>(name)?, &batch.devices, String::new())
+    }
+
+    fn write_pages(&self, name: Name, pages: &impl Serialize) -> Result<()> {
+        let mut pages = postcard::to_stdvec(pages)?;
+        pages.extend(*blake3::hash(&pages).as_bytes());
+        columns::replace(&self.pages_path(name), |mut file| Ok(file.write_all(&pages)?))
     }
 
     /// They are written again when a late gateway has more to say of their reasons.
@@ -258,8 +274,8 @@ impl Store {
     }
 
     pub fn save_totals(&self, date: Date, totals: Totals, covered: &BTreeSet<String>) -> Result<()> {
-        let rows: Vec<_> =
-            totals.0.into_values().sorted_by(|a, b| (&a.feeder, &a.device).cmp(&(&b.feeder, &b.device))).collect();
+        let mut rows = Vec::from_iter(totals.0.into_values());
+        rows.par_sort_unstable_by(|a, b| (&a.feeder, &a.device).cmp(&(&b.feeder, &b.device)));
         columns::write(&self.totals_path(date), &rows, covered.iter().join(" "))
     }
 

@@ -18,7 +18,7 @@ limit(I, 2 * V) if inverter(I, "f1b1", _), voltage("f1b1", V), voltage("f1b2", _
 limit(I, S) if inverter(I, "f1b1", _), sun("f1b4", S)."#;
 
 /// The first minute of the gateway of a bus, after a change to it.
-fn minute_of(bus: &str, change: impl Fn(&mut Page, &mut Period)) -> Collected {
+pub fn minute_of(bus: &str, change: impl Fn(&mut Page, &mut Period)) -> Collected {
     let mut page = page(1, false);
     let mut period: Period = postcard::from_bytes(&page.periods.remove(0)).unwrap();
     page.inputs[0].device.id = bus.into();

@@ -158,7 +158,7 @@ fn a_gateways_alarm_outlasts_its_move_and_the_loss_of_its_site_and_it_is_not_the
 #[test]
 fn a_gateway_that_is_lost_with_its_pole_raises_its_alarm_and_those_of_a_blackout_share_one() {
     let (folder, deployed) = (TempDir::new().unwrap(), village());
-    let required = Vec::from_iter(deployed.gateways.iter().filter(|it| !it.1).map(|it| it.0.clone()));
+    let required = Vec::from_iter(deployed.layout.gateways.iter().filter(|it| !it.1).map(|it| it.0.clone()));
     let (mut book, mut now_ms) = (Book::open(&folder.path().join("log")).unwrap(), 0);
     let mut active_with = |unasked: usize| {
         let (mut findings, mut sites) = (Findings::default(), one_site("p1", "unreachable"));

@@ -138,6 +138,9 @@ pub struct ModelQuery {
     pub feeder: Option<String>,
     /// The same, for the feeder of the inverter or the bus with this id, in any letter case.
     pub feeder_of: Option<String>,
+    /// Only the files of the program's facts. No other changes without a deploy.
+    #[serde(default)]
+    pub facts: bool,
 }
 
 /// The grid model's files, with the facts in force. Every column is there, declared or not, and every cell is text.

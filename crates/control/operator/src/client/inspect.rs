@@ -59,6 +59,11 @@ impl Client {
         self.call(&Call::get("/v1/model"))
     }
 
+    /// The same, with only the files of the program's facts.
+    pub fn leaders_facts(&self) -> Result<GridModel, Error> {
+        self.call(&Call::get("/v1/model?facts=true"))
+    }
+
     /// The model with only this one of its files. It is the leader's, so that a change can be based on it.
     pub fn model_file(&self, name: &str) -> Result<GridModel, Error> {
         self.call(&Call::get(format!("/v1/model?only={}", escape(name))))
