@@ -26,12 +26,28 @@ impl Reserved {
     pub fn keep_for(&mut self, peers: &[SocketAddr], main: &UdpSocket, registry: &Registry) {
         self.sockets.retain(|peer, _| peers.contains(peer));
         for &peer in peers {
-            self.sockets.entry(peer).or_insert_with(|| {
-                connect(main, peer, registry)
-                    .inspect_err(|error| tracing::debug!(%peer, %error, "cannot reserve a buffer"))
-                    .ok()
-            });
+            if !self.sockets.contains_key(&peer) {
+                let socket = self.connect(main, peer, registry);
+                let socket = socket.inspect_err(|error| tracing::info!(%peer, %error, "cannot reserve a buffer"));
+                self.sockets.insert(peer, socket.ok());
+            }
         }
+    }
+
+    /// Every socket on the port must agree to share it. They do so only for a moment, so that no other process can bind it.
+    fn connect(&self, main: &UdpSocket, peer: SocketAddr, registry: &Registry) -> io::Result<UdpSocket> {
+        let address = main.local_addr()?;
+        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        socket.set_nonblocking(true)?;
+        let share = |is_shared| {
+            let others = self.sockets.values().flatten().chain([main]).map(SockRef::from);
+            others.chain([SockRef::from(&socket)]).try_for_each(|it| it.set_reuse_address(is_shared))
+        };
+        let bound = share(true).and_then(|()| socket.bind(&address.into())).and_then(|()| socket.connect(&peer.into()));
+        share(false).and(bound)?;
+        let mut socket = UdpSocket::from_std(socket.into());
+        registry.register(&mut socket, RESERVED, Interest::READABLE)?;
+        Ok(socket)
     }
 
     pub fn receive(&mut self, buffer: &mut [u8], mut hear: impl FnMut(SocketAddr, &[u8])) {
@@ -50,18 +66,4 @@ impl Reserved {
             self.is_readable = true;
         }
     }
-}
-
-/// The port is shared only for a moment, so that no other process can bind it.
-fn connect(main: &UdpSocket, peer: SocketAddr, registry: &Registry) -> io::Result<UdpSocket> {
-    let (address, main) = (main.local_addr()?, SockRef::from(main));
-    let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-    socket.set_nonblocking(true)?;
-    let _ = socket.set_recv_buffer_size(super::BUFFER);
-    let share = |is_shared| main.set_reuse_address(is_shared).and(socket.set_reuse_address(is_shared));
-    let bound = share(true).and_then(|()| socket.bind(&address.into())).and_then(|()| socket.connect(&peer.into()));
-    share(false).and(bound)?;
-    let mut socket = UdpSocket::from_std(socket.into());
-    registry.register(&mut socket, RESERVED, Interest::READABLE)?;
-    Ok(socket)
 }
