@@ -60,13 +60,20 @@ impl Inspector {
                     if let Some(page) = report.as_ref().and_then(|it| it.history.as_ref()).filter(|_| is_its_host)
                         && let Some((name, ..)) = wanted.remove(gateway)
                     {
-                        periods.pages.insert(name.to_string(), hex::encode(encode(page)));
+                        periods.pages.insert(name.to_string(), in_hexadecimal(&encode(page)));
                     }
                 }
             }
         }
         Ok(periods)
     }
+}
+
+/// `hex::encode` goes a character at a time, and a round of a large grid has a hundred megabytes.
+fn in_hexadecimal(bytes: &[u8]) -> String {
+    let mut digits = vec![0; 2 * bytes.len()];
+    hex::encode_to_slice(bytes, &mut digits).expect("there are two for each byte");
+    String::from_utf8(digits).expect("digits are text")
 }
 
 /// A board's calendar may be far out, so it is believed only about how long the question has waited.

@@ -20,6 +20,8 @@ const RELAY_PATIENCE: Duration = Duration::from_millis(700);
 const AVOID_RELAY_FOR: Duration = Duration::from_secs(15);
 /// Waiters look in the mailbox, so that the control thread never has to take a lock or wake anybody.
 const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// How often all that is pending is gone through, unless some of it is new. There may be a question to every controller.
+const REVIEW_EVERY: Duration = Duration::from_millis(50);
 /// Fewer are opened by the waiter itself.
 const REPLIES_FOR_A_CORE: usize = 64;
 /// Of questions that this board carries itself. Each takes a handshake, on the thread that also carries its heartbeats.
@@ -95,6 +97,10 @@ struct State {
     pending: BTreeMap<u64, Pending>,
     /// Relays that have let an errand go unacknowledged, and when.
     avoided: BTreeMap<NodeId, Instant>,
+    /// When each relay last sent anything.
+    heard: BTreeMap<NodeId, Instant>,
+    /// When all that is pending was last gone through, unless something has been asked since.
+    reviewed: Option<Instant>,
 }
 
 struct Pending {
@@ -113,7 +119,7 @@ impl Post {
         let (sender, mailbox) = sync_channel(MAX_BATCHES);
         // A reply to an earlier start of this keeper must not pass for one to this.
         let last_id = fastrand::u32(..).into();
-        let state = State { mailbox, last_id, pending: BTreeMap::new(), avoided: BTreeMap::new() };
+        let state = State { mailbox, last_id, pending: BTreeMap::new(), avoided: BTreeMap::new(), heard: BTreeMap::new(), reviewed: None };
         (Post { me, send, state: Mutex::new(state) }, Mailbox(sender))
     }
 
@@ -140,7 +146,7 @@ impl Post {
             builds: OnceLock::new(),
             subtotal: OnceLock::new(),
         });
-        state.last_id += 1;
+        (state.last_id, state.reviewed) = (state.last_id + 1, None);
         let (id, relays) = (state.last_id, Vec::new());
         state.pending.insert(id, Pending { inquiry: inquiry.clone(), question, expected, relays, due: Some(asked) });
         inquiry
@@ -172,9 +178,9 @@ impl Post {
 
 impl State {
     fn collect(&mut self) {
-        let (mut heard, mut packed, mut sums) = (BTreeMap::new(), Vec::new(), Vec::new());
+        let (mut packed, mut sums) = (Vec::new(), Vec::new());
         for (relay, arrived, replies) in self.mailbox.try_iter() {
-            heard.insert(relay, arrived);
+            self.heard.insert(relay, arrived);
             self.avoided.remove(&relay);
             for Letter { controller, id, content } in replies {
                 let is_asked = |it: &Pending| it.inquiry.controller == controller && it.relays.contains(&relay);
@@ -196,10 +202,6 @@ impl State {
             if let Some(Reply::Summed(sum)) = Reply::unpack(&content) {
                 self.take_sum(relay, sum);
             }
-        }
-        for pending in self.pending.values_mut().filter(|pending| pending.due.is_some()) {
-            let has_spoken = |relay| heard.get(relay).is_some_and(|&at| at > pending.inquiry.asked);
-            pending.due = pending.due.filter(|_| !pending.relays.iter().any(has_spoken));
         }
     }
 
@@ -227,6 +229,14 @@ impl State {
     /// With no depot left to try, this board's own controller calls each one directly.
     fn dispatch(&mut self, me: NodeId, world: &Atlas) -> Vec<Errand> {
         let (now, mut errands) = (Instant::now(), BTreeMap::new());
+        if self.reviewed.is_some_and(|at| now - at < REVIEW_EVERY) {
+            return Vec::new();
+        }
+        self.reviewed = Some(now);
+        for pending in self.pending.values_mut() {
+            let has_spoken = |relay, due| self.heard.get(relay).is_some_and(|&at| at + RELAY_PATIENCE > due);
+            pending.due = pending.due.filter(|&due| !pending.relays.iter().any(|relay| has_spoken(relay, due)));
+        }
         self.avoided.retain(|_, since| now - *since < AVOID_RELAY_FOR);
         self.pending.retain(|_, pending| now - pending.inquiry.asked < PATIENCE * 2);
         // Finding out means opening a host's slices, which is not worth doing for a whole grid that is late.

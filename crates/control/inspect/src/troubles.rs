@@ -10,9 +10,10 @@ use crate::world::{Atlas, Gateway, SiteIndex};
 
 /// Of one site's devices that the program reads, each that is too slow, or that lacks a reading for a known reason.
 pub fn at_site(picture: &Picture, site: SiteIndex) -> Vec<Trouble> {
-    let gateways = picture.world.sites[site].gateways().iter();
-    let told = gateways.filter_map(|gateway| Some((gateway, picture.report(site, gateway.id)?.report)));
-    let unread = told.flat_map(|(gateway, report)| at_gateway(picture.world, gateway, report));
+    // A site that is well has sent no reports, and its slice is then not opened.
+    let own = &picture.world.sites[site];
+    let told = own.gateway_ids().iter().filter_map(|&id| Some((picture.report(site, id)?.report, own.gateway(id)?)));
+    let unread = told.flat_map(|(report, gateway)| at_gateway(picture.world, gateway, report));
     unread.chain(refused(picture, site)).collect()
 }
 
