@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -15,6 +15,8 @@ use poletop_scenario::cells;
 pub struct Cluster {
     pub areas: Vec<Area>,
     pub addresses: Addresses,
+    /// It has a folder for each.
+    pub controllers: PathBuf,
 }
 
 #[derive(Default)]
@@ -30,12 +32,12 @@ pub struct Addresses(Arc<HashMap<NodeId, SocketAddr>>);
 
 impl Cluster {
     pub fn load(folder: &Path) -> Result<Cluster> {
-        let grid = Grid::load(&folder.join("grid"))?;
+        let (grid, controllers) = (Grid::load(&folder.join("grid"))?, folder.join("controllers"));
         let (mut areas, mut area_of, mut addresses) = (BTreeMap::<_, Area>::new(), HashMap::new(), HashMap::new());
         for [name, area, kind] in cells(&grid, "controller", ["id", "substation", "kind"]) {
             area_of.insert(name, area);
             if kind == "substation" {
-                let config = Config::load(&folder.join("controllers").join(name).join("node.toml"))?;
+                let config = Config::load(&controllers.join(name).join("node.toml"))?;
                 addresses.insert(NodeId::of(name), config.listen);
                 if config.keepers.iter().all(|keeper| keeper.name != name) {
                     areas.entry(area).or_default().depots.push(config);
@@ -48,7 +50,7 @@ impl Cluster {
             let area = area.with_context(|| format!("bus {bus} is in no area that has a depot"))?;
             area.gateways.push(gateways.name("bus", bus));
         }
-        Ok(Cluster { areas: areas.into_values().collect(), addresses: Addresses(Arc::new(addresses)) })
+        Ok(Cluster { areas: areas.into_values().collect(), addresses: Addresses(Arc::new(addresses)), controllers })
     }
 }
 

@@ -17,6 +17,7 @@ use crate::arrivals::Arrivals;
 use crate::cluster::{Addresses, Cluster};
 use crate::poles::Poles;
 use crate::progress::{Progress, Total};
+use crate::second_hosts::SecondHosts;
 use crate::turns::{Socket, StandIn, now};
 
 /// The first byte of a bulk message, as the daemon's `node.rs` has it.
@@ -29,6 +30,7 @@ pub struct Depot {
     controller: Controller,
     transport: Transport,
     poles: Poles,
+    second_hosts: SecondHosts,
     arrivals: Arrivals,
     addresses: Addresses,
     progress: Progress,
@@ -37,10 +39,10 @@ pub struct Depot {
 impl Depot {
     pub fn all(cluster: &Cluster, progress: &Progress) -> Result<Vec<Depot>> {
         let configs = cluster.areas.iter().flat_map(|area| &area.depots);
-        configs.map(|config| Depot::new(config, cluster.addresses.clone(), progress.clone())).collect()
+        configs.map(|config| Depot::new(config, cluster, progress.clone())).collect()
     }
 
-    fn new(config: &Config, addresses: Addresses, progress: Progress) -> Result<Depot> {
+    fn new(config: &Config, cluster: &Cluster, progress: Progress) -> Result<Depot> {
         let credentials = config.load_credentials()?;
         let id = NodeId::of(&credentials.identity().name);
         let socket = Socket::bind(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
@@ -58,7 +60,18 @@ impl Depot {
         let mut transport = Transport::new(time::Instant::now(), credentials, move |to, bytes| outlet.send(to, bytes));
         core.keepers.iter().for_each(|keeper| transport.configure(keeper));
         let (controller, poles) = (Controller::new(now(), core, Stored::default()), Poles::new(progress.clone()));
-        Ok(Depot { id, socket, controller, transport, poles, arrivals: Arrivals::default(), addresses, progress })
+        let (addresses, second_hosts) = (cluster.addresses.clone(), SecondHosts::new(id, cluster.controllers.clone()));
+        Ok(Depot {
+            id,
+            socket,
+            controller,
+            transport,
+            poles,
+            second_hosts,
+            arrivals: Arrivals::default(),
+            addresses,
+            progress,
+        })
     }
 
     fn hear_bulk(&mut self, Message { from, bytes, .. }: Message) {
@@ -82,6 +95,7 @@ impl Depot {
 
     fn carry_out(&mut self, action: Action) {
         match action {
+            Action::Datagram(datagram) if self.second_hosts.take(&datagram) => {}
             Action::Datagram(datagram) => {
                 if let Some(address) = self.addresses.of(datagram.to) {
                     self.socket.send(address, &datagram.bytes);
@@ -99,6 +113,7 @@ impl Depot {
                     self.progress.add(Total::Stocked(slice.label.revision.0), slice.gateways.len());
                 }
                 self.arrivals.note_slice(&slice, self.id);
+                self.second_hosts.note_slice(&slice);
                 self.poles.take(slice);
             }
             _ => {}
@@ -128,6 +143,7 @@ impl StandIn for Depot {
         while let Some(action) = self.controller.poll_action() {
             self.carry_out(action);
         }
+        let due = if self.second_hosts.answer(&mut self.controller) { now() } else { due };
         let quic_now = time::Instant::now();
         self.transport.advance(quic_now).map_or(due, |alarm| due.min(now() + (alarm - quic_now)))
     }

@@ -10,6 +10,7 @@ mod depot;
 mod gateways;
 mod poles;
 mod progress;
+mod second_hosts;
 mod turns;
 
 use std::path::PathBuf;

@@ -119,7 +119,14 @@ impl Post {
         let (sender, mailbox) = sync_channel(MAX_BATCHES);
         // A reply to an earlier start of this keeper must not pass for one to this.
         let last_id = fastrand::u32(..).into();
-        let state = State { mailbox, last_id, pending: BTreeMap::new(), avoided: BTreeMap::new(), heard: BTreeMap::new(), reviewed: None };
+        let state = State {
+            mailbox,
+            last_id,
+            pending: BTreeMap::new(),
+            avoided: BTreeMap::new(),
+            heard: BTreeMap::new(),
+            reviewed: None,
+        };
         (Post { me, send, state: Mutex::new(state) }, Mailbox(sender))
     }
 
