@@ -47,7 +47,9 @@ impl References {
 
 fn digest(grid: &Grid) -> blake3::Hash {
     let mut hasher = blake3::Hasher::new();
-    for text in grid.sheets.iter().flat_map(|(name, sheet)| [name, sheet.text()]) {
+    // A fact's first row gives every other lot an empty file.
+    let sheets = grid.sheets.iter().filter(|(_, sheet)| sheet.row_count() > 0);
+    for text in sheets.flat_map(|(name, sheet)| [name, sheet.text()]) {
         hasher.update(&text.len().to_le_bytes()).update(text.as_bytes());
     }
     hasher.finalize()
