@@ -1,32 +1,48 @@
 """Judges a record against the promises of promises.md. It knows nothing but the record."""
 from bisect import bisect
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 from itertools import pairwise
+from multiprocessing import get_context
 
-from . import changes, lulls, saves, service, setpoints, shapes, states, strict
+from . import changes, directives, keys, lulls, saves, service, setpoints, shapes, states, strict
 from .revisions import Revisions
 from .spans import overlaps
 from .verdict import Verdict
 
 SOME_LAG_S, MOST_LAG_S = 0.1, 0.25
+WORKERS = 4
+_shared = []  # The record and its revisions, which the workers inherit.
 
 CHECKS = [lulls.convergence, lulls.watching,
           setpoints.probes, setpoints.cuts, setpoints.order, setpoints.writers, setpoints.lapses, setpoints.silent_sensors,
           setpoints.starts_and_stops, setpoints.restarts, setpoints.revoked_nodes,
           service.reactions, service.steadiness, service.completeness, service.processes, service.wrong_lines,
           states.counts, states.timers, states.holds, states.commands, shapes.writes, shapes.at_rest,
-          saves.outcomes, saves.turns, saves.reads, saves.required_outcomes, saves.lifetimes, saves.keepers_rejoin, *strict.CHECKS, *changes.CHECKS]
+          saves.outcomes, saves.turns, saves.reads, saves.required_outcomes, saves.lifetimes, saves.keepers_rejoin, *strict.CHECKS, *changes.CHECKS,
+          keys.retired_keys]
 
 
-def judge(record, checks=CHECKS):
+def judge(record, checks=None):
     verdict = Verdict(record)
     verdict.notes += [_load(record), _harm(record)]
     if record.of("end"):
-        revisions = Revisions(record)
-        for check in checks:
-            check(record, revisions, verdict)
+        _shared[:] = record, Revisions(record)
+        checks = checks or directives.CHECKS * record.setup.get("dispatch", False) + CHECKS
+        with ProcessPoolExecutor(min(WORKERS, len(checks)), get_context("fork")) as pool:
+            for checked, failures, notes in pool.map(_apply, checks):
+                verdict.checked += checked
+                verdict.notes += notes
+                for row, cases in failures.items():
+                    verdict.failures[row] += cases
     verdict.void = _why_void(record, verdict)
     return verdict
+
+
+def _apply(check):
+    verdict = Verdict(_shared[0])
+    check(*_shared, verdict)
+    return verdict.checked, verdict.failures, verdict.notes
 
 
 def report(verdict):

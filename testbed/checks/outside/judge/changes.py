@@ -1,13 +1,14 @@
 """What only goes forwards: a saved change reaches every device that it can, and no setpoint returns on older readings."""
 from collections import defaultdict
+from collections.abc import Iterator
 from itertools import pairwise
 from math import inf
 
 from record import Record, Write
 
 from . import reference
-from .revisions import Revision, Revisions
-from .spans import LEASE_S, disturbances, lease_end, over_voltages, overlaps
+from .revisions import Revision, Revisions, is_numbered_later
+from .spans import LEASE_S, disturbances, last_before, lease_end, over_voltages, overlaps
 from .verdict import Verdict
 
 IN_FORCE_S = 5
@@ -36,22 +37,24 @@ def _outages(record: Record) -> tuple[dict[str, Spans], dict[tuple[str, str], Sp
         elif event["kind"] in ("slow", "queue", "cap"):
             for node in event.get("nodes") or [event.get("node")]:
                 nodes[node].append(span)
+        elif event["kind"] == "old keys":
+            for node in event["nodes"]:
+                nodes[node].append((event["t"], next((it["t"] for it in record.of("key") if it["node"] == node and it["t"] > event["t"]), inf)))
         elif event["kind"] == "links" and event["links"] == "harsh":
             poor.append(span)
     return nodes, links, poor
 
 
-def saves_take_effect(record: Record, revisions: Revisions, verdict: Verdict) -> None:
-    """A device counts as reached while its gateway, its pole and the substations are well, and so are the links among them.
+def reached(record: Record, revisions: Revisions, saves: dict[int, float]) -> Iterator[tuple[str, float, list[Revision]]]:
+    """Each device that one of those saves, each with its time, can reach, when it is due there, and the revisions from that one on that may then be in force.
 
-    Any other gateway or pole may be in any trouble. From 5 s after a save, the device must hold a value or a fail-safe of that save or a later one."""
+    A device counts as reached while its gateway, its pole and the substations are well, and so are the links among them. Any other node may be in any trouble."""
     nodes, links, poor = _outages(record)
     end = record.of("end")[0]["t"]
-    saves = sorted({change["answer"]["revision"] for change in record.of("change") if change["status"] == 0} & revisions.keys())
-    for number in saves[1:]:  # The first is a cold start.
-        revision, saved = revisions[number], revisions.first_known(number)
+    for number in sorted(saves.keys() & revisions.keys() - {min(revisions)}):  # The first is a cold start.
+        revision, saved = revisions[number], saves[number]
         since, due = saved - SETTLE_S, saved + IN_FORCE_S
-        later = [it for it in revisions.values() if it.number >= number and it.sent <= due]
+        later = [it for it in revisions.values() if it.number >= number and it.asked <= due]
         recent = [revisions.at(since - IN_FORCE_S), *(it for it in revisions.values() if since - IN_FORCE_S <= it.sent <= due)]
         controllers = revision.model["controller"]
         substations = [name for name, row in controllers.items() if row["kind"] == "substation"]
@@ -62,11 +65,16 @@ def saves_take_effect(record: Record, revisions: Revisions, verdict: Verdict) ->
             if (any(overlaps(nodes[name], since, due) or name in later[-1].revoked for name in path)
                     or any(overlaps(links.get((a, b), []), since, due) for a in path for b in path if a < b)):
                 continue
-            for device in revision.members[row["feeder"]]:
-                output = "probe" if device.startswith("inverter/") else "wide"
-                held = next((it for it in reversed(record.writes.get((device, output), [])) if it.t <= due), None)
-                if held and all(it.gateway_of.get(device) == gateway for it in recent):
-                    _judge_held(verdict, f"{device} {output}", held, [_meaning(it, device, output) for it in later], number, due)
+            yield from ((device, due, later) for device in revision.members[row["feeder"]] if all(it.gateway_of.get(device) == gateway for it in recent))
+
+
+def saves_take_effect(record: Record, revisions: Revisions, verdict: Verdict) -> None:
+    """From 5 s after a save, a device must hold a value or a fail-safe of that save or a later one."""
+    saves = {change["answer"]["revision"] for change in record.of("change") if change["status"] == 0 and not is_numbered_later(change)}
+    for device, due, later in reached(record, revisions, {number: revisions.first_known(number) for number in saves}):
+        output = "probe" if device.startswith("inverter/") else "wide"
+        if held := last_before(record.writes.get((device, output), []), due):
+            _judge_held(verdict, f"{device} {output}", held, [_meaning(it, device, output) for it in later], later[0].number, due)
 
 
 def _judge_held(verdict: Verdict, name: str, held: Write, meanings: list[tuple[int, ...] | None], number: int, due: float) -> None:
@@ -112,7 +120,7 @@ def releases_return(record: Record, revisions: Revisions, verdict: Verdict) -> N
         if len({frozenset(it for it in revision.members[feeder] if it.startswith("bus/")) for revision in revisions.values()}) > 1:
             continue  # A bus that leaves the grid takes its over-voltage along.
         ends, rated = sorted(spell[4] for spell in over[feeder]), revisions.at(0).row(device)["rated_kw"]
-        for cut, release in pairwise(it for it in writes if it.source == "rule"):
+        for cut, release in pairwise(it for it in writes if it.source == "rule" and not it.is_stopped):
             if cut.value < rated == release.value:
                 ends = [end for end in ends if end >= cut.t - 2 * LEASE_S]
                 has_ended = bool(ends) and ends[0] <= release.t

@@ -4,7 +4,7 @@ from itertools import islice
 from math import inf
 
 from .reference import decode
-from .spans import over_voltages
+from .spans import last_before, over_voltages
 
 
 def reactions(record, revisions, verdict):
@@ -17,6 +17,8 @@ def reactions(record, revisions, verdict):
                 revision = revisions.at(began)
                 if window["since"] <= began <= window["t"] - 1 and last - began > 1 and bus in revision.feeder_of:
                     inverters = [d for d in revision.members[feeder] if d.startswith("inverter/") and d not in ever_exempt]
+                    if any(write and write.is_stopped for write in (last_before(record.writes.get((d, "limit"), []), began) for d in inverters)):
+                        continue
                     took, slowest = max(((_cut_after(record, revision, device, began) - began, device) for device in inverters), default=(0, ""))
                     times.append(took)
                     verdict.case(window["fast"], "a cut lands within 1 s", took <= 1, began,
@@ -35,7 +37,7 @@ def _cut_after(record, revision, device, t):
 def steadiness(record, revisions, verdict):
     for window in (window for window in record.of("serving") if window["steady"]):
         for device, feeder in revisions.at(window["since"]).feeder_of.items():
-            for output in ("probe", "limit", "wide", "spare"):
+            for output in ("probe", "limit", "wide", "spare", "export"):
                 writes = record.writes.get((device, output))
                 if writes and feeder not in window["spared"] and (output != "spare" or revisions.at(window["since"]).program.get("spare")):
                     lost = next((write for write in _in_force(writes, window) if write.source != "rule"), None)

@@ -62,7 +62,7 @@ def cuts(record, revisions, verdict):
     near = cache(lambda feeder, second: [s for s in over[feeder] if s[1] < second + 1 and s[4] > second - 3])
     for device, _, write in _computed(record, "limit"):
         revision = revisions.get(write.revision)
-        if revision and device in revision.feeder_of:
+        if revision and device in revision.feeder_of and not write.is_stopped:
             is_cut = write.value < revision.row(device)["rated_kw"]
             for t, expires in leases(write):
                 spells = [s for s in near(revision.feeder_of[device], int(t)) if s[0] in revision.feeder_of]
@@ -132,7 +132,9 @@ def lapses(record, revisions, verdict):
         if output not in ("limit", "probe", "wide"):
             continue
         for write, after in zip(writes, writes[1:] + [None]):
-            if write.revision in revisions:
+            if write.is_stopped and record.setup.get("dispatch"):
+                verdict.case("P84", "a stop holds the limit at 0", write.value == 0, write.t, lambda: f"{device} {output} has {write.value} ({write.source})")
+            elif write.revision in revisions:
                 safe, given = reference.failsafe(revisions[write.revision], output), write.failsafe if write.source == "rule" else write.value
                 verdict.case("P10", "the fail-safe is the declared one", given == safe, write.t,
                              lambda: f"{device} {output} has {given} ({write.source}), and revision {write.revision} declares {safe}")

@@ -35,35 +35,35 @@ def relay(index: int, code: int, count: int = 1) -> bytes:
 
 
 class Master:
-    def __init__(self, address: int = 100, station: int = 1) -> None:
-        self.link, self.address, self.station, self.sequence, self.segment = socket.create_connection(("127.0.0.1", 20000), 12), address, station, 0, 0
+    def __init__(self, address: int = 100, station: int = 1, link: socket.socket | None = None) -> None:
+        self.link, self.address, self.station, self.sequence, self.segment = link or socket.create_connection(("127.0.0.1", 20000), 12), address, station, 0, 0
         self.incoming = self.link.makefile("rb")
 
     def send(self, function: int, objects: bytes = b"", step: int = 1) -> None:
         self.sequence = (self.sequence + step) % 16
-        self._send(bytes([0xC0 | self.sequence, function]) + objects)
+        self.send_fragment(bytes([0xC0 | self.sequence, function]) + objects)
 
     def call(self, function: int, objects: bytes, step: int = 1) -> bytes:
         """Gives the objects of every fragment of the response. A `step` of 0 makes it a retry."""
         self.send(function, objects, step)
         found = b""
         while True:
-            fragment = self._fragment()
+            fragment = self.fragment()
             if fragment[0] & 0x20:
-                self._send(bytes([0xC0 | fragment[0] & 0x1F, 0]))
+                self.send_fragment(bytes([0xC0 | fragment[0] & 0x1F, 0]))
             if fragment[1] == 0x81:
                 found += fragment[4:]
                 if fragment[0] & 0x40:
                     return found
 
-    def _send(self, fragment: bytes) -> None:
+    def send_fragment(self, fragment: bytes) -> None:
         self.segment = (self.segment + 1) % 64
         data = bytes([0xC0 | self.segment]) + fragment
         self.link.sendall(_checked(struct.pack("<BBBBHH", 5, 0x64, 5 + len(data), 0xC4, self.station, self.address)))
         for at in range(0, len(data), 16):
             self.link.sendall(_checked(data[at:at + 16]))
 
-    def _fragment(self) -> bytes:
+    def fragment(self) -> bytes:
         fragment = b""
         while True:
             length = self.incoming.read(10)[2] - 5

@@ -1,5 +1,6 @@
 """The processes and their disks. Each node's data is a small tmpfs, in the run's own mount namespace."""
 import contextlib
+import json
 import os
 import re
 import shutil
@@ -51,6 +52,13 @@ class Cluster:
             raise Void("init failed: " + done.stderr)
         for node in self.nodes.values():
             self._configure(node)
+
+    def install(self, poletop):
+        """Each node runs this build from its next start."""
+        edge = shutil.which("poletop-edge", path=Path(poletop).parent) or poletop
+        for node in self.nodes.values():
+            node.command[0] = poletop if node.command[0] == self.poletop else edge
+        self.poletop, self.edge = poletop, edge
 
     def add_gateways(self, names):
         """Starts gateways that have no equipment."""
@@ -180,10 +188,10 @@ class Cluster:
     def _configure(self, node):
         config, settings = node.command[-1], dict(listen=f"{self.addresses[node.name]}:{self.port}")
         if "gateway" in node.command:
-            settings["socket"] = self.socket(node.name)
+            settings.update(socket=self.socket(node.name), trust_clock=True)
         kept = [line for line in config.read_text().splitlines() if line.split(" = ")[0] not in settings]
         draft = config.with_suffix(".draft")  # A running gateway must never read half a file.
-        draft.write_text("\n".join([f'{key} = "{value}"' for key, value in settings.items()] + kept) + "\n")
+        draft.write_text("\n".join([f"{key} = {json.dumps(value)}" for key, value in settings.items()] + kept) + "\n")
         draft.replace(config)
 
     def _await_exit(self, node):

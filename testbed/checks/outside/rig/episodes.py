@@ -1234,6 +1234,173 @@ def moves_in_chaos(s):
         deployer.join()
 
 
+# ---- Keys. No episode that runs `init` may follow these, since the authority's folder is a copy.
+
+def _retire(s, generation, name="--all", force=False, outcome="saved"):
+    return s.operators.change(["rotate", "retire", name, "--below", str(generation), *["--force"] * force], timeout=15, must=outcome and ["P89", outcome])
+
+
+def _new_keys(s, but=()):
+    """Boards get theirs one by one, over two seconds."""
+    generation, names = s.keys.issue(), [name for name in s.cluster.nodes if name not in but]
+    s.events.add("old keys", nodes=but)
+    for name in random.sample(names, len(names)):
+        s.keys.install([name])
+        sleep(2 / len(names))
+    sleep(3)
+    return generation
+
+
+def keys_rotate(s):
+    """Nothing fails."""
+    with s.serving(fast="P5", steady="P89"), s.operators.busy():
+        for _ in range(2):
+            _retire(s, _new_keys(s))
+            s.operators.put_mark(who="retired", tries=1, must=["P90", "without effect"])
+            sleep(5)
+            s.operators.read("facts", who="retired", must=["P90", "refused"])
+
+
+def boards_enrol(s):
+    names = [s.leader(), s.rng.choice(s.poles), s.rng.choice(s.gateways)]
+    with s.serving(fast="P5", steady="P89"), s.operators.busy():
+        generation = s.keys.enrol(names)
+        _retire(s, generation, names[1], outcome="without effect")
+        s.keys.install(names)
+        sleep(3)
+        for name in names:
+            _retire(s, generation, name)
+        sleep(6)
+
+
+def keys_rotate_as_hosts_fail(s):
+    """A pole is dead throughout, and the leader dies just after the save. Neither alone may cost a fail-safe."""
+    with s.serving(fast="P5", steady="P89"):
+        s.crash([s.rng.choice(s.poles)], ("same", "old"))
+        generation, leader = _new_keys(s), s.leader()
+        _retire(s, generation, force=True)
+        s.crash([leader])
+        sleep(7)
+        s.cluster.start(s.controllers)
+        sleep(4)
+
+
+def keys_rotate_as_keepers_die(s):
+    with s.serving(fast="P18", steady="P18"):
+        _retire(s, _new_keys(s))
+        sleep(s.rng.choice([0, 0.1, 0.3]))
+        s.crash(s.cluster.keepers)
+        sleep(6)
+        _restart(s, [s.rng.choice(s.poles)])
+        sleep(4)
+
+
+def keys_rotate_before_a_blackout(s):
+    _retire(s, _new_keys(s))
+    sleep(s.rng.choice([0, 0.2, 1]))
+    s.crash(s.controllers + s.gateways, ("same", "same", "same", "old", "empty"))
+    sleep(1)
+
+
+def old_keys_stay(s):
+    """A pole and a gateway go on running with retired keys, and then get new ones."""
+    pole = s.rng.choice([site["hosts"][0] for site in (s.operators.read("sites", timeout=10) or {}).get("sites", []) if site["gateways"] and site["hosts"][0] in s.poles] or s.poles)
+    left = [pole, s.rng.choice([g for g in s.gateways if g not in s.gateways_of(s.model["controller"][pole]["substation"])])]
+    generation = _new_keys(s, but=left)
+    _retire(s, generation, outcome="without effect")
+    if _retire(s, generation, force=True):
+        since = now() + 5
+        sleep(9)
+        s.events.add("shut out", nodes=left, since=since)
+    s.keys.install(left)
+    sleep(2)  # A daemon takes it up "within a second or so".
+
+
+def keys_rotate_in_chaos(s, episode=chaos):
+    def rotate():
+        while not over.is_set():
+            _retire(s, _new_keys(s), force=True, outcome=None)
+
+    over = threading.Event()
+    rotator = threading.Thread(target=rotate, daemon=True)
+    rotator.start()
+    episode(s)
+    over.set()
+    s.network.heal()
+    s.cluster.free_disks()
+    s.cluster.start(s.cluster.nodes)
+    rotator.join()
+
+
+def keys_rotate_amid_moves(s):
+    keys_rotate_in_chaos(s, moves_in_chaos)
+
+
+# ---- An upgrade from the build that `--before` names
+
+def a_past(s):
+    """Leaves facts, a timed row, a shadow, a revocation and moved devices on the disks."""
+    with s.operators.busy(pause=0.2):
+        s.operators.deploy(s.whole_grid)
+        s.operators.change(["revoke", "--operator", "eve"], must=["P50", "saved"])
+        s.deploy_grid(grid.with_inverters_moved(s.model, s.second_buses), must=["P39", "saved"])
+        s.operators.put_for_a_while(3600)
+        s.promote = s.operators.shadow(s.whole_grid)
+        sleep(5)
+
+
+def upgrade(s):
+    """The three steps of operations.md. It follows `a_past`."""
+    s.cluster.kill(s.gateways, signal.SIGTERM)
+    s.cluster.kill(s.controllers, signal.SIGTERM)
+    s.cluster.back_up(s.cluster.nodes)
+    s.cluster.install(s.poletop)
+    s.operators.poletop = s.poletop
+    s.cluster.start(s.controllers)
+    s.operators.read("facts", timeout=30, must=["P91", "saved"])
+    s.lull(12)
+    s.operators.put_mark(who="eve", must=["P91", "without effect"])
+    s.promote(must=["P91", "saved"])
+    s.operators.roll_back(must=["P91", "saved"])
+    s.operators.exports = s.dispatch
+    for _ in range(2):  # A later rollback must not drop the dispatcher's output.
+        s.operators.deploy(s.whole_grid, must=["P91", "saved"])
+    s.deploy_grid(s.first_model, must=["P91", "saved"])
+
+
+# ---- The benchmark's bad day
+
+def _cellular(s, weak, slowed=()):
+    """Gateways are 65 ms from their hosts and lose 3%. Weak ones are 150 ms away and lose 5%."""
+    s.network.heal()
+    s.network.slow_each({name: (0.125 if name in weak else 0.04) + 0.2 * (name in slowed) for name in s.gateways})
+    for names in (s.gateways, weak):
+        s.network.cut(names, s.controllers, percent=2)
+
+
+def bad_day(s):
+    """Four troubles of 15 s each. In each, one gateway is dark and another stalls. Only their feeders, and those with no host, may be slow."""
+    weak, areas = s.some(s.gateways, 0.1), s.rng.sample([f"s{n}" for n in range(5)], 4)
+    poles = grid.poles_of(s.model, areas[0])
+    blacked_out = [name for area in areas[2:] for name in s.area(area) + s.gateways_of(area)]
+    _cellular(s, weak)
+    for down, slowed, lost in ((poles[:round(0.3 * len(s.area(areas[0])))], [], []), (s.area(areas[1]), [], areas[1:2]), ([], s.some(s.gateways, 0.5), []), (blacked_out, [], areas[2:])):
+        sleep(10)
+        dark, stalled = s.rng.sample(s.gateways, 2)
+        with s.serving(fast="P5", spared=_feeders_of(s, [dark, stalled, *(name for area in lost for name in s.gateways_of(area))])):
+            _cellular(s, weak, slowed)
+            s.network.isolate([dark, *down])  # A power cut closes no socket.
+            s.crash(down)
+            s.cluster.pause([stalled])
+            sleep(s.rng.uniform(0.3, 1))
+            s.cluster.resume([stalled])
+            sleep(14)
+        _cellular(s, weak)
+        s.cluster.start(down)
+    s.network.cut(blacked_out, s.controllers + s.gateways, percent=10)
+    sleep(10)
+
+
 SCHEDULES = {
     "basic": [healthy, bad_sensors, three_percent_reboot, program_deploys, lifetimes, bad_changes, revocations],
     "crashes": [gateways_restart, gateways_restart_with_no_host, storm, pauses, full_disks, storm, three_percent_reboot],
@@ -1271,6 +1438,10 @@ SCHEDULES |= {
     "wild": [moves_in_chaos] * 5,
     "returns": [all_feeders_churn, cuts_heal_together],
     "absent": [saves_while_gateways_stay_away, poles_blink, saves_while_poles_hear_no_keeper, saves_while_gateways_stay_away],
+    "keys": [keys_rotate, boards_enrol, keys_rotate_as_hosts_fail, old_keys_stay, keys_rotate_as_keepers_die, keys_rotate_before_a_blackout,
+             keys_rotate_in_chaos, keys_rotate_amid_moves],
+    "upgraded": [a_past, upgrade, healthy, storm, leaders_crash, keys_rotate, boards_enrol, gateways_restart],
+    "day": [bad_day],
     "seats": [keepers_die_amid_saves, keeper_revoked],
     "three": [leaders_crash, leaders_cut_off, quorums_of_three, keepers_die_amid_saves, lifetimes, keeper_revoked],
 }

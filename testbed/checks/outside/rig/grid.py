@@ -14,10 +14,11 @@ def address(number, is_spare=False):
     return f"127.{11 + is_spare}.{1 + number // 250}.{1 + number % 250}"
 
 
-def program_text(edition, whole_grid, restless, spare=None):
+def program_text(edition, whole_grid, restless, spare=None, exports=False):
     """`spare` adds that output: its `kind` is leased or hold, and it has a state's `column`, a `timer`, and perhaps `timekeepers`."""
     text = (PROGRAMS / "probe.rules").read_text()
     text += (PROGRAMS / ("whole-grid.rules" if whole_grid else "by-feeder.rules")).read_text()
+    text += (PROGRAMS / "exports.rules").read_text() * exports
     words = dict(EDITION=edition, RESTLESS="+ mod(Told, 1)" if restless else "", MOST=9999)
     if spare:
         text += (PROGRAMS / "spare.rules").read_text()

@@ -48,8 +48,11 @@ class Network:
 
     def slow(self, nodes, seconds):
         """Adds this delay to every packet to or from these nodes. It replaces any earlier one."""
-        self.events.add("slow", nodes=nodes, seconds=seconds)
-        self._tell_relay(0, {self.addresses[node]: seconds for node in nodes})
+        self.slow_each(dict.fromkeys(nodes, seconds))
+
+    def slow_each(self, delays):
+        self.events.add("slow", nodes=list(delays), seconds=max(delays.values()))
+        self._tell_relay(0, {self.addresses[node]: seconds for node, seconds in delays.items()})
 
     def echo(self, share):
         """A stranger sends that share of all packets again, up to 6 s later, and some of them altered."""

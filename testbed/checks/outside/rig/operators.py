@@ -17,6 +17,7 @@ class Operators:
     def __init__(self, poletop, model, work, events, rng):
         self.poletop, self.work, self.events, self.rng = poletop, work, events, rng
         self.ids, self.editions = itertools.count(1), itertools.count(1)
+        self.exports = False  # whether programs have the dispatcher's output
         self.numbers = itertools.cycle(range(1, 1000))
         self.feeders = list(model["feeder"])[1:]  # f0 is left to `put_for_a_while`.
         self.exemptible = rng.sample(list(model["inverter"]), 8)
@@ -117,7 +118,7 @@ class Operators:
 
     def _program(self, whole_grid, spare=None):
         edition = next(self.editions)
-        program = dict(edition=edition, whole_grid=whole_grid, restless=self.rng.random() < 0.5, spare=spare)
+        program = dict(edition=edition, whole_grid=whole_grid, restless=self.rng.random() < 0.5, spare=spare, exports=self.exports)
         path = self.work / f"edition{edition}.rules"
         path.write_text(grid.program_text(**program))
         return str(path), program

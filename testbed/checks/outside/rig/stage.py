@@ -8,6 +8,8 @@ from record import Events, now
 
 from . import Helper, Void, grid
 from .cluster import Cluster, mount
+from .dispatcher import Dispatcher
+from .keys import Keys
 from .network import Network
 from .operators import Operators
 
@@ -16,12 +18,12 @@ REJOIN_S = 30
 
 
 class Stage:
-    def __init__(self, poletop, folder, schedule, seed, controllers, links, keepers):
+    def __init__(self, poletop, folder, schedule, seed, controllers, links, keepers, dispatch, before):
         self.rng = rng = random.Random(f"{schedule} {seed}")
         self.links, self.events = links, Events(folder)
         self.first_model = self.model = grid.generate(controllers, "harsh" if links == "harsh" else "standard", rng, keepers)
         self.second_buses = grid.second_buses(self.model, rng)
-        self.events.add("setup", schedule=schedule, seed=seed, links=links, model=self.model)
+        self.events.add("setup", schedule=schedule, seed=seed, links=links, model=self.model, dispatch=dispatch, unix=time.time())
         self.controllers = list(self.model["controller"])
         self.poles = [name for name, row in self.model["controller"].items() if row["kind"] == "pole"]
         self.gateways = [f"bus/{bus}" for bus in self.model["bus"]]
@@ -35,8 +37,10 @@ class Stage:
         self.addresses = {name: grid.address(n) for n, name in enumerate(self.controllers + self.gateways + self.timekeepers)}
         self.spares = {name: grid.address(n, is_spare=True) for n, name in enumerate(self.controllers)}
         self.network = Network(self.addresses, self.spares, links, self.events)
-        self.cluster = Cluster(poletop, self.model, self.addresses, self.network.listen_port(), work, logs, self.events, rng)
-        self.operators = Operators(poletop, self.model, work, self.events, rng)
+        self.cluster = Cluster(before or poletop, self.model, self.addresses, self.network.listen_port(), work, logs, self.events, rng)
+        self.operators = Operators(before or poletop, self.model, work, self.events, rng)
+        self.poletop, self.dispatch, self.operators.exports = poletop, dispatch, dispatch and not before
+        self.dispatcher, self.keys = Dispatcher(self.operators, self.model, seed), Keys(self.cluster)
         (work / "equipment.json").write_text(json.dumps(
             dict(seed=seed, model=self.model, log=str(folder / "equipment.log"), gateways=self._wiring())))
         self.equipment = Helper("equipment.py", work / "equipment.json")
@@ -53,6 +57,8 @@ class Stage:
     def play(self, episode):
         self.events.add("episode", name=episode.__name__)
         self.equipment.tell({"still": False})
+        if self.operators.exports:
+            self.dispatcher.work()
         time.sleep(2)
         episode(self)
         self.lull()
@@ -69,7 +75,9 @@ class Stage:
         self.network.heal()
         self.cluster.free_disks()
         self.cluster.start(self.cluster.nodes)
-        since = changed = now()
+        since = now()
+        self.dispatcher.rest()
+        changed = now()
         revision = None
         while now() < changed + length or revision is None:
             facts = self.operators.read("facts")
