@@ -1,7 +1,7 @@
 # What poletop promises
 
-Taken from the brief and the documents of commit 88f3375, by someone who has not read the code. Where a document promises less than
-the brief, the brief stands: see the [last section](#where-the-documents-promise-less-than-the-brief). [The outside check](outside-check.md) judges many of these,
+Taken from the brief and the documents, by models that wrote none of the code: first at commit 88f3375, and last [at the end of the third round](breaking-the-last-build.md). Where a document promises less than
+the brief, the brief stands: see [the last section](#where-the-documents-promise-less-than-the-brief). [The outside check](outside-check.md) judges many of these,
 by these numbers. A *probe* is a program whose setpoints spell out the readings, the program and the facts that they came from.
 
 The last column says what checks each promise. `run` with a schedule and `rest` with a case are in [`testbed/checks/outside`](../testbed/checks/outside/README.md),
@@ -121,29 +121,7 @@ always holds: [the known issues](../README.md#known-issues) say where it does no
 | P67 | A damaged slice, state or store counts as absent. No disk, packet or input makes a node crash or hang. | operations.md, gateway.md, keepers.md, threat-model.md | No process ends unasked. | `run`, every schedule |
 | P68 | The console listens only on loopback, and a login link works once. | console.md | Use it twice. | `rest` console |
 
-## Where the documents promise less than the brief
-
-In each of these **the brief stands**.
-
-| brief | the documents say | where |
-| --- | --- | --- |
-| P1 | It assumes that "the links and boards suit the plan". It "can be missed": on harsh links, after bursts of deploys or restarts, "rarely, even on standard links", in deep scopes, and under overload. On mesh radio it is not promised. | promises.md, Limits |
-| P1 | On harsh links a device need only be right "at some moment in the second before the deadline". | promises.md |
-| P1, P2 | Leases elsewhere can lapse when an area is cut off from a grid-wide scope. | failover.md, costs.md |
-| P2 | Only while the gateway runs and reaches the device, or the equipment has a timer. Some inverters go to full power, or keep the last setpoint. The timer's default is 3 s. A gateway that starts with no host writes nothing, not even the fail-safe. | promises.md, drivers.md, gateway.md |
-| P2 | A `hold` output and a state have no lease and no fail-safe. | promises.md |
-| P3 | One keeper's disk at most may be old, empty or corrupt (which is the brief's "single crash"). A leader that lost its disk may apply an old id twice. | promises.md, keepers.md |
-| P4 | Only if a copy of the gateway's boot number "survives and can be reached". It "fails in about one seed of the search in 4,000". | promises.md |
-| P4 | A device that moves to another gateway "starts a new series" of versions. | promises.md, failover.md |
-| P4 | An output with `read_back = false` is written again after a gateway's restart. | drivers.md |
-| P5 | "Setpoints within 1 s of a change is a target ... It is not a promise". A plan that can miss it is only warned of. | promises.md, costs.md |
-| P6 | Gateways have no standby. An overloaded controller takes on no standby's work. That failover finds a host is "not proved". | promises.md |
-| all | No key is stolen, and monotonic clocks agree within 0.1%. | promises.md |
-
-## Added by a later reading
-
-From README, ARCHITECTURE, and docs/ language, gateway, failover, calm, costs, driver-socket, operations, keepers, promises, threat-model and history.
-The documents for drivers, SCADA, the console and inspecting were not read again.
+## Bands, starts and other details
 
 | | promise | checked by |
 | --- | --- | --- |
@@ -162,3 +140,50 @@ The documents for drivers, SCADA, the console and inspecting were not read again
 | P81 | A lease that only a revoked host granted ends as soon as the gateway learns of the revocation (threat-model.md). | `what_a_revoked_host_asked_for_lapses_at_once_and_its_standby_takes_over` |
 | P82 | Control and saves go on if the historian is slow, full or dead (history.md). | `control-room`, for one that is dead or paused |
 | P83 | While there is a leader, a saved change is in force within 5 s at every device that it can reach, if only as its fail-safe (gateway.md). | `run`, every schedule, and above all absent; `bad-luck` saved |
+
+## Overrides, schedules, keys and stores
+
+`run --dispatch` gives overrides, stops and schedules throughout any schedule. Other short names are cases of `bad-luck`.
+
+| | promise | checked by |
+| --- | --- | --- |
+| P84 | An override bounds computed values, the fail-safe and the equipment's own reversion. No deploy, rollback, restart, move, restore or new key lifts it. A stop holds every `limit` at 0 (overrides.md). | `run --dispatch`; `override_` |
+| P85 | Only its owner lifts an override, or an administrator with `--force`. One that was lifted does not come back (overrides.md). | `run --dispatch`; `override_rules`, `override_rotated_` |
+| P86 | An override or a lift is in force within 5 s where it can reach, and waits behind no deploy. With no leader, any keeper passes a stop on, and the next leader saves it (promises.md, overrides.md). | `run --dispatch`; `override_corners`, `override_unsaved` |
+| P87 | A gateway offers only the saved row for the present second. After a start it computes nothing until it has every row that was saved (schedules.md). | `run --dispatch`; `schedule_` |
+| P88 | A schedule's file is saved whole or not at all, arrives within 5 s, outlasts deploys and restores, and is followed with no keeper (schedules.md). | `run --dispatch`; `envelope_` |
+| P89 | A board can make its own key. Any key is replaced with no restart and no fail-safe. `retire` does nothing while a node has an old key, unless it is forced (operations.md). | `run` keys |
+| P90 | A retired key is refused for good. Its holder is cut off only until it has a new one, and what it rightly signed or sealed stays (operations.md, threat-model.md). | `run` keys; `override_rotated_` |
+| P91 | What an earlier release stored opens whole, though the migration is cut off. Versions go on rising, and `kept` states stay (stored.md, CHANGELOG.md). | `run` upgraded; `upgrade_` |
+| P92 | A backup has all that was saved before it. What is saved after a restore takes effect, no version falls, and no revocation is undone (keepers.md). | `restore_` |
+| P93 | If the keepers die, a change has either not begun, or completes without them (keepers.md). | `activation_`; P18 in `run` seats, keys |
+| P94 | Facts lie in layers. Patched rows of the grid outlast rollbacks. A deploy that would shelve a fact, or undo a rival's, must be confirmed (keepers.md). | `saving_`, `patch_` |
+
+## Twins, and the control room
+
+| | promise | checked by |
+| --- | --- | --- |
+| P95 | A value lacks an `optional` reading only if its own gateway failed, and that costs no other a fail-safe (promises.md). | `totals_`; "leaves out no sound reading" in `run` |
+| P96 | No single host's failure delays news (failover.md). | `news_`; P6 in `run` |
+| P97 | No output returns to a value on readings older than those that made it leave (failover.md). | `storm_`, `rising_`; P4 in `run` |
+| P98 | Under a `take`, a rule that reads nothing live also bounds the fail-safe (language.md). | `tags` |
+| P99 | A `hold` command that cannot be read back is sent at most once, or withheld with an alarm (gateway.md). | `writing_` |
+| P100 | `probe` writes nothing, or puts back the limit that it found (drivers.md). | `reading_probe` |
+| P101 | Each DNP3 status is true. Events are reported unasked, and are kept between a master's connections (scada.md). | `saving_dnp3`, `saving_tls` |
+| P102 | Over TLS a master needs a certificate that is in `trust`, or a current one that an authority there has signed (scada.md). | `saving_tls` |
+
+## Where the documents promise less than the brief
+
+In each of these **the brief stands**. All are in [promises.md](../docs/promises.md).
+
+| brief | the documents say |
+| --- | --- |
+| P1 | It assumes that "the links and boards suit the plan". It "can be missed": on harsh links, in deep scopes, under overload, and with slow equipment. On mesh radio it is not promised. |
+| P1 | It yields to P4 for a write-only `hold` command that may have been sent already. |
+| P2 | Only while the gateway runs and reaches the device, or the equipment has a timer. Some inverters go to full power, or keep the last setpoint. A clock that stands still can stretch a lease. |
+| P2 | A `hold` output and a state have no lease and no fail-safe. With no leader, a gateway that has lost its disk may write nothing. |
+| P3 | One keeper's disk at most may be old, empty or corrupt, which is the brief's "single crash". |
+| P4 | A gateway with an old disk that reaches nobody can write one fail-safe out of order, or repeat a write-only command. |
+| P5 | "Setpoints within 1 s of a change is a target ... It is not a promise". |
+| P6 | Gateways have no standby, and nor has a pole whose gateways are wired. That failover finds a host is "not proved". |
+| all | No key is stolen, and monotonic clocks agree within 0.1%. |
