@@ -4,7 +4,7 @@ import os
 from dataclasses import replace
 
 import judge
-from judge import changes, lulls, reference, saves, service, setpoints, shapes, states, strict
+from judge import changes, directives, keys, lulls, reference, saves, service, setpoints, shapes, states, strict
 from judge.spans import last_before
 
 
@@ -191,8 +191,29 @@ def _a_wrong_value_in_a_lull(r):
     _last_of_a_lull(r, "limit").value += 0.5
 
 
+def _overrides_lapse(r):
+    for (_, output), writes in r.writes.items():
+        if output == "export":
+            writes[:] = [it for w in writes for it in (w, replace(w, t=w.t + 0.001, failsafe=10000))]
+
+
+def _exports(**fields):
+    def doctor(r):
+        for (_, output), writes in r.writes.items():
+            if output == "export":
+                writes[:] = [replace(w, **fields) for w in writes]
+    return doctor
+
+
 # A row of the table, by its promise and the first words of its text -> the check, and the lie.
 LIES = {
+    ("P84", "a stop"): (setpoints.lapses, lambda r: _alter(r, "limit", value=lambda *_: 1, failsafe=lambda *_: 0)),
+    ("P84", "an override"): (directives.bounds, _overrides_lapse),
+    ("P85", "no bound"): (directives.bounds, _exports(failsafe=0.5)),
+    **{("P86", words): (directives.bounds_take_effect, _exports(failsafe=10000)) for words in ("an override", "in a lull")},
+    ("P87", "a value"): (directives.rows, lambda r: _alter(r, "export", test=lambda w: w.value > 30000, value=lambda w, _: w.value - 10)),
+    **{("P88", words): (directives.rows, _exports(value=20000)) for words in ("a schedule", "in a lull")},
+    ("P90", "a retired"): (keys.retired_keys, lambda r: r.of("shut out")[0].update(since=0)),
     ("P83", "a saved"): (changes.saves_take_effect, _later("probe", 6)),
     ("P4", "no value returns"): (changes.stamps_return, _a_value_comes_back),
     ("P4", "no cut is lifted"): (changes.releases_return, _a_cut_is_lifted),
@@ -214,8 +235,8 @@ LIES = {
     ("P45", "a timer is at most"): (states.timers, _later("switch", 1)),
     ("P45", "no timer"): (states.timers, _later("switch", -1)),
     ("P46", "an output"): (shapes.writes, lambda r: _alter(r, "spare", test=lambda w: w.expires, expires=lambda *_: None)),
-    **{(promise, "leaves out"): (service.completeness, _a_reading_left_out(promise)) for promise in ("P12", "P18", "P19", "P37", "P53")},
-    **{(promise, "causes"): (service.steadiness, _a_lapse(promise)) for promise in ("P18", "P53")},
+    **{(promise, "leaves out"): (service.completeness, _a_reading_left_out(promise)) for promise in ("P12", "P18", "P19", "P37", "P53", "P89")},
+    **{(promise, "causes"): (service.steadiness, _a_lapse(promise)) for promise in ("P18", "P53", "P89")},
     ("P4", "a gateway in"): (setpoints.order, lambda r: _alter(r, numbered=lambda *_: False)),
     ("P10", "follows a restart among"): (setpoints.restarts, _silent_after_starts),
     ("P2", "arrives"): (setpoints.probes, lambda r: _alter(r, t=lambda w, _: w.t + 2.1)),

@@ -89,7 +89,12 @@ def _judge_held(verdict: Verdict, name: str, held: Write, meanings: list[tuple[i
 
 
 def stamps_return(record: Record, revisions: Revisions, verdict: Verdict) -> None:
-    """A stamp is used once. So a `probe` that has given way to one from as many readings, all younger, can come back only on the old ones."""
+    """A stamp is used once. So a `probe` that has given way to one from as many readings, all younger, can come back only on the old ones.
+
+    That holds within one feeder. While the readings stand still, another feeder's stamp may be higher and no younger."""
+    def feeder(device: str, write: Write) -> object:
+        return write.revision in revisions and revisions[write.revision].feeder_of.get(device)
+
     for (device, output), writes in record.writes.items():
         left: set[float] = set()
         standing: dict[float, Write] = {}
@@ -98,7 +103,7 @@ def stamps_return(record: Record, revisions: Revisions, verdict: Verdict) -> Non
             code = reference.decode(write.value)
             for value in list(standing):
                 old = reference.decode(value)
-                if old.stamp < code.stamp and old.tally % 100 >= code.tally % 100:
+                if old.stamp < code.stamp and old.tally % 100 >= code.tally % 100 and feeder(device, standing[value]) == feeder(device, write):
                     left.add(standing.pop(value).value)
             left.discard(write.value)  # It counts once.
             standing[write.value] = write

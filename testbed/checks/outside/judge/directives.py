@@ -33,6 +33,7 @@ def _show(device: str, output: str, write: Write | None) -> str:
 def bounds(record: Record, revisions: Revisions, verdict: Verdict) -> None:
     """An override is owed from when the device first shows it, or its command says that it has, until its lift is sent."""
     ordered, settled = list(revisions.values()), _settled(record, revisions)
+    sent = [it.sent for it in ordered]
     harms = [event for event in record.of("disk") if event["disk"] != "same"]
     given = [(it["t"], revisions.lines.get(it["id"]), it["bounds"], set(it["answer"]["confirmations"]["unconfirmed"]))
              for it in record.of("change") if "bounds" in it and it["status"] == 0 and "confirmations" in it["answer"]]
@@ -62,7 +63,8 @@ def bounds(record: Record, revisions: Revisions, verdict: Verdict) -> None:
         for most, _, _, _, lifted, owed in spans:
             if owed + 0.5 * (not write.numbered) < write.t < lifted:
                 verdict.case("P84", "an override holds until it is lifted", max(bound, write.value) <= most, write.t, lambda most=most: f"{_show(device, output, write)}, beyond {most}")
-        if bound < FAILSAFES[output]:
+        # An override may act on a device just before a deploy removes it, and be numbered after that.
+        if bound < FAILSAFES[output] and device in ordered[bisect(sent, write.t + 1) - 1].gateway_of:
             causes = [span for span in spans if span[0] == bound and span[3] < write.t and least <= span[2]]
             verdict.case("P85", "no bound comes unasked, or back once lifted", causes, write.t, lambda: _show(device, output, write))
             if len(causes) == 1:
