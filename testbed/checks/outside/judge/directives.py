@@ -81,7 +81,7 @@ def bounds_take_effect(record: Record, revisions: Revisions, verdict: Verdict) -
             wanted = {_wanted(it, device, output) for it in allowed}
             verdict.case("P86", what, min(wanted) <= _bound(held) <= max(wanted), t, lambda: f"{_show(device, output, held)}, and revision {allowed[0].number} on gives {wanted}")
 
-    asked = {revisions.lines.get(it["id"]): it["t"] for it in record.of("change") if it["status"] == 0 and is_numbered_later(it)}
+    asked = {revisions.lines.get(it["id"], 0): it["t"] for it in record.of("change") if it["status"] == 0 and is_numbered_later(it)}
     for device, due, later in changes.reached(record, revisions, asked):
         for output in FAILSAFES:
             judge("an override or a lift is in force within 5 s", device, output, due, later)
