@@ -66,7 +66,8 @@ pub fn overrides_at(record: &Record, at: Time, revision: Revision) -> Vec<poleto
 
 /// All that can be told of each device's writes without running the program. Nothing here is sampled.
 fn check_devices(record: &Record, cuts: &Cuts) -> Tallies {
-    let (grants, probe, reversals) = (Grants::new(cuts), probe::Probe::new(record), Reversals::new(cuts));
+    let (grants, probe, reversals) =
+        (Grants::new(cuts), probe::Probe::new(record, &cuts.overrides), Reversals::new(cuts));
     let histories: Vec<History> = History::all(record).collect();
     let check = |history: &History| {
         let mut tallies = Tallies::default();

@@ -130,6 +130,11 @@ impl Bounds<'_, '_> {
         self.asked_for_by(at).any(|it| it.allowed.at_most == Some(value))
     }
 
+    /// Whether what was written is a bound of one of them, and so may not be the program's value.
+    pub fn may_have_given(&self, write: &Write) -> bool {
+        self.asked_for_by(write.at).any(|it| [it.allowed.at_least, it.allowed.at_most].contains(&Some(write.value)))
+    }
+
     /// Whether any of them, or none, would turn what the program gave into what was written.
     pub fn may_turn(&self, given: Number, write: &Write) -> bool {
         let floors = self.asked_for_by(write.at).filter_map(|it| it.allowed.at_least).filter(|&least| least > given);

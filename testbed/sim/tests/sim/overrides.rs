@@ -135,3 +135,17 @@ fn a_lone_keeper_that_has_just_restarted_stops_an_area_with_no_depot_at_once() {
     let took = outcome.seconds(confirmed[outcome.inverters("controller", "p9")[0]]) - 3.0;
     assert!(took < 2.5, "the stop is late: {took:.1} s");
 }
+
+#[test]
+fn the_probe_takes_no_overrides_bound_for_the_edition_and_still_finds_another_edition() {
+    let stage = Stage::village("probe", 5.0).impose(1.0, Override { output: "edition".into(), ..tag("feeder/f1") });
+    let mut second = stage.0.program.clone();
+    second.text = second.text.replace("M + 100 +", "M + 211 +");
+    let mut record =
+        stage.ask(2.5, Request::Deploy { program: second, grid: None, leave: Default::default() }).play().record;
+    let others = record.plant.writes.get_mut("edition").unwrap().values_mut().next_back().unwrap();
+    let last = others.last_mut().unwrap();
+    assert_eq!(last.value.to_f64(), 222.0);
+    last.value = Number::from_f64(111.0);
+    assert!(poletop_verify::verify(&record).violations.mixed_revision > 0);
+}

@@ -10,7 +10,7 @@ use poletop_record::{Record, Time, Write};
 
 use super::MAX_AGE;
 use crate::history::History;
-use crate::overrides::Bounds;
+use crate::overrides::{Bounds, Overrides};
 use crate::tally::Tallies;
 
 const OUTPUTS: [&str; 3] = ["oldest", "drift", "edition"];
@@ -22,12 +22,12 @@ pub struct Probe {
     is_probe: bool,
     /// When each stamp was last reported, for those that a frozen device repeated.
     repeated: BTreeMap<Number, Time>,
-    /// What one device got first under each revision, and so what all must get.
+    /// What one device got first under each revision, other than an override's bound, and so what all must get.
     editions: BTreeMap<Revision, Number>,
 }
 
 impl Probe {
-    pub fn new(record: &Record) -> Probe {
+    pub fn new(record: &Record, overrides: &Overrides) -> Probe {
         let has_outputs = OUTPUTS.iter().all(|&output| record.plant.writes.contains_key(output));
         let Some(stamps) = record.plant.readings.get("stamp").filter(|_| has_outputs) else { return Probe::default() };
         let mut probe = Probe { is_probe: true, ..Probe::default() };
@@ -37,8 +37,11 @@ impl Probe {
                 *last = sample.at.max(*last);
             }
         }
-        for write in History::all(record).filter(|history| history.output == "edition").flat_map(|it| it.computed()) {
-            probe.editions.entry(write.revision).or_insert(write.value);
+        for history in History::all(record).filter(|history| history.output == "edition") {
+            let bounds = overrides.of(&history);
+            for write in history.computed().filter(|write| !bounds.may_have_given(write)) {
+                probe.editions.entry(write.revision).or_insert(write.value);
+            }
         }
         probe
     }
