@@ -1,6 +1,6 @@
 //! Answers that lack a gateway.
 
-use poletop_gateway::Source::Rule;
+use poletop_gateway::Source::{Failsafe, Rule};
 use poletop_plan::Command;
 use poletop_protocol::timing::{LEASE, TICK};
 
@@ -113,4 +113,24 @@ fn no_total_lacks_a_gateway_that_was_never_out_of_touch_when_others_return() {
     rig.answer(1, Answer { missing: 1, lacks: 0b100, is_partial: true, ..[set(7.0)].into() });
     rig.answer(1, [set(9.0)]);
     assert!(!rig.written().contains(&(7.0, Rule)), "a total lacked a gateway that was never out of touch");
+}
+
+/// The host that lacks the site may only be cut off.
+#[test]
+fn a_site_is_done_without_on_the_word_of_two_hosts_or_a_lease_after_it_was_last_reached() {
+    for (hosts, at_the_lapse) in [(1..3, (5.0, Rule)), (1..2, (1.5, Failsafe))] {
+        let mut rig = limited();
+        rig.answer(0, Answer { age: ms(1_000), ..[set(9.0)].into() });
+        let mut go_on = |ticks| {
+            for _ in 0..ticks {
+                rig.wait(TICK);
+                for host in hosts.clone() {
+                    rig.answer(host, Answer { missing: 1, unreached: 1, is_partial: true, ..[set(5.0)].into() });
+                }
+            }
+            rig.written()
+        };
+        assert_eq!(go_on(9), [(9.0, Rule), at_the_lapse]);
+        assert_eq!(go_on(3).last().unwrap_or(&at_the_lapse), &(5.0, Rule));
+    }
 }

@@ -23,7 +23,7 @@ pub fn long_limited_to(value: f64) -> Rig {
 }
 
 pub fn under(revision: u64, value: f64, missing: u32) -> Answer {
-    Answer { revision: Some(revision), missing, ..[set(value)].into() }
+    Answer { revision: Some(revision), missing, unreached: missing, ..[set(value)].into() }
 }
 
 #[test]

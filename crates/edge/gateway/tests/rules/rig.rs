@@ -39,6 +39,8 @@ pub struct Answer {
     /// Of the oldest reading.
     pub age: Duration,
     pub missing: u32,
+    /// How many of those are behind sites that are not heard. By default they are silent themselves.
+    pub unreached: u32,
     /// By default each answer that lacks fewer lacks only some of the same.
     pub lacks: u32,
     pub is_half_delivered: bool,
@@ -290,6 +292,7 @@ impl Rig {
                 commands,
                 age,
                 missing,
+                unreached,
                 lacks,
                 is_half_delivered,
                 unread: count,
@@ -323,7 +326,7 @@ impl Rig {
             moves: 0,
             route,
             is_half_delivered,
-            unreached: missing,
+            unreached,
             descent_ms: 0,
             stirs: Default::default(),
             answers: [0].into(),
