@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{Change, Child, Role};
 use crate::edge::{Awaiting, Post, Rhythm, Schedule};
 use crate::timing::{LEASE, PACE, RETRY, SOONEST, TICK};
-use crate::{Frame, Instant};
+use crate::{Frame, Instant, Places};
 
 /// Every reason to send. Of those that are due, the first counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,7 +75,8 @@ impl Child {
             Timer::Alarm => (!self.is_retiring).then(|| {
                 let alarm = (self.answers_oldest() + schedule.alarm).max(self.answered + TICK);
                 let next_try = affordable.max(self.sent_at() + schedule.retry());
-                let is_disputed = self.answer.as_ref().is_some_and(|it| self.is_disputed(it, next_try));
+                let partial = self.answer.as_ref().filter(|it| it.frame.partial != Places::default());
+                let is_disputed = partial.is_some_and(|it| self.is_disputed(it, next_try));
                 if is_disputed || self.fuller.as_ref().is_some_and(|it| next_try < it.oldest + LEASE) {
                     next_try
                 } else {
