@@ -54,7 +54,12 @@ pub struct Schedule {
     pub alarm: Duration,
     /// [`Rhythm::late`], for a frame that has crossed its link in either direction.
     pub late: Duration,
+    /// See [`Post::full_from`](super::Post::full_from).
+    pub full_from: Duration,
 }
+
+/// No lease can be served over a link whose round trip is this long.
+const TOO_SLOW: Duration = LATE.saturating_mul(2);
 
 /// The longest round trip of a link, from the mean.
 fn trip_of(hop: Duration) -> Duration {
@@ -79,7 +84,10 @@ impl Rhythm {
         let (way, last_hop) = (hop + descent, if descent.is_zero() { hop } else { descent });
         // If giving a child up could not save the others' leases, there is no haste.
         let least = LEAST_LIMIT + way - last_hop + (way - last_hop).min(TICK);
-        let limit = if least + way > LEASE { LEASE } else { (LEASE - TICK).saturating_sub(way).max(least) };
+        // But the answer that does without a child must reach even the slowest before its lease ends.
+        let ways = children.clone().map(|(hop, descent)| hop + descent);
+        let slowest = ways.filter(|&way| way < TOO_SLOW).max().unwrap_or_default();
+        let limit = if least + way > LEASE { LEASE } else { LEASE.saturating_sub(slowest.max(way + TICK)).max(least) };
         let linger = (trip_of(last_hop + depth - way) * 2).clamp(TICK, TICK * 3 / 2);
         let beat_at = last.map_or(now, |last| last.beat_after(now));
         let root = Rhythm { limit, late: limit, linger, depth, beat: TICK, beat_at };
@@ -108,7 +116,9 @@ impl Rhythm {
         let (alarm, deadline) = ((LEASE - TICK).saturating_sub(descent + trip), self.limit.saturating_sub(hop));
         // If its host has died, there is time to try them all twice.
         let renewal = alarm.min(deadline.saturating_sub(trip.min(TICK))).saturating_sub(patience + TICK / 4);
-        Schedule { hop, trip, patience, renewal, deadline, alarm, late: self.late + hop * 2 / 3 }
+        // However slow the link, there must be time left for a frame that is less full to take the place of one that is late.
+        let late = (self.late + hop * 2 / 3).min(self.late.max(LEASE - TICK));
+        Schedule { hop, trip, patience, renewal, deadline, alarm, late, full_from: LATE }
     }
 
     /// That of such a child's own hosts. They give a gateway up before their parent would give them up for it.
@@ -144,10 +154,10 @@ impl Schedule {
         self.trip.min(TICK).max(self.hold_off() * 3).min(LEASE)
     }
 
-    /// The least gap between notes, whatever they are for. There is none unless the link is slower than a harsh one,
-    /// and then it may be so because it is full. One that is too slow to serve a lease has one note in flight.
+    /// The least gap between notes, whatever they are for. There is none unless the link may be full.
+    /// One that is too slow to serve a lease has one note in flight.
     pub fn hold_off(&self) -> Duration {
-        if self.hop < LATE * 2 { self.hop.saturating_sub(LATE) } else { self.hop }
+        if self.hop < TOO_SLOW { self.hop.saturating_sub(self.full_from) } else { self.hop }
     }
 
     /// The time between repeats of a note that a lease hangs on. There are none unless the link is too slow for asking, and
@@ -156,10 +166,19 @@ impl Schedule {
         (self.trip > TICK && self.hold_off().is_zero()).then_some(TICK / 5)
     }
 
-    /// How many hosts get every frame. It is two if none has time for a second try, and three if the link is slow as well.
-    /// But copies only make a link that is much too slow worse.
+    /// How many hosts get every frame. It is two if none has time for a second try, three if the link is slow as well, and
+    /// four if it is so slow that a lease outlasts few frames. But copies only make a link that is full, or much too slow, worse.
     pub fn reach(&self) -> usize {
-        if self.renewal < self.patience && self.hold_off() < TICK { 2 + usize::from(self.trip > TICK) } else { 1 }
+        if self.renewal >= self.patience || self.hold_off() >= TICK {
+            return 1;
+        }
+        2 + usize::from(self.trip > TICK) + usize::from(self.hop > 3 * TICK)
+    }
+
+    /// No copy of a plain frame is sent while this many packets have yet to make their round trip. A link that is long
+    /// even when it is empty holds more.
+    pub fn window(&self) -> usize {
+        6 + (self.full_from.saturating_sub(LATE).as_millis() / (TICK / 5).as_millis()) as usize
     }
 
     /// Of each note, if the parent has only so many hosts. They make up for the paths that are lacking.

@@ -148,7 +148,7 @@ impl Caller {
     pub fn hear(&mut self, sender: Sender, note: &Note, up: Up, rhythm: &Rhythm, post: &impl Post) -> Instant {
         let (now, descent) = (post.now(), note.frame.as_ref().map(|it| it.frame.descent()).unwrap_or_default());
         self.hop = post.hop(self.node);
-        self.schedule = rhythm.of_child(self.hop, descent);
+        self.schedule = Schedule { full_from: post.full_from(self.node), ..rhythm.of_child(self.hop, descent) };
         self.is_out_of_touch = false;
         // Bands are kept up to date only for a child that works to them.
         if !self.takes_our_bands(now) {

@@ -7,9 +7,6 @@ use crate::Instant;
 use crate::edge::{Heard, Kind, Post, RepairTokens, Schedule};
 use crate::timing::TICK;
 
-/// No copy of a plain frame is sent while this many packets have yet to make their round trip.
-const WINDOW: usize = 6;
-
 impl Child {
     /// If the hosts have changed, it asks them all. It keeps the answer of a host that stays.
     pub fn set_hosts(&mut self, hosts: Vec<NodeId>) {
@@ -93,7 +90,8 @@ impl Child {
             Kind::News => all,
             _ => schedule.reach().max(1 + usize::from(has_no_second_try)).min(all),
         };
-        let room = if kind == Kind::Plain { WINDOW } else { 2 * WINDOW }.saturating_sub(self.flying.len()).max(1);
+        let window = schedule.window();
+        let room = if kind == Kind::Plain { window } else { 2 * window }.saturating_sub(self.flying.len()).max(1);
         let mut ranks = Ranks::from_iter((self.chosen..self.chosen + reach.min(room)).map(|rank| rank % all));
         ranks.retain(|rank| kind != Kind::Plain || post.hop(self.hosts[*rank]) <= schedule.hop + TICK);
         let others = Ranks::from_iter((0..all).filter(|rank| kind == Kind::Urgent && !ranks.contains(rank)));

@@ -55,7 +55,8 @@ impl Child {
 
     pub fn schedule(&self, post: &impl Post) -> Schedule {
         let (hop, descent) = self.way(post);
-        self.rhythm(post).of_child(hop, descent)
+        let schedule = self.rhythm(post).of_child(hop, descent);
+        self.host().map_or(schedule, |host| Schedule { full_from: post.full_from(host), ..schedule })
     }
 
     /// For a gateway whose oldest reading is from a meter that is slower than a tick: when that will measure again.

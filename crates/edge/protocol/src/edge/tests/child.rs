@@ -8,7 +8,7 @@ use smallvec::smallvec;
 
 use crate::edge::{Channel, Child, Dated, Down, Header, Kind, Note, Post, Rhythm, Role};
 use crate::link::Sender;
-use crate::timing::{LEASE, RETRY, TICK};
+use crate::timing::{LATE, LEASE, RETRY, TICK};
 use crate::{Frame, Instant, Stir};
 
 const HOP: Duration = Duration::from_millis(50);
@@ -33,6 +33,7 @@ enum Host {
 struct Wire {
     now: Instant,
     hop: Duration,
+    full_from: Duration,
     sent: Vec<(Instant, usize, Note)>,
 }
 
@@ -47,6 +48,10 @@ impl Post for Wire {
 
     fn hop(&self, _: NodeId) -> Duration {
         self.hop
+    }
+
+    fn full_from(&self, _: NodeId) -> Duration {
+        self.full_from
     }
 
     fn age_for(&self, _: NodeId, then: Instant) -> Option<Duration> {
@@ -79,7 +84,7 @@ impl Rig {
     fn new() -> Rig {
         let mut rig = Rig {
             child: Child::new(CHANNEL, (0..4).map(NodeId).collect(), Role::Gateway),
-            wire: Wire { now: Instant(0), hop: HOP, sent: Vec::new() },
+            wire: Wire { now: Instant(0), hop: HOP, full_from: LATE, sent: Vec::new() },
             hosts: [Host::Well; 4],
             change: Stir::default(),
             period: TICK,
@@ -210,6 +215,28 @@ fn a_gateway_whose_link_is_queueing_tries_once_more_before_its_leases_end() {
         }
         let left = rig.child.answer().unwrap().frame.oldest + LEASE - rig.wire.now;
         assert!(rig.run(left).iter().any(|&notes| notes > 0), "in phase {phase}");
+    }
+}
+
+#[test]
+fn a_long_link_carries_each_frame_to_every_host_and_one_that_may_be_full_is_spared() {
+    let hop = Duration::from_millis(700);
+    let [long, full] = [LATE * 2, LATE].map(|full_from| {
+        let mut rig = Rig::new();
+        rig.rhythm = Rhythm::at_root([(hop, Duration::ZERO)].into_iter(), None, rig.wire.now);
+        (rig.wire.hop, rig.wire.full_from, rig.hosts) = (hop, full_from, [Host::Slow(hop); 4]);
+        rig.run(SECOND * 3);
+        rig.run(SECOND * 10)
+    });
+    assert!(long.iter().all(|notes| (45..=55).contains(notes)), "{long:?}");
+    assert!(full.iter().sum::<usize>() <= 35, "{full:?}");
+}
+
+#[test]
+fn a_few_slow_gateways_hear_in_time_that_a_sibling_has_been_given_up() {
+    for slow in [300, 530, 700].map(Duration::from_millis) {
+        let rhythm = Rhythm::at_root([HOP, HOP, slow].map(|hop| (hop, Duration::ZERO)).into_iter(), None, Instant(0));
+        assert!(rhythm.limit + slow <= LEASE && rhythm.of_child(slow, Duration::ZERO).late + TICK <= LEASE);
     }
 }
 
