@@ -58,6 +58,8 @@ pub struct Schedule {
     pub full_from: Duration,
 }
 
+/// The time between two copies of a note that are to be lost separately.
+pub(super) const COPY_GAP: Duration = Duration::from_millis(40);
 /// No lease can be served over a link whose round trip is this long.
 const TOO_SLOW: Duration = LATE.saturating_mul(2);
 
@@ -163,7 +165,7 @@ impl Schedule {
     /// The time between repeats of a note that a lease hangs on. There are none unless the link is too slow for asking, and
     /// not so slow as to be full.
     pub fn repeat_gap(&self) -> Option<Duration> {
-        (self.trip > TICK && self.hold_off().is_zero()).then_some(TICK / 5)
+        (self.trip > TICK && self.hold_off().is_zero()).then_some(COPY_GAP)
     }
 
     /// How many hosts get every frame. It is two if none has time for a second try, three if the link is slow as well, and
@@ -178,7 +180,7 @@ impl Schedule {
     /// No copy of a plain frame is sent while this many packets have yet to make their round trip. A link that is long
     /// even when it is empty holds more.
     pub fn window(&self) -> usize {
-        6 + (self.full_from.saturating_sub(LATE).as_millis() / (TICK / 5).as_millis()) as usize
+        6 + (self.full_from.saturating_sub(LATE).as_millis() / (TICK / 8).as_millis()) as usize
     }
 
     /// Of each note, if the parent has only so many hosts. They make up for the paths that are lacking.

@@ -15,6 +15,7 @@ impl Child {
             self.answer = self.answer.take().and_then(keep);
             (self.called, self.repairs) = (vec![Called::NEVER; hosts.len()], RepairTokens::FULL);
             (self.hosts, self.chosen, self.callers) = (hosts, 0, Ranks::new());
+            self.copies.clear();
             self.ask_all();
         }
     }

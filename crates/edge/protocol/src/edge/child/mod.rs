@@ -16,7 +16,7 @@ use poletop_plan::NodeId;
 use smallvec::SmallVec;
 
 use super::{
-    Awaiting, Banding, Change, Channel, Header, Heard, NewsTokens, Note, Post, RepairTokens, Rhythm, TickTokens,
+    Awaiting, Banding, Change, Channel, Header, Heard, Kind, NewsTokens, Note, Post, RepairTokens, Rhythm, TickTokens,
 };
 use crate::link::Sender;
 use crate::timing::{CALL_LIFE, LACK_LIFE, LEASE, SOONEST, TICK};
@@ -108,6 +108,10 @@ pub struct Child {
     unechoed: Option<Unechoed>,
     /// The hosts whose calls have yet to be replied to.
     callers: Ranks,
+    /// The hosts that have yet to be sent their copy of the last note, as what, and when the next of them is.
+    copies: Ranks,
+    copy_kind: Kind,
+    copy_due: Instant,
     /// By rank: when each host last called. One call may be for a lost packet, but after a second it is sent a copy of each
     /// frame for a while.
     called: Vec<Called>,
@@ -158,6 +162,9 @@ impl Child {
             due: Instant::LONG_AGO,
             unechoed: None,
             callers: Ranks::new(),
+            copies: Ranks::new(),
+            copy_kind: Kind::Plain,
+            copy_due: Instant::NEVER,
             banding: Banding::default(),
             owed: Instant::NEVER,
             awaiting: Awaiting::NOTHING,
@@ -268,6 +275,7 @@ impl Child {
             .filter(|&rank| (self.is_retiring || self.called[rank].is_again) && now - self.called[rank].at < CALL_LIFE)
             .collect();
         (self.offered, self.sent, self.unechoed) = (None, None, None);
+        self.copies.clear();
         (self.banding, self.answered) = (Banding::default(), Instant::NEVER);
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::timers::Timer;
 use super::{Change, Child, Ranks, Role, Sent, Unechoed};
+use crate::edge::schedule::COPY_GAP;
 use crate::edge::{Dated, Header, Kind, Note, Post, Schedule, Span, Up};
 use crate::timing::{CALL_LIFE, LEASE, PACE, SOONEST, TICK};
 use crate::{Frame, Instant};
@@ -26,7 +27,7 @@ impl Child {
         let Some(timer) = Timer::ALL.into_iter().find(is_due) else { return false };
 
         let kind = match timer {
-            Timer::Call => Kind::Reply,
+            Timer::Call | Timer::Copy => Kind::Reply,
             _ if self.asks_in_vain() => Kind::Urgent,
             Timer::News => Kind::News,
             Timer::Echo | Timer::Alarm => Kind::Urgent,
@@ -40,6 +41,7 @@ impl Child {
                 ranks.extend(0..self.hosts.len());
             } else if !self.is_retiring {
                 ranks = self.choose_hosts(kind, &schedule, post);
+                self.put_off_copies(&mut ranks, kind, &schedule, now);
             }
             self.note_sent(&frame, kind, &schedule, now);
             ranks.iter().for_each(|&rank| self.write(rank, &frame, kind, post));
@@ -55,13 +57,23 @@ impl Child {
                 (self.is_retiring || self.called[rank].is_again) && now - self.called[rank].at < CALL_LIFE
             }));
             has_called.sort_by_key(|&rank| self.answer.as_ref().is_none_or(|answer| answer.rank != rank));
+            has_called.retain(|rank| !self.copies.contains(rank));
             let free = has_called.iter().copied().find(|rank| !ranks.contains(rank));
             for rank in has_called.into_iter().chain(before.clone()) {
-                if !ranks.contains(&rank) && (free == Some(rank) || self.repairs.take_spare(now)) {
+                if !ranks.contains(&rank)
+                    && !self.copies.contains(&rank)
+                    && (free == Some(rank) || self.repairs.take_spare(now))
+                {
                     self.write(rank, &frame, if before.contains(&rank) { kind } else { Kind::Reply }, post);
                     ranks.push(rank);
                 }
             }
+        }
+        if !self.copies.is_empty() && self.copy_due <= now {
+            let rank = self.copies.remove(0);
+            self.copy_due = now + COPY_GAP;
+            self.write(rank, &frame, self.copy_kind, post);
+            ranks.push(rank);
         }
         // The caller has paid for the reply.
         for rank in std::mem::take(&mut self.callers) {
@@ -71,6 +83,28 @@ impl Child {
             }
         }
         !ranks.is_empty()
+    }
+
+    /// A radio loses together all that it is given at once. So where a gateway's leases hang on its copies, they go one by one.
+    /// News cannot wait, and is sent at once as well.
+    fn put_off_copies(&mut self, ranks: &mut Ranks, kind: Kind, schedule: &Schedule, now: Instant) {
+        if self.role != Role::Gateway || schedule.reach() == 1 || schedule.repeat_gap().is_none() {
+            return;
+        }
+        // Those that are still waiting keep their turn.
+        self.copies.retain(|rank| ranks.first() != Some(rank));
+        for &rank in ranks.iter().skip(1) {
+            if !self.copies.contains(&rank) {
+                self.copies.push(rank);
+            }
+        }
+        self.copy_due = now + COPY_GAP;
+        if kind == Kind::News {
+            self.copy_kind = Kind::Plain;
+        } else {
+            self.copy_kind = kind;
+            ranks.truncate(1);
+        }
     }
 
     /// For the first packet. A renewal needs no token, since readings age only so fast.

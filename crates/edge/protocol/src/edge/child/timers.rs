@@ -21,11 +21,13 @@ pub(super) enum Timer {
     /// Younger readings are to be asked for, or have come.
     Awaited,
     Call,
+    /// Another host is to have the last note too.
+    Copy,
 }
 
 impl Timer {
-    pub(super) const ALL: [Timer; 7] =
-        [Timer::News, Timer::Echo, Timer::Alarm, Timer::Renewal, Timer::Move, Timer::Awaited, Timer::Call];
+    pub(super) const ALL: [Timer; 8] =
+        [Timer::News, Timer::Echo, Timer::Alarm, Timer::Renewal, Timer::Move, Timer::Awaited, Timer::Call, Timer::Copy];
 }
 
 impl Child {
@@ -99,6 +101,7 @@ impl Child {
                 (has_come || self.awaiting.is_untold() && !can_ride).then_some(affordable)
             }
             Timer::Call => (!self.callers.is_empty()).then_some(Instant::LONG_AGO),
+            Timer::Copy => (!self.copies.is_empty()).then_some(self.copy_due),
         };
         let gap =
             if self.asks_in_vain() && !matches!(timer, Timer::Call | Timer::News) { RETRY } else { Duration::ZERO };

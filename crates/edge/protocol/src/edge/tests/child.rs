@@ -1,5 +1,6 @@
 //! A gateway's end of an edge, with four stub hosts that each answer a frame with itself.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -226,10 +227,13 @@ fn a_long_link_carries_each_frame_to_every_host_and_one_that_may_be_full_is_spar
         rig.rhythm = Rhythm::at_root([(hop, Duration::ZERO)].into_iter(), None, rig.wire.now);
         (rig.wire.hop, rig.wire.full_from, rig.hosts) = (hop, full_from, [Host::Slow(hop); 4]);
         rig.run(SECOND * 3);
-        rig.run(SECOND * 10)
+        let notes = rig.run(SECOND * 10);
+        let times = BTreeSet::from_iter(rig.wire.sent.iter().map(|&(at, ..)| at));
+        assert!(full_from == LATE || times.len() == rig.wire.sent.len(), "a radio would lose two copies together");
+        notes
     });
     assert!(long.iter().all(|notes| (45..=55).contains(notes)), "{long:?}");
-    assert!(full.iter().sum::<usize>() <= 35, "{full:?}");
+    assert!(matches!(full, [..=34, ..=34, 0, 0]), "one note in 300 ms, to two hosts: {full:?}");
 }
 
 #[test]
