@@ -97,3 +97,15 @@ batches of 180 ms for 100, and skipping frames within each batch. Mirroring a ca
 | a calm gateway, B/s | 237 | 146: one frame of 75 bytes and one answer of 83 in each beat | Check-ins take 44. Extra answers take 30, nearly all on large feeders, where one lost frame splits the wave. |
 | a gateway that is busy throughout | about 1,000 | 790: five of each a second | Bands, news from twins, and a sixth answer. `busy` is calm for much of its run, and gave 510 to 770. |
 | mirrors of a busy gateway | about 620 | 150: ten bytes of values, five times, to three twins | A frame takes about 35 bytes, of which 8 name its maker's start. |
+
+A later count of a calm gateway's messages, on 100 controllers with seed 7, found 249 B/s in all. With seed 8421 and 300 it was 232. Nothing has been changed for it.
+
+| message | a second | bytes, beside 52 of headers | B/s |
+| --- | --- | --- | --- |
+| frames on the beat | 1.09 | 24 | 83 |
+| answers, of which two in three have 6 bytes of terms | 1.25 | 32 | 105 |
+| check-ins and receipts, with five controllers. Most have a longer header too. | 0.58 | 21 | 42 or more |
+| tries, calls and replies | 0.10 | 29 | 8 |
+
+The two largest feeders have a beat of about 760 ms, and the rest 1,080. An extra answer is often one that is sent 50 ms before the wave is complete. To wait for that might save 13 B/s, to send terms in every fourth answer 4,
+and to make three check-ins of four with a host one-way 23. Those are estimates, and the first and last would cost a failover some slack.
