@@ -18,3 +18,11 @@ Seed 21201083 showed the same write with twins, in 16 of 36 draws. Two controlle
 it still had their old assignment. Each allowed a fail-safe with no version.
 
 A start whose disk shows that it was left with no work now takes no host's word, and counts every device of a permit as gained. Mending only the first way left 9 of 24 draws failing. With both, none of the 36 does.
+
+## Again, with a lease still owed
+
+In seed 51301648 a gateway was killed half a second after it was left with no work, so its disk still listed a lease of revision 3. That kept its right to write a fail-safe to the device. A host with an old disk then gave it
+the assignment of revision 1, and it wrote that plan's. A gateway with no assignment now takes none that is older than a lease which it owes or has made good.
+The test is `a_gateway_that_restarts_just_after_it_is_dropped_takes_no_plan_older_than_its_last_write`. The seed itself had stopped failing, by luck, before the fix.
+
+Keeping the revision of its dismissal on the disk would cover both cases by one rule. That changes a stored format, and was not tried.

@@ -24,8 +24,12 @@ impl Gateway {
         if !self.revocations.bars(sealer) && self.are_sealed(revocations, &assignment) {
             self.learn(revocations);
         }
+        let is_newer = match &self.assignment {
+            Some(old) => old.revision < assignment.revision,
+            // A gateway that was left with no work has none on its disk.
+            None => self.devices.outputs.highest_revision() <= assignment.revision,
+        };
         // If it follows a revocation that is not known here, the host's reminder will bring a check-in, and then both.
-        let is_newer = self.assignment.as_ref().is_none_or(|old| old.revision < assignment.revision);
         if is_newer && self.revocations.admits(sealer, assignment.revision) {
             self.out.disk.change(|saved| saved.assignment = Some(sealed));
             self.take_up(assignment, ages);

@@ -98,3 +98,25 @@ fn a_gateway_that_a_change_has_dropped_asks_strained_depots_at_once_and_then_sel
     assert!(searches_within(&mut rig, 200));
     assert!(!searches_within(&mut rig, 2_000));
 }
+
+/// The hosts' old disks may be heard before the new start has made good the last one's lease, or after.
+#[test]
+fn a_gateway_that_restarts_just_after_it_is_dropped_takes_no_plan_older_than_its_last_write() {
+    for wait in [0, 4_000] {
+        let mut rig = Rig::new(Plan::new(3, [leased("limit", 1.5)]));
+        rig.answer(0, under(3, 9.0, 0));
+        (rig.keepers.revision, rig.keepers.is_assigned, rig.keepers.terms.holder_since) = (4, false, Some(0));
+        rig.hosts.iter_mut().for_each(|host| (host.plan.revision, host.is_assigned) = (4, false));
+        rig.say(0, Message::Reminder(Revision(4)));
+        rig.wait(ms(600));
+        assert!(rig.gateway.assignment().unwrap().duties.is_empty() && rig.last().source == Source::Rule);
+
+        rig.restart(rig.disk.clone());
+        rig.wait(ms(wait));
+        rig.hosts.iter_mut().for_each(|host| (host.plan.revision, host.is_assigned) = (1, true));
+        rig.say(0, rig.hosts[0].plan.message());
+        rig.wait(ms(4_000));
+        assert_eq!(rig.last().value.to_f64(), 1.5);
+        assert!(rig.writes.iter().all(|(_, write)| write.revision == Revision(3)), "{wait}: {:?}", rig.last());
+    }
+}
