@@ -215,7 +215,7 @@ fn a_gateway_whose_link_is_queueing_tries_once_more_before_its_leases_end() {
             rig.step();
         }
         let left = rig.child.answer().unwrap().frame.oldest + LEASE - rig.wire.now;
-        assert!(rig.run(left).iter().any(|&notes| notes > 0), "in phase {phase}");
+        assert!(rig.run(left).iter().filter(|&&notes| notes > 0).count() >= 2, "in phase {phase}");
     }
 }
 
