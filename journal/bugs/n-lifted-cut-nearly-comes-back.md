@@ -40,9 +40,20 @@ With the fourth row, 3,721 true reversals under `two-teams` waited a median of 5
 
 A true reversal by a new route waits for the old route, or for younger readings. In `busy`, counting its start, that was 3.0% of writes, with a median of 80 ms, where exact returns alone had been 1.1% and 13 ms.
 
+## What the first form got wrong
+
+- A refused answer waited for the end of the lease, though a plan's deadline can come first. That cost one fail-safe in `hubs_come_and_go_with_a_deploy_and_cause_no_failsafe`.
+- A twin that was behind took back a third of a change, which is allowed. That step was then guarded, and its correction waited 380 ms, so `the_slowest_failovers_take_under_a_second` took 1.07 s. Such a step is now unguarded.
+- The crowded parent got 178 frames a second, where 174 are allowed. That test [passes by luck](../slack-in-deep-trees.md), and the cause was not traced.
+
+All figures here are from before those two repairs. On real processes, the outside check's cellular day had no second cut, where it had had 11 in 13,191 releases, and `returns` had none.
+With saturated cores and deploys it had 6 in 3,665, where it had had 25 in 1,915.
+
 ## What is left
 
+- **Open.** Those six came with a new plan, at the end of a lease or probably at the plan's deadline. If no younger answer has come by then, the output takes the one that it has, in either direction. Another host's can do the same if it prolongs the lease.
+  A true return looks the same to the gateway, and the only other choice is the fail-safe, which a deploy may not cause. The test is `known_issue_a_lifted_cut_is_not_made_again_by_a_new_plan_as_its_lease_ends`.
 - Another route may still undo up to half of a change, or a change of under 1%, or give a value that goes on in the same direction.
 - If a site's own news comes in the same answer as older readings from above, those can undo a change that came from above. Only a route for each lane would tell them apart, and that is a new field.
 
-**Tests.** In `gateway/tests/rules/leases.rs`, `a_cut_that_one_host_has_lifted_is_not_made_again_by_another_on_older_readings` and the five after it.
+**Tests.** In `gateway/tests/rules/leases.rs`, `a_cut_that_one_host_has_lifted_is_not_made_again_by_another_on_older_readings` and those after it.

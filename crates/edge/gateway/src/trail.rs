@@ -37,6 +37,8 @@ struct Left {
     /// `None` for the value that an earlier start or another gateway gave it, which may have been any.
     step: Option<Step>,
     to: Step,
+    /// It took back a part of another change, on readings that may be older. To guard it would hold up its correction.
+    is_suspect: bool,
     /// When, and by what way, the answer came that replaced it.
     at: Instant,
     route: Route,
@@ -88,6 +90,13 @@ impl Route {
 }
 
 impl Left {
+    fn passed_through(&self, step: Step) -> bool {
+        let (Some(Step::Value(from)), Step::Value(to), Step::Value(value)) = (self.step, self.to, step) else {
+            return false;
+        };
+        from.min(to) < value && value < from.max(to)
+    }
+
     /// Whether the step is on the old side of the middle of this change. Other readings move meanwhile, so a return is seldom exact.
     /// A change within the calm band is noise, and has no sides.
     fn is_undone_at(&self, step: Step) -> bool {
@@ -108,10 +117,15 @@ impl Trail {
         if let Some(changed) = self.repeats(step, route, oldest) {
             return Some(Return { changed, is_exact: true });
         }
-        self.route.filter(|&last| !route.has_cause_to_leave(last))?;
-        let mut unseen = self.left.iter().filter(|left| oldest <= left.at && !route.follows(left.route));
-        let undone = unseen.rfind(|left| left.is_undone_at(step) && !left.is_undone_at(last))?;
+        let mut guarded = self.unseen(route, oldest).filter(|left| !left.is_suspect);
+        let undone = guarded.rfind(|left| left.is_undone_at(step) && !left.is_undone_at(last))?;
         Some(Return { changed: undone.at, is_exact: false })
+    }
+
+    /// The changes whose readings such an answer may lack. None counts if newer readings account for its step.
+    fn unseen(&self, route: Route, oldest: Instant) -> impl DoubleEndedIterator<Item = &Left> {
+        let has_cause = self.route.is_none_or(|last| route.has_cause_to_leave(last));
+        self.left.iter().filter(move |left| !has_cause && oldest <= left.at && !route.follows(left.route))
     }
 
     /// If some of the answer's readings were taken before the output left this, and another route made that change or any
@@ -129,7 +143,8 @@ impl Trail {
     }
 
     /// Notes where the answer takes this output. A value that ends a fail-safe also replaces the one from before that.
-    pub fn follow(&mut self, step: Step, route: Route, read_by: Instant) {
+    pub fn follow(&mut self, step: Step, route: Route, oldest: Instant, read_by: Instant) {
+        let is_suspect = self.unseen(route, oldest).next_back().is_some_and(|left| left.passed_through(step));
         self.route = Some(route);
         if self.last == Some(step) {
             return;
@@ -139,7 +154,7 @@ impl Trail {
         let left = left.map(Some).chain(self.last.is_none().then_some(None));
         let at = self.left.last().map_or(read_by, |last| read_by.max(last.at));
         self.left.retain(|left| at - left.at < LEASE);
-        self.left.extend(left.map(|left| Left { step: left, to: step, at, route }));
+        self.left.extend(left.map(|left| Left { step: left, to: step, is_suspect, at, route }));
         self.last = Some(step);
         self.last_value = self.last.filter(|&last| last != Step::Failsafe).or(self.last_value);
     }

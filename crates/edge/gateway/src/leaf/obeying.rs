@@ -190,7 +190,7 @@ impl Obedience {
                     _ => devices.outputs.obey(port, &output.kind, &command, &grant, out),
                 };
                 if let Some(step) = step.filter(|_| is_leased || version.is_some()) {
-                    devices.outputs.trail(port).follow(step, route, origin.read_by);
+                    devices.outputs.trail(port).follow(step, route, frame.oldest, origin.read_by);
                 }
                 let needed = match output.kind {
                     OutputKind::State(_) => devices.states.awaits(output),

@@ -286,6 +286,14 @@ fn a_change_of_route_above_a_site_does_not_delay_a_cut_for_that_sites_own_news()
 }
 
 #[test]
+fn a_small_step_back_by_a_host_that_is_behind_does_not_hold_up_its_correction() {
+    let mut rig = changed_by_the_second_host(set(2.9), set(1.0));
+    rig.answer(0, Answer { news: Some(52), age: ms(300), ..[set(1.1)].into() });
+    rig.answer(2, Answer { news: Some(53), age: ms(100), ..[set(0.5)].into() });
+    assert_eq!(rig.written(), [(1.1, Rule), (0.5, Rule)]);
+}
+
+#[test]
 fn noise_from_one_host_does_not_delay_a_cut_from_another() {
     let mut rig = changed_by_the_second_host(set(2.9), set(2.91));
     rig.answer(0, Answer { news: Some(52), age: ms(100), ..[set(1.0)].into() });
@@ -318,6 +326,18 @@ fn a_new_plan_whose_answer_would_undo_a_change_is_in_force_at_its_deadline_with_
     assert_eq!(rig.written(), [(2.0, Rule), (3.0, Rule)]);
     rig.wait(ms(600));
     assert_eq!(rig.written(), [(2.05, Rule)]);
+}
+
+/// No younger answer comes. A true return would look the same, and a deploy may cause no fail-safe.
+#[test]
+#[should_panic(expected = "the cut came back")]
+fn known_issue_a_lifted_cut_is_not_made_again_by_a_new_plan_as_its_lease_ends() {
+    let mut rig = long_limited_to(2.0);
+    rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+    rig.answer(0, under(1, 3.0, 0));
+    rig.answer(0, Answer { age: ms(50), ..under(2, 2.05, 0) });
+    rig.wait(LEASE);
+    assert!(!rig.written().contains(&(2.05, Rule)), "the cut came back");
 }
 
 /// On poor links its assignment can be seconds behind its neighbours'.
