@@ -37,7 +37,7 @@ pub struct Controller {
 
 impl Controller {
     /// Each way, leaving room for a failover.
-    fn usable_bytes_per_s(&self) -> f64 {
+    pub fn usable_bytes_per_s(&self) -> f64 {
         let kbit_s = self.board.kbit_s(LinkModel::STANDARD, !self.is_substation).unwrap_or(f64::INFINITY);
         kbit_s * 1000.0 / 8.0 / LINK_HEADROOM
     }
@@ -45,8 +45,12 @@ impl Controller {
     /// The ordinary traffic, in and out, that leaves its link room for a failover, and half of its CPU for rules.
     pub fn bearable_bytes_per_s(&self) -> f64 {
         // Most of it can go one way, and a program can be heavier than the ordinary.
-        let by_link = self.usable_bytes_per_s();
-        by_link.min(self.board.cores.min(1.0) / 2.0 / PACKET_CPU_S * USUAL_PACKET_BYTES)
+        self.usable_bytes_per_s().min(self.bearable_packets_per_s() * USUAL_PACKET_BYTES)
+    }
+
+    /// The same by its CPU alone.
+    pub fn bearable_packets_per_s(&self) -> f64 {
+        self.board.cores.min(1.0) / 2.0 / PACKET_CPU_S
     }
 }
 

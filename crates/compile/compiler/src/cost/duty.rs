@@ -55,6 +55,11 @@ impl Duty {
         self.counts().map(|(attachment, count)| f64::from(count) * sends_per_s(attachment, rank)).sum()
     }
 
+    /// To and from its gateways. Mirrors add many bytes to that, but few packets, since they go in batches.
+    pub fn packets_per_s(&self, rank: usize) -> f64 {
+        2.0 * self.frames_per_s(rank)
+    }
+
     /// What the host of this rank sends to each of its twins.
     pub fn mirrored_bytes_per_s(&self, rank: usize) -> f64 {
         self.frames_per_s(rank) * USUAL_MIRRORED_BYTES
@@ -64,7 +69,7 @@ impl Duty {
     pub fn bytes_per_s(&self, rank: usize) -> f64 {
         let twins = (0..HOSTS).filter(|&twin| twin != rank);
         let mirrors: f64 = twins.map(|twin| self.mirrored_bytes_per_s(twin) + self.mirrored_bytes_per_s(rank)).sum();
-        2.0 * self.frames_per_s(rank) * USUAL_PACKET_BYTES + mirrors
+        self.packets_per_s(rank) * USUAL_PACKET_BYTES + mirrors
     }
 }
 

@@ -132,12 +132,17 @@ fn duty_of(gateways: &[Gateway]) -> Duty {
 /// neighbours, and so are poles that follow each other in the file, so a sweep along the feeder seldom leaves a run.
 fn runs<'a, 'g>(gateways: &'a mut [Gateway<'g>], site_list: &SiteList) -> std::slice::Chunks<'a, Gateway<'g>> {
     let area = &site_list.areas[site_list.at(gateways[0].home).area];
-    let mut limits = Vec::from_iter(area.iter().map(|&site| site_list.at(site).bearable_bytes_per_s()));
-    limits.sort_by(|a, b| b.total_cmp(a));
-    // On a slower link, a second level costs fail-safes. That is worse than passing a budget which no board has declared.
+    let duty = duty_of(gateways);
+    let (bytes_per_s, packets_per_s) = (duty.bytes_per_s(0), duty.packets_per_s(0));
+    // On a slower link, a second level costs fail-safes. So only what a board really cannot do is a reason for one.
     let is_slow = gateways.iter().any(|gateway| gateway.attachment > Attachment::Standard);
-    let most = limits[1.min(limits.len() - 1)].min(if is_slow { f64::INFINITY } else { SITE_BYTES_PER_S });
-    let count = ((duty_of(gateways).bytes_per_s(0) / most).ceil() as usize).clamp(1, area.len());
+    let sites_needed = |&site: &Site| match site_list.at(site) {
+        host if is_slow => (bytes_per_s / host.usable_bytes_per_s()).max(packets_per_s / host.bearable_packets_per_s()),
+        host => bytes_per_s / host.bearable_bytes_per_s().min(SITE_BYTES_PER_S),
+    };
+    let mut counts = Vec::from_iter(area.iter().map(sites_needed));
+    counts.sort_by(f64::total_cmp);
+    let count = (counts[1.min(counts.len() - 1)].ceil() as usize).clamp(1, area.len());
     // They come in order of name, and this puts `b9` before `b10`.
     gateways.sort_by_key(|gateway| (gateway.home, gateway.name.len()));
     gateways.chunks(gateways.len().div_ceil(count))
