@@ -64,7 +64,8 @@ impl Ranking<'_> {
         let lacking = usize::from(so_far().all(|host| host != home)) + usize::from(so_far().all(is_like_home));
         let left_out = (rank + 1 + lacking).saturating_sub(usual.len());
         let drops_home = rank + 1 == usual.len() && so_far().all(|host| host != home);
-        let overload = (load - bearable).max(0.0) as u64;
+        // In millionths of what it can bear. A few bytes too many matter less to a substation than to a pole.
+        let overload = ((load / bearable - 1.0).max(0.0) * 1e6) as u64;
         let cannot_take_over = rank == 1 && as_first > bearable;
         let place = usual.iter().position(|&host| host == board);
         let delay_ms = controller.board.link(LinkModel::STANDARD).delay_ms as u64;
