@@ -5,7 +5,7 @@ use poletop_compiler::explain::{LinkModel, Report};
 use poletop_lakeshore::Size;
 use poletop_language::{Attachment, Grid};
 use poletop_record::Source;
-use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, Request, Roster, cells};
+use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, Request, Roster, Scenario, cells};
 
 use crate::outcome::Outcome;
 use crate::stage::{CUT, KILL, SILENCE, Stage, example, name_of, named, second_probe, seconds};
@@ -209,4 +209,36 @@ fn a_gateway_that_goes_dark_under_a_hub_costs_the_others_only_its_own_readings()
     for inverter in outcome.record.plant.writes["edition"].keys().filter(|it| !dark.contains(&&***it)) {
         assert_eq!(outcome.writes("edition", inverter).find(|it| it.value.to_f64() < buses - 1.0), None, "{inverter}");
     }
+}
+
+#[test]
+#[should_panic(expected = "failed safe")]
+fn known_issue_gateways_that_go_dark_together_under_a_hub_cost_the_others_no_failsafe() {
+    for stage in counting_buses(20.0).0.attached(Attachment::Standard).draws(12) {
+        let Stage(mut scenario) = stage;
+        let buses = Vec::from_iter(cells(&scenario.grid, "bus", ["id"]).iter().step_by(2).map(|[id]| id.to_string()));
+        for (turn, bus) in (0..60).zip(buses.iter().cycle().step_by(7)) {
+            let (buses, lasting) = (vec![bus.clone()], Some(seconds(2.5)));
+            let dark = PlantEvent::Field { buses, controllers: Vec::new(), fault: CUT, lasting };
+            scenario.add(seconds(1.0 + 0.27 * f64::from(turn)), Happening::Plant(dark));
+        }
+        let outcome = Outcome::with_nothing_to_converge(&scenario, Default::default());
+        let inverters = cells(&scenario.grid, "inverter", ["id", "bus"]);
+        let was_dark = |inverter| buses.iter().any(|bus| inverters.contains(&[inverter, bus]));
+        let bystander = outcome.failsafes().into_iter().find(|&(inverter, _)| !was_dark(inverter));
+        assert_eq!(bystander, None, "it failed safe");
+    }
+}
+
+/// With a second level it was in fail-safe for half of the time.
+#[test]
+fn a_feeder_of_two_hundred_gateways_is_served_when_every_link_is_harsh() {
+    let size = Size { controllers: 60, inverters: Some(1_400), feeders: Some(12), largest: Some(800) };
+    let grid = poletop_lakeshore::generate(size, 7).unwrap();
+    let plain = Scenario::new(grid, example("curtail"), seconds(10.0));
+    let mut scenario = Scenario { links: Conditions::HARSH, device_links: Conditions::HARSH, trace: false, ..plain };
+    scenario.declare_network();
+    let record = crate::outcome::simulate(&scenario, Default::default()).unwrap();
+    let share = record.plant.totals.failsafe_inverter_s / (1_400.0 * 10.0);
+    assert!(record.run.all_controlled && share < 0.001, "{share} of the time in fail-safe");
 }

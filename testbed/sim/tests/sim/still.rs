@@ -78,6 +78,19 @@ fn a_link_that_has_been_filled_empties_again() {
 }
 
 #[test]
+#[should_panic(expected = "times the usual")]
+fn known_issue_traffic_is_back_to_usual_two_seconds_after_narrow_links_have_healed() {
+    for seed in 1..=8 {
+        let change = ConditionsChange { pole_kbit_s: Some(8.0), delay_ms: Some(500.0), ..Default::default() };
+        let stage = with_links_to_gateways(lakeshore(24.0, seed), 12.0, change, &[], 6.0);
+        let report = Report::new(&simulate(&stage), Default::default(), Default::default());
+        let from = |second: usize| report.controller.packets_by_second[second..][..2].iter().map(|&it| it as f64).sum();
+        let (before, after): (f64, f64) = (from(9), from(20));
+        assert!(after < 1.5 * before, "draw {seed}: {:.1} times the usual", after / before);
+    }
+}
+
+#[test]
 fn a_start_on_narrow_links_converges_in_time() {
     for seed in 1..=100 {
         let mut stage = lakeshore(8.0, seed);
