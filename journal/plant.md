@@ -75,7 +75,7 @@ those that a later model would add, or that the model in force had moved away. T
 seed 83030) shows it in simulation: of 88 late episodes, 57 awaited an inverter not yet added and 31 one that had been moved. The same fault
 hid things too. A moved inverter was not awaited by its new feeder, and a removed one sat at its fail-safe, so that its feeder started no more episodes.
 
-Episodes now [follow the model](../docs/plant.md#when-the-grid-model-changes), and so does the choice of which are fault-hit.
+Episodes now [follow the model](../benches/method.md#when-the-grid-model-changes), and so does the choice of which are fault-hit.
 
 | `changes` | episodes | over 1 s | unanswered | slowest | inverters not awaited |
 | --- | --- | --- | --- | --- | --- |
@@ -90,4 +90,4 @@ The two simulations have the same writes, byte for byte, and all 643 episodes ar
 **The other three, by the checks' account, were within the noise. They stay late.** Their records were not examined, and simulations of the same three scenarios have no late episode.
 With `noise_kw` doubled to 0.02, `storm` has three, one of them on f311 like the real run's. Each began in the last half second before the freeze.
 On f311 an inverter giving 1.050 kW read 1.085 and then 1.094, and the freeze repeated that. Its limits of 1.061, after 44 ms, and 1.071
-cut nothing. The benchmark asks for a limit below the output, so the figures stand. The report now says how many late episodes are [of this kind](../docs/plant.md#curtailments-within-the-noise).
+cut nothing. The benchmark asks for a limit below the output, so the figures stand. The report now says how many late episodes are [of this kind](../benches/method.md#curtailments-within-the-noise).

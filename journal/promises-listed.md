@@ -90,7 +90,7 @@ always holds: [the known issues](../README.md#known-issues) say where it does no
 | P51 | A revoked controller is shut out for good, and its standbys host its site. | threat-model.md | Leave it running. No later write names it as `host`. | `run` basic |
 | P52 | A revoked gateway is shut out for good: its readings count as missing. | threat-model.md, gateway.md | Leave it running. Its feeder must fail safe. | `run` basic |
 | P53 | Every link is authenticated and encrypted. A stranger can only drop, delay and repeat. | threat-model.md | Replay and alter packets. Call with no certificate, or another authority's. | `run` slow; `rest` strangers |
-| P54 | A stolen pole sways only the sites that it may host. Nothing that a thief sealed outlives its revocation. | threat-model.md | Needs a hostile peer. | `poletop/tests/sunspec/thief.rs`, and [the threat model's tests](../docs/threat-model.md#tests) |
+| P54 | A stolen pole sways only the sites that it may host. Nothing that a thief sealed outlives its revocation. | threat-model.md | Needs a hostile peer. | `poletop/tests/sunspec/thief.rs`, and [the threat model's tests](../testbed/checks/threats.md#tests) |
 
 ## Inspecting, history and alarms
 

@@ -1,6 +1,6 @@
 # Searching the new core
 
-The gateways, hedging and bands had run one healthy scenario. The old fault tests and a wider [search](../docs/fault-search.md) were turned on them.
+The gateways, hedging and bands had run one healthy scenario. The old fault tests and a wider [search](../testbed/search/README.md) were turned on them.
 All timings were taken on a busy machine.
 
 ## The result is a miss
