@@ -143,3 +143,11 @@ Then one machine was cut off from the other controllers for 5 s.
 
 Healthy reactions took 3 / 62 / 118 ms (4,895), and fault-hit ones 30 / 222 / 507 (305). There was no fail-safe. All 159 facts were saved, the slowest in 3.7 s. No promise was broken in 38,000 cases of convergence,
 4.0 million writes and 7.0 million cuts.
+
+## Twins, with power cuts and slow disks
+
+**Question.** On one machine a killed process keeps its page cache, every sync is quick, and all packets cross one relay. Twins, activation and overrides all rest on what is synced and on what is overheard.
+Do the promises hold when a machine's unsynced writes are dropped, when a keeper's sync takes half a second, and when real packets are lost? And a deploy to every gateway at once fills all 32 cores, so that run is void.
+Is a stop amid one quick when the boards have cores of their own?
+
+Five machines for controllers are the fewest that put each keeper and each of a site's four hosts on its own. Two more have the plant.

@@ -6,7 +6,7 @@
 /// Seeds from here on also have faults in the field, and programs of every kind.
 const FIRST_IN_THE_FIELD: u64 = 2_000_000;
 
-/// Seeds from here on also draw what the earlier ones avoid. `docs/fault-search.md` lists it.
+/// Seeds from here on also draw what the earlier ones avoid. The README lists it.
 const FIRST_THAT_SPARES_NOTHING: u64 = 20_000_000;
 
 /// Seeds from here on also have gateways that stay out of service through deploys and facts.

@@ -1,4 +1,4 @@
-//! Times reactions, as `docs/plant.md` defines them.
+//! Times reactions, as `benches/method.md` defines them.
 //!
 //! The wires never change, but controllers know only the grid model. So a feeder here is the model's: its buses and
 //! inverters may be wired to others.
