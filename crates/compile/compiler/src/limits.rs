@@ -77,8 +77,9 @@ fn of_step(circuit: &Circuit, step: &Step, cells: &[Known], most_rows: &[u32]) -
         return UNKNOWN;
     }
     let is_grouped = folds.iter().any(|fold| fold.is_group());
-    let most: i64 = all.iter().map(|terms| i64::from(terms.most)).sum();
     let least = all.iter().filter(|terms| terms.is_certain && !is_grouped).count().max(1) as i64;
+    // No interval is empty, even that of a cell which can have no row.
+    let most = all.iter().map(|terms| i64::from(terms.most)).sum::<i64>().max(least);
     let mut columns = SmallVec::new();
     for (at, &fold) in folds.iter().enumerate() {
         let each = hull(all.iter().filter(|terms| terms.most > 0).map(|terms| terms.head[at]));
