@@ -52,6 +52,17 @@ Nothing here has been tuned. This is the leader's profile, on six shared cores:
 | Ordering hosts, mostly on one core | 2 | `ranks.rs` weighs every board of the area for each rank, though a usual host with no drawback always wins. |
 | Sealing | 2.5 | |
 
+A later profile of the planner alone, at 380,000 inverters on four very busy cores, agrees. **None of these steps has been built.** It was one run of
+`cargo run --release --example compile_time -- benches/keepers/program.rules 24000`, without LTO, and includes the small changes. That now also times a new program, and prints a digest that no tuning may change.
+
+| | share | what might be done |
+| --- | --- | --- |
+| `Placer::best`, with `route` and `arrange` | 28% of the work on all cores | Remember the cost of each set of choices, and of each placement. |
+| `Duty::bytes_per_s`, for `ranks.rs` and `seats/` | 21% of the work on one core | Work it out once for each rank, and stop at the first board with no drawback. |
+| Deflating slices | 6% of the work on all cores | |
+
+By reading, a first deploy also sends its whole grid for a preview that is always empty.
+
 ## Under faults
 
 A client saves facts throughout. In each run every one of those was in the history afterwards, no permit's number fell, and no device had two writers.
