@@ -55,11 +55,31 @@ In the last case above that gave 3.2% in fail-safe, against 2.5%, as means of 8 
 ## Values that outlasted their lease
 
 Five seeds held a value 10 to 184 ms too long, each after a controller's clock had stood still. In four, a datagram to it was then held up for longer than the pause, which is [the known limit](bugs/n-clock-that-stands-still.md):
-by a slow link (31201124, 21205214, 41202220), or in a slow board's own queue (70000026). Seed 31201476 has the same faults, and was not traced. Nor was 41200041, a sixth.
+by a slow link (31201124, 21205214, 41202220), or in a slow board's own queue (70000026). Seed 31201476 was [a bug](bugs/n-clock-that-stands-still.md), and 41200041 is that limit again.
 One of the simulator's tests was once 6 ms over, and did not fail again in 880 draws. On harsh links the longest delay equals the quickest round trip, so any queue would put it within that limit.
+
+## The last omissions
+
+Six seeds still lacked an optional reading. We printed every message with its true time, and found two causes. The judge was not changed.
+
+**An idle gateway knew only one controller** (21200318, 41202578, 31300570, 31301115). Its contacts were its own controller and its area's depots, and those were one board.
+That was out as a deploy first needed the gateway. Its hosts had no session to call it on, and gave it up. Such a gateway now has the rest of its area as contacts, as in an area with no depot.
+
+**A gateway believed one host that was cut off** (21300958, 51300408). Its other hosts had answered in full within about a second, and were only late, amid a deploy.
+
+| an answer that lacks a site may change an output | result |
+| --- | --- |
+| when the lease ends, as before | Both seeds fail. |
+| once the host that last reached the site agrees, or has been silent for a lease | The fourth draw of 51300408 fails. We took it that the host that was cut off had also been that one. This form was not kept in a commit. |
+| **once two hosts agree, or a lease after any answer last reached the site** | All 24 draws pass. |
+
+Until then it can only confirm the last value, or give the fail-safe. So a real partition can cost such an output a moment's fail-safe, if the second host is slow to agree. We did not measure how often.
+Every host is asked meanwhile, but only if some value hangs on it. When every child asked, `whichever_area_is_cut_off_no_inverter_of_another_fails_safe` failed, though that test also fails by luck.
 
 ## Open
 
 - If no twin has an answer for a whole lease, a gateway takes the short one of a host that is cut off (one draw in five of seed 31201648).
-- A radio that fades for 600 ms is rightly given up. The judge still calls that an omission if one packet got through, even one for another plan (seed 41200288).
+- A site's two hosts can both have their word from one root that is cut off. Only gateways ask for a second.
+- A gateway whose contacts are all out, or have no slice of it, still hears of its first work late, and is given up meanwhile.
+- A radio that fades for 600 ms is rightly given up. The judge still calls that an omission if one packet got through, even one for another plan (seed 41200288, which no longer shows it in its own draw).
 - A cut of 0.7 s that begins just as a calm gateway's frame is due gives that gateway up for a moment. Its reading is then 1.57 s old, as the language allows.

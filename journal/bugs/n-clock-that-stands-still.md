@@ -62,6 +62,13 @@ With all of a gateway's hosts paused with it for 1 s, no reply shows the loss, a
 A node measures its own lost time against what it earlier knew of a peer's clock. That peer had lost time since, which hid as much of the node's loss once the pair that showed it was forgotten.
 Every earlier pair now falls when the floor does. It costs nothing, and the test is `time_that_a_peer_has_lost_hides_none_that_we_lose_afterwards`. The first case then passed 26 tries of 26.
 
+**New sessions, and a floor that fell.** We matched each datagram's date with the true time of its sending, which shows at once who was misled. In the seeds 21300350 and 71300495 a controller was paused within 2 s of its start.
+A peer that had not been known for a lease showed no rise, so there were no witnesses. A rise now counts from when the peer was met. In 31201476 a gateway's datagram showed the loss, and its next, which was slower,
+contradicted that, as if the gateway had lost time. The floor fell back, and an old datagram then looked young. What such a fall undoes is now taken off that peer's dates, until its lag clears it.
+The tests are `a_datagram_that_is_held_up_looks_no_younger_once_two_other_peers_have_shown_a_loss_of_time` and `a_loss_that_a_peer_has_shown_stands_though_its_next_datagram_is_slower`.
+
+Two others are the limit below. In draw 25 of 41200041, a pause of 88 ms and datagrams that took 135 and 495 ms stretched a lease by 33 ms. In 51302377, a pause of 140 ms and datagrams that took 0.7 to 2.6 s stretched one by 103 ms.
+
 **Open.** Three cases have no fix, since all that the node can see is the same as in a run with no pause. A gateway that was paused with its host can write from an old reading until some datagram from another board has come:
 `known_issue_a_gateway_that_is_paused_with_its_host_writes_from_no_older_reading`. A gateway that hears no host after its pause lets its leases run on, for 2 s at most:
 `known_issue_a_gateway_whose_clock_has_stood_still_and_that_hears_no_host_ends_its_leases`. The equipment's own timer has ended them meanwhile, but the driver puts the value back.
