@@ -67,6 +67,9 @@ A peer that had not been known for a lease showed no rise, so there were no witn
 contradicted that, as if the gateway had lost time. The floor fell back, and an old datagram then looked young. What such a fall undoes is now taken off that peer's dates, until its lag clears it.
 The tests are `a_datagram_that_is_held_up_looks_no_younger_once_two_other_peers_have_shown_a_loss_of_time` and `a_loss_that_a_peer_has_shown_stands_though_its_next_datagram_is_slower`.
 
+In draw 5 of 31203245 a controller was paused for 3.5 s, and 2 s later for 0.35 s. A smaller allowance did not renew a greater one, so the word that cleared the first cleared both. That is our reading of the trace,
+since the draw had stopped failing before the fix. The test is `a_loss_is_not_cleared_by_the_word_that_clears_a_greater_one_before_it`.
+
 Two others are the limit below. In draw 25 of 41200041, a pause of 88 ms and datagrams that took 135 and 495 ms stretched a lease by 33 ms. In 51302377, a pause of 140 ms and datagrams that took 0.7 to 2.6 s stretched one by 103 ms.
 
 **Open.** Three cases have no fix, since all that the node can see is the same as in a run with no pause. A gateway that was paused with its host can write from an old reading until some datagram from another board has come:
