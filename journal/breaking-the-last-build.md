@@ -11,6 +11,8 @@ stops and schedules throughout every episode, so each old fault meets them under
 Forty controllers bring about 100 gateways and 700 devices, each node a process. Runs had four cores, of which the hypervisor took up to a fifth.
 **Until 0d0cfcaa two or three runs shared those,** and some saturated them.
 
+`--doctor` caught a lie in each new row. It missed one for P83 on a record with no deploy, and caught it on another that had some.
+
 ## The finds
 
 | | what happened | shown by | now |
@@ -20,7 +22,7 @@ Forty controllers bring about 100 gateways and 700 devices, each node a process.
 | 3 | DNP3 noted no event while a master was disconnected, so it saw only the last value. | `saving_tls` | Fixed, and played again. |
 | 4 | A gateway that got its new key after a forced `retire` took no assignment or schedule for 14 s. Its feeder failed safe, and it computed from rows that had been replaced. | `old_keys_stay`, 2 runs of 2 | Fixed, and played again. |
 | 5 | A stop that was passed on with no leader, lifted, and then repeated by its id stopped nothing, as is right. But the history ended with it. | `override_unsaved` | 8d7cace9 answers it. |
-| 6 | With the first cure for [the cut that is made again](breaking-twins.md#the-finds), a late plan could still make it, on saturated cores. | Seed 3104 | Fixed by 1db82fae. |
+| 6 | With the first cure for [the cut that is made again](breaking-twins.md#the-finds), a late plan could still make it, on saturated cores. | Seed 3104 | **Rarer, but open:** after 1db82fae three runs had 1, 1 and 12, amid deploys on cores that reached 100%. |
 
 ## The runs
 
@@ -49,6 +51,11 @@ Links are direct unless stated. All but `basic` and seeds 3104 and 4516 had `--d
 | 0d0cfcaa | `keys`, 4527 | 40 | 35 of 23,706 | |
 | | `program_deploys,healthy,three_percent_reboot,buses_go_abroad`, 4528 | 40 | 75 of 15,780 | Amid deploys and facts under a grid-wide total, 33 outputs failed safe, and 20 leases were renewed late. |
 | | `healthy,storm,partitions,keys_rotate`, 4529 | 64 | 0 | |
+| 7961f2ca | `partitions,program_deploys`, 3104 | 18 | 0 | |
+| | 4528 again | 40 | 1 of 19,130 | In 12 s of deploys, 281 outputs failed safe, 263 lapses or renewals were late, two cuts took up to 1.34 s, and 8 schedules took over 5 s. |
+| | `keys`, 4527 | 40 | 1 of 25,996 | In chaos, 77 lapses or renewals were late. |
+| | `day`, 4533; `upgraded`, 4535 | 40 | 0 | |
+| | `absent,moves_in_chaos,chaos`, 4538, on shared cores that were 98% busy | 18 | 12 of 3,872 | 473 lapses or renewals were late, and one change. A paused gateway woke and stopped cleanly, though the rig had sent no signal. That is unexplained. |
 
 ## Wrong guesses of the tester
 
@@ -57,6 +64,7 @@ The judge was wrong in these ways, and was corrected. The table leaves those cas
 - It did not know that `watch` has the source `override`, that keepers log a stop "as found in the field", or that a retirement signs revocations again.
 - It took an override's answer for its revision (find 1). It now wants the override's own line in the history, later than every change that was known before it was sent.
 - It wanted a `retire` that is stopped by an old key to exit with 1. With an `--id` that is 3, since an earlier try may have been saved. It must now be absent from the history.
+- It dated a stop that had waited for a leader from its last try, and not its first.
 - A stop acted on some inverters just before a deploy removed them, and was numbered after it. The judge called that unasked.
 - With the readings still, an inverter that moved to another feeder and back seemed to return to an older stamp. Stamps are now compared within one feeder.
 
