@@ -57,6 +57,22 @@ Links are direct unless stated. All but `basic` and seeds 3104 and 4516 had `--d
 | | `day`, 4533; `upgraded`, 4535 | 40 | 0 | |
 | | `absent,moves_in_chaos,chaos`, 4538, on shared cores that were 98% busy | 18 | 12 of 3,872 | 473 lapses or renewals were late, and one change. A paused gateway woke and stopped cleanly, though the rig had sent no signal. That is unexplained. |
 
+## The last build, 6cb44e20
+
+**By the tester's mistake the first three ran side by side,** and saturated their four cores. The others ran side by side on eight shared ones. None was void by the judge's rule, and there was no time to repeat any.
+
+| schedule, seed | controllers | leased writes | what broke |
+| --- | --- | --- | --- |
+| `keys`, 4539 | 40 | 1,172,004 | As three keys were retired, 371 outputs failed safe (P89). Twenty renewals and 20 lapses were about 0.34 s late (P9, P10). |
+| `day`, 4541 | 40 | 746,414 | Nothing. The slowest cut took 0.77 s. |
+| `healthy,three_percent_reboot,storm,partitions,program_deploys`, 4545 | 64 | 1,328,276 | Ten outputs failed safe as poles rebooted (P19), and six amid deploys (P37). |
+| `upgraded` from ca7f9eb1, 4543 | 40 | 860,225 | Nothing. |
+| `partitions,program_deploys`, 3104 | 18 | 77,878 | Nothing. |
+| `tour`, 4547 | 15 | 268,201 | Nothing. |
+
+P1 to P4 held in all six, with no re-cut in 96,897 releases. But the seeds that still had re-cuts on 7961f2ca were not played, so find 6 stays open.
+`keys` had cost no fail-safe on the two builds before, when it had the cores almost to itself. So load is the likely cause here, which is not shown.
+
 ## Wrong guesses of the tester
 
 The judge was wrong in these ways, and was corrected. The table leaves those cases out.
