@@ -69,8 +69,14 @@ impl Keeper {
     }
 
     /// A keeper that pledged and then restarted has used up this era's number, and can pledge only to a later one.
+    /// If its disk has forgotten that, it pledges again, but as an incarnation that cannot confirm its first pledge.
     fn has_lost_a_pledge(&self) -> bool {
-        self.reports().any(|(_, report)| report.standing.is_free() && report.promised >= self.promised)
+        self.reports().any(|(keeper, report)| {
+            let first = self.founding.as_ref().and_then(|founding| founding.pledges.get(&keeper));
+            let has_pledged_twice = report.standing == (Standing::Pledged { founder: self.incarnation() })
+                && first.is_some_and(|first| first.incarnation != report.incarnation);
+            has_pledged_twice || report.standing.is_free() && report.promised >= self.promised
+        })
     }
 
     /// Whether this founder has heard enough to know that it cannot succeed. Those pledged to it wait until it gives up.
