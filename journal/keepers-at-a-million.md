@@ -12,7 +12,7 @@ That change alone took the time from saving to the depots from 36 s to 6 or 7.
 Delivery before activation replaced that rule with one that goes by the depots' silence, and contacts are now found by id. The two were not measured apart. The inspector had the same fallback, and now calls at most 2,500 controllers itself.
 
 **A historian cost a leader.** The thread that runs Raft passed a thousand errands to the control thread through a queue of 64, and waited for a lock that is held while a plan is packed. It stood still for up to 2.5 s. Errands now go by a queue of their own.
-The historian was not run at a million again, and no test covers this.
+The queue and the lock each have a test, in the daemon's `keeper.rs` and the service's `process.rs`.
 
 ## The curves
 
@@ -37,7 +37,7 @@ Single runs on an idle machine with 32 cores, four for each keeper. Times are in
 | changes of leader | 0 | 0 | 0 | 0 | 0 | |
 | a keeper's memory, GB | 8 | | 1.6 | 4.2 | 7.7 | |
 
-An envelope for every inverter took 9.5 and 11.7 s at a million, and a stop amid other saves was at the depots in 0.55. The run ended before a day's envelopes did. The fact that took 2 s was not traced: that is how long a change waits for confirmation.
+An envelope for every inverter took 9.5 and 11.7 s at a million, and a stop amid other saves was at the depots in 0.55. The run ended before a day's envelopes did. The fact that took 2 s is [traced below](#traced-later).
 Before the sums, `status` took 6.3 s at a million, and the console's grid 9.2 s at 380,000. **The historian misses by far:** at a million, on six busy cores, it had stored no minute after 90 s.
 
 ## Where a new program's time goes
@@ -74,6 +74,23 @@ A client saves facts throughout. In each run every one of those was in the histo
 | after moving 2,200 devices: all have let go | 5.1 | 13 |
 
 At a million, both blackouts and the deploy saw one more change of leader than the kill. The deploy was run before the last two fixes above, but the second blackout after them, and that is not traced.
+
+## Traced later
+
+**Only one keeper had its reserved buffer.** Once the log said who leads, and when the control thread is late, a run at 380,000 on starved cores lost its leader twice, each time as the depots began to call, and before any kill.
+We had suspected the new leader's publication, and then the disk. But no thread was late, and the keeper's was idle. The first reserved socket stopped sharing its port, so the other three could not bind, which was logged only for debugging.
+Its test had one peer, and now has four. In the one run since, on quieter cores, no leader stepped down. Nor did one in a run there without the fix.
+
+**A second cause is open.** In the run with the fix, two keepers won elections 54 ms apart after the kill, and the first gave way 0.6 s later. Every fact was kept. Our guess is that `hasten_election` has the favourite stand though another has just won,
+and that voters who have yet to hear the winner let it. That was not tested.
+
+**The slow fact was the benchmark's.** A change begins once two hosts have confirmed it, or at its deadline, which was then 2 s and is now 1.5. The benchmark had no poles, and 4 of Lakeshore's 521 sites with gateways have only one depot as a host.
+A fact on each of those took 1.54 to 1.56 s, and with a pole that confirms, 0.05 to 0.09. We did not check that the fact in the table was on such a site.
+
+The historian has [its own entry](history-at-a-million.md).
+
+**Where permits and a first look go,** which was not acted on. In a blackout at 380,000, about 8 of 14 s passed before the leader began on the permits, while the keepers wrote their whole ledgers. Its own thread then took 2.6 CPU-seconds.
+Two fifths of that seem to be look-ups in the directory and the roster, which an index by the top bits of an id would shorten.
 
 ## At ten million, on paper
 

@@ -63,4 +63,4 @@ pieces, so the inspector now runs the reference on the pieces that a question's 
 
 - A site with any missing reading is never well. On a grid where most buses have no meter, nothing would be summed.
 - A program's own `alarm` views are evaluated on every reading behind them.
-- The historian keeps its own copy of the whole grid, which takes 38 s of one core at a million and is made again for each revision. Explaining a minute takes 19 s more. It needs the pieces too.
+- The historian needed the pieces too, and [later got them](history-at-a-million.md).

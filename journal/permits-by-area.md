@@ -64,6 +64,16 @@ Their handshakes alone are 59 s of each keeper's budget. This is worked out, and
 The last was built, with its tests, in commit `7376fcc7`, and is not in use. It adds no field and no duration. It changes the timing of any slow start, and with it seed 32 had a needless lapse and two tests of known issues passed.
 We did not find out whether it caused those.
 
+A second try, in commit `a2463b7e`, mends what the first got wrong. A turn ends as soon as the leader answers. A depot counts a gateway as heard for 7 s, since a strained one asks only every 2.5 s, which would have let every pole through.
+
+| | result |
+| --- | --- |
+| Refer to the depot that was last heard, and wait 2 s | Of 360 simulated tests that finished, two failed. With its depots just dead, a gateway with an empty disk found its hosts too late. Seed 50000009 converged 1.7 s late. |
+| Refer to every depot, and wait a round trip and 300 ms | The first passed, and the seed was 0.26 s late. On 30 other draws of its harsh links it failed once, and never without referrals. |
+| The same, but not in an area that has a keeper, whose poles are few | Both passed. The other simulated tests were not run again. |
+
+The last row passes that seed by leaving its areas as they were. So in other areas referrals may still slow a start on harsh links, and small simulated grids seldom try them.
+
 ## At ten million, on paper
 
 | what | there | |
