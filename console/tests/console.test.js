@@ -256,6 +256,7 @@ test("a shadow shows how it would differ, and is not in force", async () => {
   await photograph(page, "program");
   await confirm("Promote");
   await seeInForce("lower.rules");
+  await panel("Program in force").waitFor();
   await panel("Shadow").waitFor({ state: "detached" });
 });
 
