@@ -29,6 +29,8 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Hosts and mirrors](mirrors.md) | Yes |
 | [The gate between the two edges](the-gate.md) | Yes |
 | [When a child is given up](giving-up.md) | Yes |
+| [A long link is not a full one](long-links.md) | Yes |
+| [Why a harsh grid was in fail-safe](harsh-field.md) | Yes |
 | [Slack in deep trees](slack-in-deep-trees.md) | Yes |
 | [Failover with no owner](hedging.md) | No: see [twins](twins.md) |
 | [Making hedging cheap to start and to stop](cheap-hedging.md) | No: see [twins](twins.md) |
@@ -117,6 +119,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Inspection when nobody holds a site](asking-gateways.md) | In part: see [looking-by-exception](looking-by-exception.md) |
 | [Looking inside a running cluster](inspecting.md) | In part: see [asking-gateways](asking-gateways.md) |
 | [History: summed at the gateway, explained afterwards](history.md) | Yes |
+| [History at a million](history-at-a-million.md) | Yes |
 | [Alarms live in the historian](alarms.md) | Yes |
 | [SCADA](scada.md) | Yes |
 | [How a browser logs in](console-login.md) | Yes |
@@ -126,6 +129,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | entry | does it stand? |
 | --- | --- |
 | [Enrolling boards and rotating keys](keys.md) | Yes |
+| [What must outlast a restore is signed again by a key that counts](rotation-and-restores.md) | Yes |
 | [Letting a later build add a field](added-fields.md) | Yes |
 | [Packages](packages.md) | Yes |
 | [ARM boards, under QEMU](arm.md) | Yes |
@@ -135,10 +139,12 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | entry | does it stand? |
 | --- | --- |
 | [Breaking twins](breaking-twins.md) | A record |
+| [Breaking the last build](breaking-the-last-build.md) | A record |
 | [The checks: believe the plant, and make the traces prove themselves](checks.md) | Yes |
 | [Judging values that lack an optional reading](judging-omissions.md) | Yes |
 | [The simulator](simulator.md) | Yes |
 | [The simulator at scale](simulator-at-scale.md) | Yes |
+| [The simulator's cost, with twins](simulator-with-twins.md) | Yes |
 | [Random programs that exercise something](random-programs.md) | Yes |
 | [The fault search, and what it found](fault-search.md) | Yes |
 | [Searching the new core](searching-the-new-core.md) | A record |

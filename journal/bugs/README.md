@@ -204,7 +204,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A large gateway on a narrow link was never recorded, and was reported dead](n-large-gateway-on-a-narrow-link.md) **Partly open.**
 - [A large gateway on a slow link was shown as silent](n-large-gateway-shown-in-failsafe.md)
 - [A device's last fail-safe was given up within a second](n-last-failsafe-given-up-too-soon.md)
-- [Eight seeds in 20,000 converge late on links that are not harsh](n-late-on-good-links.md) **Open.**
+- [Eight seeds in 20,000 converge late on links that are not harsh](n-late-on-good-links.md)
 - [A device left its fail-safe for 15 ms](n-lease-that-is-all-but-over.md)
 - [With gateways over 400 ms there and back, a dead pole caused fail-safes](n-long-links-defeat-failover.md) *Its known issue is a plain test since twins and activation.*
 - [After a restore, the backup's facts were shown as in force](n-lost-facts-shown-as-in-force.md)
@@ -294,4 +294,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [D1 to D6 and D9: ordinary inverters, meters and masters were refused](d-ordinary-equipment.md)
 - [A change took 9 s to pass an area's dead depots](n-change-waits-for-dead-depots.md)
 - [A gateway's frames were filed under a start that had died](n-frames-of-a-dead-start.md)
-- [A cut that one host has lifted is made again by another](n-lifted-cut-nearly-comes-back.md) **Open.**
+- [A cut that one host had lifted was made again by another](n-lifted-cut-nearly-comes-back.md) **Partly open.**
+- [An output that had just been declared `hold` was sent its standing value again](n-a-command-twice-after-a-deploy.md)
+- [A saved change was not in force in 5 s](n-change-in-force-late.md)
+- [A founder waited up to 9 s for a pledge that an old disk had forgotten](n-founder-waits-for-a-forgotten-pledge.md)
