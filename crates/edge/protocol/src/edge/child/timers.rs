@@ -96,12 +96,9 @@ impl Child {
                 // While values move, a frame that is only nearly young enough goes within a tick anyway.
                 let is_busy =
                     self.role == Role::Aggregator && self.sent_at() == self.moved && self.due - self.moved <= SOONEST;
-                let is_young_enough = has_come && self.awaited() <= frame.oldest;
-                let has_come = is_young_enough || has_come && !is_busy;
+                let has_come = has_come && (!is_busy || self.awaited() <= frame.oldest);
                 let can_ride = self.role == Role::Aggregator && self.awaiting.can_ride(self.sent.as_ref()?.oldest);
-                // An aggregator's frame gets younger child by child, and only the last step is worth a repair's token.
-                let time = if self.role == Role::Gateway || is_young_enough { affordable } else { free };
-                (has_come || self.awaiting.is_untold() && !can_ride).then_some(time)
+                (has_come || self.awaiting.is_untold() && !can_ride).then_some(affordable)
             }
             Timer::Call => (!self.callers.is_empty()).then_some(Instant::LONG_AGO),
             Timer::Copy => (!self.copies.is_empty()).then_some(self.copy_due),
