@@ -251,3 +251,18 @@ fn the_history_says_that_a_stop_from_the_field_has_no_effect_if_it_is_repeated_a
     cluster.run_for(seconds(1));
     assert!(cluster.overrides().is_empty() && cluster.history().pop().unwrap().starts_with("WITHOUT EFFECT"));
 }
+
+/// The first leader passes it on before it is saved, and the next refuses the same request.
+#[test]
+#[should_panic(expected = "it was refused, and has gone out")]
+fn known_issue_an_override_that_the_next_leader_refuses_has_not_gone_out() {
+    let mut cluster = Cluster::of(3);
+    let first = cluster.settle(3);
+    cluster.isolate(&[first]);
+    cluster.send_to(first, "<a>", Some(tag("wo-12", "feeder/f1")));
+    cluster.run_for(seconds(10));
+    let gone_out = cluster.directives();
+    cluster.save(tag("wo-12", "feeder/f2"));
+    assert!(matches!(cluster.try_as("<a>", &tag("wo-12", "feeder/f1")), Some(Answer::Refused { .. })));
+    assert!(gone_out.is_empty(), "it was refused, and has gone out");
+}
