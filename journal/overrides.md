@@ -45,6 +45,8 @@ The only timed real run had 50 controllers on two cores of a busy machine. It wa
 - **Seed 70000005 confirmed an override that was not in force.** A gateway with an old disk had written it with no version, and equipment may ignore that. Only a numbered write confirms now.
 - **A lift wrote the newest value under an earlier answer's lease.** Within the bounds both answers had given the same value, so the longer lease had stood. It was 2 ms too long in
   the benchmark, and can be far more. Two hundred seeds had missed it.
+- **In seed 71301337 a refused override took effect.** A leader passed each override on before it was saved. If that leader was cut off, the next could refuse the same request, for another program or a namesake.
+  Now only a stop goes out unsaved. Any other override waits for one round of the log, and so for any entry that is ahead of it.
 - A restarted gateway's fail-safe raised a limit that an override had lowered. Before its permit it now raises no limit that it can read.
 
 Of the first 200 seeds with overrides, 15 failed. One was a mistake of the judge, since mended. Eleven are relapses on harsh links, and three (26, 52 and 145) fail before any override is given.

@@ -163,10 +163,9 @@ impl Keeper {
         true
     }
 
-    /// It goes out at once, since the log may be busy with someone's upload. If the entry is lost, the next leader adopts it.
+    /// Only a stop goes out before it is saved. If the entry of any other is lost, the next leader may refuse its request.
     fn log_new(&mut self, ticket: Ticket, request: &Request, pieces: Pieces, as_of: Revision) {
         let subject = request.subject();
-        pieces.iter().for_each(|piece| self.pass_on_unsaved(subject, piece.clone()));
         let ends = request.lifetime().map(|lifetime| self.clock.time.saturating_add(lifetime));
         let saved =
             SavedOverride { terms: terms_of(&pieces), since_unix_s: self.clock.wall.as_secs(), ends, pieces, as_of };

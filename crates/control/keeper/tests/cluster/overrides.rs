@@ -252,10 +252,8 @@ fn the_history_says_that_a_stop_from_the_field_has_no_effect_if_it_is_repeated_a
     assert!(cluster.overrides().is_empty() && cluster.history().pop().unwrap().starts_with("WITHOUT EFFECT"));
 }
 
-/// The first leader passes it on before it is saved, and the next refuses the same request.
 #[test]
-#[should_panic(expected = "it was refused, and has gone out")]
-fn known_issue_an_override_that_the_next_leader_refuses_has_not_gone_out() {
+fn an_override_that_the_next_leader_refuses_has_not_gone_out() {
     let mut cluster = Cluster::of(3);
     let first = cluster.settle(3);
     cluster.isolate(&[first]);
