@@ -13,7 +13,7 @@ mod running;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use obeying::Moved;
+pub use obeying::Moved;
 use poletop_part::Received;
 use poletop_plan::{Assignment, Contact, Duty, NodeId, Revision};
 use poletop_protocol::edge::{Child, Heard, Post, Role, Stranger};
@@ -190,11 +190,19 @@ impl Leaf {
     }
 
     /// At the deadline, takes each of its outputs off older plans.
-    pub fn roll_out(&mut self, outputs: &mut Outputs, out: &mut Outside) {
-        if let Some(running) = &mut self.running
-            && running.obedience.roll_out(&self.charge, outputs, out) == Moved::Yes
-        {
+    pub fn roll_out(&mut self, outputs: &mut Outputs, out: &mut Outside) -> Moved {
+        let moved = self.running.as_mut().map_or(Moved::No, |it| it.obedience.roll_out(&self.charge, outputs, out));
+        if moved == Moved::Yes {
             self.serve_again();
+        }
+        moved
+    }
+
+    /// Some plan's deadline has ended leases, and an answer that was refused may save them from that plan's fail-safe.
+    pub fn serve_last_resort(&mut self, devices: &mut Devices, out: &mut Outside) {
+        if self.last_resort.is_some() {
+            self.serve_again();
+            self.serve(devices, out);
         }
     }
 
