@@ -36,6 +36,8 @@ pub struct Rhythm {
     /// The time between the waves in which a calm scope's gateways send, and the time of one wave.
     pub beat: Duration,
     pub beat_at: Instant,
+    /// They have so many parts as children that those are to send less often than once a tick, news aside.
+    pub is_crowded: bool,
 }
 
 /// The times of one child.
@@ -92,7 +94,7 @@ impl Rhythm {
         let limit = if least + way > LEASE { LEASE } else { LEASE.saturating_sub(slowest.max(way + TICK)).max(least) };
         let linger = (trip_of(last_hop + depth - way) * 2).clamp(TICK, TICK * 3 / 2);
         let beat_at = last.map_or(now, |last| last.beat_after(now));
-        let root = Rhythm { limit, late: limit, linger, depth, beat: TICK, beat_at };
+        let root = Rhythm { limit, late: limit, linger, depth, beat: TICK, beat_at, is_crowded: false };
 
         // A child may have more levels below it, each with a lower limit.
         let limits = aggregators.map(|(hop, descent)| {
@@ -137,16 +139,20 @@ impl Rhythm {
     }
 
     pub fn terms(&self, now: Instant) -> Terms {
-        let times = [self.limit, self.late, self.linger, self.depth, self.beat, self.beat_after(now) - now];
-        let [limit, late, linger, depth, beat, beat_in] = times.map(Span::from);
+        let late = self.late.clamp(LEAST_LIMIT, LEASE) - LEAST_LIMIT;
+        let times = [self.limit, late, self.linger, self.depth, self.beat, self.beat_after(now) - now];
+        let [limit, Span(late), linger, depth, beat, beat_in] = times.map(Span::from);
+        let late = if self.is_crowded { late | Terms::IS_CROWDED } else { late };
         Terms { limit, late, linger, depth, beat, beat_in }
     }
 
     /// `sent` is earlier than the truth by the link's delay, so frames that are sent on this beat arrive on the host's.
     pub fn from_terms(Terms { limit, late, linger, depth, beat, beat_in }: Terms, sent: Instant) -> Rhythm {
-        let [limit, late] = [limit, late].map(|age| Duration::from(age).clamp(LEAST_LIMIT, LEASE));
+        let is_crowded = late & Terms::IS_CROWDED != 0;
+        let late = LEAST_LIMIT + Span(late & !Terms::IS_CROWDED).into();
+        let [limit, late] = [limit.into(), late].map(|age: Duration| age.clamp(LEAST_LIMIT, LEASE));
         let (beat, beat_at) = (Duration::from(beat).max(TICK), sent + beat_in.into());
-        Rhythm { limit, late, linger: linger.into(), depth: depth.into(), beat, beat_at }
+        Rhythm { limit, late, linger: linger.into(), depth: depth.into(), beat, beat_at, is_crowded }
     }
 }
 
@@ -205,11 +211,16 @@ impl Schedule {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
     limit: Span,
-    late: Span,
+    /// A [`Span`] from [`LEAST_LIMIT`], which leaves a bit for [`Terms::IS_CROWDED`].
+    late: u8,
     linger: Span,
     depth: Span,
     beat: Span,
     beat_in: Span,
+}
+
+impl Terms {
+    const IS_CROWDED: u8 = 0x80;
 }
 
 /// A duration in one byte, to the nearest hundredth of a second.

@@ -20,6 +20,9 @@ const SLOWEST_NOTE: Duration = LATE.saturating_mul(2);
 /// neighbours' leases on harsh links.
 const GATEWAYS_SILENCE: Duration = Duration::from_millis(500);
 
+/// A parent of more parts than this is [crowded](Rhythm::is_crowded).
+const CROWD: usize = 32;
+
 impl Host {
     /// This node is alive, and does not have the plan.
     pub fn hear_no_such_part(&mut self, place: usize, from: NodeId, now: Instant) {
@@ -170,6 +173,7 @@ impl Host {
     }
 
     pub fn set_rhythm(&mut self, rhythm: Rhythm) {
-        self.rhythm = rhythm;
+        let is_crowded = self.places.iter().filter(|place| !place.is_gateway).count() > CROWD;
+        self.rhythm = Rhythm { is_crowded, ..rhythm };
     }
 }

@@ -103,8 +103,15 @@ impl Child {
             Timer::Call => (!self.callers.is_empty()).then_some(Instant::LONG_AGO),
             Timer::Copy => (!self.copies.is_empty()).then_some(self.copy_due),
         };
-        let gap =
-            if self.asks_in_vain() && !matches!(timer, Timer::Call | Timer::News) { RETRY } else { Duration::ZERO };
+        // On slow links a lease has no time to spare for that.
+        let spares_a_crowd =
+            self.role == Role::Aggregator && self.rhythm.is_some_and(|it| it.is_crowded && it.depth < SOONEST);
+        let gap = match timer {
+            Timer::Call | Timer::News => Duration::ZERO,
+            _ if self.asks_in_vain() => RETRY,
+            Timer::Move | Timer::Awaited if spares_a_crowd => SOONEST,
+            _ => Duration::ZERO,
+        };
         Some(time?.max(self.sent_at() + schedule.hold_off().max(gap)))
     }
 
