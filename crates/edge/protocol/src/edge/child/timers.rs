@@ -109,7 +109,7 @@ impl Child {
         let gap = match timer {
             Timer::Call | Timer::News => Duration::ZERO,
             _ if self.asks_in_vain() => RETRY,
-            Timer::Move | Timer::Awaited if spares_a_crowd => SOONEST,
+            Timer::Renewal | Timer::Move | Timer::Awaited if spares_a_crowd => SOONEST,
             _ => Duration::ZERO,
         };
         Some(time?.max(self.sent_at() + schedule.hold_off().max(gap)))
