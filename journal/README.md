@@ -30,6 +30,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [The gate between the two edges](the-gate.md) | Yes |
 | [When a child is given up](giving-up.md) | Yes |
 | [A long link is not a full one](long-links.md) | Yes |
+| [Two tests that the last fixes broke](marginal-tests.md) | Yes |
 | [Why a harsh grid was in fail-safe](harsh-field.md) | Yes |
 | [Slack in deep trees](slack-in-deep-trees.md) | Yes |
 | [Failover with no owner](hedging.md) | No: see [twins](twins.md) |

@@ -151,3 +151,4 @@ Do the promises hold when a machine's unsynced writes are dropped, when a keeper
 Is a stop amid one quick when the boards have cores of their own?
 
 Five machines for controllers are the fewest that put each keeper and each of a site's four hosts on its own. Two more have the plant.
+**That has not been run.**

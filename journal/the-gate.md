@@ -105,3 +105,32 @@ Twins ran the fifth to the seventh thousand, and were stopped there, since they 
 
 That was simulated before, on flat trees: 178 ms through a failure, against twins' 60 to 75 here, for twice a gateway's bytes. It would also keep every special case of the old edge.
 Twins' two failures have had one round of work between them, which is not yet the effort that the gate asks for. If they last, two hot hosts are still the way back.
+
+## After the switch
+
+These searches drew each thousand seeds from seven ranges, with flat trees, overrides and schedules, so their rates cannot be set beside those above. The second was on `7961f2ca`, which has some of the fixes that the first led to.
+
+| seeds that failed | `d2a49038`, of about 9,600 | `7961f2ca`, of about 4,900 |
+| --- | --- | --- |
+| a relapse on harsh links | 80 | 38 |
+| any other miss of promise 1 | 33 | 16 |
+| a needless fail-safe | 3 | 0 |
+| `in_force` | 18: [five causes, and the judge](bugs/n-change-in-force-late.md) | 0 |
+| `mixed_revision` | 5, all the judge's fault | 0 |
+| `omission` | 4, fixed | 0 |
+| `order` | 51301648, fixed | 0 |
+| `stale` | 21300350 and 71300495, fixed | 51302377, a stated limit |
+| `overrides` | 0 | 71301337, fixed |
+| a panic in the compiler | 0 | 31302002, fixed |
+
+These single runs of `d2a49038` were on 300 real controllers, with seed 8501. In all but the first two, the machine's cores waited long for their host.
+
+| scenario | result |
+| --- | --- |
+| `field-dense`; `field-largest` | A p99 of 72 ms; and 110 ms on the largest feeder, in 120 episodes. |
+| `sum-jumps`; `sum-drifts` | 83 ms; 217 ms. |
+| `surge-calm`; `surge-busy`, which was void | 13 and 10 times the usual packets, and still 8.2 and 5.7 times 2 s after. |
+| `stops`; `envelopes` | **Both void, with promises broken.** The plant ran 460 ms late, and devices were in fail-safe over half the time. |
+| `field-lossy` | It had not ended after four minutes. Simulation, and 30 real controllers, do not repeat that. |
+
+Simulated on 100 controllers, `stops` keeps every promise, and has the stop at 99% of inverters in 245 ms. But a deploy takes ten times a busy grid's packets for a second, and two changes together sixteen. That is enough to swamp one machine which runs every node.
