@@ -44,7 +44,7 @@ A true reversal by a new route waits for the old route, or for younger readings.
 
 - A refused answer waited for the end of the lease, though a plan's deadline can come first. That cost one fail-safe in `hubs_come_and_go_with_a_deploy_and_cause_no_failsafe`.
 - A twin that was behind took back a third of a change, which is allowed. That step was then guarded, and its correction waited 380 ms, so `the_slowest_failovers_take_under_a_second` took 1.07 s. Such a step is now unguarded.
-- The crowded parent got 178 frames a second, where 174 are allowed. That test [passes by luck](../slack-in-deep-trees.md), and the cause was not traced.
+- The crowded parent got 178 frames a second, and 185 after that last repair, where 174 are allowed. With eight other seeds it then failed six times, and [before this rule](../slack-in-deep-trees.md) four. The cause was not traced.
 
 All figures here are from before those two repairs. On real processes, the outside check's cellular day had no second cut, where it had had 11 in 13,191 releases, and `returns` had none.
 With saturated cores and deploys it had 6 in 3,665, where it had had 25 in 1,915.
