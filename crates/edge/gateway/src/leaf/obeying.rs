@@ -159,7 +159,8 @@ impl Obedience {
             let was_leased = devices.outputs.port(port).last.as_ref().is_some_and(|last| last.lease.is_some());
             let step = Step::of(&command, devices.outputs.port(port), is_for_want_of_a_gateway)
                 .filter(|&step| is_leased || step != Step::Failsafe);
-            let guarded = step.filter(|_| is_leased || was_leased);
+            // A plan that the output has left can change nothing, so its scope must not be asked for younger readings.
+            let guarded = step.filter(|_| (is_leased || was_leased) && devices.outputs.port(port).takes(revision));
             let is_short = basis.missing < frame.missing && frame.partial.has(place) && is_a_change;
             let hopes_until = match command {
                 Command::Failsafe if is_for_want_of_a_gateway => basis.expires - BLINK,
