@@ -415,7 +415,7 @@ fn a_host_that_asks_again_and_again_for_a_slice_is_sent_it_only_now_and_then() {
     assert_eq!([0, 3, 12].map(copies), [1, 0, 1]);
 }
 
-fn check_in(revocations: u32) -> CheckIn {
+pub fn check_in(revocations: u32) -> CheckIn {
     CheckIn { site: None, revision: Revision(0), revocations, request: None, lacks_a_depot: false, claim: None }
 }
 

@@ -17,7 +17,7 @@ const TOKEN_EVERY: Duration = Duration::from_millis(500);
 /// Only one or two signed requests fit a datagram, and one answer does for several of those. So a token pays for this many.
 const WORDS_TO_A_TOKEN: u32 = 8;
 /// A gateway that still wants a permit has repeated its request by then.
-const REQUEST_LIFE: Duration = Duration::from_secs(2);
+pub const REQUEST_LIFE: Duration = Duration::from_secs(2);
 /// No request is shorter.
 const LEAST_BYTES: usize = 16;
 

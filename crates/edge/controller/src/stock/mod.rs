@@ -38,7 +38,7 @@ use poletop_plan::{Label, NodeId, Revision, Revocations, SealedSlice, SiteId, Sl
 use poletop_protocol::message::{Age, Offer, SliceTalk, encode};
 use shelf::Shelf;
 use sources::Poll;
-pub use sources::Sources;
+pub use sources::{EAGER_GAP, LOST_DEPOTS, Sources};
 use spares::Spares;
 
 use crate::outside::Outside;
@@ -202,6 +202,12 @@ impl Stock {
     /// There are none but on a keeper's board.
     pub fn published(&self) -> impl Iterator<Item = &SealedSlice> {
         self.published.values()
+    }
+
+    /// Whether the peer is a pole that has this controller among its [`Sources::referees`].
+    pub fn is_referee_of(&self, peer: NodeId, me: NodeId) -> bool {
+        let depots = self.kept.get(&peer.home_site()).map_or(&[][..], |it| &it.label.depots);
+        depots.contains(&me) && !depots.contains(&peer) && !self.sources.has_a_keeper_among(depots)
     }
 
     pub fn is_pushing(&self) -> bool {

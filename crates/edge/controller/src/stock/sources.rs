@@ -12,7 +12,7 @@ use crate::outside::Outside;
 /// How often a controller polls when nothing suggests that there is a newer slice, in rounds of chores.
 const ROUNDS_PER_POLL: u64 = 4;
 /// How often it polls when something does.
-const EAGER_GAP: Duration = Duration::from_millis(300);
+pub const EAGER_GAP: Duration = Duration::from_millis(300);
 
 /// With its usual sources silent this long, a controller asks the keepers too. If all did so at every start, a
 /// thousand handshakes would land on five boards.
@@ -21,7 +21,7 @@ const FORSAKEN: Duration = Duration::from_secs(4);
 /// silent this long...
 const QUIET_DEPOTS: Duration = Duration::from_secs(3);
 /// ...and the keepers are asked instead once two such pings have gone unanswered.
-const LOST_DEPOTS: Duration = Duration::from_secs(7);
+pub const LOST_DEPOTS: Duration = Duration::from_secs(7);
 /// A controller that knows of a newer slice cannot wait so long. It asks the keepers once its depots have ignored this many polls.
 const MOST_IGNORED: u32 = 2;
 
@@ -84,6 +84,16 @@ impl Sources {
     /// Whether it has no depot above it: it is one, or its area has none.
     pub fn is_depot(&self) -> bool {
         self.depots.is_empty()
+    }
+
+    /// The depots that say when this pole may pass requests for permits to the keepers. The poles of a keeper's own area are
+    /// few, and need no leave.
+    pub fn referees(&self) -> &[NodeId] {
+        if self.has_a_keeper_among(&self.depots) { &[] } else { &self.depots }
+    }
+
+    pub fn has_a_keeper_among(&self, depots: &[NodeId]) -> bool {
+        depots.iter().any(|depot| self.all_keepers.contains(depot))
     }
 
     /// Those on other boards.
