@@ -110,10 +110,10 @@ Twins' two failures have had one round of work between them, which is not yet th
 
 These searches drew each thousand seeds from seven ranges, with flat trees, overrides and schedules, so their rates cannot be set beside those above. The second was on `7961f2ca`, which has some of the fixes that the first led to.
 
-| seeds that failed | `d2a49038`, of about 9,600 | `7961f2ca`, of about 4,900 |
+| seeds that failed | `d2a49038`, of about 9,600 | `7961f2ca`, of about 6,400 |
 | --- | --- | --- |
-| a relapse on harsh links | 80 | 38 |
-| any other miss of promise 1 | 33 | 16 |
+| a relapse on harsh links | 80 | 53 |
+| any other miss of promise 1 | 33 | 21 |
 | a needless fail-safe | 3 | 0 |
 | `in_force` | 18: [five causes, and the judge](bugs/n-change-in-force-late.md) | 0 |
 | `mixed_revision` | 5, all the judge's fault | 0 |
@@ -134,3 +134,20 @@ These single runs of `d2a49038` were on 300 real controllers, with seed 8501. In
 | `field-lossy` | It had not ended after four minutes. Simulation, and 30 real controllers, do not repeat that. |
 
 Simulated on 100 controllers, `stops` keeps every promise, and has the stop at 99% of inverters in 245 ms. But a deploy takes ten times a busy grid's packets for a second, and two changes together sixteen. That is enough to swamp one machine which runs every node.
+
+## The last figures
+
+The builds took turns on an idle machine with 32 cores. [The manual](../docs/performance.md) has the commands.
+
+| | `c637b822` | `6cb44e20` |
+| --- | --- | --- |
+| `field`, p99 in ms | 109, 110, 109 | 57, 57, 56 |
+| `field-first-hosts`: healthy | 110, 110, 109 | 61, 62, 60 |
+| a first host alone | 457, 483, 378 | 71, 57, 63 |
+| either of the first two; the worst | 416, 433, 393; 1,634 | 96, 67, 101; 101 |
+| `calm`, a gateway's B/s | 582, 574, 566 | 230, 239, 244 |
+| its MB between controllers | 12, 13, 12 | **57, 58, 59** |
+| `bad-day` on 300, % within 1 s by inverters | 92.3, 95.1, 90.6 | 100, 100, 99.4 |
+| its time in fail-safe, % | 1.16, 0.61, 1.03 | 0.0004, 0.0003, 0.0008 |
+
+**The new build's third bad day was void,** with three misses of convergence, which were not traced. None of the old build's was.
