@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::evidence::Standing;
 use crate::hash_tree::short;
 use crate::overrides::{Piece, Reach};
 use crate::schedule::Uptake;
@@ -57,10 +58,10 @@ pub struct Headcount {
 /// A gateway's answer to that. It gives none until its disk has the subject.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Confirmation {
-    /// How many of its devices have taken a value that the subject allows.
+    /// How many of its devices have been seen with a value that the subject allows.
     pub devices: u32,
-    /// The ids of those that have not.
-    pub others: Vec<Arc<str>>,
+    /// The ids of the others, with what is known of each.
+    pub others: Vec<(Arc<str>, Standing)>,
 }
 
 /// What a controller tells the keeper on its board.
@@ -106,6 +107,13 @@ impl DirectiveId {
 impl Headcount {
     /// Those that have not confirmed are asked again for this long.
     pub const LENGTH: std::time::Duration = std::time::Duration::from_secs(5);
+}
+
+impl Confirmation {
+    /// Whether asking again could bring nothing better.
+    pub fn is_settled(&self) -> bool {
+        self.others.iter().all(|(_, standing)| standing.is_settled())
+    }
 }
 
 impl Directive {

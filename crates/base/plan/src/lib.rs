@@ -8,6 +8,7 @@ mod circuit;
 mod command;
 pub mod directive;
 pub mod earlier;
+pub mod evidence;
 mod formula;
 mod frame;
 mod hash_tree;

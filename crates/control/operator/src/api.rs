@@ -1,9 +1,12 @@
 //! What travels over the API, as JSON. `docs/keepers.md` is the guide to it.
 
+use std::collections::BTreeMap;
+
 pub use poletop_keeper::{
     Answer, Change, Deployed, FactRow, Held, ListedRow, OverrideInForce, ProgramText, Record, ScheduleInForce,
     SeatStatus, Status, Unavailable,
 };
+use poletop_plan::evidence::Standing;
 pub use poletop_plan::overrides::STOP;
 use poletop_trust::{Access, Credentials, Purpose};
 use serde::{Deserialize, Serialize};
@@ -87,10 +90,14 @@ pub struct Overrides {
 pub struct Confirmations {
     /// How many the override covers.
     pub devices: usize,
-    /// How many of them have taken a value that it allows, from a gateway that has it on disk.
+    /// How many of them have been seen with a value that it allows, by a gateway that has it on disk.
     pub confirmed: usize,
     /// The others, each as `table/id`.
     pub unconfirmed: Vec<String>,
+    /// What is known of each of those: `unknown`, `sent`, `acknowledged` or `contradicted`.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub standings: BTreeMap<String, Standing>,
     /// False while those are still being asked.
     pub is_final: bool,
 }

@@ -51,6 +51,7 @@ def serve(link, device, battery, write):
             next_sample = taken + 0.2
             reading = {"device": device, "input": "storage", "values": battery.measure()}
             send(type="readings", taken=taken, readings=[reading])
+            send(type="status", device=device, output="charge", status="written", value=battery.kw)
 
 
 def obey(battery, write):

@@ -6,6 +6,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use poletop_plan::DeviceName;
+use poletop_plan::overrides::Allowed;
 use poletop_plan::write::Sending;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::{AbortHandle, spawn_local};
@@ -31,7 +32,8 @@ pub enum Command {
     Write(Write),
     WriteIfVacant(Write),
     WriteUnlessHigher(Write),
-    AwaitArrival(OutputName),
+    Bound(OutputName, Allowed),
+    Watch(OutputName),
     Renew(OutputName, Duration),
     Recorded(OutputName, u64, Sending),
     LeaveAlone(OutputName),
@@ -113,7 +115,8 @@ impl Hub {
             match command {
                 Command::Write(write) => _ = self.write(write),
                 Command::WriteUnlessHigher(write) => self.ledger.forbid_raising(&self.write(write)),
-                Command::AwaitArrival(name) => self.ledger.await_arrival(&name),
+                Command::Bound(name, allowed) => self.ledger.bound(name, allowed),
+                Command::Watch(name) => self.ledger.watch(&name),
                 Command::WriteIfVacant(write) => {
                     self.ledger.record_if_vacant((write.device.clone(), write.output.clone()), write);
                 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use poletop_number::Number;
+use poletop_plan::evidence::Evidence;
 use poletop_plan::write::Sending;
 use poletop_plan::{DeviceName, write};
 use rustix::time::{ClockId, clock_gettime};
@@ -35,8 +36,8 @@ pub enum Event {
     Trouble(DeviceName, Option<Trouble>),
     /// The outputs that cannot be read back, whenever the equipment is configured.
     WriteOnly(BTreeMap<DeviceName, Vec<Arc<str>>>),
-    /// The answer to [`Drivers::await_arrival`](crate::Drivers::await_arrival).
-    Arrival { device: DeviceName, output: Arc<str>, value: Number },
+    /// Sent when what is known of an output changes, after [`Drivers::watch`](crate::Drivers::watch).
+    Evidence { device: DeviceName, output: Arc<str>, evidence: Evidence },
     /// The answer to [`Drivers::let_go`](crate::Drivers::let_go).
     LetGo(DeviceName),
 }
@@ -53,6 +54,14 @@ pub struct Sample {
     pub taken: Duration,
     /// When it reached the driver, which is no earlier than the measurement.
     pub arrived: Duration,
+}
+
+impl Sample {
+    /// That column, if this is the device's `power`.
+    pub(crate) fn power(&self, column: &str) -> Option<Number> {
+        let place = self.columns.iter().position(|name| **name == *column).filter(|_| &*self.input == "power")?;
+        Some(self.values[place])
+    }
 }
 
 /// Why some of a device's readings are missing, or may be older than they seem.

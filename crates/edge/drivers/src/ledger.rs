@@ -1,12 +1,16 @@
 //! What all drivers share: the newest write to each output, its status, and the way back to the gateway.
 
+mod telling;
+
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_number::Number;
 use poletop_plan::DeviceName;
+use poletop_plan::overrides::Allowed;
 use poletop_plan::write::{Delivery, Sending};
+use telling::Findings;
 use tokio::sync::mpsc::{Sender, UnboundedSender, channel, unbounded_channel};
 
 use crate::interface::OutputName;
@@ -22,6 +26,8 @@ const CONFIRMATION: Duration = Duration::from_millis(500);
 /// Drivers read a write from here just before they send it, and keep no queue. That is why none can go back.
 pub struct Ledger {
     outputs: RefCell<BTreeMap<OutputName, Entry>>,
+    /// What overrides allow each output.
+    bounds: RefCell<BTreeMap<OutputName, Allowed>>,
     samples: Sender<Vec<Sample>>,
     statuses: UnboundedSender<Event>,
     wake: Box<dyn Fn()>,
@@ -29,7 +35,7 @@ pub struct Ledger {
 
 struct Entry {
     write: Write,
-    status: Option<Status>,
+    findings: Findings,
     /// When the equipment first needed nothing more for this write.
     arrived: Option<Duration>,
     failures: u8,
@@ -50,8 +56,6 @@ struct Entry {
     is_resting: bool,
     /// It is not sent to a device that is read to have a lower value.
     must_not_raise: bool,
-    /// The gateway is to be told when this arrives, or whichever write replaces it.
-    is_awaited: bool,
 }
 
 impl Entry {
@@ -72,7 +76,7 @@ impl Entry {
 
 impl Ledger {
     pub fn new(samples: Sender<Vec<Sample>>, statuses: UnboundedSender<Event>, wake: Box<dyn Fn()>) -> Ledger {
-        Ledger { outputs: RefCell::default(), samples, statuses, wake }
+        Ledger { outputs: RefCell::default(), bounds: RefCell::default(), samples, statuses, wake }
     }
 
     /// One whose samples and statuses go nowhere.
@@ -82,8 +86,7 @@ impl Ledger {
 
     pub fn record(&self, name: OutputName, write: Write) {
         let mut outputs = self.outputs.borrow_mut();
-        let (status, is_awaited) =
-            outputs.remove(&name).map_or((None, false), |entry| (entry.status, entry.is_awaited));
+        let findings = outputs.remove(&name).map(|entry| entry.findings).unwrap_or_default();
         let earlier = write.hold.and_then(|hold| hold.earlier);
         outputs.insert(
             name,
@@ -93,14 +96,13 @@ impl Ledger {
                 is_moved: earlier.is_some_and(|earlier| earlier.is_moved),
                 is_recorded: false,
                 write,
-                status,
+                findings,
                 arrived: None,
                 failures: 0,
                 in_doubt: None,
                 is_last: false,
                 is_resting: false,
                 must_not_raise: false,
-                is_awaited,
             },
         );
     }
@@ -127,24 +129,6 @@ impl Ledger {
     /// The newest write cannot go before a poll, so it must not keep that from its turn.
     pub fn await_a_read(&self, name: &OutputName) {
         self.update(name, |entry| entry.failures = MOST_FAILURES);
-    }
-
-    pub fn await_arrival(&self, name: &OutputName) {
-        self.update(name, |entry| entry.is_awaited = true);
-        self.report_arrival(name);
-    }
-
-    fn report_arrival(&self, name: &OutputName) {
-        self.update(name, |entry| {
-            if entry.is_awaited && entry.arrived.is_some() {
-                entry.is_awaited = false;
-                self.report(Event::Arrival {
-                    device: name.0.clone(),
-                    output: name.1.clone(),
-                    value: entry.write.value,
-                });
-            }
-        });
     }
 
     /// Whether the newest write is to be sent only if the device shows no setpoint.
@@ -197,7 +181,8 @@ impl Ledger {
 
     /// Whether a write with a lease is still owed to the device, which has not refused it.
     pub fn is_out_of_reach(&self, device: &DeviceName) -> bool {
-        let is_missed = |entry: &Entry| entry.is_owed() && !matches!(entry.status, Some(Status::Unsupported(_)));
+        let is_missed =
+            |entry: &Entry| entry.is_owed() && !matches!(entry.findings.status, Some(Status::Unsupported(_)));
         self.outputs_of(device).iter().any(|name| is_missed(&self.outputs.borrow()[name]))
     }
 
@@ -228,8 +213,7 @@ impl Ledger {
 
     /// A Modbus driver says this again after each poll that finds nothing to put right.
     pub fn note_arrival(&self, name: &OutputName) {
-        self.update(name, |entry| _ = entry.arrived.get_or_insert_with(now));
-        self.report_arrival(name);
+        self.learn(name, |entry| _ = entry.arrived.get_or_insert_with(now));
         self.end_if_confirmed(name, CONFIRMATION);
     }
 
@@ -340,18 +324,6 @@ impl Ledger {
 
     fn update(&self, name: &OutputName, change: impl FnOnce(&mut Entry)) {
         self.outputs.borrow_mut().get_mut(name).map(change);
-    }
-
-    /// Tells the gateway, if the status is a change. It may be about an earlier write, so it settles nothing.
-    pub fn set_status(&self, name: &OutputName, status: Status) {
-        let mut outputs = self.outputs.borrow_mut();
-        let Some(entry) = outputs.get_mut(name) else { return };
-        if entry.status.as_ref() == Some(&status) {
-            return;
-        }
-        entry.status = Some(status.clone());
-        let (device, output) = name.clone();
-        self.report(Event::Status { device, output, status });
     }
 
     pub fn report(&self, event: Event) {

@@ -16,7 +16,7 @@
 //!         Event::Delivery { device, output, sending, .. } => println!("{device} {output}: {sending:?}"),
 //!         Event::Trouble(device, trouble) => println!("{device}: {trouble:?}"),
 //!         Event::WriteOnly(outputs) => println!("{outputs:?} cannot be read back"),
-//!         Event::Arrival { device, output, value } => println!("{device} {output} has {value}"),
+//!         Event::Evidence { device, output, evidence } => println!("{device} {output}: {evidence:?}"),
 //!         Event::LetGo(device) => println!("{device} is written no more"),
 //!     }
 //! }
@@ -34,6 +34,7 @@ mod removed;
 mod roster;
 mod socket;
 mod sunspec;
+mod witness;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -46,6 +47,7 @@ use hub::{Command, Hub};
 pub use interface::{Event, Sample, Status, Trouble, Write, now};
 use ledger::Ledger;
 use poletop_plan::DeviceName;
+use poletop_plan::overrides::Allowed;
 use poletop_plan::write::Sending;
 pub use poletop_plan::write::{Hold, Lease, Source};
 use roster::Roster;
@@ -138,9 +140,14 @@ impl Drivers {
         self.send(Command::WriteUnlessHigher(write));
     }
 
-    /// [`Event::Arrival`] follows once the equipment has taken the output's last write, or a later one.
-    pub fn await_arrival(&self, device: DeviceName, output: Arc<str>) {
-        self.send(Command::AwaitArrival((device, output)));
+    /// What overrides allow the output. No value is rounded to beyond that, and no removed equipment is sent one that is.
+    pub fn bound(&self, device: DeviceName, output: Arc<str>, allowed: Allowed) {
+        self.send(Command::Bound((device, output), allowed));
+    }
+
+    /// [`Event::Evidence`] follows with what is learned of the output after its last write, until its bounds change.
+    pub fn watch(&self, device: DeviceName, output: Arc<str>) {
+        self.send(Command::Watch((device, output)));
     }
 
     /// Once the last write has arrived, the output is written no more, until it is given a new one.

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use poletop_number::Number;
 use poletop_plan::directive::{Confirmation, DirectiveId, Subject};
+use poletop_plan::evidence::{Evidence, Standing};
 use poletop_plan::overrides::{Override, Piece};
 use poletop_plan::{Contact, DeviceName, NodeId, Revocations};
 use poletop_protocol::Message;
@@ -78,20 +78,25 @@ fn is_a_barred_piece(held: &Held, revocations: &Revocations) -> bool {
 }
 
 impl Gateway {
-    /// The answer to [`Action::AwaitArrival`](crate::Action::AwaitArrival): the equipment has taken this value.
-    pub fn handle_arrival(&mut self, device: &DeviceName, output: &str, value: Number) {
-        self.devices.outputs.note_arrival(device, output, value);
+    /// An answer to [`Action::Watch`](crate::Action::Watch).
+    pub fn handle_evidence(&mut self, device: &DeviceName, output: &str, evidence: Evidence) {
+        self.devices.outputs.note_evidence(device, output, evidence);
     }
 
     /// Each override that the gateway would now confirm for a device.
     pub fn confirmed_overrides(&self) -> impl Iterator<Item = (&Override, &DeviceName)> {
         let is_on_disk = self.out.disk.has_synced(self.overrides.edition);
-        let ports = self.devices.outputs.ports().iter().filter(move |port| is_on_disk && self.obeys_overrides(port));
-        ports.flat_map(|port| self.overrides.of(port).into_iter().map(|terms| (terms, &port.device)))
+        let is_seen = move |port: &&Port| is_on_disk && port.evidence().at_best == Standing::Seen;
+        self.devices.outputs.ports().iter().filter(is_seen).flat_map(|port| {
+            let its = self.overrides.of(port).into_iter();
+            its.filter(|terms| self.standing(port, terms) == Standing::Seen).map(|terms| (terms, &port.device))
+        })
     }
 
-    fn obeys_overrides(&self, port: &Port) -> bool {
-        port.has_taken_its_bounds() && self.inspection.failure(port).is_none()
+    /// By this override's own bounds, which another may keep the output from.
+    fn standing(&self, port: &Port, terms: &Override) -> Standing {
+        let standing = port.evidence().standing(terms.allowed);
+        if standing.is_settled() && self.inspection.failure(port).is_some() { Standing::Unknown } else { standing }
     }
 
     pub(crate) fn hear_directives(&mut self, from: NodeId, talk: DirectiveTalk) {
@@ -133,12 +138,14 @@ impl Gateway {
         {
             return;
         }
-        let is_covered =
-            |port: &&Port| port.is_leased() && pieces.clone().any(|it| it.bounds(&port.device, &port.name));
-        let covered = self.devices.outputs.ports().iter().filter(is_covered);
-        let (confirmed, others): (Vec<_>, Vec<_>) = covered.partition(|port| self.obeys_overrides(port));
-        let others = others.into_iter().map(|port| port.device.id.clone()).collect();
-        let confirmation = Confirmation { devices: confirmed.len() as u32, others };
+        let mut confirmation = Confirmation::default();
+        for port in self.devices.outputs.ports().iter().filter(|port| port.is_leased()) {
+            let Some(piece) = pieces.clone().find(|it| it.bounds(&port.device, &port.name)) else { continue };
+            match self.standing(port, &piece.of) {
+                Standing::Seen => confirmation.devices += 1,
+                standing => confirmation.others.push((port.device.id.clone(), standing)),
+            }
+        }
         self.out.links.send(from, Message::Headcount(HeadcountTalk::Gateway(headcount, confirmation)));
     }
 

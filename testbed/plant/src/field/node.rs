@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use poletop_gateway::{Action, Calendar, Gateway, Instant, Saved, SensorId, Trace, Write};
 use poletop_language::Number;
+use poletop_plan::evidence::Evidence;
 use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{DeviceName, NodeId, Output, Revision};
 use poletop_record::{Obedience, PlantRecord, Time, Traces};
@@ -347,7 +348,7 @@ impl FieldGateway {
         let Some(Process { gateway, .. }) = self.running() else { return };
         let value = gateway.in_force().find(|it| it.device == *device && *it.output == *output).map(|it| it.value);
         if let Some(value) = value {
-            gateway.handle_arrival(device, output, value);
+            gateway.handle_evidence(device, output, Evidence::seen(value));
         }
     }
 

@@ -12,6 +12,8 @@ use crate::saving::{Saving, exit_code, remark, tell};
 
 /// `--json` has the rest.
 const MOST_NAMED: usize = 100;
+/// The exit status for an override that is saved, and that covers no device or some that have not confirmed it.
+const UNCONFIRMED: u8 = 4;
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true, group = clap::ArgGroup::new("bound").required(true).multiple(true))]
@@ -82,6 +84,12 @@ struct Listed {
     not_current: Option<String>,
 }
 
+impl<T> Confirmed<T> {
+    fn is_confirmed(&self) -> bool {
+        self.confirmations.as_ref().is_some_and(|it| it.devices > 0 && it.confirmed == it.devices)
+    }
+}
+
 impl Override {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let Override { name, output, at_most, at_least, on, lifetime, reason, saving } = self;
@@ -114,10 +122,11 @@ fn save_and_confirm(Saving { cluster, id, .. }: Saving, change: Change) -> anyho
     let confirmations = asked.inspect_err(|why| remark(&format!("NO DEVICE HAS CONFIRMED IT: {why}"))).ok().flatten();
     let shown = Confirmed { what: &outcome, confirmations };
     printed = printed.and(cluster.print(&shown, |it| it.confirmations.iter().flat_map(confirmation_lines).collect()));
-    Ok(exit_code(&outcome, printed))
+    let status = exit_code(&outcome, printed);
+    Ok(if matches!(outcome, Outcome::Saved { .. }) && !shown.is_confirmed() { UNCONFIRMED.into() } else { status })
 }
 
-fn confirmation_lines(Confirmations { devices, confirmed, unconfirmed, .. }: &Confirmations) -> Vec<String> {
+fn confirmation_lines(Confirmations { devices, confirmed, unconfirmed, standings, .. }: &Confirmations) -> Vec<String> {
     let heading = match unconfirmed.len() {
         _ if *devices == 0 => {
             "NOTHING CAN BE CONFIRMED: the keepers know of no device that it is on with that output".to_owned()
@@ -129,7 +138,7 @@ fn confirmation_lines(Confirmations { devices, confirmed, unconfirmed, .. }: &Co
     let more = more.map(|rest| format!("  and {} more, which --json lists", rest.len()));
     [heading]
         .into_iter()
-        .chain(unconfirmed.iter().take(MOST_NAMED).map(|device| format!("  {device}")))
+        .chain(standings.iter().take(MOST_NAMED).map(|(device, it)| format!("  {device}  {}", it.meaning())))
         .chain(more)
         .collect()
 }
@@ -143,7 +152,7 @@ impl Overrides {
             let confirmations = self.name.is_some().then(|| client.confirmations(&what.id)).transpose()?;
             listed.overrides.push(Confirmed { what, confirmations });
         }
-        if let Some(name) = self.name.filter(|_| listed.overrides.is_empty() && listed.not_current.is_none()) {
+        if let Some(name) = self.name.as_ref().filter(|_| listed.overrides.is_empty() && listed.not_current.is_none()) {
             bail!("no override named {name} is in force");
         }
         self.cluster.print(&listed, |Listed { overrides, not_current }| {
@@ -155,7 +164,8 @@ impl Overrides {
             }
             lines
         })?;
-        Ok(ExitCode::SUCCESS)
+        let is_confirmed = !listed.overrides.is_empty() && listed.overrides.iter().all(Confirmed::is_confirmed);
+        Ok(if self.name.is_none() || is_confirmed { ExitCode::SUCCESS } else { UNCONFIRMED.into() })
     }
 }
 

@@ -79,6 +79,7 @@ fn with_no_leader_a_stop_still_arrives_and_names_the_inverter_that_has_not_taken
     rig.expect(&format!("stop --reason order {AS_AN_OPERATOR}"), 3, "not known to be saved");
     rig.wait_for(&INVERTERS[..3], 0.0, 0.0);
     rig.await_words("overrides stop", "3 of 4 devices have confirmed it. These have NOT:\n  inverter/i4");
+    rig.expect("overrides stop", 4, "inverter/i4  unknown");
 
     rig.ask("i4 well");
     KEEPERS[..2].iter().for_each(|keeper| rig.start(keeper));

@@ -10,6 +10,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use poletop_keeper::Census;
 use poletop_plan::directive::{Confirmation, Headcount, Subject};
+use poletop_plan::evidence::Standing;
 use poletop_plan::schedule::Uptake;
 use poletop_plan::{NodeId, SiteId};
 use serde::Deserialize;
@@ -63,7 +64,7 @@ pub async fn overrides(State(api): State<Api>, _: Caller) -> Result<Response, Re
     api.look(list).await
 }
 
-/// Asks the gateways which devices have taken a value that an override allows. That takes up to 5 s.
+/// Asks the gateways which devices are seen with a value that an override allows. That takes up to 5 s.
 #[utoipa::path(get, path = "/v1/overrides/{id}/confirmations", params(("id" = String, Path), Patience), responses(
     (status = 200, body = Confirmations),
     (status = 404, body = Answer),
@@ -86,8 +87,11 @@ pub async fn confirmations(
     loop {
         let is_time = Instant::now() >= until;
         if is_time || locked(&count.answers).len() >= census.devices.len() {
-            let count = count.clone();
-            let summary = elsewhere(move || count.summary(most.unwrap_or(usize::MAX))).await?;
+            let counted = count.clone();
+            let summary = elsewhere(move || counted.summary(most.unwrap_or(usize::MAX))).await?;
+            if summary.is_final {
+                api.headcounts.end(&count);
+            }
             if is_time || summary.is_final {
                 return Ok(Json(summary));
             }
@@ -119,8 +123,9 @@ impl Headcounts {
         Ok(counts.entry(subject).or_insert_with(new).clone())
     }
 
+    /// Whoever asks next has the gateways asked afresh.
     fn end(&self, count: &Count) {
-        locked(&self.under_way).remove(&count.headcount.subject);
+        locked(&self.under_way).retain(|_, other| other.headcount != count.headcount);
     }
 
     pub fn uptake(&self) -> BTreeMap<SiteId, Uptake> {
@@ -147,12 +152,15 @@ impl Count {
         let unconfirmed = devices.iter().flat_map(|(gateway, ids)| {
             // A gateway that counts other devices than the grid gives it has yet to get its assignment.
             let answer = answers.get(gateway).filter(|it| it.devices as usize + it.others.len() == ids.len());
-            ids.iter().filter(move |id| answer.is_none_or(|it| it.others.iter().any(|other| **other == ***id)))
+            ids.iter().filter_map(move |id| match answer {
+                Some(it) => it.others.iter().find(|(other, _)| **other == **id).map(|&(_, standing)| (id, standing)),
+                None => Some((id, Standing::Unknown)),
+            })
         });
         let (all, lacking) = (devices.values().map(Vec::len).sum(), unconfirmed.clone().count());
-        let mut unconfirmed = Vec::from_iter(unconfirmed.take(most).map(|id| format!("{table}/{id}")));
-        unconfirmed.sort();
-        let is_final = lacking == 0 || Instant::now() >= self.ends;
-        Confirmations { devices: all, confirmed: all - lacking, unconfirmed, is_final }
+        let is_final = unconfirmed.clone().all(|(_, standing)| standing.is_settled()) || Instant::now() >= self.ends;
+        let standings = BTreeMap::from_iter(unconfirmed.take(most).map(|(id, it)| (format!("{table}/{id}"), it)));
+        let unconfirmed = standings.keys().cloned().collect();
+        Confirmations { devices: all, confirmed: all - lacking, unconfirmed, standings, is_final }
     }
 }

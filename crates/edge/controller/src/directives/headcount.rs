@@ -182,10 +182,10 @@ impl Count {
         Count { began: now, next_turn: now, confirmations, news, is_asked_again: false, turns_reached, branches }
     }
 
-    /// A whole confirmation is final, since several branches may bring the same gateway's, of different ages.
+    /// A settled confirmation is final, since several branches may bring the same gateway's, of different ages.
     fn note(&mut self, gateway: NodeId, confirmation: Confirmation) {
         let is_news = |known: &&mut Option<Confirmation>| {
-            known.as_ref().is_none_or(|known| !known.others.is_empty() && *known != confirmation)
+            known.as_ref().is_none_or(|known| !known.is_settled() && *known != confirmation)
         };
         if let Some(known) = self.confirmations.get_mut(&gateway).filter(is_news) {
             *known = Some(confirmation);
@@ -217,7 +217,7 @@ impl Count {
             Level::Area => (own_turns, HeadcountTalk::AskSites(headcount, own_turns)),
             Level::Sites => (self.turns_reached, HeadcountTalk::AskGateway(headcount)),
         };
-        let is_open = |gateway| self.confirmations[gateway].as_ref().is_none_or(|it| !it.others.is_empty());
+        let is_open = |gateway| self.confirmations[gateway].as_ref().is_none_or(|it| !it.is_settled());
         for (&peer, Branch { gateways, asked }) in &mut self.branches {
             if asked.is_none_or(|at| out.now - at >= ASK_GAP)
                 && gateways.iter().any(|(gateway, &turn)| turn < turns && is_open(gateway))

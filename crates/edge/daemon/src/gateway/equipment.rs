@@ -10,6 +10,7 @@ use mio::Waker;
 use poletop_drivers::{Drivers, Event, Status};
 use poletop_gateway::{Gateway, Instant, Write};
 use poletop_plan::DeviceName;
+use poletop_plan::overrides::Allowed;
 use poletop_plan::write::Sending;
 use poletop_protocol::report::Trouble;
 
@@ -79,7 +80,7 @@ impl Equipment {
                 Event::Delivery { device, output, version, sending } => {
                     gateway.handle_delivery(&device, &output, version, sending);
                 }
-                Event::Arrival { device, output, value } => gateway.handle_arrival(&device, &output, value),
+                Event::Evidence { device, output, evidence } => gateway.handle_evidence(&device, &output, evidence),
                 Event::Trouble(device, trouble) => {
                     gateway
                         .handle_trouble(device, trouble.map(|it| Trouble { why: it.why, is_too_slow: it.is_too_slow }));
@@ -118,8 +119,12 @@ impl Equipment {
         self.drivers.write_unless_higher(write.map_expiry(for_drivers));
     }
 
-    pub fn await_arrival(&self, device: DeviceName, output: Arc<str>) {
-        self.drivers.await_arrival(device, output);
+    pub fn bound(&self, device: DeviceName, output: Arc<str>, allowed: Allowed) {
+        self.drivers.bound(device, output, allowed);
+    }
+
+    pub fn watch(&self, device: DeviceName, output: Arc<str>) {
+        self.drivers.watch(device, output);
     }
 
     pub fn leave_alone(&mut self, device: DeviceName, output: Arc<str>) {

@@ -20,8 +20,9 @@ use crate::grid::{POSSIBLE_PU, is_blank};
 use crate::ledger::Ledger;
 use crate::modbus::{
     Equipment, Poll, READ_BACK_PERIOD, ROUNDING, Signs, Table, Turn, as_one_number, has_hung_up, if_given,
-    is_unanswered, may_have_acted, refusal,
+    is_unanswered, may_have_acted, must_be_sent, refusal,
 };
+use crate::witness::Sight;
 use crate::{Sample, Write, now};
 
 /// A value that the device does not hold is written again no sooner than this, to spare its relays and its flash.
@@ -247,6 +248,7 @@ impl MappedDevice {
             || self.reads_back(&write.output) && self.refusing_since.is_some_and(|since| now() >= since + REWRITE);
         match self.read_back(&write.output) {
             _ if write.hold.is_some_and(|hold| !hold.may_be_in_force) && !is_sent => true,
+            _ if must_be_sent(write, last.map(|_| has_words), is_blank(words)) => true,
             Some(shown) if is_sent => shown != words && !is_recent,
             Some(shown) => shown != words || is_recent && !has_words,
             None => !is_sent || may_have_lost_it && write.hold.is_none() && !is_recent,
@@ -325,6 +327,14 @@ impl Equipment for MappedDevice {
         let is_acknowledged =
             self.written.get(output).is_some_and(|last| !last.may_be_lost && self.encode(output, last.value) == words);
         self.read_back(output).map(|shown| shown == words).or(is_acknowledged.then_some(true))
+    }
+
+    fn sight(&self, output: &str) -> Sight {
+        if !self.reads_back(output) {
+            return Sight::Hidden;
+        }
+        let held = self.read_back(output).and_then(|words| self.map.output[output].meaning(words, self.map.word_order));
+        held.map_or(Sight::Missed, Sight::Holds)
     }
 
     fn is_near(&self, output: &str, value: Number) -> bool {

@@ -129,7 +129,16 @@ impl Point {
 
     /// `None` if the value is out of bounds or not a number, which is how many meters say that they have none.
     pub fn decode(&self, registers: &Registers, order: WordOrder) -> Option<Number> {
-        let bits = ordered(self.words(registers)?, order).iter().fold(0, |bits, &word| bits << 16 | u64::from(word));
+        self.decode_within(self.words(registers)?, order, self.bounds())
+    }
+
+    /// What these registers mean, even if that is out of bounds.
+    pub fn meaning(&self, words: Vec<u16>, order: WordOrder) -> Option<Number> {
+        self.decode_within(words, order, f64::MIN..=f64::MAX)
+    }
+
+    fn decode_within(&self, words: Vec<u16>, order: WordOrder, bounds: RangeInclusive<f64>) -> Option<Number> {
+        let bits = ordered(words, order).iter().fold(0, |bits, &word| bits << 16 | u64::from(word));
         let raw = match (self.bit, self.kind) {
             (Some(bit), _) => (bits >> bit & 1) as f64,
             (None, Type::U16 | Type::U32 | Type::U64) => bits as f64,
@@ -140,7 +149,7 @@ impl Point {
             (None, Type::F64) => f64::from_bits(bits),
         };
         let value = raw * self.scale.unwrap_or(1.0) + self.offset.unwrap_or(0.0);
-        (self.bounds().contains(&value) && value.abs() < 1e12).then(|| Number::from_f64(value))
+        (bounds.contains(&value) && value.abs() < 1e12).then(|| Number::from_f64(value))
     }
 
     /// The nearest value that the point can hold. A coil is on for anything but 0.

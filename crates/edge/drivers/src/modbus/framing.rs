@@ -3,11 +3,15 @@
 //! An answer is a run of bytes that has the unit of the question, the length that its function calls for, and a right checksum.
 //! Stray bytes and other units' answers are passed over. So is an answer of another function, if the question is a write. A read
 //! must hear of that, since it shows that the reads before it may have been given each other's answers.
+//!
+//! Many RS-485 adapters hear their own requests, and that of function 5 or 6 is byte for byte its own answer. The other requests
+//! show whether the line does, and if so the first copy of each is passed over.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{self, Poll, Waker, ready};
 
@@ -23,6 +27,9 @@ const CHECKSUM: Crc<u16> = Crc::<u16>::new(&CRC_16_MODBUS);
 const LAST_READ: u8 = 4;
 const REFUSED: u8 = 0x80;
 
+/// Whether a line echoes. It is kept while the port is opened again, since the first request may then be a write.
+pub type Echoes = Arc<AtomicBool>;
+
 /// The Modbus client has one handle, and the line another.
 #[derive(Clone, Debug)]
 pub struct Port(Arc<Mutex<Inner>>);
@@ -32,14 +39,18 @@ struct Inner {
     port: SerialPort,
     /// The unit and the function that have been asked, until the answer is whole.
     awaited: Option<[u8; 2]>,
+    /// The whole of that request, until its echo has come.
+    unechoed: Vec<u8>,
+    echoes: Echoes,
     /// Since the last answer.
     heard: Vec<u8>,
     answer: VecDeque<u8>,
 }
 
 impl Port {
-    pub fn new(port: SerialPort) -> Port {
-        Port(Arc::new(Mutex::new(Inner { port, awaited: None, heard: Vec::new(), answer: VecDeque::new() })))
+    pub fn new(port: SerialPort, echoes: Echoes) -> Port {
+        let (unechoed, heard, answer) = (Vec::new(), Vec::new(), VecDeque::new());
+        Port(Arc::new(Mutex::new(Inner { port, awaited: None, unechoed, echoes, heard, answer })))
     }
 
     fn lock(&self) -> MutexGuard<'_, Inner> {
@@ -84,6 +95,22 @@ impl Inner {
         Poll::Ready(Ok(()))
     }
 
+    /// After each byte: takes the echo or the answer that ends with it.
+    fn sift(&mut self, question: [u8; 2]) {
+        let is_its_own_answer = matches!(question[1], 5 | 6);
+        let may_echo = !self.unechoed.is_empty() && (!is_its_own_answer || self.echoes.load(Relaxed));
+        if may_echo && self.heard.ends_with(&self.unechoed) {
+            self.echoes.store(true, Relaxed);
+            self.unechoed.clear();
+            self.heard.clear();
+        } else if let Some(answer) = answer_at_the_end(&self.heard, question) {
+            self.echoes.store(self.unechoed.is_empty(), Relaxed);
+            (self.answer, self.awaited) = (answer.to_vec().into(), None);
+            self.unechoed.clear();
+            self.heard.clear();
+        }
+    }
+
     /// A line that floats between answers may give any number of 0 and 0xff.
     fn may_have_an_answer(&self) -> bool {
         self.heard.iter().skip_while(|byte| matches!(byte, 0 | 0xff)).count() >= SHORTEST_ANSWER
@@ -111,10 +138,7 @@ impl AsyncRead for Port {
         let inner = &mut *self.lock();
         while let Some(question) = inner.awaited {
             ready!(inner.poll_byte(task))?;
-            if let Some(answer) = answer_at_the_end(&inner.heard, question) {
-                (inner.answer, inner.awaited) = (answer.to_vec().into(), None);
-                inner.heard.clear();
-            }
+            inner.sift(question);
         }
         let length = inner.answer.len().min(buffer.remaining());
         buffer.put_slice(&Vec::from_iter(inner.answer.drain(..length)));
@@ -126,7 +150,9 @@ impl AsyncWrite for Port {
     fn poll_write(self: Pin<&mut Self>, task: &mut task::Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let mut inner = self.lock();
         inner.awaited = inner.awaited.or(bytes.first_chunk().copied());
-        Pin::new(&mut inner.port).poll_write(task, bytes)
+        let written = ready!(Pin::new(&mut inner.port).poll_write(task, bytes))?;
+        inner.unechoed.extend(&bytes[..written]);
+        Poll::Ready(Ok(written))
     }
 
     fn poll_flush(self: Pin<&mut Self>, task: &mut task::Context) -> Poll<io::Result<()>> {

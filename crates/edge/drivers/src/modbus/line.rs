@@ -21,6 +21,7 @@ use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
 use super::answers::{Answers, HURRIED_PATIENCE, Next, Shape, overdue_after};
 use super::cadence::{self, Cadence};
+use super::framing::Echoes;
 use super::medium::Connection;
 use super::{Medium, Seat};
 use crate::now;
@@ -129,6 +130,7 @@ fn request_to_read(table: Table, address: u16, count: u16) -> Request<'static> {
 
 pub struct Line {
     link: Medium,
+    echoes: Echoes,
     connection: Cell<Option<Connection>>,
     /// The unit that answered last, whose answer the link may yet repeat.
     last_heard: Cell<Option<u8>>,
@@ -147,7 +149,18 @@ impl Line {
     pub fn new(link: Medium) -> Line {
         let (connection, last_heard, is_taken, ended_in_silence, stays_busy, waiting, freed, answers) =
             Default::default();
-        Line { link, connection, last_heard, is_taken, ended_in_silence, stays_busy, waiting, freed, answers }
+        Line {
+            link,
+            echoes: Echoes::default(),
+            connection,
+            last_heard,
+            is_taken,
+            ended_in_silence,
+            stays_busy,
+            waiting,
+            freed,
+            answers,
+        }
     }
 
     /// Waits for the units ahead.
@@ -268,7 +281,7 @@ impl Turn<'_> {
         }
         if self.connection.is_none() {
             let link = &self.line.link;
-            let opened = timeout(self.seat.unit.timeout, link.open()).await;
+            let opened = timeout(self.seat.unit.timeout, link.open(&self.line.echoes)).await;
             let opened = opened.unwrap_or(Err(io::ErrorKind::TimedOut.into()));
             self.connection = Some(opened.with_context(|| format!("cannot open {link}"))?);
         }

@@ -9,7 +9,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_modbus::client::{Context, rtu, tcp};
 
-use super::framing::Port;
+use super::framing::{Echoes, Port};
 use crate::Parity;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -49,7 +49,7 @@ impl Connection {
 }
 
 impl Medium {
-    pub async fn open(&self) -> io::Result<Connection> {
+    pub async fn open(&self, echoes: &Echoes) -> io::Result<Connection> {
         match self {
             Medium::Tcp(address) => {
                 let stream = TcpStream::connect(address).await?;
@@ -74,7 +74,7 @@ impl Medium {
                 })?;
                 // What is waiting there answers questions that were given up.
                 port.discard_buffers()?;
-                let port = Port::new(port);
+                let port = Port::new(port, echoes.clone());
                 Ok(Connection { context: rtu::attach(port.clone()), port: Some(port), may_be_ending: false })
             }
         }

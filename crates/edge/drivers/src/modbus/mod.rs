@@ -26,13 +26,14 @@ pub use line::{
     Line, Table, Turn, doubted_until, has_hung_up, if_given, is_ignored, is_unanswered, may_have_acted, refusal,
 };
 pub use medium::Medium;
-pub use output::lapse_of;
+pub use output::{lapse_of, must_be_sent};
 use poletop_number::Number;
 pub use session::{Session, WATCH};
 use tokio::sync::Notify;
 
 use crate::config::Unit;
 use crate::ledger::Ledger;
+use crate::witness::Sight;
 use crate::{Sample, Source, Write, now};
 
 /// A device that is nearer to its value than this share may only have rounded it.
@@ -67,6 +68,14 @@ pub trait Equipment {
 
     /// Whether the output has this value, as last read back. `None` if that is not known.
     fn shows(&self, output: &str, value: Number) -> Option<bool>;
+
+    /// What the last poll showed to be in force. Nothing that was only acknowledged is in this.
+    fn sight(&self, output: &str) -> Sight;
+
+    /// The most that it can produce.
+    fn rated_kw(&self) -> Option<Number> {
+        None
+    }
 
     /// Whether it was read back holding what the last request wrote, where a value takes several.
     fn shows_last_step(&self, _output: &str) -> bool {

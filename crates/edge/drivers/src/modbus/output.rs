@@ -5,6 +5,7 @@ use std::time::Duration;
 use poletop_number::Number;
 
 use super::Equipment;
+use crate::witness::Sight;
 use crate::{Source, Status, Write};
 
 /// How long a value is left alone after the device has refused it.
@@ -32,11 +33,31 @@ pub struct Output {
     unread_since: Option<Duration>,
     /// Since when it has been read back with no setpoint at all.
     vacant_since: Option<Duration>,
+    register: Register,
+}
+
+/// Whether the polls have shown that an output's registers follow what is written.
+#[derive(Clone, Copy, Default)]
+enum Register {
+    #[default]
+    Unread,
+    /// Each has shown this. It `is_doubted` if the device has acknowledged something else meanwhile.
+    Always {
+        shown: i64,
+        is_doubted: bool,
+    },
+    Moving,
 }
 
 /// The write that ends this one's lease.
 pub fn lapse_of(write: &Write) -> Option<Write> {
     Some(Write { value: write.failsafe()?, source: Source::Lapse, ..write.clone() })
+}
+
+/// Whether a value is written though its register shows it. Some registers read the same whatever is in force, most often 0. So
+/// a leased value is, unless it `was_last_sent`, or nothing has been sent yet and it is not 0.
+pub fn must_be_sent(write: &Write, was_last_sent: Option<bool>, is_zero: bool) -> bool {
+    write.lease.is_some() && was_last_sent.map_or(is_zero, |is_the_same| !is_the_same)
 }
 
 impl Output {
@@ -63,6 +84,29 @@ impl Output {
     pub fn note_shown(&mut self, shown: Option<i64>) {
         if let Some(shown) = shown {
             self.has_moved |= *self.first_shown.get_or_insert(shown) != shown;
+        }
+    }
+
+    /// What the registers that have just been read are worth.
+    pub fn look(&mut self, output: &str, device: &impl Equipment) -> Sight {
+        if device.lacks(output).is_some() {
+            return Sight::Missed;
+        }
+        let (Sight::Holds(value), Some(shown)) = (device.sight(output), device.shown(output)) else {
+            return device.sight(output);
+        };
+        let differs = |sent| device.shows(output, sent) == Some(false) && !device.is_near(output, sent);
+        let differs = device.last_sent(output).is_some_and(differs);
+        self.register = match self.register {
+            Register::Unread => Register::Always { shown, is_doubted: differs },
+            Register::Always { shown: before, is_doubted } if before == shown => {
+                Register::Always { shown, is_doubted: is_doubted || differs }
+            }
+            _ => Register::Moving,
+        };
+        match self.register {
+            Register::Always { is_doubted: true, .. } => Sight::StuckAt(value),
+            _ => Sight::Holds(value),
         }
     }
 

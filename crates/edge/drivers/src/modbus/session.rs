@@ -180,6 +180,7 @@ impl<E: Equipment> Session<E> {
         if self.seat.is_leaving.get() {
             return Ok(());
         }
+        self.seat.ledger.note_power(&poll.samples, self.equipment.rated_kw());
         if poll.has_read_back {
             self.writer.judge(&self.equipment);
         }

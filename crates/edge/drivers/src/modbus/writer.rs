@@ -261,6 +261,8 @@ impl Writer {
         self.has_read_back = true;
         let ledger = self.seat.ledger.clone();
         for name in ledger.outputs_of(&self.seat.unit.device) {
+            let sight = self.output(&name).look(&name.1, equipment);
+            ledger.note_sight(&name, sight, now());
             let has_long_been_vacant = self.output(&name).note_vacancy(equipment.is_vacant(&name.1), now());
             let shows = |write: Write| {
                 equipment.lacks(&name.1).is_none()

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
+use poletop_number::Number;
 use poletop_plan::DeviceName;
 use socket2::Socket;
 use tokio::io::Interest;
@@ -18,6 +20,7 @@ use tokio::sync::Notify;
 use super::protocol::ToClient;
 use crate::interface::OutputName;
 use crate::ledger::Ledger;
+use crate::witness::Sight;
 use crate::{Status, Write, now};
 
 /// Errors beyond this many bytes are dropped, for a client that causes them and does not read them.
@@ -37,6 +40,8 @@ struct State {
     is_watching: bool,
     /// What it has said about outputs that are not getting through.
     troubles: BTreeMap<OutputName, Status>,
+    /// The outputs of which it has said anything, and whether that has included what they hold.
+    spoken_of: BTreeMap<OutputName, bool>,
     /// The last write that it knows of for each output, and whether it has been sent that write yet. One that has not
     /// been sent was in force before it asked, and so is not new.
     known: BTreeMap<OutputName, (Write, bool)>,
@@ -82,13 +87,26 @@ impl Client {
     }
 
     /// The client's own word on an output, which stands until it gives another.
-    pub fn set_status(&self, output: OutputName, status: Status) {
+    pub fn set_status(&self, output: OutputName, status: Status, held: Option<Number>) {
         self.ledger.set_status(&output, status.clone());
+        if let Some(sight) = held.map(Sight::Holds).or((status == Status::Written).then_some(Sight::Receipt)) {
+            self.note_sight(output.clone(), sight, now());
+        }
         let troubles = &mut self.state.borrow_mut().troubles;
         match status {
             Status::Written => troubles.remove(&output),
             trouble => troubles.insert(output, trouble),
         };
+    }
+
+    /// An acknowledgement adds nothing from a client that reads the output back.
+    pub fn note_sight(&self, output: OutputName, sight: Sight, at: Duration) {
+        let mut state = self.state.borrow_mut();
+        let reads_back = state.spoken_of.entry(output.clone()).or_default();
+        if sight != Sight::Receipt || !*reads_back {
+            *reads_back = sight != Sight::Receipt;
+            self.ledger.note_sight(&output, sight, at);
+        }
     }
 
     /// Tells it what is already in force.
@@ -181,6 +199,9 @@ impl Client {
         state.unsent = line.split_off(sent);
         state.known.insert(output.clone(), (write, true));
         if state.accepts(output) {
+            if !state.spoken_of.contains_key(output) {
+                self.ledger.note_sight(output, Sight::Mute, now());
+            }
             self.ledger.settle(output, state.troubles.get(output).cloned().unwrap_or(Status::Written));
         }
         Ok(())

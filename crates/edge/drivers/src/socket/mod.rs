@@ -14,7 +14,9 @@ use std::time::Duration;
 pub use address::Address;
 use anyhow::{Result, ensure};
 use client::Client;
+use poletop_number::Number;
 use poletop_plan::DeviceName;
+use poletop_plan::overrides::LIMIT;
 use protocol::{FromClient, ToClient};
 use socket2::Socket;
 use tokio::io::Interest;
@@ -23,7 +25,8 @@ use tokio::io::unix::AsyncFd;
 use crate::hub::Task;
 use crate::interface::{OutputName, parse_device};
 use crate::ledger::Ledger;
-use crate::{Status, now};
+use crate::now;
+use crate::witness::Sight;
 
 const MOST_CLIENTS: usize = 256;
 const LONGEST_LINE: usize = 4 << 20;
@@ -155,11 +158,20 @@ impl Server {
                     let device = offered(&reading.device)?;
                     reading.into_sample(device, taken)
                 });
-                self.ledger.deliver(samples.collect::<Result<_>>()?);
+                let samples = samples.collect::<Result<Vec<_>>>()?;
+                self.ledger.note_power(&samples, None);
+                for sample in samples.iter().filter(|it| it.power("kw").or(it.power("limit_kw")).is_some()) {
+                    let limit = (sample.device.clone(), LIMIT.into());
+                    match sample.power("limit_kw") {
+                        Some(kw) => client.note_sight(limit, Sight::Holds(kw), taken),
+                        None => self.ledger.tell(&limit),
+                    }
+                }
+                self.ledger.deliver(samples);
             }
-            FromClient::Status { device, output, status, reason } => {
-                let status: Status = status.with(reason);
-                client.set_status((offered(&device)?, output), status);
+            FromClient::Status { device, output, status, reason, value } => {
+                ensure!(value.is_none_or(|value| value.abs() < 1e12), "`value` must be below 10^12 in size");
+                client.set_status((offered(&device)?, output), status.with(reason), value.map(Number::from_f64));
             }
         }
         Ok(())

@@ -21,7 +21,7 @@ pub enum FromClient {
     Offer { devices: Vec<String>, outputs: Option<Arc<[Arc<str>]>> },
     Watch {},
     Readings { taken: f64, readings: Vec<Reading> },
-    Status { device: String, output: Arc<str>, status: StatusName, reason: Option<String> },
+    Status { device: String, output: Arc<str>, status: StatusName, reason: Option<String>, value: Option<f64> },
 }
 
 #[derive(Deserialize)]

@@ -30,6 +30,7 @@ pub use timer::Timer;
 
 use crate::ledger::Ledger;
 use crate::modbus::{Equipment, Poll, READ_BACK_PERIOD, ROUNDING, Turn, if_given};
+use crate::witness::Sight;
 use crate::{Sample, Write, now};
 
 const LIMIT: &str = "limit";
@@ -244,6 +245,14 @@ impl Equipment for Inverter {
 
     fn shows(&self, output: &str, value: Number) -> Option<bool> {
         Some(self.read_back(output)?.shows_value(value))
+    }
+
+    fn sight(&self, output: &str) -> Sight {
+        self.read_back(output).map_or(Sight::Missed, Control::sight)
+    }
+
+    fn rated_kw(&self) -> Option<Number> {
+        self.ratings.max_kw
     }
 
     fn shows_last_step(&self, output: &str) -> bool {

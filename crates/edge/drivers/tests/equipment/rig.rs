@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use poletop_drivers::{Drivers, Event, Hold, Lease, Sample, Source, Status, Trouble, Write, now};
 use poletop_number::Number;
+use poletop_plan::evidence::Evidence;
 use poletop_plan::write::Delivery;
 use poletop_plan::{DeviceName, Revision};
 use serde_json::{Value, json};
@@ -73,7 +74,7 @@ pub struct Gateway {
     pub last_sending: Option<poletop_plan::write::Sending>,
     pub deliveries: Vec<String>,
     pub let_go: Vec<DeviceName>,
-    pub arrivals: Vec<f64>,
+    pub evidence: Vec<Evidence>,
     /// It then records no command.
     pub is_disk_full: bool,
     data: TempDir,
@@ -107,7 +108,7 @@ impl Gateway {
             statuses: BTreeMap::new(),
             troubles: BTreeMap::new(),
             let_go: Vec::new(),
-            arrivals: Vec::new(),
+            evidence: Vec::new(),
             deliveries: Vec::new(),
             last_sending: None,
         }
@@ -122,7 +123,7 @@ impl Gateway {
             match event {
                 Event::Samples(samples) => self.samples.extend(samples),
                 Event::WriteOnly(_) => {}
-                Event::Arrival { value, .. } => self.arrivals.push(value.to_f64()),
+                Event::Evidence { evidence, .. } => self.evidence.push(evidence),
                 Event::Delivery { device, output, version, sending } => {
                     if sending.delivery == Delivery::Pending && !self.is_disk_full {
                         self.drivers.note_recorded(device, output.clone(), version, sending);

@@ -75,6 +75,8 @@ pub struct State {
     pub after_write: Option<Option<u8>>,
     /// It holds each value rounded down to a multiple of this.
     pub step: Option<u16>,
+    /// It holds no limit below this.
+    pub least: u16,
     /// So many of the next requests are answered by hanging up, over TCP.
     pub hang_ups: u32,
     pub hangs_up_on_reads: bool,
@@ -111,6 +113,8 @@ pub struct State {
     pub repeats_next: bool,
     /// The repeat waits for the next answer, and the two arrive at once, as through an adapter that gathers bytes.
     pub joins_repeats: bool,
+    /// On a serial line, each request is heard by its sender too.
+    pub echoes: bool,
     /// On a serial line, this follows each answer.
     pub stray_byte: Option<u8>,
     /// The longest that the answer after a repeat has taken.
@@ -177,6 +181,9 @@ impl State {
             self.writes.extend((first..).zip(values.clone()));
             let held = values.into_iter().map(|it| it - it % self.step.unwrap_or(1));
             self.registers.extend((first..).zip(held).filter(|_| !self.ignores_writes));
+            for limit in [LIMIT, PERCENT] {
+                self.registers.entry(limit).and_modify(|held| *held = self.least.max(*held));
+            }
         }
         self.after_write.map_or(Some(request[..6].to_vec()), |code| exception(code?))
     }
@@ -327,6 +334,9 @@ fn serve_rtu(mut port: File, state: &Mutex<State>) -> io::Result<()> {
         if request[1] == 16 {
             request.resize(9 + usize::from(request[6]), 0);
             port.read_exact(&mut request[8..])?;
+        }
+        if state.lock().unwrap().echoes {
+            port.write_all(&request)?;
         }
         let last_repeat: Option<Instant> = repeated.take();
         // If an answer is to be repeated, nothing before it is late.

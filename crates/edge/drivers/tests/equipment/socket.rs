@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use poletop_drivers::{Source, Write, now};
 use poletop_plan::Revision;
+use poletop_plan::evidence::Standing::{Acknowledged, Contradicted, Seen, Sent};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -192,5 +193,31 @@ fn a_value_that_a_new_revision_leaves_as_it_is_is_no_new_actuation() {
         gateway.drivers.write(Write { version: number, revision: Revision(number), ..rule("a", "limit", value, LONG) });
         let line = client.receive();
         assert_eq!((&line["revision"], &line["new"]), (&json!(number), &json!(is_new)));
+    }
+}
+
+#[test]
+fn a_client_is_seen_to_have_the_stop_only_once_it_has_read_that_back() {
+    let power = |taken: f64, kw: f64, limit_kw: f64| {
+        let mut line = readings("d/a", taken, kw);
+        line["readings"][0]["values"]["limit_kw"] = json!(limit_kw);
+        line
+    };
+    let status =
+        |value| json!({"type": "status", "device": "d/a", "output": "limit", "status": "written", "value": value});
+    for by_status in [false, true] {
+        let ((folder, mut gateway), before) = (start(), now().as_secs_f64());
+        let mut client = Client::offering(&folder, "d/a");
+        gateway.give_the_stop();
+        until(|| gateway.has_been(Sent));
+        client.send(status(None));
+        until(|| gateway.has_been(Acknowledged));
+        client.send(power(before, 0.0, 0.0));
+        client.send(power(now().as_secs_f64(), 3.0, 0.0));
+        client.send(power(now().as_secs_f64(), 0.0, 1.0));
+        until(|| gateway.count("a") == 3);
+        assert!(gateway.has_been(Contradicted) && !gateway.has_been(Seen));
+        client.send(if by_status { status(Some(0)) } else { power(now().as_secs_f64(), 0.0, 0.0) });
+        until(|| gateway.has_been(Seen));
     }
 }

@@ -7,6 +7,7 @@ use poletop_gateway::Source::{Failsafe, Lapse, Rule};
 use poletop_number::Number;
 use poletop_plan::OutputKind;
 use poletop_plan::directive::{Confirmation, Content, Directive, Headcount, Subject};
+use poletop_plan::evidence::Evidence;
 use poletop_plan::overrides::{Allowed, Cover, Override, Piece, Reach};
 use poletop_protocol::Message;
 use poletop_protocol::directives::{DirectiveTalk, HeadcountTalk};
@@ -314,10 +315,21 @@ fn it_is_confirmed_only_once_the_disk_and_the_equipment_have_it() {
     rig.is_disk_full = false;
     rig.wait(START);
     let (device, limit) = (rig.last().device.clone(), rig.last().output.clone());
-    rig.gateway.handle_arrival(&device, &limit, Number::ONE);
+    rig.gateway.handle_evidence(&device, &limit, Evidence::seen(Number::ONE));
     assert_eq!(rig.confirmation(), Some((0, 1)));
-    rig.gateway.handle_arrival(&device, &limit, Number::ZERO);
+    rig.gateway.handle_evidence(&device, &limit, Evidence::seen(Number::ZERO));
     assert_eq!(rig.confirmation(), Some((1, 0)));
     rig.gateway.handle_status(&device, &limit, Err("it does not answer".into()));
+    assert_eq!(rig.confirmation(), Some((0, 1)));
+}
+
+#[test]
+fn a_device_that_another_override_keeps_out_of_its_bounds_does_not_confirm_it() {
+    let mut rig = long_limited_to(5.0);
+    rig.give(piece(1, (Some(3.0), None), "i"));
+    rig.compute(5.0);
+    assert_eq!(rig.confirmation(), Some((1, 0)));
+    rig.give(piece(2, (None, Some(0.0)), "i"));
+    rig.compute(5.0);
     assert_eq!(rig.confirmation(), Some((0, 1)));
 }

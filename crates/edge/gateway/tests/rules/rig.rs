@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use poletop_gateway::{Action, Config, Gateway, Instant, Saved, Source, Write};
 use poletop_number::Number;
+use poletop_plan::evidence::Evidence;
 use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{Command, Contact, PlanName};
 use poletop_protocol::edge::{Dated, Down, Header, Post, Rhythm};
@@ -231,8 +232,8 @@ impl Rig {
                 self.carry_out(Action::Write(write));
                 self.must_not_raise = true;
             }
-            Action::AwaitArrival { device, output } if self.takes_writes => {
-                self.gateway.handle_arrival(&device, &output, self.last().value);
+            Action::Watch { device, output } if self.takes_writes => {
+                self.gateway.handle_evidence(&device, &output, Evidence::seen(self.last().value));
             }
             Action::Write(write) => {
                 self.must_not_raise = false;

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use peer::Peer;
 use poletop_plan::directive::{Confirmation, Directive, DirectiveId, Headcount, SealedDirective, Subject};
+use poletop_plan::evidence::Standing;
 use poletop_plan::{KeyId, NodeId, Revocations, Signatures};
 use renewing::Renewal;
 pub use renewing::ask_for_lifts;
@@ -59,7 +60,7 @@ pub struct Tally {
     /// For each gateway, one more than its confirmed devices, or 0 if it has not answered.
     pub counts: Vec<u32>,
     /// By place in the list, its other devices.
-    pub others: BTreeMap<u32, Vec<Arc<str>>>,
+    pub others: BTreeMap<u32, Vec<(Arc<str>, Standing)>>,
 }
 
 /// A directive whose seal has been checked.

@@ -21,7 +21,8 @@ use super::block::Block;
 use super::layout::{Field, Layout};
 use super::timer::{Busy, Pace, Timer};
 use crate::Write;
-use crate::modbus::{ROUNDING, as_one_number, refusal};
+use crate::modbus::{ROUNDING, as_one_number, must_be_sent, refusal};
+use crate::witness::Sight;
 
 const ON: i64 = 1;
 /// A control that cannot be read, or reads back otherwise, is sent its value this often, in case it has lost it.
@@ -72,6 +73,8 @@ struct Target {
     lease: Option<Duration>,
     /// What the timer is set to, if it is started now.
     timer_s: u16,
+    /// Whether the value must be written even if its register shows it.
+    is_unsent: bool,
 }
 
 pub struct Request {
@@ -94,6 +97,8 @@ pub struct Control {
     layout: Layout,
     /// The registers as last read, with the writes since.
     block: Block,
+    /// Whether there have been any.
+    is_written: bool,
     /// A write has got no answer since `block` was read, so the device may hold anything.
     is_unsure: bool,
     /// If the device has refused a read since then: when it first did, and when it is next taken to have lost its value.
@@ -157,7 +162,7 @@ impl Control {
         for (delay, clearings) in layout.delays.iter().zip(&mut memory.clearings) {
             *clearings *= u8::from(delay.is_some_and(|field| read(&block, field) != 0));
         }
-        Control { layout, block, is_unsure, unread: None, timer, memory }
+        Control { layout, block, is_written: false, is_unsure, unread: None, timer, memory }
     }
 
     pub fn model(&self) -> u16 {
@@ -254,6 +259,18 @@ impl Control {
         is_off.then(|| scale.to_value(self.when_off()))
     }
 
+    pub fn sight(&self) -> Sight {
+        if self.is_write_only() || self.memory.switch.never_shows() {
+            Sight::Hidden
+        } else if self.is_written || !self.is_surely_in_its_mode() {
+            Sight::Missed
+        } else if self.holds(self.layout.switch, ON) {
+            Sight::Holds(self.value())
+        } else {
+            Sight::Holds(self.layout.scale.to_value(self.when_off()))
+        }
+    }
+
     /// Whether a lower value is in force, with no timer that would end it.
     pub fn stays_below(&self, value: Number) -> bool {
         !self.is_vacant() && self.value() < value && self.layout.timer.is_none_or(|timer| self.holds(timer, 0))
@@ -341,6 +358,7 @@ impl Control {
         }
         let start = usize::from(request.address - self.block.address);
         self.block.words[start..start + request.words.len()].copy_from_slice(&request.words);
+        self.is_written = true;
         let memory = &mut self.memory;
         if includes(Step::StartTimer) || includes(Step::StopTimer) {
             memory.timer_started = request.target.lease.map(|_| (sent, request.target.timer_s));
@@ -392,7 +410,8 @@ impl Control {
         let leads_to_failsafe = self.stays_on() || failsafe == self.when_off();
         let pace = Pace { slowest_answer, is_busy: self.memory.busy.needs_a_longer_timer(leads_to_failsafe, now) };
         let timer_s = self.timer.seconds(left, leads_to_failsafe, pace);
-        Target { asked, value, failsafe, lease, timer_s }
+        let was_last_sent = self.memory.last_written.map(|last| last.value == value);
+        Target { asked, value, failsafe, lease, timer_s, is_unsent: must_be_sent(write, was_last_sent, value == 0) }
     }
 
     fn holds(&self, field: Field, value: i64) -> bool {
@@ -419,6 +438,7 @@ impl Control {
         let rest = RESEND.max(self.round(target));
         let is_resting = self.memory.taken.get(&field.offset).is_some_and(|it| it.is_repeat && now < it.at + rest);
         !(self.holds(field, value) || is_resting && self.has_taken(field, value))
+            || field == self.layout.value && target.is_unsent
     }
 
     /// A timer that follows the lease is as long as a round of requests may take.
@@ -489,7 +509,8 @@ impl Control {
         if !is_off || target.lease.is_none() || self.memory.stopgaps >= MOST_STOPGAPS {
             return None;
         }
-        let failsafe = Target { asked: write.failsafe()?, value: target.failsafe, lease: None, ..target };
+        let failsafe =
+            Target { asked: write.failsafe()?, value: target.failsafe, lease: None, is_unsent: false, ..target };
         let request = self.single_point(failsafe, now)?;
         // One that has not taken the fail-safe must not be switched on with a value that serves the rules worse than none.
         let may_be_on = self.has_taken(self.layout.value, target.failsafe) || self.is_better_on(target.value);

@@ -1,0 +1,61 @@
+//! What is known of the value that a device has. Drivers gather it, gateways judge it, and operators are told the verdict.
+
+use poletop_number::Number;
+use serde::{Deserialize, Serialize};
+
+use crate::overrides::Allowed;
+
+/// How far a device is known to be within some bounds. Only `Seen` confirms an override.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Standing {
+    /// It has yet to be written or read, or is out of reach.
+    #[default]
+    Unknown,
+    /// The value was handed to equipment that says nothing of it.
+    Sent,
+    /// It has accepted the value, and cannot be read back.
+    Acknowledged,
+    /// It was read after the write.
+    Seen,
+    /// It refuses the value, or holds or produces more than the bounds allow.
+    Contradicted,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Evidence {
+    /// What it amounts to, for bounds that include both values.
+    pub at_best: Standing,
+    pub value: Number,
+    /// Another value that the device gives a sign of having, such as its power if that is above its limit.
+    pub rival: Option<Number>,
+}
+
+impl Standing {
+    /// Whether waiting could bring nothing better.
+    pub fn is_settled(self) -> bool {
+        matches!(self, Standing::Sent | Standing::Acknowledged | Standing::Seen)
+    }
+
+    /// For an operator.
+    pub fn meaning(self) -> &'static str {
+        match self {
+            Standing::Unknown => "unknown: it has not been reached, or not been read since",
+            Standing::Sent => "sent: its client does not say what it holds",
+            Standing::Acknowledged => "acknowledged: it cannot be read back",
+            Standing::Seen => "seen",
+            Standing::Contradicted => "CONTRADICTED: it refuses the value, or holds or produces one out of bounds",
+        }
+    }
+}
+
+impl Evidence {
+    pub fn seen(value: Number) -> Evidence {
+        Evidence { at_best: Standing::Seen, value, rival: None }
+    }
+
+    pub fn standing(self, allowed: Allowed) -> Standing {
+        let is_within = allowed.includes(self.value) && self.rival.is_none_or(|rival| allowed.includes(rival));
+        if is_within || self.at_best == Standing::Unknown { self.at_best } else { Standing::Contradicted }
+    }
+}

@@ -1,0 +1,114 @@
+//! Tells the gateway each output's status, and the evidence for those that it watches, whenever either changes.
+
+use std::time::Duration;
+
+use poletop_number::Number;
+use poletop_plan::evidence::{Evidence, Standing};
+use poletop_plan::overrides::{Allowed, LIMIT};
+
+use super::{Entry, Ledger};
+use crate::interface::OutputName;
+use crate::witness::{Sight, Witness};
+use crate::{Event, Sample, Status, now};
+
+const EXCEEDED: &str = "it goes on producing more than its limit";
+
+/// What is known of an output, which outlasts each write.
+#[derive(Default)]
+pub struct Findings {
+    /// As its driver gave it, and as the gateway was told it.
+    pub status: Option<Status>,
+    told: Option<Status>,
+    witness: Witness,
+    watch: Option<Watch>,
+}
+
+#[derive(Default)]
+struct Watch {
+    /// When a write first arrived, of those from the one that was newest as the watch began, and the value of the last that has.
+    arrival: Option<(Duration, Number)>,
+    told: Option<Evidence>,
+}
+
+impl Entry {
+    fn take_new_status(&mut self) -> Option<Status> {
+        let Findings { status, told, witness, .. } = &mut self.findings;
+        let status = match status.clone()? {
+            Status::Written if witness.has_long_exceeded(now()) => Status::Unsupported(EXCEEDED.into()),
+            status => status,
+        };
+        (told.replace(status.clone()).as_ref() != Some(&status)).then_some(status)
+    }
+
+    fn take_new_evidence(&mut self) -> Option<Evidence> {
+        let Findings { status, witness, watch, .. } = &mut self.findings;
+        let Watch { arrival, told } = watch.as_mut()?;
+        if let Some(arrived) = self.arrived {
+            *arrival = Some((arrival.map_or(arrived, |(first, _)| first), self.write.value));
+        }
+        let evidence = match (*arrival, status) {
+            (Some((since, sent)), _) => witness.evidence(sent, since, now()),
+            (None, Some(Status::Unsupported(_))) => Evidence { at_best: Standing::Contradicted, ..Evidence::default() },
+            (None, _) => Evidence::default(),
+        };
+        (told.replace(evidence) != Some(evidence)).then_some(evidence)
+    }
+}
+
+impl Ledger {
+    pub fn bound(&self, name: OutputName, allowed: Allowed) {
+        self.update(&name, |entry| entry.findings.watch = None);
+        self.bounds.borrow_mut().insert(name, allowed);
+    }
+
+    pub fn allowed(&self, name: &OutputName) -> Allowed {
+        self.bounds.borrow().get(name).copied().unwrap_or_default()
+    }
+
+    pub fn watch(&self, name: &OutputName) {
+        self.learn(name, |entry| entry.findings.watch = Some(Watch::default()));
+    }
+
+    /// It may be about an earlier write, so it settles nothing.
+    pub fn set_status(&self, name: &OutputName, status: Status) {
+        self.learn(name, |Entry { findings, .. }| {
+            if matches!(status, Status::Unreachable(_)) {
+                findings.witness.sight = (Sight::Missed, now());
+            }
+            findings.status = Some(status);
+        });
+    }
+
+    /// The output was looked at no earlier than `at`.
+    pub fn note_sight(&self, name: &OutputName, sight: Sight, at: Duration) {
+        self.learn(name, |entry| entry.findings.witness.sight = (sight, at));
+    }
+
+    /// Any of these samples may show that its device does not obey its limit. Nothing is told yet, since the new
+    /// power must not be judged with an old sight.
+    pub fn note_power(&self, samples: &[Sample], rated_kw: Option<Number>) {
+        for (sample, kw) in samples.iter().filter_map(|sample| Some((sample, sample.power("kw")?))) {
+            self.update(&(sample.device.clone(), LIMIT.into()), |entry| {
+                let limit = (entry.write.lease.is_some() && !entry.is_resting).then(|| entry.write.value_at(now()));
+                entry.findings.witness.note_power(kw, rated_kw, limit, now());
+            });
+        }
+    }
+
+    pub fn tell(&self, name: &OutputName) {
+        self.learn(name, |_| {});
+    }
+
+    /// Makes a change, and tells the gateway what follows from it.
+    pub(super) fn learn(&self, name: &OutputName, change: impl FnOnce(&mut Entry)) {
+        self.update(name, |entry| {
+            change(entry);
+            if let Some(status) = entry.take_new_status() {
+                self.report(Event::Status { device: name.0.clone(), output: name.1.clone(), status });
+            }
+            if let Some(evidence) = entry.take_new_evidence() {
+                self.report(Event::Evidence { device: name.0.clone(), output: name.1.clone(), evidence });
+            }
+        });
+    }
+}

@@ -1,0 +1,102 @@
+//! What one output's device has shown of the value that it has. There is no I/O here.
+//!
+//! An acknowledgement proves only that a request was heard. Even a register proves only what the device says of itself, so a
+//! limit is also held against the device's own power.
+
+use std::time::Duration;
+
+use poletop_number::Number;
+use poletop_plan::evidence::{Evidence, Standing};
+
+/// IEEE 1547 allows an inverter this long to come down to a limit.
+const LONGEST_RAMP: Duration = Duration::from_secs(30);
+/// An inverter that stops may stop measuring too, so its last power counts only for this long.
+const POWER_LIFE: Duration = Duration::from_secs(2);
+/// Power may be over a limit by this share of the device's size, or by so many kW, for the error of its meter.
+const POWER_ERROR: f64 = 0.02;
+const LEAST_POWER_ERROR_KW: f64 = 0.02;
+
+/// What came of looking at an output.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Sight {
+    /// It can be read, and was not.
+    #[default]
+    Missed,
+    /// It is a socket client's, which has said nothing of it.
+    Mute,
+    /// That client has said only that it is written.
+    Receipt,
+    /// It acknowledges writes, and cannot be read.
+    Hidden,
+    /// It has never read as anything else, whatever it has acknowledged.
+    StuckAt(Number),
+    Holds(Number),
+}
+
+#[derive(Default)]
+pub struct Witness {
+    /// The last, with a time that is no later than it.
+    pub sight: (Sight, Duration),
+    /// For a limit: the device's power, and when that was noted.
+    power: Option<(Number, Duration)>,
+    /// Its rating in kW, or else the most that it has produced.
+    size: Number,
+    /// Since when its power has been above every limit that it has had, and the highest of those.
+    excess: Option<(Duration, Number)>,
+}
+
+impl Witness {
+    /// There is no `limit` while the device is not meant to have one.
+    pub fn note_power(&mut self, kw: Number, rated_kw: Option<Number>, limit: Option<Number>, now: Duration) {
+        (self.power, self.size) = (Some((kw, now)), rated_kw.unwrap_or(self.size.max(kw)));
+        let spell = limit.map(|limit| self.excess.map_or((now, limit), |(since, highest)| (since, highest.max(limit))));
+        self.excess = spell.filter(|&(_, highest)| self.power_above(highest, now).is_some());
+    }
+
+    fn power_above(&self, limit: Number, now: Duration) -> Option<Number> {
+        let error = (POWER_ERROR * self.size.to_f64()).max(LEAST_POWER_ERROR_KW);
+        let (kw, at) = self.power?;
+        (now < at + POWER_LIFE && kw.to_f64() > limit.to_f64() + error).then_some(kw)
+    }
+
+    /// Whether no ramp can explain its power.
+    pub fn has_long_exceeded(&self, now: Duration) -> bool {
+        self.excess.is_some_and(|(since, limit)| now >= since + LONGEST_RAMP && self.power_above(limit, now).is_some())
+    }
+
+    /// Of an output that has needed no request since `arrived`, or only those for later values, of which `sent` is the last.
+    pub fn evidence(&self, sent: Number, arrived: Duration, now: Duration) -> Evidence {
+        let (at_best, value) = match self.sight {
+            (Sight::Receipt, at) if at >= arrived => (Standing::Acknowledged, sent),
+            (Sight::Mute | Sight::Receipt, _) => (Standing::Sent, sent),
+            (Sight::Hidden, _) => (Standing::Acknowledged, sent),
+            (Sight::StuckAt(value), at) if at >= arrived => (Standing::Acknowledged, value),
+            (Sight::Holds(value), at) if at >= arrived => (Standing::Seen, value),
+            _ => return Evidence::default(),
+        };
+        Evidence { at_best, value, rival: self.power_above(value, now) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether it is blamed after so many seconds, given its power and its limit at each.
+    fn is_blamed(seconds: u64, at: impl Fn(f64) -> [f64; 2]) -> bool {
+        let mut witness = Witness::default();
+        for second in 0..=seconds {
+            let [kw, limit] = at(second as f64).map(Number::from_f64);
+            witness.note_power(kw, None, Some(limit), Duration::from_secs(second));
+        }
+        witness.has_long_exceeded(Duration::from_secs(seconds))
+    }
+
+    #[test]
+    fn power_is_blamed_only_if_neither_a_ramp_nor_its_meter_explains_it() {
+        assert!(is_blamed(30, |_| [3.0, 0.0]));
+        assert!(!is_blamed(29, |_| [3.0, 0.0]));
+        assert!(!is_blamed(60, |_| [3.05, 3.0]));
+        assert!(!is_blamed(60, |second| [105.0 - second, 100.0 - second]));
+    }
+}
