@@ -113,8 +113,8 @@ impl Hub {
         while let Some(command) = inbox.recv().await {
             self.leaving.retain(|unit| !unit.task.0.is_finished());
             match command {
-                Command::Write(write) => _ = self.write(write),
-                Command::WriteUnlessHigher(write) => self.ledger.forbid_raising(&self.write(write)),
+                Command::Write(write) => self.write(write, false),
+                Command::WriteUnlessHigher(write) => self.write(write, true),
                 Command::Bound(name, allowed) => self.ledger.bound(name, allowed),
                 Command::Watch(name) => self.ledger.watch(&name),
                 Command::WriteIfVacant(write) => {
@@ -165,12 +165,14 @@ impl Hub {
         }
     }
 
-    fn write(&self, write: Write) -> OutputName {
+    fn write(&self, write: Write, must_not_raise: bool) {
         let name = (write.device.clone(), write.output.clone());
-        self.removals.note_write(&write);
         self.ledger.record(name.clone(), write);
+        if must_not_raise {
+            self.ledger.forbid_raising(&name);
+        }
+        self.removals.note_write(&name);
         self.announce(&name);
-        name
     }
 
     /// Tells whichever drivers have the output that its entry in the ledger has changed.

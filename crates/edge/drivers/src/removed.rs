@@ -15,6 +15,7 @@ use tokio::time::sleep;
 
 use crate::config::Unit;
 use crate::hub::{Lines, Task, drive};
+use crate::interface::OutputName;
 use crate::ledger::Ledger;
 use crate::modbus::{Seat, lapse_of};
 use crate::roster::Roster;
@@ -70,6 +71,16 @@ impl Removals {
         self.removed.borrow_mut().retain(|removed| !present.iter().any(|unit| unit.succeeds(&removed.unit)));
         self.give_up(|removed| present.iter().any(|unit| unit.clashes_on_its_port_with(removed)));
         self.present.replace(present.to_vec());
+        self.review();
+    }
+
+    /// A value that stands still is only renewed, so each write in force is looked at again when the equipment changes.
+    fn review(&self) {
+        self.ledger
+            .outputs()
+            .iter()
+            .filter(|name| !self.ledger.is_resting(name))
+            .for_each(|name| self.note_write(name));
     }
 
     /// A unit that was taken out while it ran has made its attempt.
@@ -81,15 +92,17 @@ impl Removals {
         if has_its_failsafes && self.is_start_over.get() {
             return self.roster.remove(|listed| listed.succeeds(unit));
         }
-        let mut removed = Removed::new(unit.clone());
-        let in_force = self.ledger.outputs().into_iter().filter(|name| !self.ledger.is_resting(name));
-        in_force.filter_map(|name| self.ledger.newest(&name)).for_each(|write| removed.note_write(&write, &present));
-        self.removed.borrow_mut().push(removed);
+        self.removed.borrow_mut().push(Removed::new(unit.clone()));
+        self.review();
         self.added.notify_one();
     }
 
-    pub fn note_write(&self, write: &Write) {
-        self.removed.borrow_mut().iter_mut().for_each(|removed| removed.note_write(write, &self.present.borrow()));
+    /// The ledger has a new write for this output.
+    pub fn note_write(&self, name: &OutputName) {
+        for removed in self.removed.borrow_mut().iter_mut() {
+            removed.follow(name, &self.ledger);
+            removed.give_way_to(name, &self.present.borrow());
+        }
     }
 
     pub fn has(&self, device: &DeviceName) -> bool {
@@ -133,20 +146,29 @@ impl Removed {
         Removed { unit, owed, known, session: None, since, last_out_of_reach: since }
     }
 
-    fn note_write(&mut self, write: &Write, present: &[Unit]) {
-        let (device, output) = (&self.unit.device, &write.output);
-        let lapse = lapse_of(write).filter(|_| write.device == *device && self.unit.outputs().contains(output));
-        if let Some(lapse) = lapse
-            && self.known.insert(output.clone())
-        {
-            self.owed.record((device.clone(), output.clone()), lapse);
-            self.owed.leave_alone(&(device.clone(), output.clone()), true);
+    /// What is still owed is the fail-safe of the newest write, which an override or a deploy may have changed.
+    fn follow(&mut self, name @ (device, output): &OutputName, ledger: &Ledger) {
+        let is_its_own = *device == self.unit.device && self.unit.outputs().contains(output);
+        let Some(lapse) = ledger.newest(name).filter(|_| is_its_own).as_ref().and_then(lapse_of) else { return };
+        self.owed.bound(name.clone(), ledger.allowed(name));
+        let must_not_raise = ledger.must_not_raise_to(name);
+        let is_outdated =
+            |owed: Write| owed.value != lapse.value || self.owed.must_not_raise_to(name) != must_not_raise;
+        if self.known.insert(output.clone()) || self.owed.newest(name).is_some_and(is_outdated) {
+            self.owed.record(name.clone(), lapse);
+            self.owed.leave_alone(name, true);
+            if must_not_raise.is_some() {
+                self.owed.forbid_raising(name);
+            }
             self.last_out_of_reach = now();
         }
-        // A fail-safe must not land on top of what a unit of the configuration writes to the same register.
-        let Some(successor) = present.iter().find(|unit| unit.device == write.device) else { return };
+    }
+
+    /// A fail-safe must not land on top of what a unit of the configuration writes to the same register.
+    fn give_way_to(&mut self, (written, output): &OutputName, present: &[Unit]) {
+        let Some(successor) = present.iter().find(|unit| unit.device == *written) else { return };
         for own in self.unit.outputs().into_iter().filter(|own| self.unit.shares_a_register(own, successor, output)) {
-            self.owed.forget_output(&(device.clone(), own.clone()));
+            self.owed.forget_output(&(self.unit.device.clone(), own.clone()));
             self.known.insert(own);
         }
     }

@@ -337,6 +337,10 @@ impl Equipment for MappedDevice {
         held.map_or(Sight::Missed, Sight::Holds)
     }
 
+    fn would_hold(&self, output: &str, value: Number) -> Option<Number> {
+        self.map.output.get(output)?.meaning(self.encode(output, value), self.map.word_order)
+    }
+
     fn is_near(&self, output: &str, value: Number) -> bool {
         let shown = self.map.output[output].decode(&self.registers, self.map.word_order);
         shown.is_some_and(|shown| (shown.to_f64() - value.to_f64()).abs() < ROUNDING * value.to_f64().abs())

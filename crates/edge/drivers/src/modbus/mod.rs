@@ -6,6 +6,7 @@ mod answers;
 mod cadence;
 mod framing;
 mod freshness;
+mod gate;
 mod line;
 mod medium;
 mod output;
@@ -71,6 +72,9 @@ pub trait Equipment {
 
     /// What the last poll showed to be in force. Nothing that was only acknowledged is in this.
     fn sight(&self, output: &str) -> Sight;
+
+    /// What the output would hold if it were sent this value, after rounding and clamping.
+    fn would_hold(&self, output: &str, value: Number) -> Option<Number>;
 
     /// The most that it can produce.
     fn rated_kw(&self) -> Option<Number> {

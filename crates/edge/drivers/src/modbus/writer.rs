@@ -5,11 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use poletop_plan::overrides::Allowed;
 use poletop_plan::write::{Delivery, Sending};
 use tokio_modbus::ExceptionCode;
 
 use super::output::{Output, PATIENCE, lapse_of};
-use super::{Equipment, READ_BACK_PERIOD, Seat, Turn, may_have_acted, refusal};
+use super::{Equipment, READ_BACK_PERIOD, Seat, Turn, gate, may_have_acted, refusal};
 use crate::interface::OutputName;
 use crate::{Status, Write, now};
 
@@ -25,6 +26,7 @@ const LATELY: Duration = Duration::from_millis(500);
 const LONG_PATIENCE: Duration = Duration::from_secs(30);
 /// A value that keeps moving must not hide for longer than this that a slow device ignores it.
 const LONGEST_UNCHECKED: Duration = Duration::from_secs(10);
+const NO_STEP: &str = "it cannot be set to any value that its overrides allow";
 const UNRECORDED: &str = "its command cannot be sent until the gateway's disk or the keepers have recorded it";
 
 pub struct Writer {
@@ -184,6 +186,11 @@ impl Writer {
         self.outputs.entry(name.clone()).or_default()
     }
 
+    fn newest(&self, equipment: &impl Equipment, name: &OutputName) -> Option<Write> {
+        let (write, allowed) = (self.seat.ledger.newest(name)?, self.seat.ledger.allowed(name));
+        Some(if allowed == Allowed::ANYTHING { write } else { gate::pass(write, allowed, equipment) })
+    }
+
     fn wanted(&mut self, equipment: &impl Equipment, name: &OutputName) -> Option<Write> {
         if !self.seat.is_leaving.get() {
             self.seat.ledger.note_place(name, || self.seat.unit.place_of(&name.1));
@@ -207,7 +214,7 @@ impl Writer {
                 return None;
             }
         }
-        let (newest, has_arrived) = (self.seat.ledger.newest(name)?, self.seat.ledger.has_arrived(name));
+        let (newest, has_arrived) = (self.newest(equipment, name)?, self.seat.ledger.has_arrived(name));
         let is_held = newest.hold.is_some();
         self.output(name).note_shown(equipment.shown(&name.1));
         let newest = if self.seat.is_leaving.get() { lapse_of(&newest)? } else { newest };
@@ -268,7 +275,7 @@ impl Writer {
                 equipment.lacks(&name.1).is_none()
                     && (equipment.shows(&name.1, write.value) == Some(true) || equipment.shows_last_step(&name.1))
             };
-            if ledger.in_doubt(&name).is_some() && ledger.newest(&name).is_some_and(shows) {
+            if ledger.in_doubt(&name).is_some() && self.newest(equipment, &name).is_some_and(shows) {
                 ledger.end_doubt(&name);
             }
             if ledger.in_doubt(&name).is_some() {
@@ -284,10 +291,12 @@ impl Writer {
                 if has_long_been_vacant {
                     ledger.rouse(&name);
                 }
-            } else if let Some(write) = ledger.newest(&name).filter(|_| equipment.lacks(&name.1).is_none())
+            } else if let Some(write) = self.newest(equipment, &name).filter(|_| equipment.lacks(&name.1).is_none())
                 && let Some(status) = self.output(&name).judge(&write, ledger.has_arrived(&name), equipment, now())
             {
-                ledger.set_status(&name, status);
+                let held = equipment.would_hold(&name.1, write.value_at(now()));
+                let is_beyond = write.lease.is_some() && held.is_some_and(|it| !ledger.allowed(&name).includes(it));
+                ledger.set_status(&name, if is_beyond { Status::Unsupported(NO_STEP.into()) } else { status });
             }
         }
     }

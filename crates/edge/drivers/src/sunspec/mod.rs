@@ -251,6 +251,10 @@ impl Equipment for Inverter {
         self.read_back(output).map_or(Sight::Missed, Control::sight)
     }
 
+    fn would_hold(&self, output: &str, value: Number) -> Option<Number> {
+        Some(self.control(output)?.would_hold(value))
+    }
+
     fn rated_kw(&self) -> Option<Number> {
         self.ratings.max_kw
     }

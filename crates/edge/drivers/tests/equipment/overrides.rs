@@ -1,10 +1,11 @@
 //! What overrides need of the drivers.
 
+use poletop_number::Number;
 use poletop_plan::evidence::Standing::{self, Acknowledged, Contradicted, Seen};
 use poletop_plan::overrides::Allowed;
 
-use crate::failsafes::{KINDS, limited};
-use crate::rig::{Gateway, LONG, name, rule, unnumbered, until, with_failsafe_of_zero};
+use crate::failsafes::{KINDS, Kind, limited};
+use crate::rig::{Gateway, LONG, lapse, name, rule, unnumbered, until, with_failsafe_of_zero};
 use crate::scripted::*;
 
 impl Gateway {
@@ -124,4 +125,65 @@ fn an_adapters_echo_is_no_answer() {
     gateway.give_the_stop();
     until(|| gateway.has_been(Contradicted) || gateway.has_been(Acknowledged));
     assert!(!gateway.has_been(Acknowledged));
+}
+
+#[test]
+fn no_value_is_rounded_to_beyond_its_override() {
+    for kind @ (_, register, kw) in KINDS {
+        let (device, mut gateway, _) = limited(kind, "timeout_ms = 600000");
+        let [most, least] = [2.99, 3.01].map(|it| Some(Number::from_f64(it)));
+        for (at_most, at_least, steps) in [(most, None, 3 * kw - 1), (None, least, 3 * kw + 1)] {
+            gateway.drivers.bound(name("a"), "limit".into(), Allowed { at_most, at_least });
+            gateway.drivers.write(rule("a", "limit", at_most.or(at_least).unwrap().to_f64(), LONG));
+            gateway.flush();
+            assert_eq!(device.get(register), steps);
+        }
+    }
+}
+
+#[test]
+fn a_register_map_that_cannot_go_down_to_the_stop_says_so() {
+    let device = Device::over_tcp();
+    device.set_map("output.limit = { address = 10, min = 1 }");
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    gateway.give_the_stop();
+    gateway.await_status("a limit", "unsupported: it cannot be set");
+    until(|| gateway.has_been(Contradicted));
+}
+
+/// It was taken out of the configuration while it was off, and is still being tried.
+fn removed_while_off(kind: Kind) -> (Device, Gateway) {
+    let (device, gateway, _) = limited(kind, "timeout_ms = 200");
+    until(|| gateway.lists_equipment());
+    device.state().is_off = true;
+    let mut gateway = gateway.restart("");
+    gateway.drivers.write(lapse("a"));
+    gateway.flush();
+    device.state().writes.clear();
+    (device, gateway)
+}
+
+#[test]
+fn the_failsafe_that_removed_equipment_is_owed_follows_a_later_stop() {
+    for kind @ (_, register, _) in KINDS {
+        let (device, mut gateway) = removed_while_off(kind);
+        gateway.give_the_stop();
+        gateway.flush();
+        let asked = device.state().asked.len();
+        until(|| device.state().asked.len() > asked + 2);
+        device.state().is_off = false;
+        until(|| !device.written(register).is_empty());
+        assert_eq!(device.written(register)[0], 0);
+    }
+}
+
+#[test]
+fn removed_equipment_is_owed_nothing_at_an_address_that_a_later_entry_takes() {
+    for kind @ (entry, ..) in KINDS {
+        let (device, mut gateway) = removed_while_off(kind);
+        gateway.drivers.write(rule("b", "limit", 0.0, LONG));
+        gateway.drivers.note_start_is_over();
+        gateway.reconfigure(&entry(&device, "b", "timeout_ms = 200"));
+        until(|| !gateway.lists_equipment());
+    }
 }

@@ -201,6 +201,10 @@ impl Control {
         self.layout.scale.to_value(self.steps())
     }
 
+    pub fn would_hold(&self, value: Number) -> Number {
+        self.layout.scale.to_value(self.layout.scale.to_steps(value))
+    }
+
     fn steps(&self) -> i64 {
         let (is_signed, unused_bits) = (*self.layout.scale.range.start() < 0, 64 - 16 * self.layout.value.length);
         if is_signed { self.shown() << unused_bits >> unused_bits } else { self.shown() }
