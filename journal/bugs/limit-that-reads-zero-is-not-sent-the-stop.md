@@ -7,9 +7,11 @@ confirmed.
 
 **Cause.** Both Modbus drivers skipped a write if the register showed the value.
 
-**Fix.** A leased value is written if it is not the last that was sent, whatever the register shows, and so is a first value of 0. A register that has
-never moved, though the device has acknowledged another value, counts as *acknowledged* and not as *seen*.
+**Fix.** Until a register has been seen to move, a leased value is written if it is not the last that was sent. So is a first value of 0, unless the
+device produces nothing and has no override. A register that has never moved, though the device has acknowledged another value, counts as
+*acknowledged* and not as *seen*. The first draft trusted no register, and `curtailment_drives_stock_inverters_through_faults` caught it writing a
+fail-safe to an inverter that had reverted by itself.
 
 **Test.** `a_limit_that_always_reads_zero_is_sent_the_stop_and_proves_nothing`.
 
-**Cost.** One more write at each start, to a leased output that is at 0.
+**Cost.** One more write at each start, to such an output.

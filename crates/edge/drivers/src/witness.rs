@@ -14,7 +14,7 @@ const LONGEST_RAMP: Duration = Duration::from_secs(30);
 const POWER_LIFE: Duration = Duration::from_secs(2);
 /// Power may be over a limit by this share of the device's size, or by so many kW, for the error of its meter.
 const POWER_ERROR: f64 = 0.02;
-const LEAST_POWER_ERROR_KW: f64 = 0.02;
+pub const LEAST_POWER_ERROR_KW: f64 = 0.02;
 
 /// What came of looking at an output.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

@@ -239,7 +239,7 @@ def rules(poletop: str) -> Findings:
     yield "a stop stops all, whatever else has that name", soon(0, seconds=1), bench.limits()
     second = bench.run("stop --reason second")
     bench.run("lift stop", "operate")
-    yield "one operator's lift leaves another's stop", second.returncode == 0 and stays(0), second.stdout + second.stderr
+    yield "one operator's lift leaves another's stop", second.returncode in (0, 4) and stays(0), second.stdout + second.stderr
     bench.run("lift stop")
     bench.must("lift theirs")
     began = now()

@@ -131,6 +131,8 @@ class Operators:
             status, text, error = done.returncode, done.stdout, done.stderr
         except subprocess.TimeoutExpired:
             status, text, error = "hung", "", ""
+        if status == 4:  # An override is saved, and the answer names the devices that have not confirmed it.
+            status = SAVED
         answer = json.loads(text) if text.strip() else None
         for row in (answer or {}).get("records", []):
             row.pop("signature", None)

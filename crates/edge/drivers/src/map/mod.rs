@@ -20,7 +20,7 @@ use crate::grid::{POSSIBLE_PU, is_blank};
 use crate::ledger::Ledger;
 use crate::modbus::{
     Equipment, Poll, READ_BACK_PERIOD, ROUNDING, Signs, Table, Turn, as_one_number, has_hung_up, if_given,
-    is_unanswered, may_have_acted, must_be_sent, refusal,
+    is_unanswered, may_have_acted, refusal,
 };
 use crate::witness::Sight;
 use crate::{Sample, Write, now};
@@ -248,7 +248,6 @@ impl MappedDevice {
             || self.reads_back(&write.output) && self.refusing_since.is_some_and(|since| now() >= since + REWRITE);
         match self.read_back(&write.output) {
             _ if write.hold.is_some_and(|hold| !hold.may_be_in_force) && !is_sent => true,
-            _ if must_be_sent(write, last.map(|_| has_words), is_blank(words)) => true,
             Some(shown) if is_sent => shown != words && !is_recent,
             Some(shown) => shown != words || is_recent && !has_words,
             None => !is_sent || may_have_lost_it && write.hold.is_none() && !is_recent,
@@ -395,7 +394,7 @@ impl Equipment for MappedDevice {
         let words = self.encode(output, value);
         let is_leased = write.hold.is_none();
         let written = |at| Written { value, version, at, confirmed: now(), may_be_lost: false, is_leased };
-        if !self.needs(write, &words) {
+        if !turn.must_send && !self.needs(write, &words) {
             let kept = match self.written.remove(output) {
                 Some(last) if self.read_back(output).is_none() => Written { value, version, is_leased, ..last },
                 last => written(last.and_then(|last| last.at)),

@@ -186,6 +186,7 @@ impl Line {
             is_a_probe: false,
             closing_marker: Default::default(),
             is_firm: false,
+            must_send: false,
             was_deferred: false,
         }
     }
@@ -254,6 +255,8 @@ pub struct Turn<'a> {
     closing_marker: (Table, u16, u16),
     /// While this is set no request is given up early, because one that is sent again may actuate twice.
     pub is_firm: bool,
+    /// Whether the value at hand is to be written even if its register shows it.
+    pub must_send: bool,
     /// Whether the device said of the last write that it would take long.
     pub was_deferred: bool,
 }

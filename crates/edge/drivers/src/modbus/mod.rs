@@ -27,7 +27,7 @@ pub use line::{
     Line, Table, Turn, doubted_until, has_hung_up, if_given, is_ignored, is_unanswered, may_have_acted, refusal,
 };
 pub use medium::Medium;
-pub use output::{lapse_of, must_be_sent};
+pub use output::lapse_of;
 use poletop_number::Number;
 pub use session::{Session, WATCH};
 use tokio::sync::Notify;

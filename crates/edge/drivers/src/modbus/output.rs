@@ -54,12 +54,6 @@ pub fn lapse_of(write: &Write) -> Option<Write> {
     Some(Write { value: write.failsafe()?, source: Source::Lapse, ..write.clone() })
 }
 
-/// Whether a value is written though its register shows it. Some registers read the same whatever is in force, most often 0. So
-/// a leased value is, unless it `was_last_sent`, or nothing has been sent yet and it is not 0.
-pub fn must_be_sent(write: &Write, was_last_sent: Option<bool>, is_zero: bool) -> bool {
-    write.lease.is_some() && was_last_sent.map_or(is_zero, |is_the_same| !is_the_same)
-}
-
 impl Output {
     /// What the device should be brought to, if anything. In place of a value that it will not take, that is the
     /// fail-safe, since it would otherwise keep an older one.
@@ -108,6 +102,17 @@ impl Output {
             Register::Always { is_doubted: true, .. } => Sight::StuckAt(value),
             _ => Sight::Holds(value),
         }
+    }
+
+    /// Whether a leased value is written though its register shows it. Until that has moved, it may be one that reads the same
+    /// whatever is in force, most often 0. So it spares only a first write, and one of 0 only if that `is_borne_out`.
+    pub fn must_send(&self, write: &Write, device: &impl Equipment, is_borne_out: bool, now: Duration) -> bool {
+        let (value, step) = (write.value_at(now), |value| device.would_hold(&write.output, value));
+        let is_unsent = match device.last_sent(&write.output) {
+            Some(sent) => step(sent) != step(value),
+            None => value == Number::ZERO && !is_borne_out,
+        };
+        is_unsent && write.lease.is_some() && !matches!(self.register, Register::Moving)
     }
 
     /// After each poll. Says whether the device has shown no setpoint for long.

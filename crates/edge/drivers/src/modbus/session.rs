@@ -13,6 +13,7 @@ use super::troubles::Troubles;
 use super::writer::Writer;
 use super::{Equipment, Line, Poll, Seat, Turn, doubted_until, is_unanswered};
 use crate::ledger::{LONGEST_FAREWELL, MOST_FAILURES};
+use crate::witness::LEAST_POWER_ERROR_KW;
 use crate::{Status, now};
 
 const POLL: Duration = Duration::from_millis(200);
@@ -181,6 +182,9 @@ impl<E: Equipment> Session<E> {
             return Ok(());
         }
         self.seat.ledger.note_power(&poll.samples, self.equipment.rated_kw());
+        if let Some(kw) = poll.samples.iter().find_map(|sample| sample.power("kw")) {
+            self.writer.is_idle = kw.to_f64() <= LEAST_POWER_ERROR_KW;
+        }
         if poll.has_read_back {
             self.writer.judge(&self.equipment);
         }

@@ -39,6 +39,8 @@ pub struct Writer {
     pub next_write: Duration,
     /// Whether the last request got no answer.
     pub is_failing: bool,
+    /// Whether the device was last measured to produce nothing.
+    pub is_idle: bool,
     /// Whether a poll has read the outputs back, or has been refused that.
     has_read_back: bool,
 }
@@ -46,7 +48,16 @@ pub struct Writer {
 impl Writer {
     pub fn new(seat: Rc<Seat>) -> Writer {
         let (outputs, last_served, busy_answers, next_write, is_failing) = Default::default();
-        Writer { seat, outputs, last_served, busy_answers, next_write, is_failing, has_read_back: false }
+        Writer {
+            seat,
+            outputs,
+            last_served,
+            busy_answers,
+            next_write,
+            is_failing,
+            is_idle: false,
+            has_read_back: false,
+        }
     }
 
     /// Writes until the device must be given a rest, or no output needs more. Returns true in that last case.
@@ -93,6 +104,8 @@ impl Writer {
             }
             let value = write.value_at(now());
             turn.is_firm = write.hold.is_some();
+            let is_borne_out = self.is_idle && ledger.allowed(&name) == Allowed::ANYTHING;
+            turn.must_send = self.output(&name).must_send(&write, equipment, is_borne_out, now());
             let outcome = equipment.write(turn, &write).await;
             turn.is_firm = false;
             match is_blind.then(|| self.sending(&name, delivery(&outcome))) {

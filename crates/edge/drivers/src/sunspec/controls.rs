@@ -136,6 +136,7 @@ impl Controls {
         let (Some(Ok(control)), now) = (place_of(&write.output).map(|at| &mut self.each[at]), now()) else {
             return Ok(false);
         };
+        control.must_send = turn.must_send;
         let Some(request) = control.next_request(write, turn.time_for_a_write(), now) else { return Ok(false) };
         let (one_register, was_there) = (control.as_one_register(&request), turn.has_answered_within(JUST_NOW));
         let mut only_way = Choice::default();

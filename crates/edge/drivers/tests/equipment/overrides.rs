@@ -90,13 +90,7 @@ fn a_device_that_ignores_refuses_clamps_or_disobeys_the_stop_is_never_seen_to_ha
 fn a_limit_that_always_reads_zero_is_sent_the_stop_and_proves_nothing() {
     for (entry, register, kw) in KINDS {
         let device = Device::over_tcp();
-        device.state().registers.extend([
-            (POWER, 0),
-            (WATTS, 0),
-            (register, kw),
-            (SWITCH, 1),
-            (TIMER, NOT_IMPLEMENTED),
-        ]);
+        device.state().registers.extend([(register, 4 * kw), (SWITCH, 1), (TIMER, NOT_IMPLEMENTED)]);
         device.state().read_as_zero.insert(register);
         let mut gateway = Gateway::start(&entry(&device, "a", "timeout_ms = 600000"));
         for value in [0, 2] {
@@ -104,6 +98,7 @@ fn a_limit_that_always_reads_zero_is_sent_the_stop_and_proves_nothing() {
             gateway.drivers.write(rule("a", "limit", value.into(), LONG));
             device.await_value(register, value * kw);
         }
+        device.state().registers.extend([(POWER, 0), (WATTS, 0)]);
         gateway.await_more("a", 4);
         gateway.give_the_stop();
         until(|| gateway.has_been(Acknowledged) || gateway.has_been(Seen));

@@ -21,7 +21,7 @@ use super::block::Block;
 use super::layout::{Field, Layout};
 use super::timer::{Busy, Pace, Timer};
 use crate::Write;
-use crate::modbus::{ROUNDING, as_one_number, must_be_sent, refusal};
+use crate::modbus::{ROUNDING, as_one_number, refusal};
 use crate::witness::Sight;
 
 const ON: i64 = 1;
@@ -99,6 +99,8 @@ pub struct Control {
     block: Block,
     /// Whether there have been any.
     is_written: bool,
+    /// Whether the next value is to be written even if its register shows it.
+    pub must_send: bool,
     /// A write has got no answer since `block` was read, so the device may hold anything.
     is_unsure: bool,
     /// If the device has refused a read since then: when it first did, and when it is next taken to have lost its value.
@@ -162,7 +164,7 @@ impl Control {
         for (delay, clearings) in layout.delays.iter().zip(&mut memory.clearings) {
             *clearings *= u8::from(delay.is_some_and(|field| read(&block, field) != 0));
         }
-        Control { layout, block, is_written: false, is_unsure, unread: None, timer, memory }
+        Control { layout, block, is_written: false, must_send: false, is_unsure, unread: None, timer, memory }
     }
 
     pub fn model(&self) -> u16 {
@@ -414,8 +416,7 @@ impl Control {
         let leads_to_failsafe = self.stays_on() || failsafe == self.when_off();
         let pace = Pace { slowest_answer, is_busy: self.memory.busy.needs_a_longer_timer(leads_to_failsafe, now) };
         let timer_s = self.timer.seconds(left, leads_to_failsafe, pace);
-        let was_last_sent = self.memory.last_written.map(|last| last.value == value);
-        Target { asked, value, failsafe, lease, timer_s, is_unsent: must_be_sent(write, was_last_sent, value == 0) }
+        Target { asked, value, failsafe, lease, timer_s, is_unsent: self.must_send }
     }
 
     fn holds(&self, field: Field, value: i64) -> bool {
