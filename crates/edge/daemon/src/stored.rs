@@ -1,4 +1,4 @@
-//! Files in a data folder. Each is replaced whole, and has a checksum, so a damaged one is taken as absent.
+//! Files in a data folder. Each is replaced whole, and has a checksum, so a damaged one is set aside, and taken as absent.
 //!
 //! Its first line names its format, so that another release's is never taken for a damaged one.
 
@@ -25,6 +25,8 @@ pub fn lock(data: &Path, daemon: &str) -> Result<File> {
 pub fn replace(path: &Path, format: &[u8], value: &impl Serialize) -> io::Result<()> {
     let (body, draft) = (postcard::to_stdvec(value).map_err(io::Error::other)?, path.with_file_name("draft"));
     fs::create_dir_all(folder(path))?;
+    // One that another user's run has left could not be opened.
+    fs::remove_file(&draft).ok();
     let mut file = File::create(&draft)?;
     file.write_all(&[format, blake3::hash(&body).as_bytes(), &body].concat())?;
     file.sync_data()?;
@@ -44,33 +46,33 @@ pub struct Contents {
     pub body: Option<Vec<u8>>,
 }
 
-/// `None` if there is no such file, or it does not begin with this `kind` and a number.
-pub fn open(path: &Path, kind: &str) -> Option<Contents> {
+/// `None` if there is no such file, or it does not begin with this `kind` and a number. An error says nothing against what
+/// is in the file.
+pub fn open(path: &Path, kind: &str) -> io::Result<Option<Contents>> {
     let bytes = match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return None,
-        bytes => bytes.unwrap_or_default(),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        bytes => bytes?,
     };
     let heading = bytes.split_inclusive(|&byte| byte == b'\n').next().unwrap_or_default();
     let Some((_, format)) = parse_heading(heading).filter(|(found, _)| *found == kind) else {
-        return damaged(path);
+        return Ok(damaged(path));
     };
     let sound = bytes[heading.len()..].split_first_chunk().filter(|(checksum, body)| blake3::hash(body) == **checksum);
-    Some(Contents { format, body: sound.map(|(_, body)| body.to_vec()) })
+    Ok(Some(Contents { format, body: sound.map(|(_, body)| body.to_vec()) }))
 }
 
-/// For a file that can be fetched again. One of another format is moved aside, so that nothing is written over it.
+/// For a file that can be fetched again. One that is of no use is moved aside, so that nothing is written over it.
 pub fn read<T: DeserializeOwned>(path: &Path, heading: &[u8]) -> Option<T> {
     let (kind, own) = parse_heading(heading).expect("a heading is a kind and a number");
-    let Contents { format, body } = open(path, kind)?;
-    if format == own {
-        return body.and_then(|body| postcard::from_bytes(&body).ok()).or_else(|| damaged(path));
+    match open(path, kind).transpose()? {
+        Ok(Contents { format, body }) if format == own => {
+            body.and_then(|body| postcard::from_bytes(&body).ok()).or_else(|| damaged(path))
+        }
+        Ok(Contents { format, .. }) => set_aside(path, &aside(path, format), "is of another format"),
+        // Nothing can be written over a folder.
+        Err(error) if error.kind() == ErrorKind::IsADirectory => None,
+        Err(error) => set_aside(path, &path.with_added_extension("unread"), &format!("cannot be read ({error})")),
     }
-    let (file, aside) = (path.display(), aside(path, format));
-    match fs::rename(path, &aside) {
-        Ok(()) => tracing::info!(%file, format, own, now = %aside.display(), "a file of another format is set aside"),
-        Err(error) => tracing::warn!(%file, format, own, %error, "a file of another format cannot be set aside"),
-    }
-    None
 }
 
 /// Where a file of another format is kept.
@@ -79,7 +81,15 @@ pub fn aside(path: &Path, format: u32) -> PathBuf {
 }
 
 pub fn damaged<T>(path: &Path) -> Option<T> {
-    tracing::warn!(file = %path.display(), "a stored file is damaged, and is taken as absent");
+    set_aside(path, &path.with_added_extension("corrupt"), "is damaged")
+}
+
+fn set_aside<T>(path: &Path, aside: &Path, why: &str) -> Option<T> {
+    let file = path.display();
+    match fs::rename(path, aside) {
+        Ok(()) => tracing::warn!(%file, now = %aside.display(), "a stored file {why}, and is set aside"),
+        Err(error) => tracing::warn!(%file, %error, "a stored file {why}, and cannot be set aside"),
+    }
     None
 }
 

@@ -61,7 +61,14 @@ impl StateFile {
 
 /// A `kept` state may be a tripped latch, and nothing else has it. So a gateway does not start without one that is there.
 fn read(path: &Path) -> Result<Option<Saved>> {
-    let Some(Contents { format, body }) = stored::open(path, KIND) else { return Ok(None) };
+    let contents = stored::open(path, KIND).with_context(|| {
+        format!(
+            "cannot read {}, which has the gateway's `kept` states. It has not been changed. Check its owner and its \
+             mode. To start without those states, move the file away",
+            path.display()
+        )
+    })?;
+    let Some(Contents { format, body }) = contents else { return Ok(None) };
     if body.is_none() && format <= Saved::FIRST_PART {
         return Ok(stored::damaged(path));
     }
@@ -118,5 +125,29 @@ impl Shared {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_state_that_cannot_be_read_is_not_taken_for_an_empty_one() {
+        let data = tempfile::tempdir().unwrap();
+        let path = data.path().join("state");
+        assert!(read(&path).unwrap().is_none());
+        // Not even root can read a link to itself.
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+        assert!(read(&path).is_err_and(|error| error.to_string().contains("cannot read")));
+        assert!(path.is_symlink());
+    }
+
+    #[test]
+    fn a_damaged_state_is_kept_where_nothing_is_written_over_it() {
+        let data = tempfile::tempdir().unwrap();
+        fs::write(data.path().join("state"), "poletop gateway 3\ntorn").unwrap();
+        assert!(read(&data.path().join("state")).unwrap().is_none());
+        assert_eq!(fs::read(data.path().join("state.corrupt")).unwrap(), b"poletop gateway 3\ntorn");
     }
 }
