@@ -57,7 +57,9 @@ impl Keeper {
             self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
             self.led_at = None;
         }
-        if self.is_leader() && self.is_superseded() {
+        // A member of a second cluster may be needed by the first.
+        let is_idle = self.outside.is_none() && !self.has_leader() && self.ledger().loss.is_some();
+        if (self.is_leader() || is_idle) && self.is_superseded() {
             self.step_out();
         }
         if self.is_leader() {

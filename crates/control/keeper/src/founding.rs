@@ -88,7 +88,7 @@ impl Keeper {
             _ => false,
         };
         let may_count = |keeper| !self.reports().any(|(it, report)| it == keeper && will_not_count(report));
-        self.knows_of_a_leader() || !self.ledger().seats.can_found(may_count)
+        self.knows_of_a_leader() || self.has_an_abandoned_log() || !self.ledger().seats.can_found(may_count)
     }
 
     /// Whether the founder's keeper has been heard as a later incarnation. An earlier one had promised less.
@@ -103,7 +103,7 @@ impl Keeper {
     ///
     /// Only progress depends on this. A pledge costs a member its vote, so none is asked for in vain.
     fn founding_delay(&self) -> Option<Duration> {
-        if self.knows_of_a_leader() {
+        if self.knows_of_a_leader() || self.has_an_abandoned_log() {
             return None;
         }
         // An election goes by the seats that are applied, and a founding by all that the log holds.
@@ -196,7 +196,15 @@ impl Keeper {
         self.advance_founding();
     }
 
+    /// The reports with which others have pledged themselves to this founder.
+    pub(crate) fn pledges(&self) -> impl Iterator<Item = (NodeId, &Report)> {
+        self.founding.iter().flat_map(|founding| &founding.pledges).map(|(&keeper, report)| (keeper, report))
+    }
+
     fn advance_founding(&mut self) {
+        if self.has_an_abandoned_log() {
+            return;
+        }
         let (Some(founding), Some(outside)) = (&mut self.founding, &self.outside) else { return };
         let (seats, me) = (&outside.remnant.seats, self.me);
         if founding.round == 0 && seats.can_found(|keeper| keeper == me || founding.pledges.contains_key(&keeper)) {

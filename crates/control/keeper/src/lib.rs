@@ -18,6 +18,7 @@ mod clock;
 mod consensus;
 mod desk;
 mod disk;
+mod divergence;
 mod driver;
 mod drivers;
 mod formats;

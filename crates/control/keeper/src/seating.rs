@@ -97,7 +97,8 @@ impl Keeper {
         (outside.wanted, outside.needed_at) = (Some(wanted), None);
         if wanted && self.disk.failure.is_none() {
             outside.offered_to = Some(founder);
-            self.send(leader, Body::Apply(Application { founder, applicant: self.incarnation(), holder }));
+            let (applicant, last_saved) = (self.incarnation(), self.last_saved(leader));
+            self.send(leader, Body::Apply(Application { founder, applicant, holder, last_saved }));
         }
     }
 
@@ -114,6 +115,10 @@ impl Keeper {
     pub(crate) fn reseat(&mut self) -> bool {
         if !self.is_in_office() || self.raft.raft.has_pending_conf() {
             return false;
+        }
+        if self.leads_an_abandoned_log() {
+            self.step_out();
+            return true;
         }
         let seats = &self.ledger().seats;
         let newcomers = self.ledger().content.keepers.iter().map(Contact::id);

@@ -67,8 +67,11 @@ impl Keeper {
             && self.reports().any(|(keeper, report)| keeper == seat.keeper.id() && report.incarnation != seat.holder)
     }
 
-    /// The end of its log, committed or not.
+    /// The end of its log, committed or not. One that has been abandoned is no better than none.
     pub(crate) fn tip(&self) -> Tip {
+        if self.has_an_abandoned_log() {
+            return Tip::default();
+        }
         self.outside.as_ref().map_or(self.raft.store().tip(), |outside| outside.remnant.tip)
     }
 
@@ -77,6 +80,7 @@ impl Keeper {
             incarnation: self.incarnation(),
             standing: self.standing(towards),
             tip: self.tip(),
+            last_saved: self.last_saved(towards),
             promised: self.promised,
             kept: self.ledger().kept(),
             rumoured: self.rumoured.clone(),

@@ -83,6 +83,11 @@ impl Ledger {
         self.history.iter().map(|line| line.whole(&self.certificates))
     }
 
+    /// The same without their certificates, which is cheap.
+    pub fn lines(&self) -> impl DoubleEndedIterator<Item = &Record> {
+        self.history.iter().map(|line| &line.record)
+    }
+
     /// All but the edit of the content, which follows. `had_a_loss` is as of just before.
     pub(super) fn recover(&mut self, recovery: &Recovery, had_a_loss: bool) {
         self.raise_permits_to(recovery.permit_number);

@@ -12,6 +12,7 @@ pub use raft_message::{Entry, Load, RaftMessage};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Source;
+use crate::divergence::LastSaved;
 use crate::ledger::{Incarnation, ModelHash, Tip};
 
 const VERSION: u8 = 6;
@@ -84,6 +85,9 @@ pub struct Report {
     pub incarnation: Incarnation,
     pub standing: Standing,
     pub tip: Tip,
+    /// It follows the envelope, where a build that does not know it takes no notice of it.
+    #[serde(skip)]
+    pub last_saved: Option<LastSaved>,
     pub promised: u64,
     /// See [`Ledger::kept`](crate::ledger::Ledger::kept).
     pub kept: Revision,
@@ -122,6 +126,9 @@ pub struct Application {
     pub applicant: Incarnation,
     /// Whom it means to replace. So a late application from a dead incarnation cannot unseat a live one.
     pub holder: Option<Incarnation>,
+    /// As in a report.
+    #[serde(skip)]
+    pub last_saved: Option<LastSaved>,
 }
 
 impl Standing {
@@ -134,11 +141,26 @@ impl Standing {
 impl Envelope {
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = postcard::to_extend(self, vec![VERSION]).expect("a message always encodes");
+        let last_saved = match &self.body {
+            Body::Ask { report, .. } | Body::Report { report, .. } => report.last_saved,
+            Body::Apply(application) => application.last_saved,
+            _ => None,
+        };
+        if last_saved.is_some() {
+            return postcard::to_extend(&last_saved, bytes).expect("a message always encodes");
+        }
         bytes.pop_if(|_| self.lost_revocations.is_empty());
         bytes
     }
 
     pub fn decode(bytes: &[u8], memory: Memory) -> Option<Envelope> {
-        memory.decode(&[bytes.strip_prefix(&[VERSION])?, &[0]].concat()).ok()
+        let padded = [bytes.strip_prefix(&[VERSION])?, &[0, 0]].concat();
+        let (mut envelope, last_saved): (Envelope, _) = memory.decode(&padded).ok()?;
+        match &mut envelope.body {
+            Body::Ask { report, .. } | Body::Report { report, .. } => report.last_saved = last_saved,
+            Body::Apply(application) => application.last_saved = last_saved,
+            _ => {}
+        }
+        Some(envelope)
     }
 }

@@ -66,6 +66,8 @@ pub struct Board {
     pub stalls: usize,
     /// The keepers, by the slice that its controller has.
     pub slice_keepers: Vec<NodeId>,
+    /// The keepers that its configuration lists, if those are not the first.
+    pub listed_keepers: Option<Vec<&'static str>>,
     writing: Option<(Vec<u8>, bool)>,
     boots: u64,
     wake_at: Option<Duration>,
@@ -139,7 +141,8 @@ impl Cluster {
     pub fn start(&mut self, boards: impl IntoIterator<Item = usize>) {
         for at in boards {
             let contact = |name: &&str| Contact { name: (*name).into(), address: "".into() };
-            let keepers = NAMES[..self.first_keepers].iter().map(contact).collect();
+            let listed = self.boards[at].listed_keepers.as_deref().unwrap_or(&NAMES[..self.first_keepers]);
+            let keepers = listed.iter().map(contact).collect();
             let config = Config {
                 name: NAMES[at].into(),
                 boot: self.random.u64(..),

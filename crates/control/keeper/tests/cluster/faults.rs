@@ -15,7 +15,7 @@ const STEPS: usize = 200;
 /// From the end of the last fault to the next save. Late copies of a dead leader's messages can take five of these.
 const SOON: Duration = seconds(12);
 /// Compiling is not what is searched here, so it is kept short.
-const SMALL: &str = "table feeder(id; controller) at controller. fact ceiling(feeder; pu: number) at feeder.
+pub const SMALL: &str = "table feeder(id; controller) at controller. fact ceiling(feeder; pu: number) at feeder.
     input flow(feeder; kw: number) at feeder. output limit(feeder; kw: number) at feeder.
     failsafe limit(F, 0) if feeder(F, _). limit(F, Pu * Kw) if flow(F, Kw), ceiling(F, Pu).";
 
@@ -58,7 +58,7 @@ fn nothing_saved_is_lost_when_every_chore_is_done_on_another_thread() {
 }
 
 /// A trial gives how long the first save took once the faults were over. `--nocapture` shows those times.
-fn search(trial: fn(u64) -> Duration) {
+pub fn search(trial: fn(u64) -> Duration) {
     let seeds = std::env::var("KEEPER_SEEDS").unwrap_or("0..120".to_owned());
     let (first, end) = seeds.split_once("..").expect("a range, as in 0..100");
     let seeds = (first.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter();

@@ -19,7 +19,7 @@ pub fn restore(text: &str) -> Change {
 
 impl Cluster {
     pub fn backup(&mut self) -> String {
-        let leader = self.settle(3);
+        let leader = self.settle(self.first_keepers);
         self.boards[leader].keeper.as_ref().unwrap().draft_backup().unwrap().finish(String::new()).to_text()
     }
 

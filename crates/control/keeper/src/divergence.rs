@@ -1,0 +1,79 @@
+//! How keepers choose between two logs that have diverged.
+//!
+//! Tips order the logs of one history. Keepers that lose every disk, or go back a release, begin another, and use its eras
+//! again. A disk that was away meanwhile may then have the greatest tip, and lack all that has been saved since.
+//!
+//! Within one history, a log has every change that any log with no greater tip knows to be saved. So each report names the
+//! last such change. A keeper that finds its log to be *abandoned* offers it to no founding, and counts as an empty disk.
+
+use std::collections::BTreeMap;
+
+use poletop_plan::{NodeId, Revision};
+use serde::{Deserialize, Serialize};
+
+use crate::Keeper;
+use crate::ledger::Ledger;
+
+/// The last record of a log that is known to be committed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LastSaved {
+    revision: Revision,
+    unix_s: u64,
+    /// The last revision of that log, committed or not.
+    log_ends: Revision,
+    /// Whether that log has no seat for the keeper that is told of it.
+    excludes_you: bool,
+}
+
+impl LastSaved {
+    /// How many signs there are that it is of a later history than this ledger.
+    ///
+    /// A history begins above every revision that it hears of, at a later date, and without the keepers that had left. But it may
+    /// have heard of too few, a calendar may be wrong, and any one disk may be the old one. So one sign is not enough.
+    fn signs_against(self, own: &Ledger) -> u32 {
+        let end = end_of(own);
+        let may_be_archived = self.revision < own.history_begins() && self.log_ends <= end;
+        let is_later = !may_be_archived && own.lines().rev().all(|it| it.unix_s < self.unix_s || it.revision > end.0);
+        [self.revision > end, is_later, is_later && self.excludes_you].map(u32::from).iter().sum()
+    }
+}
+
+/// The record of a loss adds nothing to a log, until an operator has saved something after it.
+fn end_of(ledger: &Ledger) -> Revision {
+    let mut since = ledger.lines().rev().take_while(|line| line.revision > ledger.kept().0);
+    if since.all(|line| line.operator.is_empty()) { ledger.kept() } else { ledger.revision }
+}
+
+impl Keeper {
+    /// A thief could pose as one successor, so none gives more than one sign.
+    fn is_shown_to_be_abandoned(&self, others: impl Iterator<Item = (NodeId, Option<LastSaved>)>) -> bool {
+        let most = |keeper| if self.knows(keeper) { u32::MAX } else { self.successors().contains(&keeper).into() };
+        let each_once = BTreeMap::from_iter(others.filter_map(|(keeper, saved)| Some((keeper, saved?))));
+        each_once.into_iter().map(|(keeper, saved)| saved.signs_against(self.ledger()).min(most(keeper))).sum::<u32>()
+            > 1
+    }
+
+    /// Whether the keepers have gone on from another log than the one on this keeper's disk.
+    pub(crate) fn has_an_abandoned_log(&self) -> bool {
+        let Some(own) = self.outside.as_ref().map(|outside| &outside.remnant) else { return false };
+        let lesser = self.reports().chain(self.pledges()).filter(|(_, report)| report.tip <= own.tip);
+        self.is_shown_to_be_abandoned(lesser.map(|(keeper, report)| (keeper, report.last_saved)))
+    }
+
+    /// Old disks may have been enough to found an era by themselves. Its snapshot must not replace an applicant's log.
+    pub(crate) fn leads_an_abandoned_log(&self) -> bool {
+        let applicants = self.peers.iter().filter_map(|(&id, peer)| Some((id, peer.applicant.as_ref()?.last_saved)));
+        self.is_shown_to_be_abandoned(
+            self.reports().map(|(keeper, report)| (keeper, report.last_saved)).chain(applicants),
+        )
+    }
+
+    /// Only a keeper with no leader has any need to tell it.
+    pub(crate) fn last_saved(&self, towards: NodeId) -> Option<LastSaved> {
+        let own = Some(self.ledger()).filter(|_| !self.has_leader() && !self.has_an_abandoned_log())?;
+        let log_ends = end_of(own);
+        let line = own.lines().rfind(|line| Revision(line.revision) <= own.confirmed.min(log_ends))?;
+        let excludes_you = own.seats.holder_of(towards).is_none();
+        Some(LastSaved { revision: Revision(line.revision), unix_s: line.unix_s, log_ends, excludes_you })
+    }
+}

@@ -1,0 +1,136 @@
+//! Disks from before the loss of every keeper come back after the restore, with greater tips than today's.
+
+use std::time::Duration;
+
+use poletop_keeper::Change;
+use poletop_plan::NodeId;
+
+use crate::bench::{Cluster, NAMES, STANDARD, seconds};
+use crate::faults::{SMALL, search};
+use crate::operator::{deploy_instead, put, replace};
+use crate::restoring::restore;
+
+const SINCE: &str = "ceiling feeder=f1 pu=1.07";
+
+impl Cluster {
+    /// The `late` boards take two seconds longer to start. Only then does any have a slice that names the keepers.
+    fn cut_the_power(&mut self, keepers: &[usize], late: &[usize]) {
+        let keepers = Vec::from_iter(keepers.iter().map(|&at| NodeId::of(NAMES[at])));
+        self.crash(0..NAMES.len());
+        self.boards.iter_mut().for_each(|board| board.slice_keepers.clear());
+        self.start((0..NAMES.len()).filter(|at| !late.contains(at)));
+        self.run_for(seconds(2));
+        self.boards.iter_mut().for_each(|board| board.slice_keepers.clone_from(&keepers));
+        self.start(0..NAMES.len());
+        self.run_for(seconds(10));
+        self.settle(self.first_keepers);
+    }
+
+    /// The keepers start with empty disks, long after. The other boards are off. If they are `blind`, no controller is heard again.
+    fn begin_again(&mut self, keepers: &[usize], is_blind: bool) {
+        self.crash(0..NAMES.len());
+        if is_blind {
+            self.unheard_until = Duration::MAX;
+        }
+        self.boards.iter_mut().for_each(|board| (board.published, board.slice_keepers) = Default::default());
+        for &at in keepers {
+            self.boards[at].disk.clear();
+            self.boards[at].listed_keepers = Some(keepers.iter().map(|&it| NAMES[it]).collect());
+        }
+        self.run_for(self.now);
+        self.start(keepers.to_vec());
+    }
+}
+
+#[test]
+fn a_former_keepers_log_does_not_replace_what_was_saved_since_a_restore() {
+    for has_higher_revisions in [false, true] {
+        let mut cluster = Cluster::of(3);
+        (0..4).for_each(|_| cluster.cut_the_power(&[0, 1, 2], &[]));
+        let backup = cluster.backup();
+        if has_higher_revisions {
+            cluster.save(Change::Revoke { controller: "p1".into() });
+        }
+        cluster.save(replace(NAMES[2], NAMES[3]));
+        cluster.run_for(seconds(5));
+        cluster.begin_again(&[0, 1, 3], true);
+        cluster.save(restore(&backup));
+        cluster.save(put(SINCE));
+        cluster.cut_the_power(&[0, 1, 3], &[3]);
+        assert!(cluster.has(SINCE));
+    }
+}
+
+/// The old disk and the former keeper's agree, and have the higher revision. Only one keeper's dates speak against them.
+#[test]
+#[should_panic(expected = "the old log has won")]
+fn known_issue_an_old_disk_and_a_former_keeper_do_not_undo_a_restore_that_heard_no_controller() {
+    let mut cluster = Cluster::of(3);
+    (0..4).for_each(|_| cluster.cut_the_power(&[0, 1, 2], &[]));
+    let backup = cluster.backup();
+    cluster.save(Change::Revoke { controller: "p1".into() });
+    cluster.crash([2]);
+    cluster.save(put("ceiling feeder=f1 pu=1.01"));
+    let old = cluster.boards[0].disk.clone();
+    cluster.save(replace(NAMES[2], NAMES[3]));
+    cluster.begin_again(&[0, 1, 3], true);
+    cluster.save(restore(&backup));
+    cluster.save(put(SINCE));
+    cluster.crash([0]);
+    cluster.boards[0].disk = old;
+    cluster.cut_the_power(&[0, 1, 3], &[3]);
+    assert!(cluster.has(SINCE), "the old log has won");
+}
+
+#[test]
+fn nothing_saved_since_the_last_restore_is_lost_whichever_disks_come_back() {
+    search(trial);
+}
+
+/// It draws backups, moves of seats, losses of every keeper with a restore of any backup, and power cuts. In a power cut all
+/// former keepers return, and one of today's may have any disk that it ever had.
+fn trial(seed: u64) -> Duration {
+    let count = [3, 5, 4][seed as usize % 3];
+    // Only slices can end a second cluster of former keepers, so where none is heard there is one such keeper at most.
+    let is_blind = seed.is_multiple_of(2);
+    let boards = if is_blind { count + 1 } else { NAMES.len() };
+    let mut cluster = Cluster::running(count, STANDARD, seed);
+    cluster.save(deploy_instead("small.rules", SMALL));
+    let (mut keepers, mut backups) = (Vec::from_iter(0..count), vec![cluster.backup()]);
+    let mut old_disks = vec![vec![Vec::new()]; NAMES.len()];
+    for step in 0..16 {
+        cluster.save(put(&format!("ceiling feeder=f1 pu=1.{step}1")));
+        cluster.settle(count);
+        let (history, place) = (cluster.history(), cluster.random.usize(..count));
+        keepers.iter().for_each(|&at| old_disks[at].push(cluster.boards[at].disk.clone()));
+        match cluster.random.u8(..8) {
+            0 => backups.push(cluster.backup()),
+            1 => {
+                let spares = Vec::from_iter((0..boards).filter(|at| !keepers.contains(at)));
+                let old = std::mem::replace(&mut keepers[place], cluster.random.choice(spares).unwrap());
+                let is_dead = cluster.random.bool();
+                cluster.crash(is_dead.then_some(old));
+                cluster.start([keepers[place]]);
+                cluster.save(replace(NAMES[old], NAMES[keepers[place]]));
+                cluster.run_for(seconds(10));
+            }
+            2 | 3 => {
+                cluster.begin_again(&keepers, is_blind);
+                let backup = cluster.random.choice(&backups).unwrap();
+                cluster.save(restore(backup));
+            }
+            _ => {
+                cluster.crash(0..NAMES.len());
+                // The rest is the known issue above.
+                if cluster.random.bool() && !(is_blind && old_disks[count].len() > 1) {
+                    cluster.boards[keepers[place]].disk =
+                        cluster.random.choice(&old_disks[keepers[place]]).unwrap().clone();
+                }
+                let late = Vec::from_iter((0..NAMES.len()).filter(|_| cluster.random.u8(..4) == 0));
+                cluster.cut_the_power(&keepers, &late);
+                assert_eq!(cluster.history(), history, "at step {step}");
+            }
+        }
+    }
+    cluster.now
+}
