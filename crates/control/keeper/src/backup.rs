@@ -70,6 +70,8 @@ impl BackupDraft {
 impl Backup {
     /// How every backup begins, whatever its format.
     pub const HEADING: &str = "poletop backup ";
+    /// What [`Backup::parse`] says of one that no release could read.
+    pub const DAMAGED: &str = "is damaged or cut short: its checksum is wrong";
 
     pub fn to_text(&self) -> String {
         let json = serde_json::to_string(self).expect("a backup always encodes") + "\n";
@@ -85,7 +87,7 @@ impl Backup {
             Ok(FORMAT) if blake3::hash(json.as_bytes()).to_hex().as_str() == checksum => {
                 serde_json::from_str(json).map_err(|error| format!("cannot be read: {error}"))
             }
-            Ok(FORMAT) | Err(_) => Err("is damaged or cut short: its checksum is wrong".to_owned()),
+            Ok(FORMAT) | Err(_) => Err(Backup::DAMAGED.to_owned()),
             Ok(other) => Err(format!("is a backup of format {other}, and this release reads only format {FORMAT}")),
         }
     }
@@ -137,6 +139,18 @@ impl Backup {
         } else {
             Err("is a backup of another cluster, with another authority".into())
         }
+    }
+
+    /// The operators' changes that it has and the other lacks, oldest first.
+    pub fn changes_missing_from(&self, other: &Backup) -> Result<Vec<Record>, String> {
+        let theirs = FxHashSet::from_iter(other.changes()?.map(|record| record.statement));
+        Ok(self.changes()?.filter(|record| !theirs.contains(&record.statement)).collect())
+    }
+
+    fn changes(&self) -> Result<impl Iterator<Item = Record>, String> {
+        let BackupDraft(ledger, _) = self.open()?;
+        let records = self.archive.iter().cloned().chain(Vec::from_iter(ledger.records()));
+        Ok(records.filter(|record| !record.operator.is_empty()))
     }
 
     /// The grid model in force, without the facts that operators have put.

@@ -3,15 +3,16 @@ use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
-use poletop_operator::Backup as BackupFile;
+use anyhow::{Context, anyhow, ensure};
+use poletop_language::counted;
+use poletop_operator::{Backup as BackupFile, printable};
 use serde::Serialize;
 
 use crate::cluster::Cluster;
 
 #[derive(clap::Args)]
 pub struct Backup {
-    /// Where to write it. An earlier backup there is replaced, once the new one is whole on the disk
+    /// Where to write it. An earlier backup there is replaced if the new one has all its changes, once that is whole on the disk
     file: PathBuf,
     #[command(flatten)]
     cluster: Cluster,
@@ -32,6 +33,11 @@ impl Backup {
         let mut draft = tempfile::NamedTempFile::new_in(folder).with_context(cannot_write)?;
 
         let backup = self.cluster.client()?.backup()?;
+        if path.try_exists().with_context(cannot_write)? {
+            check_nothing_is_lost(&read(path)?, &backup).map_err(|why| {
+                anyhow!("{shown} is not replaced, since it {why}\nKeep that file, and back up under another name")
+            })?;
+        }
         let text = backup.to_text();
         let write = || {
             draft.write_all(text.as_bytes())?;
@@ -56,8 +62,35 @@ fn may_be_replaced(path: &Path) -> std::io::Result<bool> {
     Ok(path.is_file() && BackupFile::HEADING.as_bytes().starts_with(&beginning(&mut File::open(path)?)?))
 }
 
+/// An error is a clause that follows the old file's name.
+fn check_nothing_is_lost(old: &str, new: &BackupFile) -> Result<(), String> {
+    let old = match BackupFile::parse(old) {
+        // Nothing can be restored from it.
+        Err(why) if why == BackupFile::DAMAGED || BackupFile::HEADING.starts_with(old) => return Ok(()),
+        old => old?,
+    };
+    old.check_cluster(&new.cluster)?;
+    let missing = old.changes_missing_from(new)?;
+    let Some(last) = missing.last() else { return Ok(()) };
+    let (count, what) = (counted(missing.len(), "change"), printable(&last.what));
+    Err(format!("has {count} that the keepers lack, up to revision {}: {what}", last.revision))
+}
+
+/// Of a file that is no backup, only the beginning. It may be huge, or endless.
+pub fn read(path: &Path) -> anyhow::Result<String> {
+    let read = || {
+        let mut file = File::open(path)?;
+        let mut bytes = beginning(&mut file)?;
+        if bytes == BackupFile::HEADING.as_bytes() {
+            file.read_to_end(&mut bytes)?;
+        }
+        std::io::Result::Ok(String::from_utf8_lossy(&bytes).into_owned())
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
 /// As many bytes as it takes to tell a backup from any other file.
-pub fn beginning(file: &mut File) -> std::io::Result<Vec<u8>> {
+fn beginning(file: &mut File) -> std::io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
     file.take(BackupFile::HEADING.len() as u64).read_to_end(&mut bytes)?;
     Ok(bytes)

@@ -1,10 +1,8 @@
-use std::fs::File;
-use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anstream::eprintln;
-use anyhow::{Context, anyhow, bail};
+use anyhow::{anyhow, bail};
 use poletop_operator::{Backup, Change, Client, Outcome, printable};
 
 use crate::cluster::local_time;
@@ -67,17 +65,7 @@ struct Restored {
 }
 
 fn read(path: &Path, cluster: &str) -> anyhow::Result<Backup> {
-    let read = || {
-        let mut file = File::open(path)?;
-        let mut bytes = super::backup::beginning(&mut file)?;
-        // Any other file may be huge, or endless.
-        if bytes == Backup::HEADING.as_bytes() {
-            file.read_to_end(&mut bytes)?;
-        }
-        std::io::Result::Ok(bytes)
-    };
-    let bytes = read().with_context(|| format!("cannot read {}", path.display()))?;
-    let backup = Backup::parse(&String::from_utf8_lossy(&bytes));
+    let backup = Backup::parse(&super::backup::read(path)?);
     backup.and_then(|it| it.check_cluster(cluster).map(|()| it)).map_err(|why| anyhow!("{} {why}", path.display()))
 }
 

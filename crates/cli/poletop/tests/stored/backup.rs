@@ -87,3 +87,33 @@ fn keepers_that_are_all_gone_are_restored_while_the_poles_that_have_later_change
     let revoked = json!({"revoked": ["p3"], "revoked_operators": ["ann", "bob", "operate"], "alarms": []});
     eventually("the lost revocation", || has(&fixture.json("status"), &revoked).then_some(()));
 }
+
+/// Keepers with empty disks begin with the first three.
+fn lose_every_keeper(fixture: &mut Fixture) {
+    fixture.kill(&["s1", "s2", "s4"]);
+    for keeper in ["s1", "s2", "s3", "s4"] {
+        for file in ["keeper.redb", "history.redb"] {
+            fs::remove_file(fixture.path(&format!("cluster/controllers/{keeper}/data/{file}"))).ok();
+        }
+    }
+    fixture.start(&["s1", "s2", "s3", "s4"]);
+    let is_known = |status: Vec<u8>| String::from_utf8_lossy(&status).contains("HAVE BEEN LOST").then_some(());
+    eventually("the alarm of the loss", || is_known(fixture.run("status").stdout));
+}
+
+#[test]
+fn a_backup_is_replaced_only_by_one_that_has_all_its_changes() {
+    let mut fixture = Fixture::of("88f3375");
+    fixture.start(&["s1", "s2", "s4", "p1", "p2"]);
+    fixture.json("backup night.backup");
+    fixture.json("revoke --operator operate");
+    fixture.json("backup night.backup");
+    let whole = fs::read(fixture.path("night.backup")).unwrap();
+    eventually("the slice on a depot's disk", || fixture.has_stored("s1", "operate").then_some(()));
+    lose_every_keeper(&mut fixture);
+    fixture.json("deploy first.rules --grid cluster/grid --yes");
+    assert!(refusal(&fixture, "backup night.backup").contains("that the keepers lack"));
+    assert_eq!(fs::read(fixture.path("night.backup")).unwrap(), whole);
+    fixture.json("restore night.backup --yes --leave boost=unwritten");
+    fixture.json("backup night.backup");
+}
