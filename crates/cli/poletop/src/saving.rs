@@ -90,17 +90,23 @@ impl Saving {
         Ok(self.review.bind(change, consent.based_on, consent.yes))
     }
 
-    /// For a change that has no preview. It asks if `doubt` gives a reason to.
+    /// For a change that has no preview. It asks if `look` gives a reason to, and binds the change to the revision that
+    /// `look` gives, since a question may stand for hours.
     pub fn confirm(
         &mut self,
         change: Change,
         consent: Consent,
-        doubt: impl FnOnce() -> Option<String>,
+        look: impl FnOnce() -> (Option<String>, Option<u64>),
     ) -> anyhow::Result<Change> {
         let (change, client) = (change.leaving(by_name(consent.leave)?).based_on(consent.based_on), self.client()?);
         let guard = Guard { client: &client, id: self.id.as_deref(), yes: consent.yes, is_quiet: self.cluster.json };
-        self.review = guard.confirm(doubt);
-        Ok(change)
+        let mut shown = None;
+        self.review = guard.confirm(|| {
+            let (doubt, revision) = look();
+            shown = revision.filter(|_| !consent.yes);
+            doubt
+        });
+        Ok(change.based_on(consent.based_on.or(shown)))
     }
 
     pub fn save(self, change: Change) -> anyhow::Result<ExitCode> {

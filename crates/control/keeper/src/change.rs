@@ -133,7 +133,7 @@ pub enum Change {
         #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
         #[schema(value_type = BTreeMap<String, String>)]
         leave: Leave,
-        /// As for a deploy.
+        /// The last revision that its sender knows of. It is refused if it would undo a later change, even a lost one.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         based_on: Option<u64>,
     },

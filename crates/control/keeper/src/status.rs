@@ -222,6 +222,7 @@ impl Keeper {
         // An incarnation's ledger is replaced only as it comes in.
         let copy = self.incarnation().0 ^ u64::from(self.outside.is_some());
         let mut snapshot = self.ledger().snapshot(self.clock.time, self.rollout.due, copy);
+        snapshot.lost_up_to = self.lost_up_to();
         snapshot.overrides = self.bounds().into();
         snapshot.schedules = self.saved_schedules();
         snapshot.sealed = self.published_plan().cloned().unwrap_or_default();

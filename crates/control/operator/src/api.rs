@@ -52,6 +52,9 @@ pub struct History {
     pub records: Vec<Record>,
     /// Set if one answer could not hold all that was asked for. Ask again with this as `before`.
     pub more_before: Option<u64>,
+    /// Set while the controllers run changes that the keepers have lost: the highest revision that any is known to have seen.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_up_to: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]

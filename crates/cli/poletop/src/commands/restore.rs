@@ -69,20 +69,34 @@ fn read(path: &Path, cluster: &str) -> anyhow::Result<Backup> {
     backup.and_then(|it| it.check_cluster(cluster).map(|()| it)).map_err(|why| anyhow!("{} {why}", path.display()))
 }
 
-/// Why it must be confirmed: the keepers have changes that operators saved after the backup.
-fn undone(client: &Client, backup: &Backup) -> Option<String> {
-    let records = match client.history(Some(poletop_operator::HISTORY_RECORDS)) {
-        Ok(history) => history.records,
-        Err(error) => return Some(format!("What it would undo is not known: {error}")),
+/// Why it must be confirmed: changes were saved after the backup, whether or not the keepers still have them. With the last
+/// revision that the operator knows of once they have been told that.
+fn undone(client: &Client, backup: &Backup) -> (Option<String>, Option<u64>) {
+    let history = match client.history(Some(poletop_operator::HISTORY_RECORDS)) {
+        Ok(history) => history,
+        Err(error) => return (Some(format!("What it would undo is not known: {error}")), None),
     };
     // Keepers that began again with empty disks use the backup's revisions for later changes.
-    let later = records.iter().filter(|it| it.revision > backup.revision || it.unix_s > backup.unix_s);
-    let later = Vec::from_iter(later.filter(|record| !record.operator.is_empty()));
-    let skipped = later.len().saturating_sub(MOST_LISTED);
-    let mut lines = vec!["It undoes what these changes did to the program, the grid model and the facts:".to_owned()];
-    lines.extend((skipped > 0).then(|| "  ...".to_owned()));
-    lines.extend(
-        later[skipped..].iter().map(|it| printable(&format!("  {}  {}  {}", it.revision, it.operator, it.what))),
-    );
-    (!later.is_empty()).then(|| lines.join("\n"))
+    let later = history.records.iter().filter(|it| it.revision > backup.revision || it.unix_s > backup.unix_s);
+    let later = Vec::from_iter(later.filter(|record| !record.operator.is_empty() || record.is_of_a_loss()));
+    let mut lines = Vec::new();
+    if later.iter().any(|record| !record.is_of_a_loss()) {
+        let skipped = later.len().saturating_sub(MOST_LISTED);
+        lines.push("It undoes what these changes did to the program, the grid model and the facts:".to_owned());
+        lines.extend((skipped > 0).then(|| "  ...".to_owned()));
+        lines.extend(
+            later[skipped..].iter().map(|it| printable(&format!("  {}  {}  {}", it.revision, it.operator, it.what))),
+        );
+    }
+    if let Some(seen) = history.lost_up_to.filter(|&seen| seen > backup.revision) {
+        lines.push(format!(
+            "The backup ends at revision {}, and the controllers run later changes, up to revision {seen} or more. The \
+             keepers have lost those, and cannot list them. It undoes them all, and so lifts any tag or limit among them.",
+            backup.revision
+        ));
+    }
+    match lines.is_empty() {
+        true => (None, Some(backup.revision)),
+        false => (Some(lines.join("\n")), history.lost_up_to.max(Some(history.revision))),
+    }
 }

@@ -117,3 +117,19 @@ fn a_backup_is_replaced_only_by_one_that_has_all_its_changes() {
     fixture.json("restore night.backup --yes --leave boost=unwritten");
     fixture.json("backup night.backup");
 }
+
+#[test]
+fn a_restore_asks_before_it_undoes_changes_that_the_keepers_have_lost() {
+    let mut fixture = Fixture::of("88f3375");
+    fixture.start(&["s1", "s2", "s4", "p1", "p2"]);
+    fixture.json("backup night.backup");
+    let last = revision(&fixture.json("revoke --operator operate"));
+    eventually("the slice on a depot's disk", || fixture.has_stored("s1", "operate").then_some(()));
+    lose_every_keeper(&mut fixture);
+    eventually("the extent of the loss", || {
+        (fixture.json("history")["lost_up_to"].as_u64() >= Some(last)).then_some(())
+    });
+    let said = refusal(&fixture, "restore night.backup");
+    assert!(said.contains("The keepers have lost those") && said.contains("--yes"), "{said}");
+    fixture.json("restore night.backup --yes");
+}

@@ -113,6 +113,7 @@ impl Keeper {
             {
                 Some(format!("no command {output} to {device} is in doubt. `poletop status` lists those that are"))
             }
+            Change::Restore { based_on: Some(base), .. } => self.objection_to_restoring(Revision(*base)),
             Change::RevokeOperator { .. }
             | Change::Deploy { .. }
             | Change::Rollback { .. }

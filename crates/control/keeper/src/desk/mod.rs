@@ -14,6 +14,7 @@ mod proposals;
 mod publishing;
 mod reads;
 mod requests;
+mod restoring;
 mod retry;
 mod schedules;
 mod shadows;

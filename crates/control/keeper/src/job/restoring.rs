@@ -13,7 +13,7 @@ use poletop_language::{Diagnostic, Diagnostics, Gateways, counted};
 use poletop_plan::{NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
-use super::{Job, Judge, Planner, Product, leaving, moving};
+use super::{Job, Planner, Product, leaving, moving};
 use crate::backup::{Backup, BackupDraft};
 use crate::clock::Mark;
 use crate::ledger::{Content, Edit, Fact, Facts, Ledger, Past, Recovery, add_operator_revocations};
@@ -34,10 +34,7 @@ pub struct Landmark {
 
 impl Job {
     pub(super) fn restore(&mut self, request: &Request, planner: &mut Planner) -> Result<Product, Diagnostics> {
-        let Change::Restore { name, text, leave, based_on } = &request.change else { unreachable!("it is a restore") };
-        if let Some(base) = based_on {
-            Judge { content: &self.content, revision: self.revision, time: self.time }.check_base(Revision(*base))?;
-        }
+        let Change::Restore { name, text, leave, .. } = &request.change else { unreachable!("it is a restore") };
         let (recovery, ended) = self.recovery(name, text, leave, &request.operator)?;
         add_operator_revocations(&mut self.operator_revocations, &recovery.operator_revocations);
         let mut product = self.produce(&[Edit::Recover(Arc::new(recovery))], planner)?;

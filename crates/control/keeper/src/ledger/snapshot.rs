@@ -28,6 +28,9 @@ pub struct Snapshot {
     /// Saved changes have been lost, and no deploy has answered that. The controllers run something newer than this.
     #[serde(default)]
     pub has_lost_changes: bool,
+    /// The highest revision that a controller is then known to have seen.
+    #[serde(skip)]
+    pub lost_up_to: Option<Revision>,
     /// With any that have been passed on, and are not known to be saved.
     #[serde(skip)]
     pub overrides: Arc<Bounds>,
@@ -94,6 +97,11 @@ impl Record {
         serde_json::from_str::<(String, serde::de::IgnoredAny)>(&self.statement).ok().map(|(id, _)| id)
     }
 
+    /// Whether it stands for changes that the keepers have lost.
+    pub fn is_of_a_loss(&self) -> bool {
+        self.operator.is_empty() && self.what.starts_with("LOST")
+    }
+
     pub(crate) fn by_keepers(revision: Revision, unix_s: u64, what: String) -> Record {
         let (operator, statement, signature) = Default::default();
         Record { revision: revision.0, previous: 0, unix_s, operator, what, statement, signature }
@@ -108,6 +116,7 @@ impl Ledger {
             due,
             copy,
             has_lost_changes: self.loss.is_some(),
+            lost_up_to: None,
             content: self.content.clone(),
             overrides: Arc::default(),
             schedules: SavedSchedules::default(),
@@ -176,6 +185,7 @@ impl Snapshot {
             due,
             copy,
             has_lost_changes,
+            lost_up_to: None,
         })
     }
 

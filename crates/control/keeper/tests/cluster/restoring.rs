@@ -259,3 +259,17 @@ fn a_log_that_is_set_aside_leaves_its_revocations_and_a_record_of_each_change() 
     assert!(cluster.permit(OLD).number > permit);
     assert!(cluster.history().iter().any(|what| what.starts_with("SET ASIDE") && what.ends_with(LATER)));
 }
+
+#[test]
+fn a_restore_undoes_nothing_later_than_the_revision_that_its_operator_knew_of() {
+    let (mut cluster, backup) = backed_up();
+    let later = cluster.save(put(LATER));
+    cluster.assert_refuses(restore(&backup).based_on(Some(later - 1)), LATER);
+
+    // The controllers are first heard while it is being judged.
+    cluster.lose_every_disk(seconds(1));
+    cluster.unheard_until = cluster.now + Duration::from_millis(500);
+    cluster.assert_refuses(restore(&backup).based_on(Some(later - 1)), "that the keepers have lost");
+    cluster.save(Change::Stop { reason: "a restore leaves it alone".into() });
+    cluster.save(restore(&backup).based_on(Some(later)));
+}

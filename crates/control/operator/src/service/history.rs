@@ -25,5 +25,5 @@ pub fn page(now: &Snapshot, query: HistoryQuery, archive: &mut Archive, is_copyi
         records.extend(older);
     }
     records.reverse();
-    Ok(History { revision: now.revision.0, records, more_before })
+    Ok(History { revision: now.revision.0, records, more_before, lost_up_to: now.lost_up_to.map(|it| it.0) })
 }
