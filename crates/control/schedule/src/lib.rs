@@ -16,6 +16,7 @@ pub use file::Options;
 use poletop_language::conventions::bad_value;
 use poletop_language::{Diagnostic, Grid, Program, Relation, Role, belonging, closest};
 use poletop_plan::schedule::{Row, Timetable};
+use poletop_plan::{Memory, Unread};
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -73,9 +74,9 @@ impl Upload {
     }
 
     /// It is yet to be [checked](Upload::check).
-    pub fn unpack(text: &str) -> Option<Upload> {
-        let Upload(all) = postcard::from_bytes(&STANDARD.decode(text).ok()?).ok()?;
-        all.is_sorted_by(|one, next| one.device < next.device).then_some(Upload(all))
+    pub fn unpack(text: &str, memory: Memory) -> Result<Upload, Unread> {
+        let Upload(all) = memory.decode(&STANDARD.decode(text).map_err(|_| Unread::Damaged)?)?;
+        all.is_sorted_by(|one, next| one.device < next.device).then_some(Upload(all)).ok_or(Unread::Damaged)
     }
 
     /// Against the declaration and the grid model, either of which may have changed since the file was read.
@@ -87,7 +88,7 @@ impl Upload {
             rows.into_iter().map(|row| sheet.cell(row, id)).collect()
         });
         let (key, columns) = relation.columns.split_first().expect("a schedule has a key");
-        let of_row = |row: &Row| {
+        let of_row = |row: Row| {
             if !row.columns.is_empty() && !row.columns.iter().map(|it| &**it).eq(columns.iter().map(|it| &*it.name)) {
                 return Some(Diagnostic::error(format!("its columns are not those of `{}`", relation.name)));
             }
@@ -95,9 +96,9 @@ impl Upload {
             let (column, value) = cells.find(|(it, value)| it.range.is_some_and(|range| !range.contains(**value)))?;
             Some(bad_value(program, column, &value.short(), std::iter::empty()))
         };
-        let of_rows = |it: &Uploaded| match it.timetable.rows() {
-            Some(rows) => rows.iter().find_map(of_row),
-            None => Some(Diagnostic::error("its rows are malformed")),
+        let of_rows = |it: &Uploaded| match it.timetable.is_malformed() {
+            false => it.timetable.each_row().find_map(of_row),
+            true => Some(Diagnostic::error("its rows are malformed")),
         };
         let mut bad: Vec<_> =
             self.0.par_iter().filter(|it| !known.contains(&*it.device) || of_rows(it).is_some()).collect();

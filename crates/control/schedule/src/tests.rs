@@ -16,7 +16,7 @@ fn read(text: &str, each_s: Option<u32>) -> Result<Upload, String> {
     let declared = Declared::find(&programs, "envelope")?;
     let upload = Upload::read("a.csv", text.as_bytes(), declared, Options { zone: chicago(), dates: None, each_s })?;
     let grid = Grid::parse([("inverter".into(), "id,controller\ni1,c\ni2,c\n".into())]).unwrap();
-    let upload = Upload::unpack(&upload.pack()).unwrap();
+    let upload = Upload::unpack(&upload.pack(), Memory::UNLIMITED).unwrap();
     upload.check("a.csv", declared, &grid).map(|()| upload)
 }
 

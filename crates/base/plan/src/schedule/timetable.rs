@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use poletop_number::Number;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -29,15 +30,28 @@ struct Heading {
     rows: usize,
 }
 
-/// Rows that follow each other with no gap, and have the same length and columns.
-#[derive(Serialize, Deserialize)]
+/// Begins some rows that follow each other with no gap, and have the same length and columns. Their values come after it,
+/// in the timetable's unit.
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Run {
     gap: u64,
     length: u64,
     /// `None` if they are those of the run before.
     columns: Option<Columns>,
-    /// In the timetable's unit.
-    values: Vec<i64>,
+    values: usize,
+}
+
+/// Reads a timetable one row at a time, since a row takes up to sixty times as much memory as its bytes do. It ends at the
+/// first that is malformed.
+#[derive(Clone, Default)]
+pub struct Rows<'a> {
+    bytes: &'a [u8],
+    unit: i64,
+    runs_left: usize,
+    /// With the number of its values that are left.
+    run: Run,
+    columns: Columns,
+    time: i64,
 }
 
 impl Row {
@@ -60,70 +74,123 @@ impl Row {
     }
 }
 
-impl Heading {
-    fn of(rows: &[Row]) -> Option<Heading> {
-        let from = rows.first()?.from;
-        Some(Heading { from, length: rows.last()?.until - from, rows: rows.len() })
+impl Rows<'_> {
+    fn read<T: DeserializeOwned>(&mut self) -> Option<T> {
+        let (value, rest) = postcard::take_from_bytes(self.bytes).ok()?;
+        self.bytes = rest;
+        Some(value)
     }
+
+    fn read_row(&mut self) -> Option<Row> {
+        if self.run.values == 0 {
+            (self.runs_left, self.run) = (self.runs_left.checked_sub(1)?, self.read()?);
+            self.time = self.time.checked_add_unsigned(self.run.gap)?;
+            if let Some(columns) = self.run.columns.take() {
+                self.columns = columns;
+            }
+        }
+        let (from, until) = (self.time, self.time.checked_add_unsigned(self.run.length)?);
+        if (self.columns.is_empty() && self.run.values > 0) || !(0..until).contains(&from) || until > Row::LATEST {
+            return None;
+        }
+        (self.time, self.run.values) = (until, self.run.values.checked_sub(self.columns.len())?);
+        let columns = self.columns.clone();
+        let values = columns.iter().map(|_| Number::try_from(self.read::<i64>()?.checked_mul(self.unit)?).ok());
+        Some(Row { from, until, values: values.collect::<Option<_>>()?, columns })
+    }
+}
+
+impl Iterator for Rows<'_> {
+    type Item = Row;
+
+    fn next(&mut self) -> Option<Row> {
+        let row = self.read_row();
+        if row.is_none() {
+            *self = Rows::default();
+        }
+        row
+    }
+}
+
+impl Heading {
+    fn of(mut rows: impl Iterator<Item = Row>) -> Option<Heading> {
+        let Row { from, until, .. } = rows.next()?;
+        let (rows, until) = rows.fold((1, until), |(count, _), row| (count + 1, row.until));
+        Some(Heading { from, length: until - from, rows })
+    }
+}
+
+fn append(value: &impl Serialize, bytes: Vec<u8>) -> Vec<u8> {
+    postcard::to_extend(value, bytes).expect("rows always encode")
 }
 
 impl Timetable {
     /// The rows are in order, and do not overlap. `None` if there are none.
     pub fn of(rows: &[Row]) -> Option<Timetable> {
-        let heading = Heading::of(rows)?;
-        let divides_all = |unit: &i64| rows.iter().flat_map(|row| &row.values).all(|it| it.millionths() % unit == 0);
-        let unit = (1..=6).rev().map(|power| 10_i64.pow(power)).find(divides_all).unwrap_or(1);
-        let (mut runs, mut last) = (Vec::new(), None::<&Row>);
-        for run in rows.chunk_by(Row::is_continued_by) {
-            let Row { from, until, columns, .. } = &run[0];
-            runs.push(Run {
-                gap: last.map_or(0, |last| from.abs_diff(last.until)),
-                length: until.abs_diff(*from),
-                columns: last.is_none_or(|last| last.columns != *columns).then(|| columns.clone()),
-                values: run.iter().flat_map(|row| &row.values).map(|value| value.millionths() / unit).collect(),
-            });
-            last = run.last();
+        Timetable::of_each(rows.iter().cloned())
+    }
+
+    /// The same, for rows that are not all in memory at once.
+    pub fn of_each(rows: impl Iterator<Item = Row> + Clone) -> Option<Timetable> {
+        let mut unit = 1_000_000_i64;
+        let heading = Heading::of(rows.clone().inspect(|row| {
+            while row.values.iter().any(|it| it.millionths() % unit != 0) {
+                unit /= 10;
+            }
+        }))?;
+        let (mut rows, mut runs, mut body, mut last) = (rows.peekable(), 0_usize, Vec::new(), None::<Row>);
+        while let Some(first) = rows.next() {
+            let mut run = Run {
+                gap: last.as_ref().map_or(0, |last| first.from.abs_diff(last.until)),
+                length: first.until.abs_diff(first.from),
+                columns: last.as_ref().is_none_or(|last| last.columns != first.columns).then(|| first.columns.clone()),
+                values: 0,
+            };
+            let mut values = Vec::new();
+            for row in std::iter::successors(Some(first), |row| rows.next_if(|next| row.is_continued_by(next))) {
+                values = row.values.iter().fold(values, |bytes, value| append(&(value.millionths() / unit), bytes));
+                run.values += row.values.len();
+                last = Some(row);
+            }
+            (runs, body) = (runs + 1, append(&run, body));
+            body.extend(values);
         }
-        Some(Timetable(postcard::to_stdvec(&(heading, unit, runs)).expect("rows always encode").into()))
+        Some(Timetable(append(&(heading, unit, runs), Vec::new()).into_iter().chain(body).collect()))
+    }
+
+    /// In order.
+    pub fn each_row(&self) -> Rows<'_> {
+        let Ok(((Heading { from: time, .. }, unit, runs_left), bytes)) = postcard::take_from_bytes(&self.0) else {
+            return Rows::default();
+        };
+        Rows { bytes, unit, runs_left, time, ..Rows::default() }
+    }
+
+    pub fn is_malformed(&self) -> bool {
+        Heading::of(self.each_row()) != Some(self.heading())
     }
 
     /// In order. `None` if it is malformed.
     pub fn rows(&self) -> Option<Vec<Row>> {
-        let (heading, unit, runs): (Heading, i64, Vec<Run>) = postcard::from_bytes(&self.0).ok()?;
-        let (mut rows, mut time, mut columns) = (Vec::new(), heading.from, Columns::default());
-        for run in runs {
-            (time, columns) = (time.checked_add_unsigned(run.gap)?, run.columns.unwrap_or(columns));
-            let withdrawal = run.values.is_empty().then_some(&[][..]);
-            for values in run.values.chunks(columns.len().max(1)).chain(withdrawal) {
-                let until = time.checked_add_unsigned(run.length)?;
-                if values.len() != columns.len() || !(0..until).contains(&time) || until > Row::LATEST {
-                    return None;
-                }
-                let values = values.iter().map(|it| Number::try_from(it.checked_mul(unit)?).ok());
-                rows.push(Row { from: time, until, columns: columns.clone(), values: values.collect::<Option<_>>()? });
-                time = until;
-            }
-        }
-        (Heading::of(&rows)? == heading).then_some(rows)
+        (!self.is_malformed()).then(|| self.each_row().collect())
     }
 
     /// Its own rows, and whatever they leave uncovered of the older ones. Withdrawals are then left out, and so are rows that had
     /// ended by `ended_by`. `None` if that leaves none.
     pub fn laid_over(&self, older: Option<&Timetable>, ended_by: i64) -> Option<Timetable> {
-        let mut rows = self.rows().unwrap_or_default();
-        let mut remnants = Vec::new();
-        for mut old in older.and_then(Timetable::rows).unwrap_or_default() {
-            let (first, until) = (rows.partition_point(|new| new.until <= old.from), old.until);
-            for new in rows[first..].iter().take_while(|new| new.from < until) {
-                remnants.extend((old.from < new.from).then(|| Row { until: new.from, ..old.clone() }));
-                old.from = new.until;
-            }
-            remnants.extend((old.from < until).then_some(old));
-        }
-        rows.append(&mut remnants);
-        rows.retain(|row| !row.values.is_empty() && row.until > ended_by);
-        rows.sort_by_key(|row| row.from);
-        Timetable::of(&rows)
+        let mut new = self.each_row().peekable();
+        let (mut old, mut time) = (older.map(Timetable::each_row).unwrap_or_default().peekable(), 0);
+        let both = std::iter::from_fn(move || {
+            while old.next_if(|row| row.until <= time).is_some() {}
+            let covered_from = new.peek().map_or(i64::MAX, |row| row.from);
+            let row = match old.peek().filter(|row| row.from.max(time) < covered_from) {
+                Some(row) => Row { from: row.from.max(time), until: row.until.min(covered_from), ..row.clone() },
+                None => new.next()?,
+            };
+            time = row.until;
+            Some(row)
+        });
+        Timetable::of_each(both.filter(|row| !row.values.is_empty() && row.until > ended_by))
     }
 
     /// From the start of its first row to the end of its last.

@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_plan::schedule::{Booklet, Bundle};
-use poletop_schedule::{Declared, Options, Upload};
+use poletop_plan::{Memory, Unread};
+use poletop_schedule::{Declared, Options, Upload, Uploaded};
 
 use super::Basis;
 use crate::chores::cost;
 use crate::desk::Purpose;
 use crate::desk::requests::Asked;
 use crate::ledger::{Content, ScheduleEdit, ScheduleStep, Schedules, Step};
-use crate::{Answer, Change, Chore, Keeper};
+use crate::{Answer, Change, Chore, Keeper, printable};
 
 /// A row is kept for this long after it has ended, and for this long if only the leader's calendar says that it has.
 const KEPT_S: i64 = 3_600;
@@ -38,18 +39,22 @@ struct Accepted {
 impl Keeper {
     /// No other change is judged meanwhile, so the ledger ahead is still the same when it is logged.
     pub(crate) fn judge_schedule(&mut self, asked: Asked) {
-        let (ahead, change, wall) = (self.ahead(), asked.1.change.clone(), self.clock.wall);
+        let bytes = if let Change::Schedule { text, .. } = &asked.1.change { text.len() } else { 0 };
+        // Packed rows take three quarters as much in the log. Reading them takes no more memory than logging them will.
+        if let Some(reason) = self.lack_of_room_for_an_entry(bytes / 4 * 3) {
+            return self.refuse(asked, reason);
+        }
+        let (ahead, change, wall, memory) = (self.ahead(), asked.1.change.clone(), self.clock.wall, self.memory);
         if ahead.content.in_force().is_none() {
             return self.refuse(asked, "the keepers have no program and grid model yet".to_owned());
         }
         let (content, revision, era) = (ahead.content.clone(), ahead.next_revision().0, self.ledger().founder);
         let basis = self.basis(ahead, self.newest_plan().cloned().unwrap_or_default());
-        let bytes = if let Change::Schedule { text, .. } = &change { text.len() } else { 0 };
         let judge = move || {
             let (name, unix_ms) = (Arc::default(), wall.as_millis() as u64);
             let blank = ScheduleEdit { name, rows: None, is_beneath: false, ended_by: 0, revision, unix_ms, era };
             let basis = basis();
-            let (edit, warnings) = decide(change, blank, &content, &basis.schedules)?;
+            let (edit, warnings) = decide(change, blank, &content, &basis.schedules, memory)?;
             let next = Basis { schedules: Arc::new(basis.schedules.after(&edit)), ..basis.clone() };
             if next.schedules.bytes() > basis.schedules.bytes() {
                 check_sizes(&basis, &next)?;
@@ -120,6 +125,7 @@ fn decide(
     blank: ScheduleEdit,
     content: &Content,
     saved: &Schedules,
+    memory: Memory,
 ) -> Result<(ScheduleEdit, String), String> {
     let Change::Schedule { relation, name: file, text, packed, beneath, unix_s } = change else {
         let Change::ClearSchedule { relation } = change else { unreachable!("it is of a schedule") };
@@ -134,9 +140,15 @@ fn decide(
     let programs = Vec::from_iter([program].into_iter().chain(shadow));
     let declared = Declared::find(&programs, &relation)?;
     let upload = match packed {
-        true => Upload::unpack(&text).ok_or("the text is not as `poletop schedule` packs it")?,
+        true => Upload::unpack(&text, memory).map_err(|why| match why {
+            Unread::Damaged => "the text is not as `poletop schedule` packs it",
+            Unread::NoRoom => "the leader has no memory for the rows of so many devices. Save fewer at a time",
+        })?,
         false => Upload::read(&file, text.as_bytes(), declared, Options::default())?,
     };
+    for Uploaded { device, timetable, .. } in &upload.0 {
+        at_most(&|| printable(device), timetable.bytes(), Booklet::LONGEST)?;
+    }
     upload.check(&file, declared, &grid)?;
     let (own_s, last_end) = (blank.unix_ms as i64 / 1_000, upload.0.iter().map(|it| it.timetable.span().end).max());
     let now_s = unix_s.map_or(own_s, |theirs| theirs.clamp(0, own_s));
@@ -151,19 +163,20 @@ fn decide(
     Ok((ScheduleEdit { name: relation.into(), rows, is_beneath: beneath, ended_by, ..blank }, warnings))
 }
 
+fn at_most(whose: &dyn Fn() -> String, bytes: usize, most: usize) -> Result<(), String> {
+    let [megabytes, limit] = [bytes, most].map(|bytes| bytes as f64 / 1e6);
+    let error = || {
+        format!(
+            "error: the schedules of {} would take {megabytes:.1} MB, and may take {limit:.1}\n\
+             help: save fewer days ahead. Each value takes about two bytes\n",
+            whose()
+        )
+    };
+    if bytes <= most { Ok(()) } else { Err(error()) }
+}
+
 /// Says why some of it could not be kept or delivered, if so.
 fn check_sizes(before: &Basis, next: &Basis) -> Result<(), String> {
-    let at_most = |whose: &dyn Fn() -> String, bytes: usize, most: usize| {
-        let [megabytes, limit] = [bytes, most].map(|bytes| bytes as f64 / 1e6);
-        let error = || {
-            format!(
-                "error: the schedules of {} would take {megabytes:.1} MB, and may take {limit:.1}\n\
-                 help: save fewer days ahead. Each value takes about two bytes\n",
-                whose()
-            )
-        };
-        if bytes <= most { Ok(()) } else { Err(error()) }
-    };
     at_most(&|| "the whole grid".into(), next.schedules.bytes(), MOST_BYTES)?;
     let name = |gateway| next.directory.name_of(gateway).unwrap_or_default();
     for bundle in next.bundles_since(Some(before)).into_iter().filter_map(|(_, bundle)| bundle) {
