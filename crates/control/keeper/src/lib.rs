@@ -21,6 +21,7 @@ mod disk;
 mod divergence;
 mod driver;
 mod drivers;
+mod footprint;
 mod formats;
 mod founding;
 mod job;
@@ -108,6 +109,7 @@ pub struct Keeper {
     overrides: OverrideDesk,
     parcels: Parcels,
     memory: Memory,
+    sizes: footprint::SizeCache,
     /// Which leader was last told how much of that is spare, when, and what it was told.
     told_spare: Option<(NodeId, Instant, usize)>,
     inbox: VecDeque<(NodeId, Vec<u8>)>,
@@ -194,6 +196,7 @@ impl Keeper {
             overrides: OverrideDesk::default(),
             parcels: Parcels::default(),
             memory: Memory::UNLIMITED,
+            sizes: Default::default(),
             told_spare: None,
             inbox: VecDeque::new(),
             actions: VecDeque::new(),

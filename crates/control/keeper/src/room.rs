@@ -10,22 +10,28 @@ use std::time::Duration;
 use poletop_plan::{Contact, NodeId};
 
 use crate::Keeper;
-use crate::ledger::{Edit, Schedules, encoded_size};
+use crate::footprint::{COPIES, Footprint, Size};
+use crate::ledger::{Edit, Pieces, Schedules, encoded_size};
 use crate::wire::Body;
 
-/// A follower has this many copies of an entry or a snapshot at once, as it inflates, checks and writes it.
-const COPIES: usize = 4;
-/// It decodes a snapshot in no more than half of what is spare. The third copy is a margin for these estimates.
-const DECODED_COPIES: usize = 3;
-/// What a decoded timetable takes beyond its bytes, in as many copies.
-const TIMETABLE_BYTES: usize = DECODED_COPIES * 100;
 const PLENTY_BYTES: usize = 2 << 30;
 const TELL_EVERY: Duration = Duration::from_secs(1);
 const BELIEVED_FOR: Duration = Duration::from_secs(5);
 /// A keeper with no room for this much could do nothing at all.
 const SMALL_BYTES: usize = 64 << 10;
+/// An override of this size, such as a crew's on a few devices, counts as a single row.
+const ROW_BYTES: usize = 1 << 10;
 /// Long enough for a large entry to be sent to each follower over a slow link.
 const REMEMBERED: Duration = Duration::from_secs(60);
+
+fn needs_of_an_entry(bytes: usize) -> usize {
+    if bytes > SMALL_BYTES { COPIES * bytes } else { 0 }
+}
+
+/// Any other change must leave some room for single rows.
+fn with_a_margin(needs: usize) -> usize {
+    needs + needs / 4
+}
 
 impl Keeper {
     /// Why too few keepers could be sent the edit, or could be sent all that it leads to after a restart. An edit that may be
@@ -42,26 +48,34 @@ impl Keeper {
         if is_one_put && !adds_rows {
             return None;
         }
-        let (entry, before, after) = (encoded_size(edit), ahead.content.bytes(), content.bytes());
-        // With an empty disk it would not hold what it does now. With its own, it decodes the snapshot beside that.
-        let grows = adds_rows || after > before + SMALL_BYTES;
-        let of_a_snapshot = if grows {
-            (COPIES * after).saturating_sub(before) + DECODED_COPIES * content.facts.totals.overhead_bytes
-        } else {
-            0
-        };
-        let needs = of_a_snapshot.max(if entry > SMALL_BYTES { COPIES * entry } else { 0 });
-        // Any other change must leave some room for single rows.
-        self.lack_of(if is_one_put { needs } else { needs + needs / 4 })
+        let before = self.footprint();
+        let after = Footprint { content: Size::of_content(&content), ..before };
+        let grows = adds_rows || after.content.encoded > before.content.encoded + SMALL_BYTES;
+        let needs = needs_of_an_entry(encoded_size(edit)).max(if grows { after.needs_beyond(before) } else { 0 });
+        self.lack_of(if is_one_put { needs } else { with_a_margin(needs) })
     }
 
-    /// The same for an entry of so many bytes, which leads to these schedules. They are held once more, as bundles.
+    /// The same for an entry of so many bytes, which leads to these schedules.
     pub(crate) fn lack_of_room_for_schedules(&self, entry: usize, next: &Schedules) -> Option<String> {
-        let (before, after) = (self.ahead().schedules.bytes(), next.bytes());
-        let timetables: usize = next.all.values().map(|schedule| schedule.timetables.len()).sum();
-        let of_a_snapshot = (after > before).then(|| (COPIES + 1) * after - 2 * before + TIMETABLE_BYTES * timetables);
-        let needs = of_a_snapshot.unwrap_or(0).max(if entry > SMALL_BYTES { COPIES * entry } else { 0 });
-        self.lack_of(needs + needs / 4)
+        let before = self.footprint();
+        let after = Footprint { schedules: Size::of_schedules(next), ..before };
+        let grows = after.schedules.encoded > before.schedules.encoded;
+        self.lack_of(with_a_margin(needs_of_an_entry(entry).max(if grows { after.needs_beyond(before) } else { 0 })))
+    }
+
+    /// The same for a new override. A stop or a lift is never too large.
+    pub(crate) fn lack_of_room_for_an_override(&self, pieces: &Pieces) -> Option<String> {
+        let (before, size) = (self.footprint(), Size::of_an_override(pieces));
+        let needs = Footprint { overrides: before.overrides + size, ..before }.needs_beyond(before);
+        self.lack_of(if size.encoded <= ROW_BYTES { needs } else { with_a_margin(needs) })
+    }
+
+    pub(crate) fn lack_of_room_for_an_entry(&self, bytes: usize) -> Option<String> {
+        self.lack_of(with_a_margin(needs_of_an_entry(bytes)))
+    }
+
+    fn footprint(&self) -> Footprint {
+        Footprint::of(self.ahead(), &self.sizes)
     }
 
     fn lack_of(&self, needs: usize) -> Option<String> {

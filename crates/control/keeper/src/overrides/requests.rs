@@ -146,7 +146,7 @@ impl Keeper {
         let is_void = !self.is_in_office() || as_of > last_deploy(self.ahead());
         for (asked, outcome) in self.overrides.covering.take().into_iter().flatten().zip(new) {
             let (is_void, (ticket, request)) = (is_void || self.is_too_late(&asked), asked);
-            match outcome {
+            match outcome.and_then(|pieces| self.lack_of_room_for_an_override(&pieces).map_or(Ok(pieces), Err)) {
                 _ if is_void || self.is_logged(&request.id) || self.objection_to_override(&request).is_some() => {
                     self.overrides.waiting.push_back((ticket, request));
                 }

@@ -1,0 +1,35 @@
+//! Keepers whose memory is full.
+
+use poletop_keeper::{Answer, Change};
+
+use crate::bench::Cluster;
+use crate::operator::{CURTAIL, delete, deploy, put};
+
+fn change(json: &str) -> Change {
+    serde_json::from_str(json).unwrap()
+}
+
+#[test]
+fn overrides_share_the_memory_with_facts_and_a_lift_a_delete_and_the_stop_always_have_room() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(deploy("notes.rules", &format!("{CURTAIL} fact note(id: number; n: number) everywhere.")));
+    let keepers = cluster.boards.iter_mut().filter_map(|board| board.keeper.as_mut());
+    keepers.for_each(|keeper| keeper.limit_memory(poletop_plan::Memory::new(500_000, || 0)));
+    let tag = |n: usize| {
+        let terms = r#""output": "limit", "at_most": "0", "on": ["feeder/f1"], "reason": "a crew""#;
+        change(&format!(r#"{{"do": "override", "name": "wo-{n}", {terms}}}"#))
+    };
+    let saved = (0..100).take_while(|&n| matches!(cluster.try_change(tag(n)), Some(Answer::Saved { .. }))).count();
+    cluster.assert_refuses(tag(saved), "the keepers have no memory for this change");
+
+    let row = |n: usize| put(&format!("note id={n} n=1"));
+    let rows = (0..100).take_while(|&n| matches!(cluster.try_change(row(n)), Some(Answer::Saved { .. }))).count();
+    assert!(saved > 0 && (1..30).contains(&rows), "{saved} overrides and {rows} rows");
+
+    cluster.save(Change::Stop { reason: "an order".into() });
+    cluster.save(delete("note id=0"));
+    for name in ["stop", "wo-0"] {
+        cluster.save(change(&format!(r#"{{"do": "lift", "name": "{name}"}}"#)));
+    }
+    cluster.save(row(rows));
+}
