@@ -165,6 +165,10 @@ impl Replay {
         };
         let mut sources: Vec<Vec<Instant>> = views.iter().enumerate().map(of_lane).collect();
         sources.push(above.iter().map(|&(since, _)| since).collect());
+        // What depends on the plan's constants alone has one moment, which has always been.
+        if sources.iter().all(Vec::is_empty) {
+            sources.push(vec![Instant::LONG_AGO]);
+        }
         let then = |Cut { since, picks }| {
             let of_parent = usize::from(picks[views.len()]);
             let cut_of = |lane: usize| {

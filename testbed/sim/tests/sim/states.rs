@@ -812,6 +812,60 @@ fn a_timer_that_has_ended_stays_so_when_a_deploy_widens_a_state_that_it_reads() 
 }
 
 #[test]
+fn a_timer_that_has_ended_stays_so_when_a_deploy_adds_a_state_to_its_atom() {
+    for clause in ["", "optional", "kept"] {
+        let mut stage = timing("over(I) if hot(I).", 10.0);
+        swell(&mut stage, 1.0, 30.0);
+        let atom = format!("state on(inverter; x: 0..1 starts 1) at inverter {clause}. over(I) if hot(I), on(I, 1).");
+        assert_the_cut_stands(&stage.deploy(6.0, timing(&atom, 0.0).0.program).play(), "f1i0", 5.0);
+    }
+}
+
+#[test]
+fn a_timer_that_has_ended_stays_so_when_an_inverter_is_added_to_its_atom() {
+    for (name, declaration) in
+        [("on", "state on(inverter; x: 0..1 starts 1)"), ("power", "input power(inverter; kw: number)")]
+    {
+        let atom = format!(
+            "{declaration} at inverter.
+            least(F, min X) if {name}(I, X), inverter(I, B), bus(B, F, _).
+            over(I) if hot(I), inverter(I, B), bus(B, F, _), least(F, X), X > -1."
+        );
+        let mut stage = timing(&atom, 10.0);
+        swell(&mut stage, 1.0, 30.0);
+        let (mut grid, program) = (stage.0.grid.clone(), stage.0.program.clone());
+        let more = grid.sheets["inverter"].text().to_owned() + "more,f1b5,4\n";
+        grid.sheets.insert("inverter".into(), Sheet::parse("inverter.csv".into(), more).unwrap().into());
+        let outcome = stage.ask(6.0, Request::Deploy { program, grid: Some(grid), leave: Default::default() }).play();
+        for inverter in ["f1i0", "f1i1"] {
+            assert_the_cut_stands(&outcome, inverter, 5.0);
+        }
+    }
+}
+
+/// It was made before this time, and no rule has lifted it since.
+#[track_caller]
+fn assert_the_cut_stands(outcome: &Outcome, inverter: &str, from: f64) {
+    assert!(cuts(outcome, inverter).first().is_some_and(|&at| at < from), "{inverter} was not cut in time");
+    let mut later = outcome.writes("limit", inverter).filter(|it| outcome.seconds(it.at) > from);
+    assert_eq!(later.find(|it| it.source == Source::Rule && it.value.to_f64() != 0.0), None, "{inverter}");
+}
+
+/// Its commands then read nothing, and are in another scope than its own row.
+#[test]
+fn a_timer_on_a_fact_ends_on_time_and_stays_so() {
+    let rules = "fact order(feeder) at feeder.
+        ordered(I) if inverter(I, B), bus(B, F, _), order(F).
+        limit(I, 5) if inverter(I, _).
+        limit(I, 2) if hot(I).
+        limit(I, 0) if ordered(I) for 3 s.";
+    let row = [("feeder".to_owned(), "f1".to_owned())].into();
+    let outcome = village(rules, 12.0).ask(1.0, Request::Put { relation: "order".into(), row }).play();
+    assert_the_cut_stands(&outcome, "f1i1", 6.0);
+    assert!(cuts(&outcome, "f1i1")[0] > 4.0);
+}
+
+#[test]
 fn a_timer_runs_on_through_a_deploy_and_counts_nothing_from_before_the_rule_that_makes_its_atom_true() {
     for (before, expected) in [("over(I) if hot(I).", 4.0..5.0), ("over(I) if hot(I), not hot(I).", 5.0..6.5)] {
         let mut stage = timing(before, 7.0);
