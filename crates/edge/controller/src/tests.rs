@@ -294,6 +294,30 @@ fn a_gateway_that_wants_every_old_plan_for_ever_keeps_only_a_few_in_use() {
     assert_eq!(victim.controller.counters().parts_awake, 5);
 }
 
+/// The gateway hears nothing, so it can neither fetch the new plan nor say that it lacks it.
+#[test]
+fn a_gateway_that_is_heard_only_under_another_plan_is_not_taken_for_dead() {
+    for is_heard in [true, false] {
+        let mut victim = Victim::new(true, 0);
+        let (part, gateway) = (victim.slice.parts[0].clone(), victim.gateway());
+        let mut told = Vec::new();
+        for _ in 0..2 * TRIES {
+            if is_heard {
+                let old = Channel { plan: poletop_plan::PlanName(1), child: part.gateways[0].position };
+                victim.note(gateway, old, UP());
+            }
+            for child in &part.children {
+                let channel = Channel { plan: part.plan, child: child.position };
+                told.extend(victim.note(victim.other_host_of(child.site), channel, UP()));
+            }
+            victim.wait(TICK);
+        }
+        let answers = told.into_iter().filter_map(|it| if let Message::Note(note) = it { note.frame } else { None });
+        let said = Vec::from_iter(answers.map(|answer| answer.frame.is_half_delivered));
+        assert!(!said.is_empty() && said.iter().all(|&is_alive| is_alive == is_heard), "{said:?}");
+    }
+}
+
 #[test]
 fn a_slice_that_a_pole_sealed_or_relabelled_is_refused_and_counted() {
     let mut victim = Victim::new(true, 0);

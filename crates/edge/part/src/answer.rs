@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use poletop_plan::CellId;
+use poletop_plan::{CellId, Lane};
 use poletop_protocol::past::Since;
 use poletop_protocol::timing::LEASE;
 use poletop_protocol::{Frame, Instant, Remote, Stir, Trace, Unread};
@@ -55,6 +55,10 @@ impl Joined {
     /// That of the readings which stop at this part.
     pub fn own_view(&self) -> &View {
         &self.views[self.views.len() - 1]
+    }
+
+    pub(crate) fn view_of(&self, lane: Lane) -> &View {
+        &self.views[usize::from(lane)]
     }
 
     pub fn parent(&self) -> Option<Remote> {

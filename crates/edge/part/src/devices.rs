@@ -45,6 +45,15 @@ impl Computation {
         self.rules.is_local.contains(&true)
     }
 
+    /// Whether the cut does without the gateway, though that now has an optional reading for it.
+    pub fn lacks_own_reading(&self, basis: &Basis) -> bool {
+        let inputs = &self.rules.inputs;
+        let is_left_out = |input: &Input| input.is_optional && basis.joined.view_of(input.lane).frames[0].is_none();
+        let newest = basis.joined.own_view().frames.iter().flatten();
+        let mut own = newest.flat_map(|it| readings(inputs, &it.frame.rows));
+        own.any(|(input, words)| words.is_some() && is_left_out(&inputs[input]))
+    }
+
     /// Those of the last pass down: for the local outputs if it had no answer, and else for all the others.
     pub fn commands(&mut self, basis: &Basis) -> Commands {
         let (rules, evaluator) = (&self.rules, &mut self.circuit.evaluator);

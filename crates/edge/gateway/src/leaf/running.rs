@@ -197,7 +197,7 @@ impl Running {
         let cut = parent.filter(|_| !self.computation.has_own_lane()).unwrap_or(own);
         let Received { frame, .. } = &answer.received;
         let origin = Origin {
-            is_disputed: answer.is_disputed,
+            lacks_the_living: answer.is_disputed || self.computation.lacks_own_reading(&basis),
             cut,
             route: Route {
                 plan: charge.duty.revision,

@@ -1,6 +1,6 @@
 //! Answers that lack a gateway.
 
-use poletop_gateway::Source::{Failsafe, Rule};
+use poletop_gateway::Source::{Failsafe, Lapse, Rule};
 use poletop_plan::Command;
 use poletop_protocol::timing::{LEASE, TICK};
 
@@ -74,10 +74,26 @@ fn a_failsafe_for_want_of_a_gateway_waits_until_the_lease_ends() {
 fn a_second_gateway_is_done_without_like_the_first() {
     let mut rig = after_a_gateway_is_given_up(true, 5.0);
     rig.written();
-    rig.wait(LEASE - ms(40));
+    // Its host goes on answering, with the last frame that it has of that one.
+    for ticks in 1..=9 {
+        rig.wait(TICK);
+        rig.answer(1, Answer { missing: 1, is_partial: true, age: TICK * ticks, ..[set(5.0)].into() });
+    }
+    rig.wait(LEASE - ms(40) - TICK * 9);
     rig.answer(1, Answer { missing: 2, is_partial: true, ..[set(4.0)].into() });
     rig.wait(TICK);
     assert_eq!(rig.written(), [(4.0, Rule)]);
+}
+
+#[test]
+fn a_gateway_that_was_lost_during_this_ones_outage_has_a_second_to_come_back() {
+    let mut rig = limited();
+    rig.answer(0, [set(9.0)]);
+    rig.wait(LEASE - ms(240));
+    keep_answering(&mut rig, true, 5.0, ms(1_000));
+    assert_eq!(rig.written(), [(9.0, Rule), (1.5, Lapse)]);
+    keep_answering(&mut rig, true, 5.0, TICK);
+    assert_eq!(rig.written(), [(5.0, Rule)]);
 }
 
 /// The first host has its frames in time, and renews once a second. The second has more news, and younger readings.

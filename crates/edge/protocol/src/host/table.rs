@@ -97,6 +97,10 @@ impl Table {
         self.awaited == 0
     }
 
+    pub fn has_ever_had(&self, place: usize) -> bool {
+        self.held(place).is_some() || self.rows[place].departed.is_some()
+    }
+
     pub fn has_given_up(&self, place: usize) -> bool {
         self.held(place).is_none() && self.awaited_since(place).is_none()
     }

@@ -14,6 +14,7 @@ const PART: Channel = Channel { plan: PlanName(1), child: 9 };
 
 struct Outside {
     now: Instant,
+    hop: Duration,
     notes: Vec<(NodeId, Note)>,
     mirrors: Vec<(NodeId, Mirror)>,
 }
@@ -28,7 +29,7 @@ impl crate::edge::Post for Outside {
     }
 
     fn hop(&self, _: NodeId) -> Duration {
-        TICK / 4
+        self.hop
     }
 
     fn age_for(&self, _: NodeId, then: Instant) -> Option<Duration> {
@@ -62,7 +63,7 @@ impl Rig {
             rank: 1,
             children: GATEWAYS.map(member).into(),
         };
-        let out = Outside { now: Instant(0), notes: Vec::new(), mirrors: Vec::new() };
+        let out = Outside { now: Instant(0), hop: TICK / 4, notes: Vec::new(), mirrors: Vec::new() };
         Rig { host: Host::new(family, &out), out }
     }
 
@@ -172,6 +173,24 @@ fn a_child_that_replies_to_no_call_is_given_up_at_the_limit() {
         rig.wait(TICK);
         assert_eq!(rig.missing(), Some((id == 9).into()), "after {id} ticks");
     }
+}
+
+/// Its meter is slow, so its frame is too old by the time that it is first called.
+#[test]
+fn a_gateway_on_a_long_link_has_time_to_reply_to_a_second_call() {
+    let mut rig = Rig::new();
+    rig.out.hop = Duration::from_millis(350);
+    let up = Header::Up(Up { number: 1, kind: Kind::Plain, is_chosen: true, due_in: TICK.into() });
+    let note = Note::new(PART, up, Some(Dated { age_ms: 1_300, ..rig.frame(1) }));
+    rig.host.hear(1, rig.sender(GATEWAYS[1]), note, &rig.out).unwrap();
+    rig.hear(0, 1);
+    while rig.out.notes.iter().filter(|(to, note)| *to == GATEWAYS[1] && note.is_call()).count() < 2 {
+        rig.wait(TICK / 20);
+    }
+    rig.wait(rig.out.hop);
+    assert_ne!(rig.missing(), Some(1));
+    rig.wait(TICK);
+    assert_eq!(rig.missing(), Some(1));
 }
 
 #[test]

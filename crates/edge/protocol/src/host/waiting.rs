@@ -16,8 +16,7 @@ use crate::timing::{LACK_LIFE, LATE, LEASE, LEAST_LIMIT, TICK};
 
 /// No lease could be served over a link that is slower than this, so a child whose notes take longer counts as silent.
 const SLOWEST_NOTE: Duration = LATE.saturating_mul(2);
-/// A gateway tries every host by itself, and is silent this long after the first call. Any longer, and its death would end its
-/// neighbours' leases on harsh links.
+/// A gateway tries every host by itself, and is silent this long after the first call, if it has had time to reply to a second.
 const GATEWAYS_SILENCE: Duration = Duration::from_millis(500);
 
 /// A parent of more parts than this is [crowded](Rhythm::is_crowded).
@@ -31,7 +30,19 @@ impl Host {
         }
     }
 
-    /// Whether any child is missing that has lately said so. It looks at every child.
+    /// This gateway has sent readings under some other plan. If it has never sent any under this one, it is alive and lacks it.
+    /// One that hears nothing can show that in no other way.
+    pub fn hear_under_another_plan(&mut self, gateway: Sender, now: Instant) {
+        if self.table.gist(now).missing > 0
+            && now - gateway.sent < SLOWEST_NOTE
+            && let Some(caller) = self.callers.iter().find(|caller| caller.node == gateway.id)
+            && !self.table.has_ever_had(caller.place)
+        {
+            self.places[caller.place].lacked_plan = now;
+        }
+    }
+
+    /// Whether any child is missing that has lately been known to lack the plan. It looks at every child.
     pub fn is_half_delivered(&self, now: Instant) -> bool {
         self.places.iter().zip(self.frames()).zip(self.departures()).any(|((place, held), departed)| {
             let has_sent_since = departed.is_some_and(|(last, _)| last.came > place.lacked_plan);
@@ -105,14 +116,16 @@ impl Host {
     /// From when the child is silent, unless it is heard of first.
     fn silent_from(&self, place: usize) -> Instant {
         let Place { ref callers, is_gateway, due, called, carrier, .. } = self.places[place];
+        let hop = self.callers[callers.clone()].iter().map(|it| it.hop).max().unwrap_or_default().min(2 * TICK);
         if !is_gateway {
-            let hop = self.callers[callers.clone()].iter().map(|it| it.hop).max().unwrap_or_default().min(2 * TICK);
             return called + hop.max(TICK / 2) * 3;
         }
         // If a better twin that carried its frames has fallen silent too, it may have yet to find this host.
         let twin = self.twins.iter().take(self.rank).position(|&twin| Some(twin) == carrier);
         let has_lost_its_host = twin.is_some_and(|twin| self.twins_heard[twin] < due);
-        (called + GATEWAYS_SILENCE).max(if has_lost_its_host { due + LEAST_LIMIT } else { Instant::LONG_AGO })
+        let schedule = self.rhythm.of_child(hop, Duration::ZERO);
+        let silence = GATEWAYS_SILENCE.max(schedule.retry() + schedule.trip);
+        (called + silence).max(if has_lost_its_host { due + LEAST_LIMIT } else { Instant::LONG_AGO })
     }
 
     /// From when the child is missing, unless it is heard of first.

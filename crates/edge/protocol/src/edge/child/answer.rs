@@ -1,13 +1,21 @@
 //! Which answer a child holds, and how it asks for a younger one.
 
+use std::time::Duration;
+
 use super::{Child, Unechoed};
-use crate::edge::{Favour, Heard, Post};
-use crate::timing::{LEASE, TICK};
-use crate::{Frame, Instant};
+use crate::edge::{Favour, Heard, Post, Schedule};
+use crate::timing::{LEASE, RETRY, TICK};
+use crate::{Frame, Instant, Places};
+
+/// By this long after their links have come back, its siblings have each had two tries.
+const REJOINING: Duration = RETRY.saturating_mul(2);
 
 impl Child {
     /// Whether this answer should replace the one that is held.
     pub fn prefers(&self, new: &Heard, post: &impl Post) -> bool {
+        if self.lacks_those_rejoining(new) {
+            return false;
+        }
         // Leases still rest on the fuller answer, and one that is late can still renew them.
         let renews = |fuller: &Frame| {
             post.now() - fuller.oldest < LEASE
@@ -19,6 +27,22 @@ impl Child {
                 .answer
                 .as_ref()
                 .is_none_or(|held| held.yields_to(new, Favour::None, post.now() - self.schedule(post).late))
+    }
+
+    /// A note has come. That ends an outage if every host has been tried in vain since the last.
+    pub(super) fn note_contact(&mut self, schedule: &Schedule, now: Instant) {
+        let heard = std::mem::replace(&mut self.heard, now);
+        if let Some((unechoed, held)) = self.unechoed.zip(self.answer.as_ref())
+            && now - unechoed.since.max(heard) > schedule.patience + schedule.trip.max(TICK)
+        {
+            self.returned = (now, held.frame.missing);
+        }
+    }
+
+    /// Those that were lost during its own outage have probably shared that, and are only a moment behind in coming back.
+    fn lacks_those_rejoining(&self, Heard { frame, came, .. }: &Heard) -> bool {
+        let (returned, missing) = self.returned;
+        *came < returned + REJOINING && frame.missing > missing && frame.partial != Places::default()
     }
 
     /// Holds an answer that [`Child::hear`] has given.

@@ -83,6 +83,10 @@ pub struct Child {
     /// The last answer that reached every site which has not been given up, and the hosts that have reached fewer since.
     widest: Option<Heard>,
     narrower: Ranks,
+    /// When any host's note last came.
+    heard: Instant,
+    /// When its link last came back from an outage, and how many gateways its answer lacked before that.
+    returned: (Instant, u32),
     /// When it last got a fresher answer that could hold a lease, or it first asked for one.
     answered: Instant,
     /// When a host last said that it does not have the plan.
@@ -148,6 +152,8 @@ impl Child {
             fuller: None,
             widest: None,
             narrower: Ranks::new(),
+            heard: Instant::LONG_AGO,
+            returned: (Instant::LONG_AGO, 0),
             answered: Instant::NEVER,
             lacked_plan: Instant::LONG_AGO,
             is_retiring: false,
@@ -228,6 +234,7 @@ impl Child {
         let rank = self.hosts.iter().position(|&host| host == sender.id).ok_or(Stranger)?;
         let Header::Down(down) = note.header else { return Err(Stranger) };
         let (now, schedule) = (post.now(), self.schedule(post));
+        self.note_contact(&schedule, now);
         let late = now - schedule.late;
         let heard = |frame| Heard { host: sender.id, rank, boot: sender.boot, frame, came: now };
         let new = note.frame.take().map(|dated| heard(dated.arrive(sender)));
