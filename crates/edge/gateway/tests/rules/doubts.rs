@@ -2,6 +2,7 @@
 
 use poletop_gateway::Source::{Failsafe, Lapse, Rule};
 use poletop_plan::Command;
+use poletop_protocol::Frame;
 use poletop_protocol::timing::{LEASE, TICK};
 
 use crate::host::{Plan, leased};
@@ -149,4 +150,19 @@ fn a_site_is_done_without_on_the_word_of_two_hosts_or_a_lease_after_it_was_last_
         assert_eq!(go_on(9), [(9.0, Rule), at_the_lapse]);
         assert_eq!(go_on(3).last().unwrap_or(&at_the_lapse), &(5.0, Rule));
     }
+}
+
+#[test]
+fn hosts_that_have_lost_their_parent_do_not_second_one_that_is_cut_off() {
+    let mut rig = limited();
+    rig.answer(1, Answer { age: ms(1_000), ..[set(9.0)].into() });
+    for _ in 0..9 {
+        rig.wait(TICK);
+        rig.answer(0, Answer { missing: 4, unreached: 4, is_partial: true, ..[set(5.0)].into() });
+        for host in [1, 2] {
+            let (missing, unreached) = (Frame::ORPHANED, Frame::ORPHANED);
+            rig.answer(host, Answer { missing, unreached, is_partial: true, ..[Command::Failsafe].into() });
+        }
+    }
+    assert_eq!(rig.written(), [(9.0, Rule), (1.5, Failsafe)]);
 }

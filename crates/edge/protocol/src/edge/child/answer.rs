@@ -58,9 +58,14 @@ impl Child {
     /// A site is given up on the word of two hosts, or a lease after the last answer that reached it.
     pub(super) fn note_reach(&mut self, new: &Heard) {
         self.narrower.retain(|rank| *rank != new.rank);
+        self.orphans.retain(|rank| *rank != new.rank);
+        if new.frame.unreached >= Frame::ORPHANED {
+            self.orphans.push(new.rank);
+            return;
+        }
         if self.is_disputed(new, new.came) {
             self.narrower.push(new.rank);
-            if self.narrower.len() < self.hosts.len().min(2) {
+            if !self.are_enough(&self.narrower) {
                 return;
             }
         }
@@ -68,13 +73,20 @@ impl Child {
             |old: &Heard| new.frame.unreached == old.frame.unreached && new.frame.oldest < old.frame.oldest + TICK / 2;
         if !self.widest.as_ref().is_some_and(is_the_same) {
             self.narrower.clear();
+            self.orphans.clear();
         }
         self.widest = Some(new.clone());
     }
 
+    fn are_enough(&self, witnesses: &[usize]) -> bool {
+        witnesses.len() >= self.hosts.len().min(2)
+    }
+
     /// Whether this answer does without a site that has not been given up. Its maker may then only be cut off.
     pub fn is_disputed(&self, answer: &Heard, now: Instant) -> bool {
-        self.widest.as_ref().is_some_and(|it| it.frame.unreached < answer.frame.unreached && now - it.came < LEASE)
+        let is_wider = |it: &Heard| it.frame.unreached < answer.frame.unreached && now - it.came < LEASE;
+        let is_parent_given_up = answer.frame.unreached >= Frame::ORPHANED && self.are_enough(&self.orphans);
+        self.widest.as_ref().is_some_and(is_wider) && !is_parent_given_up
     }
 
     /// It cannot use this answer, which is to a twin's frame. Its host answers its own if that is sent urgently.

@@ -83,6 +83,8 @@ pub struct Child {
     /// The last answer that reached every site which has not been given up, and the hosts that have reached fewer since.
     widest: Option<Heard>,
     narrower: Ranks,
+    /// Those that have since answered without their parent. They know nothing of which sites beyond it are alive.
+    orphans: Ranks,
     /// When any host's note last came.
     heard: Instant,
     /// When its link last came back from an outage, and how many gateways its answer lacked before that.
@@ -152,6 +154,7 @@ impl Child {
             fuller: None,
             widest: None,
             narrower: Ranks::new(),
+            orphans: Ranks::new(),
             heard: Instant::LONG_AGO,
             returned: (Instant::LONG_AGO, 0),
             answered: Instant::NEVER,
