@@ -82,15 +82,36 @@ fn edit(grid: &Grid, dice: &mut fastrand::Rng) -> Grid {
     edited
 }
 
+/// Saves one file with another separator and letter case, and with two of its columns exchanged: their names, their cells, or both.
+fn save_again(grid: &Grid, dice: &mut fastrand::Rng) -> Grid {
+    let (name, sheet) = dice.choice(&grid.sheets).unwrap();
+    let header = Vec::from_iter(sheet.header().map(|it| if dice.bool() { it.to_uppercase() } else { it.to_owned() }));
+    let mut records = vec![Vec::from_iter(header.iter().map(String::as_str))];
+    records.extend((0..sheet.row_count()).map(|row| sheet.row(row).collect()));
+    let (one, other, all) = (dice.usize(..header.len()), dice.usize(..header.len()), records.len());
+    for record in &mut records[dice.choice([0..1, 1..all, 0..all]).unwrap()] {
+        record.swap(one, other);
+    }
+    with_sheet(grid.clone(), name, &Sheet::lines(dice.choice(*b",;\t").unwrap(), records))
+}
+
+#[test]
+fn files_that_are_saved_with_other_headers_are_planned_as_if_afresh() {
+    let change =
+        |grid: &Grid, dice: &mut fastrand::Rng| if dice.bool() { save_again(grid, dice) } else { edit(grid, dice) };
+    let partial: usize = (0..300).into_par_iter().map(|seed| random_series(seed, change)).sum();
+    assert!(partial > 300, "only {partial} changes were planned in part");
+}
+
 #[test]
 fn random_programs_are_planned_as_if_afresh() {
     let programs: u64 = std::env::var("POLETOP_PROGRAMS").map_or(300, |count| count.parse().unwrap());
-    let partial: usize = (0..programs).into_par_iter().map(random_series).sum();
+    let partial: usize = (0..programs).into_par_iter().map(|seed| random_series(seed, edit)).sum();
     println!("{} changes agreed; {partial} compiled some scopes and kept others", programs * CHANGES);
     assert!(partial as u64 > programs, "only {partial} changes were planned in part");
 }
 
-fn random_series(seed: u64) -> usize {
+fn random_series(seed: u64, edit: fn(&Grid, &mut fastrand::Rng) -> Grid) -> usize {
     let world = World::with_shape(seed, Shape { feeders: 12, buses: 20, inverters: 24, ..Shape::small(seed) });
     let mut dice = fastrand::Rng::with_seed(seed);
     // Most random programs pair rows from all over the grid, and are always compiled whole. A few of those will do.

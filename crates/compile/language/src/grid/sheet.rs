@@ -1,5 +1,6 @@
 //! One CSV file, as RFC 4180 has it or a spreadsheet saves it, with a way back from each cell to its place in the file.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -196,16 +197,23 @@ impl Sheet {
         [gone, come].map(|rows| rows[start..rows.len() - end].to_vec())
     }
 
-    /// The rows that only this sheet has, and those that only the new one has. A row that has only moved is in neither.
+    /// The rows that only this sheet has, and those that only the new one has. Two rows are the same if they have the same cells
+    /// under the same names, so neither the order of rows nor that of columns counts.
     pub fn difference(&self, new: &Sheet) -> [Vec<usize>; 2] {
         let [gone, come] = self.out_of_step_with(new);
+        let [(old_names, old_columns), (new_names, new_columns)] = [self, new]
+            .map(|sheet| BTreeSet::from_iter(sheet.header().zip(0..)).into_iter().collect::<(Vec<&str>, Vec<usize>)>());
+        if old_names != new_names {
+            return [gone, come];
+        }
         let mut unmatched = FxHashMap::<Vec<&str>, Vec<usize>>::default();
         for row in gone {
-            unmatched.entry(self.row(row).collect()).or_default().push(row);
+            unmatched.entry(old_columns.iter().map(|&column| self.cell(row, column)).collect()).or_default().push(row);
         }
         let mut added = Vec::new();
         for row in come {
-            if unmatched.get_mut(&Vec::from_iter(new.row(row))).and_then(Vec::pop).is_none() {
+            let cells = Vec::from_iter(new_columns.iter().map(|&column| new.cell(row, column)));
+            if unmatched.get_mut(&cells).and_then(Vec::pop).is_none() {
                 added.push(row);
             }
         }
@@ -323,4 +331,19 @@ fn separator(text: &str) -> (u8, &str) {
     let header = text.split(['\r', '\n']).find(|line| !line.trim().is_empty()).unwrap_or_default();
     let is_outside_quotes = |separator: &char| header.split('"').step_by(2).any(|it| it.contains(*separator));
     ([',', ';', '\t'].into_iter().find(is_outside_quotes).unwrap_or(',') as u8, text)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_are_the_same_only_if_each_named_column_has_the_same_cell() {
+        let sheet = |text: &str| Sheet::parse("t".into(), text.replace(' ', "\n")).unwrap();
+        let changed = |new| sheet("giver,taker a,b c,d").difference(&sheet(new)).map(|rows| rows.len());
+        assert_eq!(changed("taker,giver a,b c,d"), [2, 2]);
+        assert_eq!(changed("giver,other a,b c,d"), [2, 2]);
+        assert_eq!(changed("Taker;GIVER d;c b;a"), [0, 0]);
+        assert_eq!(sheet("giver,taker a,b b,a").difference(&sheet("taker,giver a,b")), [vec![0], vec![]]);
+    }
 }
