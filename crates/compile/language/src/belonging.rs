@@ -1,7 +1,7 @@
 //! Which rows of the grid belong to a row.
 //!
 //! A row belongs to each row that one of its cells names: an inverter to its bus, and so to that bus's feeder. A column names
-//! rows of the table that the program gives as its type, and those of the table that it is called after.
+//! rows of the table that the program gives as its type, and those of the table that it is called after, however it is spelt.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,8 +22,8 @@ struct Link<'a> {
 
 pub struct Belonging<'a> {
     grid: &'a Grid,
-    /// By the owners' table.
-    links: BTreeMap<&'a str, Vec<Link<'a>>>,
+    /// By the letters of the owners' table.
+    links: BTreeMap<String, Vec<Link<'a>>>,
     /// The same, by the owner's id. A table's are worked out when they are first needed.
     members: BTreeMap<&'a str, FxHashMap<&'a str, Vec<Row<'a>>>>,
 }
@@ -43,9 +43,8 @@ impl<'a> Belonging<'a> {
             let (key, table) = key.and_then(|key| Some((key, type_of(key)?))).unwrap_or(("id", name));
             let Some(member) = headers.iter().position(|&header| header == key) else { continue };
             for (owner, &header) in headers.iter().enumerate().filter(|&(column, _)| column != member) {
-                for owners in
-                    BTreeSet::from([header, type_of(header).unwrap_or(header)]).into_iter().filter(|&it| it != table)
-                {
+                let named = BTreeSet::from([header, type_of(header).unwrap_or(header)].map(letters_of));
+                for owners in named.into_iter().filter(|it| *it != letters_of(table)) {
                     links.entry(owners).or_default().push(Link { sheet, table, member, owner });
                 }
             }
@@ -59,7 +58,7 @@ impl<'a> Belonging<'a> {
         self.members_of(row.0).get(row.1)?;
         let (mut found, mut unvisited) = (BTreeSet::from([row]), vec![row]);
         while let Some((table, id)) = unvisited.pop() {
-            if self.links.contains_key(table) {
+            if self.links.contains_key(&letters_of(table)) {
                 let members = self.members_of(table).get(id).into_iter().flatten();
                 unvisited.extend(members.filter(|&&member| found.insert(member)));
             }
@@ -70,7 +69,7 @@ impl<'a> Belonging<'a> {
     fn members_of(&mut self, table: &'a str) -> &FxHashMap<&'a str, Vec<Row<'a>>> {
         self.members.entry(table).or_insert_with(|| {
             let mut members = FxHashMap::from_iter(ids_of(self.grid, table).map(|id| (id, Vec::new())));
-            for &Link { sheet, table, member, owner } in self.links.get(table).into_iter().flatten() {
+            for &Link { sheet, table, member, owner } in self.links.get(&letters_of(table)).into_iter().flatten() {
                 for row in (0..sheet.row_count()).filter(|&row| !sheet.cell(row, owner).is_empty()) {
                     members.entry(sheet.cell(row, owner)).or_default().push((table, sheet.cell(row, member)));
                 }
@@ -78,6 +77,10 @@ impl<'a> Belonging<'a> {
             members
         })
     }
+}
+
+fn letters_of(name: &str) -> String {
+    crate::grid::names::letters(name).collect()
 }
 
 pub fn ids_of<'a>(grid: &'a Grid, table: &str) -> impl Iterator<Item = &'a str> + use<'a> {

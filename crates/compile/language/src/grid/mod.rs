@@ -15,7 +15,7 @@ mod cells;
 mod facts;
 mod gateways;
 mod model;
-mod names;
+pub(crate) mod names;
 mod readings;
 mod sheet;
 mod text;

@@ -39,7 +39,7 @@ pub fn are_alike(one: &str, other: &str) -> bool {
     letters(one).eq(letters(other))
 }
 
-fn letters(name: &str) -> impl Iterator<Item = char> {
+pub fn letters(name: &str) -> impl Iterator<Item = char> {
     name.chars().filter(|&it| !is_gap(it)).flat_map(char::to_lowercase)
 }
 

@@ -115,11 +115,19 @@ impl<'a> Finder<'a> {
         if rows.is_empty() {
             return Ok([Arc::new(Piece { of: terms.clone(), reach: Reach::Everywhere })].into());
         }
+        let devices = output.device_table().map_or("device", |table| &program.relations[table].name);
         let mut all = BTreeSet::new();
         for row in rows {
             let unknown =
                 || format!("the grid has no row {row}. Write its table and its id, as in feeder/f1 or inverter/i7");
-            all.extend(self.members_of(row).ok_or_else(unknown)?);
+            let members = Vec::from_iter(self.members_of(row).ok_or_else(unknown)?);
+            if !members.iter().any(|&(_, table, _)| table == devices) {
+                return Err(format!(
+                    "no {devices} belongs to {row}, so this would bound no `{}` there. A row belongs to those that its cells name",
+                    output.name
+                ));
+            }
+            all.extend(members);
         }
         Ok(self.pieces(terms, all, &BTreeSet::new()))
     }
