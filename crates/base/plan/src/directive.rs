@@ -128,6 +128,10 @@ impl Directive {
         if let Content::Override(piece) = &self.content { Some(piece) } else { None }
     }
 
+    pub fn is_a_stop(&self) -> bool {
+        self.piece().is_some_and(|piece| piece.of.name == crate::overrides::STOP)
+    }
+
     /// The gateways that it is for, unless it is for all. A lift goes wherever its subject went.
     pub fn gateways(&self) -> Option<impl Iterator<Item = NodeId>> {
         match &self.piece()?.reach {

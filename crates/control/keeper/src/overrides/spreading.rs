@@ -36,7 +36,8 @@ impl Spreading {
     /// A stop or a lift is one seal, and must not wait for an override of thousands.
     fn give(&mut self, directive: Directive) {
         if directive.gateways().is_none() {
-            self.unsealed.push_front(directive)
+            let stops = self.unsealed.iter().take_while(|it| it.is_a_stop()).count();
+            self.unsealed.insert(stops, directive)
         } else {
             self.unsealed.push_back(directive)
         }

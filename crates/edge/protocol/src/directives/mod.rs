@@ -74,6 +74,8 @@ pub struct Held {
 #[derive(Clone, Debug)]
 pub struct Directives {
     held: BTreeMap<DirectiveId, Held>,
+    /// Those of `held` that are stops.
+    stops: BTreeSet<DirectiveId>,
     /// The lifts whose seals no longer count.
     void: BTreeMap<DirectiveId, Held>,
     renewal: Renewal,
@@ -112,8 +114,18 @@ fn acknowledge(to: NodeId, id: DirectiveId, links: &mut Links) {
 impl Directives {
     pub fn new(most_lifts: usize) -> Directives {
         let (held, lifts, peers) = (BTreeMap::new(), VecDeque::new(), BTreeMap::new());
-        let (void, asked_for) = (BTreeMap::new(), BTreeSet::new());
-        Directives { held, void, renewal: Renewal::IDLE, asked_for, lifts, most_lifts, peers, due: Instant::NEVER }
+        let (void, asked_for, stops) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
+        Directives {
+            held,
+            stops,
+            void,
+            renewal: Renewal::IDLE,
+            asked_for,
+            lifts,
+            most_lifts,
+            peers,
+            due: Instant::NEVER,
+        }
     }
 
     /// Takes back what [`all`](Directives::all) gave. A lift that has a piece beside it must have been void.
@@ -165,6 +177,7 @@ impl Directives {
     pub fn add(&mut self, held: Held, from: Option<NodeId>, now: Instant) {
         let id = held.sealed.directive.id();
         if !self.knows(id) {
+            self.stops.extend(held.sealed.directive.is_a_stop().then_some(id));
             self.held.insert(id, held);
             if id.is_a_lift() {
                 self.lift(id, now);
@@ -176,7 +189,7 @@ impl Directives {
     }
 
     fn lift(&mut self, lift: DirectiveId, now: Instant) {
-        self.held.extract_if(lift.subject.pieces(), |_, _| true).for_each(drop);
+        self.held.extract_if(lift.subject.pieces(), |_, _| true).for_each(|(id, _)| _ = self.stops.remove(&id));
         for peer in self.peers.values_mut() {
             peer.replace_pieces_with(lift, now);
             self.due = self.due.min(peer.due);
@@ -191,6 +204,7 @@ impl Directives {
 
     fn forget(&mut self, id: DirectiveId) {
         self.held.remove(&id);
+        self.stops.remove(&id);
         self.void.remove(&id);
         self.lifts.retain(|&lift| lift != id);
         self.peers.values_mut().for_each(|peer| peer.forget(id));
@@ -272,7 +286,7 @@ impl Directives {
     pub fn advance(&mut self, now: Instant, links: &mut Links) -> Instant {
         if self.due <= now {
             for (&to, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.due <= now) {
-                let (given, offered) = peer.take_turn(now, links.heard(to).map(|_| links.round_trip(to)));
+                let (given, offered) = peer.take_turn(now, links.heard(to).map(|_| links.round_trip(to)), &self.stops);
                 let given = given.iter().map(|id| DirectiveTalk::Give(self.held[id].sealed.clone()));
                 for talk in given.chain((!offered.is_empty()).then_some(DirectiveTalk::Offer(offered))) {
                     links.send(to, Message::Directives(talk));

@@ -123,11 +123,20 @@ impl Peer {
         }
     }
 
-    /// What to give now, and what to offer. There is no `round_trip` if there is no session.
-    pub fn take_turn(&mut self, now: Instant, round_trip: Option<Duration>) -> (Vec<DirectiveId>, Vec<DirectiveId>) {
+    /// What to give now, and what to offer. The `stops` go first. There is no `round_trip` if there is no session.
+    pub fn take_turn(
+        &mut self,
+        now: Instant,
+        round_trip: Option<Duration>,
+        stops: &BTreeSet<DirectiveId>,
+    ) -> (Vec<DirectiveId>, Vec<DirectiveId>) {
         let most = if round_trip.is_some() { MOST_GIVEN } else { 0 };
-        let given = Vec::from_iter(std::iter::from_fn(|| self.wanted.pop_first()).take(most));
-        let offered = self.owed.iter().copied().take(if given.is_empty() { MOST_OFFERED } else { 0 }).collect();
+        let mut given = Vec::from_iter(stops.intersection(&self.wanted).copied().take(most));
+        given.extend(self.wanted.difference(stops).take(most - given.len()));
+        given.iter().for_each(|id| _ = self.wanted.remove(id));
+        let others = self.owed.difference(stops).take(if given.is_empty() { MOST_OFFERED } else { 0 });
+        let owed_stops = stops.intersection(&self.owed).filter(|id| !given.contains(id));
+        let offered = owed_stops.chain(others).copied().take(MOST_OFFERED).collect();
         let retry = (FIRST_RETRY * 2_u32.pow(self.unanswered.min(MOST_CALLS))).min(LONGEST_RETRY);
         self.unanswered = self.unanswered.saturating_add(1);
         self.due = match round_trip {

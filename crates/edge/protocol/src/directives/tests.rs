@@ -153,3 +153,14 @@ fn neither_a_piece_nor_a_lift_is_taken_without_a_seal() {
         assert_eq!(Vec::from_iter(honest.pieces().map(|(id, _)| id.subject)), [Subject(7)]);
     }
 }
+
+#[test]
+fn a_stop_is_offered_and_given_before_thousands_that_were_owed_first() {
+    let (id, now) = (|subject| *Subject(subject).pieces().start(), Instant(0));
+    let (mut peer, stop) = (Peer::default(), id(9_000));
+    (0..5_000).for_each(|subject| peer.owe(id(subject), Duration::ZERO, now));
+    peer.owe(stop, TURN, now);
+    assert_eq!(peer.take_turn(now, Some(TURN), &[stop].into()).1, [stop]);
+    peer.hear_stock(&[], &[stop], now);
+    assert_eq!(peer.take_turn(now, Some(TURN), &[stop].into()).0[0], stop);
+}
