@@ -27,13 +27,15 @@ pub struct Events {
     pub has_overflowed: bool,
     /// The master has yet to clear the flag that says that nothing from before these is known.
     pub is_new: bool,
+    /// A bit for each class that is sent unasked. Only that flag obliges a master to enable them again.
+    pub reported_classes: u8,
 }
 
 impl Events {
     /// The master is taken to know nothing, so each valid value is an event.
     pub fn new(station: &Station) -> Events {
         let last = vec![(Value::default(), 0); station.points.all.len()];
-        Events { waiting: BTreeMap::new(), count: 0, last, has_overflowed: false, is_new: true }
+        Events { waiting: BTreeMap::new(), count: 0, last, has_overflowed: false, is_new: true, reported_classes: 0 }
     }
 
     pub fn note_changes(&mut self, station: &Station, now: Instant) {

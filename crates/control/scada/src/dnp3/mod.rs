@@ -36,18 +36,24 @@ const AWAITED_FOR: Duration = Duration::from_secs(3_600);
 /// Its IP address, and its address in DNP3.
 type Master = (IpAddr, u16);
 
-/// What is kept for a master whose session has ended.
-struct Away {
+/// What outlasts a master's connections. A link can break with no close, so a new one may begin before the old one ends.
+struct Kept {
+    events: Arc<Mutex<Events>>,
+    /// When a session of its last began or ended.
     since: Instant,
-    events: Events,
+}
+
+impl Kept {
+    fn is_away(&self) -> bool {
+        Arc::strong_count(&self.events) == 1
+    }
 }
 
 /// All the connections to one port.
 pub struct Outstation {
     address: u16,
     tls: Option<Arc<ServerConfig>>,
-    /// When each master's newest session began, and its events once that has ended.
-    masters: Mutex<HashMap<Master, (Instant, Option<Away>)>>,
+    masters: Mutex<HashMap<Master, Kept>>,
 }
 
 impl Outstation {
@@ -77,13 +83,13 @@ impl Outstation {
     }
 
     pub fn note_changes_for_those_away(&self, station: &Station, now: Instant) {
-        for away in lock(&self.masters).values_mut().filter_map(|(_, away)| away.as_mut()) {
-            away.events.note_changes(station, now);
+        for away in lock(&self.masters).values().filter(|it| it.is_away()) {
+            lock(&away.events).note_changes(station, now);
         }
     }
 
     pub fn awaits_a_master(&self, now: Instant) -> bool {
-        lock(&self.masters).values().filter_map(|(_, away)| away.as_ref()).any(|away| now < away.since + AWAITED_FOR)
+        lock(&self.masters).values().any(|it| it.is_away() && now < it.since + AWAITED_FOR)
     }
 
     pub fn connection<'s>(&'s self, station: &'s Station, from: IpAddr, now: Instant) -> Connection<'s> {
@@ -96,31 +102,29 @@ pub struct Connection<'s> {
     station: &'s Station,
     from: IpAddr,
     link: LinkLayer,
-    /// With its master and when it began, which is when that first gave its address.
-    session: Option<(Session<'s>, Master, Instant)>,
+    /// It begins when its master first gives its address.
+    session: Option<(Session<'s>, Master)>,
 }
 
 impl Connection<'_> {
     fn begin(&mut self, master: Master, now: Instant) {
         let mut masters = lock(&self.outstation.masters);
-        let kept = masters.insert(master, (now, None)).and_then(|(_, away)| away).map(|away| away.events);
+        let new = || Kept { events: Arc::new(Mutex::new(Events::new(self.station))), since: now };
+        let events = masters.entry(master).and_modify(|kept| kept.since = now).or_insert_with(new).events.clone();
         if masters.len() > MOST_MASTERS {
-            let oldest = masters.values().map(|&(began, _)| began).min();
-            masters.retain(|_, &mut (began, _)| Some(began) != oldest);
+            let oldest = masters.values().map(|kept| kept.since).min();
+            masters.retain(|_, kept| Some(kept.since) != oldest);
         }
-        self.session =
-            Some((Session::new(self.station, kept.unwrap_or_else(|| Events::new(self.station))), master, now));
+        self.session = Some((Session::new(self.station, events), master));
     }
 }
 
 impl Drop for Connection<'_> {
-    /// If the master has begun another session meanwhile, this one no longer knows what it has been told.
     fn drop(&mut self) {
-        if let Some((session, master, began)) = self.session.take()
-            && let Some((newest, kept)) = lock(&self.outstation.masters).get_mut(&master)
-            && *newest == began
+        if let Some((_, master)) = &self.session
+            && let Some(kept) = lock(&self.outstation.masters).get_mut(master)
         {
-            *kept = Some(Away { since: Instant::now(), events: session.events });
+            kept.since = Instant::now();
         }
     }
 }

@@ -1,16 +1,17 @@
 //! What one master is told, and when: responses, unsolicited reports and their confirmations. It does no I/O.
 
 use std::io;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use super::controls::{Controls, Progress, Step, Ticket};
 use super::events::Events;
 use super::reading::{CLASSES, Reading};
 use super::request::{Cursor, Fault, Header, Range};
-use crate::Station;
 use crate::commands::Verdict;
 use crate::conversation::{Order, SELECTED_FOR};
 use crate::listening::violation;
+use crate::{Station, lock};
 
 const CONFIRM_WITHIN: Duration = Duration::from_secs(5);
 /// A master that has confirmed none of so many empty reports does not know of reports, and is left alone.
@@ -65,14 +66,12 @@ struct Request {
 
 pub struct Session<'s> {
     station: &'s Station,
-    pub events: Events,
+    events: Arc<Mutex<Events>>,
     controls: Controls,
     last: Option<Request>,
     awaited: Option<Awaited>,
     /// The number and objects of a read that waits until a report is confirmed, since it may ask for the same events.
     deferred: Option<(u8, Vec<u8>)>,
-    /// A bit for each class of events that is sent unasked.
-    reported_classes: u8,
     /// Reports begin with an empty one. This is how often it may yet be sent, until it is confirmed.
     announcements: Option<u8>,
     next_report: u8,
@@ -80,7 +79,7 @@ pub struct Session<'s> {
 }
 
 impl<'s> Session<'s> {
-    pub fn new(station: &'s Station, events: Events) -> Session<'s> {
+    pub fn new(station: &'s Station, events: Arc<Mutex<Events>>) -> Session<'s> {
         Session {
             station,
             events,
@@ -88,7 +87,6 @@ impl<'s> Session<'s> {
             last: None,
             awaited: None,
             deferred: None,
-            reported_classes: 0,
             announcements: Some(MOST_ANNOUNCEMENTS),
             next_report: 0,
             replies: Vec::new(),
@@ -140,8 +138,8 @@ impl<'s> Session<'s> {
             MEASURE_DELAY => return Ok(Progress::Done(NO_DELAY.into())),
             RECORD_TIME => {}
             WRITE => self.write(Cursor(objects))?,
-            ENABLE_REPORTS => self.reported_classes |= classes(Cursor(objects))?,
-            DISABLE_REPORTS => self.reported_classes &= !classes(Cursor(objects))?,
+            ENABLE_REPORTS => lock(&self.events).reported_classes |= classes(Cursor(objects))?,
+            DISABLE_REPORTS => lock(&self.events).reported_classes &= !classes(Cursor(objects))?,
             _ => return Err(Fault::UnknownFunction),
         }
         Ok(Progress::Done(Vec::new()))
@@ -151,7 +149,7 @@ impl<'s> Session<'s> {
     fn write(&mut self, mut cursor: Cursor) -> Result<(), Fault> {
         while let Some(Header { group, variation, range }) = cursor.header()? {
             match (group, variation) {
-                (80, 1) if range == Range::Between(7..=7) && cursor.take()? == [0] => self.events.is_new = false,
+                (80, 1) if range == Range::Between(7..=7) && cursor.take()? == [0] => lock(&self.events).is_new = false,
                 (50, 1 | 3) if range == Range::AtMost(1) => _ = cursor.take::<6>()?,
                 (80, 1) | (50, 1 | 3) => return Err(Fault::BadParameter),
                 _ => return Err(Fault::UnknownObject),
@@ -177,11 +175,12 @@ impl<'s> Session<'s> {
 
     /// They say which classes have events, other than these that are being sent.
     fn indications(&self, fault: Option<Fault>, sent: &[u64]) -> [u8; 2] {
-        let others = self.events.iter().filter(|(number, _)| sent.binary_search(number).is_err());
+        let events = lock(&self.events);
+        let others = events.iter().filter(|(number, _)| sent.binary_search(number).is_err());
         let classes = others.fold(0, |bits, (_, event)| bits | 1 << self.station.points.all[event.point].dnp3_class());
         [
-            classes | (HAS_RESTARTED * u8::from(self.events.is_new)),
-            fault.map_or(0, |fault| fault as u8) | (HAS_OVERFLOWED * u8::from(self.events.has_overflowed)),
+            classes | (HAS_RESTARTED * u8::from(events.is_new)),
+            fault.map_or(0, |fault| fault as u8) | (HAS_OVERFLOWED * u8::from(events.has_overflowed)),
         ]
     }
 
@@ -191,7 +190,7 @@ impl<'s> Session<'s> {
             self.announcements = None;
         }
         let Some(Awaited { events, rest, .. }) = self.awaited.take_if(|it| it.mark == mark) else { return };
-        self.events.confirm(&events);
+        lock(&self.events).confirm(&events);
         if !rest.is_done() && mark & UNSOLICITED == 0 {
             self.send(now, (mark + 1) % NUMBERS, rest);
         }
@@ -200,15 +199,16 @@ impl<'s> Session<'s> {
     fn read_if_free(&mut self, now: Instant) {
         let is_free = self.awaited.as_ref().is_none_or(|it| it.events.is_empty());
         if let Some((number, objects)) = self.deferred.take_if(|_| is_free) {
-            self.events.note_changes(self.station, now);
-            self.send(now, FIRST | number, Reading::of(self.station, &self.events, &objects));
+            lock(&self.events).note_changes(self.station, now);
+            let reading = Reading::of(self.station, &lock(&self.events), &objects);
+            self.send(now, FIRST | number, reading);
         }
     }
 
     /// Sends one fragment, whose first byte begins as `control`. A report has only one, and what does not fit goes in the next.
     fn send(&mut self, now: Instant, mut control: u8, mut reading: Reading) {
         let is_a_report = control & UNSOLICITED != 0;
-        let (objects, events) = reading.next_fragment(self.station, &mut self.events, now);
+        let (objects, events) = reading.next_fragment(self.station, &mut lock(&self.events), now);
         let indications = self.indications(reading.fault, &events);
         if is_a_report || reading.is_done() {
             control |= FINAL;
@@ -224,7 +224,7 @@ impl<'s> Session<'s> {
 
     /// Sees to changed values and to confirmations that have not come, and gives all the fragments that are to be sent.
     pub fn take_replies(&mut self, now: Instant) -> Vec<Vec<u8>> {
-        self.events.note_changes(self.station, now);
+        lock(&self.events).note_changes(self.station, now);
         // Its events stay, and go again with any newer ones.
         self.awaited.take_if(|it| it.until <= now);
         self.read_if_free(now);
@@ -239,11 +239,12 @@ impl<'s> Session<'s> {
     }
 
     fn report_due(&self) -> Option<Reading> {
+        let events = lock(&self.events);
         if let Some(left) = self.announcements {
-            return (left > 0 || self.reported_classes != 0).then(Reading::default);
+            return (left > 0 || events.reported_classes != 0).then(Reading::default);
         }
         let report =
-            Reading::of_events(self.station, &self.events, |it| self.reported_classes >> it.dnp3_class() & 1 == 1);
+            Reading::of_events(self.station, &events, |it| events.reported_classes >> it.dnp3_class() & 1 == 1);
         Some(report).filter(|report| !report.is_done())
     }
 }

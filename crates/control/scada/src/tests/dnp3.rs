@@ -179,6 +179,24 @@ fn what_comes_and_goes_while_a_master_is_away_is_told_when_it_is_back() {
 }
 
 #[test]
+fn reports_go_on_after_a_new_connection() {
+    let (station, outstation) = (with_points(EXAMPLE), Outstation::new(1, None));
+    Master::of(&outstation, &station).say(0xc1, &ENABLE_REPORTS);
+    let reports = Master::of(&outstation, &station).measure(0, 1.04);
+    assert_eq!(Vec::from_iter(reports.iter().map(|it| events(it))), [[(1, 1.04)]]);
+}
+
+#[test]
+fn a_master_that_is_back_before_its_broken_connection_has_ended_gets_the_events_of_that() {
+    let (station, outstation) = (with_points(EXAMPLE), Outstation::new(1, None));
+    let mut broken = Master::of(&outstation, &station);
+    assert!([1.07, 1.03].iter().all(|&value| broken.measure(0, value).is_empty()));
+    let mut master = Master::of(&outstation, &station);
+    drop(broken);
+    assert_eq!(events(&master.say(0xc1, &READ_EVENTS)[0]), [(1, 1.07), (1, 1.03)]);
+}
+
+#[test]
 fn a_report_is_repeated_until_it_is_confirmed_and_a_read_waits_for_that() {
     let (station, outstation) = (with_points(EXAMPLE), Outstation::new(1, None));
     let mut master = Master::of(&outstation, &station);
