@@ -405,6 +405,33 @@ test("a stop is given, confirmed by every inverter, named as the reason, and lif
   await see("There are none.", panel("Overrides in force"));
 });
 
+test("a lift ends its own row, and neither another stop nor one that is given while the lift is held up", async (t) => {
+  const inForce = panel("Overrides in force");
+  const rowOf = (reason) => inForce.getByRole("row").filter({ hasText: reason });
+  for (const reason of ["a storm", "a flood"]) await command("stop", "--reason", reason);
+  await page.route("**/local/changes", (route) => command("stop", "--reason", "a fire").then(() => route.continue()));
+  t.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await confirm("Lift", rowOf("a storm"));
+  await rowOf("a storm").waitFor({ state: "detached" });
+  const { overrides } = JSON.parse((await command("overrides", "--json")).stdout);
+  assert.deepEqual(overrides.map((it) => it.reason).sort(), ["a fire", "a flood"]);
+  await command("lift", "stop");
+  await see("There are none.", inForce);
+});
+
+test("a stop that is sent again after its lift is not shown as in force", async () => {
+  const loseTheAnswer = async (route) => {
+    await route.fetch({ postData: { ...route.request().postDataJSON(), id: "lost" } });
+    await route.fulfill({ json: { outcome: "unknown", id: "lost", reason: "no answer in time" } });
+  };
+  await page.route("**/local/changes", loseTheAnswer, { times: 1 });
+  await confirm("Stop");
+  await see("no answer in time");
+  await command("lift", "stop");
+  await press("Send again");
+  await see("has been lifted since, and is NOT in force");
+});
+
 test("an open account keeps the limit of its own moment", async (t) => {
   const rule = { rule: { line: 1, text: "limit." }, value: 1, variables: [] };
   const voltage = { input: "voltage", device: "f1b1", site: "p1", values: [{ name: "pu", value: 1.045 }], age_ms: 1 };

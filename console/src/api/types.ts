@@ -33,7 +33,7 @@ export type Change =
   | ({ do: "promote"; fingerprint: string; insist?: boolean } & Terms)
   | { do: "drop" }
   | { do: "stop"; reason: string }
-  | { do: "lift"; name: string; force: boolean };
+  | { do: "lift"; name: string; force: boolean; ids: string[] };
 
 export type Override = Record<"id" | "name" | "owner" | "reason" | "output", string> &
   Record<"at_least" | "at_most", string | null> &

@@ -55,12 +55,12 @@ function InForce() {
   });
   const since = (it: Override) =>
     it.since_unix_s === null ? <Tag tone="warning">not known to be saved</Tag> : dateAndTime(it.since_unix_s * 1000);
-  const lift = ({ name, owner }: Override) => {
+  const lift = ({ id, name, owner, reason }: Override) => {
     const force = owner !== operator.name;
     return (
       <ChangeButton
-        change={{ do: "lift", name, force }}
-        what={`lift ${name}${force ? `, whoever has given it, though it is ${owner}'s` : ""}`}
+        change={{ do: "lift", name, force, ids: [id] }}
+        what={`lift ${name} (${reason})${force ? `, though it is ${owner}'s` : ""}`}
       >
         Lift
       </ChangeButton>

@@ -40,7 +40,7 @@ impl Request {
                 let (at_least, at_most) = (allowed.at_least.map(Number::short), allowed.at_most.map(Number::short));
                 Change::Override { name, output, at_most, at_least, on, for_s, reason: id.into() }
             }
-            Request::Overriding(Overriding::Lift { name }) => Change::Lift { name, force: false },
+            Request::Overriding(Overriding::Lift { name }) => Change::lift(name, false),
         }
     }
 }

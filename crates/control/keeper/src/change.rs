@@ -215,12 +215,15 @@ pub enum Change {
     },
     /// The override named `stop`: every `limit` is at most 0. Send it to every keeper, since each passes it on with no leader.
     Stop { reason: String },
-    /// Ends the caller's overrides of this name.
+    /// Ends the caller's overrides of this name, but none that was given after the lift was first sent.
     Lift {
         name: String,
         /// Ends those of other operators too. Only an administrator may say so.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         force: bool,
+        /// Ends only those that are listed under these ids.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        ids: Vec<String>,
     },
     /// Replaces the spans that a file's rows cover, for the devices that it has, as one revision or not at all.
     Schedule {
@@ -270,6 +273,13 @@ impl Request {
 impl Change {
     /// What a release names to answer for all the gateways that a roll call waits for.
     pub const ALL_ABSENT: &str = "*";
+    /// So many ids fit one lift's statement.
+    pub const MOST_LIFTED: usize = 512;
+
+    /// Of every override that has this name.
+    pub fn lift(name: impl Into<String>, force: bool) -> Change {
+        Change::Lift { name: name.into(), force, ids: Vec::new() }
+    }
 
     pub fn deploy(program: Option<ProgramText>, grid: Option<&Grid>) -> Change {
         let files = |grid: &Grid| grid.sheets.iter().map(|(name, sheet)| (name.clone(), sheet.text().into())).collect();
@@ -516,7 +526,7 @@ impl Change {
                 write!(f, "override {name} ({reason}): {output} {bounds}{lifetime} on {on}")
             }
             Change::Stop { reason } => write!(f, "stop ({reason})"),
-            Change::Lift { name, force } => write!(f, "lift {name}{}", if *force { " by force" } else { "" }),
+            Change::Lift { name, force, .. } => write!(f, "lift {name}{}", if *force { " by force" } else { "" }),
             Change::Schedule { relation, name, .. } => write!(f, "schedule {relation} from {name}"),
             Change::ClearSchedule { relation } => write!(f, "clear the schedule {relation}"),
             Change::Drop => write!(f, "drop the shadow program"),

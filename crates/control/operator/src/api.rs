@@ -20,6 +20,8 @@ pub const MAX_DRAFT_BYTES: usize = 4 << 20;
 /// A header of a change: the milliseconds, from the opening of its connection, after which it must not be logged. That
 /// needs no common clock, and counts any time for which the keeper was paused with the request unread.
 pub const WITHIN_MS: &str = "poletop-within-ms";
+/// A header of a change: the milliseconds since its client began to send it. By this a lift spares the overrides given since.
+pub const AGE_MS: &str = "poletop-age-ms";
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

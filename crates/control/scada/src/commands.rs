@@ -4,43 +4,17 @@ use std::net::SocketAddr;
 use std::sync::Mutex;
 use std::time::Instant;
 
-use poletop_inspect::api::{Column, Relation};
+use poletop_inspect::api::Column;
+use poletop_operator::Change;
 use poletop_operator::api::FactRow;
-use poletop_operator::{Change, Client, Outcome, printable};
 
+use crate::keepers::{Keepers, refuse, report};
 use crate::lock;
 use crate::points::{Point, PointId, Points};
-use crate::stop::{self, Stop};
+use crate::stop::{self, StopPoint};
 
-/// What commands need of the cluster. Tests of the protocols put a record in its place.
-pub trait Keepers: Send + Sync {
-    /// No keeper begins to save it after the deadline.
-    fn save(&self, change: Change, deadline: Instant) -> Outcome;
-    /// How the program in force declares a fact, and its rows as the leader has them. `None` if that cannot be learnt.
-    fn fact(&self, name: &str, deadline: Instant) -> Option<(Relation, Vec<FactRow>)>;
-    /// `None` if that cannot be learnt.
-    fn stops(&self, _deadline: Instant) -> Option<Vec<Stop>> {
-        None
-    }
-}
-
-impl Keepers for Client {
-    fn stops(&self, deadline: Instant) -> Option<Vec<Stop>> {
-        stop::in_force(&self.until(deadline)).ok()
-    }
-
-    fn save(&self, change: Change, deadline: Instant) -> Outcome {
-        self.until(deadline).change(change)
-    }
-
-    fn fact(&self, name: &str, deadline: Instant) -> Option<(Relation, Vec<FactRow>)> {
-        let client = self.until(deadline);
-        let (facts, declared) = (client.facts().ok()?, client.relations().ok()?);
-        let relation =
-            declared.relations.into_iter().find(|it| it.name == name && declared.revision >= facts.revision)?;
-        Some((relation, facts.facts.into_iter().filter(|fact| fact.relation == name).collect()))
-    }
-}
+pub const TOO_LATE: &str = "its time ran out, or a later command overtook it";
+const UNREADABLE: &str = "the facts cannot be read";
 
 /// Who sent a command, and when.
 #[derive(Clone, Copy)]
@@ -64,34 +38,42 @@ pub enum Verdict {
 
 pub struct Commands {
     keepers: Box<dyn Keepers>,
-    /// By point. The lock has one point's commands carried out one at a time.
-    last: Vec<Mutex<Last>>,
+    /// By point.
+    memories: Vec<Memory>,
 }
 
-/// The last command to a point that was carried out.
+enum Memory {
+    /// The lock has one point's commands carried out one at a time.
+    Fact(Mutex<Last>),
+    Stop(StopPoint),
+}
+
+/// The last command to a fact's point that was carried out.
 #[derive(Default)]
 struct Last {
     received: Option<Instant>,
-    /// `None` unless it was saved, or is a stop that may have been passed on.
+    /// `None` unless it was saved, or is an off that found no row of the point's own.
     saved: Option<Change>,
     /// The revision of the row that the point last put.
     own: Option<u64>,
-    /// The revision of the newest row that the point has put or deleted. An older one has come back from under that.
-    newest: u64,
+    /// A put may be in a keeper's log, and not yet among the facts.
+    is_in_doubt: bool,
 }
 
-/// The row in force that has a command's key.
-struct Found {
+/// One of the rows that have a command's key.
+struct Layer {
     fact: FactRow,
     /// Whether its other cells are the command's too.
     agrees: bool,
-    /// The same, of the row that it covers.
-    next_agrees: bool,
 }
 
 impl Commands {
     pub fn new(points: &Points, keepers: Box<dyn Keepers>) -> Commands {
-        Commands { keepers, last: points.all.iter().map(|_| Mutex::default()).collect() }
+        let memory = |point: &Point| match point.is_the_stop {
+            true => Memory::Stop(StopPoint::default()),
+            false => Memory::Fact(Mutex::default()),
+        };
+        Commands { keepers, memories: points.all.iter().map(memory).collect() }
     }
 
     /// Blocks until the outcome is known, or the time for saving is over. For a toggle, on is 1 and off is 0.
@@ -105,114 +87,109 @@ impl Commands {
             );
             return Verdict::OutOfRange;
         };
-        let mut last = lock(&self.last[id]);
+        let mut last = match (&self.memories[id], &change) {
+            (Memory::Stop(stop), Change::Stop { .. }) => return stop.give(&*self.keepers, point, origin, deadline),
+            (Memory::Stop(stop), _) => return stop.lift(&*self.keepers, point, origin, deadline),
+            (Memory::Fact(last), _) => lock(last),
+        };
         // Threads do not get the lock in the order in which they asked for it.
         if Instant::now() >= deadline || Some(received) < last.received {
-            tracing::warn!("{master}: {change}: refused: its time ran out, or a later command overtook it");
-            return Verdict::Refused;
+            return refuse(master, &change, TOO_LATE);
         }
         last.received = Some(received);
         match change {
-            _ if point.is_the_stop => self.stop_or_lift(change, &mut last, master, deadline),
-            Change::Delete { .. } => self.turn_off(change, &mut last, master, deadline),
+            Change::Delete { .. } => self.turn_off(point, change, &mut last, master, deadline),
             // Many masters write every output on each scan. Each would be a revision, and a line of the history.
             _ if last.saved.as_ref() == Some(&change)
                 && self.is_in_force(&change, arrived + points.save_within / 2) =>
             {
                 Verdict::Saved
             }
+            _ if point.column.is_none() && point.for_s.is_none() => self.turn_on(change, &mut last, master, deadline),
             _ => self.put(change, &mut last, master, deadline),
         }
-    }
-
-    fn stop_or_lift(&self, change: Change, last: &mut Last, master: SocketAddr, deadline: Instant) -> Verdict {
-        let halfway = deadline - deadline.saturating_duration_since(Instant::now()) / 2;
-        let verdict = stop::settled(&change, last.saved.as_ref() == Some(&change), || self.keepers.stops(halfway))
-            .unwrap_or_else(|| self.save(&change, master, deadline).err().unwrap_or(Verdict::Saved));
-        if let (Verdict::Saved, _) | (Verdict::Unknown, Change::Stop { .. }) = (verdict, &change) {
-            last.saved = Some(change);
-        }
-        verdict
     }
 
     /// Whether putting it again would change nothing. A row with a lifetime is always saved, since that renews it.
     fn is_in_force(&self, change: &Change, deadline: Instant) -> bool {
         let Change::Put { row, for_s: None, .. } = change else { return false };
         let is_as_asked =
-            |Found { fact, agrees, .. }| agrees && fact.row.keys().eq(row.keys()) && fact.ends_in_s.is_none();
-        self.find(change, deadline).flatten().is_some_and(is_as_asked)
+            |Layer { fact, agrees }: &Layer| *agrees && fact.row.keys().eq(row.keys()) && fact.ends_in_s.is_none();
+        self.layers(change, deadline).is_some_and(|layers| layers.first().is_some_and(is_as_asked))
+    }
+
+    /// A lasting put would replace someone's lasting row that says the same, and the next off would then end that.
+    fn turn_on(&self, change: Change, last: &mut Last, master: SocketAddr, deadline: Instant) -> Verdict {
+        let Some(layers) = self.layers(&change, deadline) else { return refuse(master, &change, UNREADABLE) };
+        let is_anothers = |Layer { fact, agrees }: &Layer| {
+            *agrees && fact.ends_in_s.is_none() && fact.operator != self.keepers.operator()
+        };
+        match layers.iter().any(is_anothers) {
+            true if layers[0].agrees => Verdict::Saved,
+            true => refuse(master, &change, "someone else has put this row, and a timed one covers it"),
+            false => self.put(change, last, master, deadline),
+        }
     }
 
     fn put(&self, change: Change, last: &mut Last, master: SocketAddr, deadline: Instant) -> Verdict {
         let is_repeated = last.saved.take().as_ref() == Some(&change);
         let revision = match self.save(&change, master, deadline) {
             Ok(revision) => revision,
-            Err(verdict) => return verdict,
+            Err(verdict) => {
+                last.is_in_doubt |= verdict == Verdict::Unknown;
+                return verdict;
+            }
         };
         // A timed row only covers one with another value, and the master's earlier values must not come back.
         if matches!(change, Change::Put { for_s: Some(_), .. })
             && last.own.is_some()
             && !is_repeated
-            && let Some(Some(Found { fact, .. })) = self.find(&change, deadline)
-            && let Some(FactRow { relation, row, revision, .. }) =
-                fact.covers.into_iter().find(|it| it.revision == last.own)
+            && let Some(layers) = self.layers(&change, deadline)
+            && let Some(earlier) = layers.iter().skip(1).find(|it| it.fact.revision == last.own)
         {
-            self.save(&Change::Delete { relation, row, revision, all: false }, master, deadline).ok();
+            self.save(&earlier.deletion(), master, deadline).ok();
         }
-        (last.saved, last.own, last.newest) = (Some(change), Some(revision), revision);
+        (last.saved, last.own, last.is_in_doubt) = (Some(change), Some(revision), false);
         Verdict::Saved
     }
 
-    /// It ends the row in force and no other, and is confirmed only if the point is then off.
-    fn turn_off(&self, mut change: Change, last: &mut Last, master: SocketAddr, deadline: Instant) -> Verdict {
-        let asked = change.clone();
-        let refuse = |why: &str| {
-            tracing::warn!("{master}: {asked}: refused: {why}");
-            Verdict::Refused
-        };
-        match self.find(&change, deadline) {
-            None => return refuse("the facts cannot be read"),
-            Some(None) if last.saved.as_ref() == Some(&asked) => return Verdict::Saved,
-            Some(None) => {}
-            Some(Some(Found { fact, agrees, next_agrees })) => {
-                let shown = fact.revision.unwrap_or(0);
-                // A master that repeats an off on each scan must not go on to end the rows that come back.
-                match shown < last.newest && last.own != Some(shown) {
-                    true if agrees => return refuse("an earlier row is back, which only `poletop delete` ends"),
-                    true => return Verdict::Saved,
-                    false if next_agrees => return refuse("a row under this one would keep the point on"),
-                    false => last.newest = last.newest.max(shown),
-                }
-                if let Change::Delete { revision, .. } = &mut change {
-                    *revision = Some(shown);
-                }
-            }
+    /// It ends the point's own row and no other, and is confirmed only if the point is then off.
+    fn turn_off(&self, point: &Point, off: Change, last: &mut Last, master: SocketAddr, deadline: Instant) -> Verdict {
+        // The keepers judge changes in order, so by the time that they refuse this one, the put is saved or lost.
+        if last.is_in_doubt
+            && let Change::Delete { relation, row, .. } = off.clone()
+        {
+            self.keepers.save(Change::Delete { relation, row, revision: Some(u64::MAX), all: false }, deadline);
         }
-        let saved = self.save(&change, master, deadline);
-        last.saved = saved.is_ok().then_some(asked);
-        saved.err().unwrap_or(Verdict::Saved)
+        let Some(mut layers) = self.layers(&off, deadline) else { return refuse(master, &off, UNREADABLE) };
+        last.is_in_doubt = false;
+        // An operator may use the outstation's profile too, so its name is not enough.
+        let is_own = |Layer { fact, agrees }: &Layer| {
+            let is_as_it_puts = *agrees && fact.ends_in_s.is_some() == point.for_s.is_some();
+            let may_have_put_it = last.saved.as_ref() != Some(&off) && fact.revision >= last.own;
+            fact.operator == self.keepers.operator() && is_as_it_puts && may_have_put_it
+        };
+        let own = layers.iter().position(is_own).map(|at| layers.remove(at));
+        let verdict = match &own {
+            _ if layers.first().is_some_and(|it| it.agrees) => refuse(
+                master,
+                &off,
+                "a row that this point did not put keeps it on, and only `poletop delete` ends that",
+            ),
+            Some(own) => self.save(&own.deletion(), master, deadline).err().unwrap_or(Verdict::Saved),
+            None => Verdict::Saved,
+        };
+        last.saved = (own.is_none() || verdict == Verdict::Saved).then_some(off);
+        verdict
     }
 
     /// Gives its revision, or the verdict if it was not saved.
     fn save(&self, change: &Change, master: SocketAddr, deadline: Instant) -> Result<u64, Verdict> {
-        match self.keepers.save(change.clone(), deadline) {
-            Outcome::Saved { revision, .. } => {
-                tracing::info!("{master}: {change}: saved as revision {revision}");
-                Ok(revision)
-            }
-            Outcome::Refused { reason } => {
-                tracing::warn!("{master}: {change}: refused: {}", printable(&reason));
-                Err(Verdict::Refused)
-            }
-            Outcome::Unknown { id, reason } => {
-                tracing::warn!("{master}: {change}: may yet take effect, as request {id}: {}", printable(&reason));
-                Err(Verdict::Unknown)
-            }
-        }
+        report(master, change, &self.keepers.save(change.clone(), deadline))
     }
 
-    /// `None` if the facts cannot be read, and `Some(None)` if there is no such row.
-    fn find(&self, change: &Change, deadline: Instant) -> Option<Option<Found>> {
+    /// The rows that have its key, the one in force first. `None` if the facts cannot be read.
+    fn layers(&self, change: &Change, deadline: Instant) -> Option<Vec<Layer>> {
         let (Change::Put { relation, row, .. } | Change::Delete { relation, row, .. }) = change else { return None };
         let (relation, facts) = self.keepers.fact(relation, deadline)?;
         let agrees_in = |columns: &[Column], fact: &FactRow| {
@@ -220,13 +197,22 @@ impl Commands {
                 .iter()
                 .all(|it| row.get(&it.name).zip(fact.row.get(&it.name)).is_none_or(|cells| are_equal(it, cells)))
         };
-        let fact = facts.into_iter().find(|fact| agrees_in(&relation.columns[..relation.key_len], fact));
-        let agrees = |fact: &FactRow| agrees_in(&relation.columns, fact);
-        Some(fact.map(|fact| Found {
-            agrees: agrees(&fact),
-            next_agrees: fact.covers.first().is_some_and(agrees),
-            fact,
-        }))
+        let mut top = facts.into_iter().find(|fact| agrees_in(&relation.columns[..relation.key_len], fact));
+        let covered = top.as_mut().map(|top| std::mem::take(&mut top.covers)).unwrap_or_default();
+        Some(
+            top.into_iter()
+                .chain(covered)
+                .map(|fact| Layer { agrees: agrees_in(&relation.columns, &fact), fact })
+                .collect(),
+        )
+    }
+}
+
+impl Layer {
+    /// It names the revision, so it can end no row that has been put since this one was read.
+    fn deletion(&self) -> Change {
+        let FactRow { relation, row, revision, .. } = self.fact.clone();
+        Change::Delete { relation, row, revision: revision.or(Some(0)), all: false }
     }
 }
 

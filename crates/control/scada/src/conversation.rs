@@ -41,28 +41,50 @@ pub trait Protocol {
     fn send(&mut self, now: Instant) -> io::Result<Vec<u8>>;
 }
 
+type Queue<T> = mpsc::SyncSender<(Order<T>, Origin)>;
+type Verdicts<T> = mpsc::Sender<(Order<T>, Verdict)>;
+
+/// Saving can take seconds, and the link must be kept up meanwhile. Stops have a thread of their own, so that they wait for no
+/// other command. A lift passes through their queue first, so that it overtakes none.
 pub fn serve<P: Protocol>(station: &Station, protocol: P, stream: TcpStream, opened: Instant) -> io::Result<()> {
-    let (orders, waiting) = mpsc::sync_channel::<(Order<P::Ticket>, Origin)>(MOST_WAITING);
+    let [(stops, waiting_stops), (others, waiting_others)] =
+        [(); 2].map(|()| mpsc::sync_channel::<(Order<P::Ticket>, Origin)>(MOST_WAITING));
     let (tell, verdicts) = mpsc::channel();
+    let tell = &tell;
+    let carry_out = move |order: Order<P::Ticket>, origin| {
+        let verdict = station.execute(order.point, order.value, origin);
+        tell.send((order, verdict)).ok()
+    };
     thread::scope(|scope| {
-        // Saving can take seconds, and the link must be kept up meanwhile.
+        scope.spawn(move || waiting_others.into_iter().try_for_each(|(order, origin)| carry_out(order, origin)));
+        let lifts = others.clone();
         scope.spawn(move || {
-            for (order, origin) in waiting {
-                let verdict = station.execute(order.point, order.value, origin);
-                if tell.send((order, verdict)).is_err() {
-                    break;
+            for (order, origin) in waiting_stops {
+                if order.value == 0.0 {
+                    enqueue(&lifts, order, origin, tell);
+                } else {
+                    carry_out(order, origin);
                 }
             }
         });
-        converse(protocol, &stream, opened, orders, verdicts)
+        let dispatch = move |order: Order<P::Ticket>, origin| {
+            enqueue(if station.points.all[order.point].is_the_stop { &stops } else { &others }, order, origin, tell)
+        };
+        converse(protocol, &stream, opened, dispatch, verdicts)
     })
+}
+
+fn enqueue<T>(queue: &Queue<T>, order: Order<T>, origin: Origin, tell: &Verdicts<T>) {
+    if let Err(mpsc::TrySendError::Full((order, _))) = queue.try_send((order, origin)) {
+        tell.send((order, Verdict::Refused)).ok();
+    }
 }
 
 fn converse<P: Protocol>(
     mut protocol: P,
     mut stream: &TcpStream,
     opened: Instant,
-    orders: mpsc::SyncSender<(Order<P::Ticket>, Origin)>,
+    dispatch: impl Fn(Order<P::Ticket>, Origin),
     verdicts: mpsc::Receiver<(Order<P::Ticket>, Verdict)>,
 ) -> io::Result<()> {
     let (master, mut incoming, mut buffer) = (stream.peer_addr()?, Incoming::new(stream, opened)?, [0; 1024]);
@@ -74,9 +96,7 @@ fn converse<P: Protocol>(
         let now = Instant::now();
         let origin = Origin { master, arrived: incoming.arrived, received: now };
         for order in protocol.receive(now, bytes)? {
-            if let Err(mpsc::TrySendError::Full((order, _))) = orders.try_send((order, origin)) {
-                protocol.conclude(&order, Verdict::Refused);
-            }
+            dispatch(order, origin);
         }
         verdicts.try_iter().for_each(|(order, verdict)| protocol.conclude(&order, verdict));
         stream.write_all(&protocol.send(now)?)?;

@@ -7,9 +7,10 @@ use poletop_inspect::api::Relation;
 use poletop_operator::api::FactRow;
 use poletop_operator::{Change, Outcome};
 
-use crate::commands::{Commands, Keepers, Origin};
+use crate::commands::{Commands, Origin};
 use crate::conversation::Protocol;
 use crate::image::{Image, Sample};
+use crate::keepers::Keepers;
 use crate::{Points, Station, dnp3, iec104, modbus};
 
 /// In the bytes that become frames of DNP3, each of which begins with its control byte.

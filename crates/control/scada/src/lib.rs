@@ -12,6 +12,7 @@ pub mod fuzzing;
 mod iec104;
 mod image;
 mod incoming;
+mod keepers;
 mod listening;
 mod modbus;
 mod points;

@@ -47,19 +47,51 @@ struct Request {
     origin: Origin,
 }
 
-/// Requests are read on a thread of their own, so that one that waits behind a command is known to have waited.
+enum Turn {
+    Answer(Request),
+    /// The next reply of the thread that gives stops.
+    Stop,
+}
+
+/// Requests are read on a thread of their own, so that one that waits behind a command is known to have waited. A stop is
+/// given at once, on another, and only its reply waits its turn.
 pub fn serve(station: &Station, unit: u16, stream: TcpStream, opened: Instant) -> io::Result<()> {
-    let (requests, waiting) = mpsc::sync_channel(MOST_WAITING);
+    let (turns, waiting) = mpsc::sync_channel(MOST_WAITING);
+    let ((stops, waiting_stops), (tell, stops_replies)) = (mpsc::channel(), mpsc::channel());
+    let dispatch = move |request: Request| match request.gives_the_stop(station) {
+        true => stops.send(request).is_ok() && turns.try_send(Turn::Stop).is_ok(),
+        false => turns.try_send(Turn::Answer(request)).is_ok(),
+    };
     thread::scope(|scope| {
-        let reading = thread::Builder::new().spawn_scoped(scope, || read_requests(&stream, opened, requests))?;
-        let answered = waiting.into_iter().try_for_each(|request| reply_to(station, unit, &stream, request));
+        let give_stops = move || waiting_stops.into_iter().try_for_each(|it| tell.send(reply_to(station, unit, it)));
+        thread::Builder::new().spawn_scoped(scope, give_stops)?;
+        let reading = thread::Builder::new().spawn_scoped(scope, || read_requests(&stream, opened, dispatch))?;
+        let answered = waiting.into_iter().try_for_each(|turn| {
+            (&stream).write_all(&match turn {
+                Turn::Answer(request) => reply_to(station, unit, request),
+                Turn::Stop => stops_replies.recv().map_err(io::Error::other)?,
+            })
+        });
         // This ends the reading too. It fails if the master has gone already.
         stream.shutdown(Shutdown::Both).ok();
         answered.and(reading.join().expect("reading does not panic"))
     })
 }
 
-fn read_requests(stream: &TcpStream, opened: Instant, requests: mpsc::SyncSender<Request>) -> io::Result<()> {
+impl Request {
+    fn gives_the_stop(&self, station: &Station) -> bool {
+        let address = match self.body[..] {
+            [WRITE_COIL, high, low, 0xFF, 0] => [high, low],
+            [WRITE_COILS, high, low, 0, 1, 1, bits] if bits & 1 == 1 => [high, low],
+            _ => return false,
+        };
+        let point = station.points.by_modbus.get(&(Bank::Coils, u16::from_be_bytes(address)));
+        point.is_some_and(|&(point, _)| station.points.all[point].is_the_stop)
+    }
+}
+
+/// `dispatch` says whether there was room for the request.
+fn read_requests(stream: &TcpStream, opened: Instant, dispatch: impl Fn(Request) -> bool) -> io::Result<()> {
     let (master, mut stream) = (stream.peer_addr()?, BufReader::new(Incoming::new(stream, opened)?));
     loop {
         let mut header = [0; 7];
@@ -71,16 +103,18 @@ fn read_requests(stream: &TcpStream, opened: Instant, requests: mpsc::SyncSender
         let origin = Origin { master, arrived: stream.get_ref().arrived, received: Instant::now() };
         let mut body = vec![0; usize::from(length) - 1];
         stream.read_exact(&mut body)?;
-        requests.try_send(Request { header, body, origin }).map_err(|_| violation("too many requests at once"))?;
+        if !dispatch(Request { header, body, origin }) {
+            return Err(violation("too many requests at once"));
+        }
     }
 }
 
-fn reply_to(station: &Station, unit: u16, mut stream: &TcpStream, request: Request) -> io::Result<()> {
+fn reply_to(station: &Station, unit: u16, request: Request) -> Vec<u8> {
     let Request { mut header, body, origin } = request;
     let is_for_us = u16::from(header[6]) == unit || ANY_UNIT.contains(&header[6]);
     let reply = if is_for_us { answer(station, origin, &body) } else { refusal(body[0], Exception::NoSuchUnit) };
     header[5] = reply.len() as u8 + 1;
-    stream.write_all(&[&header[..], &reply].concat())
+    [&header[..], &reply].concat()
 }
 
 /// The reply to a request, each beginning with its function code.

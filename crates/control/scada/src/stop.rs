@@ -1,53 +1,158 @@
-//! The point that gives the stop. It is on while anyone's stop is in force, and an off lifts only the outstation's own.
+//! The point that gives the stop. It is on while anyone's stop is in force, and an off lifts only the point's own.
+//!
+//! Many masters repeat each command on every scan. That must neither pile up stops, nor lift one that has been given since.
 
-use std::time::Instant;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
-use poletop_operator::api::STOP;
-use poletop_operator::{Change, Client};
+use poletop_operator::api::{OverrideInForce, Overrides, STOP};
+use poletop_operator::{Change, Client, Outcome};
 
-use crate::commands::Verdict;
+use crate::commands::{Origin, TOO_LATE, Verdict};
 use crate::image::Sample;
+use crate::keepers::{Keepers, refuse, report};
+use crate::lock;
 use crate::points::Point;
 
-/// A stop that is in force.
-#[derive(Clone, Copy)]
-pub struct Stop {
-    pub is_own: bool,
-    pub is_saved: bool,
+/// A repeated stop waits this long to hear that it is in force already, or longer if the links are slow.
+const ASK_FOR: Duration = Duration::from_millis(500);
+/// A stop whose outcome is unknown is sent under one id for this long. A keeper that is cut off would not know of its lift.
+const ONE_ID_FOR: Duration = Duration::from_secs(60);
+/// The keepers list no more of a long reason than this for certain.
+const REASON_BYTES: usize = 180;
+
+/// Its lock is never held while the keepers are asked, so a stop waits for no lift.
+#[derive(Default)]
+pub struct StopPoint(Mutex<Last>);
+
+#[derive(Clone, Default)]
+struct Last {
+    received: Option<Instant>,
+    done: Done,
+    /// How many of its stops are being sent just now.
+    under_way: usize,
+    /// How long the last stop took to be saved.
+    took: Duration,
+}
+
+/// What the last command came to.
+#[derive(Clone, Default, PartialEq)]
+enum Done {
+    #[default]
+    Nothing,
+    Stopped,
+    /// With its request's id, and when that was first used.
+    PerhapsStopped(String, Instant),
+    Lifted,
+}
+
+fn reason_of(point: &Point) -> String {
+    format!("the SCADA point `{}`", point.name)
 }
 
 pub fn change_for(point: &Point, is_on: bool) -> Change {
-    match is_on {
-        true => Change::Stop { reason: format!("the SCADA point `{}`", point.name) },
-        false => Change::Lift { name: STOP.into(), force: false },
-    }
+    if is_on { Change::Stop { reason: reason_of(point) } } else { Change::lift(STOP, false) }
 }
 
-/// A keeper that may be behind can show that there is a stop, but not that there is none.
-pub fn in_force(client: &Client) -> Result<Vec<Stop>, String> {
-    let listed = client.overrides().map_err(|error| error.to_string())?;
-    let stops = listed.overrides.iter().filter(|it| it.name == STOP);
-    let stops =
-        stops.map(|it| Stop { is_own: it.owner == client.identity().name, is_saved: it.since_unix_s.is_some() });
-    let stops = Vec::from_iter(stops);
-    listed.not_current.filter(|_| stops.is_empty()).map_or(Ok(stops), Err)
+/// A keeper that may be behind can have missed a lift as well as a stop, so its list shows nothing.
+fn in_force(listed: Overrides) -> Result<Vec<OverrideInForce>, String> {
+    listed.not_current.map_or(Ok(listed.overrides.into_iter().filter(|it| it.name == STOP).collect()), Err)
 }
 
 pub fn read(client: &Client) -> Result<Sample, String> {
     let as_of = Instant::now();
-    Ok(Sample { value: f64::from(!in_force(client)?.is_empty()), as_of })
+    let stops = in_force(client.overrides().map_err(|error| error.to_string())?)?;
+    Ok(Sample { value: f64::from(!stops.is_empty()), as_of })
 }
 
-/// The verdict on a command that needs no save. Many masters repeat each one on every scan. That must neither pile up
-/// stops, nor lift one that someone has given since with the same profile. A first stop waits for no question.
-pub fn settled(change: &Change, is_repeated: bool, stops: impl FnOnce() -> Option<Vec<Stop>>) -> Option<Verdict> {
-    if let Change::Stop { .. } = change {
-        let own = is_repeated.then(stops)??.into_iter().find(|it| it.is_own)?;
-        return Some(if own.is_saved { Verdict::Saved } else { Verdict::Unknown });
+impl StopPoint {
+    /// Makes a command the point's last, unless it is too late.
+    fn take_turn<T>(&self, origin: Origin, deadline: Instant, then: impl FnOnce(&mut Last) -> T) -> Option<T> {
+        let mut last = lock(&self.0);
+        (Instant::now() < deadline && Some(origin.received) >= last.received).then(|| {
+            last.received = Some(origin.received);
+            then(&mut last)
+        })
     }
-    match stops() {
-        Some(stops) if stops.is_empty() => Some(Verdict::Saved),
-        Some(stops) if !is_repeated && stops.iter().any(|it| it.is_own) => None,
-        _ => Some(Verdict::Refused),
+
+    /// A first stop waits for no question.
+    pub fn give(&self, keepers: &dyn Keepers, point: &Point, origin: Origin, deadline: Instant) -> Verdict {
+        let stop = change_for(point, true);
+        let begin = |last: &mut Last| {
+            last.under_way += 1;
+            last.clone()
+        };
+        let Some(Last { done, took, .. }) = self.take_turn(origin, deadline, begin) else {
+            return refuse(origin.master, &stop, TOO_LATE);
+        };
+        let patience = ASK_FOR.max(2 * took).min(deadline.saturating_duration_since(Instant::now()) / 2);
+        let is_repeated = matches!(done, Done::Stopped | Done::PerhapsStopped(..));
+        let stops = is_repeated.then(|| in_force(keepers.overrides(Instant::now() + patience)?).ok()).flatten();
+        if let Some(since) =
+            stops.iter().flatten().filter(|it| is_own(it, keepers, point)).map(|it| it.since_unix_s).max()
+        {
+            lock(&self.0).under_way -= 1;
+            return if since.is_some() { Verdict::Saved } else { Verdict::Unknown };
+        }
+        let began = Instant::now();
+        let again = match done {
+            Done::PerhapsStopped(id, first) if stops.is_none() && began < first + ONE_ID_FOR => {
+                Some((keepers.save_again(id, stop.clone(), deadline), first))
+            }
+            _ => None,
+        };
+        // The one warning that a stop can have is that it has been lifted since.
+        let again = again.filter(|(it, _)| !matches!(it, Outcome::Saved { warnings, .. } if !warnings.is_empty()));
+        let (outcome, first) = again.unwrap_or_else(|| (keepers.save(stop.clone(), deadline), began));
+        let mut last = lock(&self.0);
+        last.under_way -= 1;
+        match &outcome {
+            Outcome::Saved { .. } => (last.done, last.took) = (Done::Stopped, began.elapsed()),
+            Outcome::Unknown { id, .. } => last.done = Done::PerhapsStopped(id.clone(), first),
+            Outcome::Refused { .. } => {}
+        }
+        report(origin.master, &stop, &outcome).err().unwrap_or(Verdict::Saved)
     }
+
+    /// It names the stops that it ends, and has read them before any later stop of this point began.
+    pub fn lift(&self, keepers: &dyn Keepers, point: &Point, origin: Origin, deadline: Instant) -> Verdict {
+        let refuse = |why: &str| refuse(origin.master, &change_for(point, false), why);
+        let before = lock(&self.0).clone();
+        let stops = match keepers.overrides(deadline).map(in_force) {
+            Some(Ok(stops)) => stops,
+            Some(Err(why)) => return refuse(&why),
+            None => return refuse("no keeper answers"),
+        };
+        let begin = |last: &mut Last| {
+            let is_quiet = before.under_way + last.under_way == 0 && last.done == before.done;
+            is_quiet.then(|| std::mem::take(&mut last.done))
+        };
+        let done = match self.take_turn(origin, deadline, begin) {
+            Some(Some(done)) => done,
+            Some(None) => return refuse("another command to this point is being saved"),
+            None => return refuse(TOO_LATE),
+        };
+        let own = stops.iter().filter(|it| done != Done::Lifted && is_own(it, keepers, point));
+        let ids = Vec::from_iter(own.map(|it| it.id.clone()));
+        for ids in ids.chunks(Change::MOST_LIFTED) {
+            let lift = Change::Lift { name: STOP.into(), force: false, ids: ids.to_vec() };
+            if let Err(verdict) = report(origin.master, &lift, &keepers.save(lift.clone(), deadline)) {
+                return verdict;
+            }
+        }
+        // A keeper that is cut off may yet pass such a stop on, and then a repeated off is to lift it.
+        let is_in_doubt = ids.is_empty() && matches!(done, Done::PerhapsStopped(..));
+        self.take_turn(origin, deadline, |last| last.done = if is_in_doubt { done } else { Done::Lifted });
+        if ids.is_empty() && !stops.is_empty() {
+            refuse("the stop in force is not this point's")
+        } else {
+            Verdict::Saved
+        }
+    }
+}
+
+/// An operator may use the outstation's profile too, so its name is not enough.
+fn is_own(stop: &OverrideInForce, keepers: &dyn Keepers, point: &Point) -> bool {
+    stop.owner == keepers.operator()
+        && stop.reason.bytes().take(REASON_BYTES).eq(reason_of(point).bytes().take(REASON_BYTES))
 }

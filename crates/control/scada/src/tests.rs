@@ -3,6 +3,7 @@
 
 mod commands;
 mod dnp3;
+mod stop;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -12,10 +13,11 @@ use poletop_inspect::api::{BadKey, Relation, Rows, Table};
 use poletop_operator::api::FactRow;
 use poletop_operator::{Change, Outcome};
 
-use crate::commands::{Commands, Keepers, Origin, Verdict};
+use crate::commands::{Commands, Origin, Verdict};
 use crate::iec104::link::LinkLayer;
 use crate::iec104::session::Session;
 use crate::image::{Image, Sample};
+use crate::keepers::Keepers;
 use crate::{Points, Station, modbus, polling};
 
 const EXAMPLE: &str = include_str!("../../../../examples/scada/village.toml");

@@ -106,7 +106,7 @@ impl Stop {
 
 impl Lift {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        self.saving.save(Change::Lift { name: self.name, force: self.force })
+        self.saving.save(Change::lift(self.name, self.force))
     }
 }
 

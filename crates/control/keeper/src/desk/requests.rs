@@ -62,7 +62,10 @@ impl Keeper {
         if !self.is_in_office() {
             return None;
         }
-        let answer = self.ledger().answer(&request.id, || request.change.statement(&request.id));
+        let answer = match self.ledger().record_of(&request.id) {
+            Some(record) => Some(self.answer_from(&record, request)),
+            None => self.ledger().refusal_of(&request.id, || request.change.statement(&request.id)),
+        };
         answer.filter(|answer| self.may_give(answer))
     }
 

@@ -214,7 +214,8 @@ impl Ledger {
 
     /// Whether a request with this id was saved or refused.
     pub fn knows(&self, id: &str) -> bool {
-        self.answer(id, String::new).is_some()
+        let is_saved = self.saved.get(id).is_some_and(|&line| self.history.get(line).is_some());
+        is_saved || self.unnumbered_line(id).is_some() || self.refusal_of(id, String::new).is_some()
     }
 
     pub fn has_a_change_by(&self, operator: &str) -> bool {
@@ -397,12 +398,8 @@ impl Ledger {
         Some(self.history.get(place)?.whole(&self.certificates))
     }
 
-    /// What became of a request, if its id has been here before.
-    pub fn answer(&self, id: &str, statement: impl FnOnce() -> String) -> Option<Answer> {
-        let line = self.saved.get(id).and_then(|&line| self.history.get(line));
-        if let Some(record) = line.map(|line| &line.record).or_else(|| self.unnumbered_line(id)) {
-            return Some(record.answer_to(id, &statement()));
-        }
+    /// The answer to a request, if its id has been refused before.
+    pub fn refusal_of(&self, id: &str, statement: impl FnOnce() -> String) -> Option<Answer> {
         let refusal = self.refusals.iter().find(|refusal| refusal.id == id)?;
         let is_same = refusal.statement_hash == hash_of(&statement());
         Some(if is_same { Answer::Refused { reason: refusal.reason.clone() } } else { reused(id) })

@@ -53,6 +53,9 @@ impl Keeper {
     }
 
     fn adopt(&mut self, subject: Subject, pieces: Pieces) {
+        if !self.ahead().overrides.in_force.contains_key(&subject) {
+            self.overrides.first_sent.note(subject, self.now);
+        }
         let terms = terms_of(&pieces);
         let Override { name, owner, reason, output, allowed, until_unix_s } = &*terms;
         let what =

@@ -1,10 +1,12 @@
 //! Overrides, stops and lifts. They have a queue of their own, and need no compile.
 //!
-//! `requests` judges and logs them, `covering` finds their devices on another thread, and `spreading` seals what is saved for
-//! the controller on this board. `adopting` saves what only the field knows of, and `listing` is for operators.
+//! `requests` judges and logs them, `lifting` says which a lift ends, `covering` finds their devices on another thread, and
+//! `spreading` seals what is saved for the controller on this board. `adopting` saves what only the field knows of, and
+//! `listing` is for operators.
 
 mod adopting;
 mod covering;
+mod lifting;
 mod listing;
 mod requests;
 mod spreading;
@@ -32,6 +34,7 @@ pub struct OverrideDesk {
     /// Whether that is to be compared with the ledger again.
     must_review_found: bool,
     spreading: Spreading,
+    first_sent: lifting::FirstSent,
 }
 
 fn last_deploy(ledger: &Ledger) -> Revision {
@@ -48,6 +51,7 @@ impl Keeper {
     /// Lifts those whose time is up.
     pub(crate) fn tick_overrides(&mut self) {
         self.overrides.must_review_found = true;
+        self.overrides.first_sent.forget_old(self.now);
         let in_force = self.ahead().overrides.in_force.iter().filter(|_| self.is_in_office());
         let timed = Vec::from_iter(in_force.filter_map(|(&subject, it)| Some((it.ends?, subject, it.terms.clone()))));
         for (_, subject, terms) in Vec::from_iter(timed.iter().filter(|(ends, ..)| *ends <= self.clock.time)) {

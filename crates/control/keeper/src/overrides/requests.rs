@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_plan::Revision;
-use poletop_plan::directive::Subject;
-use poletop_plan::overrides::{Override, Piece, Reach};
+use poletop_plan::overrides::{Piece, Reach};
 
 use super::covering::{CoverJob, Covered, Wanted};
 use super::last_deploy;
@@ -14,9 +13,12 @@ use crate::{Action, Answer, Change, Keeper, Record, Request, Ticket};
 
 /// A stop is taken even beyond these.
 const MOST_IN_FORCE: usize = 10_000;
+const LIFTED_SINCE: &str =
+    "warning: this has been lifted since, and is NOT in force. To give it again, make a new request, with no --id\n";
 
 impl Keeper {
     pub(crate) fn submit_override(&mut self, ticket: Ticket, request: Request) {
+        self.note_first_sent(&request, self.now);
         let waiting = self.overrides.waiting.iter().filter(|(_, other)| other.operator == request.operator).count();
         let is_a_stop = matches!(request.change, Change::Stop { .. }) && self.objection_to_anything(&request).is_none();
         if is_a_stop && !self.ledger().knows(&request.id) {
@@ -31,6 +33,24 @@ impl Keeper {
                 self.answer(ticket, Answer::Unknown { reason });
             }
             Some(why) => self.answer(ticket, Answer::Unavailable(why)),
+        }
+    }
+
+    /// The answer to a later request that has the id of the one in this record. The same words are another override, or
+    /// another lift, from another operator.
+    pub fn answer_from(&self, record: &Record, request: &Request) -> Answer {
+        let Request { id, change, operator, .. } = request;
+        match record.answer_to(id, &change.statement(id)) {
+            Answer::Saved { .. } if change.is_of_an_override() && record.operator != *operator => Answer::Refused {
+                reason: format!(
+                    "the request id {id} has been used by {}: choose another, or give none",
+                    record.operator
+                ),
+            },
+            Answer::Saved { revision, .. } if self.ledger().overrides.lifted.contains(&request.subject()) => {
+                Answer::Saved { revision, warnings: LIFTED_SINCE.to_owned() }
+            }
+            answer => answer,
         }
     }
 
@@ -62,7 +82,7 @@ impl Keeper {
             _ if is_too_late => self.answer_as_late(ticket),
             _ if !self.is_leader() => self.submit_override(ticket, request),
             (_, Some(reason), _) => self.refuse((ticket, request), reason),
-            (.., Change::Lift { name, force }) => match self.to_lift(name, *force, &request.operator) {
+            (.., Change::Lift { name, force, ids }) => match self.to_lift(&request, (name, *force, ids)) {
                 Ok((subjects, warnings)) => {
                     self.log_for(ticket, &request, warnings, |line| OverrideStep::Lift(subjects, line))
                 }
@@ -90,26 +110,6 @@ impl Keeper {
                 || is_full.then(|| format!("{MOST_IN_FORCE} overrides are in force, which is the most: lift some"));
             request.override_terms(self.clock.wall).err().or(taken).or_else(full)
         })
-    }
-
-    /// Several operators may each have given a stop. The warnings name those whose stops are left.
-    fn to_lift(&self, name: &str, force: bool, operator: &str) -> Result<(Vec<Subject>, String), String> {
-        let named = self.ahead().overrides.named(name);
-        let (own, others): (Vec<_>, Vec<_>) = named.partition(|(_, it)| force || it.owner == operator);
-        match (&own[..], others.first()) {
-            ([], None) => {
-                Err(format!("no override named {name} is in force. `poletop overrides` lists those that are"))
-            }
-            ([], Some((_, Override { owner, reason, .. }))) => Err(format!(
-                "{name} is {owner}'s, for this reason: {reason}\nOnly they can lift it, or an administrator with --force"
-            )),
-            _ => {
-                let warning = |(_, it): &(_, &Override)| {
-                    format!("warning: {}'s {name} is still in force: {}\n", it.owner, it.reason)
-                };
-                Ok((own.iter().map(|&(subject, _)| subject).collect(), others.iter().map(warning).collect()))
-            }
-        }
     }
 
     /// One job serves every new override, and every one that a deploy may have brought more devices.
@@ -184,7 +184,7 @@ impl Keeper {
         // It was found in the field, so the history lacks its id.
         if self.ahead().overrides.lifted.contains(&request.subject()) {
             what = format!("WITHOUT EFFECT, as a repeat of what has been lifted: {what}");
-            warnings += "warning: this has been lifted since, and is NOT in force. To give it again, leave out --id\n";
+            warnings += LIFTED_SINCE;
         }
         let line = Record { revision, operator, signature, statement: change.statement(&id), ..self.record(what) };
         self.log_override(vec![(ticket, Answer::Saved { revision, warnings })], step(Some(line)));

@@ -104,7 +104,7 @@ fn an_output_that_is_dropped_during_a_stop_is_left_at_zero_and_the_inspector_is_
     cluster.save(Change::Stop { reason: "an order".into() });
     assert!(is_stopped(&mut cluster) && is_stopped(&mut cluster));
     cluster.save(leaving(deploy("taps.rules", TAPS), "limit", "unwritten"));
-    cluster.save(Change::Lift { name: "stop".into(), force: false });
+    cluster.save(Change::lift("stop", false));
     assert!(!is_stopped(&mut cluster));
     let left = cluster.read().dropped_outputs().next().unwrap().clone();
     assert!(left.devices.iter().all(|device| device.failsafe.to_f64() == 0.0));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use poletop_keeper::{Answer, Change, Role};
+use poletop_keeper::{Answer, Change, Request, Role, Ticket};
 use poletop_plan::directive::Directive;
 use poletop_plan::permit::ForGateways;
 use poletop_plan::{DeviceName, NodeId};
@@ -25,7 +25,7 @@ fn stop() -> Change {
 }
 
 fn lift(name: &str) -> Change {
-    Change::Lift { name: name.into(), force: false }
+    Change::lift(name, false)
 }
 
 impl Cluster {
@@ -66,6 +66,22 @@ impl Cluster {
 
     fn answer_to(&mut self, operator: &str, at: usize, change: Change) -> Answer {
         let ticket = self.send_as(operator, at, change);
+        self.answer_for(ticket, at)
+    }
+
+    /// The leader's, to a request under this id that was first sent so many seconds ago.
+    fn answer_to_old(&mut self, operator: &str, id: &str, age_s: u64, change: Change) -> Answer {
+        let (leader, ticket) = (self.settle(3), Ticket(self.requests.len() as u64));
+        let request = Request { operator: operator.into(), ..Request::unsigned(id, change) };
+        self.requests.push(request.id.clone());
+        let first_sent = self.clocks(leader).0 - seconds(age_s);
+        let keeper = self.boards[leader].keeper.as_mut().unwrap();
+        keeper.note_first_sent(&request, first_sent);
+        keeper.submit(ticket, request);
+        self.answer_for(ticket, leader)
+    }
+
+    fn answer_for(&mut self, ticket: Ticket, at: usize) -> Answer {
         self.drive(at);
         self.run_until(seconds(1), |cluster| cluster.answers.contains_key(&ticket));
         self.answers.get(&ticket).expect("it is answered within a second").clone()
@@ -112,8 +128,67 @@ fn only_its_owner_lifts_it_unless_an_administrator_says_so() {
     let answer = cluster.answer_to("bob", leader, lift("stop"));
     assert!(matches!(answer, Answer::Saved { warnings, .. } if warnings.contains("ann's stop is still in force")));
     assert_eq!(cluster.overrides(), ["stop", "wo-12"]);
-    cluster.answer_to("bob", leader, Change::Lift { name: "wo-12".into(), force: true });
+    cluster.answer_to("bob", leader, Change::lift("wo-12", true));
     assert_eq!(cluster.overrides(), ["stop"]);
+}
+
+#[test]
+fn a_lift_that_was_held_up_spares_a_stop_given_since() {
+    let mut cluster = Cluster::of(3);
+    cluster.answer_to_old("ann", "<first>", 0, stop());
+    cluster.run_for(seconds(20));
+    cluster.answer_to_old("ann", "<second>", 4, Change::Stop { reason: "a fire".into() });
+    let answer = cluster.answer_to_old("ann", "<lift>", 9, lift("stop"));
+    assert!(matches!(answer, Answer::Saved { warnings, .. } if warnings.contains("still in force: a fire")));
+    assert!(matches!(cluster.answer_to_old("ann", "<another>", 9, lift("stop")), Answer::Refused { .. }));
+
+    cluster.crash(0..3);
+    cluster.start(0..3);
+    assert!(matches!(cluster.answer_to_old("ann", "<restarted>", 60, lift("stop")), Answer::Refused { .. }));
+    assert_eq!(cluster.overrides(), ["stop"]);
+    cluster.answer_to_old("ann", "<fresh>", 0, lift("stop"));
+    assert_eq!(cluster.overrides().len(), 0);
+}
+
+#[test]
+fn a_lift_that_names_one_stop_ends_no_other() {
+    let mut cluster = Cluster::of(3);
+    let leader = cluster.settle(3);
+    for operator in ["ann", "ann", "bob"] {
+        cluster.answer_to(operator, leader, stop());
+    }
+    let ids = |cluster: &Cluster| {
+        Vec::from_iter(cluster.boards[leader].keeper.as_ref().unwrap().overrides(9).into_iter().map(|it| it.id))
+    };
+    let all = ids(&cluster);
+    let one = Change::Lift { name: "stop".into(), force: true, ids: all[..1].to_vec() };
+    assert!(matches!(cluster.answer_to("ann", leader, one.clone()), Answer::Saved { .. }));
+    assert!(matches!(cluster.answer_to("ann", leader, one), Answer::Refused { .. }));
+    assert_eq!(ids(&cluster), all[1..]);
+}
+
+#[test]
+fn a_stop_is_not_called_saved_on_the_strength_of_another_operators_or_of_one_that_is_lifted() {
+    let mut cluster = Cluster::of(3);
+    cluster.answer_to_old("ann", "<wo-12>", 0, stop());
+    let bobs = cluster.answer_to_old("bob", "<wo-12>", 0, stop());
+    assert!(matches!(bobs, Answer::Refused { reason } if reason.contains("used by ann")));
+    cluster.answer_to_old("ann", "<lift>", 0, lift("stop"));
+    let again = cluster.answer_to_old("ann", "<wo-12>", 0, stop());
+    assert!(matches!(again, Answer::Saved { warnings, .. } if warnings.contains("NOT in force")));
+}
+
+#[test]
+fn a_row_finds_its_devices_however_a_header_is_spelt_and_one_that_finds_none_is_refused() {
+    let local = "table bus(id; controller) at controller.\ntable inverter(id; bus, rated_kw: number) at bus.\n\
+                 input voltage(bus; pu: number) at bus.\noutput limit(inverter; kw: number) at inverter take min.\n\
+                 failsafe limit(I, 1) if inverter(I, _, _).\nlimit(I, R) if inverter(I, B, R), voltage(B, _).";
+    let mut cluster = Cluster::of(3);
+    cluster.save(deploy("local.rules", local).shelving_all());
+    cluster.save(grid_with("bus", |text| text.replacen("feeder", "Feeder", 1)));
+    cluster.save(tag("wo-12", "feeder/f1"));
+    assert!(cluster.binds("bus/f1b5", "f1i1"));
+    cluster.assert_refuses(tag("wo-13", "bus/f1b0"), "no inverter belongs to bus/f1b0");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 
-use crate::api::WITHIN_MS;
+use crate::api::{AGE_MS, WITHIN_MS};
 
 /// Two round trips and a lost packet on a harsh link. A paused keeper accepts the connection, and fails here.
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
@@ -29,6 +29,8 @@ pub struct Call {
     pub body: Bytes,
     /// After which the keeper must not begin to save it.
     pub deadline: Option<Instant>,
+    /// Before its first attempt.
+    pub began: Instant,
 }
 
 pub struct Connection {
@@ -44,7 +46,7 @@ pub struct Failure {
 
 impl Call {
     pub fn new(method: Method, path: impl Into<String>, body: Bytes) -> Call {
-        Call { method, path: path.into(), body, deadline: None }
+        Call { method, path: path.into(), body, deadline: None, began: Instant::now() }
     }
 
     pub fn get(path: impl Into<String>) -> Call {
@@ -91,6 +93,7 @@ impl Connection {
         within(&keeper.name, wait, async {
             let mut request =
                 Request::builder().method(call.method).uri(call.path).header(header::HOST, &keeper.address);
+            request = request.header(AGE_MS, call.began.elapsed().as_millis().to_string());
             if let Some(deadline) = call.deadline {
                 request = request.header(WITHIN_MS, (deadline - Instant::now()).as_millis().to_string());
             }

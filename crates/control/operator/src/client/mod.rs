@@ -77,7 +77,7 @@ pub struct Error {
     in_doubt: bool,
 }
 
-/// Where commands look when they are given no profile. The demo writes its own there.
+/// Where commands look when they are given no profile.
 pub fn default_profile() -> Option<PathBuf> {
     let config = std::env::var_os("XDG_CONFIG_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
     Some(config.or_else(|| Some(std::env::home_dir()?.join(".config")))?.join("poletop/profile.toml"))

@@ -1,4 +1,4 @@
-//! The time after which a change is no longer wanted.
+//! When a change was first sent, and the time after which it is no longer wanted.
 
 use std::time::{Duration, Instant};
 
@@ -8,20 +8,30 @@ use axum::http::request::Parts;
 
 use super::auth::{Refusal, refusal};
 use super::server::Opened;
-use crate::api::WITHIN_MS;
+use crate::api::{AGE_MS, WITHIN_MS};
 
-/// `None` if the client has set none.
-pub struct Deadline(pub Option<Instant>);
+pub struct Times {
+    /// At the latest.
+    pub first_sent: Instant,
+    /// `None` if the client has set none.
+    pub deadline: Option<Instant>,
+}
 
-impl<S: Sync> FromRequestParts<S> for Deadline {
+impl<S: Sync> FromRequestParts<S> for Times {
     type Rejection = Refusal;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Deadline, Refusal> {
-        let Some(header) = parts.headers.get(WITHIN_MS) else { return Ok(Deadline(None)) };
-        let within_ms = header.to_str().ok().and_then(|text| text.parse::<u32>().ok());
-        match parts.extensions.get::<Opened>().zip(within_ms) {
-            Some((Opened(opened), ms)) => Ok(Deadline(Some(*opened + Duration::from_millis(ms.into())))),
-            None => Err(refusal(StatusCode::BAD_REQUEST, format!("`{WITHIN_MS}` must be a number of milliseconds"))),
-        }
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Times, Refusal> {
+        let (now, age, within) = (Instant::now(), span(parts, AGE_MS)?, span(parts, WITHIN_MS)?);
+        let opened = parts.extensions.get::<Opened>().map_or(now, |Opened(opened)| *opened);
+        let first_sent = age.and_then(|age| now.checked_sub(age)).unwrap_or(now);
+        Ok(Times { first_sent, deadline: within.map(|within| opened + within) })
+    }
+}
+
+fn span(parts: &Parts, header: &str) -> Result<Option<Duration>, Refusal> {
+    let Some(text) = parts.headers.get(header) else { return Ok(None) };
+    match text.to_str().ok().and_then(|text| text.parse::<u32>().ok()) {
+        Some(ms) => Ok(Some(Duration::from_millis(ms.into()))),
+        None => Err(refusal(StatusCode::BAD_REQUEST, format!("`{header}` must be a number of milliseconds"))),
     }
 }

@@ -22,7 +22,7 @@ use utoipa_axum::routes;
 use super::auth::{Caller, Changer, Refusal, admit, refusal};
 use super::body::{self, Bounds, Budget, Share};
 use super::currency::{self, Currency};
-use super::deadline::Deadline;
+use super::deadline::Times;
 use super::overrides::Headcounts;
 use super::viewers::Inspectors;
 use super::worker::{Asked, Input};
@@ -89,6 +89,7 @@ pub fn router(
 /// Saves a change: a deploy, a fact, an override, a rollback, a restore, a shadow program, a new keeper or a revocation.
 #[utoipa::path(post, path = "/v1/changes", request_body = SignedChange, params(
     ("poletop-within-ms" = Option<u32>, Header, description = "It is not logged later than this after its connection was opened"),
+    ("poletop-age-ms" = Option<u32>, Header, description = "How long ago it was first sent. A lift spares overrides given since"),
 ), responses(
     (status = 200, body = Answer, description = "Saved"),
     (status = 400, body = Answer, description = "Refused: not a well-formed change"),
@@ -101,7 +102,7 @@ pub fn router(
 async fn change(
     State(api): State<Api>,
     changer: Changer,
-    Deadline(deadline): Deadline,
+    times: Times,
     body: Body,
 ) -> Result<(StatusCode, Json<Answer>), Refusal> {
     let (signed, share): (SignedChange, _) = api.parse(&changer, body, body::CHANGE).await?;
@@ -110,7 +111,7 @@ async fn change(
     }
     let request = changer.authorize(&api.trust, signed)?;
     super::backup::check_cluster(&request.change, &api.trust).await?;
-    Ok(respond(api.ask(|reply| Input::Change(Box::new(Asked { request, deadline, reply, share }))).await?))
+    Ok(respond(api.ask(|reply| Input::Change(Box::new(Asked { request, times, reply, share }))).await?))
 }
 
 /// The record of a change, from any keeper that knows it to be saved. It is a second keeper's word for the leader's answer.

@@ -88,7 +88,7 @@ pub enum Input {
 pub struct Asked {
     pub request: Request,
     /// After which it must not be logged.
-    pub deadline: Option<time::Instant>,
+    pub times: super::deadline::Times,
     pub reply: oneshot::Sender<Answer>,
     pub share: Share,
 }
@@ -279,10 +279,11 @@ impl Worker {
         Ticket(self.tickets)
     }
 
-    fn submit(&mut self, Asked { request, deadline, reply, share }: Asked) {
+    fn submit(&mut self, Asked { request, times, reply, share }: Asked) {
         let ticket = self.next_ticket();
         self.changes.insert(ticket, (reply, share));
-        match deadline {
+        self.keeper.note_first_sent(&request, self.on_its_clock(times.first_sent));
+        match times.deadline {
             Some(deadline) => self.keeper.submit_by(self.on_its_clock(deadline), ticket, request),
             None => self.keeper.submit(ticket, request),
         }
@@ -307,7 +308,7 @@ impl Worker {
     }
 
     fn on_its_clock(&self, time: time::Instant) -> Instant {
-        Instant(0) + time.saturating_duration_since(self.started)
+        Instant(0) + time.saturating_duration_since(self.started) - self.started.saturating_duration_since(time)
     }
 
     fn carry_out(&mut self, action: Action) {

@@ -7,7 +7,6 @@ use std::thread;
 use poletop_inspect::api::Column;
 
 use super::*;
-use crate::stop::Stop;
 
 const POINTS: &str = r#"
 save_within_s = 0.5
@@ -50,7 +49,7 @@ impl Keepers for Stuck {
     }
 }
 
-fn station_with(points: &str, keepers: impl Keepers + 'static) -> Station {
+pub fn station_with(points: &str, keepers: impl Keepers + 'static) -> Station {
     let points = Points::parse(points).unwrap();
     Station { image: Image::new(&points), commands: Commands::new(&points, Box::new(keepers)), points }
 }
@@ -60,10 +59,12 @@ fn a_repeated_command_is_saved_again_unless_the_row_with_its_key_is_as_it_asks()
     let saves = |value, row| {
         let changes = Arc::default();
         let station = station_with(&POINTS.replace("0.5", "60"), Holding(Record(Arc::clone(&changes), saved()), row));
-        (0..2).for_each(|_| assert_eq!(station.execute(TOGGLE, value, just_now()), Verdict::Saved));
+        // A row that is there again after an off is someone else's, and keeps the point on.
+        let again = if (value, row) == (0.0, ["f1", "1.04"]) { Verdict::Refused } else { Verdict::Saved };
+        assert_eq!([(); 2].map(|()| station.execute(TOGGLE, value, just_now())), [Verdict::Saved, again]);
         changes.lock().unwrap().len()
     };
-    assert_eq!([["f1", "1.04"], ["f1", "1.03"], ["f2", "1.04"]].map(|row| saves(0.0, row)), [2, 2, 1], "off");
+    assert_eq!([["f1", "1.04"], ["f1", "1.03"], ["f2", "1.04"]].map(|row| saves(0.0, row)), [1, 0, 0], "off");
     assert_eq!([["f1", "1.04"], ["f1", "1.03"], ["f2", "1.04"]].map(|row| saves(1.0, row)), [1, 2, 2], "on");
 }
 
@@ -191,6 +192,11 @@ impl Layered {
         keepers
     }
 
+    fn by(self, operator: &str) -> Layered {
+        self.0.lock().unwrap().1[0].operator = operator.into();
+        self
+    }
+
     fn revisions(&self) -> Vec<u64> {
         self.0.lock().unwrap().1.iter().filter_map(|it| it.revision).collect()
     }
@@ -201,8 +207,9 @@ impl Keepers for Layered {
         let (newest, layers) = &mut *self.0.lock().unwrap();
         *newest += 1;
         match change {
-            Change::Put { relation, row, .. } => {
-                layers.push(FactRow { relation, row, revision: Some(*newest), ..FactRow::default() });
+            Change::Put { relation, row, for_s } => {
+                let ends_in_s = for_s.map(u64::from);
+                layers.push(FactRow { relation, row, revision: Some(*newest), ends_in_s, ..FactRow::default() });
             }
             Change::Delete { revision: None, .. } => drop(layers.pop()),
             Change::Delete { revision, .. } => layers.retain(|it| it.revision != revision),
@@ -258,36 +265,19 @@ fn a_timed_command_replaces_its_own_earlier_value_and_covers_an_operators() {
     assert_eq!(keepers.revisions(), [1, 5]);
 }
 
-/// Keepers that have these stops.
-struct Stopping(Record, Arc<Mutex<Vec<Stop>>>);
-
-impl Keepers for Stopping {
-    fn save(&self, change: Change, deadline: Instant) -> Outcome {
-        match change {
-            Change::Stop { .. } => self.1.lock().unwrap().push(Stop { is_own: true, is_saved: true }),
-            _ => self.1.lock().unwrap().retain(|it| !it.is_own),
-        }
-        self.0.save(change, deadline)
-    }
-
-    fn fact(&self, _: &str, _: Instant) -> Option<(Relation, Vec<FactRow>)> {
-        None
-    }
-
-    fn stops(&self, _: Instant) -> Option<Vec<Stop>> {
-        Some(self.1.lock().unwrap().clone())
-    }
+#[test]
+fn neither_an_off_nor_an_on_and_an_off_ends_a_crews_row() {
+    let keepers = Layered::with("1.04").by("ann");
+    let station = station_with(&POINTS.replace("0.5", "60"), keepers.clone());
+    let verdicts = [0.0, 1.0, 0.0].map(|value| station.execute(TOGGLE, value, just_now()));
+    assert_eq!((verdicts, keepers.revisions()), ([Verdict::Refused, Verdict::Saved, Verdict::Refused], vec![1]));
 }
 
 #[test]
-fn a_master_that_repeats_itself_gives_one_stop_and_lifts_no_later_one() {
-    let (changes, stops) = Default::default();
-    let points = "modbus = { listen = '127.0.0.1:0' }\nstop = [{ name = 'all off', modbus = 0 }]";
-    let station = station_with(points, Stopping(Record(Arc::clone(&changes), saved()), Arc::clone(&stops)));
-    for value in [0.0, 1.0, 1.0, 0.0, 0.0] {
-        assert_eq!(station.execute(0, value, just_now()), Verdict::Saved);
+fn after_a_restart_an_off_ends_the_points_own_row_and_not_the_one_under_it() {
+    let keepers = Layered::with("1.03");
+    for value in [1.0, 0.0, 0.0] {
+        assert_eq!(timed_station(&keepers).execute(TOGGLE, value, just_now()), Verdict::Saved);
     }
-    stops.lock().unwrap().push(Stop { is_own: true, is_saved: true });
-    assert_eq!(station.execute(0, 0.0, just_now()), Verdict::Refused);
-    assert_eq!(*changes.lock().unwrap(), ["stop (the SCADA point `all off`)", "lift stop"]);
+    assert_eq!(keepers.revisions(), [1]);
 }

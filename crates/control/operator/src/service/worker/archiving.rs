@@ -14,7 +14,7 @@ impl Worker {
     pub(super) fn take_change(&mut self, asked: Asked) {
         let begins = self.keeper.history_begins();
         let doubtful: Gaps = match self.archived(&asked.request.id) {
-            Ok(Some(record)) => return asked.answer_from(&record),
+            Ok(Some(record)) => return self.answer_from(&record, asked),
             Ok(None) => self.awaited(),
             Err(_) => Vec::from_iter((begins.0 > 1).then_some(1..begins.0)),
         };
@@ -81,17 +81,18 @@ impl Worker {
     }
 
     fn conclude(&mut self, asked: Asked, verdict: Verdict) {
-        // These must not wait for a keeper that may be gone for good, and a repeat of one is refused as it is.
+        // These must not wait for a keeper that may be gone for good, and a repeat of one has no effect.
         let is_urgent = matches!(
             asked.request.change,
-            Change::ReplaceKeeper { .. }
+            Change::Stop { .. }
+                | Change::ReplaceKeeper { .. }
                 | Change::Revoke { .. }
                 | Change::RevokeOperator { .. }
                 | Change::RetireKeys { .. }
         );
         // A copy of it may have been saved meanwhile, and even archived.
         match (self.archived(&asked.request.id), verdict) {
-            (Ok(Some(record)), _) | (_, Verdict::Used(record)) => asked.answer_from(&record),
+            (Ok(Some(record)), _) | (_, Verdict::Used(record)) => self.answer_from(&record, asked),
             (_, Verdict::Unheard) if !is_urgent => {
                 let reason = "the leader lacks some of the history, and a keeper that may have it does not answer";
                 asked.reply.send(Answer::Unavailable(Unavailable { reason: reason.to_owned(), leader: None })).ok();
@@ -107,11 +108,8 @@ impl Worker {
     fn tell(&self, to: NodeId, message: &Message) {
         (self.output)(Output::Send { to, bytes: message.encode() });
     }
-}
 
-impl Asked {
-    fn answer_from(self, record: &Record) {
-        let (id, change) = (&self.request.id, &self.request.change);
-        self.reply.send(record.answer_to(id, &change.statement(id))).ok();
+    fn answer_from(&self, record: &Record, asked: Asked) {
+        asked.reply.send(self.keeper.answer_from(record, &asked.request)).ok();
     }
 }

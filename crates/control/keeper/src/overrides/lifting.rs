@@ -1,0 +1,75 @@
+//! Which overrides a lift ends. A lift may be held up for long, and must not end one that was given meanwhile.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use poletop_controller::Instant;
+use poletop_plan::directive::Subject;
+use poletop_plan::overrides::Override;
+
+use crate::{Keeper, Request};
+
+/// Far longer than a client goes on trying.
+const REMEMBERED_FOR: Duration = Duration::from_secs(600);
+
+/// When each recent override and lift was first sent, at the latest.
+#[derive(Default)]
+pub struct FirstSent(BTreeMap<Subject, Instant>);
+
+impl FirstSent {
+    pub fn note(&mut self, subject: Subject, at: Instant) {
+        self.0.entry(subject).and_modify(|known| *known = at.min(*known)).or_insert(at);
+    }
+
+    pub fn forget_old(&mut self, now: Instant) {
+        self.0.retain(|_, &mut at| now < at + REMEMBERED_FOR);
+    }
+}
+
+impl Keeper {
+    /// Call it before the request is submitted. Otherwise that counts as sent when it first came here.
+    pub fn note_first_sent(&mut self, request: &Request, at: Instant) {
+        if request.change.is_of_an_override() && !self.is_logged(&request.id) {
+            self.overrides.first_sent.note(request.subject(), at);
+        }
+    }
+
+    /// Several operators may each have given a stop. The warnings name those that are left.
+    pub(super) fn to_lift(
+        &self,
+        lift: &Request,
+        (name, force, ids): (&str, bool, &[String]),
+    ) -> Result<(Vec<Subject>, String), String> {
+        let sent = self.overrides.first_sent.0.get(&lift.subject()).copied().unwrap_or(self.now);
+        let is_meant = |subject: Subject| match ids {
+            [] => !self.was_given_after(subject, sent),
+            ids => ids.contains(&subject.to_string()),
+        };
+        let named = self.ahead().overrides.named(name);
+        let (ended, left): (Vec<_>, Vec<_>) =
+            named.partition(|&(subject, it)| is_meant(subject) && (force || it.owner == lift.operator));
+        if !ended.is_empty() {
+            let warning =
+                |(_, it): &(_, &Override)| format!("warning: {}'s {name} is still in force: {}\n", it.owner, it.reason);
+            return Ok((ended.iter().map(|&(subject, _)| subject).collect(), left.iter().map(warning).collect()));
+        }
+        Err(match (left.iter().find(|&&(subject, _)| is_meant(subject)), left.first()) {
+            (Some((_, Override { owner, reason, .. })), _) => format!(
+                "{name} is {owner}'s, for this reason: {reason}\nOnly they can lift it, or an administrator with --force"
+            ),
+            (_, Some((_, Override { owner, reason, .. }))) => {
+                format!("this lift was meant for an earlier {name} than {owner}'s, which stays in force: {reason}")
+            }
+            _ => format!("no override named {name} is in force. `poletop overrides` lists those that are"),
+        })
+    }
+
+    /// Of one that never came to this keeper, only the calendar can tell. A date in the future shows nothing.
+    fn was_given_after(&self, subject: Subject, then: Instant) -> bool {
+        let by_calendar = || {
+            let meanwhile = self.clock.wall.saturating_sub(self.now - then).as_secs() + 1..=self.clock.wall.as_secs();
+            meanwhile.contains(&self.ahead().overrides.in_force[&subject].since_unix_s)
+        };
+        self.overrides.first_sent.0.get(&subject).map_or_else(by_calendar, |&sent| sent > then)
+    }
+}

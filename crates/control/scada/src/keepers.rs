@@ -1,0 +1,76 @@
+//! What commands need of the cluster, and the saving of one change.
+
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use poletop_inspect::api::Relation;
+use poletop_operator::api::{FactRow, Overrides};
+use poletop_operator::{Change, Client, Outcome, printable};
+
+use crate::commands::Verdict;
+
+/// Tests of the protocols put a record in the cluster's place.
+pub trait Keepers: Send + Sync {
+    /// No keeper begins to save it after the deadline.
+    fn save(&self, change: Change, deadline: Instant) -> Outcome;
+    /// The same, under the id of an earlier attempt.
+    fn save_again(&self, _id: String, change: Change, deadline: Instant) -> Outcome {
+        self.save(change, deadline)
+    }
+    /// How the program in force declares a fact, and its rows as the leader has them. `None` if that cannot be learnt.
+    fn fact(&self, name: &str, deadline: Instant) -> Option<(Relation, Vec<FactRow>)>;
+    /// As any keeper has them. `None` if none answers.
+    fn overrides(&self, _deadline: Instant) -> Option<Overrides> {
+        None
+    }
+    /// Whose name the outstation's changes bear.
+    fn operator(&self) -> &str {
+        ""
+    }
+}
+
+impl Keepers for Client {
+    fn save(&self, change: Change, deadline: Instant) -> Outcome {
+        self.until(deadline).change(change)
+    }
+
+    fn save_again(&self, id: String, change: Change, deadline: Instant) -> Outcome {
+        self.until(deadline).change_as(id, change)
+    }
+
+    fn fact(&self, name: &str, deadline: Instant) -> Option<(Relation, Vec<FactRow>)> {
+        let client = self.until(deadline);
+        let (facts, declared) = (client.facts().ok()?, client.relations().ok()?);
+        let relation =
+            declared.relations.into_iter().find(|it| it.name == name && declared.revision >= facts.revision)?;
+        Some((relation, facts.facts.into_iter().filter(|fact| fact.relation == name).collect()))
+    }
+
+    fn overrides(&self, deadline: Instant) -> Option<Overrides> {
+        self.until(deadline).overrides().ok()
+    }
+
+    fn operator(&self) -> &str {
+        &self.identity().name
+    }
+}
+
+/// Logs what became of a master's change. Gives its revision, or the verdict if it was not saved.
+pub fn report(master: SocketAddr, change: &Change, outcome: &Outcome) -> Result<u64, Verdict> {
+    match outcome {
+        Outcome::Saved { revision, .. } => {
+            tracing::info!("{master}: {change}: saved as revision {revision}");
+            Ok(*revision)
+        }
+        Outcome::Refused { reason } => Err(refuse(master, change, reason)),
+        Outcome::Unknown { id, reason } => {
+            tracing::warn!("{master}: {change}: may yet take effect, as request {id}: {}", printable(reason));
+            Err(Verdict::Unknown)
+        }
+    }
+}
+
+pub fn refuse(master: SocketAddr, change: &Change, why: &str) -> Verdict {
+    tracing::warn!("{master}: {change}: refused: {}", printable(why));
+    Verdict::Refused
+}
