@@ -38,7 +38,8 @@ pub struct Cluster {
 
 impl Reach {
     pub fn profile(&self) -> anyhow::Result<Profile> {
-        let path = self.profile.clone().or_else(|| default_profile().filter(|path| path.exists()));
+        let path =
+            self.profile.clone().or_else(|| own_profile().or_else(|| runs_profile().filter(|path| path.exists())));
         let profile = Profile::load(&path.context(NO_CLUSTER)?)?;
         Ok(Profile { historian: self.historian.clone().or(profile.historian), ..profile })
     }
@@ -46,6 +47,26 @@ impl Reach {
     pub fn client(&self) -> anyhow::Result<Client> {
         Ok(Client::new(self.profile()?).with_patience(self.timeout))
     }
+}
+
+fn own_profile() -> Option<PathBuf> {
+    std::env::var_os("POLETOP_PROFILE").map(PathBuf::from).or_else(default_profile).filter(|path| path.exists())
+}
+
+fn runs_profile() -> Option<PathBuf> {
+    Some(default_profile()?.with_file_name("run.toml"))
+}
+
+/// Where a simulated grid's profile goes so that commands find it. They must not have a real grid to mistake it for.
+pub fn place_for_a_runs_profile() -> anyhow::Result<PathBuf> {
+    if let Some(own) = own_profile() {
+        anyhow::bail!(
+            "commands here go to the grid of the profile {}, and a simulation must not stand in for that. \
+             Give this run, and each command that is meant for it, --profile with the name of a new file",
+            own.display()
+        );
+    }
+    runs_profile().context("there is no home folder: give --profile a file")
 }
 
 impl Cluster {

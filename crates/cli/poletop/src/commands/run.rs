@@ -21,7 +21,7 @@ pub struct Run {
     /// Show each feeder as it goes, and keep and check nothing, so that it can run for any time
     #[arg(long, conflicts_with_all = ["report", "record", "plot", "of"])]
     live: bool,
-    /// Keep an administrator's profile here while it runs [default: where the operator's commands look]
+    /// Keep an administrator's profile here while it runs [default: where commands look if you have no profile of your own]
     #[arg(long, value_name = "FILE", requires = "live")]
     profile: Option<Option<PathBuf>>,
     /// Serve the web console, with buttons for the sun and for killing controllers, and print its login link
@@ -65,7 +65,10 @@ impl Run {
             scenario_file: self.scenario.path,
             work: self.work,
             disks: self.disks,
-            profile: self.profile.and_then(|path| path.or_else(poletop_operator::default_profile)),
+            profile: self
+                .profile
+                .map(|path| path.map_or_else(crate::cluster::place_for_a_runs_profile, Ok))
+                .transpose()?,
             live: self.live,
             console: self.console.then_some(poletop_console::Options { port: 0, open: self.open }),
             relay: !self.no_relay,

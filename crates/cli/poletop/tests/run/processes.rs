@@ -88,6 +88,16 @@ fn a_chosen_controller_is_started_with_another_command() {
 }
 
 #[test]
+fn a_live_run_does_not_stand_in_for_the_operators_own_grid() {
+    let trial = Trial::village("curtail.rules", "seconds = 3");
+    fs::create_dir(trial.path("poletop")).unwrap();
+    fs::write(trial.path("poletop/profile.toml"), "the operator's own").unwrap();
+    let mut run = trial.command(&["run", "scenario.toml", "--live", "--profile"]);
+    let refused = run.env("XDG_CONFIG_HOME", trial.path("")).env_remove("POLETOP_PROFILE").output().unwrap();
+    assert!(!refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("must not stand in"));
+}
+
+#[test]
 fn a_live_run_serves_the_operators_commands_and_ctrl_c_leaves_nothing() {
     let trial = Trial::village("curtail.rules", PAUSED_FOR_GOOD);
     fs::write(trial.path("profile.toml"), "the operator's own").unwrap();
