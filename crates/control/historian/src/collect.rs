@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use jiff::civil::Date;
 use poletop_inspect::api::{Periods, PeriodsQuery};
+use poletop_operator::Role;
 use poletop_protocol::history::{PERIODS_KEPT, Page, Period, USUAL_PERIOD};
 use poletop_protocol::message::encode;
 use rayon::prelude::*;
@@ -33,6 +34,8 @@ const SETTLING_MS: i64 = 1_500;
 const RETRY: Duration = Duration::from_secs(5);
 /// No gateway keeps a period for longer.
 pub const LONGEST_DELAY: Duration = USUAL_PERIOD.saturating_mul(PERIODS_KEPT as u32 + 1);
+/// In periods. It leaves some rounds in which to fetch one before its gateway forgets it.
+const MOST_LEFT_WAITING: i64 = PERIODS_KEPT as i64 - 10;
 /// Rounds in a row, before it is an alarm.
 const MOST_MISSED: u32 = 5;
 /// The totals are brought up to date, and old files removed, once in so many rounds.
@@ -124,8 +127,11 @@ fn collect(
         *enrolled = Some((today, program.revision));
     }
     let ask = |query: &PeriodsQuery| {
-        let periods = client.periods(query)?;
+        let mut periods = client.periods(query)?;
         lock(&shared.seen).uncollected.note(query, &periods);
+        if status.role != Role::Leader {
+            periods.pages.retain(|gateway, page| !awaits_a_later_model(&newest, query, gateway, page));
+        }
         Ok(periods)
     };
     let from = cursors.clone();
@@ -136,6 +142,22 @@ fn collect(
         Ok(())
     };
     fetch(&newest, &from, (began_ms, options.period_s), ask, |time| shared.rest(time), keep)
+}
+
+fn decode(page: &str) -> Option<Page> {
+    postcard::from_bytes(&hex::decode(page).ok()?).ok()
+}
+
+/// Whether a page has devices that a later deploy than this may have given its gateway. Their minutes would be dropped, so the
+/// page is left there until a leader gives that deploy, or the gateway is soon to forget it.
+pub fn awaits_a_later_model(deployed: &Deployed, query: &PeriodsQuery, gateway: &str, page: &str) -> bool {
+    let (Some(page), period_ms) = (decode(page), i64::from(query.period_s) * 1_000) else { return false };
+    let periods = Vec::from_iter(page.periods.iter().filter_map(|bytes| Period::decode(bytes)));
+    let Some((time, _)) = periods.first().map(|first| place(&page, first, period_ms)) else { return false };
+    let mut devices = page.inputs.iter().map(|it| &it.device).chain(page.outputs.iter().map(|it| &it.0));
+    query.unix_ms - time.0 < period_ms * MOST_LEFT_WAITING
+        && periods.iter().any(|it| !(1..=deployed.revision).contains(&it.revision.0))
+        && devices.any(|it| !deployed.stands_for(gateway, (&it.table, &it.id), time))
 }
 
 /// Asks again, after a rest, for as long as any gateway has more. Only periods that were over by `began_ms` are taken,
@@ -199,8 +221,7 @@ impl Answer {
         let period_ms = i64::from(query.period_s) * 1_000;
         let mut answer = Answer { periods: Vec::new(), unfinished: Vec::new(), whole_before: Time(i64::MAX), rest_ms };
         for (name, text) in pages {
-            let page = hex::decode(text).ok().and_then(|bytes| postcard::from_bytes::<Page>(&bytes).ok());
-            let Some(mut page) = page else { continue };
+            let Some(mut page) = decode(&text) else { continue };
             if page.is_under_way() {
                 answer.unfinished.extend(query.after.get(&name).map(|&cursor| (name, cursor)));
                 continue;

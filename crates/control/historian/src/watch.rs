@@ -1,17 +1,16 @@
 //! Looks at the live cluster every few seconds, and brings the alarms and the metrics up to date.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use poletop_inspect::api::Devices;
+use poletop_inspect::api::Rows;
 use poletop_language::Role;
 use poletop_operator::{Client, Status};
 
 use crate::alarms::{Book, Findings, Unread};
-use crate::deployed::Deployed;
 use crate::feeders::{self, Figures};
 use crate::{Shared, lock, now_ms};
 
@@ -24,7 +23,7 @@ const MEANWHILE_EVERY: Duration = Duration::from_secs(2);
 
 pub fn run(shared: &Shared) {
     let client = shared.client.another().with_patience(PATIENCE);
-    let (mut log_error, mut was_early) = (None, false);
+    let (mut log_error, mut pace) = (None, Pace::default());
     let (mut roles, mut changed) = (None, Instant::now());
     let mut unread: Unread = shared.store.recall(Unread::FILE);
     loop {
@@ -32,6 +31,7 @@ pub fn run(shared: &Shared) {
         let (asked_ms, status) = (now_ms(), client.status());
         status.iter().for_each(|status| shared.revoked.learn(&shared.store, status));
         findings.of_keepers(status.as_ref().map_err(ToString::to_string));
+        mind(&shared.book, status.as_ref().map_err(ToString::to_string));
         let shown = status.as_ref().ok().map(|status| Vec::from_iter(status.keepers.iter().map(|it| it.role)));
         if shown != roles {
             (roles, changed) = (shown, Instant::now());
@@ -70,15 +70,47 @@ pub fn run(shared: &Shared) {
 
         let mut book = lock(&shared.book);
         log_error = book.review(now, &findings).err();
-        // Something new is looked at again as soon as it could be an alarm. That at most doubles the looks.
-        let early = book.next_due_ms(now).map(|due| Duration::from_millis((due - now) as u64));
-        let early = early.filter(|&early| !was_early && early < shared.options.look_every);
+        let rest = pace.rest(now, shared.options.look_every, book.due_times_ms());
         drop(book);
-        was_early = early.is_some();
-        if !shared.rest(early.unwrap_or(shared.options.look_every)) {
+        if !shared.rest(rest) {
             return;
         }
     }
+}
+
+/// When to look. Between two regular looks there is one for each time at which something that the first had seen could become
+/// an alarm. What those early looks find waits for the next regular one, so they cannot multiply.
+#[derive(Default)]
+struct Pace {
+    /// When the next regular look is due. `None` while it is the one that is under way.
+    regular_ms: Option<i64>,
+    early_ms: BTreeSet<i64>,
+}
+
+impl Pace {
+    fn rest(&mut self, now_ms: i64, every: Duration, due_ms: BTreeSet<i64>) -> Duration {
+        match self.regular_ms {
+            None => self.early_ms = due_ms,
+            Some(_) => self.early_ms.retain(|&it| it > now_ms && due_ms.contains(&it)),
+        }
+        let regular_ms = self.regular_ms.unwrap_or(i64::MAX).min(now_ms + every.as_millis() as i64);
+        let early_ms = self.early_ms.first().copied().filter(|&it| it < regular_ms);
+        self.regular_ms = early_ms.map(|_| regular_ms);
+        Duration::from_millis((early_ms.unwrap_or(regular_ms) - now_ms).max(0) as u64)
+    }
+}
+
+/// Raises the alarm if this shows that the keepers cannot save, and says so. It leaves all other conditions as they are.
+fn mind(book: &Mutex<Book>, status: Result<&Status, String>) -> bool {
+    let is_news = !status.as_ref().is_ok_and(|status| status.leader.is_some());
+    if is_news {
+        let mut findings = Findings::default();
+        findings.of_keepers(status);
+        findings.cannot_see(&[]);
+        // The review that follows the look reports any error of the log.
+        lock(book).review(now_ms(), &findings).ok();
+    }
+    is_news
 }
 
 /// A look that needs a new revision can take a minute on a large grid, or wait as long for keepers that have just gone. The
@@ -95,20 +127,13 @@ fn minding_the_keepers<T: Send>(
             look()
         });
         while is_done.recv_timeout(MEANWHILE_EVERY) == Err(RecvTimeoutError::Timeout) {
-            let (status, mut findings) = (ask(), Findings::default());
-            if !status.as_ref().is_ok_and(|status| status.leader.is_some()) {
-                findings.of_keepers(status.as_ref().map_err(String::clone));
-                findings.cannot_see(&[]);
-                // The review that follows the look reports any error of the log.
-                lock(book).review(now_ms(), &findings).ok();
-                has_news = true;
-            }
+            has_news |= mind(book, ask().as_ref().map_err(String::clone));
         }
         (look.join().expect("a look does not panic"), has_news)
     })
 }
 
-/// The questions are asked together, so that the keeper answers them all from one survey of the gateways.
+/// The questions are asked together, so that the keeper can answer them from one survey of the gateways.
 fn look(
     shared: &Shared,
     client: &Client,
@@ -130,9 +155,10 @@ fn look(
         if sites.sites.iter().filter(|site| site.home_answers).count() + sites.omitted.values().sum::<usize>() <= 1 {
             bail!("{why}");
         }
-        findings.cannot_see_the_grid();
+        findings.may_be_outdated();
     }
-    note_unread(shared, unread, &deployed, &devices);
+    let answered = Vec::from_iter(views.iter().filter_map(|(_, rows)| rows.as_ref().ok()));
+    note_unread(shared, unread, as_all_had_them(feeders::readings(&deployed, &devices), &answered));
     findings.of_sites(&deployed, &sites, &status.revoked);
     let silent = deployed.gateways_not_heard(&sites.sites);
     let uncollected = lock(&shared.seen).uncollected.among(&deployed, |gateway| silent.contains(gateway));
@@ -154,10 +180,24 @@ fn look(
     Ok(feeders)
 }
 
+/// An input, a device, and whether its reading was had.
+type Reading<'a> = (&'a str, &'a str, bool);
+
+/// The answers of one look may be from several surveys, and a reading may have come or gone between them.
+fn as_all_had_them<'a>(
+    readings: impl IntoIterator<Item = Reading<'a>>,
+    views: &[&Rows],
+) -> impl Iterator<Item = Reading<'a>> {
+    readings.into_iter().map(move |(input, device, is_read)| {
+        let lacks_it = |view: &&Rows| view.unread.get(input).is_some_and(|devices| devices.contains(device));
+        (input, device, is_read && !views.iter().any(lacks_it))
+    })
+}
+
 /// A full disk must not stop the alarms. An older file makes a loss seem newer after a restart, which clears none.
-fn note_unread(shared: &Shared, unread: &mut Unread, deployed: &Deployed, devices: &Devices) {
+fn note_unread<'a>(shared: &Shared, unread: &mut Unread, readings: impl Iterator<Item = Reading<'a>>) {
     let now_ms = lock(&shared.book).after_every_active_alarm(now_ms());
-    let next = unread.then(now_ms, feeders::readings(deployed, devices));
+    let next = unread.then(now_ms, readings);
     if next != *unread {
         shared.store.remember(Unread::FILE, &next).ok();
         *unread = next;
@@ -167,6 +207,37 @@ fn note_unread(shared: &Shared, unread: &mut Unread, deployed: &Deployed, device
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::api::Priority;
+
+    #[test]
+    fn news_of_the_keepers_in_the_middle_of_a_look_does_not_begin_another_conditions_wait_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let (book, mut low) = (Mutex::new(Book::open(&folder.path().join("log")).unwrap()), Findings::default());
+        low.add(&["voltage", "f1", "low"], Priority::High, None, 2_000, String::new());
+        lock(&book).review(now_ms() - 60_000, &low).unwrap();
+        mind(&book, Err("paused".to_owned()));
+        assert_eq!(lock(&book).alarms().len(), 1, "the keepers' own alarm waits for no second look");
+        lock(&book).review(now_ms(), &low).unwrap();
+        assert!(lock(&book).alarms().iter().any(|alarm| alarm.condition.key[0] == "voltage"));
+    }
+
+    #[test]
+    fn a_condition_is_looked_at_when_it_is_due_even_if_a_regular_look_comes_first() {
+        let (mut pace, mut now_ms) = (Pace::default(), 0);
+        let looks = [(); 5].map(|()| {
+            let due_ms = [2_000, 20_000].into_iter().filter(|&due| due > now_ms).collect();
+            now_ms += pace.rest(now_ms, Duration::from_secs(15), due_ms).as_millis() as i64;
+            now_ms / 1_000
+        });
+        assert_eq!(looks, [2, 15, 20, 30, 45]);
+    }
+
+    #[test]
+    fn a_reading_that_an_alarms_view_lacked_is_lost_though_the_devices_answer_had_it() {
+        let view = Rows { unread: [("power".into(), ["i1".into()].into())].into(), ..Rows::default() };
+        let had = Vec::from_iter(as_all_had_them([("power", "i1", true), ("power", "i2", true)], &[&view]));
+        assert_eq!(had, [("power", "i1", false), ("power", "i2", true)]);
+    }
 
     #[test]
     fn keepers_that_go_while_a_look_hangs_are_an_alarm_before_it_ends() {

@@ -51,6 +51,19 @@ impl Live {
         Readings { inputs: self.readings.iter().map(|(&input, readings)| (name(input), by_device(readings))).collect() }
     }
 
+    /// By input, those of these devices that it has no reading of.
+    pub fn unread(&self, program: &Program, devices: &[Device]) -> BTreeMap<String, BTreeSet<String>> {
+        let read = self.readings.iter().flat_map(|(&input, all)| all.iter().map(move |it| (input, &it.device)));
+        let (read, mut unread) = (BTreeSet::from_iter(read), BTreeMap::<_, BTreeSet<_>>::new());
+        for device in devices.iter().filter(|it| !read.contains(&(it.relation, it.id))) {
+            let input = &program.relations[device.relation];
+            if input.kind.is_input() {
+                unread.entry(input.name.clone()).or_default().insert(device.id.to_string());
+            }
+        }
+        unread
+    }
+
     pub fn freshness(&self, picture: &Picture) -> Freshness {
         Freshness {
             oldest_ms: self.readings.values().flatten().map(|reading| reading.age_ms).max(),

@@ -1,8 +1,10 @@
 //! The rows of any relation, and of the grid model's files.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
 use poletop_keeper::Snapshot;
-use poletop_language::Kind;
+use poletop_language::{Kind, Role};
 
 use crate::api::{Freshness, GridModel, ModelQuery, Relations, Rows};
 use crate::doubts::{devices_behind, doubtful_readings, doubtful_setpoints, kind_to_show, lacking};
@@ -77,6 +79,7 @@ impl Inspector {
         let (revision, freshness) = (world.revision.0, live.freshness(&picture));
         // An output's setpoints are its gateways' word, and need no run.
         let unknown = prepared.why_unknown(id).filter(|_| !relation.has_setpoints());
-        Ok(Rows { not_current: None, revision, table, doubtful, unknown, bad_keys: key.bad, freshness })
+        let unread = if relation.role == Role::Alarm { live.unread(program, &devices) } else { BTreeMap::new() };
+        Ok(Rows { not_current: None, revision, table, doubtful, unknown, bad_keys: key.bad, unread, freshness })
     }
 }

@@ -115,7 +115,10 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
         gateway_builds: add_up(reported.chain(left_out.map(|it| (&*it.gateways, site.gateway_count())))),
         name: world.name(index),
         state,
-        home_answers: at_home.is_some(),
+        home_answers: match world.is_hub(index) {
+            true => state != SiteState::Unreachable,
+            false => picture.surveys_by(namesake).is_some(),
+        },
         hosts: world.names(&site.label.hosts),
         holder: holder.as_ref().and_then(|holder| world.name_of(holder.controller)),
         epoch: None,

@@ -163,6 +163,11 @@ impl Inspector {
     /// Asks whoever should be asked by now, and says if there is nothing more to wait for.
     fn settle(&self, site: &Site, picture: &mut Picture) -> bool {
         let Some(&first) = site.label.hosts.first() else { return true };
+        // A controller that is no site's first host would otherwise die unseen. Only `wait_for_all` waits for this.
+        let own = site.label.site.home();
+        if picture.round.as_ref().is_some_and(|round| round.census.is_none()) && site.label.hosts.contains(&own) {
+            self.include(own, picture);
+        }
         let first = self.include(first, picture);
         if first.is_awaited() && first.asked.elapsed() < HOME_FIRST {
             return false;
@@ -333,7 +338,7 @@ impl Picture<'_> {
         self.sites.iter().copied().filter(|&site| self.world.sites[site].has_work() && !self.is_heard(site))
     }
 
-    /// Waits for the homes that a standby has answered for.
+    /// Waits for the controllers that another has answered for.
     pub fn wait_for_all(&self, inspector: &Inspector) {
         inspector.post.wait(self.world, || !self.inquiries.values().any(|inquiry| inquiry.is_awaited()));
     }

@@ -44,10 +44,15 @@ pub fn summary(answer: &api::Sites) -> String {
     let failsafes = failsafes(&answer.sites);
     let silent: Vec<String> = answer.sites.iter().flat_map(|site| site.silent_gateways.clone()).collect();
     let silent = (!silent.is_empty()).then(|| format!("; silent gateways: {} ({})", silent.len(), some_of(&silent)));
+    let unnamed = answer.sites.iter().filter(|site| !site.home_answers && is_well(site.state));
+    let unnamed = Vec::from_iter(unnamed.map(|site| site.name.clone()));
+    let standbys =
+        (!unnamed.is_empty()).then(|| format!("; silent standbys: {} ({})", unnamed.len(), some_of(&unnamed)));
     let states = by_state.iter().map(part).collect::<Vec<_>>().join(", ");
     let warning = super::watch::warning(&answer.not_current).map(|warning| format!(". {warning}"));
     format!(
-        "{states}{}; setpoints at fail-safe: {failsafes}{}",
+        "{states}{}{}; setpoints at fail-safe: {failsafes}{}",
+        standbys.unwrap_or_default(),
         silent.unwrap_or_default(),
         warning.unwrap_or_default()
     )

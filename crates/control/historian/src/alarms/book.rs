@@ -70,8 +70,9 @@ impl Book {
                 (!is_present && !alarm.is_unseen).then(|| event(Happening::Cleared, alarm.id, &alarm.condition)),
             );
         }
-        // If the calendar has been put back, the wait begins again.
-        self.pending.retain(|key, (since, _)| present.contains_key(key) && *since <= now_ms);
+        // A wait begins again only if the condition is seen to be gone, or the calendar has been put back.
+        self.pending
+            .retain(|key, (since, _)| (present.contains_key(key) || findings.has_missed(key)) && *since <= now_ms);
         for (&key, (condition, lasting_ms)) in &present {
             let listed = self.alarms.listed.get_mut(key);
             let id = listed.as_ref().map(|alarm| alarm.id);
@@ -102,9 +103,9 @@ impl Book {
         active.map(|alarm| alarm.active_since_ms.saturating_add(1)).fold(now_ms, i64::max)
     }
 
-    /// When a condition that was first seen at the last look will have lasted long enough.
-    pub fn next_due_ms(&self, first_seen_ms: i64) -> Option<i64> {
-        self.pending.values().filter(|(since, _)| *since == first_seen_ms).map(|&(_, due)| due).min()
+    /// When each condition that is not yet an alarm will have lasted long enough.
+    pub fn due_times_ms(&self) -> BTreeSet<i64> {
+        self.pending.values().map(|&(_, due)| due).collect()
     }
 
     /// It counts only once it is synced. Repeating it does no harm. If another was first, a note is logged all the same, even

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use poletop_inspect::Prepared;
-use poletop_inspect::api::{Cell, Doubts, Rows, Sites};
+use poletop_inspect::api::{Cell, Doubts, Rows, Site, Sites};
 use poletop_language::{RelationId, Type};
 use poletop_operator::{Role, Status};
 use rayon::prelude::*;
@@ -22,12 +22,26 @@ const BRIEFLY_MS: i64 = 2_000;
 const SETTLING_MS: i64 = 20_000;
 /// So many gateways that nobody can ask have an alarm each. More share one, since a blackout hides thousands.
 const MOST_UNASKED: usize = 20;
+/// How the keys of the alarms about the grid begin.
+const OF_THE_GRID: [&[&str]; 9] = [
+    &["controller"],
+    &["gateway"],
+    &["gateways"],
+    &["failsafe"],
+    &["ignoring"],
+    &["voltage"],
+    &["program"],
+    &["historian", "fetch"],
+    &["historian", "rules"],
+];
 
 #[derive(Default)]
 pub struct Findings {
     /// Each with how long it must last before it is an alarm.
     pub present: Vec<(Condition, i64)>,
     unknown: Vec<Unknown>,
+    /// The grid was seen, but by a keeper that may be behind. That clears no alarm.
+    is_outdated: bool,
     /// How the alarms begin of each keeper that the leader does not hear.
     unheard_keepers: Vec<String>,
 }
@@ -38,6 +52,12 @@ struct Unknown {
     start: Vec<Option<String>>,
     /// One that was raised later than this has never rested on what cannot be seen.
     since_ms: i64,
+}
+
+impl Unknown {
+    fn covers(&self, key: &[String]) -> bool {
+        self.start.iter().zip(key).all(|(it, cell)| it.as_ref().is_none_or(|it| it == cell))
+    }
 }
 
 impl Findings {
@@ -54,11 +74,11 @@ impl Findings {
     }
 
     pub fn cannot_see_the_grid(&mut self) {
-        for kind in ["controller", "gateway", "gateways", "failsafe", "ignoring", "voltage", "program"] {
-            self.cannot_see(&[kind]);
-        }
-        self.cannot_see(&["historian", "fetch"]);
-        self.cannot_see(&["historian", "rules"]);
+        OF_THE_GRID.iter().for_each(|start| self.cannot_see(start));
+    }
+
+    pub fn may_be_outdated(&mut self) {
+        self.is_outdated = true;
     }
 
     fn cannot_see_since(&mut self, since_ms: i64, key: &[&str]) {
@@ -67,7 +87,9 @@ impl Findings {
 
     pub fn is_unknown(&self, alarm: &Alarm) -> bool {
         let is_unheard = |text: &String| self.unheard_keepers.iter().any(|start| text.starts_with(start));
+        let is_of = |start: &&[&str]| alarm.condition.key.iter().take(start.len()).eq(start.iter());
         self.unknown_of(alarm).next().is_some()
+            || self.is_outdated && OF_THE_GRID.iter().any(is_of)
             || matches!(&alarm.condition.key[..], [kind, text] if kind == "keeper" && is_unheard(text))
     }
 
@@ -76,11 +98,13 @@ impl Findings {
         self.unknown_of(alarm).any(|unknown| unknown.since_ms < i64::MAX)
     }
 
+    /// Whether this look could not have seen the condition.
+    pub fn has_missed(&self, key: &[String]) -> bool {
+        self.unknown.iter().any(|it| it.since_ms == i64::MAX && it.covers(key))
+    }
+
     fn unknown_of(&self, alarm: &Alarm) -> impl Iterator<Item = &Unknown> {
-        self.unknown.iter().filter(|Unknown { start, since_ms }| {
-            let mut cells = start.iter().zip(&alarm.condition.key);
-            *since_ms > alarm.active_since_ms && cells.all(|(it, cell)| it.as_ref().is_none_or(|it| it == cell))
-        })
+        self.unknown.iter().filter(|it| it.since_ms > alarm.active_since_ms && it.covers(&alarm.condition.key))
     }
 
     /// The historian's own trouble, which an operator must know of since the other alarms rest on it.
@@ -100,8 +124,9 @@ impl Findings {
     }
 
     pub fn of_keepers(&mut self, status: Result<&Status, String>) {
+        // The search for a leader has lasted as long as an election already.
         let mut cannot_save =
-            |why| self.add(&["keepers"], Priority::High, None, BRIEFLY_MS, format!("The keepers cannot save: {why}"));
+            |why| self.add(&["keepers"], Priority::High, None, 0, format!("The keepers cannot save: {why}"));
         let status = match status {
             Ok(status) => status,
             Err(why) => {
@@ -116,7 +141,7 @@ impl Findings {
         }
         // With no leader, the keeper that answers may have an old disk or an empty one, and lack what an alarm is about.
         if status.leader.is_none() || status.program.is_none() {
-            self.cannot_see_the_grid();
+            self.may_be_outdated();
         }
         for keeper in status.keepers.iter().filter(|keeper| keeper.role == Some(Role::DiskFailed)) {
             self.add(
@@ -146,11 +171,7 @@ impl Findings {
         for site in &sites.sites {
             let name = &site.name;
             if !site.home_answers && !revoked.contains(name) {
-                let (priority, outcome) = match &site.holder {
-                    Some(holder) => (Priority::Low, format!("{holder} has taken over its site")),
-                    None if site.gateways == 0 => (Priority::Low, "its site has no devices".to_owned()),
-                    None => (Priority::High, "no standby is known to serve its site".to_owned()),
-                };
+                let (priority, outcome) = without_its_controller(site, sites);
                 self.add(
                     &["controller", name],
                     priority,
@@ -273,6 +294,19 @@ impl Findings {
             self.present
                 .push((Condition { key, priority: Priority::High, message, feeder: feeder.map(str::to_owned) }, 0));
         }
+    }
+}
+
+/// What has become of the worst off of the sites that ran on this site's controller. Its own may not be among those.
+fn without_its_controller(own: &Site, all: &Sites) -> (Priority, String) {
+    let its = all.sites.iter().filter(|it| it.hosts.first() == Some(&own.name) && it.gateways > 0);
+    let site = its.min_by_key(|it| (it.holder.is_some(), it.name != own.name)).unwrap_or(own);
+    let which = if site.name == own.name { "its site".to_owned() } else { format!("the site {}", site.name) };
+    match &site.holder {
+        Some(holder) if site.hosts.first() == Some(holder) => (Priority::Low, format!("{holder} still serves {which}")),
+        Some(holder) => (Priority::Low, format!("{holder} has taken over {which}")),
+        None if site.gateways == 0 => (Priority::Low, format!("{which} has no devices")),
+        None => (Priority::High, format!("no standby is known to serve {which}")),
     }
 }
 

@@ -11,6 +11,9 @@ use anyhow::{Context, Result};
 use crate::api::{Event, NumberedEvent};
 use crate::store::checked;
 
+/// Kept free beyond the log's end, so that a full disk loses no alarm. It is for about 8,000 events.
+const RESERVE_BYTES: u64 = 2 << 20;
+
 pub struct Log {
     file: File,
     /// How much of the file is whole lines.
@@ -34,7 +37,19 @@ impl Log {
             log.length += std::mem::take(&mut line).len() as u64;
             log.ends.push(log.length);
         }
+        log.cut_off_the_rest()?;
+        log.reserve();
         Ok(log)
+    }
+
+    /// Whatever a failed write left behind. To cut a file frees its reserve, even at the length that it has.
+    fn cut_off_the_rest(&self) -> std::io::Result<()> {
+        if self.file.metadata()?.len() == self.length { Ok(()) } else { self.file.set_len(self.length) }
+    }
+
+    /// On a full disk this fails, and what was reserved before stays.
+    fn reserve(&self) {
+        rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::KEEP_SIZE, self.length, RESERVE_BYTES).ok();
     }
 
     /// The number that the next event will have.
@@ -59,13 +74,13 @@ impl Log {
         })
     }
 
-    /// Whatever a failed write left behind is cut off first.
     pub fn sync(&mut self) -> Result<()> {
         if !self.unwritten.is_empty() {
-            let written = self.file.set_len(self.length).and_then(|()| self.file.write_all(&self.unwritten));
+            let written = self.cut_off_the_rest().and_then(|()| self.file.write_all(&self.unwritten));
             written.and_then(|()| self.file.sync_data()).context("cannot write the event log")?;
             self.length += std::mem::take(&mut self.unwritten).len() as u64;
         }
+        self.reserve();
         Ok(())
     }
 

@@ -204,3 +204,38 @@ fn a_followers_alarm_is_not_cleared_while_the_leader_does_not_hear_it() {
     assert!(is_active_after(Some("follower"), &["keeper b: it cannot compile"]) && is_active_after(None, &[]));
     assert!(!is_active_after(Some("follower"), &[]));
 }
+
+#[test]
+fn a_dead_controllers_alarm_tells_of_the_site_that_ran_on_it() {
+    let (mut findings, mut sites) = (Findings::default(), one_site("p1", "unreachable"));
+    sites.sites.extend(one_site("s1a", "unreachable").sites);
+    (sites.sites[0].hosts, sites.sites[0].gateways, sites.sites[1].home_answers) = (vec!["s1a".into()], 66, false);
+    findings.of_sites(&village(), &sites, &[]);
+    let told = Vec::from_iter(findings.present.iter().map(|(it, _)| (it.priority, &*it.message)));
+    assert_eq!(
+        told,
+        [(Priority::High, "Controller s1a does not answer, and no standby is known to serve the site p1.")]
+    );
+}
+
+#[test]
+fn the_event_log_holds_room_for_the_alarms_of_a_full_disk() {
+    let folder = TempDir::new().unwrap();
+    let path = folder.path().join("log");
+    let mut book = Book::open(&path).unwrap();
+    [0, 2_000].into_iter().for_each(|now_ms| book.review(now_ms, &found(&["p1"], Priority::High)).unwrap());
+    let file = fs::metadata(&path).unwrap();
+    assert!((1..1_000).contains(&file.len()) && std::os::unix::fs::MetadataExt::blocks(&file) * 512 > 1 << 20);
+}
+
+#[test]
+fn minutes_of_a_device_that_only_a_later_deploy_has_are_left_at_their_gateway_while_it_keeps_them() {
+    let waits = |gateway, known_revision, minutes| {
+        let (mut deployed, (after, former)) = (village(), Default::default());
+        deployed.revision = known_revision;
+        let query = PeriodsQuery { unix_ms: NOON + minutes * MINUTE, period_s: 60, after, former };
+        crate::collect::awaits_a_later_model(&deployed, &query, gateway, &hex::encode(encode(&page(1, false))))
+    };
+    assert!(waits("bus/f1b2", 0, 2));
+    assert_eq!([waits("bus/f1b1", 0, 2), waits("bus/f1b2", 1, 2), waits("bus/f1b2", 0, 65)], [false; 3]);
+}

@@ -1,6 +1,6 @@
 //! The grid as one database.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -76,6 +76,9 @@ pub struct Rows {
     /// Of several keys, those that no row could ever have, each with the reason. One such key alone is an error.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bad_keys: Vec<BadKey>,
+    /// Only for an `alarm` view: by input, the devices whose readings it was worked out without, optional or not.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unread: BTreeMap<String, BTreeSet<String>>,
     pub freshness: Freshness,
 }
 

@@ -38,6 +38,7 @@ pub struct Site {
     /// Also that of its home controller.
     pub name: String,
     pub state: SiteState,
+    /// Whether the controller of this name answers, though the site may run first on another. For a hub, whether a host does.
     pub home_answers: bool,
     /// What its own controller runs, if that answers.
     #[serde(default)]

@@ -148,6 +148,24 @@ fn a_gateway_that_only_a_standby_hears_is_not_silent() {
 }
 
 #[test]
+fn a_controller_is_silent_by_its_own_silence_though_its_site_runs_first_on_another() {
+    for (dead, answers) in [(1, false), (0, true)] {
+        let village = Village::start_with(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"), |slice| {
+            if slice.name() == "p2" {
+                slice.label.hosts.swap(0, 1);
+            }
+        });
+        let hosts = village.site("p2", |it| it.home_answers && it.build.is_some()).hosts;
+        village.cut_off(&hosts[dead..=dead]);
+        let troubled = || village.inspector.sites(&village.snapshot, true).unwrap().sites;
+        until(troubled, |sites| {
+            let is_silent = |name: &str| sites.iter().any(|it| it.name == name && !it.home_answers);
+            is_silent(&hosts[dead]) && is_silent("p2") != answers
+        });
+    }
+}
+
+#[test]
 fn the_gateway_of_an_unmetered_bus_is_no_trouble() {
     let village = Village::start(&format!("{LIMIT} {OPTIONAL} {FEEDER_SUM}"));
     village.cut_off(&["bus/f1b0"]);
@@ -415,6 +433,19 @@ fn optional_readings_are_in_doubt_while_their_gateway_lives_and_answers_no_quest
     until(doubtful, |&rows| rows == 1);
     village.cut_off(&["bus/f1b5"]);
     until(doubtful, |&rows| rows == 0);
+}
+
+#[test]
+fn a_gateway_is_not_taken_for_dead_until_a_standby_would_have_shown_it_and_an_alarms_view_then_names_it() {
+    let alarm = "alarm live(bus, pu: number) at bus. live(B, V) if voltage(B, V).";
+    let village = Village::start(&format!("{LIMIT} {OPTIONAL} {FEEDER_SUM} {alarm}"));
+    let look = || village.inspector.rows(&village.snapshot, "live", Some("f1b5")).unwrap();
+    until(look, |it| it.table.rows.len() == 1 && it.unread.is_empty());
+    let cut = village.network().now;
+    village.cut_off(&["bus/f1b5"]);
+    let gone = until(look, |it| it.table.rows.is_empty() && it.doubtful.is_empty());
+    assert!(village.network().now - cut > Duration::from_secs(4));
+    assert!(gone.unread["voltage"].contains("f1b5"));
 }
 
 #[test]
