@@ -7,6 +7,7 @@ mod peer;
 mod renewing;
 #[cfg(test)]
 mod tests;
+mod urgent;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use poletop_plan::{KeyId, NodeId, Revocations, Signatures};
 use renewing::Renewal;
 pub use renewing::ask_for_lifts;
 use serde::{Deserialize, Serialize};
+use urgent::Urgent;
 
 use crate::link::Links;
 use crate::{Instant, Message};
@@ -74,8 +76,6 @@ pub struct Held {
 #[derive(Clone, Debug)]
 pub struct Directives {
     held: BTreeMap<DirectiveId, Held>,
-    /// Those of `held` that are stops.
-    stops: BTreeSet<DirectiveId>,
     /// The lifts whose seals no longer count.
     void: BTreeMap<DirectiveId, Held>,
     renewal: Renewal,
@@ -84,6 +84,7 @@ pub struct Directives {
     lifts: VecDeque<DirectiveId>,
     most_lifts: usize,
     peers: BTreeMap<NodeId, Peer>,
+    urgent: Urgent,
     due: Instant,
 }
 
@@ -114,16 +115,16 @@ fn acknowledge(to: NodeId, id: DirectiveId, links: &mut Links) {
 impl Directives {
     pub fn new(most_lifts: usize) -> Directives {
         let (held, lifts, peers) = (BTreeMap::new(), VecDeque::new(), BTreeMap::new());
-        let (void, asked_for, stops) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
+        let (void, asked_for) = (BTreeMap::new(), BTreeSet::new());
         Directives {
             held,
-            stops,
             void,
             renewal: Renewal::IDLE,
             asked_for,
             lifts,
             most_lifts,
             peers,
+            urgent: Urgent::default(),
             due: Instant::NEVER,
         }
     }
@@ -177,7 +178,10 @@ impl Directives {
     pub fn add(&mut self, held: Held, from: Option<NodeId>, now: Instant) {
         let id = held.sealed.directive.id();
         if !self.knows(id) {
-            self.stops.extend(held.sealed.directive.is_a_stop().then_some(id));
+            let directive = &held.sealed.directive;
+            if id.is_a_lift() || directive.is_a_stop() || self.pieces_of(id.subject).next().is_none() {
+                self.urgent.note(id, directive);
+            }
             self.held.insert(id, held);
             if id.is_a_lift() {
                 self.lift(id, now);
@@ -189,7 +193,7 @@ impl Directives {
     }
 
     fn lift(&mut self, lift: DirectiveId, now: Instant) {
-        self.held.extract_if(lift.subject.pieces(), |_, _| true).for_each(|(id, _)| _ = self.stops.remove(&id));
+        self.held.extract_if(lift.subject.pieces(), |_, _| true).for_each(drop);
         for peer in self.peers.values_mut() {
             peer.replace_pieces_with(lift, now);
             self.due = self.due.min(peer.due);
@@ -204,7 +208,6 @@ impl Directives {
 
     fn forget(&mut self, id: DirectiveId) {
         self.held.remove(&id);
-        self.stops.remove(&id);
         self.void.remove(&id);
         self.lifts.retain(|&lift| lift != id);
         self.peers.values_mut().for_each(|peer| peer.forget(id));
@@ -285,8 +288,9 @@ impl Directives {
     /// Sends what is due, and says when more will be.
     pub fn advance(&mut self, now: Instant, links: &mut Links) -> Instant {
         if self.due <= now {
+            let urgent = self.urgent.in_order();
             for (&to, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.due <= now) {
-                let (given, offered) = peer.take_turn(now, links.heard(to).map(|_| links.round_trip(to)), &self.stops);
+                let (given, offered) = peer.take_turn(now, links.heard(to).map(|_| links.round_trip(to)), &urgent);
                 let given = given.iter().map(|id| DirectiveTalk::Give(self.held[id].sealed.clone()));
                 for talk in given.chain((!offered.is_empty()).then_some(DirectiveTalk::Offer(offered))) {
                     links.send(to, Message::Directives(talk));

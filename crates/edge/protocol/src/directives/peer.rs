@@ -123,20 +123,21 @@ impl Peer {
         }
     }
 
-    /// What to give now, and what to offer. The `stops` go first. There is no `round_trip` if there is no session.
+    /// What to give now, and what to offer. The `urgent` go first, in their order. There is no `round_trip` if there is no session.
     pub fn take_turn(
         &mut self,
         now: Instant,
         round_trip: Option<Duration>,
-        stops: &BTreeSet<DirectiveId>,
+        urgent: &[DirectiveId],
     ) -> (Vec<DirectiveId>, Vec<DirectiveId>) {
         let most = if round_trip.is_some() { MOST_GIVEN } else { 0 };
-        let mut given = Vec::from_iter(stops.intersection(&self.wanted).copied().take(most));
-        given.extend(self.wanted.difference(stops).take(most - given.len()));
+        let mut given = Vec::from_iter(urgent.iter().copied().filter(|id| self.wanted.contains(id)).take(most));
         given.iter().for_each(|id| _ = self.wanted.remove(id));
-        let others = self.owed.difference(stops).take(if given.is_empty() { MOST_OFFERED } else { 0 });
-        let owed_stops = stops.intersection(&self.owed).filter(|id| !given.contains(id));
-        let offered = owed_stops.chain(others).copied().take(MOST_OFFERED).collect();
+        given.extend(std::iter::from_fn(|| self.wanted.pop_first()).take(most - given.len()));
+        let is_untold = |id| given.is_empty() || !self.wanted.contains(id) && !given.contains(id);
+        let first = urgent.iter().filter(|&id| self.owed.contains(id) && is_untold(id));
+        let others = self.owed.iter().filter(|id| !urgent.contains(id)).take_while(|_| given.is_empty());
+        let offered = first.chain(others).copied().take(MOST_OFFERED).collect();
         let retry = (FIRST_RETRY * 2_u32.pow(self.unanswered.min(MOST_CALLS))).min(LONGEST_RETRY);
         self.unanswered = self.unanswered.saturating_add(1);
         self.due = match round_trip {

@@ -160,7 +160,24 @@ fn a_stop_is_offered_and_given_before_thousands_that_were_owed_first() {
     let (mut peer, stop) = (Peer::default(), id(9_000));
     (0..5_000).for_each(|subject| peer.owe(id(subject), Duration::ZERO, now));
     peer.owe(stop, TURN, now);
-    assert_eq!(peer.take_turn(now, Some(TURN), &[stop].into()).1, [stop]);
+    assert_eq!(peer.take_turn(now, Some(TURN), &[stop]).1, [stop]);
     peer.hear_stock(&[], &[stop], now);
-    assert_eq!(peer.take_turn(now, Some(TURN), &[stop].into()).0[0], stop);
+    assert_eq!(peer.take_turn(now, Some(TURN), &[stop]).0[0], stop);
+}
+
+#[test]
+fn stops_and_then_other_news_are_urgent_and_pieces_that_are_sealed_afresh_are_not() {
+    let tag = |subject, generation| {
+        let of = Override { name: "tag".into(), ..(*stop(0, b"").sealed.directive.piece().unwrap().of).clone() };
+        let mut held =
+            sealed(subject, Content::Override(Arc::new(Piece { of: of.into(), reach: Reach::Everywhere })), b"");
+        held.sealed.directive.generation = generation;
+        held
+    };
+    let mut chain = Chain::new(4);
+    (0..100).for_each(|subject| chain.add(0, tag(subject, 0)));
+    [tag(200, 1), sealed(201, Content::Lift, b""), stop(202, b"")].into_iter().for_each(|news| chain.add(0, news));
+    (0..100).for_each(|subject| chain.add(0, tag(subject, 1)));
+    let urgent = Vec::from_iter(chain.nodes[0].1.urgent.in_order().iter().map(|id| id.subject.0));
+    assert!(urgent.starts_with(&[202]) && urgent.ends_with(&[200, 201]), "{urgent:?}");
 }
