@@ -120,7 +120,6 @@ impl Backup {
             return Ok(Vec::new());
         }
         let (grid, mut changes) = (self.grid_model()?, Vec::new());
-        self.ledger = BackupDraft(ledger, mark).finish(String::new()).ledger;
         for ((relation, table), mut rows) in later.into_iter().rev() {
             let devices = FxHashSet::from_iter(ids_of(&grid, &table));
             rows.retain(|row| devices.contains(&*row.device));
@@ -129,6 +128,9 @@ impl Backup {
                 changes.push(Change::Schedule { relation, name, text, packed: true, beneath: true, unix_s: Some(0) });
             }
         }
+        // Each of those adds one, so the rows have the backup's own number once they are whole.
+        schedules.last_save = schedules.last_save.saturating_sub(changes.len() as u64).max(1);
+        self.ledger = BackupDraft(ledger, mark).finish(String::new()).ledger;
         Ok(changes)
     }
 
@@ -147,7 +149,7 @@ impl Backup {
         Ok(self.changes()?.filter(|record| !theirs.contains(&record.statement)).collect())
     }
 
-    fn changes(&self) -> Result<impl Iterator<Item = Record>, String> {
+    pub(crate) fn changes(&self) -> Result<impl Iterator<Item = Record>, String> {
         let BackupDraft(ledger, _) = self.open()?;
         let records = self.archive.iter().cloned().chain(Vec::from_iter(ledger.records()));
         Ok(records.filter(|record| !record.operator.is_empty()))

@@ -3,7 +3,7 @@ use std::process::ExitCode;
 
 use anstream::eprintln;
 use anyhow::{anyhow, bail};
-use poletop_operator::{Backup, Change, Client, Outcome, printable};
+use poletop_operator::{Backup, Change, Client, Outcome, new_request_id, printable};
 
 use crate::cluster::local_time;
 use crate::saving::{Consent, Saving, sign_again};
@@ -38,8 +38,19 @@ impl Restore {
             );
         }
         let name = self.file.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        // The keepers say what is wrong with a ledger that cannot be read.
-        let later_rows = backup.split_off_schedules(SCHEDULE_BYTES, &name).unwrap_or_default();
+        let later = match backup.has_schedules().then(|| client.history(None)).transpose() {
+            Ok(Some(history)) => {
+                backup.take_later_rows(SCHEDULE_BYTES, &history.records).map_err(|why| anyhow!("{name} {why}"))?
+            }
+            Ok(None) => Default::default(),
+            Err(error) => return self.saving.give_up(error.into()),
+        };
+        for record in &later.overlaid {
+            let (revision, what) = (record.revision, printable(&record.what));
+            eprintln!(
+                "warning: the backup's rows replace any that overlap them. Afterwards, repeat revision {revision}: {what}"
+            );
+        }
         let change = Change::Restore { name, text: backup.to_text(), leave: Default::default(), based_on: None };
         let change = self.saving.confirm(change, self.consent, || undone(&client, &backup))?;
         let (revision, taken) = (backup.revision, local_time(backup.unix_s as i64 * 1_000));
@@ -50,8 +61,10 @@ impl Restore {
                 vec![format!("Restored the program, the grid model and the facts of revision {revision}, from {taken}")]
             },
         )?;
-        for change in later_rows.into_iter().filter(|_| code == ExitCode::SUCCESS) {
-            if let Outcome::Refused { reason } | Outcome::Unknown { reason, .. } = client.change(change) {
+        for (id, change) in later.saves.into_iter().filter(|_| code == ExitCode::SUCCESS) {
+            if let Outcome::Refused { reason } | Outcome::Unknown { reason, .. } =
+                client.change_as(format!("{id}-{}", new_request_id()), change)
+            {
                 bail!("the later rows of the backup's schedules are not restored. Repeat the restore\n{reason}");
             }
         }

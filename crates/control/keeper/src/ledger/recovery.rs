@@ -93,7 +93,11 @@ impl Ledger {
         self.raise_permits_to(recovery.permit_number);
         self.restored_in = Some(self.tip.era);
         Arc::make_mut(&mut self.overrides).merge(&recovery.overrides);
-        self.schedules = Arc::new(self.schedules.with_those_of(&recovery.schedules));
+        let is_unknown = |it: &&Record| {
+            it.revision >= self.history_begins().0 && it.request_id().is_some_and(|id| !self.saved.contains_key(&id))
+        };
+        let unknown = recovery.past.iter().flat_map(|past| &past.records).filter(is_unknown).map(|it| it.revision);
+        self.schedules = Arc::new(self.schedules.with_those_of(&recovery.schedules, &unknown.collect()));
         add_operator_revocations(&mut self.operator_revocations, &recovery.operator_revocations);
         if let Some(past) = &recovery.past {
             self.take_history(&past.records);

@@ -1,7 +1,7 @@
 //! The rows of every schedule, by device. They are no part of the content, so no deploy or rollback touches them, and no
 //! compiler is sent them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -139,14 +139,25 @@ impl Schedules {
     /// After a restore. Where both have a row the later save's stands, so a restore takes none away.
     ///
     /// Keepers that have none give the backup's its own number. Gateways that have a later save then keep it.
-    pub(super) fn with_those_of(&self, backup: &Schedules) -> Schedules {
+    ///
+    /// `unknown` has the revisions of the backup's changes that these keepers have never had.
+    pub(super) fn with_those_of(&self, backup: &Schedules, unknown: &BTreeSet<u64>) -> Schedules {
         let (older, newer) = if self.last_save < backup.last_save { (self, backup) } else { (backup, self) };
         let mut both = newer.clone();
         // The newer began again from nothing, and so has not already replaced or withdrawn the older's rows.
-        if older.were_ever_saved() && older.last_save < newer.first_save {
+        if older.were_ever_saved() && older.last_save.max(older.first_save) < newer.first_save {
             (both.first_save, both.last_save) = (older.first_save, newer.last_save.saturating_add(1));
             for (key, schedule) in &older.all {
                 both.all.entry(key.clone()).or_default().lay(schedule.timetables.iter().collect(), true, 0);
+            }
+        } else if backup.last_save <= self.last_save {
+            // The keepers went on from an older backup. Which of their rows they have saved since is not known.
+            for (key, theirs) in backup.all.iter().filter(|(_, theirs)| unknown.contains(&theirs.revision)) {
+                both.last_save = self.last_save.saturating_add(1);
+                match both.all.get_mut(key).filter(|own| own.revision > theirs.revision) {
+                    Some(own) => own.lay(theirs.timetables.iter().collect(), false, 0),
+                    None => drop(both.all.insert(key.clone(), theirs.clone())),
+                }
             }
         }
         both

@@ -140,6 +140,61 @@ fn a_backup_with_too_many_rows_for_one_request_is_restored_in_several() {
     assert_eq!(cluster.envelopes("f1i1"), "2".repeat(199) + "3");
 }
 
+/// As the command does. It gives the keepers' saves that it says to repeat.
+fn restore_in_parts(cluster: &mut Cluster, backup: &str, bytes: usize) -> usize {
+    let mut backup = Backup::parse(backup).unwrap();
+    let later = backup.take_later_rows(bytes, &Vec::from_iter(cluster.read().history())).unwrap();
+    cluster.save(restore(&backup.to_text()));
+    for (id, change) in later.saves {
+        assert!(matches!(cluster.try_as(&format!("{id}-{:?}", cluster.now), &change), Some(Answer::Saved { .. })));
+    }
+    later.overlaid.len()
+}
+
+#[test]
+fn a_restore_in_several_requests_brings_no_withdrawn_row_back() {
+    for was_restored_before in [false, true] {
+        let mut cluster = Cluster::with_a_schedule();
+        cluster.save(hours("f1i1", 0..200, 2.0));
+        let backup = cluster.backup();
+        if was_restored_before {
+            restore_in_parts(&mut cluster, &backup, 100);
+        }
+        cluster.save(Change::ClearSchedule { relation: "envelope".into() });
+        restore_in_parts(&mut cluster, &backup, 100);
+        assert_eq!(cluster.envelopes("f1i1"), "");
+    }
+}
+
+#[test]
+fn a_restore_in_several_requests_leaves_gateways_a_save_that_the_keepers_have_lost() {
+    let mut cluster = Cluster::with_a_schedule();
+    cluster.save(hours("f1i0", 0..200, 2.0));
+    let backup = cluster.backup();
+    cluster.save(hours("f1i0", 0..1, 3.0));
+    let lost = cluster.bundles().into_values().max();
+    cluster.lose_every_disk(seconds(5));
+    restore_in_parts(&mut cluster, &backup, 100);
+    assert_eq!(cluster.envelopes("f1i0"), "2".repeat(200));
+    assert!(cluster.bundles().into_values().max() < lost);
+}
+
+#[test]
+fn the_right_backup_brings_its_rows_though_a_wrong_one_was_restored_and_added_to() {
+    for bytes in [usize::MAX, 100] {
+        let mut cluster = Cluster::with_a_schedule();
+        cluster.save(hours("f1i0", 0..200, 9.0));
+        let monday = cluster.backup();
+        cluster.save(hours("f1i0", 0..200, 2.0));
+        let tuesday = cluster.backup();
+        cluster.lose_every_disk(seconds(5));
+        restore_in_parts(&mut cluster, &monday, bytes);
+        cluster.save(hours("f1i1", 0..1, 5.0));
+        assert_eq!(restore_in_parts(&mut cluster, &tuesday, bytes), 1);
+        assert_eq!([cluster.envelopes("f1i0"), cluster.envelopes("f1i1")], ["2".repeat(200), "5".into()]);
+    }
+}
+
 #[test]
 fn a_stop_is_saved_amid_a_large_save_which_is_whole_or_absent_if_its_leader_falls() {
     let mut cluster = Cluster::running(3, Links { bytes_per_ms: 1_000, ..STANDARD }, 1);

@@ -160,7 +160,9 @@ fn decide(
     };
     let warnings = if has_ended { format!("warning: every row of {file} has already ended\n") } else { String::new() };
     let rows = Some((declared.table().into(), upload));
-    Ok((ScheduleEdit { name: relation.into(), rows, is_beneath: beneath, ended_by, ..blank }, warnings))
+    // Rows that go beneath are a backup's, and must not overtake a later save that only the gateways still have.
+    let unix_ms = if beneath && saved.were_ever_saved() { 0 } else { blank.unix_ms };
+    Ok((ScheduleEdit { name: relation.into(), rows, is_beneath: beneath, ended_by, unix_ms, ..blank }, warnings))
 }
 
 fn at_most(whose: &dyn Fn() -> String, bytes: usize, most: usize) -> Result<(), String> {
