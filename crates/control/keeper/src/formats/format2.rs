@@ -127,6 +127,7 @@ pub fn ledger(bytes: &[u8]) -> Option<next::Ledger> {
         confirmed: old.confirmed,
         loss: old.loss,
         content: next::Content {
+            goes_by_present_keys: true,
             deploys,
             models,
             facts,

@@ -15,7 +15,8 @@ pub(super) fn note_moves(before: &Content, deploy: Edit, revision: Revision) -> 
         return Ok(deploy);
     };
     let (mut moved, mut removed) = (Vec::<(DeviceName, Arc<str>)>::new(), Vec::new());
-    for GatewayChange { table, id, old, new } in Gateways::changes(&old.grid()?, &new.grid()?) {
+    let new = new.grid()?;
+    for GatewayChange { table, id, old, new } in Gateways::changes(&old.grid_before(&new)?, &new) {
         let list = if new.is_some() { &mut moved } else { &mut removed };
         list.extend(old.map(|gateway| (DeviceName { table: table.into(), id: id.into() }, gateway.into())));
     }

@@ -58,6 +58,20 @@ impl GridModel {
     }
 
     pub fn grid(&self) -> Result<Grid, Diagnostics> {
+        let (grid, errors) = self.readable_files();
+        if errors.is_empty() { Ok(grid) } else { Err(errors) }
+    }
+
+    /// For a model that `next` is to replace. An earlier release may have saved a file that this one cannot read, and that must not
+    /// keep the model in force for good. It is left out unless it could have devices.
+    pub fn grid_before(&self, next: &Grid) -> Result<Grid, Diagnostics> {
+        let (grid, errors) = self.readable_files();
+        let has_devices = |name: &String| next.sheets.get(name).is_some_and(|sheet| sheet.column("id").is_some());
+        let mut unread = self.files.iter().filter(|(_, file)| matches!(file.parsed.get(), Some(Err(_))));
+        if unread.any(|(name, _)| has_devices(name)) { Err(errors) } else { Ok(grid) }
+    }
+
+    fn readable_files(&self) -> (Grid, Diagnostics) {
         let parse =
             |(name, file): (&String, &Arc<File>)| file.parsed.get_or_init(|| Grid::of_text(name, &file.text)).clone();
         let (mut grid, mut errors) = (Grid::default(), Diagnostics::default());
@@ -67,7 +81,7 @@ impl GridModel {
                 Err(more) => errors.0.extend(more.0),
             }
         }
-        if errors.is_empty() { Ok(grid) } else { Err(errors) }
+        (grid, errors)
     }
 
     pub fn bytes(&self) -> usize {
@@ -202,6 +216,14 @@ mod tests {
             assert_eq!((patched.hash, texts(&patched)), (new.hash, texts(&new)));
             assert_eq!(new.patched(&patch).is_some(), new.hash == old.hash);
         }
+    }
+
+    #[test]
+    fn a_model_with_an_unreadable_file_can_be_replaced_unless_that_has_devices() {
+        let model =
+            |notes: &str| GridModel::new([("bus".into(), "id\nb1\n".into()), ("notes".into(), notes.into())].into());
+        let before = |next| model("a; b\nc\n").grid_before(&model(next).grid().unwrap()).ok().map(|it| it.row_count());
+        assert_eq!([before("note\nc\n"), before("id\nc\n")], [Some(1), None]);
     }
 
     #[test]

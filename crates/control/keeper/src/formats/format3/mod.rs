@@ -71,6 +71,10 @@ pub type Seat = (Contact, Incarnation);
 
 #[derive(Deserialize)]
 pub struct Content {
+    /// Up to commit 88f3375, a fact replaced only those with the very same key, and covered others by the key of the program in
+    /// force. Those builds wrote nothing after the ledger.
+    #[serde(skip)]
+    pub goes_by_present_keys: bool,
     pub deploys: Vec<Deploy>,
     pub models: BTreeMap<Hash, Model>,
     pub facts: Vec<Fact>,
@@ -223,6 +227,7 @@ pub fn ledger(bytes: &[u8]) -> Option<Ledger> {
         Some(value)
     }
     let (mut ledger, mut rest) = postcard::take_from_bytes::<Ledger>(bytes).ok()?;
+    ledger.content.goes_by_present_keys = rest.is_empty();
     ledger.custody = next(&mut rest)?;
     ledger.custody.unclaimed = next(&mut rest)?;
     ledger.custody.commands = next(&mut rest)?;

@@ -145,6 +145,7 @@ impl Content {
         let Some(first) = new.first() else { return };
         let keys: BTreeSet<_> = new.iter().map(|fact| &fact.key).collect();
         let is_replaced = |old: &Fact| match old.row {
+            Some(_) if self.goes_by_present_keys && !keys.contains(&old.key) => false,
             Some(_) => old.has_one_of(&keys) && (first.ends.is_none() || old.ends.is_some()),
             None => first.row.is_none() && keys.contains(&old.key),
         };
