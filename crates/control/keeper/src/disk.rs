@@ -94,13 +94,6 @@ pub fn has_request(records: &[Vec<u8>], keeper: &str, id: &str) -> bool {
     load(records, Vec::new(), NodeId::of(keeper)).remnant.record_of(id).is_some()
 }
 
-/// The one record of a disk whose log takes the place of the `other` disk's.
-pub fn setting_aside(own: &[Vec<u8>], other: &[Vec<u8>], keeper: &str) -> Vec<u8> {
-    let [mut own, other] = [own, other].map(|records| load(records, Vec::new(), NodeId::of(keeper)));
-    own.remnant.set_aside(&other.remnant);
-    record_of(&own.remnant, own.promised.max(other.promised), own.mark)
-}
-
 /// A whole disk in one record.
 pub fn record_of(ledger: &Ledger, promised: u64, mark: Option<Mark>) -> Vec<u8> {
     DiskRecord { promised, mark, ledger: Some(ledger.encode()), entries: Vec::new() }.encode()

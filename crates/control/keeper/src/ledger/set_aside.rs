@@ -1,33 +1,55 @@
-//! Joins two logs that parted when operators went back to an earlier release, and saved changes there too.
+//! Joins two logs that parted when operators went back to an earlier release.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use poletop_plan::Revision;
 
 use super::{Ledger, Record};
 
+const HEADING: &str = "going on from what an earlier release has saved, with the revocations of both";
+/// Each keeper joins its own two logs. Adding the same to all their eras keeps them in order, and puts them ahead of a keeper
+/// that missed what the earlier release saved.
+const ERAS_AHEAD: u64 = 1 << 20;
+
+impl Record {
+    /// Whether the revisions that it leaps over were those of a log that has been set aside.
+    pub fn sets_a_log_aside(&self) -> bool {
+        self.operator.is_empty() && self.what == HEADING
+    }
+}
+
 impl Ledger {
     /// This one stays in force. It takes the other's revocations, goes on above its revisions and permits, and has a
     /// record for each change that only the other has, so that operators can save it again.
-    pub fn set_aside(&mut self, other: &Ledger) {
-        let own = Vec::from_iter(self.records());
-        let is_lacked = |record: &Record| Revision(record.revision) >= self.history_begins() && !own.contains(record);
-        let lacked = Vec::from_iter(other.records().filter(|record| !record.operator.is_empty() && is_lacked(record)));
-        let unix_s = own.last().map_or(0, |last| last.unix_s);
-        let told = lacked.iter().map(|Record { revision, operator, what, .. }| {
+    ///
+    /// `archived` is what both have put in the archive, from where the earlier of their histories begins.
+    pub fn set_aside(&mut self, other: &Ledger, archived: &[Record]) {
+        let (older, theirs) = archived.split_at(archived.partition_point(|it| it.revision < self.history_begins().0));
+        let mut known = BTreeSet::from_iter(older.iter().chain(self.lines()).map(|it| &it.statement));
+        let lacked =
+            theirs.iter().chain(other.lines()).filter(|it| !it.operator.is_empty() && known.insert(&it.statement));
+        let told = lacked.map(|Record { revision, operator, what, .. }| {
             format!("SET ASIDE, by going back a release: revision {revision}, by {operator}: {what}")
         });
+        let lines = [HEADING.to_owned()].into_iter().chain(told).collect();
+        self.go_on_above(other, lines);
+        self.tip.era = self.tip.era.saturating_add(ERAS_AHEAD);
+        Arc::make_mut(&mut self.content).add_what_lasts_of(&other.content);
+        super::recovery::add_operator_revocations(&mut self.operator_revocations, &other.operator_revocations);
+        self.call_the_roll_afresh(0);
+    }
+
+    /// Records these lines above the revisions of both, so that its next plan and permits replace any of the other's.
+    pub fn go_on_above(&mut self, other: &Ledger, lines: Vec<String>) {
+        let unix_s = self.lines().next_back().map_or(0, |last| last.unix_s);
         let first = self.revision.max(other.revision).last_before_a_leap().0 + 1;
-        let heading = "going on from what an earlier release has saved, with the revocations of both".to_owned();
-        for (what, revision) in [heading].into_iter().chain(told).zip(first..) {
+        for (what, revision) in lines.into_iter().zip(first..) {
             let previous = std::mem::replace(&mut self.revision, Revision(revision)).0;
             self.record(Record { previous, ..Record::by_keepers(self.revision, unix_s, what) });
         }
         let content = Arc::make_mut(&mut self.content);
-        content.add_what_lasts_of(&other.content);
         (content.planned, content.lineage) = (self.revision, Arc::default());
-        super::recovery::add_operator_revocations(&mut self.operator_revocations, &other.operator_revocations);
-        self.call_the_roll_afresh(0);
         self.raise_permits_to(other.permit_number(other.tip.index));
     }
 }

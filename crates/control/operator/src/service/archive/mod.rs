@@ -83,6 +83,9 @@ impl Archive {
             return Ok(());
         }
         self.check()?;
+        // A keeper that did not set the other log aside itself learns of that here.
+        let leaps = self.unwritten.iter().filter(|it| it.sets_a_log_aside()).map(|it| it.previous + 1..it.revision);
+        Vec::from_iter(leaps).into_iter().try_for_each(|revisions| self.remove(revisions))?;
         let records = std::mem::take(&mut self.unwritten);
         if let Err(error) = self.with_database(|database| write(database, &records)) {
             self.unwritten = records;
@@ -93,6 +96,17 @@ impl Archive {
         all.sort_by_key(|run| run.start);
         all.into_iter().for_each(|run| join(&mut self.held, run));
         Ok(())
+    }
+
+    /// For the records of a log that has been set aside, which would pass for changes that are in force.
+    pub fn remove(&mut self, revisions: Range<u64>) -> io::Result<()> {
+        self.with_database(|database| {
+            let transaction = database.begin_write()?;
+            transaction.open_table(RECORDS)?.retain_in(revisions, |_, _| false)?;
+            Ok(transaction.commit()?)
+        })?;
+        self.is_in_doubt = true;
+        self.check()
     }
 
     /// The revisions from 1 up to `end` that it lacks.

@@ -9,10 +9,11 @@ mod tests;
 use std::io;
 use std::path::Path;
 
-use poletop_keeper::{DISK_FORMAT, Migrated, has_request, migrate, setting_aside};
+use poletop_keeper::{DISK_FORMAT, Migrated, TwoLogs, has_request, migrate};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
 use super::{Store, of_another_format, rows};
+use crate::service::archive::Archive;
 
 type Records = TableDefinition<'static, u64, &'static [u8]>;
 
@@ -56,23 +57,57 @@ impl RecordStore {
         };
         let (records, earlier, migrated) = self.file.first_read(read, &alarm)?;
         let is_news = |earlier: &Migrated| earlier.last_request.is_some() && earlier.last_request != migrated;
-        let Some(earlier) = earlier.filter(|earlier| records.is_empty() || is_news(earlier)) else {
-            return Ok(records);
-        };
-        let Migrated { from_format, record, last_request, unreadable } = earlier;
+        let Some(earlier) = earlier else { return Ok(records) };
+        if !records.is_empty() && !is_news(&earlier) {
+            return self.keep_todays(earlier.record, records, keeper, alarm);
+        }
+        let Migrated { from_format, mut record, last_request, unreadable } = earlier;
         // Under the earlier release this keeper may only have caught up with changes that it has in both formats.
-        let is_known = last_request.as_ref().is_some_and(|id| has_request(&records, keeper, id));
-        self.has_set_aside = !is_known && !records.is_empty();
-        let record = if self.has_set_aside { setting_aside(&[record], &records, keeper) } else { record };
-        self.file.with_database(|database| adopt(database, (!is_known).then_some(&record), last_request.as_deref()))?;
-        if is_known {
-            return Ok(records);
+        if last_request.as_ref().is_some_and(|id| has_request(&records, keeper, id)) {
+            self.file.with_database(|database| adopt(database, None, last_request.as_deref()))?;
+            return self.keep_todays(record, records, keeper, alarm);
+        }
+        let mut to_drop = None;
+        if !records.is_empty() {
+            let (logs, mut archive) = (TwoLogs::read(&[record], &records, keeper), self.archive(&alarm)?);
+            let [own, other] = logs.histories_begin().map(|begins| begins.0);
+            let mut archived = archive.newest(own.min(other)..u64::MAX, usize::MAX, usize::MAX)?;
+            archived.reverse();
+            (record, to_drop) = (logs.go_on_from_the_earlier(&archived), Some((archive, own..u64::MAX)));
+        }
+        self.file.with_database(|database| adopt(database, Some(&record), last_request.as_deref()))?;
+        if let Some((mut archive, revisions)) = to_drop {
+            self.has_set_aside = true;
+            archive.remove(revisions)?;
         }
         tracing::info!("the keeper's store has been migrated from format {from_format} to format {DISK_FORMAT}");
         if unreadable > 0 {
             alarm(format!("the last {unreadable} records that an earlier release left on its disk could not be read"));
         }
         Ok(vec![record])
+    }
+
+    /// No operator has saved anything under the earlier release, but it may have used some revisions.
+    fn keep_todays(
+        &mut self,
+        earlier: Vec<u8>,
+        records: Vec<Vec<u8>>,
+        keeper: &str,
+        alarm: impl Fn(String),
+    ) -> io::Result<Vec<Vec<u8>>> {
+        let logs = TwoLogs::read(&[earlier], &records, keeper);
+        let Some(last) = logs.unshared_record() else { return Ok(records) };
+        if self.archive(&alarm)?.newest(last.revision..last.revision + 1, 1, 0)?.contains(last) {
+            return Ok(records);
+        }
+        let record = logs.go_on_from_todays();
+        self.write(&record, true, alarm).map(|()| vec![record])
+    }
+
+    fn archive(&self, alarm: impl Fn(String)) -> io::Result<Archive> {
+        let mut archive = Archive::open(self.file.path.parent().expect("it is in a data folder"))?;
+        archive.take_alarms().into_iter().for_each(alarm);
+        Ok(archive)
     }
 
     /// Returns once it is synced.

@@ -1,11 +1,10 @@
 use std::fs;
 use std::process::Command;
 
-use poletop_keeper::migrate;
+use poletop_keeper::{Record, migrate, setting_aside};
 use tempfile::TempDir;
 
 use super::*;
-use crate::service::archive::Archive;
 use crate::service::store::{CheckedFile, HeldBack};
 
 /// The data folder of a keeper of that commit. The first was killed, so its files were never closed.
@@ -127,4 +126,20 @@ fn a_keeper_that_only_caught_up_under_the_earlier_release_keeps_todays_records()
     replace_table(&file, RECORDS, &caught_up);
     replace_table(&file, EARLIER, &later);
     assert!(read(&folder).unwrap() == caught_up);
+}
+
+#[test]
+fn archived_changes_of_a_log_that_is_set_aside_are_listed_and_can_be_saved_again() {
+    let (folder, later) = (data_of("ca7f9eb1", "s1"), found(&data_of("ca7f9eb1", "s1")).earlier);
+    let file = folder.path().join("keeper.redb");
+    replace_table(&file, EARLIER, &later[..later.len() / 2]);
+    read(&folder).unwrap();
+    let [operator, what, statement] = ["ann", "put tag inverter=i1", r#"["wo-17",{}]"#].map(String::from);
+    let (revision, previous, signature) = (1_000_000_900, 1_000_000_899, Vec::new());
+    let record = Record { revision, previous, unix_s: 0, operator, what, statement, signature };
+    Archive::open(folder.path()).unwrap().add(vec![record]).unwrap();
+
+    replace_table(&file, EARLIER, &later);
+    assert!(String::from_utf8_lossy(&read(&folder).unwrap()[0]).contains("by ann: put tag inverter=i1"));
+    assert_eq!(Archive::open(folder.path()).unwrap().find("wo-17").unwrap(), None);
 }
