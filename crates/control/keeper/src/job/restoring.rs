@@ -4,19 +4,19 @@
 //! permits. So both leap: by a million, and by more for each second since the backup. Restoring one backup twice, with
 //! nobody to tell of the first time, then leaps further the second time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_language::leave::Leave;
-use poletop_language::{Diagnostic, Diagnostics, Gateways, counted};
-use poletop_plan::{NodeId, Revision};
+use poletop_language::{Diagnostic, Diagnostics, Gateways, Sheet, counted};
+use poletop_plan::{Contact, NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::{Job, Planner, Product, leaving, moving};
 use crate::backup::{Backup, BackupDraft};
 use crate::clock::Mark;
-use crate::ledger::{Content, Edit, Fact, Facts, Ledger, Past, Recovery, add_operator_revocations};
+use crate::ledger::{Content, Edit, Fact, Facts, GridModel, Ledger, Past, Recovery, add_operator_revocations};
 use crate::{Change, Request};
 
 const LEAP: u64 = 1_000_000;
@@ -30,6 +30,26 @@ pub struct Landmark {
     pub previous: u64,
     pub revision: u64,
     pub unix_s: u64,
+}
+
+/// The keepers stay where they are, whichever addresses they had at the backup.
+fn with_addresses_of(keepers: &[Contact], model: &Arc<GridModel>) -> Result<Arc<GridModel>, Diagnostics> {
+    let grid = model.grid()?;
+    let columns = grid.sheets.get("controller").and_then(|it| Some((it, it.column("id")?, it.column("address")?)));
+    let Some((sheet, id, address)) = columns else { return Ok(model.clone()) };
+    let old = Vec::from_iter((0..sheet.row_count()).map(|row| Vec::from_iter(sheet.row(row))));
+    let mut rows = old.clone();
+    for row in &mut rows {
+        if let Some(keeper) = keepers.iter().find(|it| *it.name == *row[id] && !it.address.is_empty()) {
+            row[address] = &keeper.address;
+        }
+    }
+    if rows == old {
+        return Ok(model.clone());
+    }
+    let mut files = BTreeMap::from_iter(grid.sheets.iter().map(|(name, it)| (name.clone(), it.text().to_owned())));
+    files.insert("controller".to_owned(), Sheet::lines(b',', [sheet.header().collect()].into_iter().chain(rows)));
+    Ok(Arc::new(GridModel::new(files)))
 }
 
 impl Job {
@@ -73,7 +93,10 @@ impl Job {
         base.add_what_lasts_of(&theirs.content);
 
         let by_calendar = age.min(LONGEST_LEAP).as_secs() * LEAP_PER_S;
-        let revision = self.leap(&base, theirs.revision, by_calendar)?;
+        // The keepers' own records may have to follow the backup's.
+        let last_record = Revision(theirs.revision.0.saturating_add(self.history.len() as u64));
+        let revision = self.leap(&base, last_record, by_calendar)?;
+        let model = &with_addresses_of(&own.keepers, model)?;
         let deploy = Edit::Deploy { program: deploy.program.clone(), model: Some(model.clone()) };
         let deploy = moving::note_moves(before, leaving::settle(before, deploy, revision, leave)?, revision)?;
         let mut gateways = BTreeSet::new();

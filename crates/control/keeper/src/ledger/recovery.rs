@@ -100,7 +100,7 @@ impl Ledger {
         self.schedules = Arc::new(self.schedules.with_those_of(&recovery.schedules, &unknown.collect()));
         add_operator_revocations(&mut self.operator_revocations, &recovery.operator_revocations);
         if let Some(past) = &recovery.past {
-            self.take_history(&past.records);
+            self.take_history(&past.records, recovery.revision);
             Arc::make_mut(&mut self.custody).take_in(past);
         }
         // A gateway that is running asks for no new permit, so nothing else would show that it has had one.
@@ -115,13 +115,21 @@ impl Ledger {
         }
     }
 
-    /// These come first, and then those of the keepers' own that are later.
-    fn take_history(&mut self, theirs: &[Record]) {
-        let end = theirs.last().map_or(0, |last| last.revision);
-        let mut own = Vec::from_iter(self.records().filter(|record| record.revision > end));
-        if let Some(first) = own.first_mut() {
-            first.previous = end;
+    /// These come first, and then the keepers' own. Those get new revisions where they had used the backup's.
+    fn take_history(&mut self, theirs: &[Record], before: Revision) {
+        let (mut end, begins) = (theirs.last().map_or(0, |last| last.revision), theirs.first());
+        let shared = BTreeSet::from_iter(theirs.iter().map(|it| (it.unix_s, &it.what, &it.statement)));
+        // The oldest of the backup's may not have been sent.
+        let is_older = |own: &Record| begins.is_some_and(|it| own.revision < it.revision && own.unix_s <= it.unix_s);
+        let is_own = |it: &Record| !is_older(it) && !shared.contains(&(it.unix_s, &it.what, &it.statement));
+        let mut own = Vec::from_iter(self.records().filter(is_own));
+        for record in &mut own {
+            record.revision = record.revision.max(end + 1);
+            record.previous = std::mem::replace(&mut end, record.revision);
         }
+        // An earlier build may have left no room for them.
+        own.retain(|record| record.revision < before.0);
+        let end = end.min(before.0 - 1);
         (self.history, self.certificates, self.saved) = Default::default();
         for record in theirs.iter().cloned().chain(own) {
             self.saved.extend(record.request_id().map(|id| (id, self.history.len())));

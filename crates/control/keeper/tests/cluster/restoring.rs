@@ -6,7 +6,7 @@ use poletop_keeper::{Answer, Backup, Change, Role, setting_aside};
 use poletop_plan::{AnyRevocation, Memory, Revision};
 
 use crate::bench::{Cluster, NAMES, seconds};
-use crate::operator::{CURTAIL, deploy, put, put_for};
+use crate::operator::{CURTAIL, addressed, deploy, grid, grid_with, program, put, put_for};
 use crate::permits::{NEW, OLD, move_to};
 
 const BEFORE: &str = "ceiling feeder=f1 pu=1.04";
@@ -272,4 +272,34 @@ fn a_restore_undoes_nothing_later_than_the_revision_that_its_operator_knew_of() 
     cluster.assert_refuses(restore(&backup).based_on(Some(later - 1)), "that the keepers have lost");
     cluster.save(Change::Stop { reason: "a restore leaves it alone".into() });
     cluster.save(restore(&backup).based_on(Some(later)));
+}
+
+#[test]
+fn keepers_keep_the_records_that_they_saved_under_the_backups_revisions() {
+    let (mut cluster, backup) = backed_up();
+    let theirs = cluster.history();
+    cluster.lose_every_disk(seconds(1));
+    cluster.plans.clear();
+    cluster.save(Change::deploy(Some(program("meanwhile.rules", CURTAIL)), Some(&grid())));
+    cluster.save(put(LATER));
+    let own = cluster.history();
+    cluster.save(restore(&backup));
+    assert_eq!(cluster.history()[..4], [theirs, own].concat());
+}
+
+#[test]
+fn keepers_keep_the_addresses_that_they_were_given_after_the_backup() {
+    let mut cluster = Cluster::of(3);
+    let moved = |count| {
+        let line = |line: &str| match NAMES[..count].iter().any(|name| line.starts_with(&format!("{name},"))) {
+            true => line.replace("host:", "moved:") + "\n",
+            false => format!("{line}\n"),
+        };
+        grid_with("controller", |text| addressed(text).lines().map(line).collect())
+    };
+    cluster.save(moved(0));
+    let backup = cluster.backup();
+    (1..=2).for_each(|count| _ = cluster.save(moved(count)));
+    cluster.save(restore(&backup));
+    assert_eq!(cluster.read().as_deployed().unwrap().1.sheets["controller"].text().matches("moved:").count(), 2);
 }
