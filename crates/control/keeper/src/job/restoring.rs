@@ -32,6 +32,12 @@ pub struct Landmark {
     pub unix_s: u64,
 }
 
+/// At the most. Each million revisions may stand for a restore that has been lost, which raised the permits by up to two million.
+fn permits_leapt_between(backup: Revision, now: Revision) -> u64 {
+    let since = backup.max(Revision::first_of(now.generation()));
+    (2 * LEAP * (now.0 / LEAP).saturating_sub(since.0 / LEAP)).min(2 * LONGEST_LEAP.as_secs() * LEAP_PER_S)
+}
+
 /// The keepers stay where they are, whichever addresses they had at the backup.
 fn with_addresses_of(keepers: &[Contact], model: &Arc<GridModel>) -> Result<Arc<GridModel>, Diagnostics> {
     let grid = model.grid()?;
@@ -112,11 +118,12 @@ impl Job {
         });
         let ended = theirs.content.facts.totals.count - base.facts.totals.count;
         let known_to = theirs.permit_number(theirs.tip.index);
+        let by_lost_leaps = if past.is_some() { permits_leapt_between(theirs.revision, self.revision) } else { 0 };
         let recovery = Recovery {
             revision,
             backup_of: theirs.revision,
             known_to,
-            permit_number: known_to.saturating_add(LEAP + by_calendar),
+            permit_number: known_to.saturating_add((LEAP + by_calendar).max(by_lost_leaps)),
             base,
             deploy,
             gateways,

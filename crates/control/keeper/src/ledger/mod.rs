@@ -295,6 +295,7 @@ impl Ledger {
             Step::RowsTaken(devices) => Arc::make_mut(&mut self.custody).note_rows_taken(&devices),
             Step::Roster(change) => self.roster.apply(change, self.content.planned),
             Step::RollCall(news) => {
+                self.raise_permits_above(&news.accounts);
                 let number = self.permit_number(index);
                 Arc::make_mut(&mut self.custody).hear_roll_call(news, number);
             }

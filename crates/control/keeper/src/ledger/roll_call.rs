@@ -151,6 +151,15 @@ impl RollCall {
 }
 
 impl Ledger {
+    /// Lost restores may have leapt further than the last one has. A stolen gateway could claim any number, and must not use them up.
+    pub(super) fn raise_permits_above(&mut self, accounts: &[Account]) {
+        const FURTHEST: u64 = 60_000_000;
+        let credible = self.custody.roll_call.known_to.saturating_add(FURTHEST);
+        if let Some(highest) = accounts.iter().map(|account| account.number).filter(|&it| it < credible).max() {
+            self.raise_permits_to(highest + 1);
+        }
+    }
+
     /// Nothing is lost within an era, so one roll call does for every loss that comes to light in it.
     pub(super) fn call_the_roll(&mut self, known_to: u64) {
         if self.custody.roll_call.era != Some(self.tip.era) {

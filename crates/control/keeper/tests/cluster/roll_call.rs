@@ -186,3 +186,22 @@ fn one_release_answers_for_all_the_gateways_that_a_restarted_one_waits_for() {
     cluster.save(release("*"));
     assert!(cluster.may_write(OLD));
 }
+
+#[test]
+fn permits_go_on_above_those_of_lost_restores_whether_a_gateway_or_a_controller_shows_them() {
+    for gateway_remembers in [true, false] {
+        let (mut cluster, oldest) = backed_up();
+        for _ in 0..2 {
+            let backup = cluster.backup();
+            cluster.save(restore(&backup));
+        }
+        let last = cluster.permit(OLD).number;
+        cluster.lose_every_disk(seconds(1));
+        if !gateway_remembers {
+            cluster.permits.clear();
+            cluster.unheard_until = cluster.now;
+        }
+        cluster.save(restore(&oldest));
+        assert!(cluster.permit(OLD).number > last);
+    }
+}
