@@ -256,6 +256,26 @@ fn what_was_set_by_hand_follows_a_device_to_another_gateway() {
 }
 
 #[test]
+fn what_was_set_by_hand_outlasts_a_run_that_stops_at_a_mistake() {
+    let (_folder, out) = scratch();
+    let on = |bus: &str| {
+        let inverters = format!("id,bus,sunspec i1,{bus},one:502 i2,b2,{bus}:502");
+        init_with(&out, &[("bus", "id,controller b1,p b2,p b3,p"), ("inverter", &inverters)]).is_ok()
+    };
+    assert!(on("b1"));
+    let mut config = gateway_of(&out, "bus/b1");
+    config.sunspec[0].revert_s = Some(9);
+    config.save(&out.gateway_config("bus/b1")).unwrap();
+    std::fs::write(out.gateway_config("bus/b2"), "sokcet = 1").unwrap();
+    assert!(!on("b3"));
+    assert_eq!(gateway_of(&out, "bus/b1").sunspec, config.sunspec);
+
+    std::fs::remove_file(out.gateway_config("bus/b2")).unwrap();
+    assert!(on("b3"));
+    assert_eq!(gateway_of(&out, "bus/b3").sunspec, config.sunspec);
+}
+
+#[test]
 fn what_was_set_by_hand_at_a_new_gateway_stays_when_the_device_comes() {
     let (_folder, out) = scratch();
     let on = |bus: &str| {

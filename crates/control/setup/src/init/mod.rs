@@ -93,7 +93,11 @@ pub fn init(
     let issued = are_new.into_iter().filter(|&is_new| is_new).count();
     let departed = writer.departed(before.values(), &gateways)?;
     let written = gateways.par_iter().map(|gateway| writer.gateway(gateway, before.get(&gateway.name), &departed));
-    digests.extend(written.collect::<Result<Vec<_>>>()?);
+    // A moved device's own settings are only in memory between two saves, so no file is saved until all have been read.
+    let (of_gateways, configs): (Vec<_>, Vec<_>) = written.collect::<Result<_>>()?;
+    let changed = gateways.par_iter().zip(configs).filter_map(|(gateway, config)| Some((gateway, config?)));
+    changed.try_for_each(|(gateway, config)| config.save(&out.gateway_config(&gateway.name)))?;
+    digests.extend(of_gateways);
     let planned = HashSet::<_>::from_iter(gateways.iter().map(|gateway| &gateway.name));
     before.values().filter(|it| !planned.contains(&it.name)).try_for_each(|it| writer.dropped_gateway(it))?;
     writer.operators(&membership)?;

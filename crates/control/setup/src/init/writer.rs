@@ -85,19 +85,19 @@ impl Writer<'_> {
         Ok(departed)
     }
 
-    /// `before` is its plan for the grid that `init` was last given, if that had it.
+    /// `before` is its plan for the grid that `init` was last given, if that had it. Gives the configuration to save, if that has changed.
     pub fn gateway(
         &self,
         plan: &GatewayPlan,
         before: Option<&GatewayPlan>,
         departed: &[Departed; 2],
-    ) -> Result<Digest> {
+    ) -> Result<(Digest, Option<gateway::Config>)> {
         let (name, path) = (&plan.name, self.out.gateway_config(&plan.name));
         let contacts = Vec::from_iter(plan.contacts.iter().filter_map(|contact| self.peer(contact)));
         let digest = digest(&(self.authority.certificate_pem(), plan, &contacts));
         let board = Board::gateway(self.out, name);
         if self.manifest.vouches_for(&digest, &[board.file(), path.clone()]) {
-            return Ok(digest);
+            return Ok((digest, None));
         }
         board.keep_certified(&self.authority)?;
         let earlier = path.exists().then(|| gateway::Config::read(&path)).transpose()?;
@@ -105,7 +105,7 @@ impl Writer<'_> {
         config.contacts = contacts;
         equipment::update(&mut config.sunspec, before.map(|it| &it.sunspec[..]), &plan.sunspec, &departed[0]);
         equipment::update(&mut config.modbus, before.map(|it| &it.modbus[..]), &plan.modbus, &departed[1]);
-        if earlier.as_ref() == Some(&config) { Ok(digest) } else { config.save(&path).map(|()| digest) }
+        Ok((digest, Some(config).filter(|config| earlier.as_ref() != Some(config))))
     }
 
     /// What the last grid gave it must go now, since a later run would take that for added by hand.
