@@ -94,8 +94,20 @@ fn configs_under(folder: &Path, depth: u32) -> Vec<PathBuf> {
             found.extend(configs_under(&path, depth - 1));
         }
     }
+    // `cp -r`, given twice, puts a copy of the folder inside it.
+    let own = folder.join(gateway::CONFIG_FILE);
+    if let Some(name) = name_in(&own) {
+        for copy in found.extract_if(.., |file| *file != own && name_in(file).as_ref() == Some(&name)) {
+            eprintln!("warning: {} is not run, since it is a copy of the gateway {name}", copy.display());
+        }
+    }
     found.sort();
     found
+}
+
+fn name_in(config_file: &Path) -> Option<String> {
+    let credentials = gateway::Config::read(config_file).ok()?.load_credentials(config_file.parent()?).ok()?;
+    Some(credentials.identity().name.clone())
 }
 
 impl Flags {

@@ -88,3 +88,17 @@ fn a_counters_file_that_cannot_be_written_stops_no_start() {
     Config { data: "second".into(), listen: None, metrics: None, counters, ..config }.save(&file).unwrap();
     Daemon::start(&file).unwrap();
 }
+
+#[test]
+fn a_copy_of_a_gateways_folder_inside_it_is_not_run() {
+    let rig = Rig::new();
+    let (config, outer) = (rig.start_gateway().config.clone(), rig.folder.path().join("installed"));
+    let credentials = rig.folder.path().join(&config.credentials);
+    let config = Config { credentials, data: "data".into(), listen: None, metrics: None, counters: None, ..config };
+    fs::create_dir_all(outer.join("b3")).unwrap();
+    ["gateway.toml", "b3/gateway.toml"].into_iter().for_each(|file| config.save(&outer.join(file)).unwrap());
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_poletop-edge"));
+    let output = command.arg("gateway").arg(&outer).arg("--exit-with-parent").output().unwrap();
+    let has_run = [outer.clone(), outer.join("b3")].map(|folder| folder.join(&config.data).exists());
+    assert_eq!(has_run, [true, false], "{output:?}");
+}
