@@ -44,7 +44,7 @@ impl Endpoint {
         let (address, kind) = (listener.local_addr()?, "application/openmetrics-text; version=1.0.0; charset=utf-8");
         let router =
             Router::new().route("/metrics", get(async move || ([(header::CONTENT_TYPE, kind)], page(&shared))));
-        runtime.spawn(axum::serve(listener, router).into_future());
+        runtime.spawn(poletop_operator::serve_anyone(listener, router));
         Ok(Endpoint { address, _runtime: runtime })
     }
 }

@@ -12,7 +12,8 @@ pub use poletop_plan::overrides::spell_bounds;
 #[doc(hidden)]
 pub use service::ArchiveMessage;
 pub use service::{
-    Caller, ConsoleFile, Limits, Output, Server, Service, ServiceConfig, openapi, serve_as_compiler, start_keeper,
+    Caller, ConsoleFile, Limits, Output, Server, Service, ServiceConfig, openapi, serve_anyone, serve_as_compiler,
+    start_keeper,
 };
 
 /// Unpredictable enough for an id or a seed: the standard library keys each of these from the system.

@@ -60,6 +60,12 @@ impl Budget {
         Ok((value.map_err(|reason| refusal(StatusCode::BAD_REQUEST, reason))?, Share { _bytes: share }))
     }
 
+    /// `None` if it would have to wait. There is room for two of any size.
+    pub fn share_now(&self, by: &str, bytes: u64) -> Option<Share> {
+        let wanted = if bytes > SMALL_BYTES as u64 { bytes.min(MAX_BODY_BYTES as u64 / 2) as u32 } else { 0 };
+        Some(Share { _bytes: self.of(by).try_acquire_many_owned(wanted).ok()? })
+    }
+
     fn of(&self, operator: &str) -> Arc<Semaphore> {
         let mut budgets = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         budgets.entry(operator.to_owned()).or_insert_with(|| Arc::new(Semaphore::new(MAX_BODY_BYTES))).clone()

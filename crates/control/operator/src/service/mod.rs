@@ -21,6 +21,7 @@ mod routes;
 mod schedules;
 mod server;
 mod store;
+mod unsent;
 mod viewers;
 mod worker;
 
@@ -33,7 +34,7 @@ use std::thread::{self, JoinHandle};
 #[doc(hidden)]
 pub use self::archive::Message as ArchiveMessage;
 pub use self::auth::Caller;
-pub use self::server::Server;
+pub use self::server::{Server, serve_anyone};
 use anyhow::Context;
 pub use compiler::{Limits, serve_as_compiler};
 pub use console::ConsoleFile;

@@ -83,6 +83,7 @@ pub fn router(
 ) -> Router {
     let router = Router::from(paths()).route("/openapi.json", get(async |_: Caller| Json(openapi())));
     let router = router.route("/console/{file}", get(super::console::file));
+    let router = router.layer(axum::middleware::from_fn_with_state(Arc::<Budget>::default(), super::unsent::limit));
     router.with_state(Api { keeper, trust, inspectors, headcounts, currency: Arc::default(), budget: Arc::default() })
 }
 
