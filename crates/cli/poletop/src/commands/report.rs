@@ -90,13 +90,21 @@ fn cells(row: &ReportRow) -> Vec<String> {
     ]
 }
 
+/// An apostrophe keeps a spreadsheet from running an id as a formula.
 fn quoted(cell: &str) -> String {
+    let is_a_formula = cell.trim_start().starts_with(['=', '+', '-', '@']) && !cell.parse().is_ok_and(f64::is_finite);
+    let cell = if is_a_formula { &format!("'{cell}") } else { cell };
     if cell.contains([',', '"']) { format!("\"{}\"", cell.replace('"', "\"\"")) } else { cell.to_owned() }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_id_stays_text_and_a_number_a_number() {
+        assert_eq!(["=A1", "@a,b", "-1+A1", "-1.5", "i1"].map(quoted), ["'=A1", "\"'@a,b\"", "'-1+A1", "-1.5", "i1"]);
+    }
 
     #[test]
     fn energy_whose_loss_is_not_known_does_not_count_as_having_had_none() {
