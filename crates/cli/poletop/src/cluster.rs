@@ -78,13 +78,31 @@ impl Cluster {
     pub fn print<T: Serialize>(&self, answer: &T, lines: impl FnOnce(&T) -> Vec<String>) -> anyhow::Result<bool> {
         // Names and values come from other operators. None may start a line of its own or steer the terminal.
         let escaped = |lines: Vec<String>| lines.iter().map(|line| printable(line)).collect();
-        let lines = if self.json { vec![serde_json::to_string_pretty(answer)?] } else { escaped(lines(answer)) };
+        let lines = if self.json { vec![json(answer)?] } else { escaped(lines(answer)) };
         match lines.iter().try_for_each(|line| writeln!(io::stdout(), "{line}")) {
             // As when piped into `head`.
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
             result => Ok(result.map(|()| true)?),
         }
     }
+}
+
+/// JSON itself escapes only the first 32 characters, and others can steer a terminal too.
+fn json(answer: &impl Serialize) -> serde_json::Result<String> {
+    let mut text = String::new();
+    for it in serde_json::to_string_pretty(answer)?.chars() {
+        if it > '~' && !printable(it.encode_utf8(&mut [0; 4])).starts_with(it) {
+            text += &format!("\\u{:04x}", u32::from(it));
+        } else {
+            text.push(it);
+        }
+    }
+    Ok(text)
+}
+
+#[test]
+fn no_text_in_json_steers_a_terminal() {
+    assert_eq!(json(&"é\u{9b}\u{202e}").unwrap(), r#""é\u009b\u202e""#);
 }
 
 /// In this machine's time zone, which it names.

@@ -7,7 +7,7 @@ use poletop_controller::Instant;
 use poletop_plan::directive::Subject;
 use poletop_plan::overrides::Override;
 
-use crate::{Keeper, Request};
+use crate::{Keeper, Request, printable};
 
 /// Far longer than a client goes on trying.
 const REMEMBERED_FOR: Duration = Duration::from_secs(600);
@@ -49,16 +49,21 @@ impl Keeper {
         let (ended, left): (Vec<_>, Vec<_>) =
             named.partition(|&(subject, it)| is_meant(subject) && (force || it.owner == lift.operator));
         if !ended.is_empty() {
-            let warning =
-                |(_, it): &(_, &Override)| format!("warning: {}'s {name} is still in force: {}\n", it.owner, it.reason);
+            let warning = |(_, it): &(_, &Override)| {
+                format!("warning: {}'s {name} is still in force: {}\n", it.owner, printable(&it.reason))
+            };
             return Ok((ended.iter().map(|&(subject, _)| subject).collect(), left.iter().map(warning).collect()));
         }
         Err(match (left.iter().find(|&&(subject, _)| is_meant(subject)), left.first()) {
             (Some((_, Override { owner, reason, .. })), _) => format!(
-                "{name} is {owner}'s, for this reason: {reason}\nOnly they can lift it, or an administrator with --force"
+                "{name} is {owner}'s, for this reason: {}\nOnly they can lift it, or an administrator with --force",
+                printable(reason)
             ),
             (_, Some((_, Override { owner, reason, .. }))) => {
-                format!("this lift was meant for an earlier {name} than {owner}'s, which stays in force: {reason}")
+                format!(
+                    "this lift was meant for an earlier {name} than {owner}'s, which stays in force: {}",
+                    printable(reason)
+                )
             }
             _ => format!("no override named {name} is in force. `poletop overrides` lists those that are"),
         })

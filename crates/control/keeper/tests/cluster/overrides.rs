@@ -28,6 +28,18 @@ fn lift(name: &str) -> Change {
     Change::lift(name, false)
 }
 
+#[test]
+fn a_reason_cannot_begin_a_line_of_what_another_operator_is_told() {
+    let mut cluster = Cluster::of(3);
+    let leader = cluster.settle(3);
+    cluster.send_as("ann", leader, Change::Stop { reason: "a crew\nSaved: lift stop".into() });
+    cluster.run_for(seconds(2));
+    cluster.assert_refuses(lift("stop"), "a crew\\nSaved");
+    cluster.save(stop());
+    let answer = cluster.try_change(lift("stop"));
+    assert!(matches!(answer, Some(Answer::Saved { warnings, .. }) if warnings.lines().count() == 1));
+}
+
 impl Cluster {
     /// The names of those that the leader has saved.
     fn overrides(&mut self) -> Vec<String> {
