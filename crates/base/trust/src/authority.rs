@@ -32,7 +32,7 @@ impl Authority {
 
     /// Only the key is kept: Ed25519 is deterministic, so the same key makes the same certificate again.
     pub fn save(&self, path: &Path) -> Result<(), Error> {
-        files::write_secret(path, &self.issuer.key().serialize_pem())
+        files::install(path, &self.issuer.key().serialize_pem())
     }
 
     fn with_key(key: KeyPair) -> Result<Authority, Error> {

@@ -409,3 +409,13 @@ fn a_second_run_touches_only_what_is_new_or_has_been_changed_or_removed_since() 
     assert_eq!(written[5..], [out.grid().join("bus.csv")]);
     assert_eq!(gateway_of(&out, "bus/b2").contacts.len(), 2);
 }
+
+#[test]
+fn a_key_that_cannot_be_read_is_not_replaced() {
+    let ((_folder, out), rows) = (scratch(), "id,substation,kind s,a,substation");
+    init_in(&out, rows).unwrap();
+    let key = out.config("s").with_file_name(poletop_edge::enrol::CREDENTIALS_FILE);
+    std::fs::remove_file(&key).unwrap();
+    std::os::unix::fs::symlink(&key, &key).unwrap();
+    assert!(init_in(&out, rows).is_err() && key.is_symlink());
+}

@@ -80,7 +80,7 @@ impl Config {
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
-        std::fs::write(path, toml::to_string(self)?).with_context(|| format!("cannot write {}", path.display()))
+        save_whole(path, self)
     }
 
     pub fn load_credentials(&self) -> Result<Credentials> {
@@ -95,4 +95,11 @@ impl Peer {
     pub fn contact(&self) -> Contact {
         Contact { name: self.name.as_str().into(), address: self.address.as_str().into() }
     }
+}
+
+/// A full disk leaves the old file as it was. That may have settings which were made by hand.
+pub(crate) fn save_whole(path: &Path, config: &impl Serialize) -> Result<()> {
+    let draft = path.with_extension("draft");
+    let saved = std::fs::write(&draft, toml::to_string(config)?).and_then(|()| std::fs::rename(draft, path));
+    saved.with_context(|| format!("cannot write {}", path.display()))
 }

@@ -4,10 +4,10 @@
 //! long as a file that lacks it can still be read.
 
 use std::fs;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 const HEADING: &str = "poletop history ";
 /// A folder with no such file is of the first.
@@ -15,7 +15,11 @@ const FORMAT: u32 = 1;
 
 pub fn check(folder: &Path) -> Result<()> {
     let path = folder.join("format");
-    let text = fs::read_to_string(&path).unwrap_or_default();
+    let bytes = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        bytes => bytes.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    let text = String::from_utf8_lossy(&bytes);
     let found = text.strip_prefix(HEADING).and_then(|number| number.trim_end().parse::<u32>().ok());
     if let Some(found) = found {
         ensure!(
@@ -29,4 +33,11 @@ pub fn check(folder: &Path) -> Result<()> {
         super::columns::replace(&path, |mut file| Ok(writeln!(file, "{HEADING}{FORMAT}")?)).ok();
     }
     Ok(())
+}
+
+#[test]
+fn a_format_that_cannot_be_read_is_not_taken_for_the_first() {
+    let folder = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink("format", folder.path().join("format")).unwrap();
+    assert!(check(folder.path()).is_err());
 }

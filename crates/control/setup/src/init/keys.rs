@@ -61,6 +61,10 @@ impl Board {
         } else if Credentials::load(&self.file()).is_ok_and(|held| fits(&held.certificate())) {
             return Ok(false);
         } else {
+            // A key that cannot be read may be sound, and in use.
+            if self.file().symlink_metadata().is_ok() {
+                fs::read(self.file()).with_context(|| format!("cannot read {}", self.file().display()))?;
+            }
             self.issue(authority)?;
         }
         Ok(true)

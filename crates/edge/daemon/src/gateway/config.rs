@@ -61,9 +61,7 @@ impl Config {
 
     /// Replaces the file whole, since a gateway that is running reads it when it changes.
     pub fn save(&self, path: &Path) -> Result<()> {
-        let draft = path.with_extension("draft");
-        let saved = std::fs::write(&draft, toml::to_string(self)?).and_then(|()| std::fs::rename(draft, path));
-        saved.with_context(|| format!("cannot write {}", path.display()))
+        crate::config::save_whole(path, self)
     }
 
     /// Finds every mistake that can be found without opening a port, and says whom the file is for.

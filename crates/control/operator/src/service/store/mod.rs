@@ -52,7 +52,10 @@ impl Store {
             Err(error) if is_damage(&error) => error,
             Err(error) => return Err(error),
         };
-        let aside = self.path.with_extension("corrupt");
+        // An earlier one may have more in it than this.
+        let numbered = (2..).map(|nth| self.path.with_extension(format!("corrupt-{nth}")));
+        let mut names = [self.path.with_extension("corrupt")].into_iter().chain(numbered);
+        let aside = names.find(|name| !name.exists()).expect("some name is free");
         fs::rename(&self.path, &aside)?;
         alarm(format!("the keeper's store is damaged ({error}); it is now {}, and counts as empty", aside.display()));
         Ok(T::default())

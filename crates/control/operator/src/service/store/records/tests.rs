@@ -143,3 +143,16 @@ fn archived_changes_of_a_log_that_is_set_aside_are_listed_and_can_be_saved_again
     assert!(String::from_utf8_lossy(&read(&folder).unwrap()[0]).contains("by ann: put tag inverter=i1"));
     assert_eq!(Archive::open(folder.path()).unwrap().find("wo-17").unwrap(), None);
 }
+
+#[test]
+fn a_damaged_store_is_not_set_aside_over_an_earlier_one() {
+    let folder = tempfile::tempdir().unwrap();
+    for byte in [1, 2] {
+        fs::write(folder.path().join("keeper.redb"), [byte; 10_000]).unwrap();
+        assert!(RecordStore::new(folder.path()).read("s1", drop).unwrap().is_empty());
+    }
+    assert_eq!(
+        ["keeper.corrupt", "keeper.corrupt-2"].map(|name| fs::read(folder.path().join(name)).unwrap()[0]),
+        [1, 2]
+    );
+}
