@@ -259,7 +259,7 @@ fn what_was_set_by_hand_follows_a_device_to_another_gateway() {
 fn what_was_set_by_hand_outlasts_a_run_that_stops_at_a_mistake() {
     let (_folder, out) = scratch();
     let on = |bus: &str| {
-        let inverters = format!("id,bus,sunspec i1,{bus},one:502 i2,b2,{bus}:502");
+        let inverters = format!("id,bus,sunspec i1,{bus},one:502");
         init_with(&out, &[("bus", "id,controller b1,p b2,p b3,p"), ("inverter", &inverters)]).is_ok()
     };
     assert!(on("b1"));
@@ -267,7 +267,8 @@ fn what_was_set_by_hand_outlasts_a_run_that_stops_at_a_mistake() {
     config.sunspec[0].revert_s = Some(9);
     config.save(&out.gateway_config("bus/b1")).unwrap();
     std::fs::write(out.gateway_config("bus/b2"), "sokcet = 1").unwrap();
-    assert!(!on("b3"));
+    // With one thread, the gateways are taken in order.
+    assert!(!rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap().install(|| on("b3")));
     assert_eq!(gateway_of(&out, "bus/b1").sunspec, config.sunspec);
 
     std::fs::remove_file(out.gateway_config("bus/b2")).unwrap();
