@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use poletop_protocol::link::Datagram;
 use poletop_record::Time;
 
 use crate::board::{Incarnation, KeeperInput};
@@ -15,6 +16,8 @@ pub enum Event {
     Delivered(Packet),
     /// From a gateway, with its place in the region's plant, for a board.
     FromGateway(usize, usize, Vec<u8>),
+    /// A datagram from this board has had its turn on a shared [`Machine`](crate::machine::Machine).
+    Carried(usize, Datagram),
     /// A bulk message's sender looks at what is still missing.
     Round(TransferId),
     /// A bulk message from another region, whose last segment came in the window before.

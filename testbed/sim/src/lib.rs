@@ -10,6 +10,7 @@ mod board;
 mod compiling;
 mod directory;
 mod gateways;
+mod machine;
 mod next_build;
 mod operator;
 mod region;
@@ -33,6 +34,8 @@ pub struct Options {
     pub regions: Option<usize>,
     /// Whether keepers are spared the time that permits and compression take, which can stop a large grid from starting.
     pub keepers_work_for_free: bool,
+    /// If a region's boards and gateways share one machine, as under `poletop run`: how many datagrams that can carry in a second.
+    pub datagrams_per_s: Option<u32>,
     /// Is told why a request of the scenario was refused. The record has only that it was.
     pub complain: Option<fn(&str)>,
 }

@@ -15,6 +15,7 @@ use crate::board::{Board, Incarnation, Input};
 use crate::compiling::Jobs;
 use crate::directory::Directory;
 use crate::gateways::Address;
+use crate::machine::Machine;
 use crate::operator::Reply;
 use crate::transport::{Addressee, Transport};
 
@@ -36,6 +37,7 @@ pub struct Surroundings {
     pub agenda: Agenda,
     pub random: fastrand::Rng,
     pub transport: Transport,
+    pub machine: Machine,
     /// `None` after the end, while the keepers are asked for their history.
     pub plant: Option<Plant>,
     pub jobs: Jobs,
@@ -58,13 +60,15 @@ impl Region {
 
     /// Goes to the next moment at which anything happens, or to `limit` if that is sooner, and does all of it.
     pub fn step(&mut self, limit: Time) {
-        let Surroundings { agenda, plant, .. } = &mut self.around;
+        let Surroundings { agenda, plant, machine, .. } = &mut self.around;
         let next = [agenda.next_time(), plant.as_ref().map(Plant::next_time)];
         agenda.now = next.into_iter().flatten().fold(limit, Time::min).max(agenda.now);
         if let Some(plant) = plant {
             plant.advance(agenda.now);
             while let Some((gateway, board, bytes)) = plant.poll_datagram() {
-                agenda.after(WIRE, Event::FromGateway(gateway, board, bytes));
+                if let Some(wait) = machine.carry(agenda.now) {
+                    agenda.after(WIRE + wait, Event::FromGateway(gateway, board, bytes));
+                }
             }
         }
         while let Some(event) = self.around.agenda.pop_due() {
@@ -96,6 +100,7 @@ impl Region {
             }
             Event::Delivered(packet) => self.deliver(packet.to.board, Input::Packet(packet)),
             Event::FromGateway(gateway, board, bytes) => self.deliver(board, Input::FromGateway(gateway, bytes)),
+            Event::Carried(board, datagram) => self.around.transmit(board, datagram),
             Event::Round(transfer) => transport.next_round(transfer, agenda),
             Event::Whole(to, arrival) => self.deliver_to_start(to, Input::Whole(arrival)),
             Event::Keeper(to, input) => self.deliver_to_start(to, Input::Keeper(input)),
@@ -137,7 +142,15 @@ impl Surroundings {
         Address::Board(board, self.moves[board])
     }
 
-    pub fn send_datagram(&mut self, from: usize, Datagram { to, bytes }: Datagram) {
+    pub fn send_datagram(&mut self, from: usize, datagram: Datagram) {
+        match self.machine.carry(self.agenda.now) {
+            Some(Duration::ZERO) => self.transmit(from, datagram),
+            Some(wait) => self.agenda.after(wait, Event::Carried(from, datagram)),
+            None => {}
+        }
+    }
+
+    fn transmit(&mut self, from: usize, Datagram { to, bytes }: Datagram) {
         let to = match to {
             Route::Contact(to) => self.directory.row_of(to).map(|row| self.address_of(row)),
             Route::Origin(address) => Some(address.into()),

@@ -19,6 +19,7 @@ use crate::agenda::{Agenda, Event};
 use crate::board::Board;
 use crate::compiling::{Compiler, Jobs};
 use crate::directory::{Areas, Directory, Place};
+use crate::machine::Machine;
 use crate::region::{Region, Surroundings};
 use crate::transport::{Arrival, Crossing, Transport};
 
@@ -58,6 +59,7 @@ impl World {
             let around = Surroundings {
                 agenda: Agenda::default(),
                 transport: Transport::new(network, directory.clone(), index, dead_links.clone()),
+                machine: Machine::new(options.datagrams_per_s),
                 random,
                 plant: Some(plant),
                 jobs: Jobs::new(scenario),
