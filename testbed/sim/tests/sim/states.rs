@@ -342,7 +342,7 @@ fn an_old_disk_repeats_no_command_to_a_device_that_cannot_be_read_though_the_kee
 #[test]
 fn a_lost_disk_never_repeats_a_command_to_a_device_that_cannot_be_read_and_withholds_one_only_with_an_alarm() {
     let mut withheld = 0;
-    for step in 0..8 {
+    for step in 0..12 {
         let (at, fault) = (0.9 + 0.1 * f64::from(step), Fault::Kill { disk: Disk::Empty });
         let outcome = crate::field::with_fault(with_devices_that_cannot_be_read(), at, fault, 1.0).play();
         let plant = &outcome.record.plant;
@@ -350,7 +350,7 @@ fn a_lost_disk_never_repeats_a_command_to_a_device_that_cannot_be_read_and_withh
         assert!(sent == 1 || sent == 0 && alarms > 0, "killed at {at} s: sent {sent} times, with {alarms} alarms");
         withheld += 1 - sent;
     }
-    assert!((1..8).contains(&withheld), "the kills must fall on both sides of the command: {withheld}");
+    assert!((1..12).contains(&withheld), "the kills must fall on both sides of the command: {withheld}");
 }
 
 /// Its gateway hears the same as if the command had gone on. See the journal.

@@ -18,8 +18,8 @@ pub const UPKEEP_BYTES_PER_S: f64 = 3_000.0;
 /// A link must carry this many times its busy traffic, so that its board can take over as much again from one that fails.
 pub const LINK_HEADROOM: f64 = 2.0;
 /// The share of a busy edge's traffic that is left when it is calm, and sends once in each beat. Its frames are then mirrored twice.
-pub const CALM_SHARE: f64 = 0.2;
-pub const CALM_MIRRORED_SHARE: f64 = 0.35;
+pub const CALM_SHARE: f64 = 0.35;
+pub const CALM_MIRRORED_SHARE: f64 = 0.45;
 /// What a packet costs on the wire beyond its rows: the headers of IP, UDP and the frame, and its authentication.
 pub const PACKET_OVERHEAD_BYTES: f64 = 54.0;
 /// The same for a mirror, for each frame in it, and for the choice that it tells of.

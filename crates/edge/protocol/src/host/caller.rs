@@ -8,11 +8,11 @@ use poletop_plan::{Band, NodeId};
 use super::wants::Wants;
 use crate::budget::Budget;
 use crate::edge::{
-    Awaiting, Banding, CallTokens, Change, Channel, Dated, Down, Header, Heard, Kind, NewsTokens, Note, Post,
+    Awaiting, Banding, CallTokens, Change, Channel, Dated, Down, Header, Heard, Kind, NewsTokens, Note, Post, Queue,
     RepeatTokens, Rhythm, Schedule, Up,
 };
 use crate::link::Sender;
-use crate::timing::{CALL_LIFE, LEASE, PACE, TICK};
+use crate::timing::{CALL_LIFE, LEASE, PACE, RETRY, TICK};
 use crate::{Frame, Instant};
 
 /// Of an answer on a slow link, if the child has been losing answers, or its last is about to lapse.
@@ -26,6 +26,8 @@ pub struct Caller {
     pub hop: Duration,
     schedule: Schedule,
     pub heard: Instant,
+    /// It is not called for its first frame before this.
+    pub first_call: Instant,
     /// It counts on this host until then, unless it says so again.
     chosen_until: Instant,
     /// Whether it last said that this is its best host, whose bands it works to.
@@ -118,6 +120,7 @@ impl Caller {
             hop,
             schedule: rhythm.of_child(hop, Duration::ZERO),
             heard: Instant::LONG_AGO,
+            first_call: Instant::LONG_AGO,
             chosen_until: Instant::LONG_AGO,
             is_first: false,
             is_out_of_touch: false,
@@ -148,7 +151,11 @@ impl Caller {
     pub fn hear(&mut self, sender: Sender, note: &Note, up: Up, rhythm: &Rhythm, post: &impl Post) -> Instant {
         let (now, descent) = (post.now(), note.frame.as_ref().map(|it| it.frame.descent()).unwrap_or_default());
         self.hop = post.hop(self.node);
-        self.schedule = Schedule { full_from: post.full_from(self.node), ..rhythm.of_child(self.hop, descent) };
+        self.schedule = Schedule {
+            full_from: post.full_from(self.node),
+            queue: post.queue(),
+            ..rhythm.of_child(self.hop, descent)
+        };
         self.is_out_of_touch = false;
         // Bands are kept up to date only for a child that works to them.
         if !self.takes_our_bands(now) {
@@ -163,6 +170,8 @@ impl Caller {
             Kind::Plain => now + rhythm.linger,
             // It takes the place of a plain frame that was lost.
             Kind::Reply if up.is_chosen && note.frame.is_some() => now + rhythm.linger,
+            // The last echo may still be on its way.
+            Kind::Urgent if self.schedule.is_overloaded() => now.max(self.sent_at + 2 * TICK),
             Kind::Urgent => now,
             Kind::News if up.counts_on_us() => now,
             Kind::News | Kind::Reply => return Instant::LONG_AGO,
@@ -178,9 +187,11 @@ impl Caller {
     }
 
     /// It has just replied to a call, and nothing else has brought its frames lately. So its own host is out of touch with this
-    /// one, and may have less to give.
+    /// one, and may have less to give. In a queue, its mirrors are more likely just late.
     pub fn stand_in_for_its_host(&mut self) {
-        (self.is_out_of_touch, self.chosen_until) = (true, self.due + self.schedule.patience);
+        if self.schedule.queue == Queue::None {
+            (self.is_out_of_touch, self.chosen_until) = (true, self.due + self.schedule.patience);
+        }
     }
 
     /// It has sent a later frame to a better host, and not to this one. Says whether that ends its use for this one.
@@ -303,7 +314,12 @@ impl Caller {
                 let sent = self.sent.as_ref()?;
                 let waits_from = if self.owed < Instant::NEVER { Duration::ZERO } else { self.schedule.renewal };
                 let age = self.schedule.worth_from(answer?.oldest - sent.oldest)?.max(waits_from);
-                ((sent.oldest + age - self.schedule.trip).max(self.sent_at + TICK / 4), listens_until)
+                let (gap, until) = if self.schedule.is_overloaded() {
+                    (2 * TICK, self.chosen_until)
+                } else {
+                    (TICK / 4, listens_until)
+                };
+                ((sent.oldest + age - self.schedule.trip).max(self.sent_at + gap), until)
             }
             Timer::Awaited => {
                 let after = self.awaiting.theirs();
@@ -322,8 +338,9 @@ impl Caller {
     }
 
     fn overdue_from(&self, service: Service, now: Instant) -> Instant {
-        if service.held.is_none() {
-            return Instant::LONG_AGO;
+        let Some(held) = service.held else { return self.first_call };
+        if self.schedule.is_overloaded() {
+            return service.due + RETRY;
         }
         // Its frame may be on its way in a mirror, or another of its hosts may be about to reply.
         let in_a_batch = if service.is_mirrored { TICK / 2 } else { Duration::ZERO };
@@ -332,9 +349,12 @@ impl Caller {
         } else {
             in_a_batch.max(self.schedule.trip) + self.schedule.trip / 2
         };
+        // More likely a mirror was lost, and each of its twins that is called would call all its own children.
+        let is_its_twin = service.is_mirrored && held.host != self.node;
+        let after_its_maker = if is_its_twin { self.schedule.trip * 2 } else { Duration::ZERO };
         // A call holds for a lease. It is renewed while the child's frames come by no other way.
         let renewed = (self.is_out_of_touch && self.heard > self.called).then_some(self.called + CALL_LIFE - TICK);
-        (service.due + by_way_of_a_twin).min(renewed.unwrap_or(Instant::NEVER))
+        (service.due + by_way_of_a_twin + after_its_maker).min(renewed.unwrap_or(Instant::NEVER))
     }
 
     pub fn next_timer(&self, service: Service, now: Instant) -> Instant {
@@ -368,6 +388,7 @@ impl Caller {
     /// Sends a note, if one is due. The part has this many `hosts`. Says whether an answer went.
     pub fn send(&mut self, service: Service, hosts: usize, post: &mut impl Post) -> bool {
         let now = post.now();
+        self.schedule.queue = post.queue();
         if self.next_timer(service, now) > now {
             return false;
         }

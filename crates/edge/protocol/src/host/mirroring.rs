@@ -5,7 +5,7 @@ use std::time::Duration;
 use poletop_plan::Rows;
 
 use super::{Choice, Host, Lineup, Mirror, Mirrored, MirroredBands, Place, Post, Relayed};
-use crate::edge::{Bands, Change, Dated, Favour, Heard, Rhythm, Span, Stranger};
+use crate::edge::{Bands, Change, Dated, Favour, Heard, Queue, Rhythm, Span, Stranger};
 use crate::link::Sender;
 use crate::timing::{LEASE, TICK};
 use crate::{Instant, Remote};
@@ -119,7 +119,8 @@ impl Host {
         let hops = self.twins.iter().map(|&twin| post.hop(twin));
         let (nearest, farthest) = (hops.clone().min().unwrap_or_default(), hops.max().unwrap_or_default());
         let schedule = self.rhythm.of_child(self.rhythm.depth.clamp(nearest, farthest), Duration::ZERO);
-        self.mirror_from = post.now() + schedule.hold_off() * self.twins.len() as u32;
+        self.mirror_from =
+            post.now() + if post.queue() == Queue::Long { TICK } else { schedule.hold_off() * self.twins.len() as u32 };
         let (now, mut is_telling) = (post.now(), std::mem::take(&mut self.has_told));
         self.mirrors.take(now);
         let mut terms = self.is_used(now).then(|| self.rhythm.terms(now));

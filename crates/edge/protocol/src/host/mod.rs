@@ -32,6 +32,7 @@ use wants::Wants;
 
 use crate::budget::Budget;
 use crate::edge::{Channel, Heard, Rhythm};
+use crate::timing::TICK;
 use crate::{Frame, Instant};
 
 /// What a host needs of its node.
@@ -190,6 +191,11 @@ impl Host {
             awaits: Instant::LONG_AGO,
         };
         host.set_hosts(family, post);
+        // A gateway sends by itself as soon as it has the plan, and none could be given up the sooner for an earlier call.
+        // But a twin is needed only once something has gone wrong.
+        for caller in host.callers.iter_mut().filter(|caller| host.rank == 0 && host.places[caller.place].is_gateway) {
+            caller.first_call = now + 2 * TICK;
+        }
         host
     }
 

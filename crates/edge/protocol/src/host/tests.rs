@@ -167,6 +167,7 @@ fn a_twin_gives_a_child_up_only_once_some_host_has_called_it_in_vain() {
 #[test]
 fn a_child_that_replies_to_no_call_is_given_up_at_the_limit() {
     let mut rig = Rig::new();
+    rig.host.set_rhythm(Rhythm { limit: TICK * 17 / 2, ..rig.host.rhythm() });
     rig.hear(1, 6);
     for id in 1..=9 {
         rig.hear(0, id);

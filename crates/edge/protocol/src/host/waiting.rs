@@ -19,9 +19,6 @@ const SLOWEST_NOTE: Duration = LATE.saturating_mul(2);
 /// A gateway tries every host by itself, and is silent this long after the first call, if it has had time to reply to a second.
 const GATEWAYS_SILENCE: Duration = Duration::from_millis(500);
 
-/// A parent of more parts than this is [crowded](Rhythm::is_crowded).
-const CROWD: usize = 32;
-
 impl Host {
     /// This node is alive, and does not have the plan.
     pub fn hear_no_such_part(&mut self, place: usize, from: NodeId, now: Instant) {
@@ -186,7 +183,7 @@ impl Host {
     }
 
     pub fn set_rhythm(&mut self, rhythm: Rhythm) {
-        let is_crowded = self.places.iter().filter(|place| !place.is_gateway).count() > CROWD;
+        let is_crowded = self.places.iter().filter(|place| !place.is_gateway).count() > Rhythm::CROWD;
         self.rhythm = Rhythm { is_crowded, ..rhythm };
     }
 }

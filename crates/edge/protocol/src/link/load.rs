@@ -1,7 +1,8 @@
 //! Whether a node, or the network around it, has more to do than it can manage.
 //!
 //! Hedging answers silence with more packets. If the silence comes from a queue, that would feed itself, so a node that
-//! sees signs of one is *strained* for a while, and sends as little as it can.
+//! sees signs of one is *strained* for a while, and puts off all that can wait. If the queue is long it is *overloaded*, and
+//! its edges stop hedging too.
 
 use std::time::Duration;
 
@@ -10,12 +11,18 @@ use poletop_plan::NodeId;
 use super::clock::Sample;
 use crate::Instant;
 use crate::budget::Budget;
-use crate::timing::{LATE, LEASE, OVERLOADED, STRAIN};
+use crate::edge::Queue;
+use crate::timing::{LATE, LEASE, OVERLOADED, RESERVE, STRAIN};
 
 /// Links that merely hold a few packets back seldom give so many late ones in a row.
 const LATE_IN_A_ROW: u8 = 3;
 /// The same for slow round trips, which are commoner, since a packet may be held back either way.
 const SLOW_IN_A_ROW: u8 = 16;
+/// The same for round trips that have waited in a long queue.
+const QUEUED_IN_A_ROW: u8 = 5;
+/// A queue that takes up the lease's whole reserve overloads a node. It stays so until a lease after the queue has become short.
+const LONG_QUEUE: Duration = RESERVE;
+const SHORT_QUEUE: Duration = Duration::from_millis(100);
 
 /// After a pause a node is strained only while it reads what has waited, so that nobody fails back to it in the middle of that.
 const BACKLOG: Duration = Duration::from_millis(100);
@@ -23,8 +30,9 @@ const BACKLOG: Duration = Duration::from_millis(100);
 const PAUSES_APART: Duration = Duration::from_secs(10);
 
 pub struct Load {
-    /// Whether the node was late for its own timer, this time round.
-    pub is_overloaded: bool,
+    /// Until when its queue counts as short, and as long.
+    queued_until: Instant,
+    overloaded_until: Instant,
     /// The last time that it was late for.
     missed: Instant,
     /// One pause, however long, is over when it is noticed. Only a node that is late again and again is short of time.
@@ -38,6 +46,8 @@ pub struct Load {
     late: Run,
     /// Of round trips to controllers, and to gateways. Either link may be full while the other is not.
     slow: [Run; 2],
+    /// The same, of round trips that have waited in any queue, and in a long one.
+    queued: [[Run; 2]; 2],
     /// The latest round trips to gateways: with which, and by how much each was longer than usual.
     excess: [(NodeId, Duration); 4],
 }
@@ -68,7 +78,8 @@ impl Run {
 
 impl Load {
     pub const NONE: Load = Load {
-        is_overloaded: false,
+        queued_until: Instant::LONG_AGO,
+        overloaded_until: Instant::LONG_AGO,
         missed: Instant::LONG_AGO,
         hiccups: Budget::FULL,
         resumed: Instant::LONG_AGO,
@@ -76,19 +87,23 @@ impl Load {
         drained: Instant::LONG_AGO,
         late: Run::NONE,
         slow: [Run::NONE; 2],
+        queued: [[Run::NONE; 2]; 2],
         excess: [(NodeId(0), Duration::ZERO); 4],
     };
 
     /// `due` is when the node had asked to be woken.
     pub fn note_turn(&mut self, now: Instant, due: Instant) {
-        self.is_overloaded = now - due > OVERLOADED;
-        if self.is_overloaded && std::mem::replace(&mut self.missed, due) != due {
+        if now - due > OVERLOADED && std::mem::replace(&mut self.missed, due) != due {
             self.note_delay(now, now - due);
             if now - due >= LATE && due - self.resumed > PAUSES_APART {
                 (self.resumed, self.strained_until) = (now, self.strained_until.max(now + BACKLOG));
             }
             if !self.hiccups.take(now) {
                 self.strain(now, now - due);
+                self.queued_until = now + STRAIN;
+                if now - due >= SHORT_QUEUE {
+                    self.overloaded_until = now + LEASE;
+                }
             }
         }
     }
@@ -108,6 +123,7 @@ impl Load {
         if run.is_telling(SLOW_IN_A_ROW, is_strained) {
             self.strain(now, sample.took.saturating_sub(sample.timeout));
         }
+        self.note_wait(now, from, is_gateway, sample);
         // A site writes to all its gateways at once. If each reply in turn is late, the rest are in the same queue.
         // Those of one gateway say nothing of the rest. It may have been paused, and be answering all that has waited.
         if is_gateway {
@@ -116,6 +132,20 @@ impl Load {
             if self.excess.iter().any(|&(gateway, _)| gateway != from) {
                 self.note_delay(now, self.excess.iter().map(|&(_, excess)| excess).min().unwrap_or_default());
             }
+        }
+    }
+
+    /// A link's own jitter may double its round trip. A queue that stays full looks like a long link, but one of half a lease
+    /// is of no use anyway.
+    fn note_wait(&mut self, now: Instant, from: NodeId, is_gateway: bool, Sample { took, quickest, .. }: Sample) {
+        let (queue, [any, long]) = (self.queue(now), &mut self.queued[usize::from(is_gateway)]);
+        any.note(from, took > (quickest * 2 + SHORT_QUEUE).min(LEASE / 2));
+        long.note(from, took > (quickest + LONG_QUEUE).min(LEASE / 2));
+        if any.is_telling(QUEUED_IN_A_ROW, queue != Queue::None) {
+            self.queued_until = now + STRAIN;
+        }
+        if long.is_telling(QUEUED_IN_A_ROW, false) || queue == Queue::Long && any.is_telling(LATE_IN_A_ROW, true) {
+            self.overloaded_until = now + LEASE;
         }
     }
 
@@ -131,6 +161,16 @@ impl Load {
     /// How much longer than usual a reply may take. It is twice the worst recent delay, and runs down with the clock.
     pub fn queueing(&self, now: Instant) -> Duration {
         self.drained - now
+    }
+
+    pub fn queue(&self, now: Instant) -> Queue {
+        if now < self.overloaded_until {
+            Queue::Long
+        } else if now < self.queued_until {
+            Queue::Short
+        } else {
+            Queue::None
+        }
     }
 
     pub fn is_strained(&self, now: Instant) -> bool {
@@ -166,7 +206,7 @@ mod tests {
     fn a_node_is_strained_by_being_late_again_and_again_and_not_by_one_pause() {
         let (mut load, pause) = (Load::NONE, OVERLOADED * 3);
         (0..10).for_each(|_| load.note_turn(NOW, NOW - pause));
-        assert!(load.is_overloaded && !load.is_strained(NOW));
+        assert!(load.queue(NOW) == Queue::None && !load.is_strained(NOW));
         assert_eq!(load.queueing(NOW), pause * 2);
         [NOW + pause, NOW + pause * 2].into_iter().for_each(|now| load.note_turn(now, now - pause));
         assert!(load.is_strained(NOW + pause * 2));
@@ -183,8 +223,26 @@ mod tests {
     }
 
     #[test]
+    fn a_queue_is_judged_by_round_trips_to_two_peers_and_a_long_one_lasts_until_it_has_drained() {
+        let mut load = Load::NONE;
+        let mut after = |now, peers, took| {
+            let sample = Sample { took, mean: took, timeout: took, late: LATE, quickest: LATE / 8 };
+            for peer in (0..QUEUED_IN_A_ROW.into()).map(|turn: u64| turn % peers) {
+                load.note_round_trip(now, NodeId(peer), false, sample);
+            }
+            load.queue(now)
+        };
+        assert_eq!(after(NOW, 1, LEASE), Queue::None);
+        assert_eq!(after(NOW, 2, LATE), Queue::Short);
+        assert_eq!(after(NOW, 2, LEASE), Queue::Long);
+        assert_eq!(after(NOW + STRAIN, 2, LATE), Queue::Long);
+        assert_eq!(after(NOW + LEASE, 2, LATE / 8), Queue::Long);
+        assert_eq!(after(NOW + STRAIN + LEASE, 2, LATE / 8), Queue::None);
+    }
+
+    #[test]
     fn late_replies_from_one_gateway_stretch_no_timeout_until_another_is_late_too() {
-        let late = Sample { took: LEASE, mean: LATE / 8, timeout: LATE / 4, late: LATE };
+        let late = Sample { took: LEASE, mean: LATE / 8, timeout: LATE / 4, late: LATE, quickest: LATE / 8 };
         let mut load = Load::NONE;
         (0..10).for_each(|_| load.note_round_trip(NOW, NodeId(1), true, late));
         assert_eq!(load.queueing(NOW), Duration::ZERO);
@@ -194,7 +252,7 @@ mod tests {
 
     #[test]
     fn late_replies_from_gateways_stretch_timeouts_and_then_strain_a_node_whose_other_link_is_quick() {
-        let usual = Sample { took: LATE / 8, mean: LATE / 8, timeout: LATE / 4, late: LATE };
+        let usual = Sample { took: LATE / 8, mean: LATE / 8, timeout: LATE / 4, late: LATE, quickest: LATE / 8 };
         let mut load = Load::NONE;
         for gateway in 0..SLOW_IN_A_ROW {
             assert!(!load.is_strained(NOW));

@@ -12,7 +12,7 @@ use super::upkeep::FORGET;
 use super::*;
 use crate::Frame;
 use crate::edge::{Channel, Dated, Down, Header};
-use crate::timing::{LEASE, OVERLOADED, TICK};
+use crate::timing::{LEASE, TICK};
 
 const A: NodeId = NodeId(1);
 const B: NodeId = NodeId(2);
@@ -579,16 +579,6 @@ fn only_a_session_that_is_kept_warm_outlasts_a_long_silence() {
         assert_eq!([a.session_count(), b.session_count()], [usize::from(is_warm); 2]);
         assert_eq!(a.counters.dials, 1);
     }
-}
-
-#[test]
-fn a_node_is_overloaded_only_while_it_is_late_for_its_own_timer() {
-    let mut a = node(A, 1);
-    let mut when_late_by = |lateness| {
-        a.set_time(Instant(0) + lateness, Instant(0));
-        a.is_overloaded()
-    };
-    assert_eq!([OVERLOADED * 2, OVERLOADED].map(&mut when_late_by), [true, false]);
 }
 
 /// How old a message looks when it is delivered `delay` after it was sent.

@@ -36,7 +36,7 @@ impl Child {
     }
 
     fn ask_all(&mut self) {
-        self.answered = Instant::NEVER;
+        (self.answered, self.tried) = (Instant::NEVER, Instant::LONG_AGO);
         self.unechoed = self.sent.as_ref().map(|_| Unechoed { since: self.sent_at(), next_try: Instant::LONG_AGO });
     }
 
@@ -52,9 +52,13 @@ impl Child {
         let has_failed = self.notes.iter().any(|note| note.at > self.echoed && note.echo_due <= now);
         let [hop, chosen_hop] = [rank, self.chosen].map(|rank| post.hop(self.hosts[rank]));
         let is_better = if hop.abs_diff(chosen_hop) > TICK { hop < chosen_hop } else { rank < self.chosen };
+        // In a queue every echo is late, and which comes first is chance.
+        let is_no_later =
+            rank < self.chosen && now - sent <= self.chosen_after + TICK && self.chosen_after > schedule.patience;
         if rank == self.chosen {
             self.echoed = self.echoed.max(sent);
-        } else if is_first && has_failed || is_better && now <= sent + schedule.patience {
+        } else if is_first && has_failed || is_better && now <= sent + schedule.patience || is_no_later {
+            self.chosen_after = now - sent;
             // A better one may yet echo too.
             self.choose(rank, now + schedule.trip / 2);
         }
@@ -92,7 +96,12 @@ impl Child {
             _ => schedule.reach().max(1 + usize::from(has_no_second_try)).min(all),
         };
         let window = schedule.window();
-        let room = if kind == Kind::Plain { window } else { 2 * window }.saturating_sub(self.flying.len()).max(1);
+        let room = match kind {
+            Kind::Plain | Kind::Urgent if schedule.is_overloaded() => 0,
+            Kind::Plain => window,
+            _ => 2 * window,
+        };
+        let room = room.saturating_sub(self.flying.len()).max(1);
         let mut ranks = Ranks::from_iter((self.chosen..self.chosen + reach.min(room)).map(|rank| rank % all));
         ranks.retain(|rank| kind != Kind::Plain || post.hop(self.hosts[*rank]) <= schedule.hop + TICK);
         let others = Ranks::from_iter((0..all).filter(|rank| kind == Kind::Urgent && !ranks.contains(rank)));

@@ -11,6 +11,7 @@ mod timers;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use poletop_plan::NodeId;
 use smallvec::SmallVec;
@@ -19,7 +20,7 @@ use super::{
     Awaiting, Banding, Change, Channel, Header, Heard, Kind, NewsTokens, Note, Post, RepairTokens, Rhythm, TickTokens,
 };
 use crate::link::Sender;
-use crate::timing::{CALL_LIFE, LACK_LIFE, LEASE, SOONEST, TICK};
+use crate::timing::{CALL_LIFE, LACK_LIFE, LEASE, TICK};
 use crate::{Frame, Instant};
 
 type Ranks = SmallVec<[usize; 4]>;
@@ -73,6 +74,8 @@ pub struct Child {
     told_by: Instant,
     /// When the last note that it has echoed was sent.
     echoed: Instant,
+    /// How long the echo took for which it was chosen.
+    chosen_after: Duration,
     /// When the hosts before it were last sent a frame.
     tried_better: Instant,
     /// As that host last told it.
@@ -112,6 +115,8 @@ pub struct Child {
     /// When that note said that the next would be sent.
     due: Instant,
     unechoed: Option<Unechoed>,
+    /// When it last sent an urgent note, or else its first.
+    tried: Instant,
     /// The hosts whose calls have yet to be replied to.
     callers: Ranks,
     /// The hosts that have yet to be sent their copy of the last note, as what, and when the next of them is.
@@ -148,6 +153,7 @@ impl Child {
             chosen: 0,
             told_by: Instant::NEVER,
             echoed: Instant::LONG_AGO,
+            chosen_after: Duration::ZERO,
             tried_better: Instant::LONG_AGO,
             rhythm: None,
             answer: None,
@@ -170,6 +176,7 @@ impl Child {
             notes: VecDeque::new(),
             due: Instant::LONG_AGO,
             unechoed: None,
+            tried: Instant::LONG_AGO,
             callers: Ranks::new(),
             copies: Ranks::new(),
             copy_kind: Kind::Plain,
@@ -259,7 +266,8 @@ impl Child {
         if let Some(terms) = down.terms.filter(|_| rank == self.chosen || self.rhythm.is_none()) {
             self.rhythm = Some(Rhythm::from_terms(terms, sender.sent));
             if let Some(sent) = self.sent.as_ref().filter(|_| self.role == Role::Gateway) {
-                self.due = self.due.min((sent.oldest + self.schedule(post).renewal).max(self.sent_at() + SOONEST));
+                self.due =
+                    self.due.min((sent.oldest + self.schedule(post).renewal).max(self.sent_at() + schedule.soonest()));
             }
         }
         if rank == self.chosen {

@@ -37,7 +37,7 @@ impl Child {
         let mut ranks = Ranks::new();
         if kind != Kind::Reply {
             self.pay(timer, now);
-            if self.asks_in_vain() {
+            if self.asks_in_vain() && !schedule.is_overloaded() {
                 ranks.extend(0..self.hosts.len());
             } else if !self.is_retiring {
                 ranks = self.choose_hosts(kind, &schedule, post);
@@ -60,9 +60,10 @@ impl Child {
             has_called.retain(|rank| !self.copies.contains(rank));
             let free = has_called.iter().copied().find(|rank| !ranks.contains(rank));
             for rank in has_called.into_iter().chain(before.clone()) {
+                let may_be_spared = !schedule.is_overloaded() || rank == 0;
                 if !ranks.contains(&rank)
                     && !self.copies.contains(&rank)
-                    && (free == Some(rank) || self.repairs.take_spare(now))
+                    && (free == Some(rank) || may_be_spared && self.repairs.take_spare(now))
                 {
                     self.write(rank, &frame, if before.contains(&rank) { kind } else { Kind::Reply }, post);
                     ranks.push(rank);
@@ -124,6 +125,9 @@ impl Child {
             (None, _) => Unechoed { since: now, next_try: echo_due },
         });
         self.unechoed.take_if(|_| self.is_retiring);
+        if kind == Kind::Urgent || self.tried == Instant::LONG_AGO {
+            self.tried = now;
+        }
         // The next beat that is a tick away, unless that is too late for this frame or would bring no fresher one.
         let beat = self.rhythm.map_or(Instant::NEVER, |rhythm| rhythm.beat_after(now + PACE));
         let renewal = frame.oldest + schedule.renewal;
@@ -134,7 +138,7 @@ impl Child {
             Role::Aggregator => (beat + frame.descent() + schedule.trip).min(renewal + schedule.trip),
             Role::Gateway => self.measurement.unwrap_or(beat.min(renewal)),
         }
-        .max(now + SOONEST);
+        .max(now + schedule.soonest());
         // While values keep moving, a host must soon see that it has lost sight of them.
         if self.change != Change::None && now - std::mem::replace(&mut self.moved, now) < 2 * TICK {
             self.due = self.due.min(now + SOONEST);

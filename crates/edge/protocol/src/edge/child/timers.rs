@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::{Change, Child, Role};
-use crate::edge::{Awaiting, Post, Rhythm, Schedule};
-use crate::timing::{LEASE, PACE, RETRY, SOONEST, TICK};
+use crate::edge::{Awaiting, Post, Queue, Rhythm, Schedule};
+use crate::timing::{LEASE, PACE, RETRY, SECOND_OPINION, SOONEST, TICK};
 use crate::{Frame, Instant, Places};
 
 /// Every reason to send. Of those that are due, the first counts.
@@ -57,7 +57,7 @@ impl Child {
 
     pub fn schedule(&self, post: &impl Post) -> Schedule {
         let (hop, descent) = self.way(post);
-        let schedule = self.rhythm(post).of_child(hop, descent);
+        let schedule = Schedule { queue: post.queue(), ..self.rhythm(post).of_child(hop, descent) };
         self.host().map_or(schedule, |host| Schedule { full_from: post.full_from(host), ..schedule })
     }
 
@@ -80,11 +80,11 @@ impl Child {
                 let next_try = affordable.max(self.sent_at() + schedule.retry());
                 let partial = self.answer.as_ref().filter(|it| it.frame.partial != Places::default());
                 let is_disputed = partial.is_some_and(|it| self.is_disputed(it, next_try));
-                if is_disputed || self.fuller.as_ref().is_some_and(|it| next_try < it.oldest + LEASE) {
-                    next_try
-                } else {
-                    alarm.max(next_try)
-                }
+                let is_in_doubt = is_disputed || self.fuller.as_ref().is_some_and(|it| next_try < it.oldest + LEASE);
+                // Every gateway of the scope asks at once.
+                let gap = if self.role == Role::Gateway { SECOND_OPINION } else { Duration::ZERO };
+                let second_opinion = if is_in_doubt { self.tried + gap } else { Instant::NEVER };
+                alarm.min(second_opinion).max(next_try)
             }),
             Timer::Renewal => self.renewal(frame, self.sent.as_ref()?, schedule),
             // News that has no token is left to the first host.
@@ -112,7 +112,16 @@ impl Child {
             Timer::Renewal | Timer::Move | Timer::Awaited if spares_a_crowd => SOONEST,
             _ => Duration::ZERO,
         };
-        Some(time?.max(self.sent_at() + schedule.hold_off().max(gap)))
+        let time = time?.max(self.sent_at() + schedule.hold_off().max(gap));
+        Some(if matches!(timer, Timer::Echo | Timer::Alarm) { time.max(self.may_try_from(schedule)) } else { time })
+    }
+
+    /// A gateway that has only begun a plan has no lease to save, and its host is waiting for the slowest of its siblings.
+    fn may_try_from(&self, schedule: &Schedule) -> Instant {
+        let has_just_begun = self.role == Role::Gateway && self.answer.is_none() && schedule.repeat_gap().is_none();
+        // Each echo that comes late shows a later frame to be unechoed too.
+        let gap = if schedule.queue == Queue::None { Duration::ZERO } else { schedule.retry() };
+        self.tried + if has_just_begun { gap.max(RETRY) } else { gap }
     }
 
     /// Whether it has gone unanswered for so long that there is no lease left to save. It then asks every host, but seldom, unless it has news.

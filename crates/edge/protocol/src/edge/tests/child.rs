@@ -151,7 +151,7 @@ impl Rig {
 #[test]
 fn a_calm_gateway_sends_once_a_beat_and_a_busy_one_once_a_tick_to_one_host() {
     let mut rig = Rig::new();
-    assert!(matches!(rig.run(SECOND * 11), [10..=11, 0, 0, 0]));
+    assert!(matches!(rig.run(SECOND * 11), [19..=20, 0, 0, 0]));
     rig.change.moves = 1;
     assert!(matches!(rig.run(SECOND * 10), [50..=51, 0, 0, 0]));
     let (_, _, last) = rig.wire.sent.last().unwrap();
@@ -274,7 +274,7 @@ fn a_first_host_that_comes_back_with_less_is_not_gone_back_to_and_raises_no_traf
     rig.hosts[0] = Host::Dead;
     rig.run(SECOND * 5);
     rig.hosts[0] = Host::Partial;
-    assert!(matches!(rig.run(SECOND * 11), [10..=11, 10..=11, 0, 0]));
+    assert!(matches!(rig.run(SECOND * 11), [9..=10, 19..=20, 0, 0]));
     assert_eq!((rig.child.host(), rig.child.answer().unwrap().frame.missing), (Some(NodeId(1)), 0));
 }
 
