@@ -23,14 +23,17 @@ struct Reached {
     oldest: Instant,
     /// The newest plan that has reached as much.
     matched_by: Revision,
+    /// The [`Frame::left_for`] of the freshest. Plans up to that lack none of its gateways, whatever else they have that is not heard.
+    left_for: Revision,
 }
 
 impl Reach {
     pub fn hear(&mut self, revision: Revision, answer: &Frame, now: Instant) {
-        let (unreached, oldest) = (answer.unreached, answer.oldest.min(now));
+        let (unreached, oldest, left_for) = (answer.unreached, answer.oldest.min(now), answer.left_for);
         match self.0.iter_mut().find(|it| (it.revision, it.unreached) == (revision, unreached)) {
-            Some(same) => same.oldest = same.oldest.max(oldest),
-            None => self.0.push(Reached { revision, unreached, oldest, matched_by: revision }),
+            Some(same) if oldest < same.oldest => {}
+            Some(same) => (same.oldest, same.left_for) = (oldest, left_for),
+            None => self.0.push(Reached { revision, unreached, oldest, matched_by: revision, left_for }),
         }
         self.0.retain(|it| now - it.oldest < ROLLOUT);
         for matched in self.0.iter_mut().filter(|it| it.unreached >= unreached) {
@@ -43,12 +46,14 @@ impl Reach {
     /// Those that were lost before it came are thus given up by its deadline.
     pub fn exceeds(&self, revision: Revision, answer: &Frame, now: Instant) -> bool {
         let mut fuller = self.0.iter().filter(|it| it.revision < revision && it.unreached < answer.unreached);
-        fuller.any(|it| now - it.oldest < LEASE || it.matched_by < revision)
+        fuller.any(|it| it.left_for < revision && (now - it.oldest < LEASE || it.matched_by < revision))
     }
 
     /// Whether the `old` plan has lately heard sites that no plan from `floor` on has. Only its answers show that those live.
     pub fn rests_on(&self, old: Revision, floor: Revision, now: Instant) -> bool {
-        self.0.iter().any(|it| it.revision == old && it.matched_by < floor && now - it.oldest < ROLLOUT)
+        self.0
+            .iter()
+            .any(|it| it.revision == old && it.matched_by.max(it.left_for) < floor && now - it.oldest < ROLLOUT)
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use poletop_plan::{CellId, Lane};
+use poletop_plan::{CellId, Lane, Revision};
 use poletop_protocol::past::Since;
 use poletop_protocol::timing::LEASE;
 use poletop_protocol::{Frame, Instant, Remote, Stir, Trace, Unread};
@@ -42,6 +42,7 @@ pub struct Basis {
     oldest: Instant,
     /// The owner may add what it knows of a parent that gave no answer.
     pub coverage: Coverage,
+    left_for: Revision,
     unread: Unread,
     watched: Option<Instant>,
     restarted: Option<Instant>,
@@ -161,7 +162,9 @@ impl Computation {
         let route = self.down.routes.number(below.chain([parent]), node);
         let pasts = self.circuit.replay.as_mut().map(|it| it.down(views, above, oldest, now)).unwrap_or_default();
         let (watched, restarted) = (watched_until(views, above), restarted_at(views, above));
-        Basis { id, joined, oldest, coverage, unread, watched, restarted, news, moves, route, pasts }
+        let left_for =
+            views.iter().map(|it| it.left_for()).chain(above.map(|it| it.left_for)).min().unwrap_or_default();
+        Basis { id, joined, oldest, coverage, left_for, unread, watched, restarted, news, moves, route, pasts }
     }
 
     /// The answer of the last pass down for one child or gateway. It is `None` for a site that is not in the cut, since that
@@ -197,6 +200,7 @@ impl Computation {
             ramping: self.down.ramping.of_cells(cells),
             watched: basis.watched.map(|until| Since::new(until, basis.oldest)),
             restarted: basis.restarted.map(|at| Since::new(at, basis.oldest)),
+            left_for: basis.left_for,
             news: basis.news,
             moves: basis.moves,
             route: basis.route,

@@ -66,6 +66,7 @@ impl Computation {
             premature: self.up.premature.of_cells(cells()),
             watched: view.watched_until().map(|until| Since::new(until, view.oldest)),
             restarted: view.restarted_at().filter(|_| past != Past::Untimed).map(|at| Since::new(at, view.oldest)),
+            left_for: view.left_for(),
             news: view.news,
             moves: view.moves,
             route,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_engine::is_credible;
-use poletop_plan::{Lane, Rows};
+use poletop_plan::{Lane, Revision, Rows};
 use poletop_protocol::host::Lineup;
 use poletop_protocol::past::{Cut, MOST_MOMENTS, Moment, Since, line_up};
 use poletop_protocol::timing::REMEMBERED;
@@ -142,6 +142,11 @@ impl View {
     /// The latest [`Frame::restarted`] of its frames.
     pub(crate) fn restarted_at(&self) -> Option<Instant> {
         self.frames.iter().flatten().filter_map(|heard| heard.frame.restarted_at()).max()
+    }
+
+    /// The least [`Frame::left_for`] of its frames.
+    pub(crate) fn left_for(&self) -> Revision {
+        self.frames.iter().flatten().map(|heard| heard.frame.left_for).fold(Revision(u64::MAX), Revision::min)
     }
 
     /// Names each of its frames, for a trace.

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use poletop_plan::Rows;
+use poletop_plan::{Revision, Rows};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -26,6 +26,9 @@ pub struct Frame {
     pub unreached: u32,
     /// Some are missing because a site or a gateway that is alive does not have this plan, and may be running another.
     pub is_half_delivered: bool,
+    /// Each gateway that it covers has an assignment of at least this revision, and is heard under the plans that have
+    /// replaced this one. It is 0 while any is not.
+    pub left_for: Revision,
     /// What it lacks that could make a `hold` output seem to have no value.
     pub unread: Unread,
     /// Its fields that could depend on an optional reading of a gateway that it lacks.
@@ -71,6 +74,7 @@ impl Frame {
             lacks: 0,
             unreached: 0,
             is_half_delivered: false,
+            left_for: Revision(0),
             unread: Unread::default(),
             partial: Places::default(),
             ramping: Places::default(),

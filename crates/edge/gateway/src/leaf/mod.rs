@@ -16,6 +16,7 @@ use std::time::Duration;
 pub use obeying::Moved;
 use poletop_part::Received;
 use poletop_plan::{Assignment, Contact, Duty, NodeId, Revision};
+use poletop_protocol::Frame;
 use poletop_protocol::edge::{Child, Heard, Post, Role, Stranger};
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Note};
@@ -66,6 +67,8 @@ struct Charge {
     deadline: Instant,
     /// The revision of the last assignment that had it, which says what its states are.
     as_of: Revision,
+    /// See [`Frame::left_for`].
+    left_for: Revision,
 }
 
 impl Leaf {
@@ -85,7 +88,8 @@ impl Leaf {
             inputs: inputs.to_vec(),
             outputs: outputs.to_vec(),
         });
-        let charge = Charge { duty, number, started: out.now, deadline, as_of: assignment.revision };
+        let charge =
+            Charge { duty, number, started: out.now, deadline, as_of: assignment.revision, left_for: Revision(0) };
         Leaf {
             running: Running::new(&charge, &mut devices.outputs, out),
             charge,
@@ -291,6 +295,20 @@ impl Leaf {
                 || port.reach.rests_on(self.charge.duty.revision, port.floor, out.now)
         };
         self.running.iter().flat_map(|it| &it.obedience.ports).any(|&port| needs(devices.outputs.port(port)))
+    }
+}
+
+/// Tells the leaf of each old plan whether the gateway is heard under all that have come since. They are in order of revision.
+pub fn note_plans_left(leaves: &mut [Leaf], assigned: Revision, now: Instant) {
+    let hears_us = |Heard { frame, .. }: &Heard| {
+        let is_in_the_cut = frame.answers.last().is_none_or(|&choice| choice != 0);
+        is_in_the_cut && frame.missing < Frame::ORPHANED && now - frame.oldest < LEASE
+    };
+    let mut is_heard = true;
+    for leaf in leaves.iter_mut().rev() {
+        let is_old = leaf.superseded.is_some();
+        is_heard &= is_old || leaf.edge.answer().is_some_and(hears_us);
+        leaf.charge.left_for = if is_old && is_heard { assigned } else { Revision(0) };
     }
 }
 

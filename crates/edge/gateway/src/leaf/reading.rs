@@ -109,6 +109,7 @@ impl Reader {
             ramping,
             watched: watched.map(|until| Since::new(until, oldest)),
             restarted: restarted.map(|at| Since::new(at, oldest)),
+            left_for: charge.left_for,
             news,
             moves,
             stirs,

@@ -327,6 +327,7 @@ impl Rig {
             moves: 0,
             route,
             is_half_delivered,
+            left_for: Default::default(),
             unreached,
             descent_ms: 0,
             stirs: Default::default(),

@@ -101,6 +101,11 @@ impl Reader<'_> {
         Some(self.option()?.into_iter().chain(self.field::<Vec<T>>()?).collect())
     }
 
+    /// The rest of that block is skipped.
+    fn first_of_later<T: DeserializeOwned + Default>(&mut self) -> Option<T> {
+        self.option::<Vec<u8>>()?.map_or(Some(T::default()), |block| postcard::from_bytes(&block).ok())
+    }
+
     fn skip_later(&mut self) -> Option<()> {
         self.field::<Vec<u8>>().map(drop)
     }
@@ -126,7 +131,10 @@ fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mu
     writer.field(&frame.premature);
     writer.field(&frame.unreached);
     writer.flag(frame.is_half_delivered);
-    writer.option(later);
+    let mut added = Bytes::new();
+    append(&mut added, &frame.left_for);
+    added.extend_from_slice(later.unwrap_or_default());
+    writer.option(Some(&added[..]).filter(|added| added.iter().any(|&byte| byte != 0)));
     writer.finish(bytes);
     frame.rows.write(bytes);
 }
@@ -154,7 +162,8 @@ fn read_frame(bytes: &[u8]) -> Option<Dated> {
         premature: reader.field()?,
         unreached: reader.field()?,
         is_half_delivered: reader.flag(),
-        rows: reader.skip_later().and_then(|()| Rows::read(reader.bytes))?,
+        left_for: reader.first_of_later()?,
+        rows: Rows::read(reader.bytes)?,
     };
     Some(Dated { age_ms, frame: Arc::new(frame) })
 }
@@ -298,6 +307,7 @@ mod tests {
             lacks: 13,
             unreached: 4,
             is_half_delivered: true,
+            left_for: poletop_plan::Revision(14),
             unread: [(0, Absence::Timer(5))].into_iter().collect(),
             partial: only(1),
             ramping: only(2),

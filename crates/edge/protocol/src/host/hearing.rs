@@ -16,6 +16,11 @@ impl Host {
     /// Takes a note from the child at this place.
     pub fn hear(&mut self, place: usize, sender: Sender, note: Note, post: &impl Post) -> Result<(), Stranger> {
         let (Some(at), Header::Up(up)) = (self.caller(place, sender.id), note.header) else { return Err(Stranger) };
+        // A gateway that has restarted is as good as down until it has a frame. The others' leases run from its last start's.
+        let has_restarted = || self.table.held(place).is_some_and(|held| held.boot != sender.boot);
+        if note.frame.is_none() && self.places[place].is_gateway && has_restarted() {
+            return Ok(());
+        }
         self.hear_of(place, sender, note.frame.as_ref().map(|frame| frame.age_ms), post.now());
         if note.frame.is_none() && !up.counts_on_us() {
             return Ok(());

@@ -1,0 +1,58 @@
+//! A fault or a change costs only the devices that it touches.
+
+use poletop_language::{Attachment, Grid};
+use poletop_record::Source;
+use poletop_scenario::{Happening, PlantEvent, ProgramText, Request, cells};
+
+use crate::field::with_fault;
+use crate::flat::counting_buses;
+use crate::half_delivered::{counting, counting_village};
+use crate::outcome::Outcome;
+use crate::stage::{KILL, named, seconds};
+
+/// Area s3 is dark from second 1 to the end. At second 8 a count of the whole grid is deployed, with these rows added to the grid.
+fn assert_the_other_areas_go_on(before: ProgramText, added: &[(&str, &str)]) {
+    let (mut stage, area) = (counting_buses(16.0).0.attached(Attachment::Standard), ["s3a", "s3b", "p9"]);
+    let (program, mut grid) = (std::mem::replace(&mut stage.0.program, before), stage.0.grid.clone());
+    let inside = cells(&grid, "bus", ["id", "controller"]).into_iter().filter(|[_, it]| area.contains(it));
+    let (buses, controllers) = (inside.map(|[id, _]| id.to_owned()).collect(), Vec::new());
+    let dark = PlantEvent::Field { buses, controllers, fault: KILL, lasting: None };
+    stage.0.add(seconds(1.0), Happening::Plant(dark));
+
+    for &(sheet, row) in added {
+        let text = format!("{}{row}\n", grid.sheets[sheet].text());
+        grid.sheets.extend(Grid::parse([(sheet.to_owned(), text)]).unwrap().sheets);
+    }
+    let stage = stage.ask(8.0, Request::Deploy { program, grid: Some(grid), leave: Default::default() });
+    let outcome = Outcome::with_nothing_to_converge(&stage.fault(1.0, KILL, named(&area), 15.0).0, Default::default());
+    for inverter in ["f1", "f2"].into_iter().flat_map(|feeder| outcome.inverters("feeder", feeder)) {
+        let writes = Vec::from_iter(outcome.writes("edition", inverter).filter(|it| outcome.seconds(it.at) > 8.0));
+        assert!(writes.iter().all(|write| write.source == Source::Rule), "{inverter} failed safe: {writes:?}");
+        assert!(writes.iter().any(|write| write.revision.0 == 2), "{inverter} is still on the old plan");
+    }
+}
+
+#[test]
+fn a_bus_that_is_added_to_a_dark_area_costs_the_other_areas_nothing() {
+    assert_the_other_areas_go_on(
+        counting_buses(0.0).0.0.program,
+        &[("bus", "new,f3,p9,8,2"), ("line", "f3b4,new,1,0.9")],
+    );
+}
+
+#[test]
+fn a_program_that_begins_to_read_a_dark_area_costs_the_other_areas_nothing() {
+    assert_the_other_areas_go_on(counting(0), &[]);
+}
+
+/// Its first reading is often from before its new sessions, and cannot be dated for any host.
+#[test]
+fn a_gateway_with_a_slow_meter_restarts_at_no_cost_to_its_feeder() {
+    let mut stage = counting_village(84.0).attached(Attachment::Standard);
+    stage.0.program.text = stage.0.program.text.replace("N + 0", "clamp(N, 0, 20)");
+    (stage.0.devices.measure_every, stage.0.device_links.loss, stage.0.links.loss) = (seconds(1.0), 0.0, 0.0);
+    let restart = |stage, turn| with_fault(stage, 2.0 + 4.05 * f64::from(turn), KILL, 0.5);
+    let outcome = (0..20).fold(stage, restart).play();
+    let own = outcome.inverters("id", "f1b5");
+    assert_eq!(outcome.failsafes().into_iter().find(|(inverter, _)| !own.contains(inverter)), None);
+}
