@@ -2,13 +2,13 @@
 
 use poletop_language::{Attachment, Grid};
 use poletop_record::Source;
-use poletop_scenario::{Happening, PlantEvent, ProgramText, Request, cells};
+use poletop_scenario::{Disk, Fault, Happening, PlantEvent, ProgramText, Request, cells};
 
 use crate::field::with_fault;
 use crate::flat::counting_buses;
-use crate::half_delivered::{counting, counting_village};
+use crate::half_delivered::{BUSES_OF_F1, counting, counting_village, value_at, with_grid};
 use crate::outcome::Outcome;
-use crate::stage::{KILL, named, seconds};
+use crate::stage::{CUT, KILL, named, seconds};
 
 /// Area s3 is dark from second 1 to the end. At second 8 a count of the whole grid is deployed, with these rows added to the grid.
 fn assert_the_other_areas_go_on(before: ProgramText, added: &[(&str, &str)]) {
@@ -55,4 +55,14 @@ fn a_gateway_with_a_slow_meter_restarts_at_no_cost_to_its_feeder() {
     let outcome = (0..20).fold(stage, restart).play();
     let own = outcome.inverters("id", "f1b5");
     assert_eq!(outcome.failsafes().into_iter().find(|(inverter, _)| !own.contains(inverter)), None);
+}
+
+/// The pole hears its gateway a moment before it has its slice, and no other host has a session with that gateway.
+#[test]
+fn a_gateway_that_has_moved_while_its_only_host_lost_its_disk_soon_has_its_assignment() {
+    let stage = counting_village(12.0).attached(Attachment::Wired);
+    let stage = with_grid(stage, counting(0), "bus", "f1b5,f1,p2", "f1b5,f1,p5");
+    let stage = stage.fault(1.0, Fault::Kill { disk: Disk::Empty }, named(&["p2"]), 2.6);
+    let outcome = stage.fault(3.5, CUT, named(&["p2"]), 1.0).play();
+    assert_eq!(value_at(&outcome, "f1i1", 9.5), BUSES_OF_F1);
 }
