@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use poletop_lakeshore::{Size, generate};
 use poletop_language::Attachment;
-use poletop_record::{Report, Source};
+use poletop_record::{Report, Source, Write};
 use poletop_scenario::{ConditionsChange, Fault, Happening, PlantEvent, ProgramText, Who};
 use poletop_sim::Options;
 
@@ -12,12 +12,16 @@ use crate::outcome::Outcome;
 use crate::stage::{Stage, example, seconds};
 use crate::still::with_links_to_gateways;
 
-/// Its 241 gateways and their hosts send about 1,400 datagrams a second.
-fn calm(length: f64) -> Stage {
-    let mut stage = Stage::on(generate(Size::of(24), 7).unwrap(), example("curtail"), length);
+/// With 24 controllers it has 241 gateways, and sends about 1,400 datagrams a second.
+fn calm(controllers: usize, length: f64) -> Stage {
+    let mut stage = Stage::on(generate(Size::of(controllers), 7).unwrap(), example("curtail"), length);
     (stage.0.sun, stage.0.trace) = (0.3, false);
     stage.0.add(seconds(0.0), Happening::Plant(PlantEvent::Freeze { lasting: None }));
     stage.attached(Attachment::Standard)
+}
+
+fn next() -> ProgramText {
+    ProgramText { name: "next.rules".into(), text: example("curtail").text.replace("0.003", "0.004") }
 }
 
 fn on_one_machine(stage: Stage) -> Outcome {
@@ -37,8 +41,7 @@ fn packets(Outcome { record, .. }: &Outcome, span: Range<usize>) -> u32 {
 
 #[test]
 fn a_deploy_on_a_machine_that_is_short_of_time_costs_no_failsafe() {
-    let next = ProgramText { name: "next.rules".into(), text: example("curtail").text.replace("0.003", "0.004") };
-    for outcome in calm(18.0).deploy(8.0, next).draws(3).map(on_one_machine) {
+    for outcome in calm(24, 18.0).deploy(8.0, next()).draws(3).map(on_one_machine) {
         outcome.assert_all_saved();
         assert_eq!(failsafes_after(&outcome, 7.0), 0, "seed {}", outcome.record.run.seed);
     }
@@ -47,10 +50,21 @@ fn a_deploy_on_a_machine_that_is_short_of_time_costs_no_failsafe() {
 #[test]
 fn control_and_the_usual_traffic_are_back_five_seconds_after_every_link_has_been_slow() {
     let slow = ConditionsChange { delay_ms: Some(700.0), ..Default::default() };
-    let stage = with_links_to_gateways(calm(20.0), 8.0, slow, &[], 3.0).fault(8.0, Fault::Links(slow), Who::All, 3.0);
+    let stage =
+        with_links_to_gateways(calm(24, 20.0), 8.0, slow, &[], 3.0).fault(8.0, Fault::Links(slow), Who::All, 3.0);
     for outcome in stage.draws(3).map(on_one_machine) {
         let (seed, before, after) = (outcome.record.run.seed, packets(&outcome, 4..6), packets(&outcome, 16..18));
         assert_eq!(failsafes_after(&outcome, 16.0), 0, "seed {seed}");
         assert!(after < before * 3 / 2, "seed {seed}: {after} packets, against {before}");
     }
+}
+
+#[test]
+fn the_areas_of_a_large_grid_begin_a_change_in_turn() {
+    let record = crate::outcome::simulate(&calm(200, 3.5).deploy(0.5, next()).0, Options::default()).unwrap();
+    let switch = |writes: &Vec<Write>| writes.iter().find(|write| write.revision.0 == 2).expect("it is in force").at;
+    let mut switched = Vec::from_iter(record.plant.writes["limit"].values().map(switch));
+    switched.sort();
+    let shortest = switched.windows(switched.len() / 2).map(|half| half[half.len() - 1] - half[0]).min().unwrap();
+    assert!(shortest > seconds(0.25), "half of the grid switched within {shortest:?}");
 }

@@ -20,6 +20,9 @@ pub const DELIVERY: Duration = Duration::from_millis(1_500);
 /// How often those who have not confirmed are asked again. Each slice adds a little, which bounds what a large change sends.
 const ASKING_GAP: Duration = Duration::from_millis(250);
 const GAP_FOR_EACH_SLICE: Duration = Duration::from_micros(20);
+/// Areas may share a network or a machine, so they are told one after another that a change has begun, this long for each gateway.
+/// That uses only what is left of [`DELIVERY`].
+const TURN_FOR_EACH_GATEWAY: Duration = Duration::from_micros(500);
 
 #[derive(Default)]
 pub struct Changes {
@@ -54,12 +57,31 @@ struct Progress {
     is_vouched_for: bool,
     /// Whether only its spare is lacking.
     is_enough: bool,
+    /// How long after the start of the present stage it is next to be asked about.
+    turn: Duration,
 }
 
 impl Change {
     fn ask_afresh(&mut self, now: Instant, deadline: Instant) {
         self.unconfirmed = self.parcels.keys().map(|&site| (site, Progress::default())).collect();
         (self.first_asked, self.next_ask, self.deadline) = (now, now, deadline);
+    }
+
+    /// Gives each area its turn to begin, within this time.
+    fn take_turns(&mut self, within: Duration) {
+        let mut areas = BTreeMap::<_, (Duration, Vec<SiteId>)>::new();
+        for (&site, Parcel { slice, .. }) in &self.parcels {
+            let (length, sites) = areas.entry(slice.label.depots.iter().min()).or_default();
+            *length += TURN_FOR_EACH_GATEWAY * slice.gateways.len() as u32;
+            sites.push(site);
+        }
+        let wanted: Duration = areas.values().map(|&(length, _)| length).sum();
+        let (share, mut turn) = (if wanted > within { within.div_duration_f64(wanted) } else { 1.0 }, Duration::ZERO);
+        for (length, sites) in areas.into_values() {
+            self.unconfirmed.extend(sites.into_iter().map(|site| (site, Progress { turn, ..Progress::default() })));
+            self.deadline = self.first_asked + turn + DELIVERY;
+            turn += length.mul_f64(share);
+        }
     }
 
     fn parcel_for(&self, peer: NodeId, site: SiteId) -> Option<Parcel> {
@@ -193,7 +215,9 @@ impl Stock {
 
     fn begin_change(&mut self, change: &mut Change, out: &Outside) {
         change.has_begun = true;
+        let left = change.deadline - out.now;
         change.ask_afresh(out.now, out.now + DELIVERY);
+        change.take_turns(left);
         change.revisions.iter().for_each(|&revision| self.shelf.begin(revision, out.now));
         for (site, parcel) in &mut change.parcels {
             parcel.pending = None;
@@ -212,8 +236,17 @@ impl Stock {
     /// A pole takes many seconds to conclude that its depots are gone. So if they are all silent, its keeper calls it.
     fn ask_about(&mut self, change: &mut Change, out: &Outside) {
         let gap = ASKING_GAP + GAP_FOR_EACH_SLICE * change.unconfirmed.len() as u32;
+        let mut due = Vec::new();
         change.next_ask = out.now + gap;
-        for &site in change.unconfirmed.keys() {
+        for (&site, progress) in &mut change.unconfirmed {
+            let is_due = out.now >= change.first_asked + progress.turn;
+            if is_due {
+                progress.turn = out.now + gap - change.first_asked;
+            }
+            change.next_ask = change.next_ask.min(change.first_asked + progress.turn);
+            due.extend(is_due.then_some(site));
+        }
+        for site in due {
             let parcel = &change.parcels[&site];
             let label = &parcel.slice.label;
             let heard = |depot| out.links.heard(depot).unwrap_or(Instant::LONG_AGO).max(change.first_asked);
