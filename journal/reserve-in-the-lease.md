@@ -22,7 +22,7 @@ Packets between controllers rise by 28% when calm, and a noisy feeder's gateways
 - **A correction took 1.00 s as a gateway died.** An output waited for a missing gateway until the last moment of its lease, and that wait had grown by the whole reserve. Ending the wait 250 ms before the lease, or after 400 ms, still gave 1.01 s.
   Ending it after 250 ms let a value lack a gateway that was only cut off for 0.7 s. So the first command that could be for want of the gateway still waits to the last moment. If the command then changes again, something else has moved, and that waits only 250 ms.
 - **Every gateway of the scope asked every host at each round trip** during that wait. They now ask every 250 ms. Parts still ask at each round trip: when they were paced too, a deep tree on links that hold packets back lapsed in one seed of four.
-- **Living children were given up in deep trees and on slow links,** where a frame is a second old with no fault. So the limit keeps one whole way above its floor. That leaves a reserve of about 400 ms with two levels or on cellular links, and 100 ms on harsh ones.
+- **Living children were given up in deep trees and on slow links,** where a frame is a second old with no fault. So the limit keeps one whole way above its floor. That leaves a reserve of about 400 ms with two levels or on cellular links, and harsh ones have none, since it saved nothing there.
 - **A crowded root** got 234 frames a second, against a limit of 174, so it has no reserve. Its test was still marginal, and failed 2 draws of 4. A longer gap between its children's frames did not help (3 of 4).
   The excess was a cascade: one lost mirror had a twin call all four hosts of each child, and each of those called all its gateways. A twin now calls the host that made the frame two round trips before the others, and 4 draws of 4 pass.
 

@@ -37,10 +37,11 @@ The quiet start alone did nothing for the storm (11,297), though with room to sp
 
 - **One level of strain, at twice the link's round trip.** It cured the storm. But links that had merely become long could not fail over for seconds, and crowded poles on harsh links lost leases. Both need their copies.
 - **One level, at 500 ms over the link's own.** That kept the copies, and came too late: a deploy cost 1,129.
+- **A long queue on harsh links.** Seed 20000004 then converged late in 9 draws of 10, against none: with runs of loss, a lease needs its second copies. There a queue now counts as short.
 - **Holding renewals back without changing the time that was promised.** Every host then called every gateway.
 - **Doubling the gap between tries,** and **calling no child that was heard within a lease,** each changed less than one draw differs from the next.
 
 ## Cost
 
-None while nothing queues. A new plan whose first host is dead has its first answer about 0.2 s later. An overloaded host gives a dead gateway up 0.5 s later, and an overloaded child tries only one other host a second.
+None while nothing queues. A new plan whose first host is dead has its first answer about 0.2 s later. An overloaded host gives a dead gateway up 1.4 s later, after two calls, which costs its neighbours a moment's fail-safe, and an overloaded child tries only one other host a second.
 If every link becomes 700 ms slower for 3 s and there is room for any traffic, the old flood saved some leases: that cost 475 inverter-seconds with the reserve alone, and now costs 1,178, against 989 at a79917ef. Traffic is back to twice the usual about 2 s sooner.

@@ -208,6 +208,11 @@ impl Caller {
         (self.hop..self.hop + TICK).contains(&(now - self.sent_at))
     }
 
+    /// How much further apart than usual its calls are.
+    pub fn delay_of_calls(&self) -> Duration {
+        self.schedule.retry() - Schedule { queue: Queue::None, ..self.schedule }.retry()
+    }
+
     pub fn has_chosen_us(&self, now: Instant) -> bool {
         now < self.chosen_until
     }

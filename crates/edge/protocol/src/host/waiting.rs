@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use poletop_plan::NodeId;
 
+use super::caller::Caller;
 use super::{Gist, Host, Place};
 use crate::Instant;
 use crate::edge::{Heard, Rhythm, Stranger};
@@ -114,6 +115,9 @@ impl Host {
     fn silent_from(&self, place: usize) -> Instant {
         let Place { ref callers, is_gateway, due, called, carrier, .. } = self.places[place];
         let hop = self.callers[callers.clone()].iter().map(|it| it.hop).max().unwrap_or_default().min(2 * TICK);
+        // In a queue calls are far apart, and one lost call must not be enough.
+        let called =
+            called + self.callers[callers.clone()].iter().map(Caller::delay_of_calls).max().unwrap_or_default();
         if !is_gateway {
             return called + hop.max(TICK / 2) * 3;
         }

@@ -33,6 +33,8 @@ pub struct Load {
     /// Until when its queue counts as short, and as long.
     queued_until: Instant,
     overloaded_until: Instant,
+    /// The round trip, when it is empty, of the link that last showed a long one.
+    pub quickest: Duration,
     /// The last time that it was late for.
     missed: Instant,
     /// One pause, however long, is over when it is noticed. Only a node that is late again and again is short of time.
@@ -78,6 +80,7 @@ impl Run {
 
 impl Load {
     pub const NONE: Load = Load {
+        quickest: Duration::ZERO,
         queued_until: Instant::LONG_AGO,
         overloaded_until: Instant::LONG_AGO,
         missed: Instant::LONG_AGO,
@@ -145,7 +148,7 @@ impl Load {
             self.queued_until = now + STRAIN;
         }
         if long.is_telling(QUEUED_IN_A_ROW, false) || queue == Queue::Long && any.is_telling(LATE_IN_A_ROW, true) {
-            self.overloaded_until = now + LEASE;
+            (self.overloaded_until, self.quickest) = (now + LEASE, quickest);
         }
     }
 
