@@ -38,6 +38,8 @@ enum Reason {
     /// No rule does.
     Explained(Box<Explanation>),
     Lacks(Lacking),
+    /// Two of them. A period does not tell when each was missing.
+    LacksSeveral(Box<[Lacking; 2]>),
 }
 
 /// A reading that a setpoint could depend on, and that the run does not have.
@@ -212,13 +214,23 @@ fn pick(input: &Relation, columns: &[impl AsRef<str>], values: &[Number]) -> Opt
     input.columns[1..].iter().map(|column| value(&column.name)).collect()
 }
 
-/// The devices of an output that could depend on any of these readings, each with the first that it could.
+/// The devices of an output that could depend on any of these readings, each with the first that it could, and with the last
+/// that is known to have been missing if that is another.
 fn devices_that_lack(reference: &Reference, output: RelationId, lacking: &[Lacking]) -> Vec<(String, Reason)> {
-    let readings: Vec<_> = lacking.iter().map(|it| (it.input, &*it.device)).collect();
-    let affected = reference.first_affecting(output, &readings).into_iter();
-    affected
-        .filter_map(|(row, at)| Some((row[0].as_ref()?.as_text()?.to_string(), Reason::Lacks(lacking[at].clone()))))
-        .collect()
+    let first_of = |places: Vec<usize>| {
+        let readings = Vec::from_iter(places.iter().map(|&at| (lacking[at].input, &*lacking[at].device)));
+        let affected = reference.first_affecting(output, &readings).into_iter();
+        Vec::from_iter(affected.filter_map(|(row, at)| Some((row[0].as_ref()?.as_text()?.to_string(), places[at]))))
+    };
+    let sure = lacking.partition_point(|it| it.why < Lack::Unrecorded);
+    let lasts = FxHashMap::from_iter(if sure > 1 { first_of((0..sure).rev().collect()) } else { Vec::new() });
+    let with_reason = |(device, first): (String, usize)| match lasts.get(&device) {
+        Some(&last) if last != first => {
+            (device, Reason::LacksSeveral([first, last].map(|at| lacking[at].clone()).into()))
+        }
+        _ => (device, Reason::Lacks(lacking[first].clone())),
+    };
+    first_of((0..lacking.len()).collect()).into_iter().map(with_reason).collect()
 }
 
 impl<'d> Replay<'d> {
@@ -239,7 +251,9 @@ impl<'d> Replay<'d> {
         }
         let is_sure = |reason: &&Reason| !matches!(reason, Reason::Lacks(Lacking { why: Lack::Unrecorded, .. }));
         let at_the_end = find(&self.at_the_end, row).filter(is_sure).and_then(|reason| self.describe(reason));
-        at_the_end.or_else(|| self.describe(find(&self.at_the_worst, row)?))
+        let at_the_worst = find(&self.at_the_worst, row);
+        let had_others = matches!(at_the_worst, Some(Reason::LacksSeveral(_)));
+        at_the_end.filter(|_| !had_others).or_else(|| self.describe(at_the_worst?))
     }
 
     /// `None` if it explains no fail-safe.
@@ -255,6 +269,11 @@ impl<'d> Replay<'d> {
                     format!("{UNTRUSTED}. Why is not known, since {gateway} has no record of that time")
                 }
             },
+            Reason::LacksSeveral(two) => {
+                let [one, other] =
+                    two.each_ref().map(|it| format!("the {} of {}", relations[it.input].name, it.device));
+                format!("readings were missing at times, among them {one} and {other}")
+            }
             Reason::Rule { .. } => return None,
             Reason::Explained(explanation) => match &**explanation {
                 Explanation::Rule { .. } => return None,

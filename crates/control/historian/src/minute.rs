@@ -54,6 +54,11 @@ impl<'c> Opened<'c> {
         Time(self.period.began_ms.saturating_add(self.source.page.to_unix_ms).saturating_add(length_ms))
     }
 
+    fn overridden_s(&self, summary: &OutputSummary) -> Option<f64> {
+        let all = &self.period.overridden_ms;
+        Some(seconds(all[all.binary_search_by_key(&summary.output, |it| it.0).ok()?].1))
+    }
+
     /// The table and id of each of its devices, some of them twice.
     fn device_names(&self) -> impl Iterator<Item = (&str, &str)> {
         let read = self.inputs().map(|(name, _)| (&*name.device.table, &*name.device.id));
@@ -273,7 +278,9 @@ fn add_rows(
         };
         let is_last = !metered.as_mut().is_some_and(|metered| metered.trim(&mut row)) && is_last;
         for &(output, summary) in &device.outputs {
-            let mut setpoint = SetpointRow { rated_kw: place.rated_kw, ..setpoint_row(&row, output, summary) };
+            let override_s = opened.overridden_s(summary);
+            let mut setpoint =
+                SetpointRow { override_s, rated_kw: place.rated_kw, ..setpoint_row(&row, output, summary) };
             explain::add_reasons(&mut setpoint, summary, replay);
             batch.setpoints.push(setpoint);
         }

@@ -89,8 +89,19 @@ fn unwatched(setpoint: &SetpointRow, measured: &[DeviceRow]) -> Option<String> {
 /// What an operator would tell the customer.
 pub fn sentence(row: &SetpointRow) -> String {
     let SetpointRow { device, output, value, least, most, failsafe_s, .. } = row;
-    if let Some(cause) = &row.cause {
-        return format!("{device} was in fail-safe for {} s, because {cause}.", (failsafe_s * 10.0).round() / 10.0);
+    let tenths = |seconds: f64| (seconds * 10.0).round() / 10.0;
+    let failsafe = row
+        .cause
+        .iter()
+        .map(|cause| format!("{device} was in fail-safe for {} s, because {cause}.", tenths(*failsafe_s)));
+    let at_the_end = || (row.source == "override").then(|| "as the period ended".to_owned());
+    let overridden = row.override_s.map(|seconds| format!("for {} s", tenths(seconds))).or_else(at_the_end);
+    let overridden = overridden.map(|when| {
+        format!("A stop or an override held {output} of {device} {when}. `poletop history` says whose it was.")
+    });
+    let not_the_rules = failsafe.chain(overridden).join(" ");
+    if !not_the_rules.is_empty() {
+        return not_the_rules;
     }
     let Some(rated) = row.rated_kw.filter(|_| output == "limit") else {
         let was = if least == most { format!("at {value}") } else { format!("between {least} and {most}") };

@@ -77,6 +77,7 @@ pub struct InputTally {
 struct OutputTally {
     values: Tally,
     times: [Duration; 5],
+    overridden: Duration,
     last: Option<(Number, Control)>,
 }
 
@@ -161,6 +162,9 @@ impl History {
             let control = if inspection.failure(port).is_some() { Control::Unwritten } else { control };
             tally.values.add(value, watched);
             tally.times[control.place()] += watched;
+            if control == Control::Override {
+                tally.overridden += watched;
+            }
             tally.last = Some((value, control));
         }
         self.tallied = now;
@@ -193,6 +197,8 @@ impl History {
             inputs.push((name, InputSummary { last: Some(values), ..InputSummary::default() }));
         }
         let inputs = inputs.into_iter().map(|(name, it)| InputSummary { input: self.place_of(name), ..it }).collect();
+        let overridden = (0..).zip(self.outputs.iter().map(|tally| rounded_ms(tally.overridden)));
+        let overridden_ms = overridden.filter(|&(_, ms)| ms > 0).collect();
         let outputs = std::mem::take(&mut self.outputs).into_iter().zip(0..).filter_map(|(tally, output)| {
             Some(OutputSummary {
                 output,
@@ -212,6 +218,7 @@ impl History {
             calendar: devices.sensors.day_and_hour(now),
             was_cut_off: std::mem::take(&mut self.was_cut_off),
             revision: if is_between_plans { Revision(0) } else { assigned },
+            overridden_ms,
         };
         if self.closed.len() == PERIODS_KEPT {
             self.closed.pop_front();

@@ -78,12 +78,14 @@ pub struct Period {
     pub was_cut_off: bool,
     /// That of the gateway's assignment at the end. It is 0 if there was none, or if a value in force came from another plan.
     pub revision: Revision,
+    /// For each output that an override held at a bound, its place in [`Page::outputs`] and for how long.
+    pub overridden_ms: Vec<(u32, u32)>,
 }
 
 impl Period {
-    /// One from a build that gave no revision has 0.
+    /// One from a build that gave no revision has 0, and one that gave no times of overrides has none.
     pub fn decode(bytes: &[u8]) -> Option<Period> {
-        postcard::from_bytes(&[bytes, &[0]].concat()).ok()
+        postcard::from_bytes(&[bytes, &[0, 0]].concat()).ok()
     }
 }
 

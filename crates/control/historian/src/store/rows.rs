@@ -40,6 +40,8 @@ row! {
         began: Option<Time>,
         /// For how much of the period its gateway knew what was in force. The other figures cover that time and no more.
         watched_s: Option<f64>,
+        /// For how long an override held it at a bound, if one did.
+        override_s: Option<f64>,
         device: String,
         feeder: Option<String>,
         output: String,

@@ -56,6 +56,23 @@ fn a_sensor_is_blamed_only_on_its_own_gateways_word() {
 }
 
 #[test]
+fn of_two_sensors_that_were_silent_in_one_period_neither_gets_all_the_blame() {
+    let silent = |bus| minute_of(bus, |_, period| period.inputs[0].has_gap = true);
+    let summary = account([vec![in_failsafe(), silent("f1b2"), silent("f1b3")]]).summary;
+    assert!(summary.contains("f1b2") && summary.contains("f1b3"), "{summary}");
+}
+
+#[test]
+fn an_override_is_not_put_down_to_the_rules_even_if_it_was_brief_or_an_earlier_build_summed_it_up() {
+    let brief = minute_of("f1b1", |_, period| period.overridden_ms = vec![(0, 3_000)]);
+    assert!(account([vec![brief]]).summary.starts_with("A stop or an override held limit of f1i0 for 3 s."));
+
+    let mut earlier = minute_of("f1b1", |_, period| period.outputs[0].last.1 = Control::Override);
+    assert_eq!(earlier.bytes.pop(), Some(0));
+    assert!(account([vec![earlier]]).summary.starts_with("A stop or an override held limit of f1i0 as the period"));
+}
+
+#[test]
 fn a_gateway_that_was_cut_off_is_named_whenever_its_page_is_fetched() {
     let others = || vec![in_failsafe(), healthy("f1b3"), healthy("f1b4")];
     let cut_off = || vec![minute_of("f1b2", |_, period| period.was_cut_off = true)];
@@ -267,7 +284,7 @@ fn no_rule_is_named_from_a_revision_that_had_not_reached_the_gateway() {
 #[test]
 fn a_period_from_a_build_that_gave_no_revision_is_read() {
     let bytes = healthy("f1b1").bytes;
-    assert_eq!(Period::decode(&bytes[..bytes.len() - 1]).unwrap().revision, Revision(0));
+    assert_eq!(Period::decode(&bytes[..bytes.len() - 2]).unwrap().revision, Revision(0));
 }
 
 #[test]
