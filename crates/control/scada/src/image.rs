@@ -1,6 +1,6 @@
 //! The latest value of each point. Masters read only this, so however often they ask, the cluster is asked no more.
 
-use std::sync::Mutex;
+use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 
 use crate::lock;
@@ -8,12 +8,17 @@ use crate::points::{PointId, Points};
 
 /// Polling goes on for this long after a master has left, for those that connect anew for each request.
 const LINGER: Duration = Duration::from_secs(60);
+/// How long after polling has begun again a read may wait for its first value.
+const FIRST_POLL_WITHIN: Duration = Duration::from_secs(3);
 
 pub struct Image {
     stale_after: Duration,
     slots: Mutex<Vec<Slot>>,
     /// How many masters are connected, and when one last left.
     masters: Mutex<(usize, Option<Instant>)>,
+    /// When a master last came while nothing was being polled.
+    woken: Mutex<Option<Instant>>,
+    polled: Condvar,
 }
 
 /// A value as a poll found it. On is 1, and off is 0.
@@ -47,17 +52,26 @@ struct Slot {
     problem: Option<String>,
     /// When a command last changed the point, or may have.
     overruled: Option<Instant>,
+    polled: Option<Instant>,
 }
 
 impl Image {
     pub fn new(points: &Points) -> Image {
         let slots = Mutex::new(vec![Slot::default(); points.all.len()]);
-        Image { stale_after: points.stale_after, slots, masters: Mutex::default() }
+        Image {
+            stale_after: points.stale_after,
+            slots,
+            masters: Mutex::default(),
+            woken: Mutex::default(),
+            polled: Condvar::new(),
+        }
     }
 
     /// Says whether the point's problem is new, or has just ended.
     pub fn update(&self, point: PointId, found: &Result<Sample, String>) -> bool {
         let slot = &mut lock(&self.slots)[point];
+        slot.polled = Some(Instant::now());
+        self.polled.notify_all();
         if found.as_ref().is_ok_and(|sample| Some(sample.as_of) < slot.overruled) {
             return false;
         }
@@ -86,11 +100,21 @@ impl Image {
 
     /// Has the values polled for as long as a master's connection is served, however seldom it asks.
     pub fn while_serving<T>(&self, serve: impl FnOnce() -> T) -> T {
+        if !self.is_wanted(Instant::now()) {
+            *lock(&self.woken) = Some(Instant::now());
+        }
         lock(&self.masters).0 += 1;
         let outcome = serve();
         let mut masters = lock(&self.masters);
         *masters = (masters.0 - 1, Some(Instant::now()));
         outcome
+    }
+
+    /// A master that connects for each request, and seldom, would otherwise never find a fresh value.
+    pub fn wait_for_a_first_poll(&self, point: PointId) {
+        let Some(woken) = *lock(&self.woken) else { return };
+        let patience = FIRST_POLL_WITHIN.saturating_sub(woken.elapsed());
+        drop(self.polled.wait_timeout_while(lock(&self.slots), patience, |slots| slots[point].polled < Some(woken)));
     }
 
     pub fn is_wanted(&self, now: Instant) -> bool {

@@ -165,13 +165,14 @@ fn write(station: &Station, origin: Origin, bank: Bank, address: u16, value: f32
 
 /// For each address: its point, which word of the point it is, and the point's value.
 fn read(station: &Station, bank: Bank, first: u16, count: u16) -> Result<Vec<(PointId, u16, Value)>, Exception> {
-    let (now, mut found) = (Instant::now(), Vec::<(PointId, u16, Value)>::new());
+    let mut found = Vec::<(PointId, u16, Value)>::new();
     for offset in 0..count {
         let address = first.checked_add(offset).ok_or(Exception::IllegalAddress)?;
         let &(point, word) = station.points.by_modbus.get(&(bank, address)).ok_or(Exception::IllegalAddress)?;
+        station.image.wait_for_a_first_poll(point);
         // Both words of a number come from one look at the image, or a poll between them could tear it.
         let of_first_word = found.last().filter(|it| it.0 == point).map(|it| it.2);
-        found.push((point, word, of_first_word.unwrap_or_else(|| station.image.read(point, now))));
+        found.push((point, word, of_first_word.unwrap_or_else(|| station.image.read(point, Instant::now()))));
     }
     Ok(found)
 }

@@ -95,6 +95,22 @@ fn polling_goes_on_for_as_long_as_a_master_is_connected_and_for_a_minute_after()
 }
 
 #[test]
+fn a_modbus_read_waits_for_the_poll_that_its_connection_has_begun() {
+    let (station, _) = station(saved());
+    let reply = std::thread::scope(|threads| {
+        threads.spawn(|| {
+            while !station.image.is_wanted(Instant::now()) {
+                std::thread::yield_now();
+            }
+            std::thread::sleep(Duration::from_millis(50));
+            station.image.update(0, &Ok(Sample { value: 2.0, as_of: Instant::now() }));
+        });
+        station.image.while_serving(|| modbus::answer(&station, just_now(), &[4, 0, 0, 0, 2]))
+    });
+    assert_eq!(reply[2..], 2.0_f32.to_be_bytes());
+}
+
+#[test]
 fn points_with_long_keys_are_spread_over_more_questions() {
     let questions = |note: &str| {
         let toggle = |at| format!("[[toggle]]\nname = 't'\nfact = 'f'\nrow = {{ note = '{note}' }}\nmodbus = {at}\n");
