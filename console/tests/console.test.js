@@ -5,7 +5,7 @@ import { execFile } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after, afterEach, before, test } from "node:test";
+import { after, afterEach, before, beforeEach, test } from "node:test";
 import { promisify } from "node:util";
 import { itemize, lakeshore } from "./lakeshore.js";
 import { launch, photograph, POLETOP, ROOT, serve, visit } from "./rig.js";
@@ -74,6 +74,11 @@ before(async () => {
 });
 
 afterEach(() => assert.deepEqual(errors.splice(0), []));
+
+// Earlier tests' receipts would cover the page.
+beforeEach(async () => {
+  await page?.getByRole("button", { name: "Dismiss" }).evaluateAll((all) => all.forEach((it) => it.click()));
+});
 
 after(async () => {
   await Promise.all([browser?.close(), demo?.stop()]);
@@ -396,10 +401,17 @@ test("a stop is given, confirmed by every inverter, named as the reason, and lif
   await confirm("Stop");
   await see("is in force: <b>an order</b>");
   await see(/^(\d+) of \1 devices$/, panel("Overrides in force"));
+  await see(/^as of /, panel("Overrides in force"));
   await photograph(page, "overrides");
   await page.evaluate(() => (location.hash = "#/grid/f1/f1i1"));
   await see("is held at 0 by an override");
   await see("keeps it at most 0: <b>an order</b>");
+  assert.equal(await page.getByText(/set it to/).count(), 0);
+  await draft("noted.rules", `${example("curtail.rules")}// Noted.\n`);
+  await press("Deploy");
+  await see("The stops and overrides in force bound them.");
+  await press("Cancel");
+  await press("Discard draft");
   await follow("Overrides (1)");
   await confirm("Lift");
   await see("There are none.", panel("Overrides in force"));
@@ -430,6 +442,58 @@ test("a stop that is sent again after its lift is not shown as in force", async 
   await command("lift", "stop");
   await press("Send again");
   await see("has been lifted since, and is NOT in force");
+});
+
+test("a refusal stays until it is dismissed, whatever is saved after it", async () => {
+  const refuse = (route) => route.fulfill({ json: { outcome: "refused", reason: "not this time" } });
+  await page.route("**/local/changes", refuse, { times: 1 });
+  await page.goto(`${demo.origin}/#/overrides`);
+  await confirm("Stop");
+  await see("not this time");
+  await confirm("Stop");
+  await see("A stop by");
+  await command("lift", "stop");
+  assert.equal(await page.getByText("not this time").count(), 1);
+});
+
+test("the key Enter in an alarm's note acknowledges nothing", async (t) => {
+  const alarm = (id) => ({ id, key: [`a${id}`], priority: "high", message: "It is.", raised_ms: 1, times: 1 });
+  await page.route("**/historian/alarms", (route) => route.fulfill({ json: { alarms: [1, 2].map(alarm) } }));
+  await page.route("**/historian/acknowledge", (route) => route.fulfill({ json: {} }));
+  t.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await page.goto(`${demo.origin}/#/alarms`);
+  await row("a2").waitFor();
+  const first = page.waitForRequest("**/historian/acknowledge");
+  await page.getByPlaceholder("Note for the log").press("Enter");
+  await press("Acknowledge", row("a2"));
+  assert.deepEqual((await first).postDataJSON().ids, [2]);
+});
+
+test("a draft is checked again after a failure, and is not replaced unasked", async () => {
+  await deployElsewhere("again.rules", `${example("curtail.rules")}// Again.\n`);
+  await follow("Program");
+  await see("The compiler accepts it.");
+  await page.route("**/v1/check", (route) => route.fulfill({ status: 502, json: { reason: "no keeper answers" } }));
+  await draft("mine.rules", `${example("curtail.rules")}// Mine.\n`);
+  await see("no keeper answers", page.getByRole("log"));
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await see("The compiler accepts it.");
+  const declined = page.waitForEvent("dialog").then((question) => question.dismiss());
+  await panel("Deploys").getByRole("button", { name: "Open as draft" }).first().click();
+  await declined;
+  assert.equal(await page.getByLabel("Name").inputValue(), "mine.rules");
+  await press("Discard draft");
+});
+
+test("a draft ends when it is deployed with rules added for an output that it leaves", async () => {
+  const spare = "output spare(inverter; kw: number) at inverter.\nfailsafe spare(I, 0) if inverter(I, _, _).\n";
+  await deployElsewhere("spare.rules", `${example("curtail.rules")}${spare}spare(I, 1) if power(I, _, _).\n`);
+  await seeInForce("spare.rules");
+  await page.reload();
+  await draft("left.rules", example("curtail.rules"));
+  await confirm("Deploy", page, "spare=0");
+  await seeInForce("left.rules");
+  await panel("Program in force").waitFor();
 });
 
 test("an open account keeps the limit of its own moment", async (t) => {
@@ -606,6 +670,7 @@ test("a feeder's figures join the keepers' sums to the devices that they itemize
   const labels = ["Lowest voltage", "Highest voltage", "Solar output", "Curtailed", "In doubt"];
   assert.deepEqual(await Promise.all(labels.map((label) => figure(label))), [0.99, 1.04, 34, 3, 1]);
   await see("of 9 inverters");
+  assert.equal(await row("f1").getByText(/^9$/).count(), 1);
 });
 
 test("a feeder at 0.88 pu is not normal", async (t) => {

@@ -47,7 +47,6 @@ export function AlarmsView({ list, mayAcknowledge }: { list: AlarmList; mayAckno
         maxLength={120}
         value={note}
         onInput={(it) => setNote(it.currentTarget.value)}
-        onKeyDown={(it) => it.key === "Enter" && waiting.length > 0 && withNote(waiting)}
       />
       <button disabled={waiting.length === 0} onClick={() => withNote(waiting)}>
         Acknowledge all

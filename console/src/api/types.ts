@@ -38,7 +38,12 @@ export type Change =
 export type Override = Record<"id" | "name" | "owner" | "reason" | "output", string> &
   Record<"at_least" | "at_most", string | null> &
   Record<"since_unix_s" | "ends_in_s", number | null> & { on: string[] };
-export type Confirmations = { devices: number; confirmed: number; unconfirmed: string[] };
+export type Confirmations = {
+  devices: number;
+  confirmed: number;
+  unconfirmed: string[];
+  standings?: Record<string, string>;
+};
 
 export type Outcome =
   | { outcome: "saved"; revision: number; warnings: string }

@@ -1,7 +1,7 @@
 import { useEffect, useState } from "preact/hooks";
 import { call } from "./call";
 
-const RETRY_MS = 2000;
+export const RETRY_MS = 2000;
 /** A live view must not look live while a call hangs. */
 const LATE_MS = 5000;
 

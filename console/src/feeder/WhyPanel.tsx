@@ -1,5 +1,5 @@
 import { useMemo, useState } from "preact/hooks";
-import type { Account, Candidate, Facts, Reason, Rule, Variable, Why } from "../api/types";
+import type { Account, Candidate, Facts, Rule, Variable, Why } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
 import { ceilingsOf, type Feeder } from "../grid/topology";
 import { Answered, Notice, Panel, Tag } from "../parts/basics";
@@ -93,7 +93,7 @@ function Explanation({ account, sentence, at }: { account: Account; sentence: st
         {setpoint && `, on the plan of revision ${setpoint.revision}`}
       </p>
       {disagreement && <Notice tone="alarm">The central reference disagrees, which is a bug: {disagreement}</Notice>}
-      <Because reason={account.reason} />
+      <Because account={account} />
       {missing.length > 0 && <p>Missing: {some(missing.map(({ input, device }) => `${input}(${device})`))}.</p>}
       {readings.length > 0 && <Readings readings={readings} />}
     </div>
@@ -129,13 +129,14 @@ function Standing({ account: { output, setpoint, holds, state, command, reason, 
   );
 }
 
-function Because({ reason }: { reason: Reason }) {
+function Because({ account: { reason, state, setpoint } }: { account: Account }) {
+  const won = state ? "gave the command" : setpoint?.source === "rule" ? "set it to" : "asked for";
   const offer = ({ rule, value, variables }: Candidate, verb: string) => (
     <Verdict rule={rule} variables={variables} verdict={`${verb} ${number(value, 3, 0)}`} />
   );
   switch (reason.kind) {
     case "rule":
-      return <>{[offer(reason.winner, "set it to"), ...reason.others.map((other) => offer(other, "also offered"))]}</>;
+      return <>{[offer(reason.winner, won), ...reason.others.map((other) => offer(other, "also offered"))]}</>;
     case "conflict":
       return (
         <>

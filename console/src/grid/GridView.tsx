@@ -160,7 +160,7 @@ function columns(live: Live): (Column<Summary> | false)[] {
     !!live.limitKw && numberColumn("Allowed kW", (it) => it.allowedKw),
     numberColumn("Rated kW", (it) => it.ratedKw),
     !!live.limitKw && numberColumn("Withheld %", (it) => ifKnown(it, 100 * it.withheld)),
-    numberColumn("Inverters", (it) => it.feeder.inverters.length),
+    numberColumn("Inverters", (it) => it.inverters),
     !!live.limitKw && numberColumn("Curtailed", (it) => ifKnown(it, it.curtailed)),
     numberColumn("Fail-safe", (it) => ifKnown(it, it.failsafes)),
   ];

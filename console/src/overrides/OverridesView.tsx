@@ -1,10 +1,10 @@
-import { useState } from "preact/hooks";
+import { useMemo, useState } from "preact/hooks";
 import type { Confirmations, Override, Status } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
 import { Answered, Notice, Panel, Tag } from "../parts/basics";
 import { ChangeButton } from "../parts/ChangeButton";
 import { DataTable, textColumn } from "../parts/DataTable";
-import { count, dateAndTime, some, span } from "../parts/format";
+import { count, dateAndTime, moment, some, span } from "../parts/format";
 import { useCluster } from "../shell/context";
 
 const STOP = "stop";
@@ -109,14 +109,17 @@ function Headcount({ override }: { override: Override }) {
 
 function Confirmed({ id }: { id: string }) {
   const { value, error } = useAnswer<Confirmations>(`/v1/overrides/${id}/confirmations?most=${UNCONFIRMED_SHOWN}`);
+  const at = useMemo(() => moment(Date.now()), [value]);
   if (!value) return <span class="quiet">{error ?? "Counting"}</span>;
-  const { devices, confirmed, unconfirmed } = value;
+  const { devices, confirmed, standings } = value;
+  const unconfirmed = value.unconfirmed.map((it) => (standings?.[it] ? `${it} (${standings[it]})` : it));
   const more = devices - confirmed - unconfirmed.length;
   return (
     <>
-      <Tag tone={confirmed < devices ? "alarm" : "good"}>
+      <Tag tone={confirmed < devices || devices === 0 ? "alarm" : "good"}>
         {confirmed} of {count(devices, "device")}
-      </Tag>
+      </Tag>{" "}
+      <span class="quiet">as of {at}.</span>
       {confirmed < devices && ` Not by ${unconfirmed.join(", ")}${more > 0 ? ` and ${more} more` : ""}.`}
     </>
   );

@@ -2,6 +2,7 @@ import { useEffect, useState } from "preact/hooks";
 import { call } from "../api/call";
 import type { Change, Computed, Preview } from "../api/types";
 import type { Answer } from "../api/useAnswer";
+import { useCluster } from "../shell/context";
 import { Notice, withCode } from "./basics";
 import { DataTable } from "./DataTable";
 import { number } from "./format";
@@ -41,6 +42,7 @@ export function PreviewView({ answer: { value, error } }: { answer: Answer<Previ
           <p>{value.undone.includes(sentence) ? <b>{withCode(sentence)}</b> : sentence}</p>
         ))}
       </Notice>
+      <WithoutOverrides />
       {value.diff.length ? <Diff lines={value.diff} /> : <p>The program's text stays the same.</p>}
       {value.grid_files.length > 0 && <p>The grid model changes in {value.grid_files.join(", ")}.</p>}
       {value.differences.length > 0 && (
@@ -55,6 +57,13 @@ export function PreviewView({ answer: { value, error } }: { answer: Answer<Previ
         />
       )}
     </>
+  );
+}
+
+export function WithoutOverrides() {
+  if (!useCluster().status.override_count) return null;
+  return (
+    <Notice tone="warning">These values are the rules' alone. The stops and overrides in force bound them.</Notice>
   );
 }
 

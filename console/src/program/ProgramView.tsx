@@ -25,10 +25,13 @@ export function ProgramView() {
 /** `inForce` is the program as of that `revision`. */
 function Workbench({ inForce, revision }: { inForce: ProgramText; revision: number }) {
   const { operator, status } = useCluster();
-  const [draft, setDraft] = useDraft(inForce);
+  const [draft, setDraft] = useDraft(inForce, status.program?.revision ?? 0);
   const { program, basedOn } = draft ?? { program: inForce, basedOn: revision };
   const edit = (program: ProgramText) => setDraft({ program, basedOn });
-  const begin = (program: ProgramText) => setDraft({ program, basedOn: revision });
+  const begin = (program: ProgramText) => {
+    const isWanted = !draft || confirm(`Discard your draft of ${draft.program.name}?`);
+    if (isWanted) setDraft({ program, basedOn: revision });
+  };
   const overtaker = draft && status.program && status.program.revision > basedOn ? status.program : undefined;
   const mayEdit = may(operator, "operate");
   const onEdit = (text: string) => edit({ ...program, text });

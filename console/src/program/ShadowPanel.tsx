@@ -4,6 +4,7 @@ import { Answered, Notice, Panel } from "../parts/basics";
 import { ChangeButton } from "../parts/ChangeButton";
 import { DataTable, numberColumn, textColumn } from "../parts/DataTable";
 import { count, number } from "../parts/format";
+import { WithoutOverrides } from "../parts/Preview";
 
 const EVERY_MS = 3000;
 const MOST_SHOWN = 5;
@@ -33,6 +34,7 @@ export function ShadowPanel({ shadow }: { shadow: Deployed }) {
       <p class="quiet padded">
         <b>{shadow.name}</b> runs on the same live readings as the program in force, and moves nothing.
       </p>
+      <WithoutOverrides />
       <Answered answer={comparison}>{(comparison) => <Differences {...comparison} />}</Answered>
     </Panel>
   );

@@ -1,7 +1,7 @@
 import { useEffect, useState } from "preact/hooks";
 import { call } from "../api/call";
 import type { Checked, ProgramText } from "../api/types";
-import type { Answer } from "../api/useAnswer";
+import { type Answer, RETRY_MS } from "../api/useAnswer";
 
 const TYPING_PAUSE_MS = 400;
 
@@ -14,12 +14,16 @@ export function useCheck(question: Question | undefined): Answer<Checked> {
   useEffect(() => {
     if (!question) return;
     let isWanted = true;
-    const ask = () =>
+    const ask = (): Promise<unknown> =>
       call<Checked>("POST", "/v1/check", question).then(
         (value) => isWanted && setKnown({ asked, value }),
-        (error) => isWanted && setKnown({ asked, error: error.message }),
+        (error) => {
+          if (!isWanted) return;
+          setKnown({ asked, error: error.message });
+          timer = setTimeout(ask, RETRY_MS);
+        },
       );
-    const timer = setTimeout(ask, TYPING_PAUSE_MS);
+    let timer = setTimeout(ask, TYPING_PAUSE_MS);
     return () => (clearTimeout(timer), (isWanted = false));
   }, [asked]);
   return known.asked === asked ? known : {};

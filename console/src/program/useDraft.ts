@@ -2,12 +2,14 @@ import { useEffect, useState } from "preact/hooks";
 import type { ProgramText } from "../api/types";
 
 const KEY = "poletop draft and its base";
+/** How the rules begin that the keepers add to a program for the outputs that it leaves. */
+const LEFT_OUTPUTS = "\n// Added by `--leave ";
 
 /** `basedOn` is the revision whose program was on the screen when it was begun. */
 export type Draft = { program: ProgramText; basedOn: number };
 
 /** Each tab keeps its own through a reload, and a new tab begins with the last that was edited. It is over once it is in force. */
-export function useDraft(inForce: ProgramText) {
+export function useDraft(inForce: ProgramText, deployedAs: number) {
   const [draft, show] = useState<Draft | null>(() =>
     JSON.parse(sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY) ?? "null"),
   );
@@ -17,7 +19,10 @@ export function useDraft(inForce: ProgramText) {
     sessionStorage.setItem(KEY, JSON.stringify(next));
     show(next);
   };
-  const isInForce = draft?.program.name === inForce.name && draft.program.text === inForce.text;
+  const isInForce =
+    draft?.program.name === inForce.name &&
+    (draft.program.text === inForce.text ||
+      (deployedAs > draft.basedOn && inForce.text.startsWith(draft.program.text + LEFT_OUTPUTS)));
   useEffect(() => {
     if (isInForce) setDraft(null);
   }, [isInForce]);

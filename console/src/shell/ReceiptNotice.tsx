@@ -5,11 +5,16 @@ const GOOD_NEWS_MS = 8000;
 
 /** With no outcome, the change is on its way. An `Error` means that the browser itself got no answer. */
 export type Receipt = {
+  number: number;
   what: string;
   hasNoRevision?: boolean;
   outcome?: Outcome | Error;
   repeat?: (id: string) => void;
 };
+
+export function isGoodNews(receipt: Receipt) {
+  return describe(receipt).tone === "good";
+}
 
 /** Only a plain success goes away by itself. */
 export function ReceiptNotice({ receipt, dismiss }: { receipt: Receipt; dismiss: () => void }) {

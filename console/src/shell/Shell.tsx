@@ -1,4 +1,4 @@
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import { AlarmBadge, AlarmsView, useAlarms } from "../alarms/AlarmsView";
 import { call, logOut } from "../api/call";
 import type { Change, Operator, Outcome, Status } from "../api/types";
@@ -13,7 +13,7 @@ import { Notice, Tag } from "../parts/basics";
 import { ProgramView } from "../program/ProgramView";
 import { ClusterContext, may, useHash } from "./context";
 import { DemoBar } from "./DemoBar";
-import { type Receipt, ReceiptNotice } from "./ReceiptNotice";
+import { isGoodNews, type Receipt, ReceiptNotice } from "./ReceiptNotice";
 
 const STATUS_EVERY_MS = 2000;
 const TABS = ["Grid", "Alarms", "Controllers", "Program", "Facts", "Overrides"];
@@ -21,15 +21,24 @@ const TABS = ["Grid", "Alarms", "Controllers", "Program", "Facts", "Overrides"];
 export function Shell({ operator }: { operator: Operator }) {
   const [, named, ...path] = useHash().split("/");
   const view = named || "grid";
-  const [receipt, setReceipt] = useState<Receipt>();
-  const status = useAnswer<Status>("/v1/status", { every: () => STATUS_EVERY_MS, since: receipt?.outcome });
+  const [receipts, setReceipts] = useState<Receipt[]>([]);
+  const [outcomes, setOutcomes] = useState(0);
+  const attempts = useRef(0);
+  const status = useAnswer<Status>("/v1/status", { every: () => STATUS_EVERY_MS, since: outcomes });
   const alarms = useAlarms();
 
-  const save = async (change: Change, what: string, id?: string) => {
-    setReceipt({ what });
+  const dismiss = (number: number) => setReceipts((all) => all.filter((it) => it.number !== number));
+  const show = (receipt: Receipt) => {
+    dismiss(receipt.number);
+    setReceipts((all) => [...all, receipt]);
+  };
+  const save = async (change: Change, what: string, id?: string, number = ++attempts.current) => {
+    setReceipts((all) => all.filter((it) => !isGoodNews(it)));
+    show({ number, what });
     const outcome = await call<Outcome>("POST", "/local/changes", { change, id }).catch((error: Error) => error);
     const hasNoRevision = change.do === "stop" || change.do === "lift";
-    setReceipt({ what, outcome, hasNoRevision, repeat: (id) => save(change, what, id) });
+    show({ number, what, outcome, hasNoRevision, repeat: (id) => save(change, what, id, number) });
+    setOutcomes((count) => count + 1);
   };
 
   return (
@@ -67,7 +76,11 @@ export function Shell({ operator }: { operator: Operator }) {
           </ClusterContext.Provider>
         )}
       </main>
-      {receipt && <ReceiptNotice receipt={receipt} dismiss={() => setReceipt(undefined)} />}
+      <div class="receipts">
+        {receipts.map((it) => (
+          <ReceiptNotice key={it.number} receipt={it} dismiss={() => dismiss(it.number)} />
+        ))}
+      </div>
     </>
   );
 }

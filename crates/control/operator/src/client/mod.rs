@@ -56,6 +56,8 @@ pub struct Client {
     settled: Mutex<Option<(usize, Instant)>>,
     /// Kept open for [`Client::relay`], each with the place of its keeper.
     idle: Mutex<Vec<(usize, Connection)>>,
+    /// Tells the other calls of [`Client::relay`] that their keeper has failed to give its status.
+    lost: tokio::sync::Notify,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -97,6 +99,7 @@ impl Client {
             witness: Mutex::default(),
             settled: Mutex::default(),
             idle: Mutex::default(),
+            lost: tokio::sync::Notify::new(),
         }
     }
 

@@ -6,7 +6,7 @@ use hyper::body::Bytes;
 use hyper::{Method, StatusCode};
 
 use super::http::{Call, Connection};
-use super::{Client, Error};
+use super::{Client, Error, STATUS_PATIENCE};
 
 /// A browser has no more calls than this under way.
 const MOST_IDLE: usize = 6;
@@ -37,7 +37,14 @@ impl Client {
             Some((_, connection)) => connection,
             None => Connection::open(&self.profile.keepers[place], &self.profile.credentials, self.patience).await?,
         };
-        let answer = connection.send(call, self.patience).await?;
+        // Only a status is sure to come at once, so only that can tell a paused keeper from a long piece of work.
+        let answer = match call.path.as_str() {
+            "/v1/status" => connection.send(call, STATUS_PATIENCE).await.inspect_err(|_| self.lost.notify_waiters())?,
+            _ => tokio::select! {
+                () = self.lost.notified(), if call.method == Method::GET => return Err("the keeper has stopped answering".into()),
+                answer = connection.send(call.clone(), self.patience) => answer?,
+            },
+        };
         let mut idle = self.idle();
         idle.truncate(MOST_IDLE - 1);
         idle.push((place, connection));
