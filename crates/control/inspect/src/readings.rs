@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_controller::inspect::Question;
-use poletop_language::{Program, Readings, Relation, RelationId};
+use poletop_language::{Program, Readings, Relation, RelationId, Role};
 use poletop_plan::NodeId;
 use poletop_protocol::report::{Reading, Report};
 
@@ -101,6 +101,11 @@ impl Inspector {
                 continue;
             };
             let input = &relations[relation];
+            // A gateway with no work is sent no rows, so those that it has may have been replaced.
+            if input.role == Role::Schedule && world.sites[site].gateway(gateway).is_none() {
+                live.unknown.insert(gateway);
+                continue;
+            }
             let reading = match input.is_state() {
                 true => state(program, &world.program, report, relation, id),
                 false => reading(program, report, relation, id),

@@ -106,6 +106,9 @@ impl Gateway {
         self.permits.note_assignment(self.assignment.as_ref(), &assignment, now);
         self.overrides.note_assignment();
         self.booklet.is_needed = self.devices.timetables.are_read();
+        if assignment.duties.is_empty() {
+            self.booklet.note_idleness();
+        }
         self.assignment = Some(assignment);
         self.follow_permits();
     }

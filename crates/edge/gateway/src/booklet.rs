@@ -1,17 +1,20 @@
 //! Fetches the gateway's booklet of schedules from its hosts, and keeps it on the disk.
 //!
-//! The disk may be old, and a device may have only just come. So a permit names the booklet, and no output enters service
-//! on readings from before the gateway had that.
+//! The disk may be old, and a device may have only just come. So a permit names the booklet, and so does a host that has
+//! a newer one. No output enters service, or returns to it, on readings from before the gateway had that. Nor does a leaf begin
+//! to send rows that may have been replaced.
 
 use std::time::Duration;
 
 use poletop_plan::NodeId;
 use poletop_plan::permit::Permit;
-use poletop_plan::schedule::{Mark, ScheduleTalk, SealedBooklet};
+use poletop_plan::schedule::{Edition, Mark, ScheduleTalk, SealedBooklet};
 use poletop_protocol::Message;
 use poletop_protocol::timing::LEASE;
 
+use crate::outside::Outside;
 use crate::overrides::PATIENCE;
+use crate::timetables::Currency;
 use crate::{Gateway, Instant};
 
 /// It asks one host at a time, and another only after this long.
@@ -25,13 +28,22 @@ pub struct Fetching {
     /// What the latest permit named, if the grid has schedules, and when it came. `None` until one has come that knew the
     /// gateway to have work.
     named: Option<(Option<Mark>, Instant)>,
+    /// What a host last said that it should have, and when. `None` until one has spoken since it had work.
+    owed: Option<(Mark, Instant)>,
     /// Whether the assignment reads any schedule.
     pub is_needed: bool,
 }
 
 impl Default for Fetching {
     fn default() -> Fetching {
-        Fetching { held: Mark::default(), since: Instant::LONG_AGO, asked: None, named: None, is_needed: false }
+        Fetching {
+            held: Mark::default(),
+            since: Instant::LONG_AGO,
+            asked: None,
+            named: None,
+            owed: None,
+            is_needed: false,
+        }
     }
 }
 
@@ -40,9 +52,28 @@ impl Fetching {
         self.named = permit.is_assigned().then_some((permit.booklet(), now));
     }
 
-    fn may_be_behind(&self) -> bool {
-        let is_lacking = |named: Mark| named.digest != self.held.digest && named.edition > self.held.edition;
-        self.named.is_none_or(|(named, _)| named.is_some_and(is_lacking))
+    /// No booklet is cut for a gateway that has no work.
+    pub fn note_idleness(&mut self) {
+        (self.named, self.owed) = (None, None);
+    }
+
+    fn lacks(&self, mark: Mark) -> bool {
+        mark.digest != self.held.digest && mark.edition > self.held.edition
+    }
+
+    fn lacks_what_is_named(&self) -> bool {
+        self.named.is_some_and(|(named, _)| named.is_some_and(|mark| self.lacks(mark)))
+    }
+
+    /// A host's word has no seal, so it counts only while it is repeated.
+    fn lacks_what_is_owed(&self, out: &mut Outside) -> bool {
+        self.owed.is_some_and(|(mark, at)| self.lacks(mark) && !out.has_come(at + LEASE))
+    }
+
+    fn note_owed(&mut self, mark: Mark, out: &mut Outside) {
+        if self.lacks(mark) || !self.lacks_what_is_owed(out) {
+            self.owed = Some((mark, out.now));
+        }
     }
 }
 
@@ -59,17 +90,28 @@ impl Gateway {
     }
 
     pub(crate) fn hear_of_schedules(&mut self, from: NodeId, talk: ScheduleTalk) {
-        let (Fetching { held, asked, .. }, now) = (&mut self.booklet, self.out.now);
         match talk {
-            ScheduleTalk::Offer(edition) => {
-                asked.take_if(|&mut (_, at)| now - at >= TURN);
-                let wants = edition > held.edition && asked.get_or_insert((from, now)).0 == from;
-                self.tell_of_the_booklet(from, wants);
+            ScheduleTalk::Offer(edition) => self.answer_an_offer(from, edition),
+            ScheduleTalk::Owed(mark) => {
+                let is_news = self.booklet.lacks(mark) && !self.booklet.lacks_what_is_owed(&mut self.out);
+                self.booklet.note_owed(mark, &mut self.out);
+                if is_news {
+                    self.answer_an_offer(from, mark.edition);
+                }
             }
-            ScheduleTalk::Booklet(sealed) if sealed.edition > held.edition => self.hear_booklet(from, *sealed),
+            ScheduleTalk::Booklet(sealed) if sealed.edition > self.booklet.held.edition => {
+                self.hear_booklet(from, *sealed)
+            }
             ScheduleTalk::Booklet(_) => self.tell_of_the_booklet(from, false),
             _ => self.out.counters.forged += 1,
         }
+    }
+
+    fn answer_an_offer(&mut self, from: NodeId, edition: Edition) {
+        let (Fetching { held, asked, .. }, now) = (&mut self.booklet, self.out.now);
+        asked.take_if(|&mut (_, at)| now - at >= TURN);
+        let wants = edition > held.edition && asked.get_or_insert((from, now)).0 == from;
+        self.tell_of_the_booklet(from, wants);
     }
 
     fn hear_booklet(&mut self, from: NodeId, sealed: SealedBooklet) {
@@ -98,9 +140,16 @@ impl Gateway {
     pub(crate) fn advance_schedules(&mut self) {
         let Gateway { booklet, devices, out, .. } = self;
         devices.timetables.advance(devices.sensors.calendar, out);
-        let must_wait = booklet.is_needed && booklet.may_be_behind();
+        let lacks_rows = booklet.lacks_what_is_named() || booklet.lacks_what_is_owed(out);
+        devices.timetables.currency = match (booklet.named, booklet.owed) {
+            _ if lacks_rows => Currency::Behind,
+            (None, None) => Currency::Unknown,
+            _ => Currency::Current,
+        };
+        let must_wait = lacks_rows || booklet.named.is_none();
         devices.outputs.earliest_first_lease =
             booklet.is_needed.then(|| if must_wait { Instant::NEVER } else { booklet.since + LEASE });
-        out.awaits_the_leader |= must_wait && booklet.named.is_none_or(|(_, at)| out.has_come(at + PATIENCE));
+        out.awaits_the_leader |= booklet.is_needed
+            && booklet.named.is_none_or(|(_, at)| booklet.lacks_what_is_named() && out.has_come(at + PATIENCE));
     }
 }

@@ -11,6 +11,7 @@ use poletop_plan::overrides::{Override, Piece};
 use poletop_plan::{Contact, DeviceName, NodeId, Revocations};
 use poletop_protocol::Message;
 use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, ask_for_lifts};
+use poletop_protocol::timing::LEASE;
 
 use crate::outputs::Port;
 use crate::{Gateway, Instant};
@@ -26,6 +27,8 @@ pub struct Overrides {
     edition: u64,
     /// Those that the latest permit lists, and when it came.
     listed: Option<(Vec<DirectiveId>, Instant)>,
+    /// A piece that a host has said it lacks, and when. That word has no seal, so it counts only while it is repeated.
+    owed: Option<(DirectiveId, Instant)>,
     /// Whether the outputs or the hosts may not have been told of them all.
     has_news: bool,
 }
@@ -35,7 +38,7 @@ impl Overrides {
     pub fn new(saved: &[Held], now: Instant) -> Overrides {
         let mut directives = Directives::new(LIFTS_KEPT);
         directives.restore(saved, now);
-        Overrides { directives, edition: 0, listed: None, has_news: true }
+        Overrides { directives, edition: 0, listed: None, owed: None, has_news: true }
     }
 
     /// There may be new outputs or hosts, or a sealer may have been revoked.
@@ -100,6 +103,12 @@ impl Gateway {
     }
 
     pub(crate) fn hear_directives(&mut self, from: NodeId, talk: DirectiveTalk) {
+        if let DirectiveTalk::Owed(id) = talk
+            && !self.overrides.directives.knows(id)
+            && self.overrides.owed.replace((id, self.out.now)).is_none()
+        {
+            return self.hear_directives(from, DirectiveTalk::Offer(vec![id]));
+        }
         let Gateway { overrides: Overrides { directives, .. }, out, signatures, revocations, .. } = self;
         let Some(sealed) = directives.hear(from, talk, out.now, &mut out.links) else { return };
         let held = Held::check(from, sealed, (&**signatures, revocations), &mut out.links);
@@ -187,7 +196,12 @@ impl Gateway {
     }
 
     pub(crate) fn advance_overrides(&mut self) {
-        let Gateway { overrides, out, revocations, assignment, .. } = self;
+        let Gateway { overrides, out, revocations, assignment, devices, leaves, .. } = self;
+        if overrides.owed.take_if(|&mut (id, at)| overrides.directives.knows(id) || out.has_come(at + LEASE)).is_some()
+        {
+            leaves.iter_mut().for_each(|leaf| leaf.serve_again());
+        }
+        devices.outputs.is_owed_an_override = overrides.owed.is_some();
         let hosts = assignment.as_ref().map_or(&[][..], |it| &it.hosts);
         if let Some((lifts, tries)) = overrides.directives.poll_void_lifts(out.now)
             && !hosts.is_empty()

@@ -9,6 +9,7 @@ use poletop_plan::{DeviceName, Input};
 use poletop_protocol::leaf::Values;
 
 use crate::outside::Outside;
+use crate::overrides::PATIENCE;
 use crate::recent::{Recent, Stay};
 use crate::{Calendar, Instant};
 
@@ -23,6 +24,16 @@ pub struct Timetables {
     steady: Option<Range<i64>>,
     /// Counts changes of the present rows.
     pub edition: u64,
+    pub currency: Currency,
+}
+
+/// Whether the rows are the latest that were saved, by the word of a host or of the leader.
+#[derive(Clone, Copy, Default)]
+pub enum Currency {
+    #[default]
+    Unknown,
+    Behind,
+    Current,
 }
 
 #[derive(Default)]
@@ -44,6 +55,17 @@ impl Timetables {
 
     pub fn are_read(&self) -> bool {
         self.assigned.values().any(|&is_scheduled| is_scheduled)
+    }
+
+    /// From when a leaf that reads these inputs may first send anything. If nobody can say that its rows are current, they are
+    /// the best that there are.
+    pub fn ready_from(&self, inputs: &[Input], started: Instant) -> Instant {
+        match self.currency {
+            Currency::Current => started,
+            _ if !inputs.iter().any(|input| input.is_scheduled) => started,
+            Currency::Unknown => started + PATIENCE,
+            Currency::Behind => Instant::NEVER,
+        }
     }
 
     /// Whether the program reads a schedule, and not the equipment, by this name.

@@ -7,7 +7,7 @@ use poletop_scenario::{Disk, Fault, Override, Overriding, Request, Who};
 use crate::field::with_fault;
 use crate::moves::{edited, remodel};
 use crate::outcome::Outcome;
-use crate::stage::{KILL, Stage, named, seconds};
+use crate::stage::{CUT, KILL, Stage, named, seconds};
 
 impl Stage {
     /// Its fail-safe is full power, so that any lapse of an override shows.
@@ -148,4 +148,15 @@ fn the_probe_takes_no_overrides_bound_for_the_edition_and_still_finds_another_ed
     assert_eq!(last.value.to_f64(), 222.0);
     last.value = Number::from_f64(111.0);
     assert!(poletop_verify::verify(&record).violations.mixed_revision > 0);
+}
+
+#[test]
+fn a_gateway_that_returns_from_a_cut_raises_nothing_under_a_stop_that_it_has_missed() {
+    for lasting in [4.0, 4.3, 4.6] {
+        let mut stage = Stage::village("exports", 8.0).impose(4.0, Override::stop());
+        stage.0.program.text = stage.0.program.text.replace("envelope(I, Kw)", "Kw = 99");
+        let outcome = with_fault(stage, 1.0, CUT, lasting).play();
+        let mut later = outcome.writes("limit", "f1i1").filter(|it| outcome.seconds(it.at) > 4.0);
+        assert!(later.all(|write| write.value == Number::ZERO) && ends_at_zero(&outcome, "f1i1"), "{lasting}");
+    }
 }

@@ -9,7 +9,7 @@ use poletop_scenario::{Disk, Fault, Request, cells};
 use crate::field::with_fault;
 use crate::moves::{edited, remodel};
 use crate::outcome::Outcome;
-use crate::stage::{KILL, Stage, named};
+use crate::stage::{CUT, KILL, Stage, named};
 
 /// What an inverter with no row is given.
 const UNBOUND: f64 = 99.0;
@@ -119,4 +119,18 @@ fn a_day_of_envelopes_fills_no_narrow_link() {
     outcome.assert_no_failsafe();
     assert_eq!(outcome.record.run.usage.values().map(|usage| usage.traffic.overflowed).sum::<u64>(), 0);
     assert!(first_time_at(&outcome, "f1i1", 1.0) < 5.0);
+}
+
+#[test]
+fn a_gateway_that_returns_gives_replaced_rows_neither_to_its_own_outputs_nor_to_others() {
+    for fault in [Fault::Kill { disk: Disk::Keep }, CUT] {
+        let mut stage = Stage::village("exports", 12.0).schedule(0.5, &[(0, 59, "2")]).schedule(6.5, &[(0, 59, "1")]);
+        stage.0.program.text = stage.0.program.text.replace("envelope(I, Kw)", "envelope(\"f1i1\", Kw)");
+        let outcome = with_fault(stage, 4.0, fault, 4.5).play();
+        for inverter in ["f1i1", "f1i2"] {
+            let mut later = outcome.writes("limit", inverter).filter(|it| outcome.seconds(it.at) > 8.0);
+            assert!(later.all(|write| write.value.to_f64() != 2.0), "{fault:?}, {inverter}");
+            assert_eq!(computed(&outcome, inverter), [2.0, 1.0], "{fault:?}, {inverter}");
+        }
+    }
 }

@@ -32,6 +32,8 @@ pub enum ScheduleTalk {
         wants: bool,
     },
     Booklet(Box<SealedBooklet>),
+    /// Goes ahead of all that a host sends a gateway which has yet to show that it has this booklet.
+    Owed(Mark),
 }
 
 /// Which of a site's gateways have their booklets from the bundle with this digest.

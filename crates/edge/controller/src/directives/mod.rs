@@ -11,6 +11,7 @@ use std::time::Duration;
 use headcount::Headcounts;
 use poletop_plan::directive::{DirectiveId, FromTheField, Headcount, SealedDirective};
 use poletop_plan::{KeyId, Label, NodeId, SealedSlice, Signatures};
+use poletop_protocol::Message;
 use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, TURN, ask_for_lifts};
 use poletop_protocol::link::Sender;
 
@@ -144,6 +145,10 @@ impl Carrier {
         }
         self.directives.add(held, Some(from), out.now);
         self.has_new_pieces |= !id.is_a_lift();
+    }
+
+    pub fn warning_for(&self, gateway: NodeId) -> Option<Message> {
+        self.directives.owed_piece(gateway).map(|id| Message::Directives(DirectiveTalk::Owed(id)))
     }
 
     pub fn hear_headcount(&mut self, sender: Sender, talk: HeadcountTalk, stock: &Stock, out: &mut Outside) {

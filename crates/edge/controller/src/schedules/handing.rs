@@ -1,12 +1,14 @@
 //! A host gives each gateway its booklet. Only a few kilobytes are on their way at once, so that no frame waits behind more.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_plan::schedule::{Mark, ScheduleTalk, SealedBundle};
 use poletop_plan::{NodeId, SiteId};
 use poletop_protocol::message::encode;
+use poletop_protocol::timing::LEASE;
 
 use super::{Errand, tell};
 use crate::Instant;
@@ -14,6 +16,8 @@ use crate::outside::Outside;
 
 /// No booklet is sent while so much is on its way, from a pole and from a substation. The first is 60 ms of a poor link.
 const WINDOW_BYTES: [usize; 2] = [2 << 10, 16 << 10];
+/// A gateway that cannot be given its booklet costs its neighbours its readings for no longer than this.
+const LONGEST_CATCHING_UP: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Handing {
@@ -24,6 +28,15 @@ pub struct Handing {
     /// How many bytes each is being sent.
     under_way: BTreeMap<NodeId, usize>,
     next_offer: Option<Instant>,
+    acquaintances: BTreeMap<NodeId, Acquaintance>,
+}
+
+/// A gateway that has said which booklet it has.
+struct Acquaintance {
+    digest: u64,
+    /// When a note of its was last taken, and when one was first dropped after that.
+    taken: Instant,
+    dropped: Option<Instant>,
 }
 
 /// A gateway, as one bundle has it.
@@ -65,8 +78,10 @@ impl Handing {
     }
 
     /// If the gateway has the booklet of a bundle here, gives that bundle's site and the gateway's place in it.
-    pub fn hear(&mut self, gateway: NodeId, booklet: Mark, wants: bool) -> Option<(SiteId, usize)> {
+    pub fn hear(&mut self, gateway: NodeId, booklet: Mark, wants: bool, now: Instant) -> Option<(SiteId, usize)> {
         let readers = self.readers.get_mut(&gateway)?;
+        let stranger = Acquaintance { digest: booklet.digest, taken: now, dropped: None };
+        self.acquaintances.entry(gateway).or_insert(stranger).digest = booklet.digest;
         readers.iter_mut().filter(|it| it.sealed.edition <= booklet.edition).for_each(|it| it.errand = None);
         if readers.iter().all(|reader| reader.errand.is_none()) {
             self.under_way.remove(&gateway);
@@ -75,6 +90,31 @@ impl Handing {
         }
         let taken = readers.iter().filter(|reader| reader.sealed.digest_at(reader.place) == booklet.digest);
         taken.max_by_key(|reader| reader.sealed.edition).map(|reader| (reader.sealed.bundle.site, reader.place))
+    }
+
+    /// The newest booklet that the gateway has yet to show.
+    pub fn owed_to(&self, gateway: NodeId) -> Option<Mark> {
+        let owed = self.readers.get(&gateway)?.iter().filter(|it| it.errand.is_some());
+        let Reader { sealed, place, .. } = owed.max_by_key(|reader| reader.sealed.edition)?;
+        Some(Mark { edition: sealed.edition, digest: sealed.digest_at(*place) })
+    }
+
+    /// A gateway that is in service goes on with its rows while new ones travel. One that returns must first have them.
+    pub fn screen_a_note(&mut self, gateway: NodeId, now: Instant) -> ControlFlow<()> {
+        let owed = self.owed_to(gateway);
+        let Some(known) = self.acquaintances.get_mut(&gateway) else { return ControlFlow::Continue(()) };
+        let is_behind = owed.is_some_and(|owed| owed.digest != known.digest) && known.taken + LEASE < now;
+        if !is_behind || known.dropped.is_some_and(|since| since + LONGEST_CATCHING_UP < now) {
+            (known.taken, known.dropped) = (now, None);
+            return ControlFlow::Continue(());
+        }
+        if known.dropped.is_none() {
+            (known.dropped, self.next_offer) = (Some(now), Some(now));
+            for errand in self.readers.get_mut(&gateway).into_iter().flatten().filter_map(|it| it.errand.as_mut()) {
+                *errand = Errand::at(now);
+            }
+        }
+        ControlFlow::Break(())
     }
 
     pub fn advance(&mut self, is_a_substation: bool, out: &mut Outside) {

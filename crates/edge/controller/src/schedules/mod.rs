@@ -9,6 +9,7 @@ mod handing;
 mod pieces;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -162,7 +163,7 @@ impl Courier {
         let from = sender.id;
         match (talk, sender.is_gateway) {
             (ScheduleTalk::Has { booklet, wants }, true) => {
-                if let Some((site, place)) = self.handing.hear(from, booklet, wants) {
+                if let Some((site, place)) = self.handing.hear(from, booklet, wants, out.now) {
                     let mut uptake = self.held[&site].uptake.clone();
                     uptake.add(place);
                     self.add_uptake(site, &uptake);
@@ -200,6 +201,15 @@ impl Courier {
             }
             _ => out.counters.forged += 1,
         }
+    }
+
+    pub fn warning_for(&self, gateway: NodeId) -> Option<Message> {
+        self.handing.owed_to(gateway).map(|mark| Message::Schedules(ScheduleTalk::Owed(mark)))
+    }
+
+    /// A gateway has sent a note, which is to be dropped if it would bring back rows that have been replaced.
+    pub fn screen_a_note(&mut self, gateway: NodeId, now: Instant) -> ControlFlow<()> {
+        self.handing.screen_a_note(gateway, now)
     }
 
     /// A stream, without its first byte.

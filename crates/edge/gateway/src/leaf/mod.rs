@@ -262,6 +262,10 @@ impl Leaf {
         if out.now < self.charge.started + PERMIT_WAIT && self.charge.duty.inputs.iter().any(awaits_a_permit) {
             return out.wake_by(self.charge.started + PERMIT_WAIT);
         }
+        let ready_from = || devices.timetables.ready_from(&self.charge.duty.inputs, self.charge.started);
+        if self.edge.offered().is_none() && !out.has_come(ready_from()) {
+            return;
+        }
         self.ask_for_what_is_awaited(out);
         let (now, is_wanted) = (out.now, self.is_wanted(devices, out));
         let (edge, Some(running)) = (&mut self.edge, &mut self.running) else { return };

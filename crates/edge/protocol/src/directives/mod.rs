@@ -40,6 +40,8 @@ pub enum DirectiveTalk {
         has: Vec<DirectiveId>,
         lacks: Vec<DirectiveId>,
     },
+    /// Goes ahead of all that a host sends a gateway which is owed this piece, so that no answer finds it behind unawares.
+    Owed(DirectiveId),
 }
 
 /// A keeper's board asks each area's depots, a depot asks the hosts, and a host asks the gateways.
@@ -169,6 +171,11 @@ impl Directives {
         self.peers.get(&peer).is_some_and(|peer| peer.is_owed(subject))
     }
 
+    /// Some piece that the peer has yet to say that it has.
+    pub fn owed_piece(&self, peer: NodeId) -> Option<DirectiveId> {
+        self.peers.get(&peer)?.first_owed_piece()
+    }
+
     /// Those that have ignored two offers running.
     pub fn silent_peers(&self) -> impl Iterator<Item = NodeId> {
         self.peers.iter().filter(|(_, peer)| peer.is_silent()).map(|(&id, _)| id)
@@ -262,6 +269,7 @@ impl Directives {
                 has.iter().for_each(|&id| self.note_that_it_has(from, id, now));
                 links.send(from, Message::Directives(DirectiveTalk::Stock { has, lacks }));
             }
+            DirectiveTalk::Owed(_) => {}
             DirectiveTalk::Stock { has, lacks } => {
                 for &lift in lacks.iter().filter(|id| id.is_a_lift()) {
                     self.hear_wish_for(lift, from, now);

@@ -51,6 +51,10 @@ impl Peer {
         self.owed.contains(&id)
     }
 
+    pub fn first_owed_piece(&self) -> Option<DirectiveId> {
+        self.owed.iter().copied().find(|id| !id.is_a_lift())
+    }
+
     pub fn is_silent(&self) -> bool {
         !self.owed.is_empty() && self.unanswered > 2
     }
