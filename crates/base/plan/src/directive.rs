@@ -154,6 +154,15 @@ impl Directive {
 }
 
 impl SealedDirective {
+    /// All that a node needs to remember it by. Nobody else would believe this.
+    pub fn without_its_seal(self) -> SealedDirective {
+        SealedDirective { seal: Arc::default(), ..self }
+    }
+
+    pub fn has_a_seal(&self) -> bool {
+        !self.seal.is_empty()
+    }
+
     /// Of the key that it says has sealed it.
     pub fn key_generation(&self, signatures: &dyn Signatures) -> KeyGeneration {
         signatures.generation_in(&self.seal)

@@ -16,8 +16,8 @@ use poletop_protocol::timing::LEASE;
 use crate::outputs::Port;
 use crate::{Gateway, Instant};
 
-/// Each takes about 500 bytes of the disk.
-const LIFTS_KEPT: usize = 16;
+/// Each takes about 500 bytes of the disk, and each older one about 20.
+const SEALED_LIFTS_KEPT: usize = 16;
 /// A piece that a permit lists and that has not come after this long may have been lifted since, so another permit is asked for.
 pub const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -36,7 +36,7 @@ pub struct Overrides {
 impl Overrides {
     /// The disk's are not checked again, or a certificate that has expired would lift them.
     pub fn new(saved: &[Held], now: Instant) -> Overrides {
-        let mut directives = Directives::new(LIFTS_KEPT);
+        let mut directives = Directives::new(SEALED_LIFTS_KEPT);
         directives.restore(saved, now);
         Overrides { directives, edition: 0, listed: None, owed: None, has_news: true }
     }

@@ -19,7 +19,7 @@ use crate::outside::Outside;
 use crate::stock::{Stock, first_stops};
 use crate::{Action, Instant};
 
-const LIFTS_KEPT: usize = 256;
+const SEALED_LIFTS_KEPT: usize = 256;
 /// A controller that is short of memory still takes so many pieces, since one may be a stop.
 const PIECES_ALWAYS_TAKEN: usize = 256;
 
@@ -77,7 +77,7 @@ fn has_lost_its_depots(label: &Label, silent: &BTreeSet<NodeId>) -> bool {
 
 impl Default for Carrier {
     fn default() -> Carrier {
-        let (directives, headcounts) = (Directives::new(LIFTS_KEPT), Headcounts::default());
+        let (directives, headcounts) = (Directives::new(SEALED_LIFTS_KEPT), Headcounts::default());
         Carrier {
             directives,
             headcounts,

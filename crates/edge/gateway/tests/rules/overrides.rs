@@ -333,3 +333,18 @@ fn a_device_that_another_override_keeps_out_of_its_bounds_does_not_confirm_it() 
     rig.compute(5.0);
     assert_eq!(rig.confirmation(), Some((0, 1)));
 }
+
+#[test]
+fn a_lifted_stop_cannot_come_back_after_any_number_of_other_lifts() {
+    let mut rig = stopped();
+    rig.keepers.directives.clear();
+    for subject in 1..40 {
+        rig.give(lift(subject));
+        rig.compute(5.0);
+    }
+    rig.restart(rig.disk.clone());
+    rig.wait(START);
+    rig.give(at_most(0.0));
+    rig.compute(5.0);
+    assert_eq!(rig.equipment(), [5.0, 1.5]);
+}

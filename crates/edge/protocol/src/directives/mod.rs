@@ -3,6 +3,7 @@
 //! A node says which peers it owes each directive, and goes on offering it until the peer has it. A new session makes it all
 //! owed again. A peer that has a piece is owed its lift. Nothing is sent while nothing is owed, or needs `renewing`.
 
+mod ended;
 mod peer;
 mod renewing;
 #[cfg(test)]
@@ -82,9 +83,12 @@ pub struct Directives {
     void: BTreeMap<DirectiveId, Held>,
     renewal: Renewal,
     asked_for: BTreeSet<DirectiveId>,
-    /// Oldest first, void or not. A piece that comes back after its lift has been forgotten goes on to the keepers, who forget none.
+    /// Those that have their seals, oldest first, void or not.
     lifts: VecDeque<DirectiveId>,
     most_lifts: usize,
+    /// The lifts that no longer have.
+    ended: BTreeMap<Subject, Held>,
+    next_trim: Instant,
     peers: BTreeMap<NodeId, Peer>,
     urgent: Urgent,
     due: Instant,
@@ -125,6 +129,8 @@ impl Directives {
             asked_for,
             lifts,
             most_lifts,
+            ended: BTreeMap::new(),
+            next_trim: Instant::LONG_AGO,
             peers,
             urgent: Urgent::default(),
             due: Instant::NEVER,
@@ -135,6 +141,10 @@ impl Directives {
     pub fn restore(&mut self, all: &[Held], now: Instant) {
         for held in all {
             let lift = held.sealed.directive.subject.lift();
+            if !held.sealed.has_a_seal() && held.sealed.directive.id() == lift {
+                self.ended.insert(lift.subject, held.clone());
+                continue;
+            }
             if self.held.contains_key(&lift) {
                 self.make_void(lift, now);
             }
@@ -145,7 +155,8 @@ impl Directives {
     /// The lifts, oldest first and with the void ones, and then the pieces.
     pub fn all(&self) -> impl Iterator<Item = &Held> {
         let pieces = self.held.iter().filter(|(id, _)| !id.is_a_lift()).map(|(_, held)| held);
-        self.lifts.iter().filter_map(|id| self.held.get(id).or(self.void.get(id))).chain(pieces)
+        let sealed = self.lifts.iter().filter_map(|id| self.held.get(id).or(self.void.get(id)));
+        self.ended.values().chain(sealed).chain(pieces)
     }
 
     /// Those that are in force.
@@ -163,7 +174,7 @@ impl Directives {
 
     /// Whether it has this, or the lift that has ended it.
     pub fn knows(&self, id: DirectiveId) -> bool {
-        self.held.contains_key(&id) || self.held.contains_key(&id.subject.lift())
+        self.held.contains_key(&id) || self.held.contains_key(&id.subject.lift()) || self.cannot_show_the_end_of(id)
     }
 
     /// Whether the peer has yet to say that it has some piece of this subject.
@@ -208,9 +219,7 @@ impl Directives {
         if self.void.remove(&lift).is_none() {
             self.lifts.push_back(lift);
         }
-        if self.lifts.len() > self.most_lifts {
-            self.forget(self.lifts[0]);
-        }
+        self.ended.remove(&lift.subject);
     }
 
     fn forget(&mut self, id: DirectiveId) {
@@ -232,7 +241,7 @@ impl Directives {
         for &id in &void {
             if id.is_a_lift() { self.make_void(id, now) } else { self.forget(id) }
         }
-        void.len()
+        void.len() + self.ended.extract_if(.., |subject, held| is_void(subject.lift(), held.sealer)).count()
     }
 
     /// The peer is to have this piece. With no `wait` it is given at once, and otherwise offered.
@@ -262,11 +271,15 @@ impl Directives {
             DirectiveTalk::Give(sealed) if !self.knows(sealed.directive.id()) => return Some(sealed),
             DirectiveTalk::Give(sealed) => {
                 self.note_that_it_has(from, sealed.directive.id(), now);
-                acknowledge(from, sealed.directive.id(), links);
+                if !self.cannot_show_the_end_of(sealed.directive.id()) {
+                    acknowledge(from, sealed.directive.id(), links);
+                }
             }
             DirectiveTalk::Offer(ids) => {
-                let (has, lacks): (Vec<_>, _) = ids.into_iter().partition(|&id| self.knows(id));
+                let (mut has, lacks): (Vec<_>, _) = ids.into_iter().partition(|&id| self.knows(id));
                 has.iter().for_each(|&id| self.note_that_it_has(from, id, now));
+                // The peer then goes on offering those, and each time their lifts are asked for.
+                has.retain(|&id| !self.cannot_show_the_end_of(id));
                 links.send(from, Message::Directives(DirectiveTalk::Stock { has, lacks }));
             }
             DirectiveTalk::Owed(_) => {}
@@ -287,6 +300,8 @@ impl Directives {
         let state = self.peers.entry(peer).or_default();
         if self.held.contains_key(&id) {
             state.note_that_it_has(id);
+        } else if self.ended.contains_key(&id.subject) {
+            self.hear_wish_for(id.subject.lift(), peer, now);
         } else {
             state.forget(id.subject.lift());
             self.owe(peer, id.subject.lift(), Duration::ZERO, now);
@@ -295,6 +310,7 @@ impl Directives {
 
     /// Sends what is due, and says when more will be.
     pub fn advance(&mut self, now: Instant, links: &mut Links) -> Instant {
+        self.drop_old_seals(now);
         if self.due <= now {
             let urgent = self.urgent.in_order();
             for (&to, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.due <= now) {

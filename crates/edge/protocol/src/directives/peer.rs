@@ -55,6 +55,10 @@ impl Peer {
         self.owed.iter().copied().find(|id| !id.is_a_lift())
     }
 
+    pub fn owed_lifts(&self) -> impl Iterator<Item = DirectiveId> {
+        self.owed.iter().copied().filter(|id| id.is_a_lift())
+    }
+
     pub fn is_silent(&self) -> bool {
         !self.owed.is_empty() && self.unanswered > 2
     }

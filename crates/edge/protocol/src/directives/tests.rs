@@ -181,3 +181,27 @@ fn stops_and_then_other_news_are_urgent_and_pieces_that_are_sealed_afresh_are_no
     let urgent = Vec::from_iter(chain.nodes[0].1.urgent.in_order().iter().map(|id| id.subject.0));
     assert!(urgent.starts_with(&[202]) && urgent.ends_with(&[200, 201]), "{urgent:?}");
 }
+
+#[test]
+fn every_lift_arrives_however_many_come_together() {
+    let mut chain = Chain::new(4);
+    (0..100).for_each(|subject| chain.add(0, stop(subject, b"sound")));
+    chain.run(true);
+    (0..100).for_each(|subject| chain.add(0, sealed(subject, Content::Lift, b"sound")));
+    chain.run(true);
+    assert_eq!(chain.pieces(), [0; 3]);
+}
+
+#[test]
+fn a_piece_that_comes_back_long_after_its_lift_goes_no_further_and_has_that_asked_for() {
+    let mut chain = Chain::new(5);
+    (0..100).for_each(|subject| chain.add(1, sealed(subject, Content::Lift, b"sound")));
+    chain.run(true);
+    chain.add(2, stop(0, b"sound"));
+    chain.run(true);
+    assert_eq!(chain.pieces(), [0, 0, 1]);
+    assert_eq!(chain.nodes[1].1.take_lifts_asked_for(), [Subject(0).lift()]);
+    chain.add(1, sealed(0, Content::Lift, b"sound"));
+    chain.run(true);
+    assert_eq!(chain.pieces(), [0; 3]);
+}
