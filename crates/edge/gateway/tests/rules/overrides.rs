@@ -348,3 +348,14 @@ fn a_lifted_stop_cannot_come_back_after_any_number_of_other_lifts() {
     rig.compute(5.0);
     assert_eq!(rig.equipment(), [5.0, 1.5]);
 }
+
+#[test]
+fn a_stop_reaches_an_output_that_was_dropped_before_it() {
+    let mut rig = long_limited_to(5.0);
+    rig.deploy(Plan::new(2, []));
+    rig.wait(3 * LEASE);
+    assert_eq!((rig.equipment(), rig.is_driven), ([1.5, 1.5], false));
+    rig.give(at_most(0.0));
+    rig.wait(2 * LEASE);
+    assert_eq!((rig.equipment(), rig.is_driven), ([0.0, 0.0], true));
+}
