@@ -1,6 +1,6 @@
 //! Keeps the gateway's overrides, on its disk too, and tells each output what they allow.
 //!
-//! Only a sealed lift ends one. The disk may be old, so a permit lists the pieces that are in force, and no leased output
+//! Only a sealed lift ends one. The disk may be old, so a permit lists the pieces that are in force, and no output
 //! enters service until the gateway has them.
 
 use std::time::Duration;

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use poletop_plan::overrides::Allowed;
+use poletop_plan::overrides::{Allowed, LIMIT};
 use poletop_plan::write::{Delivery, Sending};
 use tokio_modbus::ExceptionCode;
 
@@ -41,8 +41,8 @@ pub struct Writer {
     pub is_failing: bool,
     /// Whether the device was last measured to produce nothing.
     pub is_idle: bool,
-    /// Whether a poll has read the outputs back, or has been refused that.
-    has_read_back: bool,
+    /// Whether any poll has shown the limit. `None` before the first.
+    shows_its_limit: Option<bool>,
 }
 
 impl Writer {
@@ -56,7 +56,7 @@ impl Writer {
             next_write,
             is_failing,
             is_idle: false,
-            has_read_back: false,
+            shows_its_limit: None,
         }
     }
 
@@ -220,8 +220,9 @@ impl Writer {
                 self.seat.ledger.rest(name);
                 return None;
             }
-            let is_yet_to_be_read =
-                !self.has_read_back && equipment.reads_back(&name.1) && equipment.shown(&name.1).is_none();
+            let is_yet_to_be_read = self.shows_its_limit != Some(false)
+                && equipment.reads_back(&name.1)
+                && equipment.shown(&name.1).is_none();
             if is_yet_to_be_read && !self.seat.is_leaving.get() {
                 self.seat.ledger.await_a_read(name);
                 return None;
@@ -278,7 +279,8 @@ impl Writer {
 
     /// Gives each output the status that a poll has shown.
     pub fn judge(&mut self, equipment: &impl Equipment) {
-        self.has_read_back = true;
+        let is_shown = equipment.lacks(LIMIT).is_none() && equipment.shown(LIMIT).is_some();
+        self.shows_its_limit = self.shows_its_limit.max(Some(is_shown));
         let ledger = self.seat.ledger.clone();
         for name in ledger.outputs_of(&self.seat.unit.device) {
             let sight = self.output(&name).look(&name.1, equipment);

@@ -182,3 +182,18 @@ fn removed_equipment_is_owed_nothing_at_an_address_that_a_later_entry_takes() {
         until(|| !gateway.lists_equipment());
     }
 }
+
+#[test]
+fn a_gateway_with_no_permit_raises_no_limit_for_want_of_one_read() {
+    for (entry, register, _) in KINDS {
+        let device = Device::over_tcp();
+        device.set(SWITCH, 1);
+        let mut gateway = Gateway::start(&entry(&device, "a", "timeout_ms = 600000"));
+        gateway.await_more("a", 4);
+        device.state().broken.insert(register);
+        gateway.await_more("a", 6);
+        gateway.drivers.write_unless_higher(unnumbered("a"));
+        gateway.await_more("a", 10);
+        assert_eq!(device.get(register), 0);
+    }
+}

@@ -359,3 +359,21 @@ fn a_stop_reaches_an_output_that_was_dropped_before_it() {
     rig.wait(2 * LEASE);
     assert_eq!((rig.equipment(), rig.is_driven), ([0.0, 0.0], true));
 }
+
+#[test]
+fn an_old_disks_failsafe_undoes_no_stop_at_a_limit_that_has_been_dropped_or_declared_hold() {
+    for later in [Plan::new(2, []), Plan::new(2, [output("limit", OutputKind::Hold { reads_optional: false })])] {
+        let mut rig = long_limited_to(5.0);
+        let old = rig.disk.clone();
+        rig.give(at_most(0.0));
+        rig.keepers.directives = vec![at_most(0.0).id()];
+        rig.deploy(later);
+        rig.wait(3 * LEASE);
+        rig.written();
+        rig.restart(old);
+        rig.wait(2 * START);
+        rig.give(at_most(0.0));
+        rig.wait(LEASE);
+        assert!(rig.written().iter().all(|&(value, _)| value == 0.0));
+    }
+}
