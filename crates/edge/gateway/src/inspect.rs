@@ -71,6 +71,10 @@ impl Gateway {
             );
             troubles.insert(device.clone(), Trouble { why: why.into(), is_too_slow: true });
         }
+        for device in self.devices.timetables.devices().filter(|_| self.devices.sensors.calendar.is_none()) {
+            let why = "its gateway does not trust its clock, and so follows no schedule".into();
+            troubles.insert(device.clone(), Trouble { why, is_too_slow: false });
+        }
         troubles.into_iter().collect()
     }
 

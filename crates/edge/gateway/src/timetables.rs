@@ -68,6 +68,11 @@ impl Timetables {
         }
     }
 
+    /// The devices of which the program reads a schedule.
+    pub fn devices(&self) -> impl Iterator<Item = &DeviceName> {
+        self.assigned.iter().filter(|(_, is_scheduled)| **is_scheduled).map(|((device, _), _)| device)
+    }
+
     /// Whether the program reads a schedule, and not the equipment, by this name.
     pub fn hides(&self, device: &DeviceName, name: &Arc<str>) -> bool {
         self.assigned.get(&(device.clone(), name.clone())) == Some(&true)
