@@ -5,10 +5,10 @@ use std::sync::Arc;
 use poletop_gateway::Saved;
 use poletop_gateway::Source::{Failsafe, Lapse, Rule};
 use poletop_number::Number;
-use poletop_plan::OutputKind;
 use poletop_plan::directive::{Confirmation, Content, Directive, Headcount, Subject};
 use poletop_plan::evidence::Evidence;
 use poletop_plan::overrides::{Allowed, Cover, Override, Piece, Reach};
+use poletop_plan::{Command, OutputKind};
 use poletop_protocol::Message;
 use poletop_protocol::directives::{DirectiveTalk, HeadcountTalk};
 use poletop_protocol::timing::LEASE;
@@ -376,4 +376,14 @@ fn an_old_disks_failsafe_undoes_no_stop_at_a_limit_that_has_been_dropped_or_decl
         rig.wait(LEASE);
         assert!(rig.written().iter().all(|&(value, _)| value == 0.0));
     }
+}
+
+#[test]
+fn a_hold_command_that_is_withheld_is_not_reported_as_the_one_before() {
+    let mut rig = long_limited_to(5.0);
+    rig.give(at_most(2.0));
+    rig.deploy(Plan::new(2, [output("limit", OutputKind::Hold { reads_optional: false })]));
+    (0..5).for_each(|_| rig.compute(1.0));
+    (0..5).for_each(|_| rig.compute(5.0));
+    assert_eq!(Vec::from_iter(rig.gateway.commands().map(|(_, command)| command)), [Command::Failsafe]);
 }
