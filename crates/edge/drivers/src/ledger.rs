@@ -54,6 +54,8 @@ struct Entry {
     /// An unnumbered fail-safe is not kept in force. It is sent only if the device shows no setpoint at all, which no other
     /// gateway would leave so.
     is_resting: bool,
+    /// The device may be another gateway's, so what it holds is no fault.
+    is_only_if_vacant: bool,
     /// It is not sent to a device that is read to have a lower value.
     must_not_raise: bool,
 }
@@ -102,6 +104,7 @@ impl Ledger {
                 in_doubt: None,
                 is_last: false,
                 is_resting: false,
+                is_only_if_vacant: false,
                 must_not_raise: false,
             },
         );
@@ -109,7 +112,7 @@ impl Ledger {
 
     pub fn record_if_vacant(&self, name: OutputName, write: Write) {
         self.record(name.clone(), write);
-        self.rest(&name);
+        self.update(&name, |entry| (entry.is_resting, entry.is_only_if_vacant) = (true, true));
     }
 
     /// From now on the newest write is sent only if the device shows no setpoint.
@@ -134,6 +137,11 @@ impl Ledger {
     /// Whether the newest write is to be sent only if the device shows no setpoint.
     pub fn is_resting(&self, name: &OutputName) -> bool {
         self.outputs.borrow().get(name).is_some_and(|entry| entry.is_resting)
+    }
+
+    /// The value of a resting write, if the gateway reports that as in force.
+    pub fn presumed(&self, name: &OutputName) -> Option<Number> {
+        self.outputs.borrow().get(name).filter(|entry| !entry.is_only_if_vacant).map(|entry| entry.write.value)
     }
 
     /// The device shows no setpoint.

@@ -12,6 +12,7 @@ use tokio_modbus::ExceptionCode;
 use super::output::{Output, PATIENCE, lapse_of};
 use super::{Equipment, READ_BACK_PERIOD, Seat, Turn, gate, may_have_acted, refusal};
 use crate::interface::OutputName;
+use crate::witness::Sight;
 use crate::{Status, Write, now};
 
 /// After this many requests in one turn, the poll and the other units on the line get theirs.
@@ -26,6 +27,7 @@ const LATELY: Duration = Duration::from_millis(500);
 const LONG_PATIENCE: Duration = Duration::from_secs(30);
 /// A value that keeps moving must not hide for longer than this that a slow device ignores it.
 const LONGEST_UNCHECKED: Duration = Duration::from_secs(10);
+const LEFT: &str = "it holds another value, which its gateway leaves until it has a permit";
 const NO_STEP: &str = "it cannot be set to any value that its overrides allow";
 const UNRECORDED: &str = "its command cannot be sent until the gateway's disk or the keepers have recorded it";
 
@@ -305,6 +307,9 @@ impl Writer {
             } else if ledger.is_resting(&name) {
                 if has_long_been_vacant {
                     ledger.rouse(&name);
+                } else if let (Some(value), Sight::Holds(_)) = (ledger.presumed(&name), sight) {
+                    let is_held = equipment.shows(&name.1, value) == Some(true) || equipment.is_near(&name.1, value);
+                    ledger.set_status(&name, if is_held { Status::Written } else { Status::Unsupported(LEFT.into()) });
                 }
             } else if let Some(write) = self.newest(equipment, &name).filter(|_| equipment.lacks(&name.1).is_none())
                 && let Some(status) = self.output(&name).judge(&write, ledger.has_arrived(&name), equipment, now())

@@ -49,6 +49,7 @@ fn a_gateway_with_no_permit_lowers_a_limit_to_its_failsafe_and_raises_none() {
         gateway.drivers.write_unless_higher(unnumbered("a"));
         gateway.await_more("a", 10);
         assert_eq!(device.get(register), 0);
+        gateway.await_status("a limit", "unsupported: it holds another value");
     }
 }
 
