@@ -1,9 +1,11 @@
 //! A TCP connection or a serial port.
 
-use std::path::PathBuf;
+use std::os::fd::OwnedFd;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fmt, io};
 
+use rustix::fs::{FlockOperation, Mode, OFlags, flock};
 use serial2_tokio::{CharSize, FlowControl, SerialPort, Settings, StopBits};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -31,6 +33,8 @@ pub struct Connection {
     pub context: Context,
     /// A second handle on a serial port, to hear what nobody asked for.
     port: Option<Port>,
+    /// Keeps other gateways and probes off a serial port.
+    _lock: Option<OwnedFd>,
     /// Some devices hang up after they have refused a request.
     pub may_be_ending: bool,
 }
@@ -48,6 +52,15 @@ impl Connection {
     }
 }
 
+/// It changes none of the port's settings, which may be another's.
+fn lock(port: &Path) -> io::Result<OwnedFd> {
+    let file =
+        rustix::fs::open(port, OFlags::RDWR | OFlags::NOCTTY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
+    flock(&file, FlockOperation::NonBlockingLockExclusive)
+        .map_err(|_| io::Error::other("it is in use by another program"))?;
+    Ok(file)
+}
+
 impl Medium {
     pub async fn open(&self, echoes: &Echoes) -> io::Result<Connection> {
         match self {
@@ -56,9 +69,10 @@ impl Medium {
                 stream.set_nodelay(true)?;
                 // Otherwise the kernel would go on trying to deliver a write long after it was given up.
                 socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
-                Ok(Connection { context: tcp::attach(stream), port: None, may_be_ending: false })
+                Ok(Connection { context: tcp::attach(stream), port: None, _lock: None, may_be_ending: false })
             }
             Medium::Serial { path, baud, parity, stop_bits } => {
+                let lock = lock(path)?;
                 let port = SerialPort::open(path, |mut settings: Settings| {
                     settings.set_raw();
                     settings.set_baud_rate(*baud)?;
@@ -75,7 +89,12 @@ impl Medium {
                 // What is waiting there answers questions that were given up.
                 port.discard_buffers()?;
                 let port = Port::new(port, echoes.clone());
-                Ok(Connection { context: rtu::attach(port.clone()), port: Some(port), may_be_ending: false })
+                Ok(Connection {
+                    context: rtu::attach(port.clone()),
+                    port: Some(port),
+                    _lock: Some(lock),
+                    may_be_ending: false,
+                })
             }
         }
     }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use poletop_number::Number;
 use poletop_plan::Revision;
 use sunspec::models::model1::Model1;
@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use super::block::{Wanted, spans};
 pub use super::control::Reversion;
 use super::measurements::Frame;
+use super::quirks::Quirk;
 use super::{Inverter, LIMIT, REACTIVE};
 use crate::config::Kind;
 use crate::ledger::Ledger;
@@ -177,8 +178,15 @@ impl Inverter {
     ) -> Result<Trial> {
         turn.connect().await?;
         self.read_controls(turn, ledger).await?;
+        let power = if_given(self.sensor.measure(&mut self.reader, turn).await)?.and_then(|it| it.kw().ok()?);
+        if let Some((control, kw)) = self.controls.get_mut(LIMIT).zip(power) {
+            control.note_power(kw);
+        }
         let control = self.controls.get(LIMIT).map_err(|why| anyhow!(why))?;
-        let restored_kw = control.in_force(None).or(self.ratings.max_kw).context("it gives no maximum power")?;
+        if let Some(why) = control.why_it_cannot_be_restored() {
+            bail!("nothing was written, since it could not be put back: {why}");
+        }
+        let (points, restored_kw) = (control.points(), control.in_force(None).context("it shows no limit")?);
         ensure!(
             (Number::ZERO..restored_kw).contains(&kw),
             "the limit must be from 0 to under the {restored_kw} kW that it has now"
@@ -193,7 +201,22 @@ impl Inverter {
         let restored =
             self.hold(turn, ledger, (restored_kw, restored_kw), Duration::ZERO, &AtomicBool::new(false)).await;
         restored.with_context(|| format!("its limit may not be back at {restored_kw} kW"))?;
+        self.put_back(turn, points).await.context("its limit is back, but its timer and other settings may not be")?;
         outcome
+    }
+
+    async fn put_back(&mut self, turn: &mut Turn<'_>, points: Vec<(u16, Vec<u16>)>) -> Result<()> {
+        let present = self.control(LIMIT).map(|control| control.points()).unwrap_or_default();
+        for (address, words) in points.into_iter().filter(|point| !present.contains(point)) {
+            if self.reader.quirks.contains(&Quirk::NoFunction16) {
+                for (address, word) in (address..).zip(words) {
+                    turn.write_register(address, word).await?;
+                }
+            } else {
+                turn.write_registers(address, &words).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Writes and polls as a gateway does, for at least this long, until the device shows the limit. Gives its power by then.

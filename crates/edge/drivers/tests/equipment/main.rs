@@ -9,6 +9,7 @@ mod holds;
 mod leaving;
 mod map;
 mod overrides;
+mod probe;
 mod quirks;
 mod readings;
 mod rig;

@@ -265,6 +265,23 @@ impl Control {
         is_off.then(|| scale.to_value(self.when_off()))
     }
 
+    /// The address and the words of each point that a write may change. The switch comes first, since the rest do nothing once it is off.
+    pub fn points(&self) -> Vec<(u16, Vec<u16>)> {
+        let Layout { switch, value, timer, delays, reversion, .. } = self.layout;
+        let (then, stays_on) = reversion.unzip();
+        let fields = [Some(switch), Some(value), then, stays_on.flatten(), timer].into_iter().chain(delays).flatten();
+        fields.map(|it| (self.block.address + it.offset as u16, self.block.words[it.span()].to_vec())).collect()
+    }
+
+    /// Why it could not be put back as it is, once it had been written.
+    pub fn why_it_cannot_be_restored(&self) -> Option<&'static str> {
+        if !self.layout.write_only.is_empty() || self.in_force(None).is_none() {
+            return Some("it does not show what limit it has");
+        }
+        let has_a_timer = self.layout.timer.is_some_and(|timer| !self.holds(timer, 0));
+        (has_a_timer && self.holds(self.layout.switch, ON)).then_some("its limit has a timer that may be running")
+    }
+
     pub fn sight(&self) -> Sight {
         if self.is_write_only() || self.memory.switch.never_shows() {
             Sight::Hidden
