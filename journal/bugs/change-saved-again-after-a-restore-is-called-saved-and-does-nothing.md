@@ -1,0 +1,11 @@
+# A lost change that is saved again after a restore is called saved, and does nothing
+
+**How it showed.** The keepers lost their logs and kept their archives. After the restore and the next trim, `put cap ... kw=0 --id wo-12` printed "Saved" with its old revision, and the limit stayed 100.
+
+**Found by** a tester (a model) who wrote none of the code, on `a79917ef`. Suggested rank: 2.
+
+**Cause,** by reading. Any archived record below the start of the history counts as this log's.
+
+**Fix.** Not yet fixed.
+
+**Test.** The story `change_saved_again_after_a_restore_is_called_saved_and_does_nothing`, in `testbed/checks/bugs`.

@@ -1,0 +1,11 @@
+# With 80 `alarm` views, one dead gateway leaves a healthy bus's alarms unraised
+
+**How it showed.** 60 of 80 were raised in 70 s. With 56 views all were. The cores were busy, so the threshold may be higher elsewhere.
+
+**Found by** a tester (a model) who wrote none of the code, on `a79917ef`. Suggested rank: 3.
+
+**Cause,** by reading. Probably each of a keeper's 16 threads for viewers waits for the silent gateway. A look has 6 s, and drops every view after the first that fails.
+
+**Fix.** Not yet fixed.
+
+**Test.** The story `one_dead_gateway_blinds_a_historian_with_many_alarm_views`, in `testbed/checks/bugs`.

@@ -1,0 +1,11 @@
+# A restore holds a running device for a gateway that is revoked
+
+**How it showed.** A backup was made while a dead gateway held a moved device. That gateway was revoked, and the new one took over. After the restore the device was held again, in fail-safe.
+
+**Found by** a tester (a model) who wrote none of the code, on `a79917ef`. Suggested rank: 3.
+
+**Cause,** by reading. The backup's holds are taken as they are, and no gateway's account at the roll call ends one.
+
+**Fix.** Not yet fixed.
+
+**Test.** The story `restore_holds_a_running_device_for_a_revoked_gateway`, in `testbed/checks/bugs`.
