@@ -1,0 +1,1 @@
+"""What the stories share: real processes, the equipment and masters around them, and faults."""

@@ -1,0 +1,111 @@
+"""Equipment on a gateway's socket."""
+
+import contextlib
+import json
+import socket
+from collections.abc import Callable, Iterable, Mapping
+from time import sleep
+
+from .cluster import Cluster
+from .record import Record
+from .story import background, now
+
+# The values of each device's input, by column.
+Readings = Mapping[tuple[str, str], Mapping[str, float]]
+
+
+class Equipment(Record):
+    """Sends what `measure` gives once a period, and notes each write, here and in the cluster's record.
+
+    Its samples begin anew with each connection, unless they keep to the beat of `first`.
+    """
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        gateway: str,
+        devices: Iterable[str],
+        measure: Callable[[], Readings],
+        period: float = 0.2,
+        first: float | None = None,
+        port: int | None = None,
+    ) -> None:
+        super().__init__()
+        self.cluster, self.gateway, self.devices, self.measure = cluster, gateway, list(devices), measure
+        self.period, self.first, self.port, self.is_on = period, first, port, True
+        self.path = str(cluster.folder(gateway) / "data/equipment.sock")
+        self.lags: list[tuple[float, float]] = []
+        background(self._run)
+
+    def _run(self) -> None:
+        while True:
+            if self.is_on:
+                with (
+                    contextlib.suppress(OSError),
+                    socket.socket(socket.AF_INET if self.port else socket.AF_UNIX) as link,
+                ):
+                    link.connect(("127.0.0.1", self.port) if self.port else self.path)
+                    self._talk(link)
+            sleep(0.05)
+
+    def _talk(self, link: socket.socket) -> None:
+        def send(**line: object) -> None:
+            link.sendall(json.dumps(line).encode() + b"\n")
+
+        send(type="offer", devices=self.offered())
+        background(self._listen, link)
+        due = now() if self.first is None else now() + (self.first - now()) % self.period
+        while True:
+            sleep(max(0, due - now()))
+            if not self.is_on:
+                return link.shutdown(socket.SHUT_RDWR)
+            taken = now()
+            self.lags.append((taken, taken - due))
+            due += self.period * (1 + max(0, taken - due) // self.period)
+            readings = list(self.measure().items())
+            rows = [{"device": device, "input": name, "values": values} for (device, name), values in readings]
+            send(type="readings", taken=taken, readings=rows)
+
+    def offered(self) -> list[str]:
+        return self.devices
+
+    def _listen(self, link: socket.socket) -> None:
+        with contextlib.suppress(OSError, ValueError), link.makefile() as lines:
+            for line in map(json.loads, lines):
+                if line["type"] == "write":
+                    line.update(at=now(), gateway=self.gateway)
+                    self.note(line)
+                    self.cluster.record.note(line)
+                elif line["type"] == "renew":
+                    self.last(line["device"], line["output"])["expires"] = line["expires"]
+                elif line["type"] == "error":
+                    print("the gateway refused a line:", line)
+
+
+class Client(Equipment):
+    """It sends its `readings`, which a story may change, and offers their devices too."""
+
+    def __init__(self, cluster: Cluster, gateway: str, readings: Readings, devices: Iterable[str] = ()) -> None:
+        self.readings = readings
+        super().__init__(
+            cluster, gateway, sorted({device for device, _ in readings} | set(devices)), lambda: self.readings
+        )
+
+
+class Bus(Equipment):
+    """These devices, and their gateway's bus at 1 pu."""
+
+    def __init__(self, cluster: Cluster, gateway: str, devices: Iterable[str]) -> None:
+        super().__init__(cluster, gateway, devices, lambda: {(gateway, "voltage"): {"pu": 1.0}})
+
+    def offered(self) -> list[str]:
+        return [self.gateway, *self.devices]
+
+
+def equip(cluster: Cluster, gateway: str, ids: list[str], power: Mapping[str, float] | None = None) -> Equipment:
+    """Inverters that make 3 kW, or what `power` has for them at the time."""
+
+    def measure() -> Readings:
+        return {(f"inverter/{it}", "power"): {"kw": (power or {}).get(it, 3)} for it in ids}
+
+    return Equipment(cluster, gateway, [f"inverter/{it}" for it in ids], measure)

@@ -1,0 +1,1 @@
+"""The grids that the stories play on."""

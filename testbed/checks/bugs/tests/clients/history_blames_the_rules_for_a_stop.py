@@ -1,0 +1,63 @@
+"""`why --at` a time at which an operator's stop held an inverter at 0 says that the rules did, or a high voltage. With
+--without a rule really holds it.
+"""
+
+import time
+from datetime import datetime, timezone
+from time import sleep
+
+from rig.grids.street import STREET, street
+from rig.story import WITHOUT, Void, main, needs
+from rig.sunspec import Inverter
+
+PROGRAM = (
+    STREET
+    + """fact cap(inverter; kw: number) at inverter.
+failsafe limit(I, 0) if inverter(I, _, _).
+limit(I, R) if inverter(I, B, R), voltage(B, _).
+limit(I, Kw) if cap(I, Kw), inverter(I, B, _), voltage(B, _).
+"""
+)
+
+
+def story(poletop):
+    c, inverter = street(poletop, 1), Inverter(103)
+    c.wire("bus/b1", inverter.entry("i1", "b1"))
+    c.start(*c.controllers, "bus/b1")
+    c.deploy(PROGRAM)
+    needs(lambda: c.rows("limit") == {"i1": [5, "rule"]}, "control", gap=0.3)
+    c.historian("--period 10s")
+    hold, free = (
+        ("put cap inverter=i1 kw=0", "delete cap inverter=i1") if WITHOUT else ("stop --reason order", "lift stop")
+    )
+    stamp = lambda: datetime.now(timezone.utc).isoformat()
+    next_period = lambda: sleep(10 - time.time() % 10)
+    next_period(), next_period()
+    times = {}
+    sleep(2), c.must(hold), sleep(2)
+    times["held for a few seconds"] = stamp()
+    sleep(1), c.must(free), next_period()
+    sleep(2), c.must(hold), next_period(), sleep(5)
+    times["held throughout, at 1.0 pu"] = stamp()
+    next_period()
+    inverter.pu = 1.045
+    sleep(5)
+    times["held throughout, at 1.045 pu"] = stamp()
+    next_period(), sleep(4)
+    wrong = []
+    for what, at in times.items():
+        said = c.must(f"why i1 --at {at}")
+        print(f"-- {what}\n{said}")
+        first = said.splitlines()[0]
+        if "gap" in first:
+            raise Void("it was not recorded")
+        if (
+            not WITHOUT
+            and not any(word in first for word in ("override", "stop"))
+            and ("by the rule" in first or "while bus" in first)
+        ):
+            wrong.append(f"{what} by a stop: {first}")
+    return wrong
+
+
+main(story)

@@ -1,0 +1,15 @@
+"""Under a stop, a deploy declares `limit` `hold`. A gateway with an old disk then raises it for good."""
+
+from rig.grids.old_disks import OldDisks, holding
+from rig.story import main
+
+
+def story(poletop):
+    c = OldDisks(poletop)
+    c.must("stop")
+    c.all_at(0)
+    c.deploy(holding(4))
+    return c.moves_on_old_disks(is_blackout=True)
+
+
+main(story)

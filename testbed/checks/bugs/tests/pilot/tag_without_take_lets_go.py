@@ -1,0 +1,33 @@
+"""Without `take min`, as in the tutorial, a tagged inverter is raised to its fail-safe when hosts are lost, and nothing
+warns.
+"""
+
+import time
+
+from rig.grids.coop import RULES, bench
+from rig.story import main, needs
+
+
+def story(poletop):
+    rules = (
+        "\n".join(RULES.splitlines()[:4])
+        + """
+input  voltage(bus; pu: 0.5..1.5)  at bus.
+output limit(inverter; kw: number) at inverter.
+failsafe limit(I, Rated / 4) if inverter(I, _, Rated).
+limit(I, Rated) if inverter(I, B, Rated), voltage(B, V), V < 1.05, not tag(I).
+limit(I, 0)     if tag(I).
+"""
+    )
+    c, d = bench(poletop, rules=rules)
+    said = c.show("check coop.rules --grid grid").said + c.checked("put tag inverter=i1", "ann").said
+    needs(lambda: d["i1"].kw == 0, "the tag", 30, 0.3)
+    for name in ("s1", "s2", "s3"):
+        c.kill(name)
+    time.sleep(5)
+    print("With its hosts gone, the tagged i1 holds", d["i1"].kw, "kW.")
+    if d["i1"].kw > 0 and "take" not in said:
+        return "the tagged inverter was switched on, and nothing had warned of it"
+
+
+main(story)

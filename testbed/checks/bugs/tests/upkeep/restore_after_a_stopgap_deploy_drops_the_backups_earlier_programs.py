@@ -1,0 +1,33 @@
+"""Every keeper is lost, an administrator deploys, and then restores. No deploy of the backup can be rolled back to.
+
+`--without` restores with no deploy before it.
+"""
+
+from rig.cluster import Cluster
+from rig.equipment import equip
+from rig.grids.capped import capped
+from rig.story import WITHOUT, main, needs, until
+
+PROGRAM = capped(failsafe_kw=0)
+
+
+def story(poletop):
+    cluster = Cluster(poletop)
+    cluster.init(bus=["id,controller", "a,p1", "b,p2"], inverter=["id,bus", "i1,a", "i2,a", "i3,b"])
+    cluster.start(*cluster.controllers, "bus/a")
+    equipment = equip(cluster, "bus/a", ["i1", "i2"])
+    cluster.deploy(PROGRAM.replace("100", "95"))
+    cluster.deploy(PROGRAM)
+    needs(lambda: equipment.computed("inverter/i1") == 100, "control")
+    cluster.must("backup night.backup")
+    cluster.lose_every_keeper()
+    needs(lambda: "LOST" in cluster.run("status").said, "the alarm of the loss")
+    if not WITHOUT:
+        print(cluster.run("deploy program.rules --grid cluster/grid --yes").said)
+    print(cluster.must("restore night.backup --yes"))
+    done = cluster.run("rollback 1 --yes")
+    if not until(lambda: equipment.computed("inverter/i1") == 95, 12):
+        yield f"the program of revision 1, which the backup has, is gone: {done.said.splitlines()[-1]}"
+
+
+main(story)
