@@ -1,6 +1,6 @@
 # A deploy on a calm grid set off a storm that fed itself
 
-A tester (a model) who wrote none of the code found it: row F2 of the list of a79917ef. Row F10, where one slow link amid saves fails hundreds of outputs safe, has the same cause in simulation.
+A tester (a model) who wrote none of the code found it: row F2 of the list of a79917ef. The storm now ends by itself, but [the row is not closed](#still-open).
 
 **How it showed.** With 300 controllers on six cores, one deploy cost 80,000 to 120,000 inverter-seconds of fail-safe and broke promise 1. The grid sent 14,000 datagrams a second when calm. From the deploy on it sent 100,000 to 140,000, which is all that those cores can carry, and it never stopped. Its cold start took 19 s in the same way.
 
@@ -17,6 +17,7 @@ As round trips grew, frames went to up to four hosts and answers went three time
 - An overloaded gateway promises its next frame for when it will really send it.
 
 **Tests.** `a_deploy_on_a_machine_that_is_short_of_time_costs_no_failsafe` and `control_and_the_usual_traffic_are_back_five_seconds_after_every_link_has_been_slow`.
+The second fails if no queue is ever judged. The first passes on the three smaller rules alone.
 
 ## What each step gained
 
@@ -44,4 +45,20 @@ The quiet start alone did nothing for the storm (11,297), though with room to sp
 ## Cost
 
 None while nothing queues. A new plan whose first host is dead has its first answer about 0.2 s later. An overloaded host gives a dead gateway up 1.4 s later, after two calls, which costs its neighbours a moment's fail-safe, and an overloaded child tries only one other host a second.
-If every link becomes 700 ms slower for 3 s and there is room for any traffic, the old flood saved some leases: that cost 475 inverter-seconds with the reserve alone, and now costs 1,178, against 989 at a79917ef. Traffic is back to twice the usual about 2 s sooner.
+If every link becomes 700 ms slower for 3 s and there is room for any traffic, the old flood saved some leases: that cost 475 inverter-seconds with the reserve alone, and now costs 1,178, against 989 at a79917ef.
+
+## Still open
+
+On real processes, with 300 controllers on six cores. Other builds and tests shared those cores, at a load average of 100 to 200 on 32. Each figure is one run.
+
+| | inverter-seconds of fail-safe | the plant's lag at p99, ms | broken |
+| --- | --- | --- | --- |
+| a79917ef, seed 9101 twice | 117,940; 118,940 | 3,090; 1,671 | convergence, and in force |
+| with a first form of this fix, seed 9101 twice | 2,619; 3,003 | 327; 319 | none |
+| with [areas in turn](../areas-begin-in-turn.md) too, seeds 9101 to 9103 | 2.4; 0.3; 3,929 | 82; 111; 347 | in the third, 6 outputs were not on the new revision in time |
+
+No run was clean, and none was made on an idle machine. The third was not traced.
+
+Row F10, where one slow link amid saves fails hundreds of outputs safe, was thought to be the same bug. It is not cured. On five cores that were full, and shared in the same way, the outside check's `queues` with seed 968 still broke P4, P5, P9, P10 and P19.
+
+**Left to try.** Each change makes every gateway check in with all four hosts, only to raise the revision of its claim. That is about a quarter of a deploy's messages, and is paid again for each save of a stream.
