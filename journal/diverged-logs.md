@@ -13,7 +13,8 @@
 
 ## Which is the later history?
 
-There are three signs: a higher revision, a later date, and a later date in a log that has no seat for the other keeper. A log is abandoned on two, from one keeper or several.
+There are three signs: a higher revision, a later date, and a later date in a log that has no seat for the other keeper. A log is abandoned on signs from two keepers. Two signs from
+one keeper do only if they include the seat, or if no other keeper that is heard has a log.
 Only keepers that it names count, and successors that the slices name, with one sign each.
 
 Random trials shaped that rule. Half of them are *blind*: the restored keepers hear no controller, so they may begin below the lost revisions.
@@ -24,6 +25,7 @@ Random trials shaped that rule. Half of them are *blind*: the restored keepers h
 | Any two signs, of revision and date | 12 of 900 | With one disk old, a single keeper was left to speak against a former one. |
 | The seat as a third sign | 9 of 600 | Former keepers and an old disk founded an era by themselves, and its leader then gave today's keepers its snapshot. |
 | Leaders check too | 4 of 1,200 | That second cluster had logged a loss, which gave it the highest revision and the latest date. And members that were holding an election told nothing, so they pledged in vain. |
+| Two signs from any one keeper | none | But a tester found that [one spare could outweigh two sound keepers](bugs/one-spares-log-replaced-a-majoritys.md). |
 
 **What is left.** After a blind restore that began below the lost revisions, a former keeper and a keeper with an old disk can agree against the one other keeper that they hear.
 They cannot tell that from one old disk with a wrong calendar. To trust a date alone would make saves depend on the calendars. It is a known issue.

@@ -12,7 +12,7 @@ use poletop_plan::{NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::Keeper;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Tip};
 
 /// The last record of a log that is known to be committed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -49,8 +49,19 @@ impl Keeper {
     fn is_shown_to_be_abandoned(&self, others: impl Iterator<Item = (NodeId, Option<LastSaved>)>) -> bool {
         let most = |keeper| if self.knows(keeper) { u32::MAX } else { self.successors().contains(&keeper).into() };
         let each_once = BTreeMap::from_iter(others.filter_map(|(keeper, saved)| Some((keeper, saved?))));
-        each_once.into_iter().map(|(keeper, saved)| saved.signs_against(self.ledger()).min(most(keeper))).sum::<u32>()
-            > 1
+        let signs =
+            each_once.iter().map(|(&keeper, saved)| (keeper, saved.signs_against(self.ledger()).min(most(keeper))));
+        match Vec::from_iter(signs.filter(|&(_, signs)| signs > 0))[..] {
+            [] | [(_, 1)] => false,
+            [(only, _)] => each_once[&only].excludes_you || self.stands_alone_against(only),
+            _ => true,
+        }
+    }
+
+    /// One disk must not outweigh two. It could be a spare's, on which a restore was rehearsed.
+    fn stands_alone_against(&self, keeper: NodeId) -> bool {
+        let mut others = self.reports().filter(|&(other, _)| other != keeper && self.knows(other)).peekable();
+        others.peek().is_some() && others.all(|(_, report)| report.tip == Tip::default())
     }
 
     /// Whether the keepers have gone on from another log than the one on this keeper's disk.

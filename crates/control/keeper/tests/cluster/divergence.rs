@@ -61,6 +61,25 @@ fn a_former_keepers_log_does_not_replace_what_was_saved_since_a_restore() {
     }
 }
 
+#[test]
+fn a_spare_on_which_a_restore_was_rehearsed_does_not_outweigh_two_sound_keepers() {
+    for is_in_a_power_cut in [false, true] {
+        let (mut cluster, mut bench) = (Cluster::of(3), Cluster::boot(3, STANDARD, 2));
+        cluster.cut_the_power(&[0, 1, 2], &[]);
+        let backup = cluster.backup();
+        cluster.save(put(SINCE));
+        bench.run_for(2 * cluster.now);
+        bench.save(restore(&backup));
+        bench.settle(3);
+        let spare = (cluster.settle(3) + 1) % 3;
+        cluster.crash((0..3).filter(|&at| at == spare || is_in_a_power_cut));
+        cluster.boards[spare].disk = bench.boards[spare].disk.clone();
+        cluster.start(0..3);
+        cluster.run_for(seconds(20));
+        assert!(cluster.has(SINCE));
+    }
+}
+
 /// The old disk and the former keeper's agree, and have the higher revision. Only one keeper's dates speak against them.
 #[test]
 #[should_panic(expected = "the old log has won")]
