@@ -95,6 +95,9 @@ impl Job {
         let mut base = before.clone();
         base.facts = self.still_standing(&theirs.content.facts, taken, age);
         base.shadow = theirs.content.shadow.clone();
+        if is_ahead && !self.has_the_history_of(&theirs) {
+            base.add_earlier_deploys_of(&theirs.content);
+        }
         base.add_what_lasts_of(own);
         base.add_what_lasts_of(&theirs.content);
 

@@ -144,6 +144,16 @@ impl Content {
         self.deploys.last().and_then(|deploy| Some((deploy, self.models.get(&deploy.model)?)))
     }
 
+    /// So that they can be rolled back to. The next deploy drops the oldest, if they are too many.
+    pub fn add_earlier_deploys_of(&mut self, other: &Content) {
+        self.deploys.extend(other.deploys.iter().cloned());
+        self.deploys.sort_by_key(|deploy| deploy.revision);
+        self.deploys.dedup_by_key(|deploy| deploy.revision);
+        for (&hash, model) in &other.models {
+            self.models.entry(hash).or_insert_with(|| model.clone());
+        }
+    }
+
     /// Adds what no restore takes back.
     pub fn add_what_lasts_of(&mut self, other: &Content) {
         for revocation in &other.revoked {
@@ -171,6 +181,13 @@ impl Custody {
         self.writers.extend(theirs.writers.iter().copied());
         if *is_ahead {
             (self.holds, self.states) = (theirs.holds.clone(), theirs.states.clone());
+        }
+        // A deploy that was made with no knowledge of these moves has not completed them.
+        for (device, hold) in &theirs.holds {
+            self.holds.entry(device.clone()).or_insert_with(|| hold.clone());
+        }
+        for (device, states) in &theirs.states {
+            self.states.entry(device.clone()).or_insert_with(|| states.clone());
         }
         let each = theirs.commands.values().flat_map(|(speaker, sent)| sent.iter().map(|it| (*speaker, it.clone())));
         self.note_sent(each.collect());

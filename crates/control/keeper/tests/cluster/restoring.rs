@@ -303,3 +303,18 @@ fn keepers_keep_the_addresses_that_they_were_given_after_the_backup() {
     cluster.save(restore(&backup));
     assert_eq!(cluster.read().as_deployed().unwrap().1.sheets["controller"].text().matches("moved:").count(), 2);
 }
+
+#[test]
+fn a_deploy_before_the_restore_costs_neither_the_backups_holds_nor_its_earlier_programs() {
+    let mut cluster = Cluster::of(3);
+    assert!(cluster.may_write(OLD));
+    cluster.save(move_to(NEW));
+    let (backup, holders) = (cluster.backup(), cluster.holders());
+    let (_, model) = cluster.read().as_deployed().unwrap();
+    cluster.lose_every_disk(seconds(1));
+    cluster.unheard_until = cluster.now;
+    cluster.save(Change::deploy(Some(program("meanwhile.rules", CURTAIL)), Some(&model)));
+    cluster.save(restore(&backup));
+    assert_eq!(cluster.holders(), holders);
+    cluster.save(Change::rollback(Some(1)));
+}
