@@ -102,6 +102,8 @@ pub struct Keeper {
     outside: Option<Outside>,
     founding: Option<Founding>,
     could_found_since: Option<Instant>,
+    /// Since when it has led though it has been replaced, and the others could do without it.
+    dispensable_since: Option<Instant>,
     /// Who was to stand for election first, at the last tick.
     favourite: Option<NodeId>,
     /// The highest era that this keeper has pledged itself to, or been in.
@@ -191,6 +193,7 @@ impl Keeper {
             outside: Some(Outside::new(found.remnant)),
             founding: None,
             could_found_since: None,
+            dispensable_since: None,
             favourite: None,
             promised: found.promised,
             disk: Disk::with(&disk),
@@ -301,6 +304,7 @@ impl Keeper {
         self.rollout.note(self.now, self.ledger().revision);
         self.desk.forget_old_requests(self.now);
         self.tick_raft();
+        self.tick_leaving();
         self.tick_parcels();
         self.tick_room();
         self.tick_overrides();

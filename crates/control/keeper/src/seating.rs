@@ -3,6 +3,8 @@
 //! To Raft this is an ordinary change of members. So the leader remembers no progress for the newcomer, and the votes
 //! and acknowledgements of the incarnation before it are simply those of a member that has died.
 
+use std::time::Duration;
+
 use poletop_controller::Instant;
 use poletop_plan::{Contact, NodeId};
 
@@ -11,6 +13,9 @@ use crate::ledger::{Incarnation, Ledger, Seat, Step};
 use crate::log::Log;
 use crate::wire::{Application, Body, Standing};
 use crate::{Keeper, consensus};
+
+/// A successor that is up has applied by then, since it is called each second.
+const SUCCESSOR_ANSWERS_WITHIN: Duration = Duration::from_secs(3);
 
 /// An incarnation that is not a member yet.
 pub struct Outside {
@@ -65,6 +70,20 @@ impl Keeper {
         self.outside = Some(Outside::new(remnant));
         (self.founding, self.led_at, self.next_ask) = (None, None, self.now);
         self.notice_leadership();
+    }
+
+    /// Controllers serve only the keepers that the slices name. So one that has been replaced, and keeps its seat for a successor
+    /// that does not answer, leaves the lead to the others.
+    pub(crate) fn tick_leaving(&mut self) {
+        let Ledger { content, seats, .. } = self.ledger();
+        let is_named = |keeper: NodeId| content.keepers.iter().any(|it| it.id() == keeper);
+        let can_lead = |seat: &Seat| is_named(seat.keeper.id()) && self.is_active(seat.keeper.id());
+        let is_dispensable =
+            self.is_in_office() && !is_named(self.me) && seats.outgoing.is_empty() && seats.can_elect(can_lead);
+        self.dispensable_since = is_dispensable.then(|| self.dispensable_since.unwrap_or(self.now));
+        if self.dispensable_since.is_some_and(|since| self.now - since >= SUCCESSOR_ANSWERS_WITHIN) {
+            self.step_out();
+        }
     }
 
     /// This incarnation is about to be a member, with this ledger.

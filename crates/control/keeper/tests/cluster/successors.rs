@@ -86,3 +86,13 @@ fn a_false_list_of_keepers_does_not_stop_those_who_have_their_disks() {
     cluster.start(0..3);
     cluster.save(deploy("curtail.rules", CURTAIL));
 }
+
+#[test]
+fn a_leader_whose_successor_is_down_keeps_its_seat_but_not_the_lead() {
+    let mut cluster = Cluster::of(3);
+    let old = cluster.settle(3);
+    cluster.crash([3]);
+    cluster.save(replace(NAMES[old], NAMES[3]));
+    cluster.run_for(seconds(20));
+    assert_ne!(cluster.settle(3), old);
+}
