@@ -115,6 +115,17 @@ pub struct Schedules {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Timetable {
     pub rows: Vec<ListedRow>,
+    /// Set if one answer could not hold them all. Ask again with this as `from`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub more_from: Option<i64>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct TimetableQuery {
+    /// Only the rows that begin at this time or later, in seconds since 1970.
+    pub from: Option<i64>,
 }
 
 /// Those who operate work within the program. Changing it, or the cluster, is for those who administer.

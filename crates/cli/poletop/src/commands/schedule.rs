@@ -102,7 +102,7 @@ impl Schedule {
                 if timetable.rows.is_empty() && !self.saving.cluster.json {
                     bail!("{relation} has no rows for a device called {device}");
                 }
-                self.saving.cluster.print(&timetable, |Timetable { rows }| align(rows.iter().map(cells)))?
+                self.saving.cluster.print(&timetable, |Timetable { rows, .. }| align(rows.iter().map(cells)))?
             }
             None => self.saving.cluster.print(&all, |Schedules { schedules }| match schedules.is_empty() {
                 true => vec!["No rows are saved".to_owned()],

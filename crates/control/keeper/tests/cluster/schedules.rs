@@ -228,3 +228,13 @@ fn a_stop_is_saved_amid_a_large_save_which_is_whole_or_absent_if_its_leader_fall
     cluster.crash([leader]);
     assert_eq!(cluster.read().schedules.rows("envelope", "f1i0").len(), 5_000);
 }
+
+#[test]
+fn a_long_timetable_is_listed_in_pages() {
+    let mut cluster = Cluster::with_a_schedule();
+    cluster.save(file("f1i1", (0..25_000).map(|second| (second..second + 1, 1.0)), 0));
+    let saved = cluster.read().schedules;
+    let (first, next) = saved.page("envelope", "f1i1", 0);
+    let (second, end) = saved.page("envelope", "f1i1", next.unwrap());
+    assert_eq!((first.len() + second.len(), end), (25_000, None));
+}

@@ -178,7 +178,14 @@ impl Client {
     }
 
     pub fn timetable(&self, schedule: &str, device: &str) -> Result<Timetable, Error> {
-        self.call(&Call::get(format!("/v1/schedules/{}/{}", escape(schedule), escape(device))))
+        let (path, mut rows) = (format!("/v1/schedules/{}/{}", escape(schedule), escape(device)), Vec::new());
+        let mut more_from = Some(0);
+        while let Some(from) = more_from {
+            let page: Timetable = self.call(&Call::get(format!("{path}?from={from}")))?;
+            rows.extend(page.rows);
+            more_from = page.more_from.filter(|&next| next > from);
+        }
+        Ok(Timetable { rows, more_from })
     }
 
     /// All of it, or its last so many records.

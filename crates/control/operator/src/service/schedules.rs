@@ -7,7 +7,7 @@ use utoipa::IntoParams;
 
 use super::auth::{Caller, Refusal};
 use super::routes::Api;
-use crate::api::{Answer, Schedules, Timetable};
+use crate::api::{Answer, Schedules, Timetable, TimetableQuery};
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -29,7 +29,7 @@ pub async fn schedules(
 }
 
 /// The rows that are saved for one device.
-#[utoipa::path(get, path = "/v1/schedules/{name}/{device}", params(("name" = String, Path), ("device" = String, Path)), responses(
+#[utoipa::path(get, path = "/v1/schedules/{name}/{device}", params(("name" = String, Path), ("device" = String, Path), TimetableQuery), responses(
     (status = 200, body = Timetable),
     (status = 503, body = Answer),
 ))]
@@ -37,6 +37,8 @@ pub async fn timetable(
     State(api): State<Api>,
     _: Caller,
     Path((name, device)): Path<(String, String)>,
+    Query(TimetableQuery { from }): Query<TimetableQuery>,
 ) -> Result<Json<Timetable>, Refusal> {
-    api.read(move |now| Timetable { rows: now.schedules.rows(&name, &device) }).await
+    let Json((rows, more_from)) = api.read(move |now| now.schedules.page(&name, &device, from.unwrap_or(0))).await?;
+    Ok(Json(Timetable { rows, more_from }))
 }

@@ -100,9 +100,27 @@ impl SavedSchedules {
     }
 
     pub fn rows(&self, name: &str, device: &str) -> Vec<ListedRow> {
-        let named = self.saved.all.iter().filter(|((its, _), _)| **its == *name);
-        let rows = named.filter_map(|(_, schedule)| schedule.timetables.get(device)?.rows()).flatten();
-        let listed = rows.map(|row| ListedRow {
+        self.rows_from(name, device, 0).collect()
+    }
+
+    /// Those that begin at this time or later, up to a page. With where the next page begins, if there is one.
+    pub fn page(&self, name: &str, device: &str, from_unix_s: i64) -> (Vec<ListedRow>, Option<i64>) {
+        // A listed row takes several hundred times as much memory as a saved one.
+        const PAGE_VALUES: usize = 20_000;
+        let (mut rows, mut page, mut values) = (self.rows_from(name, device, from_unix_s), Vec::new(), 0);
+        while values < PAGE_VALUES
+            && let Some(row) = rows.next()
+        {
+            values += row.values.len();
+            page.push(row);
+        }
+        (page, rows.next().map(|row| row.from_unix_s))
+    }
+
+    fn rows_from(&self, name: &str, device: &str, time: i64) -> impl Iterator<Item = ListedRow> {
+        let named = self.saved.all.iter().filter(move |((its, _), _)| **its == *name);
+        let rows = named.filter_map(|(_, schedule)| schedule.timetables.get(device)).flat_map(|it| it.each_row());
+        rows.skip_while(move |row| row.from < time).map(|row| ListedRow {
             from_unix_s: row.from,
             until_unix_s: row.until,
             values: row
@@ -111,7 +129,6 @@ impl SavedSchedules {
                 .zip(row.values)
                 .map(|(column, value)| (column.to_string(), value.short()))
                 .collect(),
-        });
-        listed.collect()
+        })
     }
 }
