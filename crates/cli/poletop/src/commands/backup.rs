@@ -26,7 +26,8 @@ struct Written {
 
 impl Backup {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let (path, shown) = (&self.file, self.file.display());
+        // A link may lead to other storage, and must stay a link.
+        let (path, shown) = (&self.file.canonicalize().unwrap_or_else(|_| self.file.clone()), self.file.display());
         let cannot_write = || format!("cannot write {shown}");
         ensure!(may_be_replaced(path).with_context(cannot_write)?, "{shown} is not a backup, so it is not replaced");
         let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));

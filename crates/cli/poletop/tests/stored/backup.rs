@@ -107,7 +107,9 @@ fn a_backup_is_replaced_only_by_one_that_has_all_its_changes() {
     fixture.start(&["s1", "s2", "s4", "p1", "p2"]);
     fixture.json("backup night.backup");
     fixture.json("revoke --operator operate");
-    fixture.json("backup night.backup");
+    std::os::unix::fs::symlink("night.backup", fixture.path("link")).unwrap();
+    fixture.json("backup link");
+    assert!(fixture.path("link").is_symlink());
     let whole = fs::read(fixture.path("night.backup")).unwrap();
     eventually("the slice on a depot's disk", || fixture.has_stored("s1", "operate").then_some(()));
     lose_every_keeper(&mut fixture);
