@@ -89,6 +89,7 @@ impl Upload {
                 _ if record.iter().all(|cell| cell.trim().is_empty()) => {}
                 Some(reader) => mistakes.extend(reader.take(&record, line).err().map(|it| on_line(name, line, *it))),
                 None => {
+                    let declared = declared.widened_if(|it| Layout::of(&record, it, &options).is_ok());
                     let layout =
                         Layout::of(&record, declared, &options).map_err(|it| render([on_line(name, line, *it)]))?;
                     let (times, devices) = (Times::new(options.zone.clone(), options.dates), FxHashMap::default());
@@ -147,7 +148,7 @@ impl Layout {
 
 impl Reader<'_> {
     fn take(&mut self, record: &csv::StringRecord, line: u64) -> Result<(), Box<Diagnostic>> {
-        let (Declared { program, relation }, layout) = (self.declared, &self.layout);
+        let (Declared { program, relation, .. }, layout) = (self.declared, &self.layout);
         if record.len() != layout.width {
             let error =
                 Diagnostic::error(format!("this row has {} cells, and the header has {}", record.len(), layout.width));

@@ -42,6 +42,8 @@ pub struct Uploaded {
 pub struct Declared<'p> {
     program: &'p Program,
     relation: &'p Relation,
+    /// As the shadow declares it, if that only adds columns. Rows that have those do for both.
+    wider: Option<(&'p Program, &'p Relation)>,
 }
 
 impl<'p> Declared<'p> {
@@ -49,8 +51,13 @@ impl<'p> Declared<'p> {
     pub fn find(programs: &'p [Program], name: &str) -> Result<Declared<'p>, String> {
         let each = programs.iter().flat_map(|program| program.relations.iter().map(move |it| (program, it)));
         let all = each.filter(|(_, relation)| relation.role == Role::Schedule);
-        let found =
-            all.clone().find(|(_, it)| it.name == name).map(|(program, relation)| Declared { program, relation });
+        let mut named = all.clone().filter(|(_, it)| it.name == name).map(Declared::only);
+        let found = named.next().map(|first| {
+            let has_them_all =
+                |it: &Declared| first.value_columns().all(|own| it.value_columns().any(|its| its == own));
+            let wider = named.find(|it| it.table() == first.table() && has_them_all(it));
+            Declared { wider: wider.map(|it| (it.program, it.relation)), ..first }
+        });
         found.ok_or_else(|| {
             let help = match closest(name, all.map(|(_, it)| it.name.as_str())) {
                 Some(meant) => format!("did you mean `{meant}`?"),
@@ -60,6 +67,20 @@ impl<'p> Declared<'p> {
             };
             render([Diagnostic::error(format!("the program has no schedule `{name}`")).help(help)])
         })
+    }
+
+    fn only((program, relation): (&'p Program, &'p Relation)) -> Declared<'p> {
+        Declared { program, relation, wider: None }
+    }
+
+    fn value_columns(self) -> impl Iterator<Item = &'p str> {
+        self.relation.columns[1..].iter().map(|column| column.name.as_str())
+    }
+
+    /// The wider declaration, if it adds a column and the rows fit it.
+    fn widened_if(self, fits: impl FnOnce(Declared<'p>) -> bool) -> Declared<'p> {
+        let wider = self.wider.filter(|(_, it)| it.columns.len() > self.relation.columns.len());
+        wider.map(Declared::only).filter(|&it| fits(it)).unwrap_or(self)
     }
 
     /// That of its devices.
@@ -81,20 +102,26 @@ impl Upload {
 
     /// Against the declaration and the grid model, either of which may have changed since the file was read.
     pub fn check(&self, file: &str, declared: Declared, grid: &Grid) -> Result<(), String> {
-        let (Declared { program, relation }, table) = (declared, declared.table());
+        let (Declared { program, relation, .. }, table) = (declared, declared.table());
         let sheet = grid.sheets.get(table).and_then(|sheet| Some((sheet, sheet.column("id")?)));
         let known = sheet.map_or_else(FxHashSet::default, |(sheet, id)| {
             let rows = sheet.rows_among(id, self.0.iter().map(|it| &*it.device));
             rows.into_iter().map(|row| sheet.cell(row, id)).collect()
         });
-        let (key, columns) = relation.columns.split_first().expect("a schedule has a key");
+        let key = &relation.columns[0];
         let of_row = |row: Row| {
-            if !row.columns.is_empty() && !row.columns.iter().map(|it| &**it).eq(columns.iter().map(|it| &*it.name)) {
+            let fits = |it: Declared| row.columns.iter().map(|it| &**it).eq(it.value_columns());
+            let widest = declared.widened_if(fits);
+            if !row.columns.is_empty() && !fits(widest) {
                 return Some(Diagnostic::error(format!("its columns are not those of `{}`", relation.name)));
             }
-            let mut cells = columns.iter().zip(&row.values);
-            let (column, value) = cells.find(|(it, value)| it.range.is_some_and(|range| !range.contains(**value)))?;
-            Some(bad_value(program, column, &value.short(), std::iter::empty()))
+            [declared, widest].into_iter().find_map(|Declared { program, relation, .. }| {
+                relation.columns[1..].iter().find_map(|column| {
+                    let (range, at) = (column.range?, row.columns.iter().position(|it| **it == *column.name)?);
+                    let value = row.values[at];
+                    (!range.contains(value)).then(|| bad_value(program, column, &value.short(), std::iter::empty()))
+                })
+            })
         };
         let of_rows = |it: &Uploaded| match it.timetable.is_malformed() {
             false => it.timetable.each_row().find_map(of_row),

@@ -98,3 +98,17 @@ fn each_mistake_is_named_with_its_line() {
         assert!(read(text, None).err().unwrap().contains(why), "{text}");
     }
 }
+
+#[test]
+fn a_column_that_only_the_shadow_declares_is_saved_if_the_file_has_it() {
+    let programs = [PROGRAM.to_owned(), PROGRAM.replace("0..100", "0..200, kvar: number")];
+    let programs = programs.map(|text| poletop_language::check("a.rules", &text).unwrap());
+    let declared = Declared::find(&programs, "envelope").unwrap();
+    let grid = Grid::parse([("inverter".into(), "id,controller\ni1,c\n".into())]).unwrap();
+    for (columns, cells, saved) in [("kw", "1", Some(1)), ("kw,kvar", "1,2", Some(2)), ("kw,kvar", "150,2", None)] {
+        let text = format!("inverter,from,until,{columns}\ni1,2030-01-01T00:00Z,2030-01-02T00:00Z,{cells}\n");
+        let upload = Upload::read("a.csv", text.as_bytes(), declared, Options::default()).unwrap();
+        let checked = upload.check("a.csv", declared, &grid).ok();
+        assert_eq!(checked.map(|()| upload.0[0].timetable.rows().unwrap()[0].columns.len()), saved);
+    }
+}
