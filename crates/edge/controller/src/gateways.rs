@@ -70,8 +70,8 @@ impl Excerpts {
 #[derive(Default)]
 pub struct Gateways {
     cache: BTreeMap<(SiteId, Revision), Excerpts>,
-    /// The revision that each gateway has yet to note, and when to remind it.
-    reminders: BTreeMap<NodeId, (Revision, Instant)>,
+    /// The revision that each gateway has yet to note, when to remind it, and from when it is overdue.
+    reminders: BTreeMap<NodeId, (Revision, Instant, Instant)>,
     /// The revision that each gateway last checked in with. It needs no reminder of that.
     reported: BTreeMap<NodeId, Revision>,
     /// See [`Receipt::claim`].
@@ -100,19 +100,26 @@ impl Gateways {
         }
         let at = out.now + REMINDER_GAP * (rank as u32 + 1);
         for &gateway in sealed.gateways.iter().chain(before.iter().flat_map(|before| before.gateways.iter())) {
-            let (revision, due) = self.reminders.entry(gateway).or_insert((slice.label.revision, at));
+            let (revision, due, _) =
+                self.reminders.entry(gateway).or_insert((slice.label.revision, at, at + REMINDER_PERIOD));
             (*revision, *due) = (slice.label.revision.max(*revision), at.min(*due));
         }
     }
 
     pub fn handle_connected(&mut self, peer: NodeId, now: Instant) {
-        if let Some((_, due)) = self.reminders.get_mut(&peer).filter(|(_, due)| *due == Instant::NEVER) {
+        if let Some((_, due, _)) = self.reminders.get_mut(&peer).filter(|(_, due, _)| *due == Instant::NEVER) {
             *due = now;
         }
     }
 
+    /// For a gateway that has been away during a change.
+    pub fn warning_for(&self, gateway: NodeId, now: Instant) -> Option<Message> {
+        let &(revision, _, overdue) = self.reminders.get(&gateway)?;
+        (overdue <= now).then_some(Message::Reminder(revision))
+    }
+
     pub fn hear_noted(&mut self, gateway: NodeId, noted: Revision) {
-        if self.reminders.get(&gateway).is_some_and(|&(revision, _)| revision <= noted) {
+        if self.reminders.get(&gateway).is_some_and(|&(revision, ..)| revision <= noted) {
             self.reminders.remove(&gateway);
         }
     }
@@ -150,7 +157,7 @@ impl Gateways {
 
     pub fn advance(&mut self, out: &mut Outside) {
         self.cache.retain(|_, excerpts| out.now - excerpts.used < CACHE_LIFE);
-        self.reminders.retain(|&gateway, (revision, due)| {
+        self.reminders.retain(|&gateway, (revision, due, _)| {
             if *due <= out.now {
                 if self.reported.get(&gateway) >= Some(revision) {
                     return false;

@@ -8,7 +8,7 @@ use poletop_number::Number;
 use poletop_plan::directive::{Confirmation, Content, Directive, Headcount, Subject};
 use poletop_plan::evidence::Evidence;
 use poletop_plan::overrides::{Allowed, Cover, Override, Piece, Reach};
-use poletop_plan::{Command, OutputKind};
+use poletop_plan::{Command, OutputKind, Revision};
 use poletop_protocol::Message;
 use poletop_protocol::directives::{DirectiveTalk, HeadcountTalk};
 use poletop_protocol::timing::LEASE;
@@ -386,4 +386,16 @@ fn a_hold_command_that_is_withheld_is_not_reported_as_the_one_before() {
     (0..5).for_each(|_| rig.compute(1.0));
     (0..5).for_each(|_| rig.compute(5.0));
     assert_eq!(Vec::from_iter(rig.gateway.commands().map(|(_, command)| command)), [Command::Failsafe]);
+}
+
+#[test]
+fn an_output_that_has_lapsed_is_not_raised_by_a_plan_that_is_known_to_be_old() {
+    let mut rig = long_limited_to(5.0);
+    rig.wait(2 * LEASE);
+    rig.say(0, Message::Reminder(Revision(2)));
+    rig.compute(5.0);
+    assert_eq!(rig.equipment()[0], 1.5);
+    rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+    rig.compute(4.0);
+    assert_eq!(rig.equipment()[0], 4.0);
 }
