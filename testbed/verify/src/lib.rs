@@ -76,7 +76,7 @@ fn check_devices(record: &Record, cuts: &Cuts) -> Tallies {
         duplicate::check_resumptions(history, &grants, cuts, &mut tallies.duplicate);
         probe.check(history, &cuts.overrides.of(history), &mut tallies);
         let computed = Vec::from_iter(grants.computed(history));
-        reversals.check(history, &computed, &mut tallies.reversal);
+        reversals.check(history, &grants, &computed, &mut tallies.reversal);
         for computed in computed {
             stale::check(history, &computed, &mut tallies.stale);
             mixed_revision::check(record, history, &computed, &mut tallies.mixed_revision);

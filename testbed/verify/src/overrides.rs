@@ -19,7 +19,10 @@ pub const WITHIN: Duration = Duration::from_secs(5);
 /// By how much the keepers may overrun a `for`.
 const OVERRUN: Duration = Duration::from_secs(2);
 
-pub struct Overrides<'a>(pub Vec<Imposed<'a>>);
+pub struct Overrides<'a> {
+    pub imposed: Vec<Imposed<'a>>,
+    reach: Reach<'a>,
+}
 
 /// An override that was not refused.
 pub struct Imposed<'a> {
@@ -33,7 +36,15 @@ pub struct Imposed<'a> {
 }
 
 /// The overrides that may ever have covered one output of one device.
-pub struct Bounds<'o, 'a>(Vec<&'o Imposed<'a>>);
+pub struct Bounds<'o, 'a>(Vec<Bound<'o, 'a>>);
+
+struct Bound<'o, 'a> {
+    imposed: &'o Imposed<'a>,
+    /// When it may first have reached the device.
+    arrives: Span,
+    /// When its lift may have.
+    leaves: Span,
+}
 
 impl<'a> Overrides<'a> {
     pub fn new(record: &'a Record) -> Self {
@@ -47,15 +58,22 @@ impl<'a> Overrides<'a> {
             }),
             _ => None,
         });
-        Overrides(imposed.collect())
+        Overrides { imposed: imposed.collect(), reach: Reach::by_way_of_hosts(record) }
     }
 
     pub fn of(&self, history: &History) -> Bounds<'_, 'a> {
-        Bounds(self.0.iter().filter(|it| it.may_cover(history.output, history.device)).collect())
+        let covering = self.imposed.iter().filter(|it| it.may_cover(history.output, history.device));
+        let bounds = covering.map(|imposed| {
+            let gateways = imposed.members.values().filter_map(|members| members.get(history.device));
+            let gone = gateways.map(|gateway| self.reach.deadline(gateway, imposed.lifted.1)).max();
+            let arrives = (imposed.operation.sent, imposed.confirmed_by(history.device).unwrap_or(Time::NEVER));
+            Bound { imposed, arrives, leaves: (imposed.lifted.0, gone.unwrap_or(Time::NEVER)) }
+        });
+        Bounds(bounds.collect())
     }
 
     pub fn unrest(&self) -> impl Iterator<Item = Unrest> {
-        let spans = self.0.iter().flat_map(|Imposed { operation, lifted: (from, to), .. }| {
+        let spans = self.imposed.iter().flat_map(|Imposed { operation, lifted: (from, to), .. }| {
             [(operation.sent, operation.answered), (*from, if *to == Time::NEVER { *from } else { *to })]
         });
         spans.filter(|(from, _)| *from != Time::NEVER).map(|(from, to)| Unrest { from, deadline: to + WITHIN })
@@ -69,13 +87,13 @@ impl<'a> Overrides<'a> {
             at_least: it.terms.allowed.at_least,
             at_most: it.terms.allowed.at_most,
         };
-        self.0.iter().filter(|it| it.must_last(span)).map(for_the_reference).collect()
+        self.imposed.iter().filter(|it| it.must_last(span)).map(for_the_reference).collect()
     }
 
     /// Whether the record cannot tell if some override had to be in force at a device during a lull.
     pub fn are_in_doubt(&self, output: &str, device: &str, span @ (from, to): Span, revision: Revision) -> bool {
         let may_last = |it: &&Imposed| it.operation.sent <= to && from - WITHIN < it.lifted.1;
-        let mut possible = self.0.iter().filter(may_last).filter(|it| it.may_cover(output, device));
+        let mut possible = self.imposed.iter().filter(may_last).filter(|it| it.may_cover(output, device));
         possible.any(|it| !it.must_last(span) || !it.must_cover(device, revision, from))
     }
 }
@@ -111,33 +129,39 @@ impl Imposed<'_> {
 }
 
 impl Bounds<'_, '_> {
-    fn asked_for_by(&self, at: Time) -> impl Iterator<Item = &Override> + Clone {
-        self.0.iter().filter(move |it| it.operation.sent <= at).map(|it| it.terms)
+    /// Those that had been asked for, and whose lifts need not yet have reached the device.
+    fn possible(&self, at: Time) -> impl Iterator<Item = &Override> + Clone {
+        self.0.iter().filter(move |it| (it.arrives.0..=it.leaves.1).contains(&at)).map(|it| it.imposed.terms)
     }
 
-    /// How many may have reached the device by then.
-    pub fn count_by(&self, at: Time) -> usize {
-        self.asked_for_by(at).count()
+    pub fn may_apply(&self, at: Time) -> bool {
+        self.possible(at).next().is_some()
+    }
+
+    /// When each of them, and each lift, may have reached the device.
+    pub fn arrivals(&self) -> impl Iterator<Item = Span> {
+        self.0.iter().flat_map(|it| [(it.arrives.0, it.arrives.1.min(it.leaves.1)), it.leaves])
     }
 
     /// Whether one of them, or its lift, may have been on its way.
     pub fn were_changing(&self, at: Time) -> bool {
-        let mut spans = self.0.iter().flat_map(|it| [(it.operation.sent, it.operation.answered), it.lifted]);
+        let mut spans =
+            self.0.iter().map(|it| it.imposed).flat_map(|it| [(it.operation.sent, it.operation.answered), it.lifted]);
         spans.any(|(from, to)| from <= at && (at <= to || at - to <= WITHIN))
     }
 
     pub fn may_cap_at(&self, value: Number, at: Time) -> bool {
-        self.asked_for_by(at).any(|it| it.allowed.at_most == Some(value))
+        self.possible(at).any(|it| it.allowed.at_most == Some(value))
     }
 
     /// Whether what was written is a bound of one of them, and so may not be the program's value.
     pub fn may_have_given(&self, write: &Write) -> bool {
-        self.asked_for_by(write.at).any(|it| [it.allowed.at_least, it.allowed.at_most].contains(&Some(write.value)))
+        self.possible(write.at).any(|it| [it.allowed.at_least, it.allowed.at_most].contains(&Some(write.value)))
     }
 
     /// Whether any of them, or none, would turn what the program gave into what was written.
     pub fn may_turn(&self, given: Number, write: &Write) -> bool {
-        let floors = self.asked_for_by(write.at).filter_map(|it| it.allowed.at_least).filter(|&least| least > given);
+        let floors = self.possible(write.at).filter_map(|it| it.allowed.at_least).filter(|&least| least > given);
         floors
             .chain([given])
             .any(|raised| raised == write.value || raised > write.value && self.may_cap_at(write.value, write.at))

@@ -9,6 +9,7 @@ use poletop_record::{Record, Time};
 use poletop_setup::Membership;
 
 use crate::checks::convergence::{LinkQuality, worst_links};
+use crate::overrides::WITHIN;
 
 /// For the keepers to replace a leader, or to take one of them back.
 const ELECTION: Duration = Duration::from_secs(4);
@@ -16,6 +17,7 @@ const ELECTION: Duration = Duration::from_secs(4);
 pub type Span = (Time, Time);
 
 pub struct Reach<'a> {
+    record: &'a Record,
     outages: BTreeMap<&'a str, Vec<Span>>,
     /// When there may have been no leader, or no way from it to some area.
     blocked: Vec<Span>,
@@ -25,7 +27,7 @@ impl<'a> Reach<'a> {
     pub fn new(record: &'a Record) -> Self {
         let outages = record.outages();
         let blocked = [leaderless(record, &outages), without_depots(record, &outages), on_hopeless_links(record)];
-        Reach { blocked: blocked.concat(), outages }
+        Reach { record, blocked: blocked.concat(), outages }
     }
 
     /// With its only controller out, a gateway has no host that is in touch.
@@ -49,6 +51,20 @@ impl<'a> Reach<'a> {
         }
         clear.extend((clear_from <= until).then_some((clear_from, until)));
         clear
+    }
+
+    /// The stretches of this span in which an override or a lift, saved at its start, must have reached the gateway.
+    pub fn overdue(&self, gateway: &str, span: Span) -> impl Iterator<Item = Span> {
+        let allowed = |(from, to): Span| {
+            let is_good = worst_links(self.record, from, from + WITHIN) == LinkQuality::Good;
+            (from + if is_good { WITHIN } else { 2 * WITHIN }, to)
+        };
+        self.clear(gateway, span).into_iter().map(allowed).filter(|(from, to)| from < to)
+    }
+
+    /// When the first of those begins.
+    pub fn deadline(&self, gateway: &str, saved: Time) -> Time {
+        self.overdue(gateway, (saved, self.record.run.end)).next().map_or(Time::NEVER, |(from, _)| from)
     }
 }
 

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use itertools::Itertools;
 use poletop_plan::NodeId;
 use poletop_record::{Answer, Operation, Promises, Record, Source, Time, Write};
 
@@ -22,7 +23,8 @@ pub struct Verdict {
     /// The earliest few of each check.
     pub examples: Vec<Violation>,
     /// Each fail-safe or short value in a lull that is not held against promise 1, with the burst of lost packets that caused it.
-    /// And each command that was withheld with an alarm, and each override that a gateway with no disk lifted for a moment.
+    /// And each command that was withheld with an alarm, each override that a gateway with no disk lifted for a moment, and each
+    /// value that was written again as an override came or went.
     pub excused: Vec<String>,
     /// As in [`poletop_record::Totals`]. They are not held against promise 4, but equipment that took them would break it.
     pub late_failsafes: u64,
@@ -75,9 +77,8 @@ impl Verdict {
         };
         let (violations, checked, unchecked) =
             (count(|it| it.violations), count(|it| it.checked), count(|it| it.unchecked));
-        tallies.convergence.excused.append(&mut tallies.overrides.excused);
-        tallies.convergence.excused.sort();
-        let excused = tallies.convergence.excused.iter().map(|it| format!("at {} s {}", it.at, it.told())).collect();
+        let excused = tallies.each().into_iter().flat_map(|tally| &tally.excused).sorted();
+        let excused = excused.map(|it| format!("at {} s {}", it.at, it.told())).collect();
         let examples = violations.named().into_iter().zip(tallies.each()).flat_map(|((check, _), tally)| {
             tally.examples.drain(..).map(move |finding| Violation::new(record, check, finding))
         });

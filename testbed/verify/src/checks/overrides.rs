@@ -7,16 +7,15 @@
 use itertools::Itertools;
 use poletop_record::{Answer, Record, Time, Write};
 
-use super::convergence::{LinkQuality, worst_links};
 use crate::history::History;
-use crate::overrides::{Imposed, Overrides, WITHIN};
+use crate::overrides::{Imposed, Overrides};
 use crate::reach::{Reach, Span};
 use crate::tally::{Finding, Tally};
 
 pub fn check(record: &Record, overrides: &Overrides, tally: &mut Tally) {
     check_confirmations(record, overrides, tally);
     let reach = Reach::new(record);
-    for imposed in &overrides.0 {
+    for imposed in &overrides.imposed {
         for device in imposed.devices().unique() {
             let history = History::of(record, &imposed.terms.output, device);
             let (bounds, spans) = (overrides.of(&history), binding_spans(record, &reach, imposed, device));
@@ -46,10 +45,7 @@ fn binding_spans(record: &Record, reach: &Reach, imposed: &Imposed, device: &str
     let (confirmed, end) = (imposed.confirmed_by(device), imposed.lifted.0.min(record.run.end));
     let gateway = imposed.only_gateway_of(device).filter(|_| matches!(imposed.operation.answer, Answer::Saved(_)));
     let unconfirmed = (imposed.operation.answered, confirmed.unwrap_or(Time::NEVER).min(end));
-    let overdue = gateway.into_iter().flat_map(|gateway| reach.clear(gateway, unconfirmed)).map(|(from, to)| {
-        let is_good = worst_links(record, from, from + WITHIN) == LinkQuality::Good;
-        (from + if is_good { WITHIN } else { 2 * WITHIN }, to)
-    });
+    let overdue = gateway.into_iter().flat_map(|gateway| reach.overdue(gateway, unconfirmed));
     overdue.chain(confirmed.map(|confirmed| (confirmed, end))).filter(|(from, to)| from < to).collect()
 }
 
@@ -60,7 +56,7 @@ fn is_forgetful(record: &Record, history: &History, write: &Write) -> bool {
 
 fn check_confirmations(record: &Record, overrides: &Overrides, tally: &mut Tally) {
     for (request, devices) in &record.plant.obedience.confirmed {
-        let imposed = overrides.0.iter().find(|it| it.operation.request == *request);
+        let imposed = overrides.imposed.iter().find(|it| it.operation.request == *request);
         for (device, &at) in devices {
             if imposed.is_none_or(|it| !it.may_cover(&it.terms.output, device)) {
                 tally.found(Finding::new(

@@ -1,6 +1,6 @@
 //! What `probe.rules` betrays to anyone who watches the devices, with no traces and no reference.
 //!
-//! A case is a computed `oldest`, `drift` or `edition`. They count under `stale`, `phantom` and `mixed_revision`.
+//! A case is a computed `oldest`, `drift` or `edition` that is not an override's bound. They count under `stale`, `phantom` and `mixed_revision`.
 
 use std::collections::BTreeMap;
 
@@ -54,7 +54,7 @@ impl Probe {
             "edition" => (&mut tallies.mixed_revision, Probe::edition),
             _ => return,
         };
-        let untouched = history.computed().filter(|write| bounds.count_by(write.at) == 0);
+        let untouched = history.computed().filter(|write| !bounds.may_have_given(write));
         untouched.for_each(|write| tally.case(history, write.at, judge(self, write)));
     }
 

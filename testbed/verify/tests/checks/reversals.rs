@@ -31,6 +31,6 @@ fn go_back(story: &mut Story) {
 #[test]
 fn a_value_may_come_back_on_newer_readings_but_not_on_older_ones() {
     let verdict = breaks(&["reversal"], go_back);
-    assert_eq!((verdict.checked.reversal, verdict.violations.reversal), (2, 1));
-    assert!(verdict.examples[0].what.starts_with("glow(l) left 14.000000 at 1.06"), "{verdict}");
+    assert_eq!((verdict.checked.reversal, verdict.violations.reversal), (6, 1));
+    assert!(verdict.examples[0].what.starts_with("glow(l) was set to 15.000000 at 1.06"), "{verdict}");
 }
