@@ -81,6 +81,7 @@ fn an_honest_record_is_checked_in_full() {
         lost_save: 1,
         order: 5,
         duplicate: 5,
+        reversal: 4,
         ..Promises::default()
     };
     assert_eq!((verdict.checked, verdict.unchecked), (checked, Promises::default()));
