@@ -2,8 +2,8 @@
 
 use poletop_plan::permit::SavedState;
 use poletop_plan::{Assignment, Input, Revision};
-use poletop_protocol::Reading;
 use poletop_protocol::leaf::Values;
+use poletop_protocol::{LogicalClock, Reading};
 
 use crate::Instant;
 use crate::outputs::Outputs;
@@ -21,6 +21,8 @@ pub struct Devices {
     pub timetables: Timetables,
     /// Nothing is known of the readings before this: the gateway's start, or a time that its clock has left out.
     pub watching_since: Instant,
+    /// Stamps each frame of their readings.
+    pub clock: LogicalClock,
 }
 
 impl Devices {
@@ -31,6 +33,7 @@ impl Devices {
             states: States::new(restored),
             timetables: Timetables::default(),
             watching_since: now,
+            clock: LogicalClock::new(now),
         }
     }
 

@@ -8,15 +8,16 @@ use std::sync::Arc;
 use poletop_plan::{CellId, Lane, Revision};
 use poletop_protocol::past::Since;
 use poletop_protocol::timing::LEASE;
-use poletop_protocol::{Frame, Instant, Remote, Stir, Trace, Unread};
+use poletop_protocol::{Digest, Frame, Instant, Remote, Stamps, Stir, Trace, Unread, Waypoint};
 use smallvec::{SmallVec, smallvec};
 
-use crate::below::Kind;
+use crate::below::{Below, Kind};
 use crate::replay::{Pasts, restarted_at, watched_until};
+use crate::routes::digest_of;
 use crate::{Computation, Coverage, Node, Received, View};
 
 /// What a part's own news counts for in its answers. A twin that lacks some cannot make up for it with that of other branches.
-pub const OWN_NEWS: u32 = 1 << 10;
+const OWN_NEWS: u32 = 1 << 10;
 
 /// An answer of the parent, or none, with the views that make one cut with it.
 #[derive(Clone)]
@@ -48,7 +49,11 @@ pub struct Basis {
     restarted: Option<Instant>,
     news: u32,
     moves: u16,
+    made: Option<Stamps>,
     route: u64,
+    digest: Option<Digest>,
+    passed: Vec<Waypoint>,
+    pub(crate) stands_for: Option<Waypoint>,
     pub(crate) pasts: Pasts,
 }
 
@@ -158,13 +163,46 @@ impl Computation {
         }
         // The parent's age covers these too, but our own knowledge does not rest on its word.
         oldest = views_up().map(|view| view.oldest).fold(oldest, Instant::min);
-        let below = views.iter().flat_map(|view| view.frames.iter().map(Option::as_ref));
-        let route = self.down.routes.number(below.chain([parent]), node);
+        let of_child =
+            |(place, below): (usize, &Below)| below.lanes().map(move |lane| view_of(lane).frames[place].as_ref());
+        let passed_on = parent.filter(|_| !rules.has_own_lane);
+        let (digest, (route, passed)) = match passed_on {
+            Some(parent) => (None, (0, parent.frame.passed.clone())),
+            None => {
+                let frames = Vec::from_iter(
+                    rules.below.iter().enumerate().flat_map(of_child).chain((rules.depth > 0).then_some(parent)),
+                );
+                let kinds = rules.below.iter().flat_map(|below| below.lanes().map(|_| below.kind));
+                let digest = digest_of(&frames, kinds.chain([Kind::Site]));
+                let twins = self.courses.iter().filter(|(_, it)| it.is_an_answer);
+                (digest, self.down.routes.extend((id, digest), &frames, twins, node))
+            }
+        };
+        let added = own.frames.iter().flatten().filter(|_| passed_on.is_none());
+        let made = Stamps::of(added.chain(parent).map(|it| it.frame.made));
+        let stands_for = passed_on.map(Received::waypoint);
         let pasts = self.circuit.replay.as_mut().map(|it| it.down(views, above, oldest, now)).unwrap_or_default();
         let (watched, restarted) = (watched_until(views, above), restarted_at(views, above));
         let left_for =
             views.iter().map(|it| it.left_for()).chain(above.map(|it| it.left_for)).min().unwrap_or_default();
-        Basis { id, joined, oldest, coverage, left_for, unread, watched, restarted, news, moves, route, pasts }
+        Basis {
+            id,
+            joined,
+            oldest,
+            coverage,
+            left_for,
+            unread,
+            watched,
+            restarted,
+            news,
+            moves,
+            made,
+            route,
+            digest,
+            passed,
+            stands_for,
+            pasts,
+        }
     }
 
     /// The answer of the last pass down for one child or gateway. It is `None` for a site that is not in the cut, since that
@@ -204,6 +242,10 @@ impl Computation {
             news: basis.news,
             moves: basis.moves,
             route: basis.route,
+            made: basis.made,
+            digest: basis.digest,
+            passed: basis.passed.clone(),
+            stands_for: basis.stands_for,
             ..basis.coverage.frame(basis.id, basis.oldest)
         }
     }

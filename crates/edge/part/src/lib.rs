@@ -29,7 +29,7 @@ mod view;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-pub use answer::{Basis, Joined, OWN_NEWS, Unusable};
+pub use answer::{Basis, Joined, Unusable};
 pub use bands::Wishes;
 use below::{Below, Kind};
 use choice::Choice;
@@ -40,7 +40,7 @@ pub use devices::{Commands, Order};
 use partial::Partial;
 use poletop_plan::{Duty, Field, Input, Lane, Memory, NodeId, Output, Part};
 use poletop_protocol::past::MOST_MOMENTS;
-use poletop_protocol::{Frame, Instant, Remote, Trace};
+use poletop_protocol::{Course, Frame, Instant, Remote, Trace, Waypoint};
 use routes::Routes;
 pub use view::{Sight, View};
 
@@ -74,6 +74,10 @@ impl Received {
         Remote { controller: self.sender, boot: self.boot, number: self.frame.id }
     }
 
+    pub fn waypoint(&self) -> Waypoint {
+        Waypoint::of(self.remote(), &self.frame)
+    }
+
     pub fn is_from_same_start(&self, other: &Received) -> bool {
         (self.sender, self.boot) == (other.sender, other.boot)
     }
@@ -93,6 +97,8 @@ pub struct Computation {
     offered: Option<Choice>,
     /// How often a child's frame has come from another sender than in the choice before. It wraps.
     sender_changes: u8,
+    /// See [`Computation::see_courses`].
+    courses: Vec<(Instant, Arc<Course>)>,
     up: Direction,
     down: Direction,
 }
@@ -171,9 +177,23 @@ impl Computation {
             choices: VecDeque::new(),
             offered: None,
             sender_changes: 0,
+            courses: Vec::new(),
             up: Direction::default(),
             down: Direction::default(),
         }
+    }
+
+    /// Those of the twins' recent frames, newest first. Its own will say which of them they have passed.
+    pub fn see_courses(&mut self, courses: Vec<(Instant, Arc<Course>)>) {
+        self.courses = courses;
+    }
+
+    pub fn course_up(&self) -> Option<Course> {
+        self.up.routes.course(false)
+    }
+
+    pub fn course_down(&self, last: &Basis) -> Option<Course> {
+        self.down.routes.course(true).filter(|_| last.stands_for.is_none())
     }
 
     pub fn most_words_from_parent(&self) -> usize {

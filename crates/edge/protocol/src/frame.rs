@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::past::{Past, Since};
-use crate::{Instant, Places, Unread};
+use crate::{Digest, Instant, Places, Stamps, Unread, Waypoint};
 
 /// Going up, a frame is a *choice*: one reading, or none, from each device below. Going down it is an *answer*.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,9 +47,16 @@ pub struct Frame {
     pub news: u32,
     /// The same for moves. It wraps. In a calm scope a move changes no date, so nothing else tells which frame has it.
     pub moves: u16,
-    /// Of two frames from one start of one sender that have the same route, the later has no older reading. It changes with a
-    /// failover at any level.
+    /// Of two frames from one start of one sender that have the same route, the later has no older reading.
     pub route: u64,
+    /// A gateway's own has none, since its id says as much.
+    pub digest: Option<Digest>,
+    /// It has no older reading than these frames of other routes either. Most are its sender's twins'.
+    pub passed: Vec<Waypoint>,
+    /// An answer that adds no readings to the parent's takes that one's place on its route, whichever twin makes it.
+    pub stands_for: Option<Waypoint>,
+    /// When its gateways made their frames. `None` if any has only just started.
+    pub made: Option<Stamps>,
     /// Going up, the sum of the hops from the sender to its farthest gateway.
     pub descent_ms: u16,
     /// Going up, by lane: what has happened to the readings that the receiver needs. Going down, the same counts as
@@ -84,6 +91,10 @@ impl Frame {
             news: 0,
             moves: 0,
             route: 0,
+            digest: None,
+            passed: Vec::new(),
+            stands_for: None,
+            made: None,
             descent_ms: 0,
             stirs: SmallVec::new(),
             answers: SmallVec::new(),
@@ -114,6 +125,7 @@ impl Frame {
             + self.premature.bytes()
             + self.stirs.len()
             + self.answers.len()
+            + self.passed.len()
             + self.unread.size()
             + self.past.size()
     }

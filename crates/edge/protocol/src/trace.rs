@@ -47,7 +47,10 @@ pub struct Remote {
 impl Remote {
     /// The same in one word, for where the receiver has only to recognise it. It is never 0.
     pub fn name(&self) -> u64 {
-        let mix = |name: u64, word: u64| (name ^ word).wrapping_mul(0x9E37_79B9_7F4A_7C15).rotate_left(29);
         [self.controller.0, self.boot].into_iter().fold(0, mix).wrapping_add(self.number).max(1)
     }
+}
+
+pub(crate) fn mix(name: u64, word: u64) -> u64 {
+    (name ^ word).wrapping_mul(0x9E37_79B9_7F4A_7C15).rotate_left(29)
 }

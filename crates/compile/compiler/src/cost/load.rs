@@ -126,7 +126,7 @@ pub fn predict(layout: &Layout, hosting: &Hosting) -> BySite<Load> {
 fn add_edge(tallies: &mut BySite<Tally>, child: &NodeLayout, below: Site, hosts: &[Site]) {
     for (rank, &above) in hosts.iter().enumerate().filter(|&(_, &above)| above != below) {
         for (from, to, pass) in [(below, above, Pass::Up), (above, below, Pass::Down)] {
-            let flow = Flow::of_edge(child.frame(pass), pass, if rank == 0 { SENDS_PER_S } else { 0.0 });
+            let flow = Flow::between_sites(child.frame(pass), pass, if rank == 0 { SENDS_PER_S } else { 0.0 });
             tallies[from as usize].controllers[OUT] += flow;
             tallies[to as usize].controllers[IN] += flow;
             if rank == 0 {

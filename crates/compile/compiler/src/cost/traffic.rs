@@ -1,9 +1,9 @@
 //! The packets that one part costs each of its hosts: with its children, and as mirrors between twins.
 
 use super::constants::{
-    CALM_MIRRORED_SHARE, CALM_SHARE, CHOICE_BYTES, CHOICE_BYTES_PER_CHILD, FRAMES_PER_S, MIRROR_OVERHEAD_BYTES,
-    MIRRORED_FRAME_BYTES, MIRRORS_PER_S, MOST_DOWN_PER_S, MOST_MIRRORED_PER_S, MOST_UP_PER_S, PACKET_OVERHEAD_BYTES,
-    PACKET_PAYLOAD_BYTES,
+    CALM_MIRRORED_SHARE, CALM_SHARE, CHOICE_BYTES, CHOICE_BYTES_PER_CHILD, COURSE_BYTES_PER_CHILD, FRAMES_PER_S,
+    MIRROR_OVERHEAD_BYTES, MIRRORED_FRAME_BYTES, MIRRORS_PER_S, MOST_DOWN_PER_S, MOST_MIRRORED_PER_S, MOST_PROOF_BYTES,
+    MOST_UP_PER_S, PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES,
 };
 use crate::layout::FrameSize;
 use crate::place::Pass;
@@ -46,6 +46,11 @@ impl Flow {
         }
     }
 
+    pub fn between_sites(frame: FrameSize, pass: Pass, per_s: f64) -> Flow {
+        let largest = FrameSize { most_bytes: frame.most_bytes + MOST_PROOF_BYTES, ..frame };
+        Flow { ceiling_bytes: Flow::of_edge(largest, pass, per_s).ceiling_bytes, ..Flow::of_edge(frame, pass, per_s) }
+    }
+
     /// From a host to one twin. `heard` has each child's frame, and how often that host usually gets it. A part with a
     /// parent also tells its twins what it chose for each frame that it sends up.
     pub fn of_mirrors(heard: &[(FrameSize, f64)], has_parent: bool) -> Flow {
@@ -59,7 +64,9 @@ impl Flow {
             bytes + batches(bytes) * MIRROR_OVERHEAD_BYTES + choices_per_s * choice
         };
         let bytes = total(|frame, per_s| (frame.likely_bytes, per_s));
-        let most_choices = if has_parent { MOST_UP_PER_S * choice } else { 0.0 };
+        // The course of each is told with it, and again in a batch that may have nothing else.
+        let courses = MIRROR_OVERHEAD_BYTES + 2.0 * (MOST_PROOF_BYTES + COURSE_BYTES_PER_CHILD * heard.len() as f64);
+        let most_choices = if has_parent { MOST_UP_PER_S * (choice + courses) } else { 0.0 };
         Flow {
             packets: batches(bytes) + choices_per_s,
             bytes,

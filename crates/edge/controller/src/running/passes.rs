@@ -61,6 +61,7 @@ impl Running {
         let depth = self.host.ways().map(|(hop, descent)| hop + descent).max().unwrap_or_default();
         let departures = self.host.departures().map(|it| it.map(|(last, at)| (received(last), *at))).collect();
         computation.see(Sight { frames, departures, coverage, depth }, out.now);
+        computation.see_courses(self.host.twins_courses(out.now));
         if self.is_in_use(out.now) {
             let rhythm = match &self.parent {
                 Some(parent) => parent.rhythm_below(&out.links),
@@ -86,6 +87,9 @@ impl Running {
             return;
         };
         out.capture.note(out.now, &self.part, id, &view.frames, None);
+        if let Some(course) = self.computation.as_ref().and_then(|computation| computation.course_up()) {
+            self.host.share_course(course, out.now);
+        }
         if let Some(lineup) = view.lineup(self.part.depth) {
             let frames = view.frames.iter().map(|frame| frame.as_ref().map(Received::remote));
             self.host.share(Choice::new(id, frames, lineup), out.now);
@@ -108,6 +112,7 @@ impl Running {
                 let marked =
                     |it: Frame| Arc::new(Frame { is_half_delivered: it.is_half_delivered || lacks_plan, ..it });
                 self.host.offer((0..).map(|place| computation.answer_to(place, &basis).map(marked)), has_news, out.now);
+                self.host.offer_course(computation.course_down(&basis));
                 self.untraced = Some(Box::new(basis));
             }
             Err(Unusable::Late) => out.counters.late_answers += u64::from(is_new),

@@ -13,7 +13,7 @@ mod running;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub use obeying::Moved;
+use obeying::Moved;
 use poletop_part::Received;
 use poletop_plan::{Assignment, Contact, Duty, NodeId, Revision};
 use poletop_protocol::Frame;
@@ -21,7 +21,7 @@ use poletop_protocol::edge::{Child, Heard, Post, Role, Stranger};
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Note};
 use poletop_protocol::report::GatewayStep;
-use poletop_protocol::timing::{LEASE, TICK};
+use poletop_protocol::timing::{LEASE, SOONEST, TICK};
 use running::{Answer, Running, Served};
 
 use crate::devices::Devices;
@@ -45,8 +45,8 @@ pub struct Leaf {
     edge: Child,
     /// The answers that have come since it was last served, in order.
     arrived: Vec<Heard>,
-    /// The last answer that would take an output back, and when it may do so to save a lease.
-    last_resort: Option<(Instant, Heard)>,
+    /// If the last answer was refused: when to ask for younger readings, and how young. The next may be taken without.
+    refused: Option<(Instant, Instant)>,
     /// When it or any host last had a use for it.
     used: Instant,
     /// When an assignment came that does not have it.
@@ -96,7 +96,7 @@ impl Leaf {
             hosts: assignment.hosts.clone(),
             edge: Child::new(channel, assignment.hosts.iter().map(Contact::id).collect(), Role::Gateway),
             arrived: Vec::new(),
-            last_resort: None,
+            refused: None,
             used: out.now,
             superseded: None,
             doubted: None,
@@ -150,7 +150,6 @@ impl Leaf {
     fn follow_hosts(&mut self) {
         let hosts = Vec::from_iter(self.hosts.iter().map(Contact::id));
         self.arrived.retain(|answer| hosts.get(answer.rank) == Some(&answer.host));
-        self.last_resort.take_if(|(_, answer)| hosts.get(answer.rank) != Some(&answer.host));
         self.edge.set_hosts(hosts);
     }
 
@@ -164,7 +163,6 @@ impl Leaf {
 
     pub fn forget(&mut self, revoked: NodeId) {
         self.arrived.retain(|answer| answer.host != revoked);
-        self.last_resort.take_if(|(_, answer)| answer.host == revoked);
         self.edge.forget(revoked);
     }
 
@@ -184,9 +182,6 @@ impl Leaf {
         if let Some(running) = &mut self.running {
             running.serve_again();
         }
-        if let Some((from, _)) = &mut self.last_resort {
-            *from = Instant::LONG_AGO;
-        }
     }
 
     pub fn recall(&self, number: u64) -> Option<GatewayStep> {
@@ -194,54 +189,54 @@ impl Leaf {
     }
 
     /// At the deadline, takes each of its outputs off older plans.
-    pub fn roll_out(&mut self, outputs: &mut Outputs, out: &mut Outside) -> Moved {
+    pub fn roll_out(&mut self, outputs: &mut Outputs, out: &mut Outside) {
         let moved = self.running.as_mut().map_or(Moved::No, |it| it.obedience.roll_out(&self.charge, outputs, out));
         if moved == Moved::Yes {
             self.serve_again();
-        }
-        moved
-    }
-
-    /// Some plan's deadline has ended leases, and an answer that was refused may save them from that plan's fail-safe.
-    pub fn serve_last_resort(&mut self, devices: &mut Devices, out: &mut Outside) {
-        if self.last_resort.is_some() {
-            self.serve_again();
-            self.serve(devices, out);
         }
     }
 
     /// Hands each answer that has come to the outputs. One that would take an output back is not held, so that another
     /// host's answer with the same news may still replace the last.
     pub fn serve(&mut self, devices: &mut Devices, out: &mut Outside) {
-        let due = self.last_resort.take_if(|(from, _)| *from <= out.now).map(|(_, answer)| answer);
-        for answer in std::mem::take(&mut self.arrived).into_iter().chain(due) {
-            // A twin's answer is often refused only for being a sample behind, which is no reason to stir the whole scope.
-            let adds_nothing = |held: &Heard| {
-                held.frame.news == answer.frame.news && answer.frame.oldest - held.frame.oldest < 2 * TICK
-            };
-            let matters = !self.edge.answer().is_some_and(adds_nothing);
-            match self.edge.prefers(&answer, &out.links).then(|| self.obey(&answer, devices, out)) {
-                Some(Served::Taken) => self.edge.take(answer),
-                Some(Served::RefusedUntil(time)) if time < Instant::NEVER => self.last_resort = Some((time, answer)),
-                _ => {}
+        for answer in std::mem::take(&mut self.arrived) {
+            if !self.edge.prefers(&answer, &out.links) {
+                continue;
             }
-            if matters {
-                self.ask_for_what_is_awaited(out);
+            match self.obey(&answer, devices, out) {
+                Served::Taken => {
+                    self.edge.take(answer);
+                    self.refused = None;
+                }
+                Served::Refused => self.note_refusal(&answer),
             }
         }
         if let Some(answer) = self.edge.answer().cloned() {
             self.obey(&answer, devices, out);
         }
-        if let Some((from, _)) = self.last_resort {
-            out.wake_by(from);
-        }
     }
 
-    /// As of the last answer that the outputs were shown, whether or not it is held.
+    fn note_refusal(&mut self, Heard { frame, came, .. }: &Heard) {
+        let patience = match self.edge.answer().map(|held| &held.frame).filter(|held| held.news == frame.news) {
+            None => TICK / 2,
+            Some(held) if frame.moves_beside(held).is_gt() || frame.oldest - held.oldest >= 2 * TICK => SOONEST,
+            // A twin's answer is often only a sample behind, which is no reason to stir the whole scope.
+            Some(_) => return,
+        };
+        let latest = self.edge.answer().map_or(*came, |held| held.frame.oldest + LEASE / 2);
+        self.refused = self.refused.or(self.awaits().map(|after| (latest.min(*came + patience), after)));
+    }
+
+    /// As of the last answer that the outputs were shown.
+    fn awaits(&self) -> Option<Instant> {
+        self.running.as_ref()?.obedience.awaits_all()
+    }
+
     fn ask_for_what_is_awaited(&mut self, out: &mut Outside) {
-        let after = self.running.as_ref().and_then(|running| running.obedience.awaits_all());
-        if let Some(after) = after.filter(|&after| out.has_come(after - WARNING)) {
-            self.edge.await_readings(after, &out.links);
+        for (from, after) in self.awaits().map(|after| (after - WARNING, after)).into_iter().chain(self.refused) {
+            if out.has_come(from) {
+                self.edge.await_readings(after, &out.links);
+            }
         }
     }
 

@@ -107,6 +107,7 @@ impl Reader {
         let frame = Frame {
             unread,
             ramping,
+            made: devices.clock.stamp(now),
             watched: watched.map(|until| Since::new(until, oldest)),
             restarted: restarted.map(|at| Since::new(at, oldest)),
             left_for: charge.left_for,

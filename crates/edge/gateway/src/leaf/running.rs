@@ -51,10 +51,8 @@ enum Stirred {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Served {
     Taken,
-    /// It is to a choice that this start of the gateway has not made.
+    /// It is to a choice that this start of the gateway has not made, or could take an output back.
     Refused,
-    /// It would take an output back. From this time, that is better than the lapse which would follow.
-    RefusedUntil(Instant),
 }
 
 /// A frame from a host of the site.
@@ -201,17 +199,15 @@ impl Running {
             cut,
             route: Route {
                 plan: charge.duty.revision,
-                way: parent.map_or(Remote { number: 0, ..own }, |parent| Remote { number: frame.route, ..parent }),
-                id: parent.map_or(0, |parent| parent.number),
-                news: frame.news,
+                at: parent.map(|_| answer.received.waypoint()),
+                passed: &frame.passed,
             },
             is_local: parent.is_none(),
             read_by: if cut == own { out.now } else { answer.came },
             host: answer.host,
             expires: commands.cut.oldest.min(frame.oldest) + LEASE,
         };
-        let Outcome { obeyed, is_put_off, refused_until } =
-            self.obedience.obey(charge, commands, &origin, devices, out);
+        let Outcome { obeyed, is_put_off, is_refused } = self.obedience.obey(charge, commands, &origin, devices, out);
         if cut == own {
             self.reader.record(charge, own.number, parent, out);
             out.trace(|| Trace::Answered { answer: own.number, lane: charge.duty.depth, parent });
@@ -223,6 +219,6 @@ impl Running {
         if is_put_off {
             self.serve_again();
         }
-        Ok(refused_until.map_or(Served::Taken, Served::RefusedUntil))
+        Ok(if is_refused { Served::Refused } else { Served::Taken })
     }
 }

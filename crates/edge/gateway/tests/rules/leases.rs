@@ -2,12 +2,13 @@
 
 use poletop_gateway::Source::{self, Failsafe, Lapse, Rule};
 use poletop_plan::{Command, OutputKind, PlanName, Revision};
-use poletop_protocol::edge::{Down, Header};
+use poletop_protocol::edge::{Down, Header, Post};
 use poletop_protocol::message::{Channel, Message, Note};
 use poletop_protocol::timing::{LEASE, TICK};
+use poletop_protocol::{LogicalClock, Remote, Waypoint};
 
 use crate::assignments::after_revoking;
-use crate::host::{GATEWAY, Plan, leased, output};
+use crate::host::{GATEWAY, HOSTS, Plan, id, leased, output};
 use crate::rig::{Answer, Rig, START, ms, set};
 
 pub fn limited() -> Rig {
@@ -129,15 +130,14 @@ fn a_value_does_not_come_back_after_one_from_an_answer_that_lacked_a_gateway() {
 /// The third host is behind the other two, and passes through a value that the device has never had.
 #[test]
 fn a_host_that_is_catching_up_does_not_take_an_output_through_its_old_values() {
-    for (passed, expected) in [(7.0, &[(9.0, Rule), (8.0, Rule), (7.0, Rule)][..]), (10.0, &[(9.0, Rule), (8.0, Rule)])]
-    {
+    for passed in [7.0, 10.0] {
         let mut rig = long_limited_to(9.0);
         rig.answer(0, [set(9.0)]);
         rig.answer(1, [set(8.0)]);
         rig.wait(TICK);
         rig.answer(2, Answer { age: ms(400), ..[set(passed)].into() });
         rig.answer(2, Answer { age: ms(300), ..[set(9.0)].into() });
-        assert_eq!(rig.written(), expected);
+        assert_eq!(rig.written(), [(9.0, Rule), (8.0, Rule)]);
     }
 }
 
@@ -213,22 +213,22 @@ fn a_new_plan_takes_an_output_back_to_its_last_value_only_on_readings_from_after
 }
 
 #[test]
-fn a_new_plan_nearly_undoes_the_last_change_only_on_readings_from_after_it_or_to_save_the_lease() {
-    for is_answered_again in [true, false] {
-        let mut rig = long_limited_to(2.0);
-        rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
-        rig.answer(0, under(1, 3.0, 0));
-        rig.written();
-        rig.answer(0, Answer { age: ms(50), ..under(2, 2.05, 0) });
-        assert_eq!(rig.written(), []);
-        if is_answered_again {
-            rig.wait(TICK);
-            rig.answer(0, under(2, 2.05, 0));
-        } else {
-            rig.wait(LEASE - ms(60));
-        }
-        assert_eq!(rig.written(), [(2.05, Rule)]);
-    }
+fn a_new_plan_nearly_undoes_the_last_change_only_on_readings_from_after_it() {
+    let mut rig = refusing_a_new_plan();
+    rig.wait(TICK);
+    rig.answer(0, under(2, 2.05, 0));
+    assert_eq!(rig.written(), [(2.05, Rule)]);
+}
+
+/// The old plan has just lifted a cut, and the new one has answered on readings from before that.
+fn refusing_a_new_plan() -> Rig {
+    let mut rig = long_limited_to(2.0);
+    rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+    rig.answer(0, under(1, 3.0, 0));
+    rig.written();
+    rig.answer(0, Answer { age: ms(50), ..under(2, 2.05, 0) });
+    assert_eq!(rig.written(), []);
+    rig
 }
 
 /// The first host gives one command, and the second replaces it, on readings that are 150 ms old.
@@ -265,77 +265,65 @@ fn a_change_either_way_is_undone_only_by_its_own_route_or_on_later_readings_what
     }
 }
 
+/// Neither a small step, nor one onwards, nor one after mere noise, nor any amount of news from the same host is an exception.
 #[test]
-fn a_host_that_has_shown_a_change_may_undo_it_but_its_small_step_lets_no_other_do_so() {
-    for (host, expected) in [(0, 2.8), (2, 1.1)] {
-        let mut rig = changed_by_the_second_host(set(2.9), set(1.0));
-        rig.answer(0, Answer { news: Some(52), age: ms(100), ..[set(1.1)].into() });
-        rig.answer(host, Answer { news: Some(53), age: ms(100), ..[set(2.8)].into() });
-        assert_eq!(rig.last().value.to_f64(), expected);
+fn no_change_at_all_is_made_on_readings_that_may_be_older() {
+    for (after, next) in [(1.0, 1.1), (1.0, 0.5), (2.91, 1.0), (3.0, 3.001)] {
+        for (host, route) in [(0, 0), (1, 1)] {
+            let mut rig = changed_by_the_second_host(set(2.9), set(after));
+            for news in [52, 5_000] {
+                rig.answer(host, Answer { news: Some(news), route, age: ms(100), ..[set(next)].into() });
+            }
+            assert_eq!(rig.written(), [], "from {after} to {next}, by {host}");
+        }
     }
 }
 
+/// One gateway is dark, so no dates could show it.
 #[test]
-fn a_change_of_route_above_a_site_does_not_delay_a_cut_for_that_sites_own_news() {
-    for (host, is_taken) in [(1, true), (0, false)] {
-        let mut rig = changed_by_the_second_host(set(2.1), set(3.0));
-        let news = Some(51 + poletop_part::OWN_NEWS);
-        rig.answer(host, Answer { news, route: 1, age: ms(100), ..[set(1.0)].into() });
+fn another_host_changes_a_value_at_once_if_it_has_passed_the_answer_of_the_last_write() {
+    for (behind, is_taken) in [(0, true), (1_000, false)] {
+        let mut rig = changed_by_the_second_host(set(2.9), set(2.91));
+        let links = &mut rig.hosts[1].links;
+        let route = Remote { controller: id(HOSTS[1]), boot: links.boot(), number: 0 }.name();
+        let passed = vec![Waypoint::new(route, links.next_number().saturating_sub(behind), None)];
+        rig.answer(0, Answer { news: Some(52), age: ms(900), passed, ..[set(1.0)].into() });
         assert_eq!(rig.written().len(), usize::from(is_taken));
     }
 }
 
 #[test]
-fn a_small_step_back_by_a_host_that_is_behind_does_not_hold_up_its_correction() {
-    let mut rig = changed_by_the_second_host(set(2.9), set(1.0));
-    rig.answer(0, Answer { news: Some(52), age: ms(300), ..[set(1.1)].into() });
-    rig.answer(2, Answer { news: Some(53), age: ms(100), ..[set(0.5)].into() });
-    assert_eq!(rig.written(), [(1.1, Rule), (0.5, Rule)]);
-}
-
-#[test]
-fn noise_from_one_host_does_not_delay_a_cut_from_another() {
-    let mut rig = changed_by_the_second_host(set(2.9), set(2.91));
-    rig.answer(0, Answer { news: Some(52), age: ms(100), ..[set(1.0)].into() });
-    assert_eq!(rig.written(), [(1.0, Rule)]);
-}
-
-#[test]
-fn a_change_is_undone_as_its_lease_ends_only_by_an_answer_that_prolongs_that() {
-    for (age, expected) in [(100, (2.05, Rule)), (300, (1.5, Lapse))] {
+fn a_change_is_not_undone_to_save_its_lease() {
+    for age in [100, 300] {
         let mut rig = changed_by_the_second_host(set(2.1), set(3.0));
         rig.wait(ms(90));
         rig.answer(0, Answer { news: Some(52), age: ms(age), ..[set(2.05)].into() });
         rig.wait(ms(1_600));
         assert_eq!(rig.written(), []);
         rig.wait(ms(200));
-        assert_eq!(rig.written(), [expected]);
+        assert_eq!(rig.written(), [(1.5, Lapse)]);
+    }
+}
+
+/// Each write of the old plan is later than the new one's readings. If that lacks a gateway, it waits for its deadline.
+#[test]
+fn a_busy_old_plan_makes_way_for_a_new_one_by_its_deadline_with_no_failsafe() {
+    for missing in [0, 1] {
+        let mut rig = long_limited_to(2.0);
+        rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+        for round in 0..36 {
+            rig.answer(0, Answer { age: ms(300), ..under(1, 3.0 + f64::from(round), 0) });
+            rig.answer(0, Answer { age: ms(300), ..under(2, 2.05, missing) });
+            rig.wait(ms(100));
+        }
+        let written = rig.written();
+        assert!(written.iter().all(|it| it.1 == Rule) && written.last() == Some(&(2.05, Rule)), "{written:?}");
     }
 }
 
 #[test]
-fn a_new_plan_whose_answer_would_undo_a_change_is_in_force_at_its_deadline_with_no_failsafe() {
-    let mut rig = long_limited_to(2.0);
-    rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
-    for _ in 0..30 {
-        rig.answer(0, under(1, 2.0, 0));
-        rig.wait(ms(100));
-    }
-    rig.answer(0, under(1, 3.0, 0));
-    rig.answer(0, Answer { age: ms(50), ..under(2, 2.05, 0) });
-    assert_eq!(rig.written(), [(2.0, Rule), (3.0, Rule)]);
-    rig.wait(ms(600));
-    assert_eq!(rig.written(), [(2.05, Rule)]);
-}
-
-/// No younger answer comes. A true return would look the same, and a deploy may cause no fail-safe.
-#[test]
-#[should_panic(expected = "the cut came back")]
-fn known_issue_a_lifted_cut_is_not_made_again_by_a_new_plan_as_its_lease_ends() {
-    let mut rig = long_limited_to(2.0);
-    rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
-    rig.answer(0, under(1, 3.0, 0));
-    rig.answer(0, Answer { age: ms(50), ..under(2, 2.05, 0) });
+fn a_lifted_cut_is_not_made_again_by_a_new_plan_as_its_lease_ends() {
+    let mut rig = refusing_a_new_plan();
     rig.wait(LEASE);
     assert!(!rig.written().contains(&(2.05, Rule)), "the cut came back");
 }
@@ -376,15 +364,17 @@ fn a_new_plan_that_changes_an_outputs_kind_does_not_take_it_back_on_older_readin
 
 /// The readings are 1.1 s old when they come, as on harsh links, and the value truly returns.
 #[test]
-#[should_panic(expected = "it failed safe")]
-fn known_issue_a_value_that_returns_just_as_a_new_plan_comes_costs_no_failsafe_on_slow_links() {
+fn a_value_that_returns_just_as_a_new_plan_comes_costs_no_failsafe_on_slow_links() {
     let mut rig = limited();
-    let slow = |value| Answer { age: ms(1_100), ..[set(value)].into() };
-    rig.answer(0, slow(9.0));
-    rig.answer(0, slow(8.0));
+    let clock = LogicalClock::new(rig.now - 2 * LEASE);
+    let answer_slowly = |rig: &mut Rig, value| {
+        rig.answer(0, Answer { age: ms(1_100), made: clock.stamp(rig.now - ms(1_100)), ..[set(value)].into() });
+    };
+    answer_slowly(&mut rig, 9.0);
+    answer_slowly(&mut rig, 8.0);
     rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
     for _ in 0..8 {
-        rig.answer(0, slow(9.0));
+        answer_slowly(&mut rig, 9.0);
         rig.wait(TICK);
     }
     assert_eq!(rig.last().value.to_f64(), 9.0);

@@ -14,7 +14,7 @@ use poletop_protocol::link::{Route, Unsecured};
 use poletop_protocol::message::{Channel, Message, Note};
 use poletop_protocol::past::Since;
 use poletop_protocol::timing::{LEASE, REMEMBERED, TICK};
-use poletop_protocol::{Absence, Frame};
+use poletop_protocol::{Absence, Frame, Stamps, Waypoint};
 
 use crate::host::{GATEWAY, HOSTS, Host, Keepers, Plan, Seals, contact, id};
 use crate::relay;
@@ -56,6 +56,8 @@ pub struct Answer {
     pub news: Option<u32>,
     /// By default each host has only one, and all give it the same number.
     pub route: u64,
+    pub passed: Vec<Waypoint>,
+    pub made: Option<Stamps>,
     /// For how long the atom of a timer has held. By default, for as long as an answer can show.
     pub held: Option<Duration>,
 }
@@ -302,6 +304,8 @@ impl Rig {
                 is_premature,
                 news,
                 route,
+                passed,
+                made,
                 held,
             },
             stub,
@@ -326,6 +330,10 @@ impl Rig {
             news,
             moves: 0,
             route,
+            digest: None,
+            passed,
+            stands_for: None,
+            made,
             is_half_delivered,
             left_for: Default::default(),
             unreached,

@@ -116,9 +116,13 @@ fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mu
     writer.always(&(age_ms, frame.id));
     writer.field(&frame.news);
     writer.field(&frame.moves.to_le_bytes());
-    writer.field(&frame.route);
+    writer.option(frame.made.as_ref());
     writer.list(&frame.stirs);
     writer.list(&frame.answers);
+    writer.field(&frame.route);
+    writer.option(frame.digest.as_ref());
+    writer.field(&frame.passed);
+    writer.option(frame.stands_for.as_ref());
     writer.field(&frame.missing);
     writer.field(&frame.lacks);
     writer.field(&frame.descent_ms);
@@ -147,9 +151,13 @@ fn read_frame(bytes: &[u8]) -> Option<Dated> {
         oldest: Instant::LONG_AGO,
         news: reader.field()?,
         moves: u16::from_le_bytes(reader.field()?),
-        route: reader.field()?,
+        made: reader.option()?,
         stirs: reader.list()?,
         answers: reader.list()?,
+        route: reader.field()?,
+        digest: reader.option()?,
+        passed: reader.field()?,
+        stands_for: reader.option()?,
         missing: reader.field()?,
         lacks: reader.field()?,
         descent_ms: reader.field()?,
@@ -290,7 +298,8 @@ mod tests {
     fn busy() -> Note {
         let (stirs, mut rows) = (smallvec![Stir { news: 3, moves: 200 }], Rows::of_shape(1));
         rows.push([23_456_789, 1_051_234]);
-        let frame = Arc::new(Frame { news: 3, stirs, rows, ..Frame::empty(16_000, Instant::LONG_AGO) });
+        let made = crate::LogicalClock::new(Instant(0)).stamp(Instant(3_600_000_000));
+        let frame = Arc::new(Frame { news: 3, made, stirs, rows, ..Frame::empty(16_000, Instant::LONG_AGO) });
         let up = Up { number: 200, kind: Kind::Plain, is_chosen: true, due_in: TICK.into() };
         let channel = Channel { plan: PlanName(u64::MAX), child: 150 };
         Note { banded: 9, ..Note::new(channel, Header::Up(up), Some(Dated { age_ms: 5, frame })) }
@@ -317,6 +326,10 @@ mod tests {
             news: 8,
             moves: 700,
             route: 9,
+            made: crate::LogicalClock::new(Instant(0)).stamp(Instant(19_000_000)),
+            passed: vec![crate::Waypoint::new(15, 16, None)],
+            digest: crate::Digest::of([].into_iter()),
+            stands_for: Some(crate::Waypoint::new(17, 18, None)),
             descent_ms: 10,
             stirs: smallvec![Stir::default(); 2],
             answers: smallvec![11],
@@ -356,7 +369,7 @@ mod tests {
     }
 
     #[test]
-    fn a_busy_gateways_note_has_twelve_bytes_beside_its_values() {
-        assert_eq!(write_note(&busy(), None).len(), 12 + 8);
+    fn a_busy_gateways_note_has_sixteen_bytes_beside_its_values() {
+        assert_eq!(write_note(&busy(), None).len(), 16 + 8);
     }
 }

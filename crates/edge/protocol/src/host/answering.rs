@@ -148,6 +148,9 @@ impl Host {
                 self.note_call(place, now);
             }
         }
+        if let Some(course) = self.course.take_if(|_| has_answered) {
+            self.share_course(course, now);
+        }
         if now >= self.mirror_due() {
             self.mirror(post);
         }

@@ -10,7 +10,7 @@ use super::table::Table;
 use crate::edge::{Channel, Dated, Heard, Span, Terms};
 use crate::past::{Picks, Since};
 use crate::timing::{LEASE, TICK};
-use crate::{Frame, Instant};
+use crate::{Course, Frame, Instant};
 
 /// More of one child's frames, and of all its twins' choices, than a host gets while an answer is on its way.
 const FRAMES_KEPT: usize = 16;
@@ -35,6 +35,8 @@ pub struct Mirror {
     pub terms: Option<Terms>,
     /// The places of the children that the sender has called in vain. A twin that hears one of them mirrors its frame.
     pub unheard: Vec<u32>,
+    /// Those of the last frames that the sender has sent up and down.
+    pub courses: Vec<Course>,
 }
 
 impl Mirror {
@@ -49,13 +51,17 @@ impl Mirror {
             is_telling: false,
             terms: None,
             unheard: Vec::new(),
+            courses: Vec::new(),
         }
     }
 
     /// In words, of each frame and then of the rest.
     pub fn sizes(&self) -> impl Iterator<Item = usize> {
         let frames = self.frames.iter().map(|it| &it.frame).chain(self.answer.iter().map(|it| &it.frame));
-        frames.map(|it| it.frame.size()).chain([self.choice.as_ref().map_or(0, Choice::size).max(self.unheard.len())])
+        frames
+            .map(|it| it.frame.size())
+            .chain(self.courses.iter().map(|it| it.sources.len() + it.passed.len()))
+            .chain([self.choice.as_ref().map_or(0, Choice::size).max(self.unheard.len())])
     }
 
     /// Of all its bands, unpacked.

@@ -1,5 +1,6 @@
 //! A host passes frames on to its twins, and takes theirs.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_plan::Rows;
@@ -8,7 +9,12 @@ use super::{Choice, Host, Lineup, Mirror, Mirrored, MirroredBands, Place, Post, 
 use crate::edge::{Bands, Change, Dated, Favour, Heard, Queue, Rhythm, Span, Stranger};
 use crate::link::Sender;
 use crate::timing::{LEASE, TICK};
-use crate::{Instant, Remote};
+use crate::{Course, Instant, Remote};
+
+/// The last few in each direction from each twin.
+const COURSES_KEPT: usize = 16;
+/// A full batch leaves room in its datagram for this many sources.
+const LONG_COURSE: usize = 24;
 
 impl Host {
     pub fn hear_mirror(&mut self, sender: Sender, mirror: Mirror, now: Instant) -> Result<(), Stranger> {
@@ -29,6 +35,12 @@ impl Host {
                 self.twins_answer = Some(Heard { host, rank: 0, boot, frame: frame.arrive(sender), came: now });
             }
         }
+        for course in mirror.courses {
+            if self.twins_courses.iter().all(|(_, known)| known.at != course.at) {
+                self.twins_courses.push_front((now, Arc::new(course)));
+            }
+        }
+        self.twins_courses.truncate(COURSES_KEPT);
         let mut has_lost_a_child = false;
         for Mirrored { place, host, boot, frame, due_in, bands } in mirror.frames {
             let Some(Place { callers, is_gateway, .. }) = self.places.get(place as usize) else { return Err(Stranger) };
@@ -74,6 +86,37 @@ impl Host {
         if self.rhythm.depth < LEASE / 2 {
             (self.choice, self.outbox.due) = (Some(choice), now);
         }
+    }
+
+    /// The twins are told of it if any answer that is now on offer is sent.
+    pub fn offer_course(&mut self, course: Option<Course>) {
+        self.course = course;
+    }
+
+    /// It has sent a frame with this course.
+    pub fn share_course(&mut self, course: Course, now: Instant) {
+        // On slow links they would come hardly sooner than stamps that prove as much, and would help to fill those links.
+        if self.rhythm.depth >= 2 * TICK {
+            return;
+        }
+        self.courses.retain(|(it, _)| !course.has_reached(it.at.without_digest()));
+        self.courses.truncate(COURSES_KEPT / 4);
+        self.courses.insert(0, (course, false));
+        self.owe_courses(now, now);
+    }
+
+    /// While it alone is at work, they are worth no batch of their own.
+    fn owe_courses(&mut self, by: Instant, now: Instant) {
+        let at_work = self.twins_heard.iter().chain(self.twins_courses.front().map(|(came, _)| came));
+        let has_company = at_work.max().is_some_and(|&heard| now - heard < LEASE);
+        if has_company && !self.courses.is_empty() {
+            self.outbox.due = self.outbox.due.min(by);
+        }
+    }
+
+    /// Those of the frames that its twins have sent within a lease, newest first.
+    pub fn twins_courses(&self, now: Instant) -> Vec<(Instant, Arc<Course>)> {
+        self.twins_courses.iter().take_while(|(came, _)| now - *came < LEASE).cloned().collect()
     }
 
     /// Takes what it now has from the parent. A new answer goes to the twins with the next batch.
@@ -128,13 +171,21 @@ impl Host {
         self.owes_answer = false;
         let called = std::mem::take(&mut self.outbox.called).into_iter();
         let mut unheard = Vec::from_iter(called.filter(|&place| self.places[place as usize].called < now));
+        let mut courses = Vec::from_iter(self.courses.iter().rev().map(|(course, _)| course.clone()));
+        self.courses.retain_mut(|(_, is_told)| !std::mem::replace(is_told, true));
         for batch in self.outbox.take(&self.table, now) {
             let (choice, terms, is_telling) = (self.choice.take(), terms.take(), std::mem::take(&mut is_telling));
             let (answer, unheard) = (answer.take(), std::mem::take(&mut unheard));
-            if batch.is_empty() && unheard.is_empty() && choice.is_none() && answer.is_none() && !is_telling {
+            if batch.is_empty()
+                && unheard.is_empty()
+                && choice.is_none()
+                && answer.is_none()
+                && !is_telling
+                && courses.is_empty()
+            {
                 continue;
             }
-            let bands = self.parent_wants.mirror(now);
+            let (bands, courses) = (self.parent_wants.mirror(now), std::mem::take(&mut courses));
             let wants = Vec::from_iter(batch.iter().map(|&(place, _)| self.places[place].wants.mirror(now)));
             for &twin in &self.twins {
                 let mirrored = |(&(place, heard), bands): (&(usize, &Heard), _)| {
@@ -154,11 +205,26 @@ impl Host {
                 };
                 let (choice, answer, bands) = (choice.clone(), answer.and_then(relayed), bands.clone());
                 let (unheard, echoed_by) = (unheard.clone(), self.echoed_by);
-                post.mirror(
-                    twin,
-                    Mirror { part: self.part, frames, choice, answer, bands, echoed_by, is_telling, terms, unheard },
-                );
+                let mut mirror = Mirror {
+                    frames,
+                    choice,
+                    answer,
+                    bands,
+                    echoed_by,
+                    is_telling,
+                    terms,
+                    unheard,
+                    courses: courses.clone(),
+                    part: self.part,
+                };
+                // The frames are not to be lost with one piece of a long message.
+                let long = Vec::from_iter(mirror.courses.extract_if(.., |it| it.sources.len() > LONG_COURSE));
+                post.mirror(twin, mirror);
+                if !long.is_empty() {
+                    post.mirror(twin, Mirror { courses: long, ..Mirror::empty(self.part) });
+                }
             }
         }
+        self.owe_courses(now + TICK / 2, now);
     }
 }

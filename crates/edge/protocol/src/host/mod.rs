@@ -16,6 +16,7 @@ mod tests;
 mod waiting;
 mod wants;
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,7 +34,7 @@ use wants::Wants;
 use crate::budget::Budget;
 use crate::edge::{Channel, Heard, Rhythm};
 use crate::timing::TICK;
-use crate::{Frame, Instant};
+use crate::{Course, Frame, Instant};
 
 /// What a host needs of its node.
 pub trait Post: crate::edge::Post {
@@ -109,6 +110,12 @@ pub struct Host {
     choices: Option<Choices>,
     /// Its own that the twins have yet to be told of.
     choice: Option<Choice>,
+    /// That of the answers on offer, until one is sent.
+    course: Option<Course>,
+    /// Those that the twins have yet to be told of twice, and whether they have been once.
+    courses: Vec<(Course, bool)>,
+    /// Theirs, newest first, and when each came.
+    twins_courses: VecDeque<(Instant, Arc<Course>)>,
     /// The parent's last answer, if a twin could use it, and whether that has yet to be mirrored.
     answer: Option<Heard>,
     owes_answer: bool,
@@ -173,6 +180,9 @@ impl Host {
             mirrors: Budget::FULL,
             choices: (family.depth > 0).then(|| Choices::new(count)),
             choice: None,
+            course: None,
+            courses: Vec::new(),
+            twins_courses: VecDeque::new(),
             answer: None,
             owes_answer: false,
             twins_answer: None,
@@ -225,6 +235,7 @@ impl Host {
     /// Drops all that a revoked node has made or carried, and every answer, since that may rest on it.
     pub fn forget(&mut self, revoked: NodeId, now: Instant) {
         self.table.forget(revoked, now);
+        self.twins_courses.clear();
         self.choices = self.choices.take().map(|_| Choices::new(self.places.len()));
         (self.answer, self.twins_answer, self.parent_wants) = (None, None, Wants::UNKNOWN);
         self.places.iter_mut().for_each(|place| place.wants = Wants::UNKNOWN);
