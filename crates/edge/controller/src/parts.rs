@@ -205,12 +205,13 @@ impl Parts {
             return;
         }
         let found = self.find(note.channel, note.is_up());
-        // A gateway that gets answers is not urgent for long, and says for itself which plans it lacks.
-        if sender.is_gateway && note.frame.is_some() && matches!(note.header, Header::Up(up) if up.kind == Kind::Urgent)
+        if let Header::Up(up) = note.header
+            && sender.is_gateway
+            && note.frame.is_some()
         {
             let others = self.slots.iter_mut().filter(|(key, _)| key.plan != note.channel.plan);
             for running in others.filter_map(|(_, slot)| slot.running.as_mut()) {
-                running.hear_under_another_plan(sender, out.now);
+                running.hear_under_another_plan(sender, up.kind == Kind::Urgent, out.now);
             }
         }
         let Some((key, port, slot)) = found.and_then(|(key, port)| Some((key, port, self.slots.get_mut(&key)?))) else {

@@ -78,7 +78,7 @@ struct Place {
     carrier: Option<NodeId>,
     /// When it last said that it does not have the plan.
     lacked_plan: Instant,
-    /// When it last sent a note, and had no frame yet.
+    /// When it last sent a note, and had no frame of this plan.
     had_no_frame: Instant,
     /// What it has put on its answer.
     wants: Wants,
@@ -126,6 +126,8 @@ pub struct Host {
     /// When the news that it has just told is to be told again, unless two twins have told it too.
     repeat_at: Instant,
     has_told: bool,
+    /// When it last called a child that was overdue.
+    last_call: Instant,
 
     /// Until when some child counts on it.
     used_until: Instant,
@@ -190,6 +192,7 @@ impl Host {
             echoed_by: None,
             repeat_at: Instant::NEVER,
             has_told: false,
+            last_call: Instant::LONG_AGO,
             used_until: Instant::LONG_AGO,
             first_until: Instant::LONG_AGO,
             counted_until: Instant::LONG_AGO,

@@ -195,6 +195,22 @@ fn a_gateway_on_a_long_link_has_time_to_reply_to_a_second_call() {
 }
 
 #[test]
+fn a_gateway_that_misses_its_calls_is_waited_for_while_it_is_heard_under_another_plan() {
+    for is_heard in [true, false] {
+        let mut rig = Rig::new();
+        rig.hear(1, 6);
+        for id in 1..=12 {
+            rig.hear(0, id);
+            if is_heard {
+                rig.host.hear_under_another_plan(rig.sender(GATEWAYS[1]), false, rig.out.now);
+            }
+            rig.wait(TICK);
+        }
+        assert_eq!(rig.missing(), (!is_heard).then_some(1));
+    }
+}
+
+#[test]
 fn a_host_asks_its_twins_for_a_child_that_it_calls_in_vain_and_one_that_hears_it_replies() {
     let (mut deaf, mut twin) = (Rig::new(), Rig::new());
     deaf.hear(0, 5);

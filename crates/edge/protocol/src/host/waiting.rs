@@ -28,15 +28,18 @@ impl Host {
         }
     }
 
-    /// This gateway has sent readings under some other plan. If it has never sent any under this one, it is alive and lacks it.
-    /// One that hears nothing can show that in no other way.
-    pub fn hear_under_another_plan(&mut self, gateway: Sender, now: Instant) {
-        if self.table.gist(now).missing > 0
-            && now - gateway.sent < SLOWEST_NOTE
-            && let Some(caller) = self.callers.iter().find(|caller| caller.node == gateway.id)
-            && !self.table.has_ever_had(caller.place)
-        {
-            self.places[caller.place].lacked_plan = now;
+    /// This gateway has sent readings under some other plan, so it is alive. If it has yet to reply to a call, that was lost.
+    ///
+    /// If it has never sent any under this one, it lacks it. One that gets answers is not urgent for long, and says so itself.
+    pub fn hear_under_another_plan(&mut self, gateway: Sender, is_urgent: bool, now: Instant) {
+        if now - self.last_call >= LEASE && self.table.gist(now).missing == 0 || now - gateway.sent >= SLOWEST_NOTE {
+            return;
+        }
+        let Some(place) = self.callers.iter().find(|it| it.node == gateway.id).map(|it| it.place) else { return };
+        if is_urgent && !self.table.has_ever_had(place) {
+            self.places[place].lacked_plan = now;
+        } else if self.table.held(place).is_some() && self.places[place].called < now {
+            self.places[place].had_no_frame = now;
         }
     }
 
@@ -94,6 +97,7 @@ impl Host {
             return;
         }
         self.places[place].called = self.places[place].called.min(now);
+        self.last_call = now;
         self.outbox.called.insert(place as u32);
         // One that is already missing is worth no mirror of its own.
         if !self.table.has_given_up(place) {
