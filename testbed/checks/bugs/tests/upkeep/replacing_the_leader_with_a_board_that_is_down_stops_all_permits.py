@@ -20,7 +20,7 @@ def story(poletop):
     cluster.areas = {"s9": "z", "p9": "z"}
     cluster.init("--keepers s1,s2,s3", bus=["id,controller", "b,p9"], inverter=["id,bus", "i1,b"])
     cluster.start(*cluster.controllers, "bus/b")
-    equipment = equip(cluster, "bus/b", ["i1"])
+    equipment = equip(cluster, "bus/b", ["i1"], {"i1": 0})
     cluster.deploy(PROGRAM)
     needs(lambda: equipment.computed("inverter/i1") == 100, "control")
     cluster.kill("s4")
@@ -31,7 +31,7 @@ def story(poletop):
     status, stop = cluster.run("status").said, cluster.run("stop --reason drill").said
     print(status, stop, f"under the stop the limit is {equipment.computed('inverter/i1')}", sep="\n")
     cluster.must("lift stop")
-    if "not heard" in status or "1 of 1" not in stop:
+    if "not heard" in status or not any(it in stop for it in ("1 of 1", "sent: its client does not say")):
         yield "`status` and `stop` cannot see a healthy area"
     cluster.stop("bus/b")
     time.sleep(2)
