@@ -13,6 +13,7 @@ mod revisions;
 mod starts;
 mod tally;
 mod verdict;
+mod withheld;
 
 use std::collections::BTreeMap;
 
