@@ -85,11 +85,8 @@ impl Trial {
         };
         let verdict = poletop_verify::verify_with(&record, Effort::Everything);
         let mut failures = demands::unmet(self, &record, &verdict);
-        let forgetful = &record.plant.obedience.forgetful_failsafes;
-        let is_old_debt =
-            |it: &&poletop_verify::Violation| it.check == "order" && forgetful.iter().any(|&(.., at)| at == it.at);
-        let old_debt = verdict.examples.iter().find(is_old_debt).map(ToString::to_string);
-        failures.extend(verdict.examples.iter().find(|it| !it.is_relapse && !is_old_debt(it)).map(ToString::to_string));
+        let old_debt = verdict.examples.iter().find(|it| it.is_old_debt).map(ToString::to_string);
+        failures.extend(verdict.examples.iter().find(|it| !it.is_relapse && !it.is_old_debt).map(ToString::to_string));
         let relapse = verdict.examples.iter().find(|it| it.is_relapse).map(ToString::to_string);
         Outcome {
             seed,
