@@ -224,3 +224,12 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | News by firm bands alone | `8dd72ebd` |
 | A simple rival to bands | `f0679339` |
 | Differential dataflow as the planner | `c040c51a` |
+
+## Correctness
+
+- [The areas begin a change in turn](areas-begin-in-turn.md)
+- [Choosing between two logs that have diverged](diverged-logs.md)
+- [How a gateway knows that a cut has no older reading](no-older-cut.md)
+- [Every place that replaces a stored file, or chooses between two](replacing-stored-files.md)
+- [A reserve in the lease](reserve-in-the-lease.md)
+- [A second reading of the tests and judges since a79917ef](second-reading.md)

@@ -1,72 +1,51 @@
-# A second reading, as a new maintainer
+# A second reading of the tests and judges since a79917ef
 
-We followed one reading from the equipment to the setpoint, and one rule from its source to a slice. [ARCHITECTURE.md](../ARCHITECTURE.md) now gives both
-paths step by step. We fixed what stopped us on the way, and looked for what the new core had made dead.
+The changes to judges, existing tests and checks were read by a reader (a model) who wrote none of the changes, and who ran nothing, so each case below is reasoned from the code.
 
-Nothing was meant to change behaviour. Before and after each batch of changes to code we ran `poletop sim examples/scenarios/NAME.toml --seed 7 --record DIR` on `storm`, `operator`,
-`capacitor`, `switching` and `mesh-radio`. The records were the same, byte for byte. The simulator does not run the drivers, so for those we relied on their own tests and the SunSpec tests.
-
-## Is the core simpler?
-
-**Failover is much smaller. The core as a whole is the same size, and all that runs in the field is 30% larger.** These are lines without tests, and in brackets without comments and blank lines too.
-
-| | at `88b231a` | at `084e515` |
+| test or judge | what changed | as strict? |
 | --- | --- | --- |
-| Failover, and when to send | 2,695 (2,089) | 1,149 (851) |
-| The core, which includes that | 7,508 (5,854) | 7,685 (5,782) |
-| `controller` | 6,687 (5,221) | 2,645 (2,049) |
-| `protocol` | | 3,009 (2,163) |
-| `device`, now `gateway` | 821 (633) | 2,031 (1,570) |
-| `engine` | 822 (656) | 1,663 (1,352) |
-| `node` without `init`, now `daemon` | 2,647 (2,118) | 3,353 (2,637) |
-| `sunspec`, now `drivers` | 795 (637) | 2,604 (2,084) |
-| All the edge crates | 11,772 (9,265) | 15,305 (11,855) |
+| `reversal` | It judges every change of value, the rules' fail-safes too, and goes on under overrides. | Stricter, but for 7. |
+| `duplicate`, `stale`, the probe | An override excuses only its own bound, or one repeat as it comes and one as it goes. A lift ends that. | Stricter. |
+| `convergence`, `duplicate` | An alarm excuses a withheld command only with a restart or a move. | Stricter. |
+| `overrides` | An old disk is excused only until the override must have come again. | Stricter. |
+| The plant's unnumbered fail-safes | Equipment takes a late one, and the excuse ends sooner. One that replaces another gateway's `hold` command is no longer late. | Stricter in the first, **not in the second** (4). |
+| The search and its tests of seeds | Failures of `order` from an old disk are set apart as `old_debt`, which most tests pass over. | **No** (1). |
+| Simulated stories, scenarios, the black box | Those with `local` gateways are played on flat trees too. | Stricter. |
+| The judges' own tests | They count more cases of `reversal`, and a withheld command has a restart. | Yes. |
+| The outside check | It takes exit status 4 for success. | **No** (2). |
+| `traffic_stays_under_the_ceiling...`, seven `explain` snapshots | The test is the same, but the model that gives its limit allows more. | **No: a higher limit** (3). |
+| `a_lost_disk_never_repeats_a_command...` | 12 kills for 8, so that some still fall after the command. | Yes. **Its workload changed,** but has all the old kills. |
+| `a_child_that_replies_to_no_call...` | It sets the limit to 1,700 ms, and used the default. | **Its timing changed** (5). |
+| Two counts of a calm gateway's frames; the size of a note | 19 or 20 frames in 11 s for 10 or 11; 16 bytes for 12. | As narrow. **The limits rose** with the design, and the journal has the costs. |
+| `a_second_gateway_is_done_without_like_the_first` | Its host goes on answering. | Yes. **Its workload changed,** since the old one demanded a bug. A new test forbids that. |
+| The gateway's tests of undoing a change | Those that demanded a change on readings that may be older now forbid it. | Stricter on values. They ask less of speed (6). |
+| `a_value_that_returns_just_as_a_new_plan_comes...` | It is no longer a known issue, and its answers have stamps. | The same assertion, on **other input** (6). |
+| The test of routes, and their planted bug | A table became a property test. The patch follows the new code. | Yes. |
+| Two tests of overload | One is deleted with its function. The other said that one pause overloads a node, and now says that it shows no queue. | **Reversed** with the design. A new test covers queues. |
+| The drivers' and the gateway's tests of confirmation | They wait for evidence, and the fake's power is 0. | Yes, but for 7. |
+| SCADA's repeated off and repeated stop | An off saves 1, 0 and 0 times for 2, 2 and 1. The later stop comes from a second outstation. | Yes. The old figures demanded a bug. |
+| The protocol's fingerprint, an old period's bytes, the console's mock and tests, the keepers' bench, the planner's property test | They follow new fields and signatures, or ask more. | Yes. |
 
-The core is `controller`, `protocol` and `gateway`. It now also has states, history, boot records, bands and its own sessions. The engine gained bands and running totals,
-the daemon a gateway, and the drivers register maps and a socket. The first row was the controller's `site/`, `sites.rs`, `devices/claims.rs` and
-`tree/{neighbour,uplink,downlink,pacing,surprise}.rs`. It is now `protocol/src/edge/`. To count, run `count HEAD crates/edge` with:
+No seed was changed, and no scenario file.
 
-```sh
-count() {
-  git ls-tree -r --name-only "$@" | grep '/src/.*\.rs$' | grep -vE 'tests|models/|init/' |
-    while read -r file; do git show "$1:$file" | sed '/^mod tests {/,$d'; done |
-    awk '{ all++ } NF && !/^ *\/\// { code++ } END { print all, code }'
-}
-```
+## What is weaker
 
-## What stopped a reader
+1. **`old_debt` hides more than the open bug.** A check keeps its three earliest examples, and the search takes its failures from those. So three old debts hide every later failure of `order` in that seed.
+   They are matched by time alone, and include a fail-safe of no lower revision that cuts a lease short, which used to fail. Seeds 3714647, 31201941, 41300046 and 70000002 pass their tests only by this exemption, which nearly all other seeds get too.
+2. **The outside check no longer tests a confirmation.** Its clients never say what they hold, so no device confirms, and a bound is owed only once it is seen or has settled. "A stop is confirmed" passes on status 4, which means that it is not. A lift may exit with 4 too.
+3. **The ceiling on traffic has doubled:** from 773 kbit/s to 1,620 for `curtail`, and from 706 to 1,643 for `islands`, while the busy traffic that is foretold rose by 5 to 7%. The test would now pass a storm twice as large.
+4. **Any other gateway's unnumbered fail-safe may replace a `hold` command** without failing `order`, if its revision is no lower. The plant does not check that the device has moved to the writer.
+5. **The test of giving a child up no longer uses the times that are shipped.**
+6. **A cut may wait, and a deploy may cost a fail-safe,** where tests forbade both. That is the stated price of the new rule. The known issue on slow links was closed on a stub whose cut has one stamp, while a real cut's stamps are spread.
+7. Small ones. A change whose earlier cut is unknown counts as checked by `reversal`, and was unchecked. The test of a device that is off forbids `Seen`, but not `Acknowledged`.
 
-- **Comments that were wrong.** `Frame::oldest` was said to be the latest time at which a reading could have been taken. It is the earliest, and every lease rests on that.
-  The flag `STUCK` was said to mean that every host had been tried, but two silent ones are enough. A reserve was said to take up a "watch", and there are none.
-- **Comments that said why and not what,** such as "By place" and "At most". Those on the two paths are now sentences. Many remain elsewhere.
-- **Tests that told the first design's story,** with holders and heartbeats. [test-changes.md](test-changes.md#renamed-and-not-changed) lists the new names.
-- **`link/mod.rs`** was the only file over 400 lines. Receiving and upkeep now have files of their own, and so do a gateway's `Devices`.
-- **The architecture** claimed too much. Replies are paid for from no budget, `hold` outputs have no lease, any substation controller can make a seal, and the reference shares its arithmetic on numbers.
+## What the new judges still let by
 
-## What was dead
+- **J1: any override blunts `reversal`,** even one that bounds nothing. A write may then be put down to any unexpired answer with its value, and one innocent choice clears it. So A on cut 1, B on 2, A on 5 and B on 3 passes.
+- **J1: the cause of an alarm may come after it.** A move, addition or removal of the device in any later revision counts. So does any restart since the last write, however long ago, even if the device can be read.
+- **J1: `reversal` compares with writes, and not with renewals,** as the promise does. It also judges a fail-safe for want of a gateway, which the gateway exempts, so it may fail a run that keeps the gateway's rule.
+- **J2 is mended only in the plant.** The black box's equipment still drops an unnumbered write of a lower revision. The outside check's judge of bounds excuses every unnumbered write after a harmed disk, for the rest of the run.
+- **J2: the excuse rests on the gateway's own assignment,** so one that fails to catch up stays excused. And after a late fail-safe the plant drops the rightful gateway's lapse, even if its value differs.
+- **J3: the flat replay is judged only on the promises.** A story's own limits on delay, fail-safes and traffic are not applied to it. Tests that call `simulate` directly get no replay, and seeds below 50,000,000 are still `local` or wired.
 
-Counting names found nothing, since dead items have common names like `forget`. So in a scratch copy we marked the public functions, fields and variants `#[deprecated]`, and listed
-those that drew no warning.
-
-We removed `Drivers::forget` and its command, `Ground::cells`, the inspector's `Scope::revision`, and one dependency of the fuzz targets. `Model::warnings` was worked out at every binding and read only by tests.
-The benchmarks no longer set `gateways = "per-bus"`, which does nothing. That key, `devices.link`, three old keys of `node.toml` and `epoch` in JSON all stay, so that existing files and scripts work.
-
-## Repeats
-
-[one-of-each.md](one-of-each.md) had given reasons to keep three repeats. Each turned out to have a cheap way out.
-
-| | now |
-| --- | --- |
-| `Write`, in the gateway and the drivers, and `Source` in three crates | One of each, in `plan/src/write.rs`. The type of time is a parameter. |
-| A scenario's request as a change, in the runner and the simulator | One, in `scenario`, behind a feature so that its other users do not need the keeper. |
-| `set_time`, in the controller and the gateway | The rule that they shared, to flush before the time moves on, is now in `Links::set_time`, where no caller can forget it. |
-
-Two stay. `eventually` is seven lines in the tests of two crates, which have no crate in common to put it in. `as_planned` is in the inspector and the checker, and to share it the reference would have to know the plan's types.
-
-## Found, and left
-
-- **Slices carry `Circuit::views`, which only tests use,** since `watch` works rows out from readings. Removing it changes plans' hashes, and so the draws of every fault test. It is worth doing when those are next replaced.
-- **The drivers never forget an output that a program has dropped.** That is what `Drivers::forget` was for, and nothing called it. They keep its last write until the gateway restarts.
-- **Only the plant calls `Gateway::withdraw`.** So in a real gateway, an input that equipment once offered hides a state or clock of the same name until a restart. We read this, and did not run it.
-- **`edge` and `running` each name two things:** a folder of crates and one end of a link in a tree; a part that is awake and the compiler's running totals.
-- **`Edge::send` and `urgency_of` are the hardest code on either path.** Each condition has a reason, but a reader must keep about ten in mind at once.
+The changes for rows J2 and J3, and for the cause of an alarm, are in commit `2f35440e` and are not yet in use. Since this reading, the outside check's clients say what they hold.

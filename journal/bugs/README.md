@@ -298,3 +298,148 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [An output that had just been declared `hold` was sent its standing value again](n-a-command-twice-after-a-deploy.md)
 - [A saved change was not in force in 5 s](n-change-in-force-late.md)
 - [A founder waited up to 9 s for a pledge that an old disk had forgotten](n-founder-waits-for-a-forgotten-pledge.md)
+
+## Of `a79917ef`, and found while those were being fixed
+
+- [A backup through a symbolic link replaced the link](a-backup-replaced-its-link.md)
+- [After a loss and one deploy, the nightly backup replaced the only whole one](a-backup-replaced-the-only-whole-one.md)
+- [A backup could not be restored once half the keepers had new addresses](a-backup-was-refused-once-keepers-had-moved.md)
+- [A deploy that changed only a header was saved, and took no effect](a-deploy-that-changed-only-a-header-took-no-effect.md)
+- [An `init` that stopped at a mistake lost a moved device's settings](a-failed-init-lost-settings.md)
+- [A few packets of an absent gateway fail its feeder safe](a-few-packets-of-an-absent-gateway-fail-its-feeder-safe.md)
+- [A former keeper's old log replaced all that was saved since a restore](a-former-keepers-log-replaced-all-since-a-restore.md)
+- [A living gateway that is moved to a dark area is dropped, and its cut lifts](a-gateway-moved-to-a-dark-area-is-dropped-and-its-cut-lifts.md)
+- [A host's restart lifts the cut of a gateway that is still heard](a-hosts-restart-lifts-the-cut-of-a-gateway-that-is-still-heard.md)
+- [A restore of a large schedule brought withdrawn rows back](a-large-restore-brought-withdrawn-rows-back.md)
+- [A restore of a large schedule took later rows from the gateways](a-large-restore-took-later-rows-from-the-gateways.md)
+- [A lift overtakes a tag that was saved before it](a-lift-overtakes-the-tag-that-was-saved-before-it.md)
+- [A paused gateway drops a reading that it has, and lifts the cut](a-paused-gateway-drops-its-reading-and-lifts-the-cut.md)
+- [A stop's reason forged a line in another operator's terminal](a-reason-forged-a-line.md)
+- [A leader whose successor was down gave no permits, and could not see the grid](a-replaced-leader-gave-no-permits.md)
+- [A restarted gateway is given up while it talks, and its cut lifts](a-restarted-gateway-is-given-up-while-it-talks-and-its-cut-lifts.md)
+- [A restore took the keepers' own records out of the history](a-restore-dropped-the-keepers-own-records.md)
+- [A restore lifted a tag without asking, though the keepers knew of later revisions](a-restore-lifted-a-lost-tag-unasked.md)
+- [A restore undid what others saved while it waited for its answer](a-restore-undid-what-was-saved-while-it-asked.md)
+- [A gateway that returns from a cut closes a tagged switch by the old plan](a-returning-gateway-closes-a-tagged-switch-by-the-old-plan.md)
+- [The manual's install command, given twice, ran two copies of a gateway](a-second-install-ran-two-copies-of-a-gateway.md)
+- [A restore after a stopgap deploy dropped the backup's `kept` states and earlier programs](a-stopgap-deploy-cost-the-backups-states.md)
+- [A tripped inverter gets full power from its new gateway](a-tripped-inverter-gets-full-power-from-its-new-gateway.md)
+- [A viewer that read no answers filled the leader's memory](a-viewer-that-did-not-read-filled-the-leader.md)
+- [An adapter's echo was taken for the device's answer](adapters-echo-taken-for-an-answer.md)
+- [An alarm cleared just as its optional reading was lost](alarm-clears-as-its-sensor-falls-silent.md)
+- [The alarm that no keeper leads took 34 s](alarm-that-no-keeper-leads-is-late.md)
+- [Alarms were lost at a restart on a full disk](alarms-are-lost-at-a-restart-on-a-full-disk.md)
+- [An id became a formula in `report --csv`](an-id-became-a-formula.md)
+- [An outage well within the lease lifts a cut, if readings move](an-outage-well-within-the-lease-lifts-a-cut.md)
+- [A gateway wrote over a state file that it could not read, and lifted a latch](an-unreadable-state-was-overwritten.md)
+- [After an upgrade the keepers could not read their grid, and nothing could replace it](an-upgrade-could-not-read-a-stored-grid.md)
+- [The upgrade from 88f3375 took a saved row out of force](an-upgrade-took-a-saved-row-out-of-force.md)
+- [After going back a release, archived changes had no line, and were later called saved](archived-changes-were-not-set-aside.md)
+- [A space before a number makes the historian ignore a ceiling](ceiling-with-a-space-raises-no-alarm.md)
+- [A change during an outage failed the healthy areas safe](change-during-an-outage-fails-healthy-areas-safe.md)
+- [A lost change that is saved again after a restore is called saved, and does nothing](change-saved-again-after-a-restore-is-called-saved-and-does-nothing.md)
+- [One key acknowledged every alarm](console-acknowledges-every-alarm-at-one-key.md)
+- [The console's count of confirmations looked live](console-count-of-confirmations-has-no-date.md)
+- [The console's Deploy stayed disabled after an outage](console-deploy-stays-disabled.md)
+- [The console destroyed a draft](console-destroys-a-draft.md)
+- [A draft was said to be overtaken by its own deploy](console-draft-is-overtaken-by-its-own-deploy.md)
+- [The console showed a stop 26 s late while the leader was paused](console-hangs-on-a-paused-leader.md)
+- [The console hid a refusal](console-hides-a-refusal.md)
+- [The console showed 0 inverters on each feeder](console-shows-no-inverters.md)
+- [The console gave the rules' values as those in force](console-shows-the-rules-values-as-in-force.md)
+- [A cut was lifted just after a short outage of the links](cut-is-lifted-just-after-a-short-outage.md)
+- [A dead pole was shown nowhere, and an alarm named a living one](dead-pole-is-shown-nowhere.md)
+- [A deploy on a calm grid set off a storm that fed itself](deploy-on-a-calm-grid-sets-off-a-storm.md)
+- [A device that rounds is said to be in fail-safe, and its command is written without end](device-that-rounds-is-called-failsafe-and-rewritten.md)
+- [DNP3 events were lost when a link broke with no close](dnp3-events-are-lost-when-a-link-breaks.md)
+- [A DNP3 master got no more reports after it reconnected](dnp3-reports-stop-after-a-reconnection.md)
+- [An earlier lift ended a later stop, and the lift of one row ended others](earlier-lift-ends-a-later-stop.md)
+- [A fact made the rules drop a gateway that was still heard](fact-drops-a-gateway-that-is-still-heard.md)
+- [A gateway aborts when an inverter with two models of measurements wakes](gateway-dies-when-an-inverter-with-two-models-wakes.md)
+- [A gateway took a value that lacked its own reading](gateway-does-without-its-own-reading.md)
+- [Going back a release after a move lifts the moved device's latch](going-back-after-a-move-lifts-the-moved-devices-latch.md)
+- [`grid get --replace` leaves a removed file, and the next deploy brings it back](grid-get-leaves-a-removed-file-and-the-next-deploy-brings-it-back.md)
+- [`why --at` blamed the rules for a stop](history-blames-the-rules-for-a-stop.md)
+- [`why --at` blamed a sensor that was well at the time](history-blames-the-wrong-sensor.md)
+- [A new inverter's history was lost while no keeper led](history-of-a-new-inverter-is-lost-with-no-leader.md)
+- [Idle connections to its metrics port stopped the historian](idle-connections-stopped-the-historian.md)
+- [`init` leaves a returning board its retired key](init-hands-a-returning-board-a-retired-key.md)
+- [An inverter that is moved after a restore runs with no envelope](inverter-moved-after-a-restore-runs-with-no-envelope.md)
+- [An inverter over its limit is said to be in fail-safe](inverter-over-its-limit-is-called-failsafe.md)
+- [A late restore leaves out the backup's whole history](late-restore-leaves-out-the-backups-whole-history.md)
+- [A lifted stop came back with a gateway that had been off](lifted-stop-comes-back.md)
+- [A stop that was sent again after its lift was called saved, with no warning](lifted-stop-is-called-saved-when-sent-again.md)
+- [A fail-safe that was left in model 123 holds an inverter at 0](limit-left-in-model-123-holds-the-inverter-at-zero.md)
+- [A limit that always reads 0 was not sent the stop](limit-that-reads-zero-is-not-sent-the-stop.md)
+- [Listing a long schedule aborted one leader after another](listing-a-long-schedule-aborted-the-leader.md)
+- [A Modbus master that called seldom always read NaN](modbus-master-that-calls-seldom-reads-nothing.md)
+- [A moved gateway waited up to 20 s for its assignment](moved-gateway-waits-for-its-routine-check-in.md)
+- [Adding a state or an inverter took back a timer that had ended](new-state-or-inverter-takes-back-an-ended-timer.md)
+- [If `power` is declared for meters, an inverter over its limit raises no alarm](no-alarm-for-a-disobedient-inverter-if-power-is-a-meters.md)
+- [No alarm about the grid was raised while no keeper led](no-alarm-is-raised-while-no-keeper-leads.md)
+- [An old disk undid a stop at a limit that was dropped or declared `hold`](old-disk-undoes-a-stop-at-a-dropped-limit.md)
+- [With 80 `alarm` views, one dead gateway leaves a healthy bus's alarms unraised](one-dead-gateway-blinds-a-historian-with-many-alarm-views.md)
+- [One lost call gave a living gateway up](one-lost-call-gives-a-living-gateway-up.md)
+- [One missed read let a gateway with an old disk undo a stop](one-missed-read-undoes-a-stop.md)
+- [One override blinded the judge to its device for good](one-override-blinded-the-judge.md)
+- [One refused register takes away the input beside it](one-refused-register-takes-its-neighbours-input.md)
+- [One schedule within the limit of a save aborted one leader after another](one-schedule-aborted-each-leader.md)
+- [One spare's log replaced that of two sound keepers](one-spares-log-replaced-a-majoritys.md)
+- [One wild reading of power lets a later stop be confirmed at 4 kW](one-wild-power-reading-confirms-every-later-stop.md)
+- [A host that had lost its parent seconded one that was cut off](orphaned-host-seconds-one-that-is-cut-off.md)
+- [An output undid a change on older readings](output-steps-back-on-an-older-reading.md)
+- [An outstation refuses to turn off what its twin has turned on](outstation-refuses-the-off-of-its-twins-on.md)
+- [An over-voltage of 40 s raised no alarm](over-voltage-of-40-seconds-raises-no-alarm.md)
+- [An override was confirmed by devices outside its bounds](override-confirmed-by-devices-outside-its-bounds.md)
+- [An override on a feeder covered none of its inverters](override-on-a-feeder-misses-its-inverters.md)
+- [Overrides filled the keepers' memory, and then not even a lift was saved](overrides-filled-the-keepers-memory.md)
+- [Overrides that ended together stayed in force](overrides-that-end-together-stay-in-force.md)
+- [Overrides that gain devices fill the keepers' memory](overrides-that-gain-devices-fill-the-keepers-memory.md)
+- [A probe disturbed the gateway on its serial port](probe-disturbs-a-serial-gateway.md)
+- [A probe's trial lifted a standing limit](probe-trial-lifts-a-standing-limit.md)
+- [A promotion was previewed on the replaced rows of a schedule](promotion-previewed-on-replaced-rows.md)
+- [A register map rounded a value to beyond its override](register-map-rounds-beyond-an-override.md)
+- [A removed entry's fail-safe landed on the new inverter at its address](removed-entrys-failsafe-lands-on-a-new-inverter.md)
+- [A removed inverter was raised during a stop](removed-inverter-raised-during-a-stop.md)
+- [A restart of the outstation lifts a confirmed stop](restart-of-the-outstation-lifts-a-confirmed-stop.md)
+- [Restarting one gateway failed its whole feeder safe](restarting-a-gateway-fails-its-feeder-safe.md)
+- [A restore holds a running device for a gateway that is revoked](restore-holds-a-running-device-for-a-revoked-gateway.md)
+- [After 256 revocations, one more since the backup has the restore refused](restore-is-refused-once-a-grid-has-had-256-revocations.md)
+- [With two areas, a restore lifts a lost tag unasked](restore-still-lifts-a-lost-tag-of-another-area-unasked.md)
+- [A restored stop is shown as on, and every gateway ignores it](restored-stop-is-shown-as-on-and-ignored.md)
+- [`rotate retire --operator` cuts a keeper off with no check](retire-with-operator-cuts-a-keeper-off-unchecked.md)
+- [A gateway that returned gave the rules the replaced rows of a schedule](returning-gateway-gives-replaced-rows.md)
+- [A gateway that returns from a cut goes below a saved `--at-least`](returning-gateway-goes-below-an-at-least.md)
+- [A gateway that returned from a cut raised its inverters under a stop](returning-gateway-raises-its-inverters-under-a-stop.md)
+- [A revocation after a restore puts a schedule's replaced rows back](revocation-after-a-restore-puts-back-replaced-schedule-rows.md)
+- [A rollback or restore to before new addresses strands an area's gateways](rollback-or-restore-past-new-addresses-strands-an-areas-gateways.md)
+- [Rows that were saved for a shadow lost the column that it added](rows-for-a-shadow-lost-its-column.md)
+- [Timed rows that ended under the earlier release left gateways in fail-safe](rows-that-ended-while-gone-back-left-gateways-in-failsafe.md)
+- [Saves that were made after going back a release vanished if one keeper had missed them](saves-under-the-earlier-release-vanished.md)
+- [A SCADA master's off deleted a crew's tag](scada-off-deletes-a-crews-tag.md)
+- [A toggle's on and off erases a crew's row with another value](scada-on-and-off-erases-a-crews-cap.md)
+- [A scanning master erases a crew's tag, if its toggle has a `column`](scada-scan-of-a-column-erases-a-crews-tag.md)
+- [SCADA showed a lifted stop as on, and confirmed a new one that it never sent](scada-shows-a-lifted-stop-as-on.md)
+- [The SCADA stop waited behind another command](scada-stop-waits-behind-another-command.md)
+- [A second offer of a device ends its first outputs in silence](second-offer-silently-ends-the-first.md)
+- [A short total was shown as sound as a pole lost its gateways](short-total-is-shown-as-sound.md)
+- [Signing an old request revives a retired key](signing-an-old-request-revives-a-retired-key.md)
+- [A simulation's profile took the place of the real grid's](simulation-takes-the-real-stop.md)
+- [With no leader, a socket client that reconnects gets no fail-safe](socket-client-that-reconnects-gets-no-failsafe-without-a-leader.md)
+- [The stop was confirmed by devices that had ignored it](stop-confirmed-by-devices-that-ignored-it.md)
+- [A stop was called saved because another operator had used its id](stop-is-called-saved-for-another-operators-id.md)
+- [The stop missed a limit that was left unwritten](stop-misses-a-limit-that-was-left-unwritten.md)
+- [A SCADA stop takes effect after its off was confirmed](stop-takes-effect-after-its-off-was-confirmed.md)
+- [The stop waited behind overrides that were sealed afresh](stop-waits-behind-overrides-that-are-sealed-afresh.md)
+- [The judge saw only exact returns to a value](the-judge-saw-only-exact-returns.md)
+- [The right backup's schedules were left out after a wrong one was restored](the-right-backups-schedules-were-left-out.md)
+- [A timer on a fact never ended, and lifted a cut](timer-on-a-fact-never-ends.md)
+- [Two DNP3 masters take each other's events](two-dnp3-masters-take-each-others-events.md)
+- [Two sensors of one bus take turns as its reading](two-sensors-of-one-bus-take-turns.md)
+- [A stop that was not confirmed exited with 0](unconfirmed-stop-exits-with-0.md)
+- [A gateway that distrusted its clock ignored its schedules in silence](untrusted-clock-is-silent.md)
+- [A setpoint that does not fit its register is shown as in force](value-beyond-its-register-is-shown-as-written.md)
+- [Versions fell after an older backup was restored](versions-fell-after-an-older-backup.md)
+- [`watch` showed a fail-safe that was not in the device](watch-shows-a-failsafe-that-is-not-in-the-device.md)
+- [`why --at` drops the offset of a time of day](why-at-ignores-the-offset-of-a-time-of-day.md)
+- [A `hold` command that was withheld was reported as the one before](withheld-hold-command-reported-as-the-old-one.md)

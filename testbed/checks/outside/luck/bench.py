@@ -221,5 +221,7 @@ class Client:
                     log.write(f"{now():.3f} {text}")
                     self.of(line["device"], line["output"]).append(
                         Write(now(), line["value"], line["source"], line["revision"], line["version"], line["failsafe"], line["expires"], line["new"]))
+                    shown = {key: line[key] for key in ("device", "output", "value")}
+                    link.sendall(json.dumps({"type": "status", "status": "written"} | shown).encode() + b"\n")
                 elif line["type"] == "renew" and (writes := self.of(line["device"], line["output"])):
                     writes[-1].expires = line["expires"]

@@ -116,6 +116,10 @@ class Link:
         *lines, self.unread = (self.unread + data).split(b"\n")
         head = f"{now():.4f} {self.name} < ".encode()
         self.log.writelines(head + line + b"\n" for line in lines)
+        for write in (json.loads(line) for line in lines if b'"write"' in line):
+            shown = {key: write[key] for key in ("device", "output", "value")}
+            self.unsent += json.dumps(dict(type="status", status="written", **shown)).encode() + b"\n"
+        self._flush()
 
     def _note(self, mark, text=""):
         self.log.write(f"{now():.4f} {self.name} {mark} {text}\n".encode())

@@ -63,7 +63,9 @@ fn measure(mut link: UnixStream, bus: &str) -> io::Result<()> {
 
 /// A Modbus device that counts the commands it is sent. It listens until the tests end.
 pub fn breaker(fixture: &Fixture) -> Arc<AtomicUsize> {
-    let (listener, commands) = (TcpListener::bind((&*fixture.address, 7502)).unwrap(), Arc::<AtomicUsize>::default());
+    // Another run of these tests keeps the port after its turn.
+    let listener = eventually("the breaker's port", || TcpListener::bind((&*fixture.address, 7502)).ok());
+    let commands = Arc::<AtomicUsize>::default();
     let count = commands.clone();
     thread::spawn(move || listener.incoming().flatten().for_each(|link| drop(answer(link, &count))));
     commands
