@@ -6,6 +6,7 @@
 
 **Cause,** by reading. The drivers report it as unsupported, so its value is dropped, and the historian has no limit to compare with.
 
-**Fix.** Not yet fixed.
+**Fix.** A limit that is held and not obeyed has a status of its own. Its value stays in force for `watch`, the history and the alarms, and `status` and `why` name the inverter as `DISOBEYS`.
+To leave it to the historian's alarm alone was rejected, since a grid need not run one.
 
-**Test.** The story `inverter_over_its_limit_is_called_failsafe`, in `testbed/checks/bugs`.
+**Test.** `a_limit_that_is_held_and_not_obeyed_is_still_written`, `a_limit_that_is_held_and_exceeded_is_shown_as_in_force_and_its_inverter_is_named`, and the story `inverter_over_its_limit_is_called_failsafe`, in `testbed/checks/bugs`.

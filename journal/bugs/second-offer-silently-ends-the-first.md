@@ -6,6 +6,6 @@
 
 **Cause,** by reading. An offer replaces the device's list of outputs.
 
-**Fix.** Not yet fixed.
+**Fix.** An offer adds to the same client's earlier ones.
 
-**Test.** The story `second_offer_silently_ends_the_first`, in `testbed/checks/bugs`.
+**Test.** `a_second_offer_adds_to_the_first`, and the story `second_offer_silently_ends_the_first`, in `testbed/checks/bugs`.

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. The drivers' ledger lets an unnumbered fail-safe rest, and the socket sends none that rests. Only Modbus rouses one.
 
-**Fix.** Not yet fixed.
+**Fix.** Each client that offers the device is told of that fail-safe, as of any other value in force, with `"new": false`. It has the version 0, so a client that has had another gateway's later revision ignores it.
 
-**Test.** The story `socket_client_that_reconnects_gets_no_failsafe_without_a_leader`, in `testbed/checks/bugs`.
+**Test.** `an_unnumbered_failsafe_is_a_lapse_of_version_0_and_is_sent_once_to_each_client`, and the story `socket_client_that_reconnects_gets_no_failsafe_without_a_leader`, in `testbed/checks/bugs`.

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `fits_beside` ignores `voltage_for`, and the gateway takes the newest reading.
 
-**Fix.** Not yet fixed.
+**Fix.** A list of equipment in which two entries give one row's `voltage` is refused, with both their names.
 
-**Test.** The story `two_sensors_of_one_bus_take_turns`, in `testbed/checks/bugs`.
+**Test.** `each_mistake_is_named_with_its_place`, and the story `two_sensors_of_one_bus_take_turns`, in `testbed/checks/bugs`.

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. A point's encoding saturates, and the value that is read back is compared with the same encoding.
 
-**Fix.** Not yet fixed.
+**Fix.** The output is unsupported, with that reason. It is still sent the nearest value, which serves the rules better than the fail-safe would. A map's own `min` and `max` ask for clamping, so that is no failure.
 
-**Test.** The story `value_beyond_its_register_is_shown_as_written`, in `testbed/checks/bugs`.
+**Test.** `a_value_that_does_not_fit_its_register_is_not_called_written`, and the story `value_beyond_its_register_is_shown_as_written`, in `testbed/checks/bugs`.

@@ -1,14 +1,14 @@
 //! Why devices are not read, as their gateways and hosts tell it.
 
 use itertools::Itertools;
-use poletop_protocol::report::Report;
+use poletop_protocol::report::{Report, TroubleKind};
 
 use crate::api::Trouble;
 use crate::readings::is_missing;
 use crate::survey::Picture;
 use crate::world::{Atlas, Gateway, SiteIndex};
 
-/// Of one site's devices that the program reads, each that is too slow, or that lacks a reading for a known reason.
+/// Of one site's devices that the program reads, each that is too slow, or that lacks a reading for a known reason. And each that is over its limit.
 pub fn at_site(picture: &Picture, site: SiteIndex) -> Vec<Trouble> {
     // A site that is well has sent no reports, and its slice is then not opened.
     let own = &picture.world.sites[site];
@@ -27,17 +27,21 @@ fn refused(picture: &Picture, index: SiteIndex) -> impl Iterator<Item = Trouble>
         device: device.id.to_string(),
         why: "its gateway sends values beyond what its devices could read, so it is ignored".to_owned(),
         too_slow: false,
+        over_its_limit: false,
     })
 }
 
 fn at_gateway<'a>(world: &'a Atlas, gateway: &'a Gateway, report: &'a Report) -> impl Iterator<Item = Trouble> {
     report.troubles.iter().filter_map(move |(device, trouble)| {
         let mut inputs = gateway.inputs.iter().map(|(input, _)| input).filter(|input| input.device == *device);
-        inputs.any(|input| trouble.is_too_slow || is_missing(&world.program, report, input)).then(|| Trouble {
+        let [too_slow, over_its_limit] = [TroubleKind::TooSlow, TroubleKind::OverItsLimit].map(|it| it == trouble.kind);
+        let matters = over_its_limit || inputs.any(|input| too_slow || is_missing(&world.program, report, input));
+        matters.then(|| Trouble {
             table: device.table.to_string(),
             device: device.id.to_string(),
             why: trouble.why.to_string(),
-            too_slow: trouble.is_too_slow,
+            too_slow,
+            over_its_limit,
         })
     })
 }

@@ -195,6 +195,14 @@ impl Unit {
         poletop_plan::NodeId::of(&format!("{} {} {is_coil} {address}", self.link, self.id)).0
     }
 
+    fn gives_voltage_of(&self) -> impl Iterator<Item = &DeviceName> {
+        let gives_voltage = match &self.kind {
+            Kind::SunSpec(options) => options.nominal_v.is_some(),
+            Kind::Map(map) => map.gives("voltage"),
+        };
+        self.devices().filter(move |_| gives_voltage)
+    }
+
     fn fits_beside(&self, other: &Unit) -> Result<()> {
         ensure!(self.device != other.device, "the device is listed twice");
         let agrees = !self.clashes_on_its_port_with(other);
@@ -202,6 +210,9 @@ impl Unit {
         if let (Kind::SunSpec(_), Kind::SunSpec(_)) = (&self.kind, &other.kind) {
             let is_same = self.is_at_the_address_of(other);
             ensure!(!is_same, "{} is the same unit; to share its voltage, use `voltage_for`", other.device);
+        }
+        if let Some(row) = self.gives_voltage_of().find(|&row| other.gives_voltage_of().any(|its| its == row)) {
+            anyhow::bail!("{} gives the voltage of {row} too, and a row can have only one sensor", other.device);
         }
         Ok(())
     }

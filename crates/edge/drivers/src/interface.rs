@@ -76,15 +76,24 @@ pub struct Trouble {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Status {
     Written,
+    /// It is a limit that is written, and the device has produced more for longer than any ramp takes.
+    Exceeded,
     Unreachable(String),
     /// The equipment answers, but has no such output, or refuses or ignores the value.
     Unsupported(String),
+}
+
+impl Status {
+    pub(crate) fn command_ended_unsent() -> Status {
+        Status::Unreachable("its last command ended before it could be sent".into())
+    }
 }
 
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Status::Written => write!(f, "written"),
+            Status::Exceeded => write!(f, "written, but it goes on producing more"),
             Status::Unreachable(reason) => write!(f, "unreachable: {reason}"),
             Status::Unsupported(reason) => write!(f, "unsupported: {reason}"),
         }

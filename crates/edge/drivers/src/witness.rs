@@ -39,7 +39,7 @@ pub struct Witness {
     pub sight: (Sight, Duration),
     /// For a limit: the device's power, and when that was noted.
     power: Option<(Number, Duration)>,
-    /// Its rating in kW, or else the most that it has produced.
+    /// Its rating in kW, or else what it last produced with leave to. No maximum will do, since one wild reading would stay in that.
     size: Number,
     /// Since when its power has been above every limit that it has had, and the highest of those.
     excess: Option<(Duration, Number)>,
@@ -48,13 +48,15 @@ pub struct Witness {
 impl Witness {
     /// There is no `limit` while the device is not meant to have one.
     pub fn note_power(&mut self, kw: Number, rated_kw: Option<Number>, limit: Option<Number>, now: Duration) {
-        (self.power, self.size) = (Some((kw, now)), rated_kw.unwrap_or(self.size.max(kw)));
+        let is_allowed = limit.is_some_and(|limit| Number::ZERO < kw && kw <= limit);
+        self.size = rated_kw.unwrap_or(if is_allowed { kw } else { self.size });
+        self.power = Some((kw, now));
         let spell = limit.map(|limit| self.excess.map_or((now, limit), |(since, highest)| (since, highest.max(limit))));
         self.excess = spell.filter(|&(_, highest)| self.power_above(highest, now).is_some());
     }
 
     fn power_above(&self, limit: Number, now: Duration) -> Option<Number> {
-        let error = (POWER_ERROR * self.size.to_f64()).max(LEAST_POWER_ERROR_KW);
+        let error = (POWER_ERROR * self.size.max(limit).to_f64()).max(LEAST_POWER_ERROR_KW);
         let (kw, at) = self.power?;
         (now < at + POWER_LIFE && kw.to_f64() > limit.to_f64() + error).then_some(kw)
     }
@@ -90,6 +92,19 @@ mod tests {
             witness.note_power(kw, None, Some(limit), Duration::from_secs(second));
         }
         witness.has_long_exceeded(Duration::from_secs(seconds))
+    }
+
+    #[test]
+    fn a_wild_reading_does_not_make_a_device_larger() {
+        for limit in [5.0, 1e9] {
+            let mut witness = Witness::default();
+            for [kw, limit] in [[4e6, limit], [4.0, limit], [4e6, 0.0], [4.0, 0.0]].map(|it| it.map(Number::from_f64)) {
+                witness.note_power(kw, None, Some(limit), Duration::ZERO);
+            }
+            assert_eq!(witness.power_above(Number::ZERO, Duration::ZERO), Some(Number::from_f64(4.0)));
+            witness.note_power(Number::from_f64(0.05), None, Some(Number::ZERO), Duration::ZERO);
+            assert_eq!(witness.power_above(Number::ZERO, Duration::ZERO), None);
+        }
     }
 
     #[test]

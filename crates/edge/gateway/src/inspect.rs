@@ -1,6 +1,6 @@
 //! Tells a host all that the gateway knows, for an operator who is looking. Nothing here runs while nobody is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +9,8 @@ use poletop_protocol::Remote;
 use poletop_protocol::link::MAX_DATAGRAM;
 use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{
-    GatewayStep, LONGEST_REST, Obeyed, OutputReport, Query, REPLY_BYTES_PER_S, Reading, Report, Trouble, Written,
+    GatewayStep, LONGEST_REST, Obeyed, OutputReport, Query, REPLY_BYTES_PER_S, Reading, Report, Trouble, TroubleKind,
+    Written,
 };
 use poletop_protocol::timing::SLOW_READING_LIFE;
 
@@ -25,6 +26,8 @@ pub struct Inspection {
     sending_until: Option<Instant>,
     /// By device and output, why the driver cannot write it.
     failures: BTreeMap<(DeviceName, Arc<str>), String>,
+    /// The limits that are written and not obeyed.
+    exceeded: BTreeSet<(DeviceName, Arc<str>)>,
     /// By device, why the driver cannot read it.
     troubles: BTreeMap<DeviceName, Trouble>,
 }
@@ -47,10 +50,17 @@ impl Gateway {
     /// It changes only what operators are shown: the gateway goes on writing.
     pub fn handle_status(&mut self, device: &DeviceName, output: &Arc<str>, status: Result<(), String>) {
         let key = (device.clone(), output.clone());
+        self.inspection.exceeded.remove(&key);
         match status {
             Ok(()) => self.inspection.failures.remove(&key),
             Err(why) => self.inspection.failures.insert(key, why),
         };
+    }
+
+    /// In place of a status: this limit is written, and its device goes on producing more.
+    pub fn handle_excess(&mut self, device: &DeviceName, output: &Arc<str>) {
+        self.handle_status(device, output, Ok(()));
+        self.inspection.exceeded.insert((device.clone(), output.clone()));
     }
 
     /// Why the driver cannot read a device, if it cannot. This too is only for operators.
@@ -69,13 +79,19 @@ impl Gateway {
             let why = format!(
                 "it is too slow: a reading is {age:.1} s old before the next comes, and counts for {life} s at most"
             );
-            troubles.insert(device.clone(), Trouble { why: why.into(), is_too_slow: true });
+            troubles.insert(device.clone(), Trouble { why: why.into(), kind: TroubleKind::TooSlow });
         }
         for device in self.devices.timetables.devices().filter(|_| self.devices.sensors.calendar.is_none()) {
             let why = "its gateway does not trust its clock, and so follows no schedule".into();
-            troubles.insert(device.clone(), Trouble { why, is_too_slow: false });
+            troubles.insert(device.clone(), Trouble { why, kind: TroubleKind::Unread });
         }
-        troubles.into_iter().collect()
+        let is_exceeded = |port: &&Port| {
+            port.is_leased() && self.inspection.exceeded.contains(&(port.device.clone(), port.name.clone()))
+        };
+        let excess =
+            Trouble { why: "it goes on producing more than its limit".into(), kind: TroubleKind::OverItsLimit };
+        let exceeded = self.devices.outputs.ports().iter().filter(is_exceeded);
+        troubles.into_iter().chain(exceeded.map(|port| (port.device.clone(), excess.clone()))).collect()
     }
 
     /// How many outputs of the assignment have their fail-safe.

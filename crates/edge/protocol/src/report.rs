@@ -108,13 +108,22 @@ pub struct Reading {
     pub values: Values,
 }
 
-/// Why some of a device's readings are missing, at least at times.
+/// What is wrong with a device, other than that it cannot be written.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Trouble {
     /// A phrase for an operator.
     pub why: Arc<str>,
+    pub kind: TroubleKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TroubleKind {
+    /// Some of its readings are missing, at least at times.
+    Unread,
     /// It is too slow for setpoints to rest steadily on fresh readings of it.
-    pub is_too_slow: bool,
+    TooSlow,
+    /// It holds its limit, and produces more.
+    OverItsLimit,
 }
 
 /// Of one output or state.

@@ -100,15 +100,18 @@ pub fn overdue(answer: &api::Sites) -> Vec<String> {
     by_reason.into_iter().map(sentence).collect()
 }
 
-/// One line for each reason why devices are not read, naming those that are too slow first.
+/// One line for each reason why devices are not read or do not obey, the worst first.
 pub fn unread_devices<'a>(troubles: impl IntoIterator<Item = &'a Trouble>) -> Vec<String> {
     let mut by_reason: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for Trouble { table, device, why, too_slow } in troubles {
-        by_reason.entry((!too_slow, why)).or_default().push(format!("{table}/{device}"));
+    for Trouble { table, device, why, too_slow, over_its_limit } in troubles {
+        let label = match (too_slow, over_its_limit) {
+            (_, true) => "DISOBEYS",
+            (true, _) => "TOO SLOW",
+            _ => "unread",
+        };
+        by_reason.entry((label, why)).or_default().push(format!("{table}/{device}"));
     }
-    let line = |((is_quick, why), devices): ((bool, _), Vec<_>)| {
-        format!("{:10}{}: {why}", if is_quick { "unread" } else { "TOO SLOW" }, some_of(&devices))
-    };
+    let line = |((label, why), devices): ((&str, _), Vec<_>)| format!("{label:10}{}: {why}", some_of(&devices));
     by_reason.into_iter().map(line).collect()
 }
 

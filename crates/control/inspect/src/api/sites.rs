@@ -105,7 +105,7 @@ impl Site {
     }
 }
 
-/// Why a device's readings are missing, at least at times.
+/// Why a device's readings are missing, at least at times, or else that it does not obey.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Trouble {
     pub table: String,
@@ -113,6 +113,9 @@ pub struct Trouble {
     pub why: String,
     /// It is too slow for setpoints to rest steadily on fresh readings of it.
     pub too_slow: bool,
+    /// It holds its limit, and has produced more for 30 s.
+    #[serde(default)]
+    pub over_its_limit: bool,
 }
 
 /// The first that applies.

@@ -270,6 +270,17 @@ fn a_value_that_the_driver_cannot_write_is_never_shown_as_in_force() {
 }
 
 #[test]
+fn a_limit_that_is_held_and_exceeded_is_shown_as_in_force_and_its_inverter_is_named() {
+    let village = Village::start(&format!("{LIMIT} limit(I, 2) if inverter(I, _, _)."));
+    let (device, output) = (DeviceName { table: "inverter".into(), id: "f1i11".into() }, "limit".into());
+    village.network().gateway("bus/f1b5").handle_excess(&device, &output);
+    village.site("p2", |it| it.failsafes == 0 && matches!(&it.troubles[..], [it] if it.over_its_limit));
+    until(|| village.row("limit", "f1i11"), |row| *row == ["2", "rule"]);
+    village.network().gateway("bus/f1b5").handle_status(&device, &output, Ok(()));
+    village.site("p2", |it| it.troubles.is_empty());
+}
+
+#[test]
 fn readings_are_shown_that_the_program_has_no_use_for() {
     let village = Village::start(&format!("{LIMIT} {REQUIRED} limit(I, 2) if inverter(I, _, _)."));
     // The first bus has no inverter, so its gateway has no assignment.
@@ -537,7 +548,8 @@ fn a_device_that_is_too_slow_or_says_why_it_has_no_reading_is_named_for_its_site
     for ago_s in [120, 60, 0] {
         gateway.handle_sample(sensor, now - Duration::from_secs(ago_s), &[Default::default()]);
     }
-    let asleep = poletop_protocol::report::Trouble { why: "it is asleep".into(), is_too_slow: false };
+    let kind = poletop_protocol::report::TroubleKind::Unread;
+    let asleep = poletop_protocol::report::Trouble { why: "it is asleep".into(), kind };
     network.gateway("bus/f1b1").handle_trouble(bus("f1b1"), Some(asleep));
     drop(network);
 

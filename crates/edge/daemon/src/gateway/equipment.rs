@@ -12,7 +12,7 @@ use poletop_gateway::{Gateway, Instant, Write};
 use poletop_plan::DeviceName;
 use poletop_plan::overrides::Allowed;
 use poletop_plan::write::Sending;
-use poletop_protocol::report::Trouble;
+use poletop_protocol::report::{Trouble, TroubleKind};
 
 use super::Config;
 use super::config::folder_of;
@@ -82,8 +82,9 @@ impl Equipment {
                 }
                 Event::Evidence { device, output, evidence } => gateway.handle_evidence(&device, &output, evidence),
                 Event::Trouble(device, trouble) => {
+                    let kind = |is_too_slow| if is_too_slow { TroubleKind::TooSlow } else { TroubleKind::Unread };
                     gateway
-                        .handle_trouble(device, trouble.map(|it| Trouble { why: it.why, is_too_slow: it.is_too_slow }));
+                        .handle_trouble(device, trouble.map(|it| Trouble { why: it.why, kind: kind(it.is_too_slow) }));
                 }
                 Event::WriteOnly(outputs) => gateway.set_write_only(move |device, output| {
                     outputs.get(device).is_some_and(|outputs| outputs.iter().any(|it| **it == *output))
@@ -92,18 +93,23 @@ impl Equipment {
                     self.failing.retain(|(failing, _)| *failing != device);
                     gateway.handle_let_go(&device);
                 }
-                Event::Status { device, output, status: Status::Written } => {
-                    gateway.handle_status(&device, &output, Ok(()));
-                    if self.failing.remove(&(device.clone(), output.clone())) {
-                        tracing::info!("{device} {output}: written");
-                    }
-                }
-                Event::Status { device, output, status } => {
-                    tracing::warn!("{device} {output}: {status}");
-                    gateway.handle_status(&device, &output, Err(status.to_string()));
-                    self.failing.insert((device, output));
-                }
+                Event::Status { device, output, status } => self.hand_status_to(gateway, (device, output), &status),
             }
+        }
+    }
+
+    fn hand_status_to(&mut self, gateway: &mut Gateway, name: (DeviceName, Arc<str>), status: &Status) {
+        let (device, output) = &name;
+        match status {
+            Status::Written => gateway.handle_status(device, output, Ok(())),
+            Status::Exceeded => gateway.handle_excess(device, output),
+            failure => gateway.handle_status(device, output, Err(failure.to_string())),
+        }
+        if *status != Status::Written {
+            tracing::warn!("{device} {output}: {status}");
+            self.failing.insert(name);
+        } else if self.failing.remove(&name) {
+            tracing::info!("{device} {output}: written");
         }
     }
 

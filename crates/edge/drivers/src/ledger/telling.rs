@@ -11,8 +11,6 @@ use crate::interface::OutputName;
 use crate::witness::{Sight, Witness};
 use crate::{Event, Sample, Status, now};
 
-const EXCEEDED: &str = "it goes on producing more than its limit";
-
 /// What is known of an output, which outlasts each write.
 #[derive(Default)]
 pub struct Findings {
@@ -34,7 +32,7 @@ impl Entry {
     fn take_new_status(&mut self) -> Option<Status> {
         let Findings { status, told, witness, .. } = &mut self.findings;
         let status = match status.clone()? {
-            Status::Written if witness.has_long_exceeded(now()) => Status::Unsupported(EXCEEDED.into()),
+            Status::Written if witness.has_long_exceeded(now()) => Status::Exceeded,
             status => status,
         };
         (told.replace(status.clone()).as_ref() != Some(&status)).then_some(status)

@@ -3,7 +3,7 @@
 mod point;
 mod reads;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -72,6 +72,10 @@ impl RegisterMap {
         other.output.iter().all(has) && self.word_order == other.word_order
     }
 
+    pub fn gives(&self, input: &str) -> bool {
+        self.input.contains_key(input)
+    }
+
     pub fn outputs(&self) -> impl Iterator<Item = &Arc<str>> {
         self.output.keys()
     }
@@ -89,11 +93,19 @@ impl RegisterMap {
         self.input.values().flat_map(BTreeMap::values)
     }
 
+    fn measured(&self) -> impl Iterator<Item = &Point> {
+        self.inputs().chain(&self.signs_of_life).chain(&self.health)
+    }
+
+    fn readable(&self) -> impl Iterator<Item = &Point> {
+        self.measured().chain(self.output.values().filter(|point| point.reads_back()))
+    }
+
     /// The requests that give samples, and those that only read outputs back.
-    fn reads(&self, spans_gaps: bool) -> (Vec<Read>, Vec<Read>) {
-        let measured = || self.inputs().chain(&self.signs_of_life).chain(&self.health);
-        let all = reads::of(measured().chain(self.output.values().filter(|point| point.reads_back())), spans_gaps);
-        let (mut reads, checks): (Vec<_>, _) = all.into_iter().partition(|read| measured().any(|it| covers(read, it)));
+    fn reads(&self, spans_gaps: bool, apart: &BTreeSet<Read>) -> (Vec<Read>, Vec<Read>) {
+        let all = reads::of(self.readable(), spans_gaps, apart);
+        let (mut reads, checks): (Vec<_>, _) =
+            all.into_iter().partition(|read| self.measured().any(|it| covers(read, it)));
         // A value that was read before the signs of life may be from before a frozen device came back.
         reads.sort_by_key(|read| (!self.signs_of_life.iter().any(|point| covers(read, point)), self.has_input(read)));
         (reads, checks)
@@ -152,6 +164,8 @@ pub struct MappedDevice {
     checked: usize,
     read_back: Duration,
     gaps: Gaps,
+    /// The points that were in a refused read. Each is read by itself, so that it costs no neighbour its reading.
+    apart: BTreeSet<Read>,
     /// Those that were read when they were last asked for, less any that have been written since.
     registers: Registers,
     written: BTreeMap<Arc<str>, Written>,
@@ -179,25 +193,56 @@ struct Written {
     /// It is leased and cannot be read back, and the device may have restarted since.
     may_be_lost: bool,
     is_leased: bool,
+    effect: Effect,
+}
+
+/// What a device has made of a value that it acknowledged.
+#[derive(Default)]
+struct Effect {
+    /// What its registers held once they had had time to show it.
+    read_as: Option<Vec<u16>>,
+    /// What they would hold if it had missed the write. `None` if it has been sent it twice, or is known to round.
+    if_missed: Option<Vec<u16>>,
+}
+
+impl Written {
+    /// Just after a value was written, the registers may not show it yet, and so prove nothing.
+    fn is_recent(&self) -> bool {
+        self.at.is_some_and(|at| now() < at + REWRITE)
+    }
 }
 
 impl MappedDevice {
     pub fn new(device: DeviceName, map: RegisterMap) -> MappedDevice {
         let (registers, written, refusing_since) = Default::default();
-        let ((reads, checks), gaps, read_back) = (map.reads(false), Gaps::Untried, Duration::ZERO);
-        MappedDevice { device, reads, checks, checked: 0, read_back, gaps, map, registers, written, refusing_since }
+        let apart = BTreeSet::new();
+        let ((reads, checks), gaps, read_back) = (map.reads(false, &apart), Gaps::Untried, Duration::ZERO);
+        MappedDevice {
+            device,
+            reads,
+            checks,
+            checked: 0,
+            read_back,
+            gaps,
+            apart,
+            map,
+            registers,
+            written,
+            refusing_since,
+        }
     }
 
     fn set_gaps(&mut self, gaps: Gaps) {
-        ((self.reads, self.checks), self.checked, self.gaps) = (self.map.reads(gaps == Gaps::BeingTried), 0, gaps);
+        ((self.reads, self.checks), self.checked, self.gaps) =
+            (self.map.reads(gaps == Gaps::BeingTried, &self.apart), 0, gaps);
     }
 
     /// After a poll, which has failed if there is an `error`.
     fn review_gaps(&mut self, turn: &Turn<'_>, error: Option<&anyhow::Error>) {
         let is_passing = error.is_some_and(|it| refusal(it) == Some(ExceptionCode::ServerDeviceBusy));
-        let is_slow = !turn.can_afford(self.reads.len() as u32);
+        let is_slow = self.apart.is_empty() && !turn.can_afford(self.reads.len() as u32);
         match (self.gaps, error) {
-            (Gaps::Untried, None) if is_slow && self.map.reads(true).0.len() < self.reads.len() => {
+            (Gaps::Untried, None) if is_slow && self.map.reads(true, &self.apart).0.len() < self.reads.len() => {
                 self.set_gaps(Gaps::BeingTried);
             }
             (Gaps::BeingTried, None) => self.gaps = Gaps::Taken,
@@ -205,6 +250,16 @@ impl MappedDevice {
             // One register that has failed would cost every input.
             (Gaps::Taken, Some(error)) if !is_passing && !is_unanswered(error) => self.set_gaps(Gaps::Untried),
             _ => {}
+        }
+    }
+
+    /// After a poll that was answered. One refusal may be chance, and is not worth more requests.
+    fn review_what_is_apart(&mut self, keeps_refusing: bool) {
+        let refused = self.map.readable().filter(|point| keeps_refusing && point.words(&self.registers).is_none());
+        let apart = BTreeSet::from_iter(refused.map(reads::alone));
+        if apart != self.apart && matches!(self.gaps, Gaps::Untried | Gaps::Refused) {
+            self.apart = apart;
+            self.set_gaps(self.gaps);
         }
     }
 
@@ -240,15 +295,16 @@ impl MappedDevice {
     fn needs(&self, write: &Write, words: &[u16]) -> bool {
         let last = self.written.get(&write.output);
         let has_words = last.is_some_and(|last| self.encode(&write.output, last.value) == words);
-        // Just after a value was written, the registers may not show it yet, and so prove nothing.
-        let is_recent = last.and_then(|last| last.at).is_some_and(|at| now() < at + REWRITE);
+        let is_recent = last.is_some_and(Written::is_recent);
         let is_sent = has_words && (write.hold.is_none() || last.is_some_and(|last| last.version == write.version));
         let refresh = self.map.output[&write.output].refresh();
         let may_have_lost_it = last.is_some_and(|last| last.may_be_lost || now() >= last.confirmed + refresh)
             || self.reads_back(&write.output) && self.refusing_since.is_some_and(|since| now() >= since + REWRITE);
         match self.read_back(&write.output) {
             _ if write.hold.is_some_and(|hold| !hold.may_be_in_force) && !is_sent => true,
-            Some(shown) if is_sent => shown != words && !is_recent,
+            Some(shown) if is_sent => {
+                shown != words && !is_recent && !self.has_rounded(&write.output, write.value_at(now()))
+            }
             Some(shown) => shown != words || is_recent && !has_words,
             None => !is_sent || may_have_lost_it && write.hold.is_none() && !is_recent,
         }
@@ -270,7 +326,7 @@ impl Equipment for MappedDevice {
         if has_read_back {
             (self.checked, self.read_back) = (0, now());
         }
-        let signs = self.map.signs(&self.reads, &self.registers);
+        let (signs, gaps) = (self.map.signs(&self.reads, &self.registers), self.gaps);
         self.review_gaps(turn, outcome.as_ref().map_or_else(Some, Option::as_ref));
         let fault = outcome.inspect_err(|_| (self.registers, self.checked) = Default::default())?;
         // A poll that has left a check out does not show that it would be answered.
@@ -280,8 +336,16 @@ impl Equipment for MappedDevice {
             // Many devices refuse every read while they start.
             self.note_lost_contact();
         }
+        let is_busy = fault.as_ref().and_then(refusal) == Some(ExceptionCode::ServerDeviceBusy);
+        if has_read_back && !is_busy && gaps == self.gaps {
+            self.review_what_is_apart(refusing_since.is_some());
+        }
 
         let (registers, order) = (&self.registers, self.map.word_order);
+        for (output, written) in self.written.iter_mut().filter(|(_, it)| it.is_recent() || it.effect.read_as.is_none())
+        {
+            written.effect.read_as = self.map.output[output].words(registers);
+        }
         let mut poll = Poll { fault, has_read_back, withheld: self.map.why_void(registers), ..Poll::default() };
         let Some(signs) = signs.filter(|_| poll.withheld.is_none()) else { return Ok(poll) };
         // Signs that move go first from now on, so that they vouch for the whole of their own poll.
@@ -342,7 +406,20 @@ impl Equipment for MappedDevice {
 
     fn is_near(&self, output: &str, value: Number) -> bool {
         let shown = self.map.output[output].decode(&self.registers, self.map.word_order);
-        shown.is_some_and(|shown| (shown.to_f64() - value.to_f64()).abs() < ROUNDING * value.to_f64().abs())
+        let is_near =
+            |(shown, sent): (Number, Number)| (shown.to_f64() - sent.to_f64()).abs() < ROUNDING * sent.to_f64().abs();
+        shown.zip(self.would_hold(output, value)).is_some_and(is_near)
+    }
+
+    fn has_rounded(&self, output: &str, value: Number) -> bool {
+        let Some((last, shown)) = self.written.get(output).zip(self.read_back(output)) else { return false };
+        let Effect { read_as, if_missed } = &last.effect;
+        let is_the_last = self.encode(output, last.value) == self.encode(output, value);
+        is_the_last && *read_as == Some(shown) && read_as != if_missed && self.is_near(output, value)
+    }
+
+    fn is_out_of_range(&self, output: &str, value: Number) -> bool {
+        !self.map.output[output].fits(value)
     }
 
     fn is_below(&self, output: &str, value: Number) -> bool {
@@ -393,15 +470,22 @@ impl Equipment for MappedDevice {
         let (value, version) = (write.value_at(now()), write.version);
         let words = self.encode(output, value);
         let is_leased = write.hold.is_none();
-        let written = |at| Written { value, version, at, confirmed: now(), may_be_lost: false, is_leased };
+        let written =
+            |at, effect| Written { value, version, at, confirmed: now(), may_be_lost: false, is_leased, effect };
         if !turn.must_send && !self.needs(write, &words) {
             let kept = match self.written.remove(output) {
                 Some(last) if self.read_back(output).is_none() => Written { value, version, is_leased, ..last },
-                last => written(last.and_then(|last| last.at)),
+                Some(last) if self.encode(output, last.value) == words => written(last.at, last.effect),
+                last => written(last.and_then(|last| last.at), Effect::default()),
             };
             self.written.insert(output.clone(), kept);
             return Ok(false);
         }
+        let need_not_move = self.last_sent(output).is_some_and(|last| {
+            self.encode(output, last) == words
+                || self.has_rounded(output, last) && self.shows(output, last) != Some(true)
+        });
+        let effect = Effect { read_as: None, if_missed: self.read_back(output).filter(|_| !need_not_move) };
         // Unless it refuses, the device may hold either value until it has answered and has been read again.
         let outcome = point.write(turn, &words).await;
         if outcome.as_ref().err().is_none_or(may_have_acted) {
@@ -409,7 +493,7 @@ impl Equipment for MappedDevice {
             point.addresses().for_each(|address| _ = self.registers.remove(&(point.table, address)));
         }
         if outcome.is_ok() {
-            self.written.insert(output.clone(), written(Some(now())));
+            self.written.insert(output.clone(), written(Some(now()), effect));
         }
         outcome.map(|()| true)
     }
@@ -423,7 +507,7 @@ mod tests {
     fn signs_of_life_are_read_before_the_values_that_they_date() {
         let map = "signs_of_life = [{ address = 0 }, { address = 70 }]
                    input.flow = { kw = { address = 12 }, pu = { address = 0 } }";
-        let reads = toml::from_str::<RegisterMap>(map).unwrap().reads(false).0;
+        let reads = toml::from_str::<RegisterMap>(map).unwrap().reads(false, &BTreeSet::new()).0;
         assert_eq!(Vec::from_iter(reads.iter().map(|&(_, address, _)| address)), [70, 0, 12]);
     }
 }

@@ -152,10 +152,27 @@ impl Point {
         (bounds.contains(&value) && value.abs() < 1e12).then(|| Number::from_f64(value))
     }
 
+    /// A setpoint within `min` and `max`, and what the registers would hold for that if they could hold anything.
+    fn bounded(&self, value: Number) -> (f64, f64) {
+        let value = value.to_f64().clamp(*self.bounds().start(), *self.bounds().end());
+        (value, (value - self.offset.unwrap_or(0.0)) / self.scale.unwrap_or(1.0))
+    }
+
+    /// Whether its type has room for this setpoint.
+    pub fn fits(&self, value: Number) -> bool {
+        let (count, raw) = (2f64.powi(16 * i32::from(self.length())), self.bounded(value).1);
+        match self.kind {
+            _ if self.table == Table::Coil => true,
+            Type::U16 | Type::U32 | Type::U64 => (0.0..count).contains(&raw.round()),
+            Type::I16 | Type::I32 | Type::I64 => (-count / 2.0..count / 2.0).contains(&raw.round()),
+            Type::F32 => (raw as f32).is_finite(),
+            Type::F64 => raw.is_finite(),
+        }
+    }
+
     /// The nearest value that the point can hold. A coil is on for anything but 0.
     pub fn encode(&self, value: Number, order: WordOrder) -> Vec<u16> {
-        let value = value.to_f64().clamp(*self.bounds().start(), *self.bounds().end());
-        let raw = (value - self.offset.unwrap_or(0.0)) / self.scale.unwrap_or(1.0);
+        let (value, raw) = self.bounded(value);
         // A cast from a float saturates, so a value that is too large never wraps round.
         let bits = match self.kind {
             _ if self.table == Table::Coil => u64::from(value != 0.0),

@@ -12,11 +12,11 @@ const LONGEST_READ: u16 = 120;
 pub type Read = (Table, u16, u16);
 
 /// Many devices refuse a read that `spans_gaps`, so usually only neighbours are joined. No point is split, since its halves
-/// could then come from different measurements.
-pub fn of<'a>(points: impl Iterator<Item = &'a Point>, spans_gaps: bool) -> Vec<Read> {
-    let spans: BTreeSet<_> = points.map(|point| (point.table, point.address, point.length())).collect();
+/// could then come from different measurements. Those that are `apart` are joined to none.
+pub fn of<'a>(points: impl Iterator<Item = &'a Point>, spans_gaps: bool, apart: &BTreeSet<Read>) -> Vec<Read> {
+    let spans: BTreeSet<_> = points.map(alone).collect();
     let mut reads: Vec<Read> = Vec::new();
-    for (table, address, length) in spans {
+    for &(table, address, length) in spans.difference(apart) {
         let reach = |count: u16| if spans_gaps { LONGEST_READ } else { LONGEST_READ.min(count) };
         match reads.last_mut() {
             Some((last, start, count)) if *last == table && address - *start <= reach(*count) => {
@@ -25,7 +25,12 @@ pub fn of<'a>(points: impl Iterator<Item = &'a Point>, spans_gaps: bool) -> Vec<
             _ => reads.push((table, address, length)),
         }
     }
+    reads.extend(apart);
     reads
+}
+
+pub fn alone(point: &Point) -> Read {
+    (point.table, point.address, point.length())
 }
 
 pub fn covers(read: &Read, point: &Point) -> bool {

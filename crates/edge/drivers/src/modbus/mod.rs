@@ -89,6 +89,12 @@ pub trait Equipment {
     /// Whether it was read back so near to this value that it may only have rounded it.
     fn is_near(&self, output: &str, value: Number) -> bool;
 
+    /// Whether it acknowledged this value, and still has in force the near one that it made of it.
+    fn has_rounded(&self, output: &str, value: Number) -> bool;
+
+    /// Whether the output has no room for this value, so that the nearest which it has would not do the same.
+    fn is_out_of_range(&self, output: &str, value: Number) -> bool;
+
     /// Whether it was read back with a lower value than this in force.
     fn is_below(&self, output: &str, value: Number) -> bool;
 

@@ -145,7 +145,9 @@ impl Output {
     ) -> Option<Status> {
         self.note_shown(device.shown(&write.output));
         let (wanted, sent) = (write.value_at(now), device.last_sent(&write.output));
-        let shows = |value: &Number| device.shows(&write.output, *value) == Some(true);
+        let shows = |&value: &Number| {
+            device.shows(&write.output, value) == Some(true) || device.has_rounded(&write.output, value)
+        };
         if write.is_left_alone(now) {
             self.differs_since = None;
             return self.judge_ended(wanted, has_arrived || shows(&wanted));
@@ -168,6 +170,11 @@ impl Output {
         if device.shows(&write.output, wanted).is_some() && (has_arrived || sent.is_some()) {
             self.differs_since.get_or_insert(now);
         }
+        // It may be sent the value again, but is as good as written.
+        let is_in_force = matches!(device.sight(&write.output), Sight::Holds(_)) && !device.is_vacant(&write.output);
+        if sent.is_some() && is_in_force && device.is_near(&write.output, wanted) && self.refusal_of(wanted).is_none() {
+            return Some(Status::Written);
+        }
         if !self.has_long_differed(now) {
             return None;
         }
@@ -186,7 +193,7 @@ impl Output {
         match self.refusal_of(value) {
             _ if has_arrived => Some(Status::Written),
             Some(_) => None,
-            None => Some(Status::Unreachable("its last command ended before it could be sent".into())),
+            None => Some(Status::command_ended_unsent()),
         }
     }
 }

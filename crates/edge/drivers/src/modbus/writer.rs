@@ -29,6 +29,8 @@ const LONG_PATIENCE: Duration = Duration::from_secs(30);
 const LONGEST_UNCHECKED: Duration = Duration::from_secs(10);
 const LEFT: &str = "it holds another value, which its gateway leaves until it has a permit";
 const NO_STEP: &str = "it cannot be set to any value that its overrides allow";
+const OUT_OF_RANGE: &str = "the value is beyond the range of its register, so it is sent the nearest";
+const ROUNDED_BEYOND: &str = "it rounds the value to beyond what its overrides allow";
 const UNRECORDED: &str = "its command cannot be sent until the gateway's disk or the keepers have recorded it";
 
 pub struct Writer {
@@ -314,11 +316,23 @@ impl Writer {
             } else if let Some(write) = self.newest(equipment, &name).filter(|_| equipment.lacks(&name.1).is_none())
                 && let Some(status) = self.output(&name).judge(&write, ledger.has_arrived(&name), equipment, now())
             {
-                let held = equipment.would_hold(&name.1, write.value_at(now()));
-                let is_beyond = write.lease.is_some() && held.is_some_and(|it| !ledger.allowed(&name).includes(it));
-                ledger.set_status(&name, if is_beyond { Status::Unsupported(NO_STEP.into()) } else { status });
+                let held = (status == Status::Written && ledger.has_arrived(&name)).then_some(sight);
+                let flaw = flaw(&write, ledger.allowed(&name), held, equipment);
+                ledger.set_status(&name, flaw.map_or(status, |why| Status::Unsupported(why.into())));
             }
         }
+    }
+}
+
+/// Why the output is not as it should be, even if it has all that it was sent. It is `held` so, once it has.
+fn flaw(write: &Write, allowed: Allowed, held: Option<Sight>, equipment: &impl Equipment) -> Option<&'static str> {
+    let value = write.value_at(now());
+    let is_beyond = |value| write.lease.is_some() && !allowed.includes(value);
+    match held {
+        _ if equipment.would_hold(&write.output, value).is_some_and(is_beyond) => Some(NO_STEP),
+        _ if equipment.is_out_of_range(&write.output, value) => Some(OUT_OF_RANGE),
+        Some(Sight::Holds(held)) if is_beyond(held) => Some(ROUNDED_BEYOND),
+        _ => None,
     }
 }
 

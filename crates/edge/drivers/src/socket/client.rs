@@ -71,7 +71,14 @@ impl Client {
         self.state.borrow().devices.contains_key(device)
     }
 
+    /// It adds to any earlier offer of the device.
     pub fn offer(&self, device: DeviceName, outputs: Option<Arc<[Arc<str>]>>) {
+        let outputs = match self.state.borrow().devices.get(&device) {
+            Some(earlier) => earlier.as_ref().zip(outputs).map(|(earlier, more)| {
+                BTreeSet::from_iter(earlier.iter().chain(more.iter()).cloned()).into_iter().collect()
+            }),
+            None => outputs,
+        };
         self.state.borrow_mut().devices.insert(device.clone(), outputs);
         self.introduce(self.ledger.outputs_of(&device));
     }
@@ -172,19 +179,26 @@ impl Client {
     }
 
     fn update(&self, state: &mut State, output: &OutputName) -> io::Result<()> {
-        // A value whose lease has ended is not sent. The gateway's lapse follows, and is. Nor is a command that
-        // the rules no longer give.
-        let is_current = |write: &Write| !write.has_expired(now()) && !write.is_left_alone(now());
-        let Some(write) = self.ledger.newest(output).filter(is_current) else { return Ok(()) };
-        if !state.accepts(output) && !state.is_watching || self.ledger.is_resting(output) {
+        // A value whose lease has ended is not sent. The gateway's lapse follows, and is.
+        let Some(write) = self.ledger.newest(output).filter(|write| !write.has_expired(now())) else { return Ok(()) };
+        let has_arrived = self.ledger.has_arrived(output);
+        if !state.accepts(output) && !state.is_watching || self.ledger.is_resting(output) && !has_arrived {
+            return Ok(());
+        }
+        let status = state.troubles.get(output).cloned().unwrap_or(Status::Written);
+        // Nor is a command that the rules no longer give.
+        if write.is_left_alone(now()) {
+            if state.accepts(output) {
+                self.ledger.set_status(output, if has_arrived { status } else { Status::command_ended_unsent() });
+            }
             return Ok(());
         }
         // A write that differs only in when it expires is a renewal.
         let is_same = |known: &Write| known.clone().map_expiry(drop) == write.clone().map_expiry(drop);
-        // A new revision gives a value a new version though it has not moved.
+        // A new revision or override gives a value a new version though it has not moved.
         let still_holds_it = |(known, was_sent): &(Write, bool)| {
             let is_running = *was_sent && known.lease.is_some() && write.lease.is_some() && !known.has_expired(now());
-            is_running && (known.value, known.source) == (write.value, write.source) && known.revision < write.revision
+            is_running && (known.value, known.source) == (write.value, write.source)
         };
         let message = match state.known.get(output).filter(|(known, _)| is_same(known)) {
             // The client has no lease to keep for an output that is declared `hold`.
@@ -202,7 +216,7 @@ impl Client {
             if !state.spoken_of.contains_key(output) {
                 self.ledger.note_sight(output, Sight::Mute, now());
             }
-            self.ledger.settle(output, state.troubles.get(output).cloned().unwrap_or(Status::Written));
+            self.ledger.settle(output, status);
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ use sunspec::models::model704::Model704;
 use sunspec::{Model, Point, Value};
 
 use super::block::{Block, NOT_IMPLEMENTED, Wanted, spans};
+use super::ratings::Ratings;
 
 const NO_LIMIT: &str = "it does not implement WMaxLimPct with its switch, a usable scale factor and a maximum power";
 const NO_REACTIVE: &str = "it does not implement a reactive setpoint with its switch, its mode and a usable scale";
@@ -36,8 +37,15 @@ pub struct Scale {
 impl Scale {
     /// Rounded towards zero, so that the device is never asked for more than the program said.
     pub fn to_steps(&self, value: Number) -> i64 {
-        let steps = i128::from(value.millionths()) * i128::from(self.steps) / i128::from(self.amount.millionths());
-        steps.clamp((*self.range.start()).into(), (*self.range.end()).into()) as i64
+        self.unbounded_steps(value).clamp((*self.range.start()).into(), (*self.range.end()).into()) as i64
+    }
+
+    pub fn has_room_for(&self, value: Number) -> bool {
+        self.unbounded_steps(value) == i128::from(self.to_steps(value))
+    }
+
+    fn unbounded_steps(&self, value: Number) -> i128 {
+        i128::from(value.millionths()) * i128::from(self.steps) / i128::from(self.amount.millionths())
     }
 
     pub fn to_value(&self, steps: i64) -> Number {
@@ -49,11 +57,11 @@ impl Scale {
         Some(Scale { amount: amount?, steps, range: if is_signed { -steps..=steps } else { 0..=steps } })
     }
 
-    /// It is kept within the maximum power, as a percentage of that would be.
-    fn vars(factor: Option<i16>, max_kw: Option<Number>) -> Option<Scale> {
+    /// It is kept within the inverter's size.
+    fn vars(factor: Option<i16>, size: Option<Number>) -> Option<Scale> {
         let factor = factor.filter(|factor| (-3..=6).contains(factor))?;
         let amount = Number::from_millionths(10i128.pow((3 + factor) as u32)).ok()?;
-        let most = max_kw.map_or(i64::MAX, |kw| kw.millionths() / amount.millionths()).min(i32::MAX.into());
+        let most = size.map_or(i64::MAX, |size| size.millionths() / amount.millionths()).min(i32::MAX.into());
         Some(Scale { amount, steps: 1, range: -most..=most })
     }
 }
@@ -157,8 +165,9 @@ pub fn limit(block: &Block, max_kw: Option<Number>) -> Result<Layout, &'static s
     Ok(layout.ok_or(NO_LIMIT)?.with_the_write_only(block))
 }
 
-pub fn reactive(block: &Block, max_kw: Option<Number>, max_kvar: Option<Number>) -> Result<Layout, &'static str> {
-    let layout = if block.model == 704 { reactive_704(block, max_kw) } else { reactive_123(block, max_kw, max_kvar) };
+pub fn reactive(block: &Block, &Ratings { max_kw, max_kvar, size, .. }: &Ratings) -> Result<Layout, &'static str> {
+    let layout =
+        if block.model == 704 { reactive_704(block, max_kw, size) } else { reactive_123(block, max_kw, max_kvar) };
     Ok(layout.ok_or(NO_REACTIVE)?.with_the_write_only(block))
 }
 
@@ -191,10 +200,10 @@ fn limit_123(block: &Block, max_kw: Option<Number>) -> Option<Layout> {
 }
 
 /// In vars if the device takes them, and otherwise as a percentage of its maximum active power.
-fn reactive_704(block: &Block, max_kw: Option<Number>) -> Option<Layout> {
+fn reactive_704(block: &Block, max_kw: Option<Number>, size: Option<Number>) -> Option<Layout> {
     const W_MAX_PCT: i64 = 0;
     const VARS: i64 = 4;
-    let in_vars = field(block, Model704::VAR_SET).zip(Scale::vars(block.optional(Model704::VAR_SET_SF), max_kw));
+    let in_vars = field(block, Model704::VAR_SET).zip(Scale::vars(block.optional(Model704::VAR_SET_SF), size));
     let ((value, scale), mode, then) = match in_vars {
         Some(found) => (found, VARS, field(block, Model704::VAR_SET_RVRT)),
         None => {

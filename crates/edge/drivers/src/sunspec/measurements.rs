@@ -1,5 +1,6 @@
 //! What one frame of an inverter's measurements says, and whether to believe it. There is no I/O here.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
@@ -49,7 +50,10 @@ pub struct Voltage {
 
 /// The points that have given a device's voltage. If one falls silent it may have been the highest, so the rest prove nothing.
 #[derive(Default)]
-pub struct KnownPhases(Vec<u16>);
+pub struct KnownPhases {
+    /// By model, since an offset in one means nothing in another.
+    points: BTreeMap<u16, Vec<u16>>,
+}
 
 impl Frame {
     /// Those of these registers that were read.
@@ -190,13 +194,14 @@ impl Frame {
         }
         let is_a_phase =
             |point: &u16| ![self.form.to_neutral.mean, self.form.between_lines.mean].contains(&Some(*point));
-        if !known.0.iter().all(|&point| self.is_live(point)) {
+        let known = known.points.entry(self.form.model).or_default();
+        if !known.iter().all(|&point| self.is_live(point)) {
             return Err(LOST_PHASE);
         }
         let sound = points.iter().zip(&each).filter(|(point, pu)| is_a_phase(point) && POSSIBLE_PU.contains(pu));
-        let new = Vec::from_iter(sound.map(|(&point, _)| point).filter(|point| !known.0.contains(point)));
-        known.0.extend(new);
-        let is_wired = |&(point, &pu): &(&u16, &f64)| pu >= STRAY_PU || known.0.contains(point);
+        let new = Vec::from_iter(sound.map(|(&point, _)| point).filter(|point| !known.contains(point)));
+        known.extend(new);
+        let is_wired = |&(point, &pu): &(&u16, &f64)| pu >= STRAY_PU || known.contains(point);
         Ok(Voltage {
             highest,
             lowest: points.iter().zip(&each).filter(is_wired).map(|(_, &pu)| pu).fold(highest, f64::min),

@@ -6,6 +6,7 @@ mod controls;
 mod forms;
 mod functions;
 mod layout;
+mod leftover;
 mod measurements;
 pub mod probe;
 mod quirks;
@@ -268,6 +269,15 @@ impl Equipment for Inverter {
             (control.value().to_f64() - value.to_f64()).abs() < ROUNDING * max_kw.to_f64()
         };
         self.read_back(output).zip(self.ratings.max_kw).is_some_and(is_near)
+    }
+
+    fn has_rounded(&self, output: &str, value: Number) -> bool {
+        self.is_near(output, value) && self.read_back(output).is_some_and(|control| control.has_taken_value(value))
+    }
+
+    /// A limit that is beyond what the inverter can do means the same as the nearest.
+    fn is_out_of_range(&self, output: &str, value: Number) -> bool {
+        output == REACTIVE && self.control(output).is_some_and(|control| !control.has_room_for(value))
     }
 
     fn is_below(&self, output: &str, value: Number) -> bool {

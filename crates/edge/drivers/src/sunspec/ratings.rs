@@ -19,6 +19,8 @@ pub struct Ratings {
     blocks: BTreeMap<u16, Block>,
     pub max_kw: Option<Number>,
     pub max_kvar: Option<Number>,
+    /// The greater of its maximum power and its maximum vars, since a setting for watts does not limit vars.
+    pub size: Option<Number>,
 }
 
 impl Ratings {
@@ -34,7 +36,8 @@ impl Ratings {
     /// Takes the setting if there is one, and otherwise the rating. A device that gives neither just now, as while it
     /// starts, is taken to have what it last gave.
     pub async fn read(&mut self, reader: &mut Reader, turn: &mut Turn<'_>) -> Result<()> {
-        let capacity = Wanted::new(702, spans!(Model702: W_MAX_RTG, W_MAX, W_SF));
+        let capacity =
+            Wanted::new(702, spans!(Model702: W_MAX_RTG, VAR_MAX_INJ_RTG, VAR_MAX_ABS_RTG, W_MAX, W_SF, VAR_SF));
         let settings = Wanted::new(121, spans!(Model121: W_MAX, V_AR_MAX_Q1, W_MAX_SF, V_AR_MAX_SF));
         let nameplate = Wanted::new(120, spans!(Model120: W_RTG, W_RTG_SF, V_AR_RTG_Q1, V_AR_RTG_SF));
         let are_settings_known =
@@ -43,10 +46,12 @@ impl Ratings {
         if are_settings_known && !(self.blocks.contains_key(&120) && turn.room() == 0) {
             self.read_one(reader, turn, nameplate).await?;
         }
-        let (mut kw, mut kvar) = (Vec::new(), Vec::new());
+        let (mut kw, mut kvar, mut rated_kvar) = (Vec::new(), Vec::new(), None);
         if let Some(block) = self.blocks.get(&702) {
             let watts = [Model702::W_MAX, Model702::W_MAX_RTG].map(|point| block.optional(point));
             kw.extend(watts.map(|watts| kilo(watts, block.optional(Model702::W_SF))));
+            let vars = [Model702::VAR_MAX_INJ_RTG, Model702::VAR_MAX_ABS_RTG].map(|point| block.optional(point));
+            rated_kvar = kilo(vars[0].max(vars[1]), block.optional(Model702::VAR_SF)).ok().flatten();
         }
         if let Some(block) = self.blocks.get(&121) {
             kw.push(kilo(block.required(Model121::W_MAX), block.required(Model121::W_MAX_SF)));
@@ -59,6 +64,7 @@ impl Ratings {
         let first =
             |all: Vec<Result<Option<Number>>>| all.into_iter().flatten().flatten().find(|&it| it > Number::ZERO);
         (self.max_kw, self.max_kvar) = (first(kw).or(self.max_kw), first(kvar).or(self.max_kvar));
+        self.size = self.max_kw.max(self.max_kvar).max(rated_kvar.filter(|&it| it > Number::ZERO));
         Ok(())
     }
 }

@@ -1,11 +1,14 @@
 //! Devices that hang, or whose answers are spoilt.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use crate::rig::{Gateway, LONG, rule, until};
+use crate::scripted::Device;
 
 /// A 5 kW inverter at 4 kW: each model's number and length, and the offset and value of one register. The rest are 0.
 const MODELS: [(u16, u16, usize, u16); 4] =
@@ -90,4 +93,51 @@ fn no_answer_ends_the_driver() {
     // A task that has panicked is never heard of again.
     gateway.drain().samples.clear();
     until(|| (0..100).all(|id| gateway.count(&id.to_string()) > 0));
+}
+
+/// Each has its own choice of models, whose registers then take any value, and refuse reads at times.
+#[test]
+fn no_content_of_any_models_ends_the_driver() {
+    const ALL: [(u16, u16); 10] = [
+        (701, 153),
+        (702, 50),
+        (704, 65),
+        (103, 50),
+        (113, 60),
+        (120, 26),
+        (121, 30),
+        (122, 44),
+        (123, 24),
+        (203, 105),
+    ];
+    let mut random = fastrand::Rng::with_seed(1);
+    let (devices, mut bodies) = (Vec::from_iter((0..40).map(|_| Device::over_tcp())), Vec::new());
+    for device in &devices {
+        let (mut at, count) = (40_002, random.usize(5..=ALL.len()));
+        for (model, length) in random.choose_multiple(ALL, count) {
+            device.state().registers.extend([(at, model), (at + 1, length), (at + 2 + length, 0xffff)]);
+            bodies.push((device, at + 2..at + 2 + length));
+            at += 2 + length;
+        }
+    }
+    let ids = Vec::from_iter((0..devices.len()).map(|id| id.to_string()));
+    let entries = devices.iter().zip(&ids).map(|(device, id)| device.sunspec(id, "nominal_v = 200"));
+    let mut gateway = Gateway::start(&entries.collect::<String>());
+    for _ in 0..60 {
+        for (device, body) in &bodies {
+            let (mut state, usual) = (device.state(), [0, 0, 200, 0xffff][random.usize(..4)]);
+            let mut word =
+                || [usual, usual, usual, 0, 0, 1, 2, 200, 0x7fff, 0x8000, 0xffff, random.u16(..)][random.usize(..12)];
+            state.registers.extend(body.clone().map(|at| (at, word())));
+            state.broken = BTreeSet::from_iter((random.u8(..8) == 0).then(|| random.u16(body.clone())));
+        }
+        for (id, output) in ids.iter().flat_map(|id| [(id, "limit"), (id, "reactive")]) {
+            gateway.drivers.write(rule(id, output, [-9e11, -1.0, 0.0, 2.0, 9e11][random.usize(..5)], LONG));
+        }
+        std::thread::sleep(Duration::from_millis(200));
+        gateway.drain();
+    }
+    devices.iter().for_each(|device| device.state().asked.clear());
+    // A task that has panicked asks nothing more.
+    until(|| devices.iter().all(|device| device.state().asked.len() > 2));
 }

@@ -18,6 +18,11 @@ fn each_mistake_is_named_with_its_place() {
         ("sunspec = [{device = 'd/a', address = 'h:1'}, {device = 'd/a', address = 'h:2'}]", "listed twice"),
         ("sunspec = [{device = 'd/a', address = 'h:1'}, {device = 'd/b', address = 'h:1'}]", "d/a is the same unit"),
         ("sunspec = [{device = 'd/a', serial = 's'}, {device = 'd/b', serial = 's', baud = 300}]", "same port"),
+        (
+            "sunspec = [{device = 'd/a', address = 'h:1', nominal_v = 230, voltage_for = 'bus/b'},
+                        {device = 'd/b', address = 'h:2', nominal_v = 230, voltage_for = 'bus/b'}]",
+            "d/a gives the voltage of bus/b too",
+        ),
         ("modbus = [{device = 'd/a', address = 'h:1', map = 'none.toml'}]", "none.toml: No such file"),
     ] {
         assert!(error(config, "").contains(wanted), "{}", error(config, ""));

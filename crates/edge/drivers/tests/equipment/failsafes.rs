@@ -239,13 +239,14 @@ fn a_device_that_rounds_a_new_value_to_the_last_comes_to_rest_there() {
 fn a_device_that_is_within_a_hundredth_of_its_value_is_not_sent_its_failsafe() {
     let device = Device::over_tcp();
     device.state().step = Some(10);
-    let mut gateway = Gateway::start(&device.mapped("a", ""));
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
     gateway.drivers.write(rule("a", "limit", 80.0, LONG));
     gateway.await_status("a limit", "written");
     gateway.drivers.write(rule("a", "limit", 80.4, LONG));
-    gateway.await_status("a limit", "unsupported");
-    gateway.await_more("a", 2 * 5);
-    assert!(!device.written(LIMIT).contains(&15), "{:?}", device.written(LIMIT));
+    until(|| device.written(LIMIT).len() >= 3);
+    gateway.await_more("a", 2 * 15);
+    assert_eq!(device.written(LIMIT), [800, 804, 804], "it did not move, and so may have missed the first");
+    gateway.await_status("a limit", "written");
 }
 
 #[test]

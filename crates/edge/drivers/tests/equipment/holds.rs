@@ -342,3 +342,17 @@ fn a_command_of_several_steps_goes_on_once_an_acknowledged_step_shows() {
     device.await_value(SWITCH, 1);
     assert_eq!(device.written(PERCENT), [40]);
 }
+
+#[test]
+fn a_command_that_the_device_rounds_is_written_and_is_sent_again_only_if_it_is_moved() {
+    let device = Device::over_tcp();
+    device.state().step = Some(10);
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    gateway.drivers.write(command("a", "close", 12_237.0, LONG, false));
+    device.await_value(CLOSE, 12_230);
+    gateway.await_more("a", A_WHILE);
+    assert_eq!(device.written(CLOSE), [12_237]);
+    gateway.await_status("a close", "written");
+    device.set(CLOSE, 12_300);
+    device.await_value(CLOSE, 12_230);
+}

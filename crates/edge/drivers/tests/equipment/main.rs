@@ -8,6 +8,7 @@ mod hidden;
 mod holds;
 mod leaving;
 mod map;
+mod models;
 mod overrides;
 mod probe;
 mod quirks;

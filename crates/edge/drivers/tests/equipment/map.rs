@@ -1,9 +1,10 @@
-//! The register maps in `examples/`.
+//! Register maps, with those in `examples/`.
 
 use poletop_drivers::now;
 use serde_json::json;
 
 use crate::rig::{Equipment, Gateway, LONG, command, name, rule, until, with_failsafe_of_zero};
+use crate::scripted::{Device, LIMIT};
 
 #[test]
 fn the_example_maps_read_a_meter_and_switch_a_capacitor_bank_once() {
@@ -36,4 +37,31 @@ fn the_example_maps_read_a_meter_and_switch_a_capacitor_bank_once() {
     until(|| line.log(1).last() == Some(&json!({"function": 5, "address": 0, "values": [0]})));
     gateway.await_more("cap", 5);
     assert!(gateway.samples.iter().all(|sample| sample.device != name("meter") || sample.taken < froze));
+}
+
+#[test]
+fn a_value_that_does_not_fit_its_register_is_not_called_written() {
+    let device = Device::over_tcp();
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    for (value, held) in [(7_000.0, u16::MAX), (-3.0, 0)] {
+        gateway.drivers.write(rule("a", "limit", 6_553.5, LONG));
+        gateway.await_status("a limit", "written");
+        gateway.drivers.write(rule("a", "limit", value, LONG));
+        gateway.await_status("a limit", "unsupported: the value is beyond");
+        device.await_value(LIMIT, held);
+    }
+}
+
+#[test]
+fn a_refused_register_costs_only_its_own_input_and_the_rest_are_still_read_together() {
+    let device = Device::over_tcp();
+    device.set_map(&String::from_iter((0..4).map(|at| format!("input.at{at}.raw = {{ address = {at} }}\n"))));
+    device.state().broken.insert(1);
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    gateway.await_sample("a at0 raw=230");
+    gateway.await_sample("a at2 raw=3");
+    until(|| device.state().reads.ends_with(&[0, 2, 0, 2]));
+    device.state().broken.clear();
+    gateway.await_sample("a at1 raw=0");
+    until(|| device.state().reads.ends_with(&[0, 0]));
 }

@@ -198,3 +198,11 @@ fn a_gateway_with_no_permit_raises_no_limit_for_want_of_one_read() {
         assert_eq!(device.get(register), 0);
     }
 }
+
+#[test]
+fn a_limit_that_is_held_and_not_obeyed_is_still_written() {
+    let (device, mut gateway, _) = limited(KINDS[0], "timeout_ms = 600000");
+    device.set(POWER, 5);
+    gateway.await_more("a", 2 * 75);
+    gateway.await_status("a limit", "written, but it goes on producing more");
+}

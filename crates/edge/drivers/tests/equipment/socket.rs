@@ -11,7 +11,7 @@ use poletop_plan::evidence::Standing::{Acknowledged, Contradicted, Seen, Sent};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::rig::{CRATE, Gateway, LONG, Process, command, name, rule, unnumbered, until};
+use crate::rig::{CRATE, Gateway, LONG, Process, command, name, rule, unnumbered, until, with_failsafe_of_zero};
 
 fn start() -> (TempDir, Gateway) {
     let folder = tempfile::tempdir().unwrap();
@@ -167,7 +167,7 @@ fn a_command_to_a_hold_output_is_sent_only_while_the_rules_give_it_and_is_never_
 }
 
 #[test]
-fn an_unnumbered_failsafe_is_a_lapse_of_version_0_and_is_sent_once() {
+fn an_unnumbered_failsafe_is_a_lapse_of_version_0_and_is_sent_once_to_each_client() {
     let (folder, mut gateway) = start();
     gateway.drivers.write(unnumbered("a"));
     gateway.await_status("a limit", "unreachable");
@@ -179,6 +179,7 @@ fn an_unnumbered_failsafe_is_a_lapse_of_version_0_and_is_sent_once() {
 
     let mut later = Client::offering(&folder, "d/a");
     later.send("nonsense");
+    assert_eq!((later.receive(), &line["new"]), (line.clone(), &json!(false)));
     assert_eq!(later.receive()["type"], "error");
 }
 
@@ -220,4 +221,42 @@ fn a_client_is_seen_to_have_the_stop_only_once_it_has_read_that_back() {
         client.send(if by_status { status(Some(0)) } else { power(now().as_secs_f64(), 0.0, 0.0) });
         until(|| gateway.has_been(Seen));
     }
+}
+
+#[test]
+fn a_value_whose_failsafe_alone_changes_is_no_new_actuation() {
+    let (folder, gateway) = start();
+    gateway.drivers.write(rule("a", "limit", 1.0, LONG));
+    let mut client = Client::offering(&folder, "d/a");
+    client.receive();
+    gateway.drivers.write(with_failsafe_of_zero(Write { version: 2, ..rule("a", "limit", 1.0, LONG) }));
+    let line = client.receive();
+    assert_eq!(json!([line["version"], line["failsafe"], line["new"]]), json!([2, 0.0, false]));
+}
+
+#[test]
+fn a_second_offer_adds_to_the_first() {
+    let (folder, gateway) = start();
+    let mut client = Client::offering(&folder, "d/a");
+    client.send(json!({"type": "offer", "devices": ["d/a"], "outputs": ["reactive"]}));
+    for output in ["reactive", "limit"] {
+        gateway.drivers.write(rule("a", output, 1.0, LONG));
+        assert_eq!(client.receive()["output"], output);
+    }
+}
+
+#[test]
+fn an_output_that_has_had_its_last_command_is_written_again_once_its_client_is_back() {
+    let (folder, mut gateway) = start();
+    let client = Client::offering(&folder, "d/a");
+    gateway.drivers.write(command("a", "limit", 1.0, LONG, false));
+    gateway.await_status("a limit", "written");
+    gateway.drivers.renew(&name("a"), &"limit".into(), now());
+    gateway.flush();
+    drop(client);
+    gateway.await_status("a limit", "unreachable");
+    let mut client = Client::offering(&folder, "d/a");
+    gateway.await_status("a limit", "written");
+    client.send("nonsense");
+    assert_eq!(client.receive()["type"], "error", "the command is not sent again");
 }

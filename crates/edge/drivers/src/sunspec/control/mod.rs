@@ -207,6 +207,20 @@ impl Control {
         self.layout.scale.to_value(self.layout.scale.to_steps(value))
     }
 
+    pub fn has_room_for(&self, value: Number) -> bool {
+        self.layout.scale.has_room_for(value)
+    }
+
+    /// The value with which it does nothing.
+    pub fn neutral(&self) -> Number {
+        self.layout.scale.to_value(self.when_off())
+    }
+
+    /// The device may hold anything, so the next write is sent in full.
+    pub fn doubt(&mut self) {
+        self.is_unsure = true;
+    }
+
     fn steps(&self) -> i64 {
         let (is_signed, unused_bits) = (*self.layout.scale.range.start() < 0, 64 - 16 * self.layout.value.length);
         if is_signed { self.shown() << unused_bits >> unused_bits } else { self.shown() }
@@ -262,7 +276,7 @@ impl Control {
             return Some(exact.unwrap_or(scale.to_value(steps)));
         }
         let is_off = self.memory.switch.is_credible() || steps >= self.when_off() && !self.memory.switch.is_awaited();
-        is_off.then(|| scale.to_value(self.when_off()))
+        is_off.then(|| self.neutral())
     }
 
     /// The address and the words of each point that a write may change. The switch comes first, since the rest do nothing once it is off.
@@ -290,7 +304,7 @@ impl Control {
         } else if self.holds(self.layout.switch, ON) {
             Sight::Holds(self.value())
         } else {
-            Sight::Holds(self.layout.scale.to_value(self.when_off()))
+            Sight::Holds(self.neutral())
         }
     }
 
@@ -301,6 +315,11 @@ impl Control {
 
     pub fn shows_value(&self, value: Number) -> bool {
         self.shows(self.layout.scale.to_steps(value))
+    }
+
+    /// Whether it is switched on, with this value or with what it made of that.
+    pub fn has_taken_value(&self, value: Number) -> bool {
+        self.shows(self.shown()) && self.has_taken(self.layout.value, self.layout.scale.to_steps(value))
     }
 
     pub fn shows_last_step(&self) -> bool {
