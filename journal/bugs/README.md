@@ -325,6 +325,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A restore after a stopgap deploy dropped the backup's `kept` states and earlier programs](a-stopgap-deploy-cost-the-backups-states.md)
 - [A tripped inverter gets full power from its new gateway](a-tripped-inverter-gets-full-power-from-its-new-gateway.md)
 - [A viewer that read no answers filled the leader's memory](a-viewer-that-did-not-read-filled-the-leader.md)
+- [Once one inverter's fail-safe is acknowledged, the rest of its feeder can fail safe with no new alarm](acknowledged-failsafe-hides-the-rest-of-its-feeder.md)
 - [An adapter's echo was taken for the device's answer](adapters-echo-taken-for-an-answer.md)
 - [An alarm cleared just as its optional reading was lost](alarm-clears-as-its-sensor-falls-silent.md)
 - [The alarm that no keeper leads took 34 s](alarm-that-no-keeper-leads-is-late.md)
@@ -335,6 +336,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [After an upgrade the keepers could not read their grid, and nothing could replace it](an-upgrade-could-not-read-a-stored-grid.md)
 - [The upgrade from 88f3375 took a saved row out of force](an-upgrade-took-a-saved-row-out-of-force.md)
 - [After going back a release, archived changes had no line, and were later called saved](archived-changes-were-not-set-aside.md)
+- [If `voltage` is declared for inverters, a bus over its ceiling raises no alarm](bus-meter-raises-no-alarm-if-voltage-is-an-inverters.md)
 - [A space before a number makes the historian ignore a ceiling](ceiling-with-a-space-raises-no-alarm.md)
 - [A change during an outage failed the healthy areas safe](change-during-an-outage-fails-healthy-areas-safe.md)
 - [A lost change that is saved again after a restore is called saved, and does nothing](change-saved-again-after-a-restore-is-called-saved-and-does-nothing.md)
@@ -372,6 +374,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A fail-safe that was left in model 123 holds an inverter at 0](limit-left-in-model-123-holds-the-inverter-at-zero.md)
 - [A limit that always reads 0 was not sent the stop](limit-that-reads-zero-is-not-sent-the-stop.md)
 - [Listing a long schedule aborted one leader after another](listing-a-long-schedule-aborted-the-leader.md)
+- [A meter that no rule reads raises a lasting alarm that its history is not fetched](meter-that-no-rule-reads-raises-a-lasting-alarm.md)
 - [A Modbus master that called seldom always read NaN](modbus-master-that-calls-seldom-reads-nothing.md)
 - [A moved gateway waited up to 20 s for its assignment](moved-gateway-waits-for-its-routine-check-in.md)
 - [Adding a state or an inverter took back a timer that had ended](new-state-or-inverter-takes-back-an-ended-timer.md)
@@ -396,11 +399,16 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Overrides that ended together stayed in force](overrides-that-end-together-stay-in-force.md)
 - [Overrides that gain devices fill the keepers' memory](overrides-that-gain-devices-fill-the-keepers-memory.md)
 - [A probe disturbed the gateway on its serial port](probe-disturbs-a-serial-gateway.md)
+- [`probe --try-limit` says that a slow inverter does not hold a limit that it holds](probe-fails-a-slow-inverter-that-obeys.md)
+- [`probe --try-limit` does not put back the settings of an inverter that answers "busy"](probe-leaves-a-busy-inverters-settings-changed.md)
+- [`probe --try-limit` passes an inverter that ignores its limit](probe-passes-an-inverter-that-ignores-its-limit.md)
 - [A probe's trial lifted a standing limit](probe-trial-lifts-a-standing-limit.md)
 - [A promotion was previewed on the replaced rows of a schedule](promotion-previewed-on-replaced-rows.md)
+- [A reading that equals its map's `max` can be dropped](reading-at-a-maps-max-is-dropped.md)
 - [A register map rounded a value to beyond its override](register-map-rounds-beyond-an-override.md)
 - [A removed entry's fail-safe landed on the new inverter at its address](removed-entrys-failsafe-lands-on-a-new-inverter.md)
 - [A removed inverter was raised during a stop](removed-inverter-raised-during-a-stop.md)
+- [`report` counts the energy of a power that is outside its declared range](report-counts-a-power-that-is-out-of-range.md)
 - [A restart of the outstation lifts a confirmed stop](restart-of-the-outstation-lifts-a-confirmed-stop.md)
 - [Restarting one gateway failed its whole feeder safe](restarting-a-gateway-fails-its-feeder-safe.md)
 - [A restore holds a running device for a gateway that is revoked](restore-holds-a-running-device-for-a-revoked-gateway.md)
@@ -422,6 +430,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [SCADA showed a lifted stop as on, and confirmed a new one that it never sent](scada-shows-a-lifted-stop-as-on.md)
 - [The SCADA stop waited behind another command](scada-stop-waits-behind-another-command.md)
 - [A second offer of a device ends its first outputs in silence](second-offer-silently-ends-the-first.md)
+- [A serial port that has two names in `gateway.toml` locks the gateway out of some inverters](serial-port-under-two-names-locks-its-gateway-out.md)
 - [A short total was shown as sound as a pole lost its gateways](short-total-is-shown-as-sound.md)
 - [Signing an old request revives a retired key](signing-an-old-request-revives-a-retired-key.md)
 - [A simulation's profile took the place of the real grid's](simulation-takes-the-real-stop.md)
@@ -435,8 +444,10 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [The right backup's schedules were left out after a wrong one was restored](the-right-backups-schedules-were-left-out.md)
 - [A timer on a fact never ended, and lifted a cut](timer-on-a-fact-never-ends.md)
 - [Two DNP3 masters take each other's events](two-dnp3-masters-take-each-others-events.md)
+- [Two `[[modbus]]` entries with one address write its register in turn](two-entries-write-one-register-in-turn.md)
 - [Two sensors of one bus take turns as its reading](two-sensors-of-one-bus-take-turns.md)
 - [A stop that was not confirmed exited with 0](unconfirmed-stop-exits-with-0.md)
+- [An under-voltage alarm clears when its meter stops giving `lowest_pu`](under-voltage-clears-when-its-phase-is-no-longer-read.md)
 - [A gateway that distrusted its clock ignored its schedules in silence](untrusted-clock-is-silent.md)
 - [A setpoint that does not fit its register is shown as in force](value-beyond-its-register-is-shown-as-written.md)
 - [Versions fell after an older backup was restored](versions-fell-after-an-older-backup.md)
