@@ -11,4 +11,4 @@ and a fail-safe at that override's bound.
 value that is a bound. A write that an override may have caused has several possible cuts, and goes back if all of them do. An override and its lift each excuse one duplicate,
 while on their way, and the report lists it. That excuse is still a bug of the product, row O15.
 
-**Tests.** They are written in commit `2f35440e`, and are not yet in use. **Cost.** None in the product.
+**Tests.** `testbed/verify/tests/checks/overrides.rs`, and `an_override_that_bounds_neither_value_excuses_nothing`. **Cost.** None in the product.

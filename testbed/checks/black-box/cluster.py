@@ -35,12 +35,12 @@ def write_feeders(folder, feeders, controller_of):
 class Cluster:
     """A controller is known by its name, and a gateway by its bus's. All of them end if this process does."""
 
-    def __init__(self, poletop, folder, record, network):
+    def __init__(self, poletop, folder, record, network, gateway_link):
         self.poletop, self.folder, self.record, self.network = poletop, folder, record, network
         self.processes, self.out_since = {}, {}
         rows = [f"{name},a,{'pole' if name in POLES else 'substation'},{network.public(name)}" for name in KEEPERS + POLES]
         # With `local` gateways each pole computes a site, so every fault of the schedules hits one.
-        write_tables(folder / "grid", controller=["id,substation,kind,address,gateway_link"] + [f"{row},local" for row in rows])
+        write_tables(folder / "grid", controller=["id,substation,kind,address,gateway_link"] + [f"{row},{gateway_link}" for row in rows])
         write_feeders(folder / "grid", FEEDERS, FEEDER_HEADS | CONTROLLER_OF)
         subprocess.run([poletop, "init", "grid", "--out", "cluster"], cwd=folder, check=True, stdout=subprocess.DEVNULL)
         for name in network.names:

@@ -1,6 +1,6 @@
 //! What reached one output of one device.
 
-use poletop_record::{CommandSpell, Record, Source, Time, Write};
+use poletop_record::{Record, Source, Time, Write};
 
 #[derive(Clone, Copy)]
 pub struct History<'a> {
@@ -29,11 +29,6 @@ impl<'a> History<'a> {
     /// The setpoints that rules gave.
     pub fn computed(&self) -> impl Iterator<Item = &'a Write> + use<'a> {
         self.writes.iter().filter(|write| write.source == Source::Rule)
-    }
-
-    /// Those that its gateways withheld with an alarm.
-    pub fn commands_in_doubt(self, record: &'a Record) -> impl Iterator<Item = &'a CommandSpell> {
-        record.plant.commands_in_doubt.iter().filter(move |it| it.line.0 == self.output && it.line.1 == self.device)
     }
 
     pub fn until(&self, at: Time) -> &'a [Write] {

@@ -64,12 +64,17 @@ impl<'a> Overrides<'a> {
     pub fn of(&self, history: &History) -> Bounds<'_, 'a> {
         let covering = self.imposed.iter().filter(|it| it.may_cover(history.output, history.device));
         let bounds = covering.map(|imposed| {
-            let gateways = imposed.members.values().filter_map(|members| members.get(history.device));
-            let gone = gateways.map(|gateway| self.reach.deadline(gateway, imposed.lifted.1)).max();
+            let gone = self.deadline(imposed, history.device, imposed.lifted.1);
             let arrives = (imposed.operation.sent, imposed.confirmed_by(history.device).unwrap_or(Time::NEVER));
-            Bound { imposed, arrives, leaves: (imposed.lifted.0, gone.unwrap_or(Time::NEVER)) }
+            Bound { imposed, arrives, leaves: (imposed.lifted.0, gone) }
         });
         Bounds(bounds.collect())
+    }
+
+    /// By when the device must have what the keepers knew of an override at this time.
+    pub fn deadline(&self, imposed: &Imposed, device: &str, known: Time) -> Time {
+        let gateways = imposed.members.values().filter_map(|members| members.get(device));
+        gateways.map(|gateway| self.reach.deadline(gateway, known)).max().unwrap_or(Time::NEVER)
     }
 
     pub fn unrest(&self) -> impl Iterator<Item = Unrest> {

@@ -258,6 +258,11 @@ impl FieldGateway {
         values.iter().any(Option::is_some).then(|| values.iter().map(|value| value.unwrap_or(Number::ZERO)).collect())
     }
 
+    /// The revision of its assignment.
+    pub fn assigned(&self) -> Option<Revision> {
+        Some(self.process.as_ref()?.gateway.assignment()?.revision)
+    }
+
     /// The revision of its assignment, if that has any input of this device.
     pub fn reads_as_of(&self, device: &DeviceName) -> Option<Revision> {
         let assignment = self.process.as_ref()?.gateway.assignment()?;

@@ -3,17 +3,31 @@
 use std::collections::BTreeSet;
 use std::ops::RangeBounds;
 
+use poletop_language::{Attachment, Grid};
 use poletop_record::{Answer, Record, Source, Time, Write};
-use poletop_scenario::{Scenario, cells};
+use poletop_scenario::{Happening, Request, Scenario, cells};
 use poletop_sim::Options;
 use poletop_verify::{Effort, Verdict};
 
-use crate::stage::name_of;
+use crate::stage::{name_of, reattached};
 
 /// `POLETOP_TEST_LUCK=7` plays each story with other luck, by adding 7,000 to its seed. A test of a promise should pass with any.
 pub fn simulate(scenario: &Scenario, options: Options) -> anyhow::Result<Record> {
     let luck: u64 = std::env::var("POLETOP_TEST_LUCK").map_or(Ok(0), |luck| luck.parse())?;
     poletop_sim::simulate(&Scenario { seed: scenario.seed + 1000 * luck, ..scenario.clone() }, options)
+}
+
+/// The story on this grid, with no `local` gateways in any that it deploys.
+fn flat(scenario: &Scenario, grid: Grid) -> Scenario {
+    let mut flat = Scenario { grid, ..scenario.clone() };
+    for event in &mut flat.events {
+        if let Happening::Operator(Request::Deploy { grid: Some(grid), .. }) = &mut event.happening
+            && let Some(new) = reattached(grid, Attachment::Standard)
+        {
+            *grid = new;
+        }
+    }
+    flat
 }
 
 pub struct Outcome {
@@ -22,7 +36,8 @@ pub struct Outcome {
 }
 
 impl Outcome {
-    /// Fails unless every promise is kept, and was put to the test.
+    /// Fails unless every promise is kept, and was put to the test. A story with `local` gateways must keep them on
+    /// flat trees too, which are the default.
     pub fn of(scenario: &Scenario) -> Outcome {
         Outcome::with(scenario, Options::default())
     }
@@ -35,9 +50,20 @@ impl Outcome {
 
     /// For a program that may have only states, or outputs that its rules leave alone.
     pub fn with_nothing_to_converge(scenario: &Scenario, options: Options) -> Outcome {
+        if let Some(grid) = reattached(&scenario.grid, Attachment::Standard) {
+            Outcome::judged(&flat(scenario, grid), options, "on flat trees, ");
+        }
+        Outcome::judged(scenario, options, "")
+    }
+
+    fn judged(scenario: &Scenario, options: Options, setting: &str) -> Outcome {
         let record = simulate(scenario, options).unwrap();
         let verdict = poletop_verify::verify_with(&record, Effort::Everything);
-        assert!(verdict.promises_kept() && verdict.checked.lost_save > 0, "seed {}:\n{verdict}", scenario.seed);
+        assert!(
+            verdict.promises_kept() && verdict.checked.lost_save > 0,
+            "{setting}seed {}:\n{verdict}",
+            scenario.seed
+        );
         Outcome { record, verdict }
     }
 

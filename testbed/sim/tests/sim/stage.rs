@@ -47,6 +47,15 @@ pub fn named<Name: ToString>(names: &[Name]) -> Who {
     Who::Named(names.iter().map(Name::to_string).collect())
 }
 
+/// With its `local` gateways attached in this way, if it has any.
+pub fn reattached(grid: &Grid, attachment: Attachment) -> Option<Grid> {
+    let (mut grid, local) = (grid.clone(), Attachment::Local.name());
+    let text =
+        Some(grid.sheets["controller"].text()).filter(|it| it.contains(local))?.replace(local, attachment.name());
+    grid.sheets.extend(Grid::parse([("controller".to_owned(), text)]).unwrap().sheets);
+    Some(grid)
+}
+
 impl Stage {
     /// Eighteen controllers in three areas. Feeder f1 runs from s1a over the poles p1 to p6.
     pub fn village(program: &str, length: f64) -> Stage {
@@ -67,8 +76,7 @@ impl Stage {
     }
 
     pub fn attached(mut self, attachment: Attachment) -> Stage {
-        let text = self.0.grid.sheets["controller"].text().replace(Attachment::Local.name(), attachment.name());
-        self.0.grid.sheets.extend(Grid::parse([("controller".to_owned(), text)]).unwrap().sheets);
+        self.0.grid = reattached(&self.0.grid, attachment).unwrap_or(self.0.grid);
         self
     }
 

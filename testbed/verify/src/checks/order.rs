@@ -2,10 +2,13 @@
 //!
 //! A case is a write that reached a device. A repeated version is left to `duplicate`.
 
-use crate::history::History;
-use crate::tally::Tally;
+use poletop_record::Record;
 
-pub fn check(history: &History, tally: &mut Tally) {
+use super::overrides::is_forgetful;
+use crate::history::History;
+use crate::tally::{Finding, Tally};
+
+pub fn check(record: &Record, history: &History, tally: &mut Tally) {
     let (mut version, mut revision) = Default::default();
     for write in history.sent() {
         let wrong = if write.version < version {
@@ -15,7 +18,11 @@ pub fn check(history: &History, tally: &mut Tally) {
         } else {
             None
         };
-        tally.case(history, write.at, wrong);
+        tally.checked += 1;
+        if let Some(what) = wrong {
+            let is_old_debt = write.revision < revision && is_forgetful(record, history, write);
+            tally.found(Finding { is_old_debt, ..Finding::new(write.at, what).about(history.output, history.device) });
+        }
         (version, revision) = (write.version.max(version), write.revision.max(revision));
     }
 }

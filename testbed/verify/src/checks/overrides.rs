@@ -2,7 +2,7 @@
 //! in force within 5 s wherever it can reach, and one that is refused is in force nowhere.
 //!
 //! A case is one device of one override. It is unchecked if the override can never have reached it. A fail-safe from a gateway that
-//! has lost its disk and has no permit yet is excused, and listed.
+//! has lost its disk and has numbered no write yet is excused and listed, until the override must have reached it again.
 
 use itertools::Itertools;
 use poletop_record::{Answer, Record, Time, Write};
@@ -29,7 +29,10 @@ pub fn check(record: &Record, overrides: &Overrides, tally: &mut Tally) {
                 for write in history.held(from, to).flatten().filter(|write| is_beyond(write, from)) {
                     let what = format!("held {} in spite of the override {}", write.value, imposed.terms.name);
                     let finding = Finding::new(write.at.max(from), what).about(history.output, device);
-                    if is_forgetful(record, &history, write) {
+                    let replaced = history.writes.get(history.until(write.at).len()).map_or(to, |next| next.at.min(to));
+                    if is_forgetful(record, &history, write)
+                        && replaced <= overrides.deadline(imposed, device, write.at)
+                    {
                         tally.excused.push(finding)
                     } else {
                         tally.found(finding)
@@ -49,7 +52,7 @@ fn binding_spans(record: &Record, reach: &Reach, imposed: &Imposed, device: &str
     overdue.chain(confirmed.map(|confirmed| (confirmed, end))).filter(|(from, to)| from < to).collect()
 }
 
-fn is_forgetful(record: &Record, history: &History, write: &Write) -> bool {
+pub fn is_forgetful(record: &Record, history: &History, write: &Write) -> bool {
     let mut all = record.plant.obedience.forgetful_failsafes.iter();
     all.any(|(output, device, at)| (&**output, &**device, *at) == (history.output, history.device, write.at))
 }

@@ -3,6 +3,7 @@
 mod changes;
 mod honest;
 mod omissions;
+mod overrides;
 mod reversals;
 mod second_edition;
 

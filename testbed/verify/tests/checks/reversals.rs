@@ -34,3 +34,20 @@ fn a_value_may_come_back_on_newer_readings_but_not_on_older_ones() {
     assert_eq!((verdict.checked.reversal, verdict.violations.reversal), (6, 1));
     assert!(verdict.examples[0].what.starts_with("glow(l) was set to 15.000000 at 1.06"), "{verdict}");
 }
+
+#[test]
+fn an_override_that_bounds_neither_value_excuses_nothing() {
+    breaks(&["reversal"], |story| {
+        go_back(story);
+        crate::overrides::cap(story, 99, 150);
+    });
+}
+
+#[test]
+fn a_value_that_the_device_never_had_may_not_come_on_older_readings_either() {
+    breaks(&["reversal"], |story| {
+        go_back(story);
+        story.writes().remove(3);
+        story.a.remove(8);
+    });
+}

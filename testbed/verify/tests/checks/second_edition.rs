@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use poletop_plan::{Command, NodeId, OutputKind, Revision, StateColumn, StateKind, StateSpec};
 use poletop_protocol::{Reading, Trace};
-use poletop_record::{CommandSpell, InputRecord, Promises, Source, Time, Write};
+use poletop_record::{CommandSpell, FaultKind, InputRecord, Promises, Source, Time, Write};
 
 use crate::honest::{ROUNDS, Story, device, input, instant, lamps, ms, number, remote, sampled};
 use crate::story_breaks;
@@ -186,9 +186,17 @@ fn a_command_that_is_not_sent_is_excused_only_by_an_alarm_for_it() {
             story.record.plant.writes.get_mut("tap").unwrap().get_mut("l").unwrap().pop();
             let line = ("tap".into(), "l".into(), Some(number(value)), "rule".into());
             story.record.plant.commands_in_doubt.push(CommandSpell { line, from: ms(from_ms), until });
+            crate::fault(story, 1200, FaultKind::Restart, "bus/a");
         }
     };
     breaks(&[], withheld(515, 1300, Time::NEVER));
+    for (millis, gateway) in [(100, "bus/a"), (1200, "bus/b"), (1400, "bus/a")] {
+        breaks(&["convergence"], |story| {
+            withheld(515, 1300, Time::NEVER)(story);
+            story.record.faults.clear();
+            crate::fault(story, millis, FaultKind::Restart, gateway);
+        });
+    }
     for alarm in [withheld(514, 1300, Time::NEVER), withheld(515, 6000, Time::NEVER), withheld(515, 1300, ms(6000))] {
         breaks(&["convergence"], alarm);
     }
