@@ -1,0 +1,33 @@
+"""After a restore, a controller is retired as the manual says. `status` then lists it as a device that is held until a
+gateway lets go of it, though no such gateway has ever run.
+
+`--without` leaves out the restore.
+"""
+
+from rig.cluster import Cluster
+from rig.equipment import equip
+from rig.grids.capped import capped
+from rig.story import WITHOUT, main, needs, until
+
+
+def story(poletop):
+    cluster = Cluster(poletop)
+    cluster.init(bus=["id,controller", "a,p1"], inverter=["id,bus", "i1,a"])
+    cluster.start(*cluster.controllers, "bus/a")
+    a = equip(cluster, "bus/a", ["i1"])
+    cluster.deploy(capped(failsafe_kw=0))
+    needs(lambda: a.computed("inverter/i1") == 100, "control")
+    if not WITHOUT:
+        cluster.must("backup night.backup")
+        cluster.lose_every_keeper()
+        cluster.must("restore night.backup --yes")
+    cluster.must("revoke p2")
+    cluster.stop("p2")
+    cluster.controllers.remove("p2")
+    cluster.init()
+    cluster.must("deploy --grid cluster/grid --yes")
+    if not until(lambda: not cluster.ask("status").get("held"), 10, gap=0.5):
+        yield cluster.must("status")
+
+
+main(story)
