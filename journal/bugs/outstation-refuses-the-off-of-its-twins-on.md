@@ -6,6 +6,9 @@
 
 **Cause,** by reading. It remembers that its last command was an off. That guard also keeps one twin's scans from undoing the other's on.
 
-**Fix.** Not yet fixed.
+**Fix.** Whose a row is no longer depends on the last command. The id of each of an outstation's requests begins with `scada-`, and the history keeps it. So a row
+that bears the outstation's name and that it does not remember is looked up there, which tells a twin from an operator who shares the profile. A stop already names its point in its reason.
 
-**Test.** The story `outstation_refuses_the_off_of_its_twins_on`, in `testbed/checks/bugs`.
+**Cost.** Two masters that disagree undo each other through two outstations, as they always did through one. Outstations with profiles of their own stay apart.
+
+**Test.** `an_off_ends_what_was_turned_on_through_a_twin`, and the story `outstation_refuses_the_off_of_its_twins_on`, in `testbed/checks/bugs`.

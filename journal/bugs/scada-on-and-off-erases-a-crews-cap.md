@@ -6,6 +6,8 @@
 
 **Cause,** by reading. A row counts as another's only if its value agrees with the toggle's.
 
-**Fix.** Not yet fixed.
+**Fix.** A lasting on is refused while another's row with its key has other cells, by [the same rule](scada-scan-of-a-column-erases-a-crews-tag.md) as a toggle with a `column`.
 
-**Test.** The story `scada_on_and_off_erases_a_crews_cap`, in `testbed/checks/bugs`.
+**Cost.** A toggle that is to cover other rows needs `for_s`.
+
+**Test.** `a_toggle_leaves_a_crews_row_with_another_value_in_force`, and the story `scada_on_and_off_erases_a_crews_cap`, in `testbed/checks/bugs`.

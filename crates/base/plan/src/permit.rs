@@ -11,7 +11,7 @@ use std::sync::Arc;
 use poletop_number::Number;
 use serde::{Deserialize, Serialize};
 
-use crate::directive::{DirectiveId, Headcount, SealedDirective};
+use crate::directive::{DirectiveId, Headcount, SealedDirective, Subject};
 use crate::schedule::{Mark, SealedBundle};
 use crate::write::{Delivery, Sending};
 use crate::{Assignment, Contact, DeviceName, KeyId, NodeId, Revision, Signatures, SiteId, Slice};
@@ -222,6 +222,8 @@ pub enum ForGateways {
     Directives(Vec<SealedDirective>),
     /// ...and begin this.
     Headcount(Headcount),
+    /// An unsaved stop whose time has run out. It is dropped, unless some other node has it.
+    Recall(Subject),
     /// Each takes the place of the last that this keeper gave for its site. A site that has gone has `None`.
     Bundles(Vec<(SiteId, Option<Arc<SealedBundle>>)>),
 }

@@ -224,6 +224,10 @@ pub enum Change {
         /// Ends only those that are listed under these ids.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         ids: Vec<String>,
+        /// The caller's stops whose outcome is unknown: the reason of each, by its request's id. They end too, even if they have
+        /// yet to reach the leader. With any of these, only what is listed ends.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        stops_in_doubt: BTreeMap<String, String>,
     },
     /// Replaces the spans that a file's rows cover, for the devices that it has, as one revision or not at all.
     Schedule {
@@ -278,7 +282,7 @@ impl Change {
 
     /// Of every override that has this name.
     pub fn lift(name: impl Into<String>, force: bool) -> Change {
-        Change::Lift { name: name.into(), force, ids: Vec::new() }
+        Change::Lift { name: name.into(), force, ids: Vec::new(), stops_in_doubt: BTreeMap::new() }
     }
 
     pub fn deploy(program: Option<ProgramText>, grid: Option<&Grid>) -> Change {

@@ -10,10 +10,11 @@ use poletop_operator::api::FactRow;
 
 use crate::keepers::{Keepers, refuse, report};
 use crate::lock;
-use crate::points::{Point, PointId, Points};
+use crate::points::{Kind, Point, PointId, Points};
 use crate::stop::{self, StopPoint};
 
 pub const TOO_LATE: &str = "its time ran out, or a later command overtook it";
+const ANOTHERS: &str = "a row that this point did not put says otherwise, and only `poletop delete` ends that";
 const UNREADABLE: &str = "the facts cannot be read";
 
 /// Who sent a command, and when.
@@ -52,8 +53,10 @@ enum Memory {
 #[derive(Default)]
 struct Last {
     received: Option<Instant>,
-    /// `None` unless it was saved, or is an off that found no row of the point's own.
+    /// `None` unless it put a row.
     saved: Option<Change>,
+    /// Whether the point has ever put a row, or been left with none. Until then it may have one that bears no outstation's mark.
+    knows_its_row: bool,
     /// The revision of the row that the point last put.
     own: Option<u64>,
     /// A put may be in a keeper's log, and not yet among the facts.
@@ -105,7 +108,7 @@ impl Commands {
             {
                 Verdict::Saved
             }
-            _ if point.column.is_none() && point.for_s.is_none() => self.turn_on(change, &mut last, master, deadline),
+            _ if point.kind == Kind::Toggle => self.set_toggle(point, change, &mut last, master, deadline),
             _ => self.put(change, &mut last, master, deadline),
         }
     }
@@ -118,16 +121,35 @@ impl Commands {
         self.layers(change, deadline).is_some_and(|layers| layers.first().is_some_and(is_as_asked))
     }
 
-    /// A lasting put would replace someone's lasting row that says the same, and the next off would then end that.
-    fn turn_on(&self, change: Change, last: &mut Last, master: SocketAddr, deadline: Instant) -> Verdict {
-        let Some(layers) = self.layers(&change, deadline) else { return refuse(master, &change, UNREADABLE) };
-        let is_anothers = |Layer { fact, agrees }: &Layer| {
-            *agrees && fact.ends_in_s.is_none() && fact.operator != self.keepers.operator()
-        };
-        match layers.iter().any(is_anothers) {
-            true if layers[0].agrees => Verdict::Saved,
-            true => refuse(master, &change, "someone else has put this row, and a timed one covers it"),
-            false => self.put(change, last, master, deadline),
+    /// An operator may use the outstation's profile too, so its name is not enough.
+    fn is_own(&self, fact: &FactRow, last: &Last, deadline: Instant) -> bool {
+        let is_its = |it| !last.knows_its_row || Some(it) == last.own || self.keepers.is_an_outstations(it, deadline);
+        fact.operator == self.keepers.operator() && fact.revision.is_some_and(is_its)
+    }
+
+    /// A toggle takes nobody's row away, and only a timed on may cover one that says otherwise.
+    fn set_toggle(
+        &self,
+        point: &Point,
+        put: Change,
+        last: &mut Last,
+        master: SocketAddr,
+        deadline: Instant,
+    ) -> Verdict {
+        if point.for_s.is_some() && change_for(point, 1.0).as_ref() == Some(&put) {
+            return self.put(put, last, master, deadline);
+        }
+        let Some(layers) = self.layers(&put, deadline) else { return refuse(master, &put, UNREADABLE) };
+        // The grid model gives the usual position of a switch, which such a toggle is there to change.
+        let is_a_default = |it: &Layer| point.column.is_some() && it.fact.revision.is_none();
+        let others =
+            Vec::from_iter(layers.iter().filter(|it| !is_a_default(it) && !self.is_own(&it.fact, last, deadline)));
+        let would_replace_one = point.for_s.is_none() && others.iter().any(|it| it.fact.ends_in_s.is_none());
+        match others.first() {
+            Some(other) if !other.agrees => refuse(master, &put, ANOTHERS),
+            _ if !would_replace_one => self.put(put, last, master, deadline),
+            _ if layers[0].agrees && others.iter().all(|it| it.agrees) => Verdict::Saved,
+            _ => refuse(master, &put, ANOTHERS),
         }
     }
 
@@ -150,6 +172,7 @@ impl Commands {
             self.save(&earlier.deletion(), master, deadline).ok();
         }
         (last.saved, last.own, last.is_in_doubt) = (Some(change), Some(revision), false);
+        last.knows_its_row = true;
         Verdict::Saved
     }
 
@@ -163,23 +186,17 @@ impl Commands {
         }
         let Some(mut layers) = self.layers(&off, deadline) else { return refuse(master, &off, UNREADABLE) };
         last.is_in_doubt = false;
-        // An operator may use the outstation's profile too, so its name is not enough.
         let is_own = |Layer { fact, agrees }: &Layer| {
-            let is_as_it_puts = *agrees && fact.ends_in_s.is_some() == point.for_s.is_some();
-            let may_have_put_it = last.saved.as_ref() != Some(&off) && fact.revision >= last.own;
-            fact.operator == self.keepers.operator() && is_as_it_puts && may_have_put_it
+            *agrees && fact.ends_in_s.is_some() == point.for_s.is_some() && self.is_own(fact, last, deadline)
         };
         let own = layers.iter().position(is_own).map(|at| layers.remove(at));
         let verdict = match &own {
-            _ if layers.first().is_some_and(|it| it.agrees) => refuse(
-                master,
-                &off,
-                "a row that this point did not put keeps it on, and only `poletop delete` ends that",
-            ),
+            _ if layers.first().is_some_and(|it| it.agrees) => refuse(master, &off, ANOTHERS),
             Some(own) => self.save(&own.deletion(), master, deadline).err().unwrap_or(Verdict::Saved),
             None => Verdict::Saved,
         };
-        last.saved = (own.is_none() || verdict == Verdict::Saved).then_some(off);
+        last.saved = None;
+        last.knows_its_row |= own.is_none() || verdict == Verdict::Saved;
         verdict
     }
 

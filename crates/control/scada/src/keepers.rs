@@ -5,9 +5,12 @@ use std::time::Instant;
 
 use poletop_inspect::api::Relation;
 use poletop_operator::api::{FactRow, Overrides};
-use poletop_operator::{Change, Client, Outcome, printable};
+use poletop_operator::{Change, Client, Outcome, new_request_id, printable};
 
 use crate::commands::Verdict;
+
+/// The id of each of an outstation's requests begins so.
+const MARK: &str = "scada-";
 
 /// Tests of the protocols put a record in the cluster's place.
 pub trait Keepers: Send + Sync {
@@ -23,6 +26,10 @@ pub trait Keepers: Send + Sync {
     fn overrides(&self, _deadline: Instant) -> Option<Overrides> {
         None
     }
+    /// Whether the history shows that an outstation asked for this revision.
+    fn is_an_outstations(&self, _revision: u64, _deadline: Instant) -> bool {
+        false
+    }
     /// Whose name the outstation's changes bear.
     fn operator(&self) -> &str {
         ""
@@ -31,7 +38,7 @@ pub trait Keepers: Send + Sync {
 
 impl Keepers for Client {
     fn save(&self, change: Change, deadline: Instant) -> Outcome {
-        self.until(deadline).change(change)
+        self.until(deadline).submit(MARK.to_owned() + &new_request_id(), change, false)
     }
 
     fn save_again(&self, id: String, change: Change, deadline: Instant) -> Outcome {
@@ -48,6 +55,16 @@ impl Keepers for Client {
 
     fn overrides(&self, deadline: Instant) -> Option<Overrides> {
         self.until(deadline).overrides().ok()
+    }
+
+    fn is_an_outstations(&self, revision: u64, deadline: Instant) -> bool {
+        let Ok(history) = self.until(deadline).history_before(revision.saturating_add(1), Some(1)) else {
+            return false;
+        };
+        history
+            .records
+            .iter()
+            .any(|it| it.revision == revision && it.request_id().is_some_and(|id| id.starts_with(MARK)))
     }
 
     fn operator(&self) -> &str {

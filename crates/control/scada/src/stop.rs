@@ -1,10 +1,12 @@
 //! The point that gives the stop. It is on while anyone's stop is in force, and an off lifts only the point's own.
 //!
-//! Many masters repeat each command on every scan. That must neither pile up stops, nor lift one that has been given since.
+//! Many masters repeat each command on every scan, and that must not pile up stops.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
+use itertools::Itertools;
 use poletop_operator::api::{OverrideInForce, Overrides, STOP};
 use poletop_operator::{Change, Client, Outcome};
 
@@ -20,6 +22,8 @@ const ASK_FOR: Duration = Duration::from_millis(500);
 const ONE_ID_FOR: Duration = Duration::from_secs(60);
 /// The keepers list no more of a long reason than this for certain.
 const REASON_BYTES: usize = 180;
+/// In one lift. Each has its reason with it.
+const MOST_IN_DOUBT: usize = 16;
 
 /// Its lock is never held while the keepers are asked, so a stop waits for no lift.
 #[derive(Default)]
@@ -29,6 +33,8 @@ pub struct StopPoint(Mutex<Last>);
 struct Last {
     received: Option<Instant>,
     done: Done,
+    /// The requests' ids of its stops whose outcome was unknown. A keeper that is cut off may yet pass them on.
+    in_doubt: BTreeSet<String>,
     /// How many of its stops are being sent just now.
     under_way: usize,
     /// How long the last stop took to be saved.
@@ -43,7 +49,6 @@ enum Done {
     Stopped,
     /// With its request's id, and when that was first used.
     PerhapsStopped(String, Instant),
-    Lifted,
 }
 
 fn reason_of(point: &Point) -> String {
@@ -108,7 +113,10 @@ impl StopPoint {
         last.under_way -= 1;
         match &outcome {
             Outcome::Saved { .. } => (last.done, last.took) = (Done::Stopped, began.elapsed()),
-            Outcome::Unknown { id, .. } => last.done = Done::PerhapsStopped(id.clone(), first),
+            Outcome::Unknown { id, .. } => {
+                last.in_doubt.insert(id.clone());
+                last.done = Done::PerhapsStopped(id.clone(), first);
+            }
             Outcome::Refused { .. } => {}
         }
         report(origin.master, &stop, &outcome).err().unwrap_or(Verdict::Saved)
@@ -125,24 +133,26 @@ impl StopPoint {
         };
         let begin = |last: &mut Last| {
             let is_quiet = before.under_way + last.under_way == 0 && last.done == before.done;
-            is_quiet.then(|| std::mem::take(&mut last.done))
+            is_quiet.then(|| {
+                last.done = Done::Nothing;
+                Vec::from_iter(last.in_doubt.iter().map(|id| (id.clone(), reason_of(point))))
+            })
         };
-        let done = match self.take_turn(origin, deadline, begin) {
-            Some(Some(done)) => done,
+        let in_doubt = match self.take_turn(origin, deadline, begin) {
+            Some(Some(in_doubt)) => in_doubt,
             Some(None) => return refuse("another command to this point is being saved"),
             None => return refuse(TOO_LATE),
         };
-        let own = stops.iter().filter(|it| done != Done::Lifted && is_own(it, keepers, point));
-        let ids = Vec::from_iter(own.map(|it| it.id.clone()));
-        for ids in ids.chunks(Change::MOST_LIFTED) {
-            let lift = Change::Lift { name: STOP.into(), force: false, ids: ids.to_vec() };
+        let ids = Vec::from_iter(stops.iter().filter(|it| is_own(it, keepers, point)).map(|it| it.id.clone()));
+        let unlisted = in_doubt.chunks(MOST_IN_DOUBT).map(|some| BTreeMap::from_iter(some.iter().cloned()));
+        for some in ids.chunks(Change::MOST_LIFTED).map(<[_]>::to_vec).zip_longest(unlisted) {
+            let (ids, ended) = some.or_default();
+            let lift = Change::Lift { name: STOP.into(), force: false, ids, stops_in_doubt: ended.clone() };
             if let Err(verdict) = report(origin.master, &lift, &keepers.save(lift.clone(), deadline)) {
                 return verdict;
             }
+            lock(&self.0).in_doubt.retain(|id| !ended.contains_key(id));
         }
-        // A keeper that is cut off may yet pass such a stop on, and then a repeated off is to lift it.
-        let is_in_doubt = ids.is_empty() && matches!(done, Done::PerhapsStopped(..));
-        self.take_turn(origin, deadline, |last| last.done = if is_in_doubt { done } else { Done::Lifted });
         if ids.is_empty() && !stops.is_empty() {
             refuse("the stop in force is not this point's")
         } else {

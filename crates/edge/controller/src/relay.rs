@@ -133,6 +133,7 @@ impl Controller {
             ForGateways::Permits { relay, sealed } => links.send(relay, Message::Permits(sealed)),
             ForGateways::RollCall { relay, gateways } => links.send(relay, Message::Summons(gateways)),
             ForGateways::Directives(all) => self.carrier.spread(all, &*self.check_seal, &self.out),
+            ForGateways::Recall(stop) => self.carrier.recall(stop, self.out.now),
             ForGateways::Bundles(all) => self.courier.publish(all, &self.stock, &self.out),
             ForGateways::Headcount(headcount) => self.carrier.begin_headcount(headcount, &self.stock, &self.out),
             ForGateways::Summons(holders) => {

@@ -32,10 +32,13 @@ impl Keeper {
         self.submit(ticket, request);
     }
 
+    pub(crate) fn deadline_of(&self, ticket: Ticket) -> Option<Instant> {
+        self.desk.requests.deadlines.get(&ticket).copied()
+    }
+
     /// Whether it has no more than this much time left. A copy of one that was logged in time is not late.
     pub(crate) fn is_late(&self, (ticket, request): &Asked, needed: Duration) -> bool {
-        let deadline = self.desk.requests.deadlines.get(ticket);
-        deadline.is_some_and(|&by| by <= self.now + needed) && !self.is_logged(&request.id)
+        self.deadline_of(*ticket).is_some_and(|by| by <= self.now + needed) && !self.is_logged(&request.id)
     }
 
     /// Sends away one waiting request whose time has run out, and says if there was any.

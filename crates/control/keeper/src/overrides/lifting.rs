@@ -41,18 +41,21 @@ impl Keeper {
         (name, force, ids): (&str, bool, &[String]),
     ) -> Result<(Vec<Subject>, String), String> {
         let sent = self.overrides.first_sent.0.get(&lift.subject()).copied().unwrap_or(self.now);
+        let mut subjects = lift.stops_in_doubt();
+        let names_none = subjects.is_empty();
         let is_meant = |subject: Subject| match ids {
-            [] => !self.was_given_after(subject, sent),
+            [] if names_none => !self.was_given_after(subject, sent),
             ids => ids.contains(&subject.to_string()),
         };
-        let named = self.ahead().overrides.named(name);
+        let named = self.ahead().overrides.named(name).filter(|(subject, _)| !subjects.contains(subject));
         let (ended, left): (Vec<_>, Vec<_>) =
             named.partition(|&(subject, it)| is_meant(subject) && (force || it.owner == lift.operator));
-        if !ended.is_empty() {
+        subjects.extend(ended.iter().map(|&(subject, _)| subject));
+        if !subjects.is_empty() {
             let warning = |(_, it): &(_, &Override)| {
                 format!("warning: {}'s {name} is still in force: {}\n", it.owner, printable(&it.reason))
             };
-            return Ok((ended.iter().map(|&(subject, _)| subject).collect(), left.iter().map(warning).collect()));
+            return Ok((subjects.into_iter().collect(), left.iter().map(warning).collect()));
         }
         Err(match (left.iter().find(|&&(subject, _)| is_meant(subject)), left.first()) {
             (Some((_, Override { owner, reason, .. })), _) => format!(

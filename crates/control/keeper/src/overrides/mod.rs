@@ -52,6 +52,7 @@ impl Keeper {
     pub(crate) fn tick_overrides(&mut self) {
         self.overrides.must_review_found = true;
         self.overrides.first_sent.forget_old(self.now);
+        self.recall_late_stops();
         let in_force = self.ahead().overrides.in_force.iter().filter(|_| self.is_in_office());
         let timed = Vec::from_iter(in_force.filter_map(|(&subject, it)| Some((it.ends?, subject, it.terms.clone()))));
         for (_, subject, terms) in Vec::from_iter(timed.iter().filter(|(ends, ..)| *ends <= self.clock.time)) {

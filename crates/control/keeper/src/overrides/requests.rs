@@ -29,6 +29,8 @@ impl Keeper {
         match self.why_not(waiting) {
             None => self.overrides.waiting.push_back((ticket, request)),
             Some(why) if is_a_stop => {
+                let deadline = self.deadline_of(ticket);
+                self.overrides.spreading.offer_until(request.subject(), deadline);
                 let reason = format!("{}. It has passed the stop on, but that is not known to be saved", why.reason);
                 self.answer(ticket, Answer::Unknown { reason });
             }
@@ -82,7 +84,7 @@ impl Keeper {
             _ if is_too_late => self.answer_as_late(ticket),
             _ if !self.is_leader() => self.submit_override(ticket, request),
             (_, Some(reason), _) => self.refuse((ticket, request), reason),
-            (.., Change::Lift { name, force, ids }) => match self.to_lift(&request, (name, *force, ids)) {
+            (.., Change::Lift { name, force, ids, .. }) => match self.to_lift(&request, (name, *force, ids)) {
                 Ok((subjects, warnings)) => {
                     self.log_for(ticket, &request, warnings, |line| OverrideStep::Lift(subjects, line))
                 }

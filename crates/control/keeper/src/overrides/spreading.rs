@@ -28,6 +28,8 @@ pub struct Spreading {
     listed: BTreeMap<Option<NodeId>, BTreeSet<DirectiveId>>,
     /// The pieces that the controller has been given, or that wait to be sealed.
     given: BTreeSet<DirectiveId>,
+    /// Of the stops that were passed on unsaved, those whose senders gave a deadline.
+    deadlines: BTreeMap<Subject, Instant>,
     unsealed: VecDeque<Directive>,
     rests_until: Option<Instant>,
 }
@@ -49,9 +51,20 @@ impl Spreading {
         }
     }
 
-    pub fn give_lift(&mut self, subject: Subject) {
+    pub fn offer_until(&mut self, stop: Subject, deadline: Option<Instant>) {
+        match deadline {
+            Some(deadline) => self.deadlines.insert(stop, deadline),
+            None => self.deadlines.remove(&stop),
+        };
+    }
+
+    fn forget(&mut self, subject: Subject) {
         self.given.extract_if(subject.pieces(), |_| true).for_each(drop);
         self.unsealed.retain(|directive| directive.subject != subject);
+    }
+
+    pub fn give_lift(&mut self, subject: Subject) {
+        self.forget(subject);
         self.give(Directive { subject, generation: self.generation, content: Content::Lift });
     }
 
@@ -114,6 +127,19 @@ impl Keeper {
             let directive = Directive { subject, generation: self.generation(), content: Content::Override(piece) };
             self.overrides.found.insert(directive.id(), directive.clone());
             self.overrides.spreading.give_once(directive.id(), directive);
+        }
+    }
+
+    /// One that has left this board may be in force. The controller then reports it as found, and it is saved after all.
+    pub(super) fn recall_late_stops(&mut self) {
+        let now = self.now;
+        for (stop, _) in Vec::from_iter(self.overrides.spreading.deadlines.extract_if(.., |_, &mut by| by <= now)) {
+            let logged = &self.ahead().overrides;
+            if !logged.in_force.contains_key(&stop) && !logged.lifted.contains(&stop) {
+                self.overrides.found.retain(|id, _| id.subject != stop || id.is_a_lift());
+                self.overrides.spreading.forget(stop);
+                self.actions.push_back(Action::SendToGateways(ForGateways::Recall(stop)));
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! What a request for an override or a stop says, as far as that can be checked without the grid.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use poletop_language::Number;
@@ -23,6 +24,14 @@ impl Request {
     /// Of the override that it asks for.
     pub fn subject(&self) -> Subject {
         Subject::of(&self.operator, &self.change.statement(&self.id))
+    }
+
+    /// Those that a lift names by their requests. They are worked out here, so that nobody can name another operator's.
+    pub(super) fn stops_in_doubt(&self) -> BTreeSet<Subject> {
+        let Change::Lift { stops_in_doubt, .. } = &self.change else { return BTreeSet::new() };
+        let statements =
+            stops_in_doubt.iter().map(|(id, reason)| Change::Stop { reason: reason.clone() }.statement(id));
+        statements.map(|statement| Subject::of(&self.operator, &statement)).collect()
     }
 
     pub(super) fn lifetime(&self) -> Option<Duration> {

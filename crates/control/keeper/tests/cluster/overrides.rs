@@ -173,7 +173,7 @@ fn a_lift_that_names_one_stop_ends_no_other() {
         Vec::from_iter(cluster.boards[leader].keeper.as_ref().unwrap().overrides(9).into_iter().map(|it| it.id))
     };
     let all = ids(&cluster);
-    let one = Change::Lift { name: "stop".into(), force: true, ids: all[..1].to_vec() };
+    let one = Change::Lift { name: "stop".into(), force: true, ids: all[..1].to_vec(), stops_in_doubt: [].into() };
     assert!(matches!(cluster.answer_to("ann", leader, one.clone()), Answer::Saved { .. }));
     assert!(matches!(cluster.answer_to("ann", leader, one), Answer::Refused { .. }));
     assert_eq!(ids(&cluster), all[1..]);
@@ -350,4 +350,32 @@ fn an_override_that_the_next_leader_refuses_has_not_gone_out() {
     cluster.save(tag("wo-12", "feeder/f2"));
     assert!(matches!(cluster.try_as("<a>", &tag("wo-12", "feeder/f1")), Some(Answer::Refused { .. })));
     assert!(gone_out.is_empty(), "it was refused, and has gone out");
+}
+
+#[test]
+fn a_lift_ends_a_stop_that_has_yet_to_reach_the_leader_and_only_its_senders() {
+    let mut cluster = Cluster::of(3);
+    let stops_in_doubt = ["<anns>", "<bobs>"].map(|id| (id.into(), "an order".into())).into();
+    let lift = Change::Lift { name: "stop".into(), force: false, ids: Vec::new(), stops_in_doubt };
+    cluster.answer_to_old("ann", "<another>", 0, stop());
+    assert!(matches!(cluster.answer_to_old("ann", "<lift>", 0, lift), Answer::Saved { .. }));
+    cluster.answer_to_old("ann", "<anns>", 0, stop());
+    assert_eq!(cluster.overrides(), ["stop"]);
+    cluster.answer_to_old("bob", "<bobs>", 0, stop());
+    assert_eq!(cluster.overrides(), ["stop"; 2]);
+}
+
+#[test]
+fn a_stop_that_has_not_left_a_lone_keepers_board_by_its_deadline_is_never_saved() {
+    let mut cluster = Cluster::of(3);
+    let lone = (cluster.settle(3) + 1) % 3;
+    let deadline = cluster.clocks(lone).0 + seconds(5);
+    cluster.requests.push("<late>".into());
+    let (ticket, keeper) = (Ticket(cluster.requests.len() as u64 - 1), cluster.boards[lone].keeper.as_mut().unwrap());
+    keeper.submit_by(deadline, ticket, Request { operator: "ann".into(), ..Request::unsigned("<late>", stop()) });
+    let listed = [2, 5].map(|time| {
+        cluster.run_for(seconds(time));
+        cluster.boards[lone].keeper.as_ref().unwrap().overrides(9).len()
+    });
+    assert!(listed == [1, 0] && cluster.for_gateways.iter().any(|it| matches!(it, ForGateways::Recall(_))));
 }

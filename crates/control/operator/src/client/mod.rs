@@ -193,7 +193,8 @@ impl Client {
         self.history_before(u64::MAX, last)
     }
 
-    fn history_before(&self, end: u64, last: Option<usize>) -> Result<History, Error> {
+    /// The same, of the records before this revision.
+    pub fn history_before(&self, end: u64, last: Option<usize>) -> Result<History, Error> {
         let page = |last: usize, before: u64| self.call(&Call::get(format!("/v1/history?last={last}&before={before}")));
         let last = last.unwrap_or(u32::MAX as usize);
         let mut history: History = page(last, end)?;

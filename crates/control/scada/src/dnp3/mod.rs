@@ -83,8 +83,11 @@ impl Outstation {
     }
 
     pub fn note_changes_for_those_away(&self, station: &Station, now: Instant) {
-        for away in lock(&self.masters).values().filter(|it| it.is_away()) {
-            lock(&away.events).note_changes(station, now);
+        for kept in lock(&self.masters).values() {
+            lock(&kept.events).forget_a_reader_that_is_long_gone(now);
+            if kept.is_away() {
+                lock(&kept.events).note_changes(station, now);
+            }
         }
     }
 
@@ -121,9 +124,9 @@ impl Connection<'_> {
 
 impl Drop for Connection<'_> {
     fn drop(&mut self) {
-        if let Some((_, master)) = &self.session
-            && let Some(kept) = lock(&self.outstation.masters).get_mut(master)
-        {
+        let Some((session, master)) = self.session.take() else { return };
+        session.end(Instant::now());
+        if let Some(kept) = lock(&self.outstation.masters).get_mut(&master) {
             kept.since = Instant::now();
         }
     }
@@ -138,6 +141,9 @@ impl Protocol for Connection<'_> {
             self.begin((self.from, address), now);
         }
         if let Some((session, ..)) = &mut self.session {
+            if !bytes.is_empty() {
+                session.note_life();
+            }
             for fragment in fragments {
                 orders.extend(session.handle(now, &fragment)?);
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Instant;
 
-use super::events::Events;
+use super::events::{Events, Owed};
 use super::objects::{Objects, group_of};
 use super::request::{Cursor, Fault, Header, Range};
 use crate::Station;
@@ -27,19 +27,19 @@ pub struct Reading {
 }
 
 impl Reading {
-    pub fn of(station: &Station, events: &Events, request: &[u8]) -> Reading {
+    pub fn of(station: &Station, events: Owed, request: &[u8]) -> Reading {
         let mut reading = Reading::default();
         reading.fault = reading.add_all(station, events, Cursor(request)).err().or(reading.fault);
         reading
     }
 
-    pub fn of_events(station: &Station, events: &Events, is_wanted: impl Fn(&Point) -> bool) -> Reading {
+    pub fn of_events(station: &Station, events: Owed, is_wanted: impl Fn(&Point) -> bool) -> Reading {
         let mut reading = Reading::default();
         reading.fault = reading.add_events(station, events, 0, Range::All, is_wanted).err();
         reading
     }
 
-    fn add_all(&mut self, station: &Station, events: &Events, mut cursor: Cursor) -> Result<(), Fault> {
+    fn add_all(&mut self, station: &Station, events: Owed, mut cursor: Cursor) -> Result<(), Fault> {
         while let Some(Header { group, variation, range }) = cursor.header()? {
             let variation = if (group, variation) == RELATIVE_TIMES { 0 } else { variation };
             let served =
@@ -74,7 +74,7 @@ impl Reading {
     fn add_events(
         &mut self,
         station: &Station,
-        events: &Events,
+        events: Owed,
         variation: u8,
         range: Range,
         is_wanted: impl Fn(&Point) -> bool,

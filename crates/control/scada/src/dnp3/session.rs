@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use super::controls::{Controls, Progress, Step, Ticket};
-use super::events::Events;
+use super::events::{Events, ReaderId};
 use super::reading::{CLASSES, Reading};
 use super::request::{Cursor, Fault, Header, Range};
 use crate::commands::Verdict;
@@ -67,6 +67,7 @@ struct Request {
 pub struct Session<'s> {
     station: &'s Station,
     events: Arc<Mutex<Events>>,
+    reader: ReaderId,
     controls: Controls,
     last: Option<Request>,
     awaited: Option<Awaited>,
@@ -80,9 +81,11 @@ pub struct Session<'s> {
 
 impl<'s> Session<'s> {
     pub fn new(station: &'s Station, events: Arc<Mutex<Events>>) -> Session<'s> {
+        let reader = lock(&events).join();
         Session {
             station,
             events,
+            reader,
             controls: Controls::default(),
             last: None,
             awaited: None,
@@ -91,6 +94,15 @@ impl<'s> Session<'s> {
             next_report: 0,
             replies: Vec::new(),
         }
+    }
+
+    /// Its master has sent something, if only to test the link.
+    pub fn note_life(&self) {
+        lock(&self.events).reader(self.reader).may_be_replaced = false;
+    }
+
+    pub fn end(self, now: Instant) {
+        lock(&self.events).leave(self.reader, now);
     }
 
     /// Answers a fragment, or gives the orders in it, whose verdicts are for [`Session::conclude`].
@@ -138,8 +150,8 @@ impl<'s> Session<'s> {
             MEASURE_DELAY => return Ok(Progress::Done(NO_DELAY.into())),
             RECORD_TIME => {}
             WRITE => self.write(Cursor(objects))?,
-            ENABLE_REPORTS => lock(&self.events).reported_classes |= classes(Cursor(objects))?,
-            DISABLE_REPORTS => lock(&self.events).reported_classes &= !classes(Cursor(objects))?,
+            ENABLE_REPORTS => lock(&self.events).reader(self.reader).reported_classes |= classes(Cursor(objects))?,
+            DISABLE_REPORTS => lock(&self.events).reader(self.reader).reported_classes &= !classes(Cursor(objects))?,
             _ => return Err(Fault::UnknownFunction),
         }
         Ok(Progress::Done(Vec::new()))
@@ -149,7 +161,9 @@ impl<'s> Session<'s> {
     fn write(&mut self, mut cursor: Cursor) -> Result<(), Fault> {
         while let Some(Header { group, variation, range }) = cursor.header()? {
             match (group, variation) {
-                (80, 1) if range == Range::Between(7..=7) && cursor.take()? == [0] => lock(&self.events).is_new = false,
+                (80, 1) if range == Range::Between(7..=7) && cursor.take()? == [0] => {
+                    lock(&self.events).reader(self.reader).is_new = false
+                }
                 (50, 1 | 3) if range == Range::AtMost(1) => _ = cursor.take::<6>()?,
                 (80, 1) | (50, 1 | 3) => return Err(Fault::BadParameter),
                 _ => return Err(Fault::UnknownObject),
@@ -175,12 +189,13 @@ impl<'s> Session<'s> {
 
     /// They say which classes have events, other than these that are being sent.
     fn indications(&self, fault: Option<Fault>, sent: &[u64]) -> [u8; 2] {
-        let events = lock(&self.events);
-        let others = events.iter().filter(|(number, _)| sent.binary_search(number).is_err());
+        let mut events = lock(&self.events);
+        let others = events.owed_to(self.reader).iter().filter(|(number, _)| sent.binary_search(number).is_err());
         let classes = others.fold(0, |bits, (_, event)| bits | 1 << self.station.points.all[event.point].dnp3_class());
         [
-            classes | (HAS_RESTARTED * u8::from(events.is_new)),
-            fault.map_or(0, |fault| fault as u8) | (HAS_OVERFLOWED * u8::from(events.has_overflowed)),
+            classes | (HAS_RESTARTED * u8::from(events.reader(self.reader).is_new)),
+            fault.map_or(0, |fault| fault as u8)
+                | (HAS_OVERFLOWED * u8::from(events.reader(self.reader).has_overflowed)),
         ]
     }
 
@@ -190,7 +205,7 @@ impl<'s> Session<'s> {
             self.announcements = None;
         }
         let Some(Awaited { events, rest, .. }) = self.awaited.take_if(|it| it.mark == mark) else { return };
-        lock(&self.events).confirm(&events);
+        lock(&self.events).confirm(self.reader, &events);
         if !rest.is_done() && mark & UNSOLICITED == 0 {
             self.send(now, (mark + 1) % NUMBERS, rest);
         }
@@ -200,7 +215,7 @@ impl<'s> Session<'s> {
         let is_free = self.awaited.as_ref().is_none_or(|it| it.events.is_empty());
         if let Some((number, objects)) = self.deferred.take_if(|_| is_free) {
             lock(&self.events).note_changes(self.station, now);
-            let reading = Reading::of(self.station, &lock(&self.events), &objects);
+            let reading = Reading::of(self.station, lock(&self.events).owed_to(self.reader), &objects);
             self.send(now, FIRST | number, reading);
         }
     }
@@ -239,12 +254,13 @@ impl<'s> Session<'s> {
     }
 
     fn report_due(&self) -> Option<Reading> {
-        let events = lock(&self.events);
+        let mut events = lock(&self.events);
+        let classes = events.reader(self.reader).reported_classes;
         if let Some(left) = self.announcements {
-            return (left > 0 || events.reported_classes != 0).then(Reading::default);
+            return (left > 0 || classes != 0).then(Reading::default);
         }
         let report =
-            Reading::of_events(self.station, &events, |it| events.reported_classes >> it.dnp3_class() & 1 == 1);
+            Reading::of_events(self.station, events.owed_to(self.reader), |it| classes >> it.dnp3_class() & 1 == 1);
         Some(report).filter(|report| !report.is_done())
     }
 }

@@ -218,6 +218,10 @@ impl Keepers for Layered {
         Outcome::Saved { revision: *newest, warnings: String::new() }
     }
 
+    fn is_an_outstations(&self, revision: u64, _: Instant) -> bool {
+        revision > 1
+    }
+
     fn fact(&self, name: &str, deadline: Instant) -> Option<(Relation, Vec<FactRow>)> {
         let (relation, _) = Holding(Record(Arc::default(), saved()), [""; 2]).fact(name, deadline)?;
         let mut layers = self.0.lock().unwrap().1.clone().into_iter().rev();
@@ -278,6 +282,31 @@ fn after_a_restart_an_off_ends_the_points_own_row_and_not_the_one_under_it() {
     let keepers = Layered::with("1.03");
     for value in [1.0, 0.0, 0.0] {
         assert_eq!(timed_station(&keepers).execute(TOGGLE, value, just_now()), Verdict::Saved);
+    }
+    assert_eq!(keepers.revisions(), [1]);
+}
+
+#[test]
+fn a_toggle_leaves_a_crews_row_with_another_value_in_force() {
+    use Verdict::{Refused, Saved};
+    for (crews, cells, verdicts) in [
+        ("1.01", ", pu = '1.04' }", [Saved, Refused, Saved]),
+        ("1", "}, column = 'pu'", [Refused, Saved, Refused]),
+        ("0", "}, column = 'pu'", [Saved, Refused, Saved]),
+    ] {
+        let keepers = Layered::with(crews).by("ann");
+        let station = station_with(&POINTS.replace("0.5", "60").replace(r#", pu = "1.040" }"#, cells), keepers.clone());
+        assert_eq!([0.0, 1.0, 0.0].map(|value| station.execute(TOGGLE, value, just_now())), verdicts, "{crews}");
+        assert_eq!(keepers.revisions(), [1]);
+    }
+}
+
+#[test]
+fn an_off_ends_what_was_turned_on_through_a_twin() {
+    let keepers = Layered::with("1.03");
+    let [first, second] = [(); 2].map(|()| timed_station(&keepers));
+    for (station, value) in [(&first, 1.0), (&first, 0.0), (&second, 1.0), (&first, 0.0)] {
+        assert_eq!(station.execute(TOGGLE, value, just_now()), Verdict::Saved);
     }
     assert_eq!(keepers.revisions(), [1]);
 }

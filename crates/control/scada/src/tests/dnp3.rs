@@ -297,3 +297,38 @@ fn mangled_conversations_never_panic() {
         play(&bytes);
     }
 }
+
+#[test]
+fn two_masters_with_the_same_addresses_each_get_every_event() {
+    let (station, outstation) = (with_points(EXAMPLE), Outstation::new(1, None));
+    let take = |master: &mut Master| {
+        let response = master.say(0xc1, &READ_EVENTS).remove(0);
+        master.say(0xc1, &[0]);
+        (Vec::from_iter(events(&response).iter().map(|it| it.1)), response[2] & 0x80 != 0)
+    };
+    let [mut one, mut other] = [(); 2].map(|()| Master::of(&outstation, &station));
+    for master in [&mut one, &mut other] {
+        master.say(0xc0, &[2, 80, 1, 0, 7, 7, 0]);
+    }
+    one.measure(0, 1.04);
+    assert_eq!([take(&mut one), take(&mut other)], [(vec![1.04], false), (vec![1.04], false)]);
+    for (value, away_s, told) in [(1.07, 60, (vec![1.07], false)), (1.02, 3_601, (vec![], true))] {
+        drop(other);
+        one.measure(0, value);
+        assert_eq!(take(&mut one), (vec![value as f32], false));
+        outstation.note_changes_for_those_away(&station, Instant::now() + Duration::from_secs(away_s));
+        other = Master::of(&outstation, &station);
+        assert_eq!(take(&mut other), told);
+    }
+}
+
+#[test]
+fn a_broken_connection_that_has_been_replaced_is_owed_nothing() {
+    let (station, outstation) = (with_points(EXAMPLE), Outstation::new(1, None));
+    let [broken, mut master] = [(); 2].map(|()| Master::of(&outstation, &station));
+    master.measure(0, 1.04);
+    master.say(0xc1, &READ_EVENTS);
+    master.say(0xc1, &[0]);
+    drop((broken, master));
+    assert_eq!(events(&Master::of(&outstation, &station).say(0xc1, &READ_EVENTS)[0]), []);
+}

@@ -24,6 +24,7 @@ struct Stopping(Arc<(Mutex<State>, Condvar)>);
 struct State {
     changes: Vec<String>,
     stops: Vec<OverrideInForce>,
+    withdrawn: Vec<String>,
     /// It is then one keeper, which may be behind, and can only pass a stop on.
     is_cut_off: bool,
 }
@@ -60,7 +61,10 @@ impl Keepers for Stopping {
                 since_unix_s: Some(1),
                 ends_in_s: None,
             }),
-            Change::Lift { ids, .. } => state.stops.retain(|it| !ids.is_empty() && !ids.contains(&it.id)),
+            Change::Lift { ids, stops_in_doubt, .. } => {
+                state.stops.retain(|it| ids.len() + stops_in_doubt.len() > 0 && !ids.contains(&it.id));
+                state.withdrawn.extend(stops_in_doubt.into_keys());
+            }
             _ => {}
         }
         self.0.1.notify_all();
@@ -82,13 +86,13 @@ impl Keepers for Stopping {
 }
 
 #[test]
-fn a_master_that_repeats_itself_gives_one_stop_and_lifts_no_later_one() {
+fn a_master_that_repeats_itself_gives_one_stop_and_can_lift_one_that_it_gave_through_a_twin() {
     let keepers = Stopping::default();
     let command = keepers.commander();
     assert_eq!([0.0, 1.0, 1.0, 0.0, 0.0].map(&command), [Verdict::Saved; 5]);
     assert_eq!(keepers.commander()(1.0), Verdict::Saved);
-    assert_eq!(command(0.0), Verdict::Refused);
-    assert_eq!(keepers.state().changes, [OWN_STOP, "lift stop", OWN_STOP]);
+    assert_eq!(command(0.0), Verdict::Saved);
+    assert_eq!(keepers.state().changes, [OWN_STOP, "lift stop", OWN_STOP, "lift stop"]);
 }
 
 #[test]
@@ -128,4 +132,16 @@ fn a_stop_overtakes_a_command_that_waits_on_its_connection() {
         served.unwrap();
         assert_eq!(keepers.state().changes, [OWN_STOP, "put cap kw=4"]);
     }
+}
+
+#[test]
+fn an_off_is_confirmed_only_once_a_stop_of_unknown_outcome_can_no_longer_take_effect() {
+    let keepers = Stopping::default();
+    let command = keepers.commander();
+    keepers.state().is_cut_off = true;
+    assert_eq!([1.0, 0.0].map(&command), [Verdict::Unknown, Verdict::Refused]);
+    keepers.state().is_cut_off = false;
+    assert_eq!([0.0; 2].map(&command), [Verdict::Saved; 2]);
+    assert_eq!(keepers.state().changes, [OWN_STOP, "lift stop"]);
+    assert_eq!(keepers.state().withdrawn, ["1"]);
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use headcount::Headcounts;
-use poletop_plan::directive::{DirectiveId, FromTheField, Headcount, SealedDirective};
+use poletop_plan::directive::{DirectiveId, FromTheField, Headcount, SealedDirective, Subject};
 use poletop_plan::{KeyId, Label, NodeId, SealedSlice, Signatures};
 use poletop_protocol::Message;
 use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, TURN, ask_for_lifts};
@@ -100,6 +100,13 @@ impl Carrier {
             self.directives.add(Held { sealed, sealer }, None, out.now);
         }
         self.has_new_pieces = true;
+    }
+
+    /// The keeper on this board has forgotten this stop.
+    pub fn recall(&mut self, stop: Subject, now: Instant) {
+        let taken = BTreeSet::from_iter(self.directives.pieces_at_peers(stop));
+        self.directives.discard(|id, _| stop.pieces().contains(&id) && !taken.contains(&id), now);
+        self.found.extend(taken);
     }
 
     pub fn begin_headcount(&mut self, headcount: Headcount, stock: &Stock, out: &Outside) {

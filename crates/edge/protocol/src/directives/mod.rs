@@ -182,6 +182,11 @@ impl Directives {
         self.peers.get(&peer).is_some_and(|peer| peer.is_owed(subject))
     }
 
+    /// Each as often as a peer has said that it has it.
+    pub fn pieces_at_peers(&self, subject: Subject) -> impl Iterator<Item = DirectiveId> {
+        self.peers.values().flat_map(move |peer| peer.pieces_of(subject))
+    }
+
     /// Some piece that the peer has yet to say that it has.
     pub fn owed_piece(&self, peer: NodeId) -> Option<DirectiveId> {
         self.peers.get(&peer)?.first_owed_piece()

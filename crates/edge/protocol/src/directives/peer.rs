@@ -47,6 +47,10 @@ impl Peer {
         self.owed.range(subject.pieces()).next().is_some()
     }
 
+    pub fn pieces_of(&self, subject: Subject) -> impl Iterator<Item = DirectiveId> {
+        self.has.range(subject.pieces()).copied()
+    }
+
     pub fn is_owed_this(&self, id: DirectiveId) -> bool {
         self.owed.contains(&id)
     }
