@@ -67,6 +67,10 @@ class Network(Cluster):
         a, b = ("{ " + ", ".join(map(self.host, it)) + " }" for it in (some, others))
         drop(*(f"ip saddr {x} ip daddr {y} udp dport {PORT}" for x, y in [(a, b), (b, a)][: 1 + both_ways]))
 
+    def isolate(self, nodes: Sequence[str]) -> None:
+        """These hear nobody, not even each other, and nobody hears them."""
+        self.cut(nodes, list(self.hosts))
+
     def lateness(self, since: float, end: float) -> float:
         """The most that the rig's own equipment or relay was late in that time."""
         return max((lag for lags in self.lags for at, lag in lags if since <= at <= end + 1), default=0)
