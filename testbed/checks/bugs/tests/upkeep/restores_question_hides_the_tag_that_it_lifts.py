@@ -1,0 +1,31 @@
+"""After the backup a crew caps an inverter at 0, and twenty schedules are saved. The restore says that it undoes those
+twenty, which it does not. It leaves out the cap, which is all that it does undo.
+
+`--without` saves only two schedules.
+"""
+
+from rig.cluster import Cluster
+from rig.grids.capped import capped, span
+from rig.story import WITHOUT, main, write
+
+PROGRAM = capped(failsafe_kw=0)
+PROGRAM += """schedule envelope(inverter; kw: 0..1000) at inverter optional.
+limit(I, Kw) if envelope(I, Kw).
+"""
+
+
+def story(poletop):
+    cluster = Cluster(poletop)
+    cluster.init(bus=["id,controller", "a,p1"], inverter=["id,bus", "i1,a"])
+    cluster.start(*cluster.controllers)
+    cluster.deploy(PROGRAM)
+    cluster.must("backup night.backup")
+    cluster.must("put cap inverter=i1 kw=0")
+    for hour in range(2 if WITHOUT else 20):
+        write("next.csv", "inverter,from,until,kw", f"i1,{span(hour, hour + 1)},3")
+        cluster.must("schedule envelope --from next.csv --no-wait")
+    if "cap inverter=i1" not in cluster.show("restore night.backup").said:
+        yield "the question does not name the one change that would be undone"
+
+
+main(story)
