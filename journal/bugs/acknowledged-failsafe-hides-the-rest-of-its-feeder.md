@@ -6,6 +6,8 @@
 
 **Cause,** by reading. A feeder has one such alarm, and an active alarm is raised again only if its priority rises or a reading was lost.
 
-**Fix.** Open.
+**Fix.** An acknowledgement covers the devices that the alarm stood for, until each recovers. If any other is in it for 2 s, it is raised again. That holds for every alarm that stands for many devices or gateways.
 
-**Test.** The story `acknowledged_failsafe_hides_the_rest_of_its_feeder`, in `testbed/checks/bugs`.
+**Cost.** The acknowledgement's line of the log lists those devices.
+
+**Test.** `an_acknowledged_failsafe_is_raised_again_when_it_spreads_even_after_a_restart`, and the story `acknowledged_failsafe_hides_the_rest_of_its_feeder`, in `testbed/checks/bugs`.

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. The historian takes each column from only one table of voltages, and looks up every id in the table that the program declares.
 
-**Fix.** Open.
+**Fix.** The historian knows which devices each table of readings is for, and watches every table of voltages.
 
-**Test.** The story `bus_meter_raises_no_alarm_if_voltage_is_an_inverters`, in `testbed/checks/bugs`.
+**Test.** `the_usual_readings_are_watched_though_the_program_has_their_names_at_other_devices`, and the story `bus_meter_raises_no_alarm_if_voltage_is_an_inverters`, in `testbed/checks/bugs`.

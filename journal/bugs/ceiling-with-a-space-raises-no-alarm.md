@@ -6,6 +6,6 @@
 
 **Cause,** by reading. The historian parses ceilings and ratings without trimming them, and drops the error.
 
-**Fix.** Not yet fixed.
+**Fix.** The historian, and the keepers' sums by feeder, trim a ceiling or a rating as the language does.
 
-**Test.** The story `ceiling_with_a_space_raises_no_alarm`, in `testbed/checks/bugs`.
+**Test.** `a_ceiling_may_have_spaces_around_it`, and the story `ceiling_with_a_space_raises_no_alarm`, in `testbed/checks/bugs`.

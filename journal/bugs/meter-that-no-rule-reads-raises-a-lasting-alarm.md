@@ -6,6 +6,6 @@
 
 **Cause,** by reading. The historian expects every gateway that has a declared input. The keepers ask only those that have work in the plan.
 
-**Fix.** Open.
+**Fix.** A page is missed only from a gateway that the keepers say has an assignment. A gateway with no work is still not fetched, as the manual says.
 
-**Test.** The story `meter_that_no_rule_reads_raises_a_lasting_alarm`, in `testbed/checks/bugs`.
+**Test.** `a_gateway_that_answers_and_is_never_collected_is_found`, and the story `meter_that_no_rule_reads_raises_a_lasting_alarm`, in `testbed/checks/bugs`.

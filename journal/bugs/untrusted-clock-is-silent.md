@@ -6,10 +6,8 @@
 
 **Cause.** The gateway reported only its drivers' reasons for a missing reading.
 
-**Fix.** It reports this one too, for each device whose schedule the program reads. `status`, `sites --troubled` and `why` show it.
+**Fix.** It reports this one too, for each device whose schedule the program reads. `status`, `sites --troubled` and `why` show it, and the historian raises an alarm. The same goes for a device whose `clock` the program reads.
 
-**Test.** The tester's script `untrusted_clock_is_silent`.
+**Test.** The tester's script `untrusted_clock_is_silent`, and `a_gateway_that_distrusts_its_clock_is_an_alarm`.
 
 **Cost.** None.
-
-**Not done.** The historian has no alarm of its own for it.

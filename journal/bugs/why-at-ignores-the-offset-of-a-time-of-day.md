@@ -6,6 +6,6 @@
 
 **Cause,** by reading. It is parsed as a `civil::Time`, which discards an offset.
 
-**Fix.** Not yet fixed.
+**Fix.** A time of day with an offset is the last such moment.
 
-**Test.** The story `why_at_ignores_the_offset_of_a_time_of_day`, in `testbed/checks/bugs`.
+**Test.** `a_past_minute_has_its_rule_or_the_cause_of_its_failsafe_or_is_a_gap`, and the story `why_at_ignores_the_offset_of_a_time_of_day`, in `testbed/checks/bugs`.

@@ -103,6 +103,7 @@ export type Site = {
   missing_optional_readings: number;
   failsafes: number;
   presumed: number;
+  unwritten: number;
 };
 export type Sites = { sites: Site[]; omitted?: Record<string, number>; refresh_ms: number };
 

@@ -92,10 +92,11 @@ function columns({ revoked }: Status): Column<Site>[] {
   const health = (site: Site) => (revoked.includes(site.name) ? "revoked" : site.home_answers ? "answers" : "silent");
   const slice = ({ slice_revision, latest_revision, state }: Site) =>
     state === "stale" ? `${number(slice_revision)}, should be ${latest_revision}` : number(slice_revision);
-  const failsafes = ({ failsafes, presumed }: Site) =>
+  const failsafes = ({ failsafes, presumed, unwritten }: Site) =>
     [
       (presumed === 0 || failsafes > presumed) && number(failsafes - presumed),
       presumed > 0 && `${number(presumed)} presumed`,
+      unwritten > 0 && `${number(unwritten)} not written`,
     ]
       .filter(Boolean)
       .join(", ");
@@ -123,6 +124,7 @@ const KILL: Column<Site> = {
 /** Within a state, those with something wrong come first. */
 function severity(site: Site) {
   const missing = site.missing_readings - site.missing_optional_readings;
-  const isTroubled = site.failsafes + missing + site.silent_neighbours.length > 0 || lacksAGateway(site);
+  const isTroubled =
+    site.failsafes + site.unwritten + missing + site.silent_neighbours.length > 0 || lacksAGateway(site);
   return STATES[site.state].severity + (isTroubled ? 0.5 : 0);
 }

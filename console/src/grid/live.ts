@@ -45,7 +45,9 @@ export type Summary = {
 
 export function liveOf({ readings, setpoints, freshness }: Devices): Live {
   const known = (tables: Table[], name: string, column: string) => {
-    const table = tables.find((table) => table.name === name && table.columns.includes(column));
+    const named = tables.filter((table) => table.name === name && table.columns.includes(column));
+    // The program may have an input of this name at other devices.
+    const table = named.find(({ columns }) => columns[0] === (name === "voltage" ? "bus" : "inverter")) ?? named[0];
     return table && byDevice<number>(table, column);
   };
   // A gateway that is not heard may be served by a host that is not heard either, so its fail-safe is only a guess.

@@ -1,5 +1,7 @@
 //! The historian's answers, as they travel in JSON. Every time is in milliseconds since 1970.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 pub use crate::store::{DeviceRow, FeederRow, SetpointRow};
@@ -81,9 +83,12 @@ pub struct Event {
     pub id: u64,
     #[serde(flatten)]
     pub condition: Condition,
-    /// These two are only for an acknowledgement.
+    /// The rest is only for an acknowledgement.
     pub operator: Option<String>,
     pub note: Option<String>,
+    /// Those that the alarm stood for then, if it is one for many.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub devices: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -51,11 +51,13 @@ type Fetched = BTreeMap<Time, Vec<Collected>>;
 pub struct Uncollected(BTreeMap<String, u32>);
 
 impl Uncollected {
+    /// The keepers ask only the gateways that have an assignment.
     pub fn note(&mut self, query: &PeriodsQuery, answer: &Periods) {
         let under_way = hex::encode(encode(&Page::under_way()));
         for gateway in query.after.keys() {
             let missed = self.0.entry(gateway.clone()).or_default();
-            *missed = if answer.pages.get(gateway).is_some_and(|page| *page != under_way) { 0 } else { *missed + 1 };
+            let has_come = answer.pages.get(gateway).is_some_and(|page| *page != under_way);
+            *missed = if has_come || !answer.assignments.contains_key(gateway) { 0 } else { *missed + 1 };
         }
     }
 

@@ -6,13 +6,13 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
 use anyhow::{Result, anyhow};
 use poletop_inspect::api::{Cell, GridModel, Periods, Site, SiteState, Table};
-use poletop_language::{Grid, Kind, Program, Sheet};
+use poletop_language::{Grid, Kind, Program, Relation, Sheet};
 use poletop_operator::api::Record;
 use poletop_operator::{Client, Status};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use crate::layout::{Layout, cell};
+use crate::layout::{Layout, cell, number};
 use crate::moves::Moves;
 use crate::places::{self, Changes, NewGrid, Place, Places};
 use crate::references::{self, References};
@@ -153,10 +153,13 @@ impl Deployed {
         let program = &self.program;
         match program.relation_named(relation).and_then(|id| program.relations[id].device_table()) {
             Some(table) => &program.relations[table].name,
-            None if relation == "voltage" => "bus",
-            None if relation == "power" => CUSTOMERS,
-            None => "",
+            None => usual_table_of(relation),
         }
+    }
+
+    /// The input or state of this name, if the program has one.
+    pub fn input(&self, name: &str) -> Option<&Relation> {
+        self.program.relation_named(name).map(|id| &self.program.relations[id]).filter(|it| it.kind.is_input())
     }
 
     /// The ids of a table, each with its place.
@@ -179,6 +182,15 @@ impl Deployed {
 
     pub fn ceiling_pu(&self, feeder: &str) -> f64 {
         self.ceilings.get(feeder).copied().unwrap_or(USUAL_CEILING_PU)
+    }
+}
+
+/// The devices of the relations that the historian knows by name.
+pub fn usual_table_of(relation: &str) -> &'static str {
+    match relation {
+        "voltage" => "bus",
+        "power" | "limit" => CUSTOMERS,
+        _ => "",
     }
 }
 
@@ -297,7 +309,7 @@ fn sheet(Table { name, columns, rows }: Table) -> Result<(String, Arc<Sheet>)> {
 
 fn ceilings(grid: &Grid) -> FxHashMap<String, f64> {
     let Some(sheet) = grid.sheets.get("ceiling") else { return FxHashMap::default() };
-    let ceiling = |row| Some((cell(sheet, row, "feeder")?.to_owned(), cell(sheet, row, "pu")?.parse().ok()?));
+    let ceiling = |row| Some((cell(sheet, row, "feeder")?.to_owned(), number(sheet, row, "pu")?));
     (0..sheet.row_count()).filter_map(ceiling).collect()
 }
 

@@ -307,11 +307,10 @@ pub fn add_reasons(row: &mut SetpointRow, summary: &OutputSummary, replay: Optio
         row.variables.clone_from(variables);
         (row.rule, row.rule_text, row.rule_value) = (Some(place), Some(text), Some(value.to_f64()));
     }
-    let troubles = [Control::Failsafe, Control::Lapsed, Control::Unwritten].map(|it| (summary.ms[it as usize], it));
+    let troubles = [Control::Failsafe, Control::Lapsed].map(|it| (summary.ms[it as usize], it));
     row.cause =
         troubles.into_iter().filter(|&(ms, _)| ms > 0).max_by_key(|&(ms, _)| ms).map(|(_, longest)| match longest {
             Control::Lapsed => "no fresh answer reached its gateway".to_owned(),
-            Control::Unwritten => "its gateway's driver could not write to it".to_owned(),
             _ => {
                 replay.and_then(|it| it.cause(row)).unwrap_or(format!("{UNTRUSTED}, as when it is cut off or starting"))
             }

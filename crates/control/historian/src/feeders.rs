@@ -7,7 +7,7 @@ use itertools::Itertools;
 use poletop_inspect::api::{Cell, Devices, FeederSums, ROUNDING_KW, Table, tolerance_kw};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::deployed::Deployed;
+use crate::deployed::{Deployed, usual_table_of};
 use crate::places::Place;
 use crate::store::plus;
 
@@ -16,14 +16,18 @@ pub struct Figures {
     /// Each with its bus.
     pub lowest_pu: Option<(f64, String)>,
     pub highest_pu: Option<(f64, String)>,
+    /// How many buses tell their lowest phase.
+    pub lowest_phases: usize,
     pub output_kw: Option<f64>,
     /// Inverters that a rule holds under their ratings, and by how much in all.
     pub curtailed: usize,
     pub withheld_kw: f64,
-    /// Devices with an output that is out of the rules' control.
+    /// Devices with an output that is at its fail-safe.
     pub failsafes: Vec<String>,
     /// False if each of those is only presumed to be, since its gateway is not heard.
     pub has_a_known_failsafe: bool,
+    /// Devices with an output that cannot be written, so that what they hold is not known.
+    pub unwritten: Vec<String>,
     /// With any, the figures above are of only a part of the feeder.
     pub missing_readings: usize,
     /// Inverters that produce more than their limits: each with its output and its limit.
@@ -36,16 +40,18 @@ pub struct Figures {
 pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Figures> {
     let mut feeders: BTreeMap<Arc<str>, Figures> = BTreeMap::new();
     for (id, sums) in devices.feeders.iter().flatten().filter_map(|it| Some((&it.id, it.sums.clone()?))) {
-        let FeederSums { lowest_pu, highest_pu, output_kw, curtailed, withheld_kw, .. } = sums;
+        let FeederSums { lowest_pu, highest_pu, lowest_phases, output_kw, curtailed, withheld_kw, .. } = sums;
         feeders.insert(
             id.as_str().into(),
-            Figures { lowest_pu, highest_pu, output_kw, curtailed, withheld_kw, ..Figures::default() },
+            Figures { lowest_pu, highest_pu, lowest_phases, output_kw, curtailed, withheld_kw, ..Figures::default() },
         );
     }
     let feeder = |place: &Place| place.feeder.clone().unwrap_or_default();
-    let voltages = |column| numbers(deployed, &devices.readings, "voltage", column);
+    let tables = tables_of_readings(deployed, devices);
+    let named = |name| tables.iter().filter(move |it| it.table.name == name);
     // Of several phases, `pu` is the highest.
-    for (id, place, pu) in voltages("pu").chain(voltages("lowest_pu")) {
+    let voltages = named("voltage").flat_map(|it| it.numbers(deployed, "pu").chain(it.numbers(deployed, "lowest_pu")));
+    for (id, place, pu) in voltages {
         let (figures, bus) = (feeders.entry(feeder(place)).or_default(), || place.bus.clone().unwrap_or(id.to_owned()));
         if figures.lowest_pu.as_ref().is_none_or(|(lowest, _)| pu < *lowest) {
             figures.lowest_pu = Some((pu, bus()));
@@ -54,18 +60,28 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
             figures.highest_pu = Some((pu, bus()));
         }
     }
+    // A later table has the readings that are out of the program's range too.
+    let fullest = |name, kind, column| {
+        let table = named(name).rfind(|it| it.kind == kind && it.table.columns.iter().any(|it| it == column));
+        table.into_iter().flat_map(move |it| it.numbers(deployed, column))
+    };
+    for (_, place, _) in fullest("voltage", "bus", "lowest_pu") {
+        feeders.entry(feeder(place)).or_default().lowest_phases += 1;
+    }
     let mut powers = FxHashMap::default();
-    for (id, place, kw) in numbers(deployed, &devices.readings, "power", "kw") {
+    for (id, place, kw) in fullest("power", deployed.table_of("limit"), "kw") {
         let figures = feeders.entry(feeder(place)).or_default();
         figures.output_kw = plus(figures.output_kw, Some(kw));
         powers.insert(id, kw);
     }
     for table in &devices.setpoints {
-        for (id, place, row) in rows(deployed, table) {
+        for (id, place, row) in (OfDevices { table, kind: deployed.table_of(&table.name) }).rows(deployed) {
             let (figures, source) =
                 (feeders.entry(feeder(place)).or_default(), row.last().map(Cell::to_string).unwrap_or_default());
+            if source == "unwritten" {
+                figures.unwritten.push(id.to_owned());
             // An output that the program has dropped is where its operator chose to leave it.
-            if !["rule", "override", "hold", "dropped"].contains(&&*source) {
+            } else if !["rule", "override", "hold", "dropped"].contains(&&*source) {
                 figures.failsafes.push(id.to_owned());
                 figures.has_a_known_failsafe |= source != "presumed";
             }
@@ -87,63 +103,82 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
             }
         }
     }
-    for (input, id) in missing(deployed, devices) {
-        feeders.entry(feeder(deployed.place(deployed.table_of(input), id))).or_default().missing_readings += 1;
+    for table in tables.iter().unique_by(|it| it.input()) {
+        for id in table.missing(deployed, devices) {
+            feeders.entry(feeder(deployed.place(table.kind, id))).or_default().missing_readings += 1;
+        }
     }
-    for figures in feeders.values_mut() {
-        figures.failsafes.sort();
-        figures.failsafes.dedup();
+    for ids in feeders.values_mut().flat_map(|it| [&mut it.failsafes, &mut it.unwritten]) {
+        ids.sort();
+        ids.dedup();
     }
     feeders
+}
+
+/// What the usual input of this name is called among the [`readings`], if the program's is at other devices.
+pub fn beside_the_programs(input: &str) -> &'static str {
+    if input == "voltage" { "usual voltage" } else { "usual power" }
 }
 
 /// Each input with each of its devices, and whether that was read. For one that the program declares, that is as the
 /// program has it.
 pub fn readings<'a>(deployed: &'a Deployed, devices: &'a Devices) -> Vec<(&'a str, &'a str, bool)> {
-    let missing = missing(deployed, devices);
-    let inputs = devices.readings.iter().map(|table| table.name.as_str()).unique();
-    let all = inputs.flat_map(|input| deployed.places(deployed.table_of(input)).map(move |(id, _)| (input, id)));
-    all.map(|(input, id)| (input, id, !missing.contains(&(input, id)))).collect()
+    let of_input = |table: OfDevices<'a>| {
+        let ((name, kind), missing) = (table.input(), BTreeSet::from_iter(table.missing(deployed, devices)));
+        let input = if kind == deployed.table_of(name) { name } else { beside_the_programs(name) };
+        deployed.places(kind).map(move |(id, _)| (input, id, !missing.contains(id)))
+    };
+    tables_of_readings(deployed, devices).into_iter().unique_by(|it| it.input()).flat_map(of_input).collect()
 }
 
-/// Those that were not. A device that was summed has all its readings.
-fn missing<'a>(deployed: &'a Deployed, devices: &'a Devices) -> BTreeSet<(&'a str, &'a str)> {
-    let of_input = |table: &'a Table| {
-        let (read, kind) =
-            (FxHashSet::from_iter(rows(deployed, table).map(|(id, ..)| id)), deployed.table_of(&table.name));
+/// The program's own come first. Any other of the same name is a usual one.
+fn tables_of_readings<'a>(deployed: &'a Deployed, devices: &'a Devices) -> Vec<OfDevices<'a>> {
+    let mut names = BTreeSet::new();
+    let with_its_kind = |table: &'a Table| match names.insert(&table.name) && deployed.input(&table.name).is_some() {
+        true => OfDevices { table, kind: deployed.table_of(&table.name) },
+        false => OfDevices { table, kind: usual_table_of(&table.name) },
+    };
+    devices.readings.iter().map(with_its_kind).collect()
+}
+
+/// Readings or setpoints.
+#[derive(Clone, Copy)]
+struct OfDevices<'a> {
+    table: &'a Table,
+    /// The table of the grid model that has its devices.
+    kind: &'a str,
+}
+
+impl<'a> OfDevices<'a> {
+    fn input(self) -> (&'a str, &'a str) {
+        (&self.table.name, self.kind)
+    }
+
+    /// The devices that have no row. One that was summed has all its readings.
+    fn missing(self, deployed: &'a Deployed, devices: &'a Devices) -> impl Iterator<Item = &'a str> {
+        let read = FxHashSet::from_iter(self.rows(deployed).map(|(id, ..)| id));
         let itemized: Vec<_> = match &devices.feeders {
             Some(feeders) => {
-                feeders.iter().filter_map(|it| it.itemized.get(kind)).flatten().map(|it| &*it.id).collect()
+                feeders.iter().filter_map(|it| it.itemized.get(self.kind)).flatten().map(|it| &*it.id).collect()
             }
-            None => deployed.places(kind).map(|(id, _)| id).collect(),
+            None => deployed.places(self.kind).map(|(id, _)| id).collect(),
         };
-        itemized.into_iter().filter(move |id| !read.contains(id)).map(|id| (table.name.as_str(), id))
-    };
-    devices.readings.iter().unique_by(|table| &table.name).flat_map(of_input).collect()
-}
+        itemized.into_iter().filter(move |id| !read.contains(id))
+    }
 
-/// Each row with its device's id and place.
-fn rows<'a>(deployed: &'a Deployed, table: &'a Table) -> impl Iterator<Item = (&'a str, &'a Place, &'a [Cell])> {
-    let kind = deployed.table_of(&table.name);
-    table.rows.iter().filter_map(move |row| match row.first()? {
-        Cell::Text(id) => Some((id.as_str(), deployed.place(kind, id), &row[..])),
-        Cell::Number(_) => None,
-    })
-}
+    /// Each with its device's id and place.
+    fn rows(self, deployed: &'a Deployed) -> impl Iterator<Item = (&'a str, &'a Place, &'a [Cell])> {
+        self.table.rows.iter().filter_map(move |row| match row.first()? {
+            Cell::Text(id) => Some((id.as_str(), deployed.place(self.kind, id), &row[..])),
+            Cell::Number(_) => None,
+        })
+    }
 
-fn numbers<'a>(
-    deployed: &'a Deployed,
-    tables: &'a [Table],
-    name: &str,
-    column: &str,
-) -> impl Iterator<Item = (&'a str, &'a Place, f64)> {
-    // A later table has the readings that are out of the program's range too.
-    let mut named = tables.iter().rev().filter(|table| table.name == name);
-    let found = named.find_map(|table| Some((table, table.columns.iter().position(|it| it == column)?)));
-    found.into_iter().flat_map(move |(table, at)| {
-        rows(deployed, table).filter_map(move |(id, place, row)| match row.get(at)? {
+    fn numbers(self, deployed: &'a Deployed, column: &str) -> impl Iterator<Item = (&'a str, &'a Place, f64)> {
+        let at = self.table.columns.iter().position(|it| it == column);
+        self.rows(deployed).filter_map(move |(id, place, row)| match row.get(at?)? {
             Cell::Number(value) => Some((id, place, *value)),
             Cell::Text(_) => None,
         })
-    })
+    }
 }

@@ -54,6 +54,10 @@ pub fn cell<'s>(sheet: &'s Sheet, row: usize, column: &str) -> Option<&'s str> {
     Some(sheet.cell(row, sheet.column(column)?)).filter(|cell| !cell.is_empty())
 }
 
+pub fn number(sheet: &Sheet, row: usize, column: &str) -> Option<f64> {
+    cell(sheet, row, column)?.trim_ascii().parse().ok()
+}
+
 fn places(grid: &Grid, gateways: &Gateways) -> Places {
     let mut feeders: FxHashMap<&str, Arc<str>> = FxHashMap::default();
     if let Some(buses) = grid.sheets.get("bus") {
@@ -66,7 +70,7 @@ fn places(grid: &Grid, gateways: &Gateways) -> Places {
         let place = |row| {
             let own = |name: &str| cell(sheet, row, if table == name { "id" } else { name });
             let feeder = own("feeder").map(Arc::from).or_else(|| feeders.get(own("bus")?).cloned());
-            let rated_kw = cell(sheet, row, "rated_kw").and_then(|it| it.parse().ok());
+            let rated_kw = number(sheet, row, "rated_kw");
             let (id, bus) = (cell(sheet, row, "id")?, own("bus").map(str::to_owned));
             Some((id.to_owned(), Place { gateway: gateways.name(table, id).into(), bus, feeder, rated_kw }))
         };

@@ -20,13 +20,14 @@ use crate::{Shared, lock};
 /// A name, its help, and its value if that is known.
 type Metric = (&'static str, &'static str, fn(&Figures) -> Option<f64>);
 
-const OF_FEEDERS: [Metric; 7] = [
+const OF_FEEDERS: [Metric; 8] = [
     ("feeder_voltage_max_pu", "The highest voltage on the feeder", |it| Some(it.highest_pu.as_ref()?.0)),
     ("feeder_voltage_min_pu", "The lowest voltage on the feeder", |it| Some(it.lowest_pu.as_ref()?.0)),
     ("feeder_output_kw", "What its inverters produce", |it| it.output_kw),
     ("feeder_curtailed_inverters", "Inverters that a rule holds under their ratings", |it| Some(it.curtailed as f64)),
     ("feeder_withheld_kw", "How far under their ratings they are held, in all", |it| Some(it.withheld_kw)),
-    ("feeder_failsafe_devices", "Devices that are out of the rules' control", |it| Some(it.failsafes.len() as f64)),
+    ("feeder_failsafe_devices", "Devices that are at their fail-safe", |it| Some(it.failsafes.len() as f64)),
+    ("feeder_unwritten_devices", "Devices that cannot be written", |it| Some(it.unwritten.len() as f64)),
     ("feeder_missing_readings", "Readings that its other figures lack", |it| Some(it.missing_readings as f64)),
 ];
 

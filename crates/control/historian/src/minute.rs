@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
+use poletop_language::{Number, Relation};
 use poletop_protocol::history::{Control, InputName, InputSummary, OutputSummary, Page, Period, Spread};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -66,10 +67,12 @@ impl<'c> Opened<'c> {
     }
 
     /// By table and id.
-    fn devices(&self) -> BTreeMap<(&str, &str), Device<'_>> {
+    fn devices<'o>(&'o self, deployed: &'o Deployed) -> BTreeMap<(&'o str, &'o str), Device<'o>> {
         let mut devices: BTreeMap<(&str, &str), Device> = BTreeMap::new();
         self.inputs().for_each(|it| devices.entry((&it.0.device.table, &it.0.device.id)).or_default().inputs.push(it));
         self.outputs().for_each(|(device, name, it)| devices.entry(device).or_default().outputs.push((name, it)));
+        let (power, table) = (deployed.input("power"), deployed.table_of("power"));
+        devices.iter_mut().filter(|(name, _)| name.0 == table).for_each(|(_, device)| device.power = power);
         devices
     }
 
@@ -91,6 +94,8 @@ impl<'c> Opened<'c> {
 struct Device<'o> {
     inputs: Vec<(&'o InputName, &'o InputSummary)>,
     outputs: Vec<(&'o str, &'o OutputSummary)>,
+    /// As the program declares it for this device.
+    power: Option<&'o Relation>,
 }
 
 impl Device<'_> {
@@ -112,9 +117,17 @@ impl Device<'_> {
     }
 
     /// The kWh of a power that follows from the means of some columns, with the seconds for which it was known.
+    /// A power that is out of its declared range is not known.
     fn energy<const N: usize>(&self, columns: [&str; N], kw: impl Fn([f64; N]) -> f64) -> Option<(f64, f64)> {
         let kwh = |(spreads, s): ([Spread; N], f64)| (kw(spreads.map(|it| it.mean.to_f64())) * s / 3_600.0, s);
-        self.spreads("power", columns).into_iter().map(kwh).reduce(|one, other| (one.0 + other.0, one.1 + other.1))
+        let range = |name: &str| self.power?.columns.iter().find(|it| it.name == name)?.range;
+        let is_sound =
+            |(name, it): (&str, &Spread)| range(name).is_none_or(|all| all.contains(it.least) && all.contains(it.most));
+        let parts = self
+            .spreads("power", columns)
+            .into_iter()
+            .filter(|(spreads, _)| columns.into_iter().zip(spreads).all(is_sound));
+        parts.map(kwh).reduce(|one, other| (one.0 + other.0, one.1 + other.1))
     }
 
     fn mean_kw(&self, column: &str) -> Option<f64> {
@@ -198,7 +211,7 @@ pub fn rows(
             let was_obeyed = deployed.had_reached(&opened.source.gateway, opened.period.revision.0);
             let replay = replay.as_ref().filter(|_| opened.source.is_aligned && was_obeyed);
             let is_last = last_periods[&*opened.source.gateway] == opened.source.number;
-            add_rows(&mut batch, time, opened, &places, replay, is_last, metered.as_deref_mut());
+            add_rows(&mut batch, time, opened, (&places, deployed), replay, is_last, metered.as_deref_mut());
         }
         batch
     };
@@ -246,12 +259,12 @@ fn add_rows(
     batch: &mut Batch,
     time: Time,
     opened: &Opened,
-    places: &Places,
+    (places, deployed): (&Places, &Deployed),
     replay: Option<&Replay>,
     is_last: bool,
     mut metered: Option<&mut Metered>,
 ) {
-    let (devices, source) = (opened.devices(), opened.source);
+    let (devices, source) = (opened.devices(deployed), opened.source);
     for (&(table, id), device) in &devices {
         let place = places::find(places, table, id);
         let voltages = device.voltages().or_else(|| devices.get(&("bus", place.bus.as_deref()?))?.voltages());
@@ -277,15 +290,16 @@ fn add_rows(
             period: source.number.into(),
         };
         let is_last = !metered.as_mut().is_some_and(|metered| metered.trim(&mut row)) && is_last;
+        let mut limit_kw = None;
         for &(output, summary) in &device.outputs {
             let override_s = opened.overridden_s(summary);
             let mut setpoint =
                 SetpointRow { override_s, rated_kw: place.rated_kw, ..setpoint_row(&row, output, summary) };
             explain::add_reasons(&mut setpoint, summary, replay);
+            limit_kw = limit_kw.or(setpoint.mean.filter(|_| output == "limit"));
             batch.setpoints.push(setpoint);
         }
         if let Some(feeder) = &row.feeder {
-            let limit_kw = device.outputs.iter().find(|it| it.0 == "limit").map(|it| it.1.values.mean.to_f64());
             let [output_kw, available_kw, limit_kw] = [device.mean_kw("kw"), device.mean_kw("available_kw"), limit_kw]
                 .map(|it| it.filter(|_| is_last && table == CUSTOMERS));
             let (lowest_pu, highest_pu) = (row.lowest_pu, row.highest_pu);
@@ -334,25 +348,29 @@ fn setpoint_row(device: &DeviceRow, output: &str, summary: &OutputSummary) -> Se
         Control::Lapsed => "lapsed",
         Control::Unwritten => "unwritten",
     };
+    let unwritten_ms = summary.ms[Control::Unwritten.place()];
+    let watched_ms = summary.ms.into_iter().fold(0, u32::saturating_add) - unwritten_ms;
+    let if_known = |value: Number| (watched_ms > 0 || summary.last.1 != Control::Unwritten).then(|| value.to_f64());
     SetpointRow {
         time: device.time,
         began: device.began,
-        watched_s: Some(summary.ms.into_iter().map(seconds).sum()),
+        watched_s: Some(seconds(watched_ms)),
+        unwritten_s: (unwritten_ms > 0).then(|| seconds(unwritten_ms)),
         device: device.device.clone(),
         feeder: device.feeder.clone(),
         output: output.to_owned(),
-        value: summary.last.0.to_f64(),
+        value: (summary.last.1 != Control::Unwritten).then(|| summary.last.0.to_f64()),
         source: source.to_owned(),
-        least: summary.values.least.to_f64(),
-        mean: summary.values.mean.to_f64(),
-        most: summary.values.most.to_f64(),
+        least: if_known(summary.values.least),
+        mean: if_known(summary.values.mean),
+        most: if_known(summary.values.most),
         failsafe_s: failsafe_s(summary),
         ..SetpointRow::default()
     }
 }
 
 fn failsafe_s(summary: &OutputSummary) -> f64 {
-    [Control::Failsafe, Control::Lapsed, Control::Unwritten].iter().map(|&it| seconds(summary.ms[it as usize])).sum()
+    [Control::Failsafe, Control::Lapsed].iter().map(|&it| seconds(summary.ms[it as usize])).sum()
 }
 
 fn seconds(ms: u32) -> f64 {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use jiff::civil::{self, Date};
-use jiff::{Span, Timestamp};
+use jiff::{SignedDuration, Span, Timestamp};
 
 use crate::api::{Past, Report, ReportQuery, ReportRow};
 use crate::store::{DeviceRow, FeederRow, Name, SetpointRow, Store, Time, TotalRow, Totals};
@@ -29,6 +29,10 @@ pub fn parse_time(store: &Store, at: &str, now: Time) -> Result<Time> {
         local.to_zoned_datetime(store.zone.clone())?.timestamp()
     } else if let Some(ago) = at.parse::<Span>().ok().filter(|_| at.ends_with("ago")) {
         now.checked_add(ago)?.timestamp()
+    } else if let Ok(another_day) = format!("2000-01-01T{at}").parse::<Timestamp>() {
+        // A time of day with an offset is the last such.
+        let days = now.timestamp().duration_since(another_day).as_hours() / 24;
+        another_day.checked_add(SignedDuration::from_hours(24 * days))?
     } else if let Ok(clock) = at.parse::<civil::Time>() {
         now.with().time(clock).build()?.timestamp()
     } else {
@@ -57,9 +61,10 @@ pub fn why(store: &Store, device: &str, at: Time) -> Result<Past> {
         let is_its = |row: &SetpointRow| row.device == device && measured.iter().any(|it| it.began == row.began);
         setpoints.extend(store.read::<SetpointRow>(name)?.into_iter().filter(is_its));
     }
+    let trouble_s = |row: &SetpointRow| row.failsafe_s + row.unwritten_s.unwrap_or(0.0);
     let worst = setpoints
         .iter()
-        .max_by(|a, b| a.failsafe_s.total_cmp(&b.failsafe_s).then((a.output == "limit").cmp(&(b.output == "limit"))));
+        .max_by(|a, b| trouble_s(a).total_cmp(&trouble_s(b)).then((a.output == "limit").cmp(&(b.output == "limit"))));
     let summary = match worst {
         Some(setpoint) => sentence(setpoint) + &unwatched(setpoint, &measured).unwrap_or_default(),
         None if !measured.is_empty() => format!("No setpoint of {device} is recorded for that time."),
@@ -82,13 +87,13 @@ fn names_around(store: &Store, at: Time) -> Result<Vec<Name>> {
 /// A warning, if the gateway did not watch the setpoint for all of its period, as when it was paused or starting.
 fn unwatched(setpoint: &SetpointRow, measured: &[DeviceRow]) -> Option<String> {
     let (watched_s, seconds) = (setpoint.watched_s?, measured.iter().find(|it| it.began == setpoint.began)?.seconds);
-    (seconds - watched_s > ROUNDING_S)
+    (seconds - watched_s - setpoint.unwritten_s.unwrap_or(0.0) > ROUNDING_S)
         .then(|| format!(" That is known for only {watched_s:.1} s of those {seconds:.1} s, and the rest is a gap."))
 }
 
 /// What an operator would tell the customer.
 pub fn sentence(row: &SetpointRow) -> String {
-    let SetpointRow { device, output, value, least, most, failsafe_s, .. } = row;
+    let SetpointRow { device, output, failsafe_s, .. } = row;
     let tenths = |seconds: f64| (seconds * 10.0).round() / 10.0;
     let failsafe = row
         .cause
@@ -99,10 +104,13 @@ pub fn sentence(row: &SetpointRow) -> String {
     let overridden = overridden.map(|when| {
         format!("A stop or an override held {output} of {device} {when}. `poletop history` says whose it was.")
     });
-    let not_the_rules = failsafe.chain(overridden).join(" ");
-    if !not_the_rules.is_empty() {
+    let unwritten = row.unwritten_s.map(tenths).map(|seconds| {
+        format!("What {output} {device} had is not known for {seconds} s, because its gateway's driver could not write to it.")
+    });
+    let not_the_rules = unwritten.into_iter().chain(failsafe).chain(overridden).join(" ");
+    let ("", Some(value), Some(least), Some(most)) = (&*not_the_rules, &row.value, &row.least, &row.most) else {
         return not_the_rules;
-    }
+    };
     let Some(rated) = row.rated_kw.filter(|_| output == "limit") else {
         let was = if least == most { format!("at {value}") } else { format!("between {least} and {most}") };
         return format!("The rules had {output} of {device} {was}.");

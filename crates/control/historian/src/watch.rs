@@ -1,16 +1,19 @@
 //! Looks at the live cluster every few seconds, and brings the alarms and the metrics up to date.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use poletop_inspect::api::Rows;
 use poletop_language::Role;
 use poletop_operator::{Client, Status};
+use rayon::prelude::*;
+use serde::Serialize;
 
-use crate::alarms::{Book, Findings, Unread};
+use crate::alarms::{Book, Findings, Phases, Unread};
 use crate::feeders::{self, Figures};
 use crate::{Shared, lock, now_ms};
 
@@ -20,12 +23,14 @@ const PATIENCE: Duration = Duration::from_secs(6);
 const RETELLING: Duration = Duration::from_secs(12);
 /// How often the keepers are asked for their status while a look is under way.
 const MEANWHILE_EVERY: Duration = Duration::from_secs(2);
+/// A keeper works on 16 questions at once, and each may wait for a silent gateway. More would use up their patience in its queue.
+const VIEWS_AT_ONCE: usize = 10;
 
 pub fn run(shared: &Shared) {
     let client = shared.client.another().with_patience(PATIENCE);
     let (mut log_error, mut pace) = (None, Pace::default());
     let (mut roles, mut changed) = (None, Instant::now());
-    let mut unread: Unread = shared.store.recall(Unread::FILE);
+    let mut unread = (shared.store.recall(Unread::FILE), shared.store.recall(Phases::FILE));
     loop {
         let mut findings = Findings::default();
         let (asked_ms, status) = (now_ms(), client.status());
@@ -138,18 +143,18 @@ fn look(
     shared: &Shared,
     client: &Client,
     (status, asked_ms): (&Status, i64),
-    unread: &mut Unread,
+    (unread, phases): &mut (Unread, Phases),
     findings: &mut Findings,
 ) -> Result<BTreeMap<Arc<str>, Figures>> {
     let deployed = shared.deployments.refresh(&shared.client, &shared.store, status, asked_ms)?;
     let views = deployed.program.relations.iter().enumerate().filter(|(_, it)| it.role == Role::Alarm);
+    let (ids, names): (Vec<_>, Vec<_>) = views.map(|(id, view)| (id, view.name.as_str())).unzip();
     let (sites, devices, views) = std::thread::scope(|threads| {
         let (sites, devices) = (threads.spawn(|| client.troubled_sites()), threads.spawn(|| client.all_devices()));
-        let views: Vec<_> = views.map(|(id, view)| threads.spawn(move || (id, client.rows(&view.name, &[])))).collect();
-        let views: Vec<_> = views.into_iter().map(|view| view.join().expect("a call does not panic")).collect();
+        let views = ask_for_views(&names, |name| Ok(client.rows(name, &[])?), || client.status().is_ok());
         (sites.join().expect("a call does not panic"), devices.join().expect("a call does not panic"), views)
     });
-    let (sites, devices) = (sites?, devices?);
+    let (sites, devices, views) = (sites?, devices?, views?);
     if let Some(why) = sites.not_current.as_ref().or(devices.not_current.as_ref()) {
         // What a keeper that is cut off does not hear says nothing of the grid.
         if sites.sites.iter().filter(|site| site.home_answers).count() + sites.omitted.values().sum::<usize>() <= 1 {
@@ -157,8 +162,12 @@ fn look(
         }
         findings.may_be_outdated();
     }
-    let answered = Vec::from_iter(views.iter().filter_map(|(_, rows)| rows.as_ref().ok()));
-    note_unread(shared, unread, as_all_had_them(feeders::readings(&deployed, &devices), &answered));
+    let answered = Vec::from_iter(views.iter().filter_map(|rows| rows.as_ref().ok()));
+    let (now_ms, feeders) =
+        (lock(&shared.book).after_every_active_alarm(now_ms()), feeders::figures(&deployed, &devices));
+    let next = unread.then(now_ms, as_all_had_them(feeders::readings(&deployed, &devices), &answered));
+    note(shared, Unread::FILE, next, unread);
+    note(shared, Phases::FILE, phases.then(now_ms, &deployed, &feeders), phases);
     findings.of_sites(&deployed, &sites, &status.revoked);
     let silent = deployed.gateways_not_heard(&sites.sites);
     let uncollected = lock(&shared.seen).uncollected.among(&deployed, |gateway| silent.contains(gateway));
@@ -166,18 +175,34 @@ fn look(
         let message = format!("The history of {} gateways, such as {first}, is not being fetched.", uncollected.len());
         findings.of_historian("fetch", message + " They keep only an hour.");
     }
-    let feeders = feeders::figures(&deployed, &devices);
     findings.of_feeders(&deployed, &feeders);
-    findings.of_unread_voltages(&deployed, unread);
+    findings.of_unread_voltages(&deployed, unread, phases);
     findings.of_rules_left_out(&deployed);
-    for (view, rows) in views {
-        let rows = rows?;
-        if rows.not_current.is_some() {
-            findings.cannot_see(&["program"]);
+    for ((view, name), rows) in ids.into_iter().zip(names).zip(views) {
+        if !rows.as_ref().is_ok_and(|rows| rows.not_current.is_none()) {
+            findings.cannot_see(&["program", name]);
         }
-        findings.of_view(&deployed, view, &rows, unread);
+        match rows {
+            Ok(rows) => findings.of_view(&deployed, view, &rows, unread),
+            Err(error) => findings.of_historian("views", format!("Alarms such as {name} cannot be seen: {error:#}")),
+        }
     }
     Ok(feeders)
+}
+
+/// One that fails costs the others nothing, unless no keeper answers any more.
+fn ask_for_views(
+    names: &[&str],
+    ask: impl Fn(&str) -> Result<Rows> + Sync,
+    any_keeper_answers: impl Fn() -> bool + Sync,
+) -> Result<Vec<Result<Rows>>> {
+    let are_gone = AtomicBool::new(false);
+    let ask = |name: &&str| {
+        ensure!(!are_gone.load(Ordering::Relaxed), "no keeper answers");
+        ask(name).inspect_err(|_| _ = are_gone.fetch_or(!any_keeper_answers(), Ordering::Relaxed))
+    };
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(names.len().clamp(1, VIEWS_AT_ONCE)).build()?;
+    Ok(threads.install(|| names.par_iter().with_max_len(1).map(ask).collect()))
 }
 
 /// An input, a device, and whether its reading was had.
@@ -195,12 +220,10 @@ fn as_all_had_them<'a>(
 }
 
 /// A full disk must not stop the alarms. An older file makes a loss seem newer after a restart, which clears none.
-fn note_unread<'a>(shared: &Shared, unread: &mut Unread, readings: impl Iterator<Item = Reading<'a>>) {
-    let now_ms = lock(&shared.book).after_every_active_alarm(now_ms());
-    let next = unread.then(now_ms, readings);
-    if next != *unread {
-        shared.store.remember(Unread::FILE, &next).ok();
-        *unread = next;
+fn note<T: PartialEq + Serialize>(shared: &Shared, file: &str, next: T, known: &mut T) {
+    if next != *known {
+        shared.store.remember(file, &next).ok();
+        *known = next;
     }
 }
 
@@ -237,6 +260,18 @@ mod tests {
         let view = Rows { unread: [("power".into(), ["i1".into()].into())].into(), ..Rows::default() };
         let had = Vec::from_iter(as_all_had_them([("power", "i1", true), ("power", "i2", true)], &[&view]));
         assert_eq!(had, [("power", "i1", false), ("power", "i2", true)]);
+    }
+
+    #[test]
+    fn no_view_waits_in_a_keepers_queue_and_one_that_fails_hides_no_other() {
+        let (in_hand, names) = (Arc::new(()), [&["bad"][..], &["good"; 80]].concat());
+        let ask = |name: &str| {
+            let question = in_hand.clone();
+            std::thread::sleep(Duration::from_millis(20));
+            ensure!(name == "good" && Arc::strong_count(&question) <= 16);
+            Ok(Rows::default())
+        };
+        assert_eq!(ask_for_views(&names, ask, || true).unwrap().iter().flatten().count(), 80);
     }
 
     #[test]

@@ -26,6 +26,9 @@ pub const LOWEST_PU: u8 = 1;
 pub const LIMIT_KW: u8 = 2;
 pub const KW: u8 = 3;
 
+/// A tally counts only the values that are under their devices' ratings. With this for a bus, it counts every voltage.
+const ABOVE_ANY_VOLTAGE: f64 = 1e6;
+
 /// A device's table and row.
 pub type Place = (usize, u32);
 
@@ -128,7 +131,8 @@ impl Census {
         for &(table, row) in &devices {
             let Member { id, gateway, feeder, rated_kw, .. } = self.member((table, row));
             let (group, rated_kw) = (groups.partition_point(|group| group < feeder), rated_kw.unwrap_or(0.0));
-            let [rating, tolerance] = [rated_kw, tolerance_kw(rated_kw)].map(Number::from_f64);
+            let rating = if table == BUS { ABOVE_ANY_VOLTAGE } else { rated_kw };
+            let [rating, tolerance] = [rating, tolerance_kw(rated_kw)].map(Number::from_f64);
             form.gateways.entry(*gateway).or_default().push(Entry {
                 table,
                 id: id.clone(),
@@ -241,7 +245,7 @@ impl<'g> RowFinder<'g> {
             site: label.map(|it| it.site).or_else(|| Some(NodeId::of(self.controller(table, row)?).home_site())),
             host: label.and_then(|it| it.hosts.first().copied()),
             feeder: 0,
-            rated_kw: self.cell(table, row, "rated_kw").and_then(|it| it.parse().ok()),
+            rated_kw: self.cell(table, row, "rated_kw").and_then(|it| it.trim_ascii().parse().ok()),
         };
         let of_its_bus = || self.cell("bus", self.row("bus", self.cell(table, row, "bus")?)?, "feeder");
         Some((member, self.cell(table, row, "feeder").or_else(of_its_bus).unwrap_or_default()))

@@ -63,7 +63,7 @@ impl<'w> Wanted<'w> {
 
 impl Inspector {
     /// `of` is `TABLE:ID`. With `undeclared`, the readings have the usual inputs even if the program does not. If it
-    /// gives one a range, a second table has the readings whatever their values. A last one has `lowest_pu`, if any sensor gives that.
+    /// gives one a range or other devices, a second table has the usual readings, whatever their values. A last one has `lowest_pu`, if any sensor gives that.
     pub fn devices(&self, snapshot: &Snapshot, of: Option<&str>, undeclared: bool) -> Result<Devices, Error> {
         let world = match of.and_then(|of| of.split_once(':')).filter(|_| !undeclared) {
             Some((table, id)) => self.world_around(snapshot, [(table, vec![id])])?,
@@ -120,11 +120,12 @@ impl Inspector {
     }
 }
 
-/// Whether the program has this usual input with its column, and gives it no range on the same devices.
+/// Whether the program has this usual input with its column, on the same devices, and gives it no range.
 fn declares(program: &Program, usual: &Program, input: &Relation) -> bool {
     program.relation_named(&input.name).map(|id| &program.relations[id]).is_some_and(|own| {
         own.kind.is_input()
             && own.columns.iter().any(|it| it.name == input.columns[1].name)
-            && (table_of(program, own) != table_of(usual, input) || own.columns.iter().all(|it| it.range.is_none()))
+            && table_of(program, own) == table_of(usual, input)
+            && own.columns.iter().all(|it| it.range.is_none())
     })
 }

@@ -92,6 +92,7 @@ fn describe(census: &Census, tallies: &[Option<Tally>], rest: &[Place]) -> Vec<F
         FeederSums {
             lowest_pu: voltages(tally).map(|it| it.least).min().map(at_bus),
             highest_pu: voltages(tally).map(|it| it.most).max().map(at_bus),
+            lowest_phases: tally.totals.get(&LOWEST_PU).map_or(0, |it| it.short as usize),
             output_kw: tally.totals.get(&KW).map(|it| kw(it.sum)),
             allowed_kw: limits.map(|it| kw(it.sum)),
             curtailed: limits.map_or(0, |it| it.short as usize),

@@ -134,6 +134,7 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
         troubles: crate::troubles::at_site(picture, index),
         failsafes: count(Source::is_failsafe),
         presumed: count(|source| source == Source::Presumed),
+        unwritten: count(|source| source == Source::Unwritten),
         outdated_devices,
         overdue: overdue.filter(|_| site.label.revision <= due),
     }

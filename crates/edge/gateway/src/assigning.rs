@@ -102,6 +102,9 @@ impl Gateway {
                 self.leaves.push(Leaf::new(duty.clone(), &assignment, deadline, &mut self.devices, out));
             }
         }
+        for (input, ranges) in self.leaves.iter().flat_map(Leaf::inputs_with_ranges) {
+            self.devices.sensors.note_ranges(input, ranges);
+        }
         self.order_leaves();
         self.permits.note_assignment(self.assignment.as_ref(), &assignment, now);
         self.overrides.note_assignment();

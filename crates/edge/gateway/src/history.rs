@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_number::Number;
-use poletop_plan::{DeviceName, Revision};
+use poletop_plan::{DeviceName, Ranges, Revision};
 use poletop_protocol::history::{
     Control, Cursor, InputName, InputSummary, OutputSummary, PERIODS_KEPT, Pace, Page, Period, Spread, USUAL_PERIOD,
 };
@@ -31,7 +31,7 @@ const DRIFT_MS: i64 = 20;
 /// A sample stands for no longer than this. Slow equipment still has its energy counted.
 const LONGEST_STAND: Duration = Duration::from_secs(5);
 /// Of one input in one period. Time with any further set of columns is a gap.
-const MOST_SETS_OF_COLUMNS: usize = 4;
+const MOST_SETS_OF_COLUMNS: usize = 6;
 
 pub struct History {
     boot: u32,
@@ -63,13 +63,18 @@ struct Tally {
     time: Duration,
 }
 
+/// The columns of an input that the program reads, and their ranges, if it has any.
+pub type Declared = Option<(Columns, Ranges)>;
+
 /// One input since the period began.
 #[derive(Default)]
 pub struct InputTally {
     /// The last sample, which stands until the next is taken.
     standing: Option<(Instant, Columns, Values)>,
-    /// For each set of columns that its samples have had, since equipment may leave a column out for a while.
-    tallies: Vec<(Columns, Vec<Tally>)>,
+    /// For each set of columns that its samples have had, since equipment may leave a column out for a while. Those that
+    /// are within their ranges are kept apart from the rest, so that a wild value does not spoil their mean.
+    tallies: Vec<(Columns, bool, Vec<Tally>)>,
+    pub declared: Declared,
     has_gap: bool,
 }
 
@@ -101,6 +106,17 @@ impl Tally {
 }
 
 impl InputTally {
+    pub fn of(declared: Declared) -> InputTally {
+        InputTally { declared, ..InputTally::default() }
+    }
+
+    fn is_in_range(&self, columns: &Columns, values: &[Number]) -> bool {
+        let declared = self.declared.iter().flat_map(|(names, ranges)| names.iter().zip(ranges.iter()));
+        declared
+            .filter_map(|(name, range)| Some(((*range)?, values[columns.iter().position(|it| it == name)?])))
+            .all(|(range, value)| range.contains(value))
+    }
+
     /// If the last sample stood too long before this one, nobody knows what happened in between. It `is_late` if
     /// the last no longer counted as a reading by then.
     pub fn add(&mut self, taken: Instant, is_late: bool, columns: &Columns, values: &[Number]) {
@@ -108,12 +124,14 @@ impl InputTally {
         let Some((since, columns, values)) = last.filter(|(since, ..)| taken - *since <= LONGEST_STAND) else {
             return self.has_gap = true;
         };
-        let at = self.tallies.iter().position(|(known, _)| *known == columns).unwrap_or(self.tallies.len());
+        let is_in_range = self.is_in_range(&columns, &values);
+        let at =
+            self.tallies.iter().position(|it| it.0 == columns && it.1 == is_in_range).unwrap_or(self.tallies.len());
         self.has_gap |= is_late || at == MOST_SETS_OF_COLUMNS;
         if at == self.tallies.len() && at < MOST_SETS_OF_COLUMNS {
-            self.tallies.push((columns, vec![Tally::default(); values.len()]));
+            self.tallies.push((columns, is_in_range, vec![Tally::default(); values.len()]));
         }
-        let tallies = self.tallies.get_mut(at).into_iter().flat_map(|(_, tallies)| tallies);
+        let tallies = self.tallies.get_mut(at).into_iter().flat_map(|(.., tallies)| tallies);
         tallies.zip(values).for_each(|(tally, value)| tally.add(value, taken - since));
     }
 
@@ -126,8 +144,8 @@ impl InputTally {
             has_gap,
             ..InputSummary::default()
         };
-        let present = self.tallies.iter().position(|(known, _)| known == columns).map(|at| self.tallies.remove(at).1);
-        let mut summaries: Vec<_> = self.tallies.drain(..).map(|(columns, it)| (columns, summary(&it))).collect();
+        let present = self.tallies.iter().position(|(known, ..)| known == columns).map(|at| self.tallies.remove(at).2);
+        let mut summaries: Vec<_> = self.tallies.drain(..).map(|(columns, _, it)| (columns, summary(&it))).collect();
         if present.is_some() || last.is_some() {
             summaries.push((columns.clone(), InputSummary { last, ..summary(&present.unwrap_or_default()) }));
         }
@@ -160,7 +178,9 @@ impl History {
         for (tally, port) in self.outputs.iter_mut().zip(devices.outputs.ports()) {
             let Some((value, control)) = port.control(self.tallied) else { continue };
             let control = if inspection.failure(port).is_some() { Control::Unwritten } else { control };
-            tally.values.add(value, watched);
+            if control != Control::Unwritten {
+                tally.values.add(value, watched);
+            }
             tally.times[control.place()] += watched;
             if control == Control::Override {
                 tally.overridden += watched;
@@ -200,12 +220,9 @@ impl History {
         let overridden = (0..).zip(self.outputs.iter().map(|tally| rounded_ms(tally.overridden)));
         let overridden_ms = overridden.filter(|&(_, ms)| ms > 0).collect();
         let outputs = std::mem::take(&mut self.outputs).into_iter().zip(0..).filter_map(|(tally, output)| {
-            Some(OutputSummary {
-                output,
-                values: tally.values.spread()?,
-                last: tally.last?,
-                ms: tally.times.map(rounded_ms),
-            })
+            let last @ (value, _) = tally.last?;
+            let values = tally.values.spread().unwrap_or(Spread { least: value, mean: value, most: value });
+            Some(OutputSummary { output, values, last, ms: tally.times.map(rounded_ms) })
         });
         let is_between_plans = devices.outputs.ports().iter().any(|port| port.obeys_another_plan(now));
         self.count += 1;
@@ -351,6 +368,20 @@ mod tests {
         let covered: Vec<_> =
             tally.close(&columns[0], None).iter().map(|(it, sum)| (it.len(), sum.covered_ms)).collect();
         assert_eq!(covered, [(2, 45_000), (1, 15_000)]);
+    }
+
+    #[test]
+    fn samples_that_are_out_of_their_range_are_summed_apart() {
+        let (columns, number): (Columns, _) = (["kw".into()].into(), Number::from_f64);
+        let range = poletop_number::Bounds { low: number(0.0), high: number(10.0) };
+        let mut tally = InputTally::of(Some((columns.clone(), [Some(range)].into())));
+        for second in 0..=60 {
+            tally.add(Instant(second * 1_000_000), false, &columns, &[number(if second == 9 { 6553.5 } else { 3.0 })]);
+        }
+        let parts = Vec::from_iter(
+            tally.close(&columns, None).iter().map(|(_, it)| (it.covered_ms, it.spreads[0].mean.to_f64())),
+        );
+        assert_eq!(parts, [(1_000, 6553.5), (59_000, 3.0)]);
     }
 
     #[test]

@@ -9,8 +9,8 @@ use poletop_protocol::Remote;
 use poletop_protocol::link::MAX_DATAGRAM;
 use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{
-    GatewayStep, LONGEST_REST, Obeyed, OutputReport, Query, REPLY_BYTES_PER_S, Reading, Report, Trouble, TroubleKind,
-    Written,
+    DISTRUSTED_CLOCK, GatewayStep, LONGEST_REST, Obeyed, OutputReport, Query, REPLY_BYTES_PER_S, Reading, Report,
+    Trouble, TroubleKind, Written,
 };
 use poletop_protocol::timing::SLOW_READING_LIFE;
 
@@ -81,9 +81,9 @@ impl Gateway {
             );
             troubles.insert(device.clone(), Trouble { why: why.into(), kind: TroubleKind::TooSlow });
         }
-        for device in self.devices.timetables.devices().filter(|_| self.devices.sensors.calendar.is_none()) {
-            let why = "its gateway does not trust its clock, and so follows no schedule".into();
-            troubles.insert(device.clone(), Trouble { why, kind: TroubleKind::Unread });
+        let need_the_time = self.devices.timetables.devices().chain(self.devices.sensors.readers_of_the_clock());
+        for device in need_the_time.take_while(|_| self.devices.sensors.calendar.is_none()) {
+            troubles.insert(device.clone(), Trouble { why: DISTRUSTED_CLOCK.into(), kind: TroubleKind::Unread });
         }
         let is_exceeded = |port: &&Port| {
             port.is_leased() && self.inspection.exceeded.contains(&(port.device.clone(), port.name.clone()))

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use poletop_number::Number;
-use poletop_plan::{DeviceName, Input};
+use poletop_plan::{DeviceName, Input, Ranges};
 use poletop_protocol::history::{InputName, InputSummary};
 use poletop_protocol::leaf::Values;
 use poletop_protocol::report::is_clock;
@@ -13,7 +13,7 @@ use poletop_protocol::timing::{READING_LIFE, SLOW_READING_LIFE, reading_life};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Instant;
-use crate::history::InputTally;
+use crate::history::{Declared, InputTally};
 use crate::recent::{Recent, Stay};
 
 /// Once there are this many sensors, only those that the assignment reads are added. The rest are for the history.
@@ -49,8 +49,8 @@ impl Calendar {
 pub struct Sensors {
     sensors: Vec<Sensor>,
     ids: FxHashMap<(DeviceName, Arc<str>), SensorId>,
-    /// The inputs of the newest assignment.
-    assigned: FxHashSet<(DeviceName, Arc<str>)>,
+    /// The inputs of the newest assignment. One that has a range comes with its columns and their ranges.
+    assigned: FxHashMap<(DeviceName, Arc<str>), Declared>,
     /// Those that take the place of any state of their name.
     stand_ins: FxHashSet<SensorId>,
     pub calendar: Option<Calendar>,
@@ -81,11 +81,26 @@ struct Sensor {
 
 impl Sensors {
     pub fn follow<'a>(&mut self, inputs: impl Iterator<Item = &'a Input>) {
-        self.assigned = inputs.map(|input| (input.device.clone(), input.name.clone())).collect();
+        self.assigned =
+            inputs.map(|input| (input.device.clone(), input.name.clone())).zip(std::iter::repeat(None)).collect();
+        self.sensors.iter_mut().for_each(|sensor| sensor.tally.declared = None);
+    }
+
+    pub fn note_ranges(&mut self, input: &Input, ranges: &Ranges) {
+        let (key, declared) =
+            ((input.device.clone(), input.name.clone()), Some((input.columns.clone(), ranges.clone())));
+        if let Some(id) = self.ids.get(&key) {
+            self.sensors[id.0].tally.declared.clone_from(&declared);
+        }
+        self.assigned.insert(key, declared);
+    }
+
+    pub fn readers_of_the_clock(&self) -> impl Iterator<Item = &DeviceName> {
+        self.assigned.keys().filter(|key| is_clock(&key.1) && !self.ids.contains_key(key)).map(|(device, _)| device)
     }
 
     pub fn has_room_for(&self, device: &DeviceName, input: &Arc<str>) -> bool {
-        let is_wanted = |key| self.ids.contains_key(&key) || self.assigned.contains(&key);
+        let is_wanted = |key| self.ids.contains_key(&key) || self.assigned.contains_key(&key);
         self.sensors.len() < MOST_SENSORS || is_wanted((device.clone(), input.clone()))
     }
 
@@ -113,7 +128,7 @@ impl Sensors {
                     lapses: [None; 2],
                     recent: Recent::default(),
                     is_offered: true,
-                    tally: InputTally::default(),
+                    tally: InputTally::of(self.assigned.get(&(device.clone(), input.clone())).cloned().flatten()),
                 });
             }
         }

@@ -196,6 +196,11 @@ impl Computation {
         self.down.routes.course(true).filter(|_| last.stands_for.is_none())
     }
 
+    /// For each input of its duty.
+    pub fn reading_ranges(&self) -> &[poletop_plan::Ranges] {
+        &self.rules.circuit.reading_ranges
+    }
+
     pub fn most_words_from_parent(&self) -> usize {
         most_words(&self.rules.circuit.from_parent)
     }

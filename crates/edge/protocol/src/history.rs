@@ -115,6 +115,7 @@ pub struct Spread {
 pub struct OutputSummary {
     /// A place in [`Page::outputs`].
     pub output: u32,
+    /// Over the time that was not [`Control::Unwritten`]. With no such time it means nothing.
     pub values: Spread,
     /// As the period ended.
     pub last: (Number, Control),

@@ -19,6 +19,8 @@ use crate::link::MAX_DATAGRAM;
 pub const REPLY_BYTES_PER_S: f64 = 10_000.0;
 /// However long its last reply was, a gateway answers again after this. A keeper would not wait for much longer.
 pub const LONGEST_REST: Duration = Duration::from_millis(1_500);
+/// The reason in one [`Trouble`], by which the historian knows it.
+pub const DISTRUSTED_CLOCK: &str = "its gateway does not trust its clock, and so follows no schedule";
 
 /// The content of [`Message::Question`](crate::Message::Question). The reply is `number` and then a [`Report`].
 #[derive(Clone, Debug, Serialize, Deserialize)]

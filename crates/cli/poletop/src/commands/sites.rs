@@ -50,10 +50,13 @@ pub fn summary(answer: &api::Sites) -> String {
         (!unnamed.is_empty()).then(|| format!("; silent standbys: {} ({})", unnamed.len(), some_of(&unnamed)));
     let states = by_state.iter().map(part).collect::<Vec<_>>().join(", ");
     let warning = super::watch::warning(&answer.not_current).map(|warning| format!(". {warning}"));
+    let unwritten: usize = answer.sites.iter().map(|site| site.unwritten).sum();
+    let unwritten = (unwritten > 0).then(|| format!("; setpoints that cannot be written: {unwritten}"));
     format!(
-        "{states}{}{}; setpoints at fail-safe: {failsafes}{}",
+        "{states}{}{}{}; setpoints at fail-safe: {failsafes}{}",
         standbys.unwrap_or_default(),
         silent.unwrap_or_default(),
+        unwritten.unwrap_or_default(),
         warning.unwrap_or_default()
     )
 }
@@ -147,6 +150,7 @@ fn troubles(site: &Site) -> Vec<String> {
         (!site.silent_neighbours.is_empty(), format!("does not hear {}", some_of(&site.silent_neighbours))),
         (lacks_a_gateway, format!("silent gateways: {}", some_of(&site.silent_gateways))),
         (missing > 0, format!("readings missing: {missing}")),
+        (site.unwritten > 0, format!("cannot be written: {}", site.unwritten)),
         (site.failsafes > 0, format!("at fail-safe: {}", failsafes(std::slice::from_ref(site)))),
     ];
     remarks.into_iter().filter_map(|(applies, remark)| applies.then_some(remark)).chain(site.overdue.clone()).collect()

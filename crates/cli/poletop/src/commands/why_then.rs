@@ -40,7 +40,13 @@ fn measured(row: &DeviceRow) -> Vec<String> {
 
 fn setpoint(row: &SetpointRow) -> Vec<String> {
     let SetpointRow { output, value, source, least, most, .. } = row;
-    let mut lines = vec![format!("{output} was from {least} to {most}, and ended at {value} ({source}).")];
+    let mut lines = vec![match (least.zip(*most), value) {
+        (Some((least, most)), Some(value)) => {
+            format!("{output} was from {least} to {most}, and ended at {value} ({source}).")
+        }
+        (Some((least, most)), None) => format!("{output} was from {least} to {most}, and then not known ({source})."),
+        (None, _) => format!("{output} was not known ({source})."),
+    }];
     lines.extend(row.cause.iter().map(|cause| format!("It was in fail-safe for {:.1} s: {cause}.", row.failsafe_s)));
     match (&row.rule, &row.rule_text, row.rule_value.zip(row.revision)) {
         (Some(rule), Some(text), Some((gives, revision))) => {

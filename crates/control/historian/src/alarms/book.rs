@@ -23,6 +23,8 @@ pub struct Book {
     /// Alarms that are active only because a reading is lost. If one is seen while that is so, it has another cause, and
     /// is raised again.
     held: BTreeSet<Key>,
+    /// As [`Findings::devices`], for each active alarm as it is listed.
+    devices: BTreeMap<Key, BTreeSet<String>>,
     /// Whether a line of the log could not be read.
     pub is_damaged: bool,
 }
@@ -33,6 +35,8 @@ struct Alarms {
     listed: BTreeMap<Key, Alarm>,
     /// For every alarm that there has been, by its id: the numbers of its events since it was last raised.
     events: BTreeMap<u64, Vec<usize>>,
+    /// For each alarm that stands for many devices, those that its acknowledgement covers. One that recovers is no longer covered.
+    acknowledged: BTreeMap<Key, BTreeSet<String>>,
     last_id: u64,
 }
 
@@ -43,7 +47,7 @@ impl Book {
             Some(event) => alarms.apply(number, &event),
             None => is_damaged = true,
         })?;
-        Ok(Book { log, alarms, pending: BTreeMap::new(), held: BTreeSet::new(), is_damaged })
+        Ok(Book { log, alarms, pending: BTreeMap::new(), held: BTreeSet::new(), devices: BTreeMap::new(), is_damaged })
     }
 
     /// Raises and clears. If the log cannot be written the list changes all the same, since a full disk must hide nothing.
@@ -56,6 +60,7 @@ impl Book {
             condition: condition.clone(),
             operator: None,
             note: None,
+            devices: BTreeSet::new(),
         };
         let mut events = Vec::new();
         for (key, alarm) in self.alarms.listed.iter_mut().filter(|(_, alarm)| alarm.cleared_ms.is_none()) {
@@ -76,7 +81,18 @@ impl Book {
         for (&key, (condition, lasting_ms)) in &present {
             let listed = self.alarms.listed.get_mut(key);
             let id = listed.as_ref().map(|alarm| alarm.id);
-            if let Some(active) = listed.filter(|alarm| alarm.cleared_ms.is_none() && !self.held.contains(key)) {
+            let (devices, mut has_spread) = (findings.devices.get(key), false);
+            if let Some((devices, alarm)) = devices.zip(listed.as_ref().filter(|it| it.acknowledged_by.is_some())) {
+                // An earlier release logged none.
+                let covered = self.alarms.acknowledged.entry(key.clone()).or_insert_with(|| devices.clone());
+                if !findings.is_unknown(alarm) {
+                    covered.retain(|it| devices.contains(it));
+                }
+                has_spread = !devices.is_subset(covered);
+            }
+            if let Some(active) = listed.filter(|it| it.cleared_ms.is_none() && !self.held.contains(key) && !has_spread)
+            {
+                self.pending.remove(key);
                 // One that has grown worse must be looked at again.
                 if condition.priority < active.condition.priority {
                     events.push(event(Happening::Raised, active.id, condition));
@@ -88,12 +104,14 @@ impl Book {
                 self.alarms.last_id += u64::from(id.is_none());
                 events.push(event(Happening::Raised, id.unwrap_or(self.alarms.last_id), condition));
             }
+            self.devices.extend(devices.map(|it| (key.clone(), it.clone())));
         }
         for event in events {
             tracing::info!("alarm {} {:?}: {:?}", event.id, event.event, event.condition.message);
             self.alarms.apply(self.log.next(), &event);
             self.log.add(&event);
         }
+        self.devices.retain(|key, _| self.alarms.listed.get(key).is_some_and(|it| it.cleared_ms.is_none()));
         self.log.sync()
     }
 
@@ -134,7 +152,8 @@ impl Book {
                 }
             };
             let (event, operator) = (Happening::Acknowledged, Some(operator.to_owned()));
-            events.push(Event { time_ms: now_ms, event, id, condition, operator, note: note.clone() });
+            let devices = self.devices.get(&condition.key).cloned().unwrap_or_default();
+            events.push(Event { time_ms: now_ms, event, id, condition, operator, note: note.clone(), devices });
         }
         let first = self.log.next();
         self.log.add_synced(&events)?;
@@ -170,6 +189,7 @@ impl Alarms {
         let numbers = self.events.entry(*id).or_default();
         if event.event == Happening::Raised {
             numbers.clear();
+            self.acknowledged.remove(&condition.key);
         }
         numbers.push(number);
         match (event.event, self.listed.get_mut(&condition.key)) {
@@ -195,6 +215,9 @@ impl Alarms {
             // A late note may be of an earlier alarm with the same key.
             (Happening::Acknowledged, Some(alarm)) if alarm.id == *id && alarm.acknowledged_by.is_none() => {
                 alarm.acknowledged_by.clone_from(&event.operator);
+                if !event.devices.is_empty() {
+                    self.acknowledged.insert(condition.key.clone(), event.devices.clone());
+                }
             }
             (Happening::Acknowledged, _) => {}
         }

@@ -9,12 +9,13 @@ use poletop_inspect::Prepared;
 use poletop_inspect::api::{Cell, Doubts, Rows, Site, Sites};
 use poletop_language::{RelationId, Type};
 use poletop_operator::{Role, Status};
+use poletop_protocol::report::DISTRUSTED_CLOCK;
 use rayon::prelude::*;
 
-use super::Unread;
+use super::{Phases, Unread};
 use crate::api::{Alarm, Condition, Priority};
 use crate::deployed::{Deployed, FLOOR_PU};
-use crate::feeders::Figures;
+use crate::feeders::{Figures, beside_the_programs};
 
 /// The system's own conditions must last this long, so that a failover or a lost packet raises nothing.
 const BRIEFLY_MS: i64 = 2_000;
@@ -23,22 +24,27 @@ const SETTLING_MS: i64 = 20_000;
 /// So many gateways that nobody can ask have an alarm each. More share one, since a blackout hides thousands.
 const MOST_UNASKED: usize = 20;
 /// How the keys of the alarms about the grid begin.
-const OF_THE_GRID: [&[&str]; 9] = [
+const OF_THE_GRID: [&[&str]; 12] = [
     &["controller"],
     &["gateway"],
     &["gateways"],
+    &["clock"],
     &["failsafe"],
+    &["unwritten"],
     &["ignoring"],
     &["voltage"],
     &["program"],
     &["historian", "fetch"],
     &["historian", "rules"],
+    &["historian", "views"],
 ];
 
 #[derive(Default)]
 pub struct Findings {
     /// Each with how long it must last before it is an alarm.
     pub present: Vec<(Condition, i64)>,
+    /// By the key of each condition that stands for many devices, their ids.
+    pub devices: BTreeMap<Vec<String>, BTreeSet<String>>,
     unknown: Vec<Unknown>,
     /// The grid was seen, but by a keeper that may be behind. That clears no alarm.
     is_outdated: bool,
@@ -67,6 +73,12 @@ impl Findings {
         // An error may run over several lines.
         let message = message.split_whitespace().join(" ");
         self.present.push((Condition { key, priority, message, feeder }, lasting_ms));
+    }
+
+    fn add_for_all(&mut self, key: &[&str], feeder: Option<&str>, devices: &[impl ToString], message: String) {
+        self.add(key, Priority::High, feeder, BRIEFLY_MS, message);
+        self.devices
+            .insert(key.iter().map(|&it| it.to_owned()).collect(), devices.iter().map(ToString::to_string).collect());
     }
 
     pub fn cannot_see(&mut self, key: &[&str]) {
@@ -168,6 +180,7 @@ impl Findings {
     pub fn of_sites(&mut self, deployed: &Deployed, sites: &Sites, revoked: &[String]) {
         let optional: BTreeSet<_> = deployed.layout.gateways.iter().filter(|it| it.1).map(|it| &it.0).collect();
         deployed.gateways_at_lost(&sites.sites).for_each(|gateway| self.cannot_see(&["gateway", gateway]));
+        self.of_clocks(deployed, &sites.sites);
         for site in &sites.sites {
             let name = &site.name;
             if !site.home_answers && !revoked.contains(name) {
@@ -190,11 +203,20 @@ impl Findings {
             let (count, (first, _)) = (unasked.len(), unasked[0]);
             let message =
                 format!("{count} gateways, such as {first}, are not heard, and no host is known to serve their sites.");
-            self.add(&["gateways"], Priority::High, None, BRIEFLY_MS, message);
+            self.add_for_all(&["gateways"], None, &Vec::from_iter(unasked.iter().map(|it| it.0)), message);
         } else {
             for (gateway, site) in unasked {
                 self.of_gateway(deployed, gateway, site, "is not heard, and no host is known to serve that site");
             }
+        }
+    }
+
+    fn of_clocks(&mut self, deployed: &Deployed, sites: &[Site]) {
+        deployed.gateways_not_heard(sites).into_iter().for_each(|gateway| self.cannot_see(&["clock", gateway]));
+        let troubles = sites.iter().flat_map(|site| &site.troubles).filter(|it| it.why == DISTRUSTED_CLOCK);
+        for place in troubles.map(|it| deployed.place(&it.table, &it.device)).unique_by(|place| &place.gateway) {
+            let message = format!("Gateway {} does not trust its clock, and so follows no schedule.", place.gateway);
+            self.add(&["clock", &place.gateway], Priority::High, place.feeder.as_deref(), BRIEFLY_MS, message);
         }
     }
 
@@ -213,13 +235,21 @@ impl Findings {
                 let who =
                     if rest.is_empty() { format!("{first} is") } else { format!("{} devices are", rest.len() + 1) };
                 let surely = if figures.has_a_known_failsafe { "" } else { "presumed to be " };
-                self.add(
+                self.add_for_all(
                     &["failsafe", name],
-                    Priority::High,
                     feeder,
-                    BRIEFLY_MS,
+                    &figures.failsafes,
                     format!("{who} {surely}in fail-safe{on}."),
                 );
+            }
+            if let [first, rest @ ..] = &figures.unwritten[..] {
+                let who = if rest.is_empty() {
+                    first.clone()
+                } else {
+                    format!("{} devices, such as {first},", rest.len() + 1)
+                };
+                let message = format!("{who} cannot be written{on}, so what is in force there is not known.");
+                self.add_for_all(&["unwritten", name], feeder, &figures.unwritten, message);
             }
             for (inverter, kw, limit) in &figures.ignoring {
                 let message = format!(
@@ -250,9 +280,14 @@ impl Findings {
     }
 
     /// A feeder's voltage has not recovered if a bus that could have been out of its range has since gone silent.
-    pub fn of_unread_voltages(&mut self, deployed: &Deployed, unread: &Unread) {
-        for (device, since_ms) in unread.of("voltage") {
-            let feeder = deployed.place(deployed.table_of("voltage"), device).feeder.as_deref().unwrap_or_default();
+    pub fn of_unread_voltages(&mut self, deployed: &Deployed, unread: &Unread, phases: &Phases) {
+        let of_input = |(input, table)| {
+            unread
+                .of(input)
+                .map(move |(id, since_ms)| (deployed.place(table, id).feeder.as_deref().unwrap_or_default(), since_ms))
+        };
+        let inputs = [("voltage", deployed.table_of("voltage")), (beside_the_programs("voltage"), "bus")];
+        for (feeder, since_ms) in inputs.into_iter().flat_map(of_input).chain(phases.lost()) {
             self.cannot_see_since(since_ms, &["voltage", feeder]);
         }
     }

@@ -7,4 +7,4 @@ mod unread;
 
 pub use book::Book;
 pub use conditions::Findings;
-pub use unread::Unread;
+pub use unread::{Phases, Unread};

@@ -24,7 +24,7 @@ row! {
         unassessed_kwh: Option<f64>,
         lowest_pu: Option<f64>,
         highest_pu: Option<f64>,
-        /// Out of the rules' control for any reason. With several outputs, the longest.
+        /// At its fail-safe for any reason. With several outputs, the longest.
         failsafe_s: f64,
         /// These three name the period, so that none is stored twice. `boot` changes when the gateway restarts.
         gateway: String,
@@ -42,17 +42,19 @@ row! {
         watched_s: Option<f64>,
         /// For how long an override held it at a bound, if one did.
         override_s: Option<f64>,
+        /// For how long its driver could not write it, if it could not. That time is not watched.
+        unwritten_s: Option<f64>,
         device: String,
         feeder: Option<String>,
         output: String,
-        /// As the period ended: the value, and `rule`, `hold`, `failsafe`, `lapsed` or `unwritten`.
-        value: f64,
+        /// As the period ended: the value if it was known, and `rule`, `hold`, `failsafe`, `lapsed` or `unwritten`.
+        value: Option<f64>,
         source: String,
-        least: f64,
-        mean: f64,
-        most: f64,
+        least: Option<f64>,
+        mean: Option<f64>,
+        most: Option<f64>,
         failsafe_s: f64,
-        /// Why it was out of the rules' control, if it was for any of the period.
+        /// Why it was at its fail-safe, if it was for any of the period.
         cause: Option<String>,
         /// The keepers' revision whose program and facts were in force, if the historian knows it.
         revision: Option<i64>,

@@ -332,3 +332,28 @@ fn a_minute_that_is_fetched_late_has_the_rating_and_the_feeder_of_its_own_time()
         assert_eq!(recorded(was_running, seconds), (None, None), "{seconds:?}");
     }
 }
+
+#[test]
+fn a_limit_that_could_not_be_written_is_not_known_and_is_no_failsafe() {
+    let unwritten = minute_of("f1b1", |_, period| {
+        (period.outputs[0].ms, period.outputs[0].last.1) = ([0, 0, 0, 0, 60_000], Control::Unwritten)
+    });
+    let Past { summary, setpoints, measured, .. } = account([vec![unwritten]]);
+    assert_eq!(
+        summary,
+        "What limit f1i0 had is not known for 60 s, because its gateway's driver could not write to it."
+    );
+    let row = &setpoints[0];
+    assert_eq!(([row.value, row.least, row.mean, row.most], measured[0].failsafe_s), ([None; 4], 0.0));
+}
+
+#[test]
+fn a_power_that_is_out_of_its_declared_range_is_not_metered() {
+    let energy_under = |range| {
+        let program = PROGRAM.replace("power(inverter; kw: number)", &format!("power(inverter; kw: {range})"));
+        let (folder, deployed) = (TempDir::new().unwrap(), deployed(&program, &village_grid()));
+        save(&store(&folder), Time(NOON), vec![healthy("f1b1")], (&deployed, None), &mut Cursors::new()).unwrap();
+        energy_wh(&store(&folder))
+    };
+    assert_eq!(["0..3", "0..2"].map(energy_under), [(50, 33), (0, 0)]);
+}

@@ -78,7 +78,7 @@ fn a_calendar_that_is_put_back_holds_back_no_alarm_and_clears_none() {
 
     let (read, mut findings) = (Unread::default().then(NOON, [("voltage", "f1b1", true)]), Findings::default());
     let lost = read.then(book.after_every_active_alarm(NOON - MINUTE), [("voltage", "f1b1", false)]);
-    findings.of_unread_voltages(&deployed, &lost);
+    findings.of_unread_voltages(&deployed, &lost, &Phases::default());
     book.review(NOON - MINUTE, &findings).unwrap();
     assert_eq!(listed(&book), [(1, true, false)]);
 }

@@ -29,7 +29,7 @@ fn alarms_after(looks: &[&[&str]]) -> Vec<(String, bool, bool)> {
         unread = unread.then(now_ms, feeders::readings(&deployed, &devices));
         let mut findings = Findings::default();
         findings.of_feeders(&deployed, &feeders::figures(&deployed, &devices));
-        findings.of_unread_voltages(&deployed, &unread);
+        findings.of_unread_voltages(&deployed, &unread, &Phases::default());
         findings.of_view(&deployed, deployed.program.relation_named("sagging").unwrap(), &rows, &unread);
         book.review(now_ms, &findings).unwrap();
         if now_ms == 3_000 {
@@ -197,14 +197,17 @@ fn no_alarm_is_cleared_on_the_word_of_a_keeper_whose_disk_may_be_empty_or_old() 
 
 #[test]
 fn a_gateway_that_answers_and_is_never_collected_is_found() {
-    let (mut uncollected, gateways) = (crate::collect::Uncollected::default(), ["bus/f1b1", "bus/f1b2", "bus/f1b3"]);
+    let (mut uncollected, gateways) =
+        (crate::collect::Uncollected::default(), ["bus/f1b1", "bus/f1b2", "bus/f1b3", "bus/f1b4"]);
     let query = PeriodsQuery {
         unix_ms: 0,
         period_s: 60,
         former: BTreeMap::new(),
         after: gateways.map(|it| (it.to_owned(), [0; 2])).into(),
     };
-    let answer = Periods { pages: [(gateways[0].to_owned(), String::new())].into(), ..Periods::default() };
+    // No rule reads the last.
+    let assignments = gateways[..3].iter().map(|&it| (it.to_owned(), 1)).collect();
+    let answer = Periods { pages: [(gateways[0].to_owned(), String::new())].into(), assignments, ..Periods::default() };
     let found = [(); 5].map(|()| {
         uncollected.note(&query, &answer);
         uncollected.among(&village(), |gateway| gateway == gateways[1])

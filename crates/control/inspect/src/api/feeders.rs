@@ -37,6 +37,9 @@ pub struct FeederSums {
     /// Each with its bus.
     pub lowest_pu: Option<(f64, String)>,
     pub highest_pu: Option<(f64, String)>,
+    /// How many of the buses tell their lowest phase.
+    #[serde(default)]
+    pub lowest_phases: usize,
     pub output_kw: Option<f64>,
     /// The sum of their limits.
     pub allowed_kw: Option<f64>,

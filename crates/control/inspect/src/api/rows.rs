@@ -121,8 +121,8 @@ pub struct Devices {
     pub revision: u64,
     /// One for each input: its columns, then `age_ms`. A missing reading has no row. A state has `command` too.
     pub readings: Vec<Table>,
-    /// One for each output, as in force at the devices: its columns, then `source` (`rule`, `hold`, or else one of the
-    /// fail-safes `failsafe`, `lapsed`, `presumed`, `unwritten` and `dropped`). A value that is not known is an empty
+    /// One for each output, as in force at the devices: its columns, then `source` (`rule`, `override`, `hold`, `unwritten`, or one of the
+    /// fail-safes `failsafe`, `lapsed`, `presumed` and `dropped`). A value that is not known is an empty
     /// text. Outputs that were dropped come last.
     pub setpoints: Vec<Table>,
     pub freshness: Freshness,

@@ -83,6 +83,9 @@ pub struct Site {
     /// Of those, the ones that no gateway speaks for. What is really in force there is not known.
     #[serde(default)]
     pub presumed: usize,
+    /// Of its outputs, those that their drivers cannot write just now. What is in force there is not known either.
+    #[serde(default)]
+    pub unwritten: usize,
     /// How many of its devices an older revision still drives, by their gateways' word. A silent gateway's are not counted.
     #[serde(default)]
     pub outdated_devices: usize,
@@ -97,7 +100,7 @@ impl Site {
             + self.silent_gateways.len()
             + self.unasked_gateways.len()
             + self.troubles.len();
-        let counts = self.missing_readings + self.failsafes + self.outdated_devices;
+        let counts = self.missing_readings + self.failsafes + self.unwritten + self.outdated_devices;
         matches!(self.state, SiteState::Home | SiteState::Idle)
             && self.home_answers
             && self.overdue.is_none()

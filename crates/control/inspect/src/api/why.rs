@@ -94,9 +94,9 @@ pub enum Source {
 }
 
 impl Source {
-    /// Whether the device lacks an answer from the rules, for any reason.
+    /// Whether the device is at its fail-safe for any reason, or presumed to be.
     pub fn is_failsafe(self) -> bool {
-        !matches!(self, Source::Rule | Source::Override | Source::Hold)
+        !matches!(self, Source::Rule | Source::Override | Source::Hold | Source::Unwritten)
     }
 }
 

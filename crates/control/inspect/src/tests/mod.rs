@@ -240,7 +240,7 @@ fn a_look_at_the_sites_brings_reports_only_from_those_that_are_in_trouble() {
 
     let device = DeviceName { table: "inverter".into(), id: "f1i11".into() };
     village.network().gateway("bus/f1b5").handle_status(&device, &"limit".into(), Err("no route".to_owned()));
-    until(troubled, |it| matches!(&it.sites[..], [site] if site.name == "p2" && site.failsafes == 1));
+    until(troubled, |it| matches!(&it.sites[..], [site] if site.name == "p2" && site.unwritten == 1));
     until(reporting, |sites| *sites == ["p2"]);
 }
 
@@ -260,7 +260,7 @@ fn a_value_that_the_driver_cannot_write_is_never_shown_as_in_force() {
     let (device, output) = (DeviceName { table: "inverter".into(), id: "f1i11".into() }, "limit".into());
     let report = |status| village.network().gateway("bus/f1b5").handle_status(&device, &output, status);
     report(Err("unreachable: no route".to_owned()));
-    village.site("p2", |it| it.failsafes == 1);
+    village.site("p2", |it| (it.unwritten, it.failsafes) == (1, 0));
     assert_eq!(village.row("limit", "f1i11"), ["", "unwritten"]);
     let is_failed = |it: &Account| matches!(&it.reason, Reason::WriteFailed { why } if why.contains("no route"));
     assert_eq!(village.why("limit", "f1i11", is_failed).setpoint, None);
@@ -274,7 +274,7 @@ fn a_limit_that_is_held_and_exceeded_is_shown_as_in_force_and_its_inverter_is_na
     let village = Village::start(&format!("{LIMIT} limit(I, 2) if inverter(I, _, _)."));
     let (device, output) = (DeviceName { table: "inverter".into(), id: "f1i11".into() }, "limit".into());
     village.network().gateway("bus/f1b5").handle_excess(&device, &output);
-    village.site("p2", |it| it.failsafes == 0 && matches!(&it.troubles[..], [it] if it.over_its_limit));
+    village.site("p2", |it| it.failsafes + it.unwritten == 0 && matches!(&it.troubles[..], [it] if it.over_its_limit));
     until(|| village.row("limit", "f1i11"), |row| *row == ["2", "rule"]);
     village.network().gateway("bus/f1b5").handle_status(&device, &output, Ok(()));
     village.site("p2", |it| it.troubles.is_empty());

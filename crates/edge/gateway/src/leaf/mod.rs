@@ -103,6 +103,12 @@ impl Leaf {
         }
     }
 
+    /// There are none once it is superseded.
+    pub fn inputs_with_ranges(&self) -> impl Iterator<Item = (&poletop_plan::Input, &poletop_plan::Ranges)> {
+        let ranges = self.running.iter().filter(|_| self.superseded.is_none()).flat_map(Running::reading_ranges);
+        self.charge.duty.inputs.iter().zip(ranges).filter(|(_, ranges)| ranges.iter().any(Option::is_some))
+    }
+
     pub fn channel(&self) -> Channel {
         Channel { plan: self.charge.duty.plan, child: self.charge.duty.position }
     }

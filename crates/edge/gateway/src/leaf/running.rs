@@ -83,6 +83,10 @@ impl Running {
         })
     }
 
+    pub fn reading_ranges(&self) -> &[poletop_plan::Ranges] {
+        self.computation.reading_ranges()
+    }
+
     /// The most words and bytes of shape in an answer.
     pub fn most_words(&self) -> usize {
         self.computation.most_words_from_parent()
