@@ -13,3 +13,7 @@ What is left to try is to ask first for a length that no open question had, so t
 **Test.** `known_issue_an_inverter_on_a_serial_line_gets_its_failsafe_as_soon_as_it_answers_after_a_silence` is expected to fail. It always shows the first wait. The second depends on which questions went unanswered.
 
 **Later.** What was left open here is taken up in [W20](w20-surprises-on-a-serial-line.md).
+
+**Last.** An inverter that had never answered still waited 2 s, since it has no known model to ask for. Now any answer whose shape no doubted question had ends the doubt, because a unit answers in order.
+The search for the marker asks for five registers after a doubted two. The fail-safe then came 0.6 s after the inverter was switched on.
+The tests are `an_inverter_on_a_serial_line_gets_its_failsafe_as_soon_as_it_first_answers`, with its limit unchanged, and `an_answer_of_another_shape_ends_the_doubt`.

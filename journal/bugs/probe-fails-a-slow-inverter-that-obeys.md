@@ -6,6 +6,8 @@
 
 **Cause,** by reading. A step succeeds only if it needs no write. Each takes so long that the reversion timer is due again at the next.
 
-**Fix.** Open.
+**Fix.** A limit with a timer is held once it is shown and its switch has been written, even if the timer is due again. A limit that is rounded counts too.
 
-**Test.** The story `probe_fails_a_slow_inverter_that_obeys`, in `testbed/checks/bugs`.
+**Tests.** `a_slow_inverter_passes_its_trial`, and the story `probe_fails_a_slow_inverter_that_obeys`, in `testbed/checks/bugs`.
+
+**Cost.** None.

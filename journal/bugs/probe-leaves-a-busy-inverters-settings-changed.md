@@ -6,6 +6,8 @@
 
 **Cause,** by reading. `put_back` sends its writes with no gap, and ends at the first error. The rest of the trial tries again for 10 s.
 
-**Fix.** Open.
+**Fix.** Each point is tried for 10 s, like the rest. If one still fails, the error lists the registers that are left, with their old values.
 
-**Test.** The story `probe_leaves_a_busy_inverters_settings_changed`, in `testbed/checks/bugs`.
+**Tests.** `a_trial_puts_back_the_points_of_a_busy_inverter`, and the story `probe_leaves_a_busy_inverters_settings_changed`, in `testbed/checks/bugs`.
+
+**Cost.** None.

@@ -6,6 +6,8 @@
 
 **Cause,** by reading. The verdict never compares the trial's power with its limit, as a gateway does.
 
-**Fix.** Open.
+**Fix.** The trial uses the gateway's own `Witness`. It goes on while the power is over the limit, and fails once no ramp can explain that.
 
-**Test.** The story `probe_passes_an_inverter_that_ignores_its_limit`, in `testbed/checks/bugs`.
+**Tests.** `an_inverter_that_shows_its_limit_and_does_not_come_down_fails_its_trial`, and the story `probe_passes_an_inverter_that_ignores_its_limit`, in `testbed/checks/bugs`.
+
+**Cost.** A trial of an inverter that is slow to come down lasts up to 30 s.

@@ -6,6 +6,8 @@
 
 **Cause,** by reading. The bounds are compared in floating point before rounding, and 76 times 0.1 is a little over 7.6.
 
-**Fix.** Open.
+**Fix.** The reading and its bounds are compared as the decimals that they round to.
 
-**Test.** The story `reading_at_a_maps_max_is_dropped`, in `testbed/checks/bugs`.
+**Tests.** `a_reading_that_is_exactly_at_a_bound_is_within_it`, and the story `reading_at_a_maps_max_is_dropped`, in `testbed/checks/bugs`.
+
+**Cost.** None.

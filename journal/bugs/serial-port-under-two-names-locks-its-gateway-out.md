@@ -6,6 +6,8 @@
 
 **Cause,** by reading. Lines are told apart by their paths as typed, and since `69234244` each takes an exclusive lock on the port.
 
-**Fix.** Open.
+**Fix.** A line is known by its port's real path, and a unit that fails looks that up again. Resolving it once, as the file is read, would miss an adapter that is plugged in later, or that comes back under another number. The saved place of a `hold` command still has the name as typed.
 
-**Test.** The story `serial_port_under_two_names_locks_its_gateway_out`, in `testbed/checks/bugs`.
+**Tests.** `a_serial_port_is_shared_under_any_name_even_one_that_appears_later`, and the story `serial_port_under_two_names_locks_its_gateway_out`, in `testbed/checks/bugs`.
+
+**Cost.** None.

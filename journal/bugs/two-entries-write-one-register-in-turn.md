@@ -6,6 +6,8 @@
 
 **Cause,** by reading. Entries are checked for a shared address only if both are `[[sunspec]]`.
 
-**Fix.** Open.
+**Fix.** Two entries of one unit are refused if their outputs overlap. Rows of different tables may still share a map, since an output is of one table.
 
-**Test.** The story `two_entries_write_one_register_in_turn`, in `testbed/checks/bugs`.
+**Tests.** `two_entries_may_not_write_one_register`, and the story `two_entries_write_one_register_in_turn`, in `testbed/checks/bugs`.
+
+**Cost.** Such a `gateway.toml` no longer starts. A host that has two names is not found, since a check looks up no address.

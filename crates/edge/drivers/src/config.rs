@@ -138,7 +138,7 @@ impl Entry {
 
 impl Unit {
     pub fn is_at_the_address_of(&self, other: &Unit) -> bool {
-        self.link == other.link && self.id == other.id
+        self.id == other.id && self.link.resolved() == other.link.resolved()
     }
 
     /// The rows that it gives readings to.
@@ -184,8 +184,9 @@ impl Unit {
     }
 
     pub fn clashes_on_its_port_with(&self, other: &Unit) -> bool {
-        matches!((&self.link, &other.link), (Medium::Serial { path, .. }, Medium::Serial { path: others, .. }) if path == others)
-            && self.link != other.link
+        let links = [self, other].map(|unit| unit.link.resolved());
+        matches!(&links, [Medium::Serial { path, .. }, Medium::Serial { path: others, .. }] if path == others)
+            && links[0] != links[1]
     }
 
     /// A digest of where writes to that output go. It is saved, so it must not change from one build to the next.
@@ -210,6 +211,14 @@ impl Unit {
         if let (Kind::SunSpec(_), Kind::SunSpec(_)) = (&self.kind, &other.kind) {
             let is_same = self.is_at_the_address_of(other);
             ensure!(!is_same, "{} is the same unit; to share its voltage, use `voltage_for`", other.device);
+        }
+        if let (Kind::Map(map), Kind::Map(others)) = (&self.kind, &other.kind)
+            && self.is_at_the_address_of(other)
+            // An output is of one table, so rows of two may share a map.
+            && let Some((own, its)) =
+                map.overlapping_outputs(others).find(|(own, its)| own != its || self.device.table == other.device.table)
+        {
+            bail!("{} is the same unit, and its `{its}` writes to the same address as `{own}`", other.device);
         }
         if let Some(row) = self.gives_voltage_of().find(|&row| other.gives_voltage_of().any(|its| its == row)) {
             anyhow::bail!("{} gives the voltage of {row} too, and a row can have only one sensor", other.device);

@@ -1,8 +1,7 @@
 //! The drivers' thread. It takes the gateway's commands, and starts and stops a task for each piece of equipment.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::time::Duration;
 
 use poletop_plan::DeviceName;
@@ -13,9 +12,9 @@ use tokio::task::{AbortHandle, spawn_local};
 
 use crate::config::{Kind, Unit};
 use crate::interface::OutputName;
-use crate::ledger::{LONGEST_FAREWELL, Ledger};
+use crate::ledger::{LONGEST_FAREWELL, Ledger, Spared};
 use crate::map::MappedDevice;
-use crate::modbus::{Line, Medium, Seat, Session};
+use crate::modbus::{Lines, Seat, Session, SharedLine};
 use crate::removed::Removals;
 use crate::roster::Roster;
 use crate::socket::Server;
@@ -31,7 +30,7 @@ const LONGEST_REQUEST: Duration = Duration::from_secs(2);
 pub enum Command {
     Write(Write),
     WriteIfVacant(Write),
-    WriteUnlessHigher(Write),
+    WriteUnless(Write, Spared),
     Bound(OutputName, Allowed),
     Watch(OutputName),
     Renew(OutputName, Duration),
@@ -66,22 +65,6 @@ impl Drop for Task {
     }
 }
 
-/// Some devices take one connection, so all units on a link share its line. That is closed as soon as no task uses it.
-#[derive(Default)]
-pub struct Lines(RefCell<Vec<(Medium, Weak<Line>)>>);
-
-impl Lines {
-    pub fn open(&self, link: &Medium) -> Rc<Line> {
-        let mut lines = self.0.borrow_mut();
-        lines.retain(|(_, line)| line.strong_count() > 0);
-        lines.iter().find(|(open, _)| open == link).and_then(|(_, line)| line.upgrade()).unwrap_or_else(|| {
-            let line = Rc::new(Line::new(link.clone()));
-            lines.push((link.clone(), Rc::downgrade(&line)));
-            line
-        })
-    }
-}
-
 struct RunningUnit {
     seat: Rc<Seat>,
     task: Task,
@@ -113,8 +96,8 @@ impl Hub {
         while let Some(command) = inbox.recv().await {
             self.leaving.retain(|unit| !unit.task.0.is_finished());
             match command {
-                Command::Write(write) => self.write(write, false),
-                Command::WriteUnlessHigher(write) => self.write(write, true),
+                Command::Write(write) => self.write(write, None),
+                Command::WriteUnless(write, spared) => self.write(write, Some(spared)),
                 Command::Bound(name, allowed) => self.ledger.bound(name, allowed),
                 Command::Watch(name) => self.ledger.watch(&name),
                 Command::WriteIfVacant(write) => {
@@ -165,12 +148,10 @@ impl Hub {
         }
     }
 
-    fn write(&self, write: Write, must_not_raise: bool) {
+    fn write(&self, write: Write, spared: Option<Spared>) {
         let name = (write.device.clone(), write.output.clone());
         self.ledger.record(name.clone(), write);
-        if must_not_raise {
-            self.ledger.forbid_raising(&name);
-        }
+        self.ledger.spare(&name, spared);
         self.removals.note_write(&name);
         self.announce(&name);
     }
@@ -224,7 +205,7 @@ impl Hub {
     }
 
     fn start(&self, unit: Unit) -> RunningUnit {
-        let (line, removals) = (self.lines.open(&unit.link), self.removals.clone());
+        let (line, removals) = (self.lines.join(&unit.link), self.removals.clone());
         // The fail-safes of a unit that is leaving must not land on top of what its successor writes.
         let have_left = self.departures(&|old| old.device == unit.device || old.is_at_the_address_of(&unit));
         let seat = Rc::new(Seat::new(unit, self.ledger.clone()));
@@ -250,7 +231,7 @@ impl Hub {
 }
 
 /// As [`Session::run`].
-pub async fn drive(seat: Rc<Seat>, line: Rc<Line>) -> bool {
+pub async fn drive(seat: Rc<Seat>, line: SharedLine) -> bool {
     let Unit { device, kind, .. } = seat.unit.clone();
     match kind {
         Kind::SunSpec(options) => Session::new(seat, line, Inverter::new(device, options)).run().await,

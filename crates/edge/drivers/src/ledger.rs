@@ -28,6 +28,8 @@ pub struct Ledger {
     outputs: RefCell<BTreeMap<OutputName, Entry>>,
     /// What overrides allow each output.
     bounds: RefCell<BTreeMap<OutputName, Allowed>>,
+    /// What is known of those that have yet to be written.
+    unwritten: RefCell<BTreeMap<OutputName, Findings>>,
     samples: Sender<Vec<Sample>>,
     statuses: UnboundedSender<Event>,
     wake: Box<dyn Fn()>,
@@ -56,8 +58,14 @@ struct Entry {
     is_resting: bool,
     /// The device may be another gateway's, so what it holds is no fault.
     is_only_if_vacant: bool,
-    /// It is not sent to a device that is read to have a lower value.
-    must_not_raise: bool,
+    spared: Option<Spared>,
+}
+
+/// The values that an unnumbered fail-safe does not replace, if the device is read to have one.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Spared {
+    pub lower: bool,
+    pub unleased: bool,
 }
 
 impl Entry {
@@ -78,7 +86,8 @@ impl Entry {
 
 impl Ledger {
     pub fn new(samples: Sender<Vec<Sample>>, statuses: UnboundedSender<Event>, wake: Box<dyn Fn()>) -> Ledger {
-        Ledger { outputs: RefCell::default(), bounds: RefCell::default(), samples, statuses, wake }
+        let (outputs, bounds, unwritten) = Default::default();
+        Ledger { outputs, bounds, unwritten, samples, statuses, wake }
     }
 
     /// One whose samples and statuses go nowhere.
@@ -88,7 +97,8 @@ impl Ledger {
 
     pub fn record(&self, name: OutputName, write: Write) {
         let mut outputs = self.outputs.borrow_mut();
-        let findings = outputs.remove(&name).map(|entry| entry.findings).unwrap_or_default();
+        let findings = outputs.remove(&name).map(|entry| entry.findings);
+        let findings = findings.or_else(|| self.unwritten.borrow_mut().remove(&name)).unwrap_or_default();
         let earlier = write.hold.and_then(|hold| hold.earlier);
         outputs.insert(
             name,
@@ -105,7 +115,7 @@ impl Ledger {
                 is_last: false,
                 is_resting: false,
                 is_only_if_vacant: false,
-                must_not_raise: false,
+                spared: None,
             },
         );
     }
@@ -120,13 +130,13 @@ impl Ledger {
         self.update(name, |entry| entry.is_resting = true);
     }
 
-    pub fn forbid_raising(&self, name: &OutputName) {
-        self.update(name, |entry| entry.must_not_raise = true);
+    pub fn spare(&self, name: &OutputName, spared: Option<Spared>) {
+        self.update(name, |entry| entry.spared = spared);
     }
 
-    /// The value of the newest write, if that must not replace a lower one.
-    pub fn must_not_raise_to(&self, name: &OutputName) -> Option<Number> {
-        self.outputs.borrow().get(name).filter(|entry| entry.must_not_raise).map(|entry| entry.write.value)
+    /// What the newest write must not replace, with its value.
+    pub fn spared(&self, name: &OutputName) -> Option<(Spared, Number)> {
+        self.outputs.borrow().get(name).and_then(|entry| Some((entry.spared?, entry.write.value)))
     }
 
     /// The newest write cannot go before a poll, so it must not keep that from its turn.

@@ -45,7 +45,7 @@ use anyhow::Result;
 pub use config::{DriverConfig, EquipmentConfig, Parity};
 use hub::{Command, Hub};
 pub use interface::{Event, Sample, Status, Trouble, Write, now};
-use ledger::Ledger;
+use ledger::{Ledger, Spared};
 use poletop_plan::DeviceName;
 use poletop_plan::overrides::Allowed;
 use poletop_plan::write::Sending;
@@ -137,7 +137,12 @@ impl Drivers {
 
     /// The same, for an unnumbered fail-safe that is not to be sent while the device is read to have a lower value.
     pub fn write_unless_higher(&self, write: Write) {
-        self.send(Command::WriteUnlessHigher(write));
+        self.send(Command::WriteUnless(write, Spared { lower: true, unleased: false }));
+    }
+
+    /// The same, for one that is not to be sent if the device's timer shows that it has no value whose lease has ended.
+    pub fn end_lease(&self, write: Write, may_raise: bool) {
+        self.send(Command::WriteUnless(write, Spared { lower: !may_raise, unleased: true }));
     }
 
     /// What overrides allow the output. No value is rounded to beyond that, and no removed equipment is sent one that is.

@@ -14,10 +14,10 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::config::Unit;
-use crate::hub::{Lines, Task, drive};
+use crate::hub::{Task, drive};
 use crate::interface::OutputName;
 use crate::ledger::Ledger;
-use crate::modbus::{Seat, lapse_of};
+use crate::modbus::{Lines, Seat, lapse_of};
 use crate::roster::Roster;
 use crate::{Write, now};
 
@@ -151,15 +151,12 @@ impl Removed {
         let is_its_own = *device == self.unit.device && self.unit.outputs().contains(output);
         let Some(lapse) = ledger.newest(name).filter(|_| is_its_own).as_ref().and_then(lapse_of) else { return };
         self.owed.bound(name.clone(), ledger.allowed(name));
-        let must_not_raise = ledger.must_not_raise_to(name);
-        let is_outdated =
-            |owed: Write| owed.value != lapse.value || self.owed.must_not_raise_to(name) != must_not_raise;
+        let spared = ledger.spared(name);
+        let is_outdated = |owed: Write| owed.value != lapse.value || self.owed.spared(name) != spared;
         if self.known.insert(output.clone()) || self.owed.newest(name).is_some_and(is_outdated) {
             self.owed.record(name.clone(), lapse);
             self.owed.leave_alone(name, true);
-            if must_not_raise.is_some() {
-                self.owed.forbid_raising(name);
-            }
+            self.owed.spare(name, spared.map(|(spared, _)| spared));
             self.last_out_of_reach = now();
         }
     }
@@ -177,7 +174,7 @@ impl Removed {
         !self.owed.outputs().is_empty()
     }
 
-    fn attend(&mut self, lines: &Lines) {
+    fn attend(&mut self, lines: &Rc<Lines>) {
         if self.owed.is_out_of_reach(&self.unit.device) {
             self.last_out_of_reach = now();
         }
@@ -186,7 +183,7 @@ impl Removed {
         } else if self.session.is_none() {
             let Unit { device, link, .. } = &self.unit;
             tracing::info!(%device, %link, "a device that was removed is still owed its fail-safe");
-            let (seat, line) = (Rc::new(Seat::new(self.unit.clone(), self.owed.clone())), lines.open(link));
+            let (seat, line) = (Rc::new(Seat::new(self.unit.clone(), self.owed.clone())), lines.join(link));
             self.session = Some(Task::spawn(async move { _ = drive(seat, line).await }));
         }
     }

@@ -10,8 +10,10 @@ use poletop_plan::evidence::{Evidence, Standing};
 
 /// IEEE 1547 allows an inverter this long to come down to a limit.
 const LONGEST_RAMP: Duration = Duration::from_secs(30);
-/// An inverter that stops may stop measuring too, so its last power counts only for this long.
-const POWER_LIFE: Duration = Duration::from_secs(2);
+/// A power counts until the next, however seldom it is read, unless its meter has been gone for this long...
+const POWER_LIFE: Duration = Duration::from_secs(20 * 60);
+/// ...or the device has said for this long that it is not measuring, as one that has stopped may.
+const IDLE_AFTER: Duration = Duration::from_secs(2);
 /// Power may be over a limit by this share of the device's size, or by so many kW, for the error of its meter.
 const POWER_ERROR: f64 = 0.02;
 pub const LEAST_POWER_ERROR_KW: f64 = 0.02;
@@ -55,7 +57,11 @@ impl Witness {
         self.excess = spell.filter(|&(_, highest)| self.power_above(highest, now).is_some());
     }
 
-    fn power_above(&self, limit: Number, now: Duration) -> Option<Number> {
+    pub fn note_idle(&mut self, now: Duration) {
+        self.power.take_if(|&mut (_, at)| now >= at + IDLE_AFTER);
+    }
+
+    pub fn power_above(&self, limit: Number, now: Duration) -> Option<Number> {
         let error = (POWER_ERROR * self.size.max(limit).to_f64()).max(LEAST_POWER_ERROR_KW);
         let (kw, at) = self.power?;
         (now < at + POWER_LIFE && kw.to_f64() > limit.to_f64() + error).then_some(kw)
@@ -105,6 +111,15 @@ mod tests {
             witness.note_power(Number::from_f64(0.05), None, Some(Number::ZERO), Duration::ZERO);
             assert_eq!(witness.power_above(Number::ZERO, Duration::ZERO), None);
         }
+    }
+
+    #[test]
+    fn a_power_contradicts_until_the_next_or_until_its_device_is_idle() {
+        let (mut witness, later) = (Witness::default(), Duration::from_secs(60));
+        witness.note_power(Number::ONE, None, Some(Number::ZERO), Duration::ZERO);
+        assert_eq!(witness.power_above(Number::ZERO, later), Some(Number::ONE));
+        witness.note_idle(later);
+        assert_eq!(witness.power_above(Number::ZERO, later), None);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use poletop_number::Number;
+use poletop_plan::DeviceName;
 use poletop_plan::evidence::{Evidence, Standing};
 use poletop_plan::overrides::{Allowed, LIMIT};
 
@@ -86,11 +87,21 @@ impl Ledger {
     /// power must not be judged with an old sight.
     pub fn note_power(&self, samples: &[Sample], rated_kw: Option<Number>) {
         for (sample, kw) in samples.iter().filter_map(|sample| Some((sample, sample.power("kw")?))) {
-            self.update(&(sample.device.clone(), LIMIT.into()), |entry| {
-                let limit = (entry.write.lease.is_some() && !entry.is_resting).then(|| entry.write.value_at(now()));
-                entry.findings.witness.note_power(kw, rated_kw, limit, now());
-            });
+            let (mut outputs, mut unwritten) = (self.outputs.borrow_mut(), self.unwritten.borrow_mut());
+            let name = (sample.device.clone(), LIMIT.into());
+            let (findings, limit) = match outputs.get_mut(&name) {
+                Some(Entry { findings, write, is_resting, .. }) => {
+                    (findings, (write.lease.is_some() && !*is_resting).then(|| write.value_at(now())))
+                }
+                None => (unwritten.entry(name).or_default(), None),
+            };
+            findings.witness.note_power(kw, rated_kw, limit, now());
         }
+    }
+
+    /// The device answers, and has nothing to measure.
+    pub fn note_idle(&self, device: &DeviceName) {
+        self.learn(&(device.clone(), LIMIT.into()), |entry| entry.findings.witness.note_idle(now()));
     }
 
     pub fn tell(&self, name: &OutputName) {

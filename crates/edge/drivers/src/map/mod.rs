@@ -72,6 +72,14 @@ impl RegisterMap {
         other.output.iter().all(has) && self.word_order == other.word_order
     }
 
+    /// Each of its outputs that shares a register with one of the other's, with that one.
+    pub fn overlapping_outputs<'a>(&'a self, other: &'a RegisterMap) -> impl Iterator<Item = (&'a str, &'a str)> {
+        let overlap =
+            |a: &Point, b: &Point| a.table == b.table && a.addresses().any(|at| b.addresses().any(|it| it == at));
+        let pairs = self.output.iter().flat_map(|own| other.output.iter().map(move |its| (own, its)));
+        pairs.filter(move |(own, its)| overlap(own.1, its.1)).map(|(own, its)| (&**own.0, &**its.0))
+    }
+
     pub fn gives(&self, input: &str) -> bool {
         self.input.contains_key(input)
     }

@@ -149,7 +149,9 @@ impl Point {
             (None, Type::F64) => f64::from_bits(bits),
         };
         let value = raw * self.scale.unwrap_or(1.0) + self.offset.unwrap_or(0.0);
-        (bounds.contains(&value) && value.abs() < 1e12).then(|| Number::from_f64(value))
+        // As floats, 76 times 0.1 is above 7.6.
+        let [least, most] = [bounds.start(), bounds.end()].map(|bound| Number::from_f64(bound.clamp(-1e12, 1e12)));
+        (value.abs() < 1e12).then(|| Number::from_f64(value)).filter(|value| (least..=most).contains(value))
     }
 
     /// A setpoint within `min` and `max`, and what the registers would hold for that if they could hold anything.

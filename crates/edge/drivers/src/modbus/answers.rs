@@ -64,6 +64,8 @@ pub struct Answers {
     given_up: Vec<Shape>,
     /// Until when answers to questions that were given up may still come.
     pub doubted_until: Option<Duration>,
+    /// The shapes of those questions.
+    doubted: Vec<Shape>,
     /// Whether it has answered a marker since then.
     is_in_step: bool,
     /// The address and the kind of the last marker, if it has had no answer and no read has followed it.
@@ -118,11 +120,17 @@ impl Answers {
         self.last = Some(now);
         // A refusal shows only the function.
         let is_alike = |other: &Shape| *other == shape || is_refusal && other.function == shape.function;
-        let may_be_late = std::mem::take(&mut self.given_up).iter().any(is_alike) && !is_numbered;
+        let given_up = std::mem::take(&mut self.given_up);
+        let may_be_late = given_up.iter().any(is_alike) && !is_numbered;
+        if self.doubted_until.is_none() || !may_be_late && !self.doubted.iter().any(is_alike) {
+            (self.doubted_until, self.doubted) = (None, Vec::new());
+        }
         if let Some((since, count)) = self.open.take().filter(|_| may_be_late) {
             // If this answer is to the first question, each of the others may take as long again, and half more.
             let doubt = ((now - since) * 3 / 2).saturating_mul(count - 1).min(LONGEST_DOUBT);
             self.doubted_until = self.doubted_until.max(Some(now + doubt));
+            self.doubted.retain(|it| *it != shape && !given_up.contains(it));
+            self.doubted.extend(given_up.into_iter().chain([shape]));
             (self.is_in_step, self.ignored_markers) = (false, self.ignored_markers.min(MOST_IGNORED_MARKERS - 1));
         }
     }
@@ -235,6 +243,18 @@ mod tests {
             answers.note_answer(Duration::from_millis(400), is_refusal, false);
             assert_eq!(answers.doubted_until, is_doubted.then_some(Duration::from_secs(1)));
         }
+    }
+
+    #[test]
+    fn an_answer_of_another_shape_ends_the_doubt() {
+        let mut answers = Answers::default();
+        answers.note_question(read(2), Duration::ZERO);
+        let is_doubted = [(2, false), (2, false), (4, true), (4, false)].map(|(count, is_refusal)| {
+            answers.note_question(read(count), Duration::from_millis(350));
+            answers.note_answer(Duration::from_millis(400), is_refusal, false);
+            answers.doubted_until.is_some()
+        });
+        assert_eq!(is_doubted, [true, true, true, false]);
     }
 
     #[test]

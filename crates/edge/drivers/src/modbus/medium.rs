@@ -62,6 +62,17 @@ fn lock(port: &Path) -> io::Result<OwnedFd> {
 }
 
 impl Medium {
+    /// The same, by the one name that its port has just now. A link, as in /dev/serial/by-id, comes and goes with its adapter.
+    pub fn resolved(&self) -> Medium {
+        let mut resolved = self.clone();
+        if let Medium::Serial { path, .. } = &mut resolved
+            && let Ok(real) = path.canonicalize()
+        {
+            *path = real;
+        }
+        resolved
+    }
+
     pub async fn open(&self, echoes: &Echoes) -> io::Result<Connection> {
         match self {
             Medium::Tcp(address) => {

@@ -8,6 +8,7 @@ mod framing;
 mod freshness;
 mod gate;
 mod line;
+mod lines;
 mod medium;
 mod output;
 mod repeats;
@@ -26,6 +27,7 @@ pub use freshness::Signs;
 pub use line::{
     Line, Table, Turn, doubted_until, has_hung_up, if_given, is_ignored, is_unanswered, may_have_acted, refusal,
 };
+pub use lines::{Lines, SharedLine};
 pub use medium::Medium;
 pub use output::lapse_of;
 use poletop_number::Number;
@@ -97,6 +99,11 @@ pub trait Equipment {
 
     /// Whether it was read back with a lower value than this in force.
     fn is_below(&self, output: &str, value: Number) -> bool;
+
+    /// Whether its timer shows that it has a value in force which was meant to stay.
+    fn has_no_lease(&self, _output: &str) -> bool {
+        false
+    }
 
     /// Whether the output is one that can be read back.
     fn reads_back(&self, _output: &str) -> bool {

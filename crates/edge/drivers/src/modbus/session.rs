@@ -11,7 +11,7 @@ use super::freshness::Freshness;
 use super::line::is_distrusted;
 use super::troubles::Troubles;
 use super::writer::Writer;
-use super::{Equipment, Line, Poll, Seat, Turn, doubted_until, is_unanswered};
+use super::{Equipment, Poll, Seat, SharedLine, Turn, doubted_until, is_unanswered};
 use crate::ledger::{LONGEST_FAREWELL, MOST_FAILURES};
 use crate::witness::LEAST_POWER_ERROR_KW;
 use crate::{Status, now};
@@ -38,7 +38,7 @@ const LONGEST_LEAVING: Duration = Duration::from_secs(8);
 
 pub struct Session<E> {
     seat: Rc<Seat>,
-    line: Rc<Line>,
+    line: SharedLine,
     equipment: E,
     writer: Writer,
     freshness: Freshness,
@@ -57,7 +57,7 @@ pub struct Session<E> {
 }
 
 impl<E: Equipment> Session<E> {
-    pub fn new(seat: Rc<Seat>, line: Rc<Line>, equipment: E) -> Session<E> {
+    pub fn new(seat: Rc<Seat>, line: SharedLine, equipment: E) -> Session<E> {
         Session {
             writer: Writer::new(seat.clone()),
             freshness: Freshness::new(seat.unit.steady),
@@ -78,6 +78,9 @@ impl<E: Equipment> Session<E> {
     /// Ends once the unit has been taken out of the configuration. Says whether it then took its fail-safes.
     pub async fn run(mut self) -> bool {
         while !self.seat.is_leaving.get() {
+            if self.retry.is_some() {
+                self.line.find_again();
+            }
             if let Err(error) = self.serve().await {
                 self.note_failure(&error).await;
             }
@@ -88,7 +91,7 @@ impl<E: Equipment> Session<E> {
 
     /// One turn on the line.
     async fn serve(&mut self) -> Result<()> {
-        let (line, seat) = (self.line.clone(), self.seat.clone());
+        let (line, seat) = (self.line.present.clone(), self.seat.clone());
         let mut turn = line.turn(&seat).await;
         turn.is_a_probe = self.probe_due().is_some() && now() < self.next_poll && !seat.is_urgent();
         if turn.is_a_probe {
@@ -125,7 +128,7 @@ impl<E: Equipment> Session<E> {
 
     /// When to try a device that is failing again with the fail-safe that it has missed, if it has.
     fn probe_due(&self) -> Option<Duration> {
-        let is_needed = self.retry.is_some() && self.seat.misses_a_failsafe() && !self.line.stays_busy();
+        let is_needed = self.retry.is_some() && self.seat.misses_a_failsafe() && !self.line.present.stays_busy();
         is_needed.then(|| self.next_probe.max(self.writer.next_write))
     }
 
@@ -184,6 +187,9 @@ impl<E: Equipment> Session<E> {
         self.seat.ledger.note_power(&poll.samples, self.equipment.rated_kw());
         if let Some(kw) = poll.samples.iter().find_map(|sample| sample.power("kw")) {
             self.writer.is_idle = kw.to_f64() <= LEAST_POWER_ERROR_KW;
+        }
+        if poll.samples.is_empty() && poll.withheld.is_some() {
+            self.seat.ledger.note_idle(&self.seat.unit.device);
         }
         if poll.has_read_back {
             self.writer.judge(&self.equipment);
@@ -266,7 +272,7 @@ impl<E: Equipment> Session<E> {
 
     /// Writes the fail-safes. Returns false if the device cannot be reached.
     async fn leave(&mut self) -> bool {
-        let (line, seat, mut failures) = (self.line.clone(), self.seat.clone(), 0);
+        let (line, seat, mut failures) = (self.line.present.clone(), self.seat.clone(), 0);
         let mut newest = seat.ledger.outputs_of(&seat.unit.device).into_iter().filter_map(|it| seat.ledger.newest(&it));
         let mut is_done = !newest.any(|write| write.lease.is_some());
         let (began, mut was_ever_heard) = (now(), false);

@@ -219,15 +219,20 @@ impl Writer {
             self.give_up(name, Status::Unsupported(reason));
             return None;
         }
-        if let Some(value) = self.seat.ledger.must_not_raise_to(name) {
-            if equipment.is_below(&name.1, value) && !equipment.is_near(&name.1, value) {
+        if let Some((spared, value)) = self.seat.ledger.spared(name) {
+            if spared.unleased && equipment.last_sent(&name.1).is_none() && equipment.has_no_lease(&name.1) {
+                self.seat.ledger.set_status(name, Status::Written);
+                self.seat.ledger.forget_output(name);
+                return None;
+            }
+            if spared.lower && equipment.is_below(&name.1, value) && !equipment.is_near(&name.1, value) {
                 self.seat.ledger.rest(name);
                 return None;
             }
             let is_yet_to_be_read = self.shows_its_limit != Some(false)
                 && equipment.reads_back(&name.1)
                 && equipment.shown(&name.1).is_none();
-            if is_yet_to_be_read && !self.seat.is_leaving.get() {
+            if spared.lower && is_yet_to_be_read && !self.seat.is_leaving.get() {
                 self.seat.ledger.await_a_read(name);
                 return None;
             }

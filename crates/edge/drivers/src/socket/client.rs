@@ -17,6 +17,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::Notify;
 
+use super::holding::Holding;
 use super::protocol::ToClient;
 use crate::interface::OutputName;
 use crate::ledger::Ledger;
@@ -42,6 +43,7 @@ struct State {
     troubles: BTreeMap<OutputName, Status>,
     /// The outputs of which it has said anything, and whether that has included what they hold.
     spoken_of: BTreeMap<OutputName, bool>,
+    holdings: BTreeMap<OutputName, Holding>,
     /// The last write that it knows of for each output, and whether it has been sent that write yet. One that has not
     /// been sent was in force before it asked, and so is not new.
     known: BTreeMap<OutputName, (Write, bool)>,
@@ -53,6 +55,10 @@ struct State {
 }
 
 impl State {
+    fn status(&self, output: &OutputName) -> Status {
+        self.troubles.get(output).cloned().or_else(|| self.holdings.get(output)?.trouble()).unwrap_or(Status::Written)
+    }
+
     fn accepts(&self, (device, output): &OutputName) -> bool {
         self.devices.get(device).is_some_and(|outputs| outputs.as_ref().is_none_or(|outputs| outputs.contains(output)))
     }
@@ -95,15 +101,17 @@ impl Client {
 
     /// The client's own word on an output, which stands until it gives another.
     pub fn set_status(&self, output: OutputName, status: Status, held: Option<Number>) {
-        self.ledger.set_status(&output, status.clone());
-        if let Some(sight) = held.map(Sight::Holds).or((status == Status::Written).then_some(Sight::Receipt)) {
-            self.note_sight(output.clone(), sight, now());
-        }
-        let troubles = &mut self.state.borrow_mut().troubles;
+        let sight = held.map(Sight::Holds).or((status == Status::Written).then_some(Sight::Receipt));
+        let mut state = self.state.borrow_mut();
         match status {
-            Status::Written => troubles.remove(&output),
-            trouble => troubles.insert(output, trouble),
+            Status::Written => state.troubles.remove(&output),
+            trouble => state.troubles.insert(output.clone(), trouble),
         };
+        self.ledger.set_status(&output, state.status(&output));
+        drop(state);
+        if let Some(sight) = sight {
+            self.note_sight(output, sight, now());
+        }
     }
 
     /// An acknowledgement adds nothing from a client that reads the output back.
@@ -113,6 +121,17 @@ impl Client {
         if sight != Sight::Receipt || !*reads_back {
             *reads_back = sight != Sight::Receipt;
             self.ledger.note_sight(&output, sight, at);
+        }
+        if let Sight::Holds(held) = sight
+            && state.accepts(&output)
+        {
+            let is_kept = |write: &Write| !write.is_left_alone(now()) && !self.ledger.is_resting(&output);
+            let wanted = self.ledger.newest(&output).filter(is_kept).map(|write| write.value_at(now()));
+            let before = state.status(&output);
+            state.holdings.entry(output.clone()).or_default().note(&output.1, held, wanted, at);
+            if state.status(&output) != before {
+                self.ledger.set_status(&output, state.status(&output));
+            }
         }
     }
 
@@ -185,7 +204,7 @@ impl Client {
         if !state.accepts(output) && !state.is_watching || self.ledger.is_resting(output) && !has_arrived {
             return Ok(());
         }
-        let status = state.troubles.get(output).cloned().unwrap_or(Status::Written);
+        let status = state.status(output);
         // Nor is a command that the rules no longer give.
         if write.is_left_alone(now()) {
             if state.accepts(output) {
@@ -216,7 +235,11 @@ impl Client {
             if !state.spoken_of.contains_key(output) {
                 self.ledger.note_sight(output, Sight::Mute, now());
             }
-            self.ledger.settle(output, status);
+            match state.troubles.contains_key(output) || status == Status::Written {
+                true => self.ledger.settle(output, status),
+                // It has the line, whatever it makes of it.
+                false => self.ledger.note_arrival(output),
+            }
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 mod address;
 mod client;
+mod holding;
 mod protocol;
 
 use std::cell::RefCell;

@@ -146,9 +146,13 @@ impl Frame {
     /// One that does not say has three if it gives a third, or two voltages between lines.
     fn phases(&self) -> usize {
         let Form { to_neutral, between_lines, .. } = self.form;
+        let gives_three = self.is_live(to_neutral.each[2]) || self.is_live(between_lines.each[1]);
+        if gives_three && matches!(self.form.phases, Phases::At(_)) { 3 } else { self.declared_phases() }
+    }
+
+    fn declared_phases(&self) -> usize {
         match self.form.phases {
             Phases::Fixed(phases) => phases.into(),
-            _ if self.is_live(to_neutral.each[2]) || self.is_live(between_lines.each[1]) => 3,
             Phases::At(point) if self.word(point) < 3 => usize::from(self.word(point)) + 1,
             Phases::At(_) => 1,
         }
@@ -201,7 +205,13 @@ impl Frame {
         let sound = points.iter().zip(&each).filter(|(point, pu)| is_a_phase(point) && POSSIBLE_PU.contains(pu));
         let new = Vec::from_iter(sound.map(|(&point, _)| point).filter(|point| !known.contains(point)));
         known.extend(new);
-        let is_wired = |&(point, &pu): &(&u16, &f64)| pu >= STRAY_PU || known.contains(point);
+        // Two phases of three vouch for the other. But a meter may be on a split supply, with its last terminal spare.
+        let terminals = &self.form.to_neutral.each;
+        let has_two_of_three =
+            self.declared_phases() == 3 && terminals.iter().filter(|it| known.contains(it)).count() == 2;
+        let vouched = if has_two_of_three { &terminals[..3 - usize::from(self.form.is_a_meter)] } else { &[] };
+        let is_wired =
+            |&(point, &pu): &(&u16, &f64)| pu >= STRAY_PU || known.contains(point) || vouched.contains(point);
         Ok(Voltage {
             highest,
             lowest: points.iter().zip(&each).filter(is_wired).map(|(_, &pu)| pu).fold(highest, f64::min),
@@ -263,6 +273,20 @@ mod tests {
         ];
         for (model, points, expected) in cases {
             assert_eq!(percent(&frame(model, points), &mut KnownPhases::default()), Ok(expected), "{model} {points:?}");
+        }
+    }
+
+    #[test]
+    fn a_phase_that_was_lost_before_the_start_is_told_from_a_spare_terminal() {
+        let cases: [(u16, &[_], _); 5] = [
+            (103, &[(8, 200), (9, 18), (10, 200)], 9.0),
+            (103, &[(8, 200), (9, 200), (10, 2)], 1.0),
+            (701, &[(0, 2), (45, 18), (68, 200), (91, 200)], 9.0),
+            (701, &[(0, 1), (45, 200), (68, 200), (91, 2)], 100.0),
+            (203, &[(6, 200), (7, 200), (8, 2)], 100.0),
+        ];
+        for (model, points, lowest) in cases {
+            assert_eq!(percent(&frame(model, points), &mut KnownPhases::default()), Ok([100.0, lowest]), "{points:?}");
         }
     }
 

@@ -284,6 +284,10 @@ impl Equipment for Inverter {
         self.read_back(output).is_some_and(|control| control.stays_below(value))
     }
 
+    fn has_no_lease(&self, output: &str) -> bool {
+        self.read_back(output).is_some_and(Control::has_no_lease)
+    }
+
     fn shown(&self, output: &str) -> Option<i64> {
         Some(self.read_back(output)?.shown())
     }

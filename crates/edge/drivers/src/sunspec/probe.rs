@@ -19,6 +19,7 @@ use super::{Inverter, LIMIT, REACTIVE};
 use crate::config::Kind;
 use crate::ledger::Ledger;
 use crate::modbus::{Equipment, HOPELESS, Line, Seat, Turn, WATCH, doubted_until, if_given, is_unanswered};
+use crate::witness::Witness;
 use crate::{DriverConfig, EquipmentConfig, Lease, Source, Write, now};
 
 /// Enough to look at every base, with a late answer at each.
@@ -27,6 +28,9 @@ const MOST_TRIES: usize = 6;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// As long as a gateway's.
 const LEASE: Duration = Duration::from_secs(2);
+
+/// Its address, and its words.
+type Point = (u16, Vec<u16>);
 
 pub struct Report {
     /// Its maker, model, version and serial number, as far as it gives them. They are the device's own text.
@@ -193,42 +197,76 @@ impl Inverter {
         );
         let (began, trial) = (now(), (kw, restored_kw));
         let outcome = async {
-            self.hold(turn, ledger, trial, Duration::ZERO, stop).await?;
+            self.hold(turn, ledger, trial, stop).await?;
             let took = now() - began;
-            Ok(Trial { took, kw: self.hold(turn, ledger, trial, span, stop).await?, restored_kw })
+            Ok(Trial { took, kw: self.await_obedience(turn, ledger, trial, span, stop).await?, restored_kw })
         };
         let outcome = outcome.await;
-        let restored =
-            self.hold(turn, ledger, (restored_kw, restored_kw), Duration::ZERO, &AtomicBool::new(false)).await;
-        restored.with_context(|| format!("its limit may not be back at {restored_kw} kW"))?;
-        self.put_back(turn, points).await.context("its limit is back, but its timer and other settings may not be")?;
+        let restored = self.hold(turn, ledger, (restored_kw, restored_kw), &AtomicBool::new(false)).await;
+        restored.with_context(|| format!("its limit may not be back at {restored_kw} kW. {}", listed(&points)))?;
+        let present = self.control(LIMIT).map(|control| control.points()).unwrap_or_default();
+        let changed = Vec::from_iter(points.into_iter().filter(|point| !present.contains(point)));
+        for (done, point) in changed.iter().enumerate() {
+            let unrestored = || format!("its limit is back, but other settings are not. {}", listed(&changed[done..]));
+            self.put_back(turn, point).await.with_context(unrestored)?;
+        }
         outcome
     }
 
-    async fn put_back(&mut self, turn: &mut Turn<'_>, points: Vec<(u16, Vec<u16>)>) -> Result<()> {
-        let present = self.control(LIMIT).map(|control| control.points()).unwrap_or_default();
-        for (address, words) in points.into_iter().filter(|point| !present.contains(point)) {
-            if self.reader.quirks.contains(&Quirk::NoFunction16) {
-                for (address, word) in (address..).zip(words) {
-                    turn.write_register(address, word).await?;
-                }
+    /// Holds the limit for this long, and then for as long as a ramp could explain any more power. Gives its power by then.
+    async fn await_obedience(
+        &mut self,
+        turn: &mut Turn<'_>,
+        ledger: &Ledger,
+        trial @ (limit, _): (Number, Number),
+        span: Duration,
+        stop: &AtomicBool,
+    ) -> Result<Option<Number>> {
+        let (mut witness, began) = (Witness::default(), now());
+        loop {
+            let power = self.hold(turn, ledger, trial, stop).await?;
+            if let Some(kw) = power {
+                witness.note_power(kw, self.ratings.max_kw, Some(limit), now());
+                ensure!(!witness.has_long_exceeded(now()), "it shows the limit, but goes on making {} kW", kw.short());
             } else {
-                turn.write_registers(address, &words).await?;
+                witness.note_idle(now());
+            }
+            if now() >= began + span && witness.power_above(limit, now()).is_none() {
+                return Ok(power);
+            }
+            sleep(WATCH).await;
+        }
+    }
+
+    async fn put_back(&self, turn: &mut Turn<'_>, (address, words): &Point) -> Result<()> {
+        let is_by_function_6 = self.reader.quirks.contains(&Quirk::NoFunction16);
+        for (address, words) in (*address..).zip(words.chunks(if is_by_function_6 { 1 } else { words.len() })) {
+            let end = now() + PATIENCE;
+            let mut write = async || {
+                turn.connect_surely().await?;
+                if is_by_function_6 {
+                    turn.write_register(address, words[0]).await
+                } else {
+                    turn.write_registers(address, words).await
+                }
+            };
+            while let Err(error) = write().await {
+                ensure!(now() < end, error);
+                sleep(WATCH).await;
             }
         }
         Ok(())
     }
 
-    /// Writes and polls as a gateway does, for at least this long, until the device shows the limit. Gives its power by then.
+    /// Writes and polls as a gateway does, until the device shows the limit. Gives its power by then.
     async fn hold(
         &mut self,
         turn: &mut Turn<'_>,
         ledger: &Ledger,
         (value, failsafe): (Number, Number),
-        span: Duration,
         stop: &AtomicBool,
     ) -> Result<Option<Number>> {
-        let end = now() + span;
+        let end = now() + PATIENCE;
         loop {
             ensure!(!stop.load(Ordering::Relaxed), "the trial was interrupted, and the old limit is back");
             let write = Write {
@@ -243,23 +281,30 @@ impl Inverter {
                 hold: None,
             };
             match self.step(turn, ledger, &write).await {
-                Ok(kw) if now() >= end => return Ok(kw),
-                Err(error) if now() >= end + PATIENCE => return Err(error),
-                _ => sleep(WATCH).await,
+                Err(_) if now() < end => sleep(WATCH).await,
+                outcome => return outcome,
             }
         }
     }
 
-    /// It fails unless the device needs no more requests, and shows the limit.
+    /// It fails unless the device shows the limit, and needs no request but to restart its timer. A slow one always needs that.
     async fn step(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, write: &Write) -> Result<Option<Number>> {
         const NOT_HELD: &str = "it acknowledges the limit, but does not hold it";
         turn.connect().await?;
         let was_needed = self.write(turn, write).await?;
         self.read_controls(turn, ledger).await?;
-        ensure!(!was_needed && self.shows(LIMIT, write.value) == Some(true), NOT_HELD);
+        let has_a_timer = write.failsafe() != Some(write.value);
+        let is_shown = self.shows(LIMIT, write.value) == Some(true) || self.has_rounded(LIMIT, write.value);
+        ensure!(is_shown && (!was_needed || has_a_timer && !self.is_midway(LIMIT)), NOT_HELD);
         Ok(if_given(self.sensor.measure(&mut self.reader, turn).await.and_then(if_measured))?
             .and_then(|it| it.kw().ok()?))
     }
+}
+
+/// For someone who must put them back by hand.
+fn listed(points: &[Point]) -> String {
+    let registers = points.iter().flat_map(|(address, words)| (*address..).zip(words));
+    format!("It had {}", Vec::from_iter(registers.map(|(address, word)| format!("{word} at {address}"))).join(", "))
 }
 
 fn if_measured(frame: Frame) -> Result<Frame> {

@@ -33,7 +33,7 @@ impl Ratings {
         Ok(!is_busy || self.blocks.contains_key(&wanted.model))
     }
 
-    /// Takes the setting if there is one, and otherwise the rating. A device that gives neither just now, as while it
+    /// Takes the setting if any model has one, and otherwise the rating. A device that gives neither just now, as while it
     /// starts, is taken to have what it last gave.
     pub async fn read(&mut self, reader: &mut Reader, turn: &mut Turn<'_>) -> Result<()> {
         let capacity =
@@ -54,7 +54,7 @@ impl Ratings {
             rated_kvar = kilo(vars[0].max(vars[1]), block.optional(Model702::VAR_SF)).ok().flatten();
         }
         if let Some(block) = self.blocks.get(&121) {
-            kw.push(kilo(block.required(Model121::W_MAX), block.required(Model121::W_MAX_SF)));
+            kw.insert(kw.len().min(1), kilo(block.required(Model121::W_MAX), block.required(Model121::W_MAX_SF)));
             kvar.push(kilo(block.optional(Model121::V_AR_MAX_Q1), block.optional(Model121::V_AR_MAX_SF)));
         }
         if let Some(block) = self.blocks.get(&120) {

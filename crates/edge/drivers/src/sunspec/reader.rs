@@ -10,7 +10,7 @@ use tokio_modbus::ExceptionCode;
 
 use super::block::{Block, NOT_IMPLEMENTED, Wanted, span_of};
 use super::quirks::{Quirk, Quirks};
-use crate::modbus::{Table, Turn, if_given, is_ignored, is_unanswered, refusal};
+use crate::modbus::{Table, Turn, doubted_until, if_given, is_ignored, is_unanswered, refusal};
 use crate::now;
 
 const BASES: [u16; 3] = [40_000, 0, 50_000];
@@ -74,8 +74,13 @@ impl Reader {
         let first = self.base + [0, 1, 0, 2][self.silences % 4];
         for base in (first..first + BASES.len()).map(|base| base % BASES.len()) {
             turn.connect_surely().await?;
-            match turn.read(Table::Holding, BASES[base], 2).await {
-                Ok(marker) if marker == SUNS_IDENTIFIER => {
+            let answer = match turn.read(Table::Holding, BASES[base], 2).await {
+                // Few other reads have this length, so its answer ends the doubt.
+                Err(error) if doubted_until(&error).is_some() => turn.read_despite_doubt(BASES[base], 5).await,
+                answer => answer,
+            };
+            match answer {
+                Ok(marker) if marker.starts_with(&SUNS_IDENTIFIER) => {
                     (self.base, self.silences) = (base, 0);
                     return Ok(());
                 }

@@ -2,6 +2,9 @@
 
 use poletop_drivers::DriverConfig;
 
+use crate::rig::Gateway;
+use crate::scripted::Device;
+
 fn error(config: &str, map: &str) -> String {
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join("m.toml"), map).unwrap();
@@ -36,5 +39,39 @@ fn each_mistake_is_named_with_its_place() {
     ] {
         let error = error("modbus = [{device = 'd/a', address = 'h:1', map = 'm.toml'}]", map);
         assert!(error.contains(wanted) && error.contains("m.toml"), "{error}");
+    }
+}
+
+#[test]
+fn two_entries_may_not_write_one_register() {
+    let (folder, map) = (tempfile::tempdir().unwrap(), "output.limit.address = 10");
+    std::fs::write(folder.path().join("m.toml"), map).unwrap();
+    let beside = |other| {
+        format!(
+            "modbus = [{{device = 'd/a', address = 'h:1', map = 'm.toml'}}, {{{other}, address = 'h:1', map = 'm.toml'}}]"
+        )
+    };
+    assert!(error(&beside("device = 'd/b'"), map).contains("d/a is the same unit, and its `limit`"));
+    for other in ["device = 'd/b', unit = 2", "device = 'bus/b'"] {
+        toml::from_str::<DriverConfig>(&beside(other)).unwrap().check(folder.path()).unwrap();
+    }
+}
+
+#[test]
+fn a_serial_port_is_shared_under_any_name_even_one_that_appears_later() {
+    for is_late in [false, true] {
+        let (device, folder) = (Device::over_rtu(), tempfile::tempdir().unwrap());
+        let link = folder.path().join("by-id");
+        let plug_in = || std::os::unix::fs::symlink(device.serial_port(), &link).unwrap();
+        let linked = device.mapped("b", "timeout_ms = 20000").replace(device.serial_port(), link.to_str().unwrap());
+        if !is_late {
+            plug_in();
+        }
+        let mut gateway = Gateway::start(&(device.sunspec("a", "timeout_ms = 20000") + &linked));
+        gateway.await_more("a", 1);
+        if is_late {
+            plug_in();
+        }
+        gateway.await_more("b", 1);
     }
 }

@@ -55,10 +55,9 @@ fn an_inverter_on_a_serial_line_gets_its_failsafe_as_soon_as_it_answers_after_a_
     assert!(back.elapsed() < Duration::from_secs(1), "its fail-safe has waited {:?}", back.elapsed());
 }
 
-/// Its models must be found first, and its first answer may be a late one, so it is not read for 2 s.
+/// Its models must be found first, and its first answer may be a late one.
 #[test]
-#[should_panic(expected = "its fail-safe has waited")]
-fn known_issue_an_inverter_on_a_serial_line_gets_its_failsafe_as_soon_as_it_first_answers() {
+fn an_inverter_on_a_serial_line_gets_its_failsafe_as_soon_as_it_first_answers() {
     let device = Device::over_rtu();
     device.state().is_off = true;
     let gateway = Gateway::start(&device.sunspec("a", ""));

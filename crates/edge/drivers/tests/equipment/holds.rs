@@ -356,3 +356,16 @@ fn a_command_that_the_device_rounds_is_written_and_is_sent_again_only_if_it_is_m
     device.set(CLOSE, 12_300);
     device.await_value(CLOSE, 12_230);
 }
+
+#[test]
+fn the_end_of_an_earlier_starts_lease_replaces_only_a_value_that_has_a_timer() {
+    for (timer, percent) in [(0, 20), (2, 30), (NOT_IMPLEMENTED, 30)] {
+        let device = Device::over_tcp();
+        device.state().registers.extend([(PERCENT, 20), (SWITCH, 1), (TIMER, timer)]);
+        let mut gateway = Gateway::start(&device.sunspec("a", "timeout_ms = 600000"));
+        gateway.drivers.end_lease(crate::rig::unnumbered("a"), true);
+        gateway.flush();
+        gateway.await_more("a", 3);
+        assert_eq!(device.get(PERCENT), percent);
+    }
+}

@@ -65,3 +65,10 @@ fn a_refused_register_costs_only_its_own_input_and_the_rest_are_still_read_toget
     gateway.await_sample("a at1 raw=0");
     until(|| device.state().reads.ends_with(&[0, 0]));
 }
+
+#[test]
+fn a_reading_that_is_exactly_at_a_bound_is_within_it() {
+    let device = Device::over_tcp();
+    device.set_map("input.power.kw = { address = 2, scale = 0.1, max = 0.3 }");
+    Gateway::start(&device.mapped("a", "timeout_ms = 600000")).await_sample("a power kw=0.3");
+}

@@ -88,3 +88,14 @@ fn vars_are_not_cut_to_a_setting_for_watts_and_are_not_called_written_if_they_ar
     gateway.await_status("a reactive", "unsupported: the value is beyond");
     device.await_value(VARS, 2_200);
 }
+
+#[test]
+fn a_setting_in_the_older_model_comes_before_a_rating_in_the_newer() {
+    let device = Device::over_tcp();
+    device.add_model(702, 50);
+    device.state().registers.extend([(ADDED, 5_000), (MOST_WATTS, 4_000)]);
+    let mut gateway = Gateway::start(&device.sunspec("a", ENTRY));
+    gateway.drivers.write(rule("a", "limit", 2.0, LONG));
+    gateway.await_status("a limit", "written");
+    assert_eq!(device.get(PERCENT), 50);
+}

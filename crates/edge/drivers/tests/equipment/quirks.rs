@@ -236,7 +236,7 @@ fn a_probe_passes_no_device_that_is_frozen_or_slow() {
 #[test]
 fn a_probe_that_tries_a_limit_puts_the_old_one_back() {
     let device = inverter(Device::over_tcp(), |_, _| None);
-    device.state().registers.extend([(PERCENT, 80), (SWITCH, 1)]);
+    device.state().registers.extend([(PERCENT, 80), (SWITCH, 1), (WATTS, 1_000)]);
     assert!(probed(&device, Some(4.5)).trial.unwrap().is_err(), "it may not raise a limit");
     probed(&device, Some(1.0)).trial.unwrap().unwrap();
     assert_eq!((device.written(PERCENT), device.get(TIMER)), (vec![20, 80], 0));

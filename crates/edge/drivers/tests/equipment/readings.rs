@@ -341,6 +341,7 @@ fn a_setting_that_is_refused_once_is_not_replaced_by_the_rating() {
 fn a_setting_of_zero_in_model_702_gives_way_to_its_rating() {
     let device = Device::over_tcp();
     device.set(device.add_model(702, 50), 7_000);
+    device.set(MOST_WATTS, NOT_IMPLEMENTED);
     let mut gateway = Gateway::start(&device.sunspec("a", "timeout_ms = 600000"));
     gateway.await_more("a", 1);
     assert_eq!(column(&mut gateway, "limit_kw"), [Some(7.0)]);

@@ -87,6 +87,8 @@ pub struct State {
     pub holds_answers: bool,
     /// So many of the next writes are answered as by a bridge that has no path to the device.
     pub pathless_writes: u32,
+    /// After each write, so many are answered "busy"; and how many more are to be.
+    pub busy_writes: (u32, u32),
     /// So many of the next reads of the limit are answered "busy".
     pub busy_reads: u32,
     /// The next read that begins at each of these is answered "busy".
@@ -172,6 +174,11 @@ impl State {
             self.pathless_writes -= 1;
             return exception(10);
         }
+        if self.busy_writes.1 > 0 {
+            self.busy_writes.1 -= 1;
+            return exception(6);
+        }
+        self.busy_writes.1 = self.busy_writes.0;
         let values = if function == 6 { vec![count] } else { words(&request[7..]) };
         let is_read_only = self.read_only.range(first..first + values.len() as u16).count() > 0;
         if Some(values[0]) == self.refused || is_read_only || self.takes_single_registers && values.len() > 1 {
@@ -245,6 +252,10 @@ impl Device {
     /// An entry of the configuration for `d/ID`, by its register map.
     pub fn mapped(&self, id: &str, more: &str) -> String {
         format!("[[modbus]]\ndevice = 'd/{id}'\n{}\nmap = '{}'\n{more}\n", self.place, self.map.path().display())
+    }
+
+    pub fn serial_port(&self) -> &str {
+        self.place.split('\'').nth(1).unwrap()
     }
 
     /// From now on its register map has only what cannot be read.

@@ -260,3 +260,32 @@ fn an_output_that_has_had_its_last_command_is_written_again_once_its_client_is_b
     client.send("nonsense");
     assert_eq!(client.receive()["type"], "error", "the command is not sent again");
 }
+
+#[test]
+fn an_output_that_its_client_goes_on_reading_back_otherwise_is_not_called_written() {
+    let (folder, mut gateway) = start();
+    gateway.drivers.write(rule("a", "limit", 1.0, LONG));
+    let mut client = Client::offering(&folder, "d/a");
+    let mut read_back = |seconds_ago: f64, kw: f64| {
+        let readings = json!([{"device": "d/a", "input": "power", "values": {"limit_kw": kw}}]);
+        client.send(json!({"type": "readings", "taken": now().as_secs_f64() - seconds_ago, "readings": readings}));
+    };
+    read_back(3.0, 100.0);
+    read_back(0.0, 100.0);
+    gateway.await_status("a limit", "unsupported: its client reads it back as 100");
+    read_back(0.0, 1.005);
+    gateway.await_status("a limit", "written");
+}
+
+#[test]
+fn a_power_from_before_the_first_write_contradicts_it_too() {
+    let (folder, mut gateway) = start();
+    let mut client = Client::offering(&folder, "d/a");
+    client.send(readings("d/a", now().as_secs_f64(), 4.0));
+    until(|| gateway.count("a") == 1);
+    gateway.give_the_stop();
+    client.receive();
+    client.send(json!({"type": "status", "device": "d/a", "output": "limit", "status": "written", "value": 0}));
+    until(|| gateway.has_been(Contradicted) || gateway.has_been(Seen));
+    assert!(!gateway.has_been(Seen));
+}

@@ -313,6 +313,15 @@ impl Control {
         !self.is_vacant() && self.value() < value && self.layout.timer.is_none_or(|timer| self.holds(timer, 0))
     }
 
+    /// Whether a value is in force that needs no timer. No computed one is without that, and one whose timer has ended is at its
+    /// reversion value, or else does nothing.
+    pub fn has_no_lease(&self) -> bool {
+        let shows = |field, value| !self.hides(field) && self.holds(field, value);
+        let has_reverted = self.layout.reversion.is_some_and(|(then, _)| shows(then, self.shown()));
+        let is_meant_to_stay = |timer| has_reverted || shows(timer, 0) && self.steps() != self.when_off();
+        self.shows(self.shown()) && !self.is_write_only() && self.layout.timer.is_some_and(is_meant_to_stay)
+    }
+
     pub fn shows_value(&self, value: Number) -> bool {
         self.shows(self.layout.scale.to_steps(value))
     }
