@@ -9,6 +9,8 @@
 **Fix.** Whose a row is no longer depends on the last command. The id of each of an outstation's requests begins with `scada-`, and the history keeps it. So a row
 that bears the outstation's name and that it does not remember is looked up there, which tells a twin from an operator who shares the profile. A stop already names its point in its reason.
 
-**Cost.** Two masters that disagree undo each other through two outstations, as they always did through one. Outstations with profiles of their own stay apart.
+That alone let an off which had lain unread at a paused outstation lift the stop that its master had since given through the twin. So after an off, the next ends only what this outstation had found before it arrived.
 
-**Test.** `an_off_ends_what_was_turned_on_through_a_twin`, and the story `outstation_refuses_the_off_of_its_twins_on`, in `testbed/checks/bugs`.
+**Cost.** The first off after a twin's on is refused, and must be sent again. Two masters that disagree undo each other through two outstations, as they always did through one. Outstations with profiles of their own stay apart.
+
+**Test.** `an_off_ends_what_was_turned_on_through_a_twin_once_it_is_known_to_be_the_later`, and the story `outstation_refuses_the_off_of_its_twins_on`, in `testbed/checks/bugs`.

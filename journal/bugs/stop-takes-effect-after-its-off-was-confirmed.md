@@ -17,4 +17,4 @@ force would let one operator end another's unsaved stop.
 
 **Cost.** Such an off is a line of the history. A stop that did spread behind a cut can still reach other gateways for a moment when the cut heals.
 
-**Test.** `a_stop_that_has_not_left_a_lone_keepers_board_by_its_deadline_is_never_saved`, `a_lift_ends_a_stop_that_has_yet_to_reach_the_leader_and_only_its_senders`, `an_off_is_confirmed_only_once_a_stop_of_unknown_outcome_can_no_longer_take_effect`, and the story `stop_takes_effect_after_its_off_was_confirmed`, in `testbed/checks/bugs`.
+**Test.** `a_stop_that_has_not_left_a_lone_keepers_board_by_its_deadline_is_never_saved`, `a_lift_ends_a_stop_that_has_yet_to_reach_the_leader_and_only_its_senders`, `an_off_is_confirmed_only_once_a_stop_of_unknown_outcome_can_no_longer_take_effect`, and the story `stop_takes_effect_after_its_off_was_confirmed`, in `testbed/checks/bugs`. Another tester found the same with no cut, just after an election: `off_is_confirmed_before_a_new_leader_finds_the_stop`.

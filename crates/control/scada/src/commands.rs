@@ -11,6 +11,7 @@ use poletop_operator::api::FactRow;
 use crate::keepers::{Keepers, refuse, report};
 use crate::lock;
 use crate::points::{Kind, Point, PointId, Points};
+use crate::sighting::Sighting;
 use crate::stop::{self, StopPoint};
 
 pub const TOO_LATE: &str = "its time ran out, or a later command overtook it";
@@ -57,6 +58,9 @@ struct Last {
     saved: Option<Change>,
     /// Whether the point has ever put a row, or been left with none. Until then it may have one that bears no outstation's mark.
     knows_its_row: bool,
+    is_off: bool,
+    /// By its revision.
+    twins: Sighting<u64>,
     /// The revision of the row that the point last put.
     own: Option<u64>,
     /// A put may be in a keeper's log, and not yet among the facts.
@@ -100,7 +104,15 @@ impl Commands {
             return refuse(master, &change, TOO_LATE);
         }
         last.received = Some(received);
-        match change {
+        let is_an_off = point.kind == Kind::Toggle && value == 0.0;
+        if is_an_off && last.is_off && self.may_have_been_overtaken(&change, &mut last, arrived, deadline) {
+            return refuse(
+                master,
+                &change,
+                "another outstation may have turned it on after this was sent: send it again",
+            );
+        }
+        let verdict = match change {
             Change::Delete { .. } => self.turn_off(point, change, &mut last, master, deadline),
             // Many masters write every output on each scan. Each would be a revision, and a line of the history.
             _ if last.saved.as_ref() == Some(&change)
@@ -110,7 +122,22 @@ impl Commands {
             }
             _ if point.kind == Kind::Toggle => self.set_toggle(point, change, &mut last, master, deadline),
             _ => self.put(change, &mut last, master, deadline),
-        }
+        };
+        last.is_off = is_an_off && (last.is_off || verdict == Verdict::Saved);
+        verdict
+    }
+
+    /// Whether the point is on though its off has been carried out, as it is by someone else's stop.
+    pub fn is_kept_on(&self, point: PointId) -> bool {
+        matches!(&self.memories[point], Memory::Stop(stop) if stop.is_kept_on())
+    }
+
+    fn may_have_been_overtaken(&self, off: &Change, last: &mut Last, arrived: Instant, deadline: Instant) -> bool {
+        let rows = self.layers(off, deadline).into_iter().flatten().map(|it| it.fact);
+        let newest = rows.filter(|it| it.operator == self.keepers.operator()).find_map(|it| it.revision);
+        newest.is_some_and(|it| {
+            Some(it) > last.own && self.keepers.is_an_outstations(it, deadline) && !last.twins.was_found_by(it, arrived)
+        })
     }
 
     /// Whether putting it again would change nothing. A row with a lifetime is always saved, since that renews it.

@@ -88,15 +88,16 @@ fn converse<P: Protocol>(
     verdicts: mpsc::Receiver<(Order<P::Ticket>, Verdict)>,
 ) -> io::Result<()> {
     let (master, mut incoming, mut buffer) = (stream.peer_addr()?, Incoming::new(stream, opened)?, [0; 1024]);
+    let mut received = opened;
     loop {
         let bytes = match incoming.look(&mut buffer)? {
             Some(0) => return Ok(()),
             length => &buffer[..length.unwrap_or(0)],
         };
         let now = Instant::now();
-        let origin = Origin { master, arrived: incoming.arrived, received: now };
         for order in protocol.receive(now, bytes)? {
-            dispatch(order, origin);
+            received = now.max(received + Duration::from_nanos(1));
+            dispatch(order, Origin { master, arrived: incoming.arrived, received });
         }
         verdicts.try_iter().for_each(|(order, verdict)| protocol.conclude(&order, verdict));
         stream.write_all(&protocol.send(now)?)?;

@@ -17,6 +17,7 @@ mod listening;
 mod modbus;
 mod points;
 mod polling;
+mod sighting;
 mod stop;
 mod tls;
 
@@ -50,11 +51,10 @@ impl Station {
     fn execute(&self, point: PointId, value: f32, origin: Origin) -> Verdict {
         let verdict = self.commands.execute(&self.points, point, value, origin);
         match verdict {
-            // Someone else's stop may keep the point on.
-            Verdict::Saved if self.points.all[point].is_the_stop && value == 0.0 => {
-                self.image.overrule(point, None, Instant::now())
+            Verdict::Saved => {
+                let value = if self.commands.is_kept_on(point) { 1.0 } else { value.into() };
+                self.image.overrule(point, Some(value), Instant::now())
             }
-            Verdict::Saved => self.image.overrule(point, Some(value.into()), Instant::now()),
             Verdict::Unknown => self.image.overrule(point, None, Instant::now()),
             Verdict::OutOfRange | Verdict::Refused => {}
         }

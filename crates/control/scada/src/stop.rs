@@ -15,6 +15,7 @@ use crate::image::Sample;
 use crate::keepers::{Keepers, refuse, report};
 use crate::lock;
 use crate::points::Point;
+use crate::sighting::Sighting;
 
 /// A repeated stop waits this long to hear that it is in force already, or longer if the links are slow.
 const ASK_FOR: Duration = Duration::from_millis(500);
@@ -35,6 +36,9 @@ struct Last {
     done: Done,
     /// The requests' ids of its stops whose outcome was unknown. A keeper that is cut off may yet pass them on.
     in_doubt: BTreeSet<String>,
+    twins: Sighting<Vec<String>>,
+    /// Whether the last off found someone else's stop in force.
+    is_kept_on: bool,
     /// How many of its stops are being sent just now.
     under_way: usize,
     /// How long the last stop took to be saved.
@@ -49,6 +53,7 @@ enum Done {
     Stopped,
     /// With its request's id, and when that was first used.
     PerhapsStopped(String, Instant),
+    Lifted,
 }
 
 fn reason_of(point: &Point) -> String {
@@ -71,6 +76,10 @@ pub fn read(client: &Client) -> Result<Sample, String> {
 }
 
 impl StopPoint {
+    pub fn is_kept_on(&self) -> bool {
+        lock(&self.0).is_kept_on
+    }
+
     /// Makes a command the point's last, unless it is too late.
     fn take_turn<T>(&self, origin: Origin, deadline: Instant, then: impl FnOnce(&mut Last) -> T) -> Option<T> {
         let mut last = lock(&self.0);
@@ -131,19 +140,22 @@ impl StopPoint {
             Some(Err(why)) => return refuse(&why),
             None => return refuse("no keeper answers"),
         };
+        let ids = Vec::from_iter(stops.iter().filter(|it| is_own(it, keepers, point)).map(|it| it.id.clone()));
         let begin = |last: &mut Last| {
-            let is_quiet = before.under_way + last.under_way == 0 && last.done == before.done;
-            is_quiet.then(|| {
-                last.done = Done::Nothing;
-                Vec::from_iter(last.in_doubt.iter().map(|id| (id.clone(), reason_of(point))))
-            })
+            if before.under_way + last.under_way > 0 || last.done != before.done {
+                return Err("another command to this point is being saved");
+            }
+            if last.done == Done::Lifted && !ids.is_empty() && !last.twins.was_found_by(ids.clone(), origin.arrived) {
+                return Err("another outstation may have given its stop after this was sent: send it again");
+            }
+            (last.done, last.is_kept_on) = (Done::Nothing, stops.len() > ids.len());
+            Ok(Vec::from_iter(last.in_doubt.iter().map(|id| (id.clone(), reason_of(point)))))
         };
         let in_doubt = match self.take_turn(origin, deadline, begin) {
-            Some(Some(in_doubt)) => in_doubt,
-            Some(None) => return refuse("another command to this point is being saved"),
+            Some(Ok(in_doubt)) => in_doubt,
+            Some(Err(why)) => return refuse(why),
             None => return refuse(TOO_LATE),
         };
-        let ids = Vec::from_iter(stops.iter().filter(|it| is_own(it, keepers, point)).map(|it| it.id.clone()));
         let unlisted = in_doubt.chunks(MOST_IN_DOUBT).map(|some| BTreeMap::from_iter(some.iter().cloned()));
         for some in ids.chunks(Change::MOST_LIFTED).map(<[_]>::to_vec).zip_longest(unlisted) {
             let (ids, ended) = some.or_default();
@@ -153,6 +165,7 @@ impl StopPoint {
             }
             lock(&self.0).in_doubt.retain(|id| !ended.contains_key(id));
         }
+        self.take_turn(origin, deadline, |last| last.done = Done::Lifted);
         if ids.is_empty() && !stops.is_empty() {
             refuse("the stop in force is not this point's")
         } else {

@@ -302,11 +302,13 @@ fn a_toggle_leaves_a_crews_row_with_another_value_in_force() {
 }
 
 #[test]
-fn an_off_ends_what_was_turned_on_through_a_twin() {
+fn an_off_ends_what_was_turned_on_through_a_twin_once_it_is_known_to_be_the_later() {
     let keepers = Layered::with("1.03");
     let [first, second] = [(); 2].map(|()| timed_station(&keepers));
-    for (station, value) in [(&first, 1.0), (&first, 0.0), (&second, 1.0), (&first, 0.0)] {
+    for (station, value) in [(&first, 1.0), (&first, 0.0), (&second, 1.0)] {
         assert_eq!(station.execute(TOGGLE, value, just_now()), Verdict::Saved);
     }
+    assert_eq!([just_now(); 2].map(|held_up| first.execute(TOGGLE, 0.0, held_up)), [Verdict::Refused; 2]);
+    assert_eq!(first.execute(TOGGLE, 0.0, just_now()), Verdict::Saved);
     assert_eq!(keepers.revisions(), [1]);
 }

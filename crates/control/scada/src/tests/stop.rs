@@ -91,7 +91,7 @@ fn a_master_that_repeats_itself_gives_one_stop_and_can_lift_one_that_it_gave_thr
     let command = keepers.commander();
     assert_eq!([0.0, 1.0, 1.0, 0.0, 0.0].map(&command), [Verdict::Saved; 5]);
     assert_eq!(keepers.commander()(1.0), Verdict::Saved);
-    assert_eq!(command(0.0), Verdict::Saved);
+    assert_eq!([0.0; 2].map(command), [Verdict::Refused, Verdict::Saved], "the first may have been sent before it");
     assert_eq!(keepers.state().changes, [OWN_STOP, "lift stop", OWN_STOP, "lift stop"]);
 }
 
@@ -144,4 +144,33 @@ fn an_off_is_confirmed_only_once_a_stop_of_unknown_outcome_can_no_longer_take_ef
     assert_eq!([0.0; 2].map(&command), [Verdict::Saved; 2]);
     assert_eq!(keepers.state().changes, [OWN_STOP, "lift stop"]);
     assert_eq!(keepers.state().withdrawn, ["1"]);
+}
+
+#[test]
+fn an_off_does_not_lift_the_stop_that_followed_it_in_the_same_read() {
+    let single = |number: u8, is_on| [0x68, 14, 2 * number, 0, 0, 0, 45, 1, 6, 0, 1, 0, 2, 0, 0, is_on];
+    let bytes = [&START[..], &[0x68, 18, 0, 0, 0, 0], &set(1, 4.0, false), &single(1, 0), &single(2, 1)].concat();
+    for _ in 0..20 {
+        let (keepers, listener) = (Stopping::default(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let mut master = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        master.write_all(&bytes).and_then(|()| master.shutdown(Shutdown::Write)).unwrap();
+        let (station, stream) = (&station_with(POINTS, keepers.clone()), listener.accept().unwrap().0);
+        crate::conversation::serve(station, crate::iec104::Connection::new(station, 1), stream, Instant::now())
+            .unwrap();
+        assert_eq!(keepers.state().stops.len(), 1);
+    }
+}
+
+#[test]
+fn after_an_off_the_point_says_whether_anyones_stop_is_left() {
+    let keepers = Stopping::default();
+    let station = station_with(POINTS, keepers.clone());
+    let read_after = |values: &[f32]| {
+        let point = station.points.by_ioa[&2];
+        values.iter().for_each(|&value| _ = station.execute(point, value, just_now()));
+        Some(station.image.read(point, Instant::now())).filter(|it| it.is_valid).map(|it| it.number)
+    };
+    assert_eq!(read_after(&[0.0]), Some(0.0));
+    keepers.save(Change::Stop { reason: "a fire".into() }, Instant::now());
+    assert_eq!(read_after(&[1.0, 0.0]), Some(1.0));
 }
