@@ -74,6 +74,10 @@ impl Credentials {
         Credentials { source: Some(Arc::new(Source { path: path.to_owned(), load, stamp: Mutex::default() })), ..self }
     }
 
+    pub(crate) fn path(&self) -> Option<&Path> {
+        Some(&self.source.as_ref()?.path)
+    }
+
     /// Changes to what their file now has, and says whether that is new. A file that will not do is reported once.
     pub fn renew(&self) -> Result<bool, Error> {
         let Some(Source { path, load, stamp }) = self.source.as_deref() else { return Ok(false) };

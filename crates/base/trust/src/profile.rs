@@ -44,6 +44,11 @@ impl Profile {
         })
     }
 
+    /// What its file has now. `None` if it has no file, or that cannot be read.
+    pub fn reloaded(&self) -> Option<Profile> {
+        Profile::load(self.credentials.path()?).ok()
+    }
+
     pub fn save(&self, path: &Path) -> Result<(), Error> {
         let (historian, keepers) = (self.historian.clone(), self.keepers.clone());
         let file = ProfileFile { historian, credentials: self.credentials.pem(), keepers };

@@ -5,6 +5,7 @@
 //! once, carries its calls over mutual TLS, and signs its changes. The keepers see an ordinary operator.
 //! `journal/console-login.md` has the reasons.
 
+mod doorway;
 mod login;
 mod routes;
 
@@ -40,6 +41,7 @@ pub enum DemoButton {
 /// Dropping it closes the port, and ends every session.
 pub struct Console {
     _runtime: Runtime,
+    _doorway: Option<tempfile::NamedTempFile>,
 }
 
 impl Console {
@@ -57,12 +59,11 @@ impl Console {
         let link = move |code: &str| format!("http://{address}/#login={code}");
         let logins = Logins::new(Instant::now());
         say(format!("The console is at {}", link(logins.code())));
-        if options.open {
-            // With no browser here, the printed link will do.
-            open::that_detached(link(logins.code())).ok();
-        }
+        // With no browser here, the printed link will do.
+        let doorway = options.open.then(|| doorway::to(&link(logins.code()))).and_then(Result::ok);
+        let doorway = doorway.filter(|page| open::that_detached(page.path()).is_ok());
         let announce = move |code: &str| say(format!("To log in again, or in another browser: {}", link(code)));
         runtime.spawn(axum::serve(listener, routes::router(client, logins, demo, Box::new(announce))).into_future());
-        Ok(Console { _runtime: runtime })
+        Ok(Console { _runtime: runtime, _doorway: doorway })
     }
 }

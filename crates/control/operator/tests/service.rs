@@ -547,3 +547,26 @@ fn a_follower_that_hears_its_leader_is_current() {
         eventually(|| answer().contains("\r\n\r\n{\"revision\":1,"));
     }
 }
+
+#[test]
+fn a_revoked_operator_is_not_taken_for_the_historian() {
+    let cluster = Cluster::running();
+    let key = cluster.authority.issue(&Identity::operator("eve", Access::Operate)).unwrap();
+    let answers = Router::new().route("/historian/alarms", get(async || Json(0)));
+    let historian = Server::serve("127.0.0.1:0".parse().unwrap(), &key, answers).unwrap();
+    let ask = || {
+        let keepers = Vec::from_iter(
+            (0..3).map(|at| KeeperApi { name: NAMES[at].into(), address: cluster.addresses[at].to_string() }),
+        );
+        let profile = Profile {
+            historian: Some(historian.address.to_string()),
+            keepers,
+            credentials: cluster.operator(Access::View),
+        };
+        Client::new(profile).ask_historian::<u8>("/historian/alarms")
+    };
+    eventually(|| ask().is_ok());
+    let outcome = cluster.client(Access::Administer).change(Change::RevokeOperator { operator: "eve".into() });
+    assert!(matches!(outcome, Outcome::Saved { .. }));
+    eventually(|| ask().is_err_and(|error| error.to_string().contains("revoked")));
+}

@@ -9,7 +9,8 @@ use hyper::body::Bytes;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::{Method, Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
-use poletop_trust::{Access, Credentials, Identity, KeeperApi, Role, server_name};
+use poletop_plan::KeyId;
+use poletop_trust::{Access, Credentials, Identity, KeeperApi, Role, key_of_peer, server_name};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
@@ -34,6 +35,8 @@ pub struct Call {
 }
 
 pub struct Connection {
+    /// Who answered, and by which key.
+    pub peer: (Identity, KeyId),
     keeper: KeeperApi,
     sender: SendRequest<Full<Bytes>>,
 }
@@ -73,15 +76,16 @@ impl Connection {
     pub async fn open(keeper: &KeeperApi, me: &Credentials, wait: Duration) -> Result<Connection, String> {
         let name = keeper.name.clone();
         let connecting = connect(&keeper.address, me, move |it| it.role == Role::Substation && it.name == name);
-        let sender = within(&keeper.name, CONNECT_WITHIN.min(wait), connecting).await?;
-        Ok(Connection { keeper: keeper.clone(), sender })
+        let (sender, peer) = within(&keeper.name, CONNECT_WITHIN.min(wait), connecting).await?;
+        Ok(Connection { keeper: keeper.clone(), sender, peer })
     }
 
     /// A historian shows the certificate of an operator who may operate.
     pub async fn to_historian(address: &str, me: &Credentials) -> Result<Connection, String> {
         let server = KeeperApi { name: format!("no historian answers at {address}"), address: address.to_owned() };
         let connecting = connect(address, me, |it| it.role.access() >= Some(Access::Operate));
-        Ok(Connection { sender: within(&server.name, CONNECT_WITHIN, connecting).await?, keeper: server })
+        let (sender, peer) = within(&server.name, CONNECT_WITHIN, connecting).await?;
+        Ok(Connection { keeper: server, sender, peer })
     }
 
     pub fn is_closed(&self) -> bool {
@@ -89,7 +93,7 @@ impl Connection {
     }
 
     pub async fn send(&mut self, call: Call, wait: Duration) -> Result<(StatusCode, Bytes), String> {
-        let Connection { keeper, sender } = self;
+        let Connection { keeper, sender, .. } = self;
         within(&keeper.name, wait, async {
             let mut request =
                 Request::builder().method(call.method).uri(call.path).header(header::HOST, &keeper.address);
@@ -110,7 +114,7 @@ async fn connect(
     address: &str,
     me: &Credentials,
     accept: impl Fn(&Identity) -> bool + Send + Sync + 'static,
-) -> Result<SendRequest<Full<Bytes>>, AnyError> {
+) -> Result<(SendRequest<Full<Bytes>>, (Identity, KeyId)), AnyError> {
     // A historian, a console or a SCADA link runs for longer than a key lasts.
     if let Err(error) = me.renew() {
         tracing::error!("keeps the key that it has: {error}");
@@ -119,9 +123,11 @@ async fn connect(
     let stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;
     let stream = TlsConnector::from(Arc::new(config)).connect(server_name(), stream).await?;
+    let certificates = stream.get_ref().1.peer_certificates();
+    let peer = Identity::of_peer(certificates).zip(key_of_peer(certificates)).ok_or("it has shown no certificate")?;
     let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
     tokio::spawn(connection);
-    Ok(sender)
+    Ok((sender, peer))
 }
 
 async fn within<T>(keeper: &str, wait: Duration, work: impl Future<Output = Result<T, AnyError>>) -> Result<T, String> {

@@ -47,7 +47,13 @@ impl Client {
 
     /// All, summed by feeder, with the voltages and powers that the program does not declare.
     pub fn all_devices(&self) -> Result<Devices, Error> {
-        self.look(&Call::get("/v1/devices?undeclared=true&summed=true"))
+        match self.look(&Call::get("/v1/devices?undeclared=true&summed=true")) {
+            // A historian may be upgraded before keepers that cannot sum.
+            Err(error) if error.reason.contains("unknown field `summed`") => {
+                self.look(&Call::get("/v1/devices?undeclared=true"))
+            }
+            answer => answer,
+        }
     }
 
     pub fn model(&self) -> Result<GridModel, Error> {
@@ -136,7 +142,7 @@ impl Client {
             let mut error = Error { reason: "no keeper was asked".to_owned(), in_doubt: false };
             while Instant::now() < deadline {
                 let Some(place) = self.find_any_keeper(deadline, &mut error).await else { continue };
-                let keeper = &self.profile.keepers[place];
+                let keeper = &self.listed().keepers[place];
                 match call().make(keeper, &self.profile.credentials, deadline - Instant::now()).await {
                     Ok((code, body)) if code.is_server_error() => error.note_answer(code, &body),
                     Ok((_, body)) if self.moves_on(place, &body, deadline).await => continue,
@@ -174,10 +180,10 @@ impl Client {
             return Some(known);
         }
         let mut search = Search::default();
-        search.run(&self.profile, deadline.min(Instant::now() + STATUS_PATIENCE)).await;
+        search.run(&self.listed(), deadline.min(Instant::now() + STATUS_PATIENCE)).await;
         error.reason = search.why_no_leader();
         // One that has not heard of the caller's revocation is not the best.
-        let best = search.barred_by(&self.profile).or(search.best().map(|(place, _)| place));
+        let best = search.barred_by(&self.listed()).or(search.best().map(|(place, _)| place));
         self.remember(best);
         if let Ok(mut settled) = self.settled.lock() {
             *settled = best.map(|best| (best, Instant::now()));

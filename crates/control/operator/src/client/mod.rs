@@ -5,6 +5,7 @@ mod canvass;
 mod historian;
 mod http;
 mod inspect;
+mod listing;
 mod overrides;
 mod relay;
 mod search;
@@ -45,6 +46,9 @@ const LEADER_KNOWN_FOR: Duration = Duration::from_secs(10);
 /// Threads may share one.
 pub struct Client {
     profile: Profile,
+    listing: Arc<Mutex<listing::Listing>>,
+    /// The last key of the historian's against which the keepers had nothing, and when they were asked.
+    historian: Mutex<Option<(poletop_plan::KeyId, Instant)>>,
     patience: Duration,
     /// See [`Client::until`].
     deadline: Option<Instant>,
@@ -91,7 +95,13 @@ pub fn new_request_id() -> String {
 
 impl Client {
     pub fn new(profile: Profile) -> Client {
+        Client::sharing(Arc::new(Mutex::new(listing::Listing::of(&profile))), profile)
+    }
+
+    fn sharing(listing: Arc<Mutex<listing::Listing>>, profile: Profile) -> Client {
         Client {
+            listing,
+            historian: Mutex::default(),
             profile,
             patience: PATIENCE,
             deadline: None,
@@ -105,7 +115,7 @@ impl Client {
 
     /// A client of the same cluster and operator, which can have a patience of its own.
     pub fn another(&self) -> Client {
-        Client::new(self.profile.clone())
+        Client::sharing(self.listing.clone(), self.profile.clone())
     }
 
     pub fn identity(&self) -> &Identity {
@@ -214,7 +224,7 @@ impl Client {
     pub fn status(&self) -> Result<Status, Error> {
         block_on(async {
             let mut search = Search::default();
-            search.run(&self.profile, Instant::now() + self.patience.min(STATUS_PATIENCE)).await;
+            search.run(&self.listed(), Instant::now() + self.patience.min(STATUS_PATIENCE)).await;
             search.status().ok_or_else(|| Error { reason: search.why_no_leader(), in_doubt: false })
         })
     }
@@ -228,7 +238,7 @@ impl Client {
         let mut wait = FIRST_WAIT.max(WAIT_FOR_EACH_MIB * call.mib());
         let mut error = Error { reason: "no keeper was asked".to_owned(), in_doubt: false };
         while let Some(place) = self.find_leader(deadline, &mut error).await {
-            let (keeper, began) = (&self.profile.keepers[place], Instant::now());
+            let (keeper, began) = (&self.listed().keepers[place], Instant::now());
             match call.clone().make(keeper, &self.profile.credentials, wait.min(deadline - began)).await {
                 // Being revoked says nothing of an earlier attempt.
                 Ok((code, body)) if code.is_server_error() || code == StatusCode::UNAUTHORIZED => {
@@ -256,7 +266,7 @@ impl Client {
         let mut leader = self.remembered();
         if leader.is_none() {
             let mut search = Search::default();
-            leader = search.run(&self.profile, deadline).await;
+            leader = search.run(&self.listed(), deadline).await;
             error.reason = search.why_no_leader();
             self.remember(leader);
             self.remember_witness(leader.and_then(|leader| search.voucher_of(leader)));

@@ -30,7 +30,7 @@ impl Client {
     /// there is no waiting for longer than an election.
     pub(super) async fn send_stop(&self, call: &Call, deadline: Instant) -> Result<(usize, Answer), Error> {
         let (mut calls, mut passed_on, mut was_sent) = (JoinSet::new(), None, false);
-        for (place, keeper) in self.profile.keepers.iter().cloned().enumerate() {
+        for (place, keeper) in self.listed().keepers.iter().cloned().enumerate() {
             let (call, credentials, wait) =
                 (call.clone(), self.profile.credentials.clone(), FIRST_WAIT.min(self.patience));
             calls.spawn(async move { (place, call.make(&keeper, &credentials, wait).await) });

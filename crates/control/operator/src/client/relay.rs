@@ -35,7 +35,7 @@ impl Client {
         let idle = std::iter::from_fn(|| self.idle().pop()).find(|(to, it)| *to == place && !it.is_closed());
         let mut connection = match idle {
             Some((_, connection)) => connection,
-            None => Connection::open(&self.profile.keepers[place], &self.profile.credentials, self.patience).await?,
+            None => Connection::open(&self.listed().keepers[place], &self.profile.credentials, self.patience).await?,
         };
         // Only a status is sure to come at once, so only that can tell a paused keeper from a long piece of work.
         let answer = match call.path.as_str() {

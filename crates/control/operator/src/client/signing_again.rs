@@ -43,9 +43,9 @@ impl Client {
         let deadline = self.give_up_at();
         while Instant::now() < deadline {
             let mut search = Search::default();
-            let leader = search.run(&self.profile, deadline).await;
+            let leader = search.run(&self.listed(), deadline).await;
             let leader = leader.ok_or_else(|| Error { reason: search.why_no_leader(), in_doubt: false })?;
-            if let Some(statements) = search.to_sign_again(leader, self.profile.keepers.len()) {
+            if let Some(statements) = search.to_sign_again(leader, self.listed().keepers.len()) {
                 return Ok(statements.to_vec());
             }
             sleep(PAUSE).await;

@@ -16,13 +16,14 @@ impl Client {
         revision: u64,
         deadline: Instant,
     ) -> Result<(), Error> {
-        let keepers = &self.profile.keepers;
+        let profile = self.listed();
+        let keepers = &profile.keepers;
         if keepers.len() == 1 {
             return Ok(());
         }
         let last = self.witness.lock().ok().and_then(|witness| *witness).filter(|&witness| witness != leader);
         let first = |place| last.map_or(place < LIKELY && place != leader, |last| place == last);
-        let mut canvass = Canvass::begin(&self.profile, &format!("/v1/changes/{}", escape(id)), first);
+        let mut canvass = Canvass::begin(&profile, &format!("/v1/changes/{}", escape(id)), first);
         let statement = change.statement(id);
         while let Some((place, heard)) = canvass.next(deadline).await {
             let record = heard.ok().and_then(|(_, body)| serde_json::from_slice::<Record>(&body).ok());
