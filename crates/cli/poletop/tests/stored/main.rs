@@ -14,7 +14,12 @@ use serde_json::{Value, json};
 /// Whether today's answer has all that the earlier one had. It may have more fields.
 fn has(today: &Value, earlier: &Value) -> bool {
     match (today, earlier) {
-        (_, Value::Object(fields)) => fields.iter().all(|(name, field)| has(&today[name], field)),
+        (_, Value::Object(fields)) => fields.iter().all(|(name, field)| match field.as_u64() {
+            Some(left_s) if name == "ends_in_s" => {
+                today[name].as_u64().is_some_and(|it| (left_s / 2..=left_s).contains(&it))
+            }
+            _ => has(&today[name], field),
+        }),
         (Value::Array(new), Value::Array(old)) => new.len() == old.len() && has_first(new, old),
         (Value::Number(new), Value::Number(old)) => (new.as_f64().unwrap() - old.as_f64().unwrap()).abs() < 1e-9,
         _ => today == earlier,
@@ -38,11 +43,9 @@ fn assert_the_keepers_have_it_all(fixture: &Fixture) {
     assert!(history[before.len()..].iter().all(|record| record["what"] == "planned again, by another build"));
 
     let mut facts = list(&fixture.json("facts")["facts"]);
-    for mut earlier in list(&fixture.said("facts")["facts"]) {
-        let left_s = earlier.as_object_mut().unwrap().remove("ends_in_s").unwrap().as_u64();
+    for earlier in list(&fixture.said("facts")["facts"]) {
         let place = facts.iter().position(|fact| has(fact, &earlier)).unwrap_or_else(|| panic!("{earlier} is gone"));
-        let now_left_s = facts.remove(place)["ends_in_s"].as_u64();
-        assert!(now_left_s <= left_s && now_left_s >= left_s.map(|seconds| seconds / 2), "{earlier}: {now_left_s:?}");
+        facts.remove(place);
     }
     // Earlier releases kept this row under one with a lifetime, and did not show it.
     assert!(facts.iter().all(|fact| fact["row"] == json!({"inverter": "i1", "kw": "7"})), "{facts:?}");
@@ -131,7 +134,16 @@ fn the_stores_of_88f3375_open_whole() {
 
 #[test]
 fn the_stores_of_ca7f9eb1_open_whole() {
-    let mut fixture = upgraded("ca7f9eb1");
+    assert_all_opens_whole("ca7f9eb1");
+}
+
+#[test]
+fn the_stores_of_a79917ef_open_whole() {
+    assert_all_opens_whole("a79917ef");
+}
+
+fn assert_all_opens_whole(commit: &str) {
+    let mut fixture = upgraded(commit);
     assert_the_historian_has_it_all(&mut fixture);
     let commands = equipment::breaker(&fixture);
     fixture.start(&["bus/d"]);

@@ -357,3 +357,17 @@ fn a_power_that_is_out_of_its_declared_range_is_not_metered() {
     };
     assert_eq!(["0..3", "0..2"].map(energy_under), [(50, 33), (0, 0)]);
 }
+
+#[test]
+fn the_pages_that_a79917ef_stored_are_read_whole() {
+    let folder = TempDir::new().unwrap();
+    collect(&store(&folder), &mut Cursors::new(), 1);
+    let name = store(&folder).names_at(Time(NOON)).unwrap()[0];
+    std::fs::write(folder.path().join(format!("pages/{}-0", NOON / 1_000)), include_bytes!("pages-of-a79917ef"))
+        .unwrap();
+    let pages: Vec<Collected> = store(&folder).pages(name).unwrap();
+    assert_eq!(pages.len(), 4);
+    for Collected { bytes, .. } in pages {
+        assert_eq!(encode(&Period::decode(&bytes).unwrap()), [&bytes[..], &[0]].concat());
+    }
+}

@@ -2,6 +2,8 @@
 //!
 //! A *period* is normally a minute. Its summary names nothing: it points into the lists of the [`Page`] that carries it.
 
+mod earlier;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -83,9 +85,9 @@ pub struct Period {
 }
 
 impl Period {
-    /// One from a build that gave no revision has 0, and one that gave no times of overrides has none.
+    /// Of this release or an earlier one.
     pub fn decode(bytes: &[u8]) -> Option<Period> {
-        postcard::from_bytes(&[bytes, &[0, 0]].concat()).ok()
+        postcard::from_bytes(bytes).ok().or_else(|| postcard::from_bytes(&earlier::migrate(bytes)?).ok())
     }
 }
 
