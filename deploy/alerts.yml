@@ -16,7 +16,7 @@ groups:
           summary: "{{ $labels.instance }} keeps restarting."
 
       - alert: KeeperAlarm
-        expr: increase(poletop_keeper_alarms_total[15m]) > 0
+        expr: increase(poletop_keeper_alarms_total[15m]) > 0 or (poletop_keeper_alarms_total > 0 and poletop_uptime_seconds < 900)
         labels: { severity: critical }
         annotations:
           summary: "The keeper on {{ $labels.instance }} raised an alarm. Read its log, and run `poletop status`."

@@ -33,6 +33,8 @@ pub struct FieldGateway {
     pub area: usize,
     /// The plant's devices that it samples.
     pub devices: Vec<usize>,
+    /// That of the last assignment whose devices were added to those.
+    reached: poletop_plan::Revision,
     pub clock: Clock,
     /// The time of its earliest `Wake` on the agenda.
     pub timer: Time,
@@ -85,6 +87,7 @@ impl FieldGateway {
             info,
             area: 0,
             devices,
+            reached: Default::default(),
             clock,
             timer,
             is_cut,
@@ -198,6 +201,18 @@ impl FieldGateway {
             Some(backlog) if backlog.len() < SOCKET_DATAGRAMS => backlog.push((origin, bytes)),
             Some(_) => {}
             None => process.gateway.handle_datagram(self.clock.at(now), origin, &bytes),
+        }
+    }
+
+    /// A deploy that the scenario does not have may give it any of the plant's devices.
+    pub fn reach_its_devices(&mut self, find: impl Fn(&DeviceName) -> Option<usize>) {
+        let assignment = self.process.as_ref().and_then(|it| it.gateway.assignment());
+        let Some(assignment) = assignment.filter(|it| it.revision != self.reached) else { return };
+        self.reached = assignment.revision;
+        let mut known = rustc_hash::FxHashSet::from_iter(self.devices.iter().copied());
+        for duty in &assignment.duties {
+            let names = duty.inputs.iter().map(|it| &it.device).chain(duty.outputs.iter().map(|it| &it.device));
+            self.devices.extend(names.filter_map(&find).filter(|&device| known.insert(device)));
         }
     }
 

@@ -66,6 +66,11 @@ impl Plant {
         Plant { keeps_record: false, times_reactions: false, ..self }
     }
 
+    /// Its calendar begins this long after 1970, and not on the day that scenarios have.
+    pub fn starting_at(self, since_1970: std::time::Duration) -> Plant {
+        Plant { calendar_ms: since_1970.as_millis() as i64, ..self }
+    }
+
     fn empty(scenario: &Scenario, inventory: &Inventory, events: Events) -> Plant {
         let mut gateways = BTreeMap::new();
         for (_, Placed { area, later_areas, controller, gateways: names, .. }) in inventory.served_devices() {
@@ -101,6 +106,7 @@ impl Plant {
             zero: None,
             length: scenario.length,
             begun: false,
+            calendar_ms: poletop_scenario::CALENDAR_S * 1_000,
             frozen_until: Time(0),
             frozen_for: Default::default(),
             late_failsafes: 0,

@@ -63,6 +63,8 @@ pub struct Plant {
     zero: Option<Time>,
     length: Duration,
     begun: bool,
+    /// What the gateways' calendars read at the start, since 1970.
+    calendar_ms: i64,
     frozen_until: Time,
     /// How long the calendar has stood still for.
     frozen_for: Duration,

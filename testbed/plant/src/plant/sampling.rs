@@ -7,12 +7,13 @@ use super::Plant;
 use crate::devices::Body;
 use crate::inputs::{Meter, Values};
 
-const CALENDAR_MS: i64 = poletop_scenario::CALENDAR_S * 1_000;
-
 impl Plant {
     pub(super) fn sample(&mut self, now: Time, gateway: usize) {
         let elapsed_ms = ((now - self.frozen_for) - Time(0)).as_millis() as i64;
-        self.field.nodes[gateway].tell_time(now, CALENDAR_MS + elapsed_ms, now < self.frozen_until);
+        self.field.nodes[gateway].tell_time(now, self.calendar_ms + elapsed_ms, now < self.frozen_until);
+        if !self.keeps_record {
+            self.field.nodes[gateway].reach_its_devices(|name| self.by_name.get(name).copied());
+        }
         let mut turn = 0;
         for place in 0..self.field.nodes[gateway].devices.len() {
             let index = self.field.nodes[gateway].devices[place];
@@ -37,7 +38,7 @@ impl Plant {
         }
         self.field.run(now, gateway);
         if self.keeps_record {
-            self.field.nodes[gateway].note_rows(now, (CALENDAR_MS + elapsed_ms) / 1_000);
+            self.field.nodes[gateway].note_rows(now, (self.calendar_ms + elapsed_ms) / 1_000);
         }
     }
 

@@ -6,7 +6,7 @@ use poletop_record::{Answer, HistoryEntry, OverrideRequest, Source, Write};
 use poletop_scenario::{Override, Overriding};
 
 use crate::breaks;
-use crate::honest::{Story, ms, number, operation};
+use crate::honest::{Story, ms, operation};
 
 fn ask(story: &mut Story, millis: u64, request: &str, asked: Overriding) {
     let operation = operation(request, ms(millis), Answer::Saved(Revision(1)));

@@ -67,7 +67,12 @@ impl Plant {
         let mut plant = poletop_plant::Plant::new(&scenario)?.without_record();
         start_gateways(&mut plant, &scenario, cluster, false)?;
         let (gateways, host) = (plant.gateways().count(), self.listen.ip());
-        let server = Server::bind(plant, &scenario, host, &controller_addresses(&scenario, cluster)?)?;
+        let server = Server::bind(
+            plant.starting_at(SystemTime::UNIX_EPOCH.elapsed()?),
+            &scenario,
+            host,
+            &controller_addresses(&scenario, cluster)?,
+        )?;
         println!("the plant has {gateways} gateways on {host}; Ctrl-C stops it");
 
         // The terminal has a thread of its own, since it may block.
