@@ -545,6 +545,8 @@ test("a broken address says so, search minds no letter case, and no column is cu
   t.after(() => page.setViewportSize({ width: 1440, height: 900 }));
   await page.goto(`${demo.origin}/#/grid/f1%2`);
   await follow("Go to the grid");
+  await page.goto(`${demo.origin}/#/grid/f1/f1i0/2027-01-05T1`);
+  await follow("Go to the grid");
   await page.getByRole("searchbox").fill("F2I3");
   await page.getByRole("searchbox").press("Enter");
   await panel("Why f2i3?").waitFor();
@@ -732,6 +734,20 @@ test("inverters that are not heard are not counted as in fail-safe", async (t) =
   for (const name of ["In fail-safe", "Curtailed"]) await see(/^–$/, page.getByRole("group", { name }));
   assert.doesNotMatch(await row("f1").innerText(), /fail-safe|\b70\b/);
   await photograph(page, "unheard");
+});
+
+test("inverters that are not heard are not counted as free", async (t) => {
+  const table = (name, columns, ...rows) => ({ name, columns, rows });
+  const tables = [
+    table("feeder", ["id", "controller"], ["f1", "s1a"]),
+    table("bus", ["id", "feeder", "controller"], ["b0", "f1", "p1"]),
+    table("inverter", ["id", "bus", "rated_kw"], ["i0", "b0", "5"], ["i1", "b0", "5"]),
+  ];
+  const setpoints = [table("limit", ["inverter", "kw", "source"], ["i0", 0, "presumed"], ["i1", 0, "override"])];
+  const freshness = { oldest_ms: null, unheard: [], refresh_ms: 2000 };
+  await pretend(t, { tables }, { readings: [table("voltage", ["bus", "pu"])], setpoints, freshness });
+  await page.reload();
+  await see(/^100$/, row("f1"));
 });
 
 async function killAPoleAndTheLeader() {

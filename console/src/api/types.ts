@@ -213,7 +213,7 @@ export type AlarmEvent = Condition & {
 export type TrendPoint = Record<"highest_pu" | "lowest_pu" | "ceiling_pu" | "output_kw" | "limit_kw", number | null>;
 export type Trend = { period_s: number; points: (TrendPoint & Record<"time" | "recorded" | "inverters", number>)[] };
 
-export type PastSetpoint = Record<"value" | "least" | "most", number> &
+export type PastSetpoint = Record<"value" | "least" | "most", number | null> &
   Record<"rule" | "rule_text" | "variables", string | null> &
   Record<"rule_value" | "revision", number | null> & { output: string; source: string };
 export type Past = {

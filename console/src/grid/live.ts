@@ -33,8 +33,10 @@ export type Summary = {
   outputKw?: number;
   allowedKw?: number;
   ratedKw?: number;
-  /** How much of its inverters' rating their limits withhold, from 0 to 1. */
+  /** Of the rating of its inverters whose limits are known, how much those withhold, from 0 to 1. */
   withheld: number;
+  /** The rating of the others. */
+  unknownKw: number;
   curtailed: number;
   failsafes: number;
   /** The inverters whose setpoints are known. The two counts above are of those alone. */
@@ -109,6 +111,8 @@ export function voltageBand(pu: number | undefined, ceilingPu: number) {
   return pu > ceilingPu ? "over" : pu < FLOOR_PU ? "under" : "normal";
 }
 
+const share = (kw: number, ofKw: number) => (ofKw > ROUNDING_KW ? kw / ofKw : 0);
+
 export function summarize(feeder: Feeder, ceilingPu: number, live: Live): Summary {
   const volts = feeder.buses.flatMap((bus) => live.pu?.get(bus.id) ?? []);
   const states = feeder.inverters.map((inverter) => inverterState(inverter, live));
@@ -121,8 +125,10 @@ export function summarize(feeder: Feeder, ceilingPu: number, live: Live): Summar
   const lowestPu = lows.length > 0 ? Math.min(...lows) : undefined;
   const ratedKw = sum(({ ratedKw }) => ratedKw);
   const withheldKw = sum(({ id, ratedKw = 0 }) => Math.max(0, ratedKw - (live.limitKw?.get(id) ?? ratedKw)));
+  const unknownKw = sum(({ id, ratedKw }) => (live.limitKw?.has(id) ? 0 : ratedKw)) ?? 0;
   return {
     feeder,
+    unknownKw,
     inverters: feeder.inverters.length,
     ceilingPu,
     highestPu,
@@ -132,7 +138,7 @@ export function summarize(feeder: Feeder, ceilingPu: number, live: Live): Summar
     outputKw: sum(({ id }) => live.kw?.get(id)),
     allowedKw: sum(({ id }) => live.limitKw?.get(id)),
     ratedKw,
-    withheld: ratedKw ? withheldKw! / ratedKw : 0,
+    withheld: share(withheldKw ?? 0, (ratedKw ?? 0) - unknownKw),
     curtailed: inState("curtailed"),
     failsafes: inState("failsafe"),
     known: states.filter((state) => !UNKNOWN.includes(state)).length,
@@ -147,13 +153,14 @@ export function summarizeSummed(summed: SummedFeeder, ceilingPu: number, live: L
   const listed = (itemized?.inverter ?? []).map(({ id, rated_kw }) => ({ id, bus: "", ratedKw: rated_kw }));
   const rest = summarize({ id, controller, buses, inverters: listed }, ceilingPu, live);
   if (!sums) return rest;
+  const known = (kw = 0) => kw - rest.unknownKw;
   const all = {
     ...rest,
     inverters,
     ratedKw,
     outputKw: total([rest.outputKw, sums.output_kw ?? undefined]),
     allowedKw: total([rest.allowedKw, sums.allowed_kw ?? undefined]),
-    withheld: ratedKw ? (rest.withheld * (rest.ratedKw ?? 0) + sums.withheld_kw) / ratedKw : 0,
+    withheld: share(rest.withheld * known(rest.ratedKw) + sums.withheld_kw, known(ratedKw)),
     curtailed: rest.curtailed + sums.curtailed,
     known: rest.known + inverters - listed.length,
   };

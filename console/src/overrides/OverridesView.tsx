@@ -50,7 +50,7 @@ export function OverridesView() {
 function InForce() {
   const { operator, status } = useCluster();
   const listed = useAnswer<{ overrides: Override[] }>("/v1/overrides", {
-    every: () => LIST_EVERY_MS,
+    every: ({ overrides }) => (overrides.some((it) => it.since_unix_s === null) ? 300 : LIST_EVERY_MS),
     since: status.override_count,
   });
   const since = (it: Override) =>

@@ -39,7 +39,7 @@ function Workbench({ inForce, revision }: { inForce: ProgramText; revision: numb
   const check = useCheck(mayEdit ? { program } : undefined);
   useEffect(() => editor?.mark(program.name, check.value?.diagnostics ?? []), [editor, check.value]);
 
-  const isReady = draft !== null && check.value?.accepted;
+  const isReady = draft !== null && program.name.trim() !== "" && check.value?.accepted;
   const actions = (
     <span class="actions">
       <input

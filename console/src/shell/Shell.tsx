@@ -98,7 +98,7 @@ function View({ view, path, isDeployed }: { view: string; path: string[]; isDepl
   if (view === "facts") return <FactsView />;
   if (view === "overrides") return <OverridesView />;
   const parts = view === "grid" ? decoded(path) : undefined;
-  if (!parts) {
+  if (!parts || (parts[2] && !Date.parse(parts[2]))) {
     return (
       <Notice tone="warning">
         There is no page at this address. <a href="#/grid">Go to the grid</a>

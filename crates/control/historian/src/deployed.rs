@@ -41,7 +41,7 @@ pub struct Deployed {
     ceilings: FxHashMap<String, f64>,
     /// All the revisions of one deploy share these three.
     pub layout: Arc<Layout>,
-    changes: Arc<Changes>,
+    pub changes: Arc<Changes>,
     pub moves: Arc<Moves>,
 }
 

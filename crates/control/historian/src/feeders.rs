@@ -28,6 +28,8 @@ pub struct Figures {
     pub has_a_known_failsafe: bool,
     /// Devices with an output that cannot be written, so that what they hold is not known.
     pub unwritten: Vec<String>,
+    /// Whether some gateway is not heard, so that there may be more of those.
+    pub has_a_presumed_failsafe: bool,
     /// With any, the figures above are of only a part of the feeder.
     pub missing_readings: usize,
     /// Inverters that produce more than their limits: each with its output and its limit.
@@ -84,6 +86,7 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
             } else if !["rule", "override", "hold", "dropped"].contains(&&*source) {
                 figures.failsafes.push(id.to_owned());
                 figures.has_a_known_failsafe |= source != "presumed";
+                figures.has_a_presumed_failsafe |= source == "presumed";
             }
             if table.name != "limit" {
                 continue;

@@ -267,6 +267,7 @@ fn add_rows(
     let (devices, source) = (opened.devices(deployed), opened.source);
     for (&(table, id), device) in &devices {
         let place = places::find(places, table, id);
+        let place = place.is_nowhere().then(|| deployed.changes.last_place(table, id)).flatten().unwrap_or(place);
         let voltages = device.voltages().or_else(|| devices.get(&("bus", place.bus.as_deref()?))?.voltages());
         let (energy_kwh, metered_s) = device.energy(["kw"], |[kw]| kw).unzip();
         let lost = device.energy(["kw", "available_kw"], |[kw, available]| (available - kw).max(0.0));

@@ -59,8 +59,16 @@ struct Saved<'p> {
 }
 
 impl Place {
-    /// What is true whichever of the two it was.
+    /// Whether the grid model lacks its device.
+    pub fn is_nowhere(&self) -> bool {
+        self.gateway.is_empty()
+    }
+
+    /// What is true whichever of the two it was. A device that is recorded was somewhere.
     fn keep_what_is_shared(&mut self, other: &Place) {
+        if other.is_nowhere() {
+            return;
+        }
         self.bus.take_if(|bus| other.bus.as_ref() != Some(bus));
         self.feeder.take_if(|feeder| other.feeder.as_ref() != Some(feeder));
         self.rated_kw.take_if(|kw| other.rated_kw != Some(*kw));
@@ -93,6 +101,11 @@ impl Changes {
             tracing::warn!("cannot note where the devices are: {error:#}");
         }
         saved.changes
+    }
+
+    /// Where a device was when it left the grid model. Its gateway goes on reading it for a moment.
+    pub fn last_place(&self, table: &str, id: &str) -> Option<&Place> {
+        self.0.iter().rev().take_while(|change| !change.has_gap).find_map(|change| change.were.get(table)?.get(id))
     }
 
     /// Takes the newest places back to a time. What is not known of that time is left out.

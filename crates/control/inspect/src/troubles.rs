@@ -1,7 +1,7 @@
 //! Why devices are not read, as their gateways and hosts tell it.
 
 use itertools::Itertools;
-use poletop_protocol::report::{Report, TroubleKind};
+use poletop_protocol::report::{FAILING_DISK, Report, TroubleKind};
 
 use crate::api::Trouble;
 use crate::readings::is_missing;
@@ -35,7 +35,9 @@ fn at_gateway<'a>(world: &'a Atlas, gateway: &'a Gateway, report: &'a Report) ->
     report.troubles.iter().filter_map(move |(device, trouble)| {
         let mut inputs = gateway.inputs.iter().map(|(input, _)| input).filter(|input| input.device == *device);
         let [too_slow, over_its_limit] = [TroubleKind::TooSlow, TroubleKind::OverItsLimit].map(|it| it == trouble.kind);
-        let matters = over_its_limit || inputs.any(|input| too_slow || is_missing(&world.program, report, input));
+        let matters = over_its_limit
+            || *trouble.why == *FAILING_DISK
+            || inputs.any(|input| too_slow || is_missing(&world.program, report, input));
         matters.then(|| Trouble {
             table: device.table.to_string(),
             device: device.id.to_string(),

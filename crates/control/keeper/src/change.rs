@@ -86,6 +86,9 @@ pub enum Change {
         row: NamedRow,
         /// After this many seconds the row ends by itself, and the row that it covered is back.
         for_s: Option<u32>,
+        /// It is refused if it would cover or replace a row that was put after this revision.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        based_on: Option<u64>,
     },
     /// Puts every row of a CSV file as one revision, or none of them.
     PutFile {
@@ -498,8 +501,8 @@ impl Change {
             Change::Deploy { program: None, .. } => write!(f, "deploy a grid model"),
             Change::Deploy { program: Some(program), grid: None, .. } => write!(f, "deploy {}", program.name),
             Change::Deploy { program: Some(program), .. } => write!(f, "deploy {} and a grid model", program.name),
-            Change::Put { relation, row, for_s: None } => write!(f, "put {}", spell(relation, row)),
-            Change::Put { relation, row, for_s: Some(s) } => write!(f, "put {} for {s} s", spell(relation, row)),
+            Change::Put { relation, row, for_s: None, .. } => write!(f, "put {}", spell(relation, row)),
+            Change::Put { relation, row, for_s: Some(s), .. } => write!(f, "put {} for {s} s", spell(relation, row)),
             Change::PutFile { relation, name, for_s: None, .. } => write!(f, "put {relation} from {name}"),
             Change::PutFile { relation, name, for_s: Some(s), .. } => write!(f, "put {relation} from {name} for {s} s"),
             Change::Delete { relation, row, revision, all } => {

@@ -167,7 +167,12 @@ fn is_a_copy(message: &[u8]) -> bool {
 }
 
 fn exempt(inverter: &str) -> Change {
-    Change::Put { relation: "exempt".into(), row: [("inverter".into(), inverter.into())].into(), for_s: None }
+    Change::Put {
+        relation: "exempt".into(),
+        row: [("inverter".into(), inverter.into())].into(),
+        for_s: None,
+        based_on: None,
+    }
 }
 
 #[track_caller]

@@ -121,7 +121,7 @@ impl Commands {
                 Verdict::Saved
             }
             _ if point.kind == Kind::Toggle => self.set_toggle(point, change, &mut last, master, deadline),
-            _ => self.put(change, &mut last, master, deadline),
+            _ => self.put((point, change, None), &mut last, master, deadline),
         };
         last.is_off = is_an_off && (last.is_off || verdict == Verdict::Saved);
         verdict
@@ -136,7 +136,7 @@ impl Commands {
         let rows = self.layers(off, deadline).into_iter().flatten().map(|it| it.fact);
         let newest = rows.filter(|it| it.operator == self.keepers.operator()).find_map(|it| it.revision);
         newest.is_some_and(|it| {
-            Some(it) > last.own && self.keepers.is_an_outstations(it, deadline) && !last.twins.was_found_by(it, arrived)
+            Some(it) > last.own && self.keepers.mark_of(it, deadline).is_some() && !last.twins.was_found_by(it, arrived)
         })
     }
 
@@ -149,8 +149,10 @@ impl Commands {
     }
 
     /// An operator may use the outstation's profile too, so its name is not enough.
-    fn is_own(&self, fact: &FactRow, last: &Last, deadline: Instant) -> bool {
-        let is_its = |it| !last.knows_its_row || Some(it) == last.own || self.keepers.is_an_outstations(it, deadline);
+    fn is_own(&self, point: &Point, fact: &FactRow, last: &Last, deadline: Instant) -> bool {
+        let is_its_mark = |it: String| it.is_empty() || it == mark(point);
+        let is_its =
+            |it| Some(it) == last.own || self.keepers.mark_of(it, deadline).map_or(!last.knows_its_row, is_its_mark);
         fact.operator == self.keepers.operator() && fact.revision.is_some_and(is_its)
     }
 
@@ -164,25 +166,43 @@ impl Commands {
         deadline: Instant,
     ) -> Verdict {
         if point.for_s.is_some() && change_for(point, 1.0).as_ref() == Some(&put) {
-            return self.put(put, last, master, deadline);
+            return self.put((point, put, None), last, master, deadline);
         }
         let Some(layers) = self.layers(&put, deadline) else { return refuse(master, &put, UNREADABLE) };
         // The grid model gives the usual position of a switch, which such a toggle is there to change.
-        let is_a_default = |it: &Layer| point.column.is_some() && it.fact.revision.is_none();
-        let others =
-            Vec::from_iter(layers.iter().filter(|it| !is_a_default(it) && !self.is_own(&it.fact, last, deadline)));
+        let is_an_off = |fact: &FactRow, column| {
+            fact.operator == self.keepers.operator() && fact.row.get(column).is_some_and(|it| it == "0")
+        };
+        let is_a_default = |it: &Layer| {
+            point.column.as_ref().is_some_and(|column| it.fact.revision.is_none() || is_an_off(&it.fact, column))
+        };
+        let others = Vec::from_iter(
+            layers.iter().filter(|it| !is_a_default(it) && !self.is_own(point, &it.fact, last, deadline)),
+        );
         let would_replace_one = point.for_s.is_none() && others.iter().any(|it| it.fact.ends_in_s.is_none());
+        let newest = layers.iter().filter_map(|it| it.fact.revision).max().or(Some(0));
         match others.first() {
             Some(other) if !other.agrees => refuse(master, &put, ANOTHERS),
-            _ if !would_replace_one => self.put(put, last, master, deadline),
+            _ if !would_replace_one => self.put((point, put, newest), last, master, deadline),
             _ if layers[0].agrees && others.iter().all(|it| it.agrees) => Verdict::Saved,
             _ => refuse(master, &put, ANOTHERS),
         }
     }
 
-    fn put(&self, change: Change, last: &mut Last, master: SocketAddr, deadline: Instant) -> Verdict {
+    /// With `newest`, it is refused if anyone has put a row with its key after that revision.
+    fn put(
+        &self,
+        (point, change, newest): (&Point, Change, Option<u64>),
+        last: &mut Last,
+        master: SocketAddr,
+        deadline: Instant,
+    ) -> Verdict {
         let is_repeated = last.saved.take().as_ref() == Some(&change);
-        let revision = match self.save(&change, master, deadline) {
+        let mut request = change.clone();
+        if let Change::Put { based_on, .. } = &mut request {
+            *based_on = newest;
+        }
+        let revision = match report(master, &change, &self.keepers.save_marked(&mark(point), request, deadline)) {
             Ok(revision) => revision,
             Err(verdict) => {
                 last.is_in_doubt |= verdict == Verdict::Unknown;
@@ -214,7 +234,7 @@ impl Commands {
         let Some(mut layers) = self.layers(&off, deadline) else { return refuse(master, &off, UNREADABLE) };
         last.is_in_doubt = false;
         let is_own = |Layer { fact, agrees }: &Layer| {
-            *agrees && fact.ends_in_s.is_some() == point.for_s.is_some() && self.is_own(fact, last, deadline)
+            *agrees && fact.ends_in_s.is_some() == point.for_s.is_some() && self.is_own(point, fact, last, deadline)
         };
         let own = layers.iter().position(is_own).map(|at| layers.remove(at));
         let verdict = match &own {
@@ -260,6 +280,12 @@ impl Layer {
     }
 }
 
+/// The same for any toggles that have the same row. A command has none: its master cannot end its row, so a toggle may.
+fn mark(point: &Point) -> String {
+    let cells = Vec::from_iter(point.row.iter().flat_map(|(column, cell)| [&**column, cell])).join("\n");
+    if point.kind == Kind::Toggle { blake3::hash(cells.as_bytes()).to_hex()[..12].to_owned() } else { String::new() }
+}
+
 /// A number is the same however it is written.
 fn are_equal(column: &Column, (one, other): (&String, &String)) -> bool {
     let number = |text: &String| text.trim().parse::<f64>().ok().filter(|_| column.ty == "number");
@@ -293,5 +319,5 @@ pub fn change_for(point: &Point, value: f32) -> Option<Change> {
         None if number == 0.0 => return Some(Change::delete(relation, row)),
         None => {}
     }
-    Some(Change::Put { relation, row, for_s: point.for_s })
+    Some(Change::Put { relation, row, for_s: point.for_s, based_on: None })
 }

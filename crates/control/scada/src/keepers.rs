@@ -9,8 +9,8 @@ use poletop_operator::{Change, Client, Outcome, new_request_id, printable};
 
 use crate::commands::Verdict;
 
-/// The id of each of an outstation's requests begins so.
-const MARK: &str = "scada-";
+/// The id of each of an outstation's puts begins so. Then come its mark, and a dash.
+const PREFIX: &str = "scada-";
 
 /// Tests of the protocols put a record in the cluster's place.
 pub trait Keepers: Send + Sync {
@@ -26,9 +26,13 @@ pub trait Keepers: Send + Sync {
     fn overrides(&self, _deadline: Instant) -> Option<Overrides> {
         None
     }
-    /// Whether the history shows that an outstation asked for this revision.
-    fn is_an_outstations(&self, _revision: u64, _deadline: Instant) -> bool {
-        false
+    /// As [`Keepers::save`], with a mark that the history keeps. It has no dash.
+    fn save_marked(&self, _mark: &str, change: Change, deadline: Instant) -> Outcome {
+        self.save(change, deadline)
+    }
+    /// `None` unless the history shows that an outstation asked for this revision.
+    fn mark_of(&self, _revision: u64, _deadline: Instant) -> Option<String> {
+        None
     }
     /// Whose name the outstation's changes bear.
     fn operator(&self) -> &str {
@@ -38,7 +42,11 @@ pub trait Keepers: Send + Sync {
 
 impl Keepers for Client {
     fn save(&self, change: Change, deadline: Instant) -> Outcome {
-        self.until(deadline).submit(MARK.to_owned() + &new_request_id(), change, false)
+        self.until(deadline).change(change)
+    }
+
+    fn save_marked(&self, mark: &str, change: Change, deadline: Instant) -> Outcome {
+        self.until(deadline).submit(format!("{PREFIX}{mark}-{}", new_request_id()), change, false)
     }
 
     fn save_again(&self, id: String, change: Change, deadline: Instant) -> Outcome {
@@ -57,14 +65,10 @@ impl Keepers for Client {
         self.until(deadline).overrides().ok()
     }
 
-    fn is_an_outstations(&self, revision: u64, deadline: Instant) -> bool {
-        let Ok(history) = self.until(deadline).history_before(revision.saturating_add(1), Some(1)) else {
-            return false;
-        };
-        history
-            .records
-            .iter()
-            .any(|it| it.revision == revision && it.request_id().is_some_and(|id| id.starts_with(MARK)))
+    fn mark_of(&self, revision: u64, deadline: Instant) -> Option<String> {
+        let history = self.until(deadline).history_before(revision.saturating_add(1), Some(1)).ok()?;
+        let id = history.records.iter().find(|it| it.revision == revision)?.request_id()?;
+        Some(id.strip_prefix(PREFIX)?.split_once('-')?.0.to_owned())
     }
 
     fn operator(&self) -> &str {

@@ -9,8 +9,8 @@ use poletop_protocol::Remote;
 use poletop_protocol::link::MAX_DATAGRAM;
 use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{
-    DISTRUSTED_CLOCK, GatewayStep, LONGEST_REST, Obeyed, OutputReport, Query, REPLY_BYTES_PER_S, Reading, Report,
-    Trouble, TroubleKind, Written,
+    DISTRUSTED_CLOCK, FAILING_DISK, GatewayStep, LONGEST_REST, Obeyed, OutputReport, Query, REPLY_BYTES_PER_S, Reading,
+    Report, Trouble, TroubleKind, Written,
 };
 use poletop_protocol::timing::SLOW_READING_LIFE;
 
@@ -30,6 +30,7 @@ pub struct Inspection {
     exceeded: BTreeSet<(DeviceName, Arc<str>)>,
     /// By device, why the driver cannot read it.
     troubles: BTreeMap<DeviceName, Trouble>,
+    is_disk_failing: bool,
 }
 
 impl Inspection {
@@ -71,6 +72,11 @@ impl Gateway {
         };
     }
 
+    /// Whether the last save failed. This too is only for operators.
+    pub fn handle_disk_failing(&mut self, is_failing: bool) {
+        self.inspection.is_disk_failing = is_failing;
+    }
+
     /// A device that is too slow seems frozen to its driver between its measurements, so that is the better reason.
     fn troubles(&self) -> Vec<(DeviceName, Trouble)> {
         let mut troubles = self.inspection.troubles.clone();
@@ -91,7 +97,11 @@ impl Gateway {
         let excess =
             Trouble { why: "it goes on producing more than its limit".into(), kind: TroubleKind::OverItsLimit };
         let exceeded = self.devices.outputs.ports().iter().filter(is_exceeded);
-        troubles.into_iter().chain(exceeded.map(|port| (port.device.clone(), excess.clone()))).collect()
+        let disk = self.devices.outputs.ports().iter().filter(|_| self.inspection.is_disk_failing);
+        let disk = BTreeMap::from_iter(
+            disk.map(|port| (port.device.clone(), Trouble { why: FAILING_DISK.into(), kind: TroubleKind::Unread })),
+        );
+        troubles.into_iter().chain(disk).chain(exceeded.map(|port| (port.device.clone(), excess.clone()))).collect()
     }
 
     /// How many outputs of the assignment have their fail-safe.

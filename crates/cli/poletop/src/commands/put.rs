@@ -27,7 +27,9 @@ impl Put {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let (relation, row) = self.row.into_parts()?;
         let for_s = self.lifetime.map(|lifetime| u32::try_from(lifetime.as_secs())).transpose()?;
-        let Some(path) = self.from else { return self.saving.save(Change::Put { relation, row, for_s }) };
+        let Some(path) = self.from else {
+            return self.saving.save(Change::Put { relation, row, for_s, based_on: None });
+        };
         let Source { name, text } = Source::read(&path, MAX_BODY_BYTES)?;
         let name = path.file_name().map_or(name, |name| name.to_string_lossy().into_owned());
         self.saving.save(Change::PutFile { relation, name, text, for_s })

@@ -106,10 +106,11 @@ pub fn overdue(answer: &api::Sites) -> Vec<String> {
 /// One line for each reason why devices are not read or do not obey, the worst first.
 pub fn unread_devices<'a>(troubles: impl IntoIterator<Item = &'a Trouble>) -> Vec<String> {
     let mut by_reason: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for Trouble { table, device, why, too_slow, over_its_limit } in troubles {
+    for trouble @ Trouble { table, device, why, too_slow, over_its_limit } in troubles {
         let label = match (too_slow, over_its_limit) {
             (_, true) => "DISOBEYS",
             (true, _) => "TOO SLOW",
+            _ if trouble.is_of_a_disk() => "DISK",
             _ => "unread",
         };
         by_reason.entry((label, why)).or_default().push(format!("{table}/{device}"));

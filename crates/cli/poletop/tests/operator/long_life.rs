@@ -15,7 +15,7 @@ const AT_ONCE: usize = 40;
 
 fn put(row: usize, value: usize) -> Change {
     let row = [("id".into(), row.to_string()), ("value".into(), value.to_string())].into();
-    Change::Put { relation: "setting".into(), row, for_s: None }
+    Change::Put { relation: "setting".into(), row, for_s: None, based_on: None }
 }
 
 #[track_caller]

@@ -18,7 +18,7 @@ fn cluster_with_notes() -> Cluster {
 }
 
 fn note(words: String) -> Change {
-    Change::Put { relation: "note".into(), row: [("words".into(), words)].into(), for_s: None }
+    Change::Put { relation: "note".into(), row: [("words".into(), words)].into(), for_s: None, based_on: None }
 }
 
 fn profile(cluster: &Cluster, access: Access) -> Profile {

@@ -9,7 +9,7 @@ use poletop_inspect::Prepared;
 use poletop_inspect::api::{Cell, Doubts, Rows, Site, Sites};
 use poletop_language::{RelationId, Type};
 use poletop_operator::{Role, Status};
-use poletop_protocol::report::DISTRUSTED_CLOCK;
+use poletop_protocol::report::{DISTRUSTED_CLOCK, FAILING_DISK};
 use rayon::prelude::*;
 
 use super::{Phases, Unread};
@@ -24,11 +24,12 @@ const SETTLING_MS: i64 = 20_000;
 /// So many gateways that nobody can ask have an alarm each. More share one, since a blackout hides thousands.
 const MOST_UNASKED: usize = 20;
 /// How the keys of the alarms about the grid begin.
-const OF_THE_GRID: [&[&str]; 12] = [
+const OF_THE_GRID: [&[&str]; 13] = [
     &["controller"],
     &["gateway"],
     &["gateways"],
     &["clock"],
+    &["disk"],
     &["failsafe"],
     &["unwritten"],
     &["ignoring"],
@@ -180,7 +181,8 @@ impl Findings {
     pub fn of_sites(&mut self, deployed: &Deployed, sites: &Sites, revoked: &[String]) {
         let optional: BTreeSet<_> = deployed.layout.gateways.iter().filter(|it| it.1).map(|it| &it.0).collect();
         deployed.gateways_at_lost(&sites.sites).for_each(|gateway| self.cannot_see(&["gateway", gateway]));
-        self.of_clocks(deployed, &sites.sites);
+        self.of_boards(deployed, &sites.sites, ("clock", DISTRUSTED_CLOCK));
+        self.of_boards(deployed, &sites.sites, ("disk", FAILING_DISK));
         for site in &sites.sites {
             let name = &site.name;
             if !site.home_answers && !revoked.contains(name) {
@@ -211,12 +213,13 @@ impl Findings {
         }
     }
 
-    fn of_clocks(&mut self, deployed: &Deployed, sites: &[Site]) {
-        deployed.gateways_not_heard(sites).into_iter().for_each(|gateway| self.cannot_see(&["clock", gateway]));
-        let troubles = sites.iter().flat_map(|site| &site.troubles).filter(|it| it.why == DISTRUSTED_CLOCK);
+    /// The gateways that give this reason for a trouble.
+    fn of_boards(&mut self, deployed: &Deployed, sites: &[Site], (kind, why): (&str, &str)) {
+        deployed.gateways_not_heard(sites).into_iter().for_each(|gateway| self.cannot_see(&[kind, gateway]));
+        let troubles = sites.iter().flat_map(|site| &site.troubles).filter(|it| it.why == why);
         for place in troubles.map(|it| deployed.place(&it.table, &it.device)).unique_by(|place| &place.gateway) {
-            let message = format!("Gateway {} does not trust its clock, and so follows no schedule.", place.gateway);
-            self.add(&["clock", &place.gateway], Priority::High, place.feeder.as_deref(), BRIEFLY_MS, message);
+            let message = why.replacen("its gateway", &format!("Gateway {}", place.gateway), 1) + ".";
+            self.add(&[kind, &place.gateway], Priority::High, place.feeder.as_deref(), BRIEFLY_MS, message);
         }
     }
 
@@ -250,6 +253,9 @@ impl Findings {
                 };
                 let message = format!("{who} cannot be written{on}, so what is in force there is not known.");
                 self.add_for_all(&["unwritten", name], feeder, &figures.unwritten, message);
+            }
+            if figures.has_a_presumed_failsafe {
+                self.cannot_see(&["unwritten", name]);
             }
             for (inverter, kw, limit) in &figures.ignoring {
                 let message = format!(

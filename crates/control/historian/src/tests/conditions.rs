@@ -84,12 +84,34 @@ fn an_under_voltage_stays_while_its_phase_is_not_read() {
 
 #[test]
 fn a_gateway_that_distrusts_its_clock_is_an_alarm() {
-    let why = poletop_protocol::report::DISTRUSTED_CLOCK;
+    assert_eq!(alarms_for(poletop_protocol::report::DISTRUSTED_CLOCK), ["clock bus/f1b1"]);
+}
+
+#[test]
+fn a_gateway_that_cannot_write_to_its_disk_is_an_alarm() {
+    assert_eq!(alarms_for(poletop_protocol::report::FAILING_DISK), ["disk bus/f1b1"]);
+}
+
+fn alarms_for(why: &str) -> Vec<String> {
     let sites = json!({"revision": 1, "refresh_ms": 0, "sites": [{
         "name": "p1", "state": "home", "home_answers": true, "hosts": [], "latest_revision": 1, "silent_neighbours": [],
         "missing_readings": 1, "failsafes": 0, "troubles": [{"table": "inverter", "device": "f1i0", "why": why, "too_slow": false}],
     }]});
     let mut findings = Findings::default();
     findings.of_sites(&village(), &serde_json::from_value(sites).unwrap(), &[]);
-    assert_eq!(keys(&findings), ["clock bus/f1b1"]);
+    keys(&findings)
+}
+
+#[test]
+fn an_inverter_that_cannot_be_written_stays_an_alarm_while_its_gateway_is_silent() {
+    let (deployed, folder) = (village(), TempDir::new().unwrap());
+    let mut book = Book::open(&folder.path().join("log")).unwrap();
+    let is_active =
+        [(0, ",unwritten"), (2, ",unwritten"), (4, "1,presumed"), (6, "1,rule")].map(|(second, setpoint)| {
+            let devices =
+                devices(Vec::new(), vec![table("limit", "inverter,kw,source", &[&format!("f1i0,{setpoint}")])]);
+            book.review(1_000 * second, &findings_of(&deployed, &devices)).unwrap();
+            listed(&book) == [(1, true, false)]
+        });
+    assert_eq!(is_active, [false, true, true, false]);
 }

@@ -121,6 +121,12 @@ pub struct Trouble {
     pub over_its_limit: bool,
 }
 
+impl Trouble {
+    pub fn is_of_a_disk(&self) -> bool {
+        self.why == poletop_protocol::report::FAILING_DISK
+    }
+}
+
 /// The first that applies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

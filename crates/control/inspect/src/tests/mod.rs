@@ -560,3 +560,10 @@ fn a_device_that_is_too_slow_or_says_why_it_has_no_reading_is_named_for_its_site
     let behind = || named(&village.inspector.why(&village.snapshot, "f1i0").unwrap().troubles);
     until(behind, |named| *named == ["f1b1 false", "f1b5 true"]);
 }
+
+#[test]
+fn a_gateway_that_cannot_write_to_its_disk_is_a_trouble_of_its_site() {
+    let village = Village::start(&format!("{LIMIT} limit(I, 2) if inverter(I, _, _)."));
+    village.network().gateway("bus/f1b5").handle_disk_failing(true);
+    village.site("p2", |it| it.troubles.iter().any(|it| it.is_of_a_disk()));
+}

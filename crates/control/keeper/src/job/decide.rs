@@ -72,9 +72,20 @@ impl Judge<'_> {
             Change::Override { .. } | Change::Stop { .. } | Change::Lift { .. } => {
                 refuse("an override or a lift changes no program, so it has no preview")
             }
-            Change::Put { relation, row, for_s } => {
+            Change::Put { relation, row, for_s, based_on } => {
                 let (program, model) = content.open()?;
                 model.check_put(&program, &relation, &row)?;
+                if let Some((base, fact)) = based_on.zip(declared_facts(&program).find(|it| it.name == relation)) {
+                    let key = key_of(fact, &row);
+                    let stacks = puts(Some(fact), &content.facts.near(&relation, &key));
+                    let mut layers = stacks.iter().flat_map(Stack::layers).filter_map(|layer| layer.put);
+                    if layers.any(|put| put.revision.0 > base && put.has_one_of(&[&key].into())) {
+                        return refuse(format!(
+                            "a row of `{}` has been put since revision {base}",
+                            spell(&relation, &key)
+                        ));
+                    }
+                }
                 Ok(self.put(&program, &relation, vec![row], for_s, &author))
             }
             Change::PutFile { relation, name, text, for_s } => {

@@ -104,3 +104,17 @@ fn one_row_of_a_timed_file_is_deleted_alone() {
     assert!(cluster.has("ceiling feeder=f1 pu=1.03"));
     assert_eq!(layers(&mut cluster), ["1.01", "1.04"]);
 }
+
+#[test]
+fn a_put_that_names_a_revision_covers_no_later_row() {
+    let mut cluster = Cluster::of(3);
+    let after = |revision| {
+        let Change::Put { relation, row, for_s, .. } = ceiling("1.05", HOURS) else { unreachable!() };
+        Change::Put { relation, row, for_s, based_on: Some(revision) }
+    };
+    let crews = cluster.save(ceiling("1.01", None));
+    cluster.save(put("ceiling feeder=f1 pu=1.03"));
+    cluster.assert_refuses(after(crews - 1), "has been put since");
+    cluster.save(after(crews));
+    assert_eq!(layers(&mut cluster), ["1.05", "1.01"]);
+}

@@ -48,7 +48,7 @@ fn parse(words: &str) -> (String, NamedRow) {
 
 pub fn put_for(words: &str, for_s: Option<u32>) -> Change {
     let (relation, row) = parse(words);
-    Change::Put { relation, row, for_s }
+    Change::Put { relation, row, for_s, based_on: None }
 }
 
 pub fn put(words: &str) -> Change {

@@ -28,7 +28,7 @@ pub struct Events {
     /// By point: the value and the time of its last event.
     last: Vec<(Value, u64)>,
     readers: BTreeMap<ReaderId, Reader>,
-    /// One that was away for too long has been forgotten, and may yet be back.
+    /// One has been forgotten, and may yet be back.
     has_lost_a_reader: bool,
 }
 
@@ -96,7 +96,6 @@ impl Events {
         let first = self.readers.iter().filter_map(|(&id, it)| Some((it.away_since?, id))).min();
         if let Some((_, id)) = first.filter(|&(since, _)| now >= since + AWAITED_FOR && self.readers.len() > 1) {
             self.forget(id);
-            self.has_lost_a_reader = true;
         }
     }
 
@@ -104,6 +103,7 @@ impl Events {
         let owed = Vec::from_iter(self.reader(id).owed.iter().copied());
         self.confirm(id, &owed);
         self.readers.remove(&id);
+        self.has_lost_a_reader = true;
     }
 
     pub fn note_changes(&mut self, station: &Station, now: Instant) {

@@ -181,14 +181,15 @@ fn bytes_are_dated_from_the_last_look_that_emptied_the_socket() {
 }
 
 /// Keepers whose rows of `ceiling` for f1 lie in layers, the newest last. They begin with an operator's, of revision 1.
+/// The second part has each revision's mark.
 #[derive(Clone)]
-struct Layered(Arc<Mutex<(u64, Vec<FactRow>)>>);
+struct Layered(Arc<Mutex<(u64, Vec<FactRow>)>>, Arc<Mutex<std::collections::BTreeMap<u64, String>>>);
 
 impl Layered {
     fn with(pu: &str) -> Layered {
-        let keepers = Layered(Arc::default());
+        let keepers = Layered(Arc::default(), Arc::default());
         let row = [("feeder", "f1"), ("pu", pu)].map(|(column, cell)| (column.into(), cell.into())).into();
-        keepers.save(Change::Put { relation: "ceiling".into(), row, for_s: None }, Instant::now());
+        keepers.save(Change::Put { relation: "ceiling".into(), row, for_s: None, based_on: None }, Instant::now());
         keepers
     }
 
@@ -207,7 +208,7 @@ impl Keepers for Layered {
         let (newest, layers) = &mut *self.0.lock().unwrap();
         *newest += 1;
         match change {
-            Change::Put { relation, row, for_s } => {
+            Change::Put { relation, row, for_s, .. } => {
                 let ends_in_s = for_s.map(u64::from);
                 layers.push(FactRow { relation, row, revision: Some(*newest), ends_in_s, ..FactRow::default() });
             }
@@ -218,8 +219,13 @@ impl Keepers for Layered {
         Outcome::Saved { revision: *newest, warnings: String::new() }
     }
 
-    fn is_an_outstations(&self, revision: u64, _: Instant) -> bool {
-        revision > 1
+    fn save_marked(&self, mark: &str, change: Change, deadline: Instant) -> Outcome {
+        self.1.lock().unwrap().insert(self.0.lock().unwrap().0 + 1, mark.into());
+        self.save(change, deadline)
+    }
+
+    fn mark_of(&self, revision: u64, _: Instant) -> Option<String> {
+        self.1.lock().unwrap().get(&revision).cloned()
     }
 
     fn fact(&self, name: &str, deadline: Instant) -> Option<(Relation, Vec<FactRow>)> {
@@ -310,5 +316,15 @@ fn an_off_ends_what_was_turned_on_through_a_twin_once_it_is_known_to_be_the_late
     }
     assert_eq!([just_now(); 2].map(|held_up| first.execute(TOGGLE, 0.0, held_up)), [Verdict::Refused; 2]);
     assert_eq!(first.execute(TOGGLE, 0.0, just_now()), Verdict::Saved);
+    assert_eq!(keepers.revisions(), [1]);
+}
+
+#[test]
+fn a_toggle_leaves_the_row_of_another_toggle_with_the_same_key() {
+    let keepers = Layered(Arc::default(), Arc::default());
+    let [one, other] =
+        ["1.04", "1.02"].map(|pu| station_with(&POINTS.replace("0.5", "60").replace("1.040", pu), keepers.clone()));
+    assert_eq!(one.execute(TOGGLE, 1.0, just_now()), Verdict::Saved);
+    assert_eq!([1.0, 0.0].map(|value| other.execute(TOGGLE, value, just_now())), [Verdict::Refused, Verdict::Saved]);
     assert_eq!(keepers.revisions(), [1]);
 }

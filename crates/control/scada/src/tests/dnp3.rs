@@ -332,3 +332,12 @@ fn a_broken_connection_that_has_been_replaced_is_owed_nothing() {
     drop((broken, master));
     assert_eq!(events(&Master::of(&outstation, &station).say(0xc1, &READ_EVENTS)[0]), []);
 }
+
+#[test]
+fn a_master_that_was_taken_for_a_broken_link_is_told_of_a_restart() {
+    let (station, outstation) = (with_points(EXAMPLE), Outstation::new(1, None));
+    let [quiet, mut other] = [(); 2].map(|()| Master::of(&outstation, &station));
+    other.say(0xc0, &[2, 80, 1, 0, 7, 7, 0]);
+    drop(quiet);
+    assert_eq!(Master::of(&outstation, &station).say(0xc1, &READ_EVENTS)[0][2], 0x80);
+}

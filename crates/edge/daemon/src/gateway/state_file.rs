@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex};
 use std::thread::JoinHandle;
 
@@ -27,6 +27,7 @@ struct Shared {
     changed: Condvar,
     synced: AtomicU64,
     errors: AtomicU64,
+    is_failing: AtomicBool,
 }
 
 #[derive(Default)]
@@ -52,6 +53,11 @@ impl StateFile {
     /// The newest edition that a power cut could not undo, or 0.
     pub fn synced(&self) -> u64 {
         self.shared.synced.load(Ordering::Acquire)
+    }
+
+    /// Whether the last save failed.
+    pub fn is_failing(&self) -> bool {
+        self.shared.is_failing.load(Ordering::Relaxed)
     }
 
     pub fn errors(&self) -> u64 {
@@ -112,7 +118,9 @@ impl Shared {
     fn write_all(&self, path: &Path, waker: &Waker) {
         let heading = format!("{KIND} {}\n", Saved::FIRST_PART);
         while let Some((edition, saved)) = self.next() {
-            match stored::commit(path, heading.as_bytes(), &saved.stored()) {
+            let outcome = stored::commit(path, heading.as_bytes(), &saved.stored());
+            self.is_failing.store(outcome.is_err(), Ordering::Relaxed);
+            match outcome {
                 Ok(()) => {
                     self.synced.store(edition, Ordering::Release);
                     let _ = waker.wake();
