@@ -94,12 +94,15 @@ impl Links {
         if let Some(call) = self.unproven.iter().find(|call| call.session.theirs == theirs && call.hello == first) {
             return self.datagrams.push_back(Datagram { to: Route::Origin(origin), bytes: call.welcome.clone() });
         }
-        if !self.handshakes.take(self.now) {
+        if !self.callers.pay_for_handshake(origin.ip(), self.now) {
             return self.counters.deferred += 1;
         }
         let (ours, introduction) = (self.new_index(), self.introduction());
         let answered = self.security.respond(first, &introduction);
-        let Some((second, agreed)) = answered else { return self.counters.refused += 1 };
+        let Some((second, agreed)) = answered else {
+            self.callers.note_bad_call(origin.ip());
+            return self.counters.refused += 1;
+        };
         let (peer, is_gateway) = (agreed.peer, agreed.is_gateway);
         if self.peers.get(&peer).is_some_and(|peer| !peer.ration.admits_session(self.now)) {
             return self.counters.excessive += 1;

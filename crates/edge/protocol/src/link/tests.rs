@@ -846,3 +846,30 @@ fn an_answer_to_the_frame_of_a_last_start_names_no_frame_of_this_one() {
     assert_eq!(note.frame.unwrap().frame.answers[..], [b.name_of(7), last, 0]);
     assert!((0..1_000_000).all(|id| b.name_of(id) != last));
 }
+
+/// Whether a call is answered amid bad ones from so many addresses.
+fn is_answered_amid_a_flood_from(addresses: u32) -> bool {
+    let (mut a, mut b) = (node(A, 1), node(B, 2));
+    say(&mut a, [0]);
+    let call = datagrams(&mut a).remove(0);
+    for _ in 0..3 {
+        pass(Duration::from_millis(100), [&mut a, &mut b]);
+        for sender in 0..3_000 {
+            b.handle_datagram((std::net::Ipv4Addr::from(1 + sender % addresses), 9).into(), &call[..call.len() - 1]);
+        }
+    }
+    assert!(b.counters.refused > 0 && datagrams(&mut b).is_empty());
+    deliver(&mut b, &[call]);
+    !datagrams(&mut b).is_empty()
+}
+
+#[test]
+fn a_flood_of_calls_from_a_few_addresses_keeps_no_other_caller_out() {
+    assert!(is_answered_amid_a_flood_from(100));
+}
+
+#[test]
+#[should_panic(expected = "kept out")]
+fn known_issue_a_flood_of_calls_from_forged_addresses_keeps_no_caller_out() {
+    assert!(is_answered_amid_a_flood_from(3_000), "it is kept out");
+}
