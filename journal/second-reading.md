@@ -48,4 +48,4 @@ No seed was changed, and no scenario file.
 - **J2: the excuse rests on the gateway's own assignment,** so one that fails to catch up stays excused. And after a late fail-safe the plant drops the rightful gateway's lapse, even if its value differs.
 - **J3: the flat replay is judged only on the promises.** A story's own limits on delay, fail-safes and traffic are not applied to it. Tests that call `simulate` directly get no replay, and seeds below 50,000,000 are still `local` or wired.
 
-The changes for rows J2 and J3, and for the cause of an alarm, are in commit `2f35440e` and are not yet in use. Since this reading, the outside check's clients say what they hold.
+Since this reading, the outside check's clients say what they hold.

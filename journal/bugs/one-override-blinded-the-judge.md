@@ -8,7 +8,7 @@ and a fail-safe at that override's bound.
 **Cause.** Each check asked only how many overrides had ever been requested.
 
 **Fix.** An override can explain a write only from its request until its lift must have reached the device, by the deadline that an override itself has. The probe skips only a
-value that is a bound. A write that an override may have caused has several possible cuts, and goes back if all of them do. An override and its lift each excuse one duplicate,
-while on their way, and the report lists it. That excuse is still a bug of the product, row O15.
+value that is a bound. A write that an override may have caused has several possible cuts, and goes back if all of them do.
+A repeat is let by only if it [changed the reversion value](an-override-actuated-a-value-again.md).
 
 **Tests.** `testbed/verify/tests/checks/overrides.rs`, and `an_override_that_bounds_neither_value_excuses_nothing`. **Cost.** None in the product.

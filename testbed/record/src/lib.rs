@@ -32,7 +32,7 @@ pub use report::{
     Apart, Change, Costs, FeederHosts, GatewayBytes, Hosts, Memory, Offered, OverrideTimes, Promises, Reached,
     Reaction, Reactions, Report, Servable, Slowest, Spread,
 };
-pub use schedules::{RowSpell, ScheduleRequest, ScheduledRows, Watch};
+pub use schedules::{RowSpell, RowTurn, ScheduleRequest, ScheduledRows, Watch};
 pub use series::{Sample, Series};
 pub use spans::Spans;
 pub use time::Time;

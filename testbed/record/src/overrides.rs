@@ -1,6 +1,6 @@
 //! The overrides of a run: what was asked for, and what gateways confirmed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_scenario::{Overriding, Request};
@@ -21,6 +21,12 @@ pub struct Obedience {
     pub confirmed: BTreeMap<String, BTreeMap<Arc<str>, Time>>,
     /// Each output and device that a gateway with an old disk, or none, set to its fail-safe before it had a permit.
     pub forgetful_failsafes: Vec<(Arc<str>, Arc<str>, Time)>,
+    /// Each that such a gateway set to the fail-safe of a lower revision, though it knew of the later one.
+    #[serde(default)]
+    pub old_debts: Vec<(Arc<str>, Arc<str>, Time)>,
+    /// By output and device: the versions of those writes that changed only the value that the equipment reverts to.
+    #[serde(default)]
+    pub reversions: BTreeSet<(Arc<str>, Arc<str>, u64)>,
     #[serde(default)]
     pub rows: crate::ScheduledRows,
 }
@@ -34,7 +40,13 @@ impl Obedience {
             }
         }
         self.forgetful_failsafes.extend(other.forgetful_failsafes);
+        self.old_debts.extend(other.old_debts);
+        self.reversions.extend(other.reversions);
         self.rows.merge(other.rows);
+    }
+
+    pub fn changed_only_the_reversion(&self, output: &str, device: &str, version: u64) -> bool {
+        !self.reversions.is_empty() && self.reversions.contains(&(output.into(), device.into(), version))
     }
 }
 

@@ -22,6 +22,22 @@ pub struct ScheduledRows {
     /// When the gateways' calendars were first seen to read each second.
     pub calendar: BTreeMap<i64, Time>,
     pub watches: Vec<Watch>,
+    /// Each change of a row, even one that came and went between two samples. Those of one gateway are in order.
+    #[serde(default)]
+    pub turns: Vec<RowTurn>,
+}
+
+/// For how long one start of a gateway offered one row of a device, or none.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RowTurn {
+    pub schedule: Arc<str>,
+    pub device: Arc<str>,
+    /// The gateway, and when it had started.
+    pub start: (Arc<str>, Time),
+    /// From the first time that the gateway ran with it to the last.
+    pub from: Time,
+    pub to: Time,
+    pub values: Option<Vec<Number>>,
 }
 
 /// A stretch in which one start of one gateway had a schedule of a device among its inputs.
@@ -53,5 +69,6 @@ impl ScheduledRows {
             self.calendar.entry(second).and_modify(|first| *first = at.min(*first)).or_insert(at);
         }
         self.watches.extend(other.watches);
+        self.turns.extend(other.turns);
     }
 }

@@ -16,12 +16,13 @@ use crate::trial::{add_lull, add_trouble};
 const NAME: &str = "allowance";
 
 /// Two spells of trouble, each with its lull. The second finds the rows of the first on the gateways' disks.
-pub fn add(scenario: &mut Scenario, subject: &mut Subject, faults: &Faults, draws: &mut Draws) {
+/// With `bounds`, the schedule also bounds a fail-safe.
+pub fn add(scenario: &mut Scenario, subject: &mut Subject, faults: &Faults, bounds: bool, draws: &mut Draws) {
     let mut plain = subject.program(draws);
     let table = draws.pick(&["inverter", "inverter", "bus", "feeder"]);
     let table = if width_of(table, &plain).is_some() && !subject.ids(table).is_empty() { table } else { "bus" };
     let is_optional = draws.percent(50);
-    let scheduled = |plain: &ProgramText| with_a_schedule(plain, table, is_optional);
+    let scheduled = |plain: &ProgramText| with_a_schedule(plain, table, is_optional, bounds);
     scenario.add(scenario.length, Happening::Operator(deploy(&scheduled(&plain), None)));
     scenario.length += Duration::from_secs(2);
     for _ in 0..2 {
@@ -68,17 +69,26 @@ fn width_of(table: &str, program: &ProgramText) -> Option<usize> {
     Some(program.relations[program.relation_named(table)?].columns.len())
 }
 
-fn with_a_schedule(program: &ProgramText, table: &str, is_optional: bool) -> ProgramText {
+fn with_a_schedule(program: &ProgramText, table: &str, is_optional: bool, bounds: bool) -> ProgramText {
     let Some(width) = width_of(table, program) else { return program.clone() };
     let (device, optional) =
         (format!("{table}(D{})", ", _".repeat(width - 1)), if is_optional { " optional" } else { "" });
-    let rules = format!(
+    let mut rules = format!(
         "schedule {NAME}({table}; kw: 0..1000) at {table}{optional}.\n\
          output allowed({table}; kw: number) at {table}.\n\
          failsafe allowed(D, -1) if {device}.\n\
          allowed(D, Kw) if {NAME}(D, Kw).\n\
          allowed(D, 2000) if {device}, not {NAME}(D, _).\n"
     );
+    if bounds {
+        rules += &format!(
+            "output granted({table}; kw: number) at {table} take min.\n\
+             failsafe granted(D, 600) if {device}.\n\
+             granted(D, Kw) if {NAME}(D, Kw).\n\
+             granted(D, Most / 3) if {device}, most_allowed(Most).\n\
+             most_allowed(max Kw) if {NAME}(_, Kw).\n"
+        );
+    }
     ProgramText { name: program.name.clone(), text: rules + &program.text }
 }
 

@@ -6,7 +6,10 @@ use poletop_scenario::{Conditions, Devices, Happening, PlantEvent, Request, Scen
 
 use crate::draws::Draws;
 use crate::faults::Faults;
-use crate::ranges::{WITH_OVERRIDES, WITH_SCHEDULES, has_long_absences, is_frantic, is_in_the_field, spares_nothing};
+use crate::ranges::{
+    WITH_OVERRIDES, WITH_SCHEDULED_FAILSAFES, WITH_SCHEDULES, has_long_absences, is_frantic, is_in_the_field,
+    spares_nothing,
+};
 use crate::subject::Subject;
 use crate::{absences, field, overrides};
 
@@ -96,7 +99,13 @@ impl Trial {
             overrides::add(&mut scenario, &mut subject, &faults, draws);
         }
         if temper == Temper::Rough && WITH_SCHEDULES.contains(&seed) {
-            crate::schedules::add(&mut scenario, &mut subject, &faults, draws);
+            crate::schedules::add(
+                &mut scenario,
+                &mut subject,
+                &faults,
+                WITH_SCHEDULED_FAILSAFES.contains(&seed),
+                draws,
+            );
         }
         crate::attachments::declare(&mut scenario, draws);
         Trial { scenario, temper, may_be_refused: subject.is_second_edition || WITH_SCHEDULES.contains(&seed) }

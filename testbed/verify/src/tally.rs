@@ -71,12 +71,6 @@ impl Tally {
         }
     }
 
-    /// One case at one device, which would be wrong but for a cause that the record shows.
-    pub fn excuse(&mut self, history: &History, at: Time, what: String) {
-        self.checked += 1;
-        self.excused.push(Finding::new(at, what).about(history.output, history.device));
-    }
-
     pub fn add(&mut self, other: Tally) {
         self.checked += other.checked;
         self.unchecked += other.unchecked;

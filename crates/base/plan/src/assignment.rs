@@ -72,7 +72,7 @@ impl Duty {
 
     /// See [`Shape::fill`].
     pub fn circuit(&self, memory: Memory) -> Option<Circuit> {
-        self.shape.fill(&self.constants, memory)
+        Some(self.shape.fill(&self.constants, memory)?.rules)
     }
 }
 

@@ -41,5 +41,5 @@ pub use names::{Contact, DeviceName, NodeId, PlanName, Revision, SiteId};
 pub use packing::FEWEST_PACKED;
 pub use part::{DEEPEST, Input, Lane, Leaf, Neighbour, Output, Part};
 pub use revocations::{AnyRevocation, OperatorRevocation, Revocations, RevokedDigest, Signatures, SignedRevocation};
-pub use shape::Shape;
+pub use shape::{Circuits, Shape};
 pub use slice::{Label, SealedSlice, Slice};

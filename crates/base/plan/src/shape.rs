@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Circuit, Memory, Word};
 
@@ -20,14 +20,33 @@ impl Shape {
         (Shape(postcard::to_stdvec(&circuit).expect("a circuit always encodes").into()), constants)
     }
 
-    /// `None` if it is damaged, or these are not its constants, or there is no memory for it. The circuit need not be sound.
-    pub fn fill(&self, values: &[Word], memory: Memory) -> Option<Circuit> {
-        let (mut circuit, mut values) = (memory.decode(&self.0).ok()?, values.iter());
-        for constant in constants(&mut circuit) {
+    /// The same, of a gateway that also has a circuit for its fail-safes.
+    pub fn of_both(circuit: Circuit, failsafes: Circuit) -> (Shape, Vec<Word>) {
+        let [(first, constants), (second, more)] = [circuit, failsafes].map(Shape::of);
+        (Shape([&*first.0, &*second.0].concat().into()), [constants, more].concat())
+    }
+
+    /// `None` if it is damaged, or these are not its constants, or there is no memory for it. The circuits need not be sound.
+    pub fn fill(&self, values: &[Word], memory: Memory) -> Option<Circuits> {
+        let (mut circuits, mut values): (Circuits, _) = (memory.decode(&self.0).ok()?, values.iter());
+        for constant in [&mut circuits.rules].into_iter().chain(&mut circuits.failsafes).flat_map(constants) {
             *constant = *values.next()?;
         }
-        values.next().is_none().then_some(circuit)
+        values.next().is_none().then_some(circuits)
     }
+}
+
+/// Both have the inputs and outputs of their duty.
+#[derive(Deserialize)]
+pub struct Circuits {
+    pub rules: Circuit,
+    /// It sets each output whose fail-safe a schedule bounds, to that fail-safe. It reads only schedules.
+    #[serde(deserialize_with = "if_it_follows")]
+    pub failsafes: Option<Circuit>,
+}
+
+fn if_it_follows<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<Circuit>, D::Error> {
+    Ok(Circuit::deserialize(rest).ok())
 }
 
 fn constants(circuit: &mut Circuit) -> impl Iterator<Item = &mut Word> {

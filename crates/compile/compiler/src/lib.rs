@@ -8,7 +8,7 @@
 //! 3. `split` divides that graph into scopes, at the sites that `seats` gives their gateways, and `clusters` finds what is local in each.
 //! 4. `tree` gives each scope a tree of sites, and `leaves` hangs the gateways on it.
 //! 5. `place` and `localize` give each node its work and its sends, guided by `cost`.
-//! 6. `lower` writes those as parts, with their `lanes`, their timers' `atoms`, and the `limits` on what gateways send.
+//! 6. `lower` writes those as parts, with their `lanes`, their timers' `atoms`, the `limits` on what gateways send, and their `fallback`.
 //! 7. `slices` gathers the parts by site, and gives each site the hosts that `standbys` chooses and `ranks` orders.
 //!
 //! `planner` runs the passes on a few areas at a time, and only on what a change can reach. `explain` and `warnings` tell the
@@ -21,6 +21,7 @@ mod by_site;
 mod clusters;
 mod cost;
 pub mod explain;
+mod fallback;
 mod ground;
 mod lanes;
 mod layout;
@@ -50,7 +51,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use poletop_language::{Diagnostics, Gateways, Grid, Model, Program, RelationId};
+use poletop_language::{Diagnostics, Gateways, Grid, Model, Program, RelationId, RuleId};
 use poletop_plan::{NodeId, Revision, SiteId, Slice};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -194,6 +195,8 @@ pub fn compile_with_fan_in(
 /// What the passes need besides a grid.
 struct Passes<'a> {
     program: &'a Program,
+    /// Those of the program as it was written, before any rewrite.
+    scheduled_bounds: &'a [RuleId],
     /// The grid that the one to be planned is a piece of.
     whole: &'a Grid,
     site_list: &'a SiteList,
@@ -253,7 +256,7 @@ impl Passes<'_> {
         let kept = neighbours(outlines.iter().flat_map(areas).collect());
         let trees = grow_trees(Forest::new(site_list, fan_in), &outlines, kept);
 
-        let lowering = Lowering::new(&ground, site_list, &failsafes);
+        let lowering = Lowering::new(&ground, site_list, &failsafes, self.scheduled_bounds);
         let plan = |(((scope, sizes), outline), tree)| {
             let nodes = leaves::Nodes::new(&ground, &scope, &tree, &gateways);
             let locals = localize::localize(&ground, &scope, &sizes, &nodes);

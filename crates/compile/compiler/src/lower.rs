@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use poletop_engine::Evaluator;
-use poletop_language::{Column, Kind, Number, Program, Relation, Role};
+use poletop_language::{Column, Kind, Number, Program, Relation, Role, RuleId};
 use poletop_plan::{
     CellId, Child, Circuit, DeviceName, Field, Input, Lane, Leaf, Neighbour, Output, OutputKind, Part, Shape,
     StateColumn, StateKind, StateSpec, Step, TimerTest, View,
@@ -20,12 +20,13 @@ use crate::scope::{Scope, renamed};
 use crate::site_list::SiteList;
 use crate::syntax::{measured, read_by};
 use crate::tree::Position;
-use crate::{lanes, limits};
+use crate::{fallback, lanes, limits};
 
 pub struct Lowering<'a> {
     ground: &'a Ground<'a>,
     site_list: &'a SiteList,
     failsafes: &'a [Vec<Number>],
+    scheduled_bounds: &'a [RuleId],
     /// By relation, so that parts share them.
     names: Vec<Arc<str>>,
     columns: Vec<Arc<[Arc<str>]>>,
@@ -45,10 +46,16 @@ pub struct Draft {
     pub inputs: Vec<Input>,
     outputs: Vec<Output>,
     pub circuit: Circuit,
+    fallback: Option<Circuit>,
 }
 
 impl<'a> Lowering<'a> {
-    pub fn new(ground: &'a Ground, site_list: &'a SiteList, failsafes: &'a [Vec<Number>]) -> Self {
+    pub fn new(
+        ground: &'a Ground,
+        site_list: &'a SiteList,
+        failsafes: &'a [Vec<Number>],
+        scheduled_bounds: &'a [RuleId],
+    ) -> Self {
         let relations = &ground.skeleton.program.relations;
         let names = relations.iter().map(|relation| relation.name.as_str().into()).collect();
         let columns =
@@ -60,6 +67,7 @@ impl<'a> Lowering<'a> {
             ground,
             site_list,
             failsafes,
+            scheduled_bounds,
             names,
             columns,
             states,
@@ -112,7 +120,10 @@ impl<'a> Lowering<'a> {
         let circuit = Arc::new(draft.circuit);
         ends.silent = Evaluator::new(circuit.clone()).rows_up();
         ends.limits = limits::of_frames(&circuit).into();
-        let (shape, constants) = Shape::of(Arc::unwrap_or_clone(circuit));
+        let (shape, constants) = match (Arc::unwrap_or_clone(circuit), draft.fallback) {
+            (circuit, Some(fallback)) => Shape::of_both(circuit, fallback),
+            (circuit, None) => Shape::of(circuit),
+        };
         let place = part.shapes.iter().position(|known| *known == shape).unwrap_or_else(|| {
             part.shapes.push(self.shapes.share(shape));
             part.shapes.len() - 1
@@ -164,12 +175,12 @@ impl<'a> Lowering<'a> {
             merge_ranges: steps.families.iter().map(|&it| ground.families[it as usize].ranges.clone()).collect(),
             timer_tests: steps.tests,
         };
-        Draft {
-            depth: 0,
-            inputs,
-            outputs: setpoints.iter().map(|cell| self.output(id(cell), atoms)).collect(),
-            circuit,
-        }
+        let outputs = Vec::from_iter(setpoints.iter().map(|cell| self.output(id(cell), atoms)));
+        let fallback = Some(self.scheduled_bounds).filter(|bounds| !bounds.is_empty()).and_then(|bounds| {
+            let outputs = Vec::from_iter(setpoints.iter().map(id).zip(&outputs));
+            fallback::circuit(ground, bounds, &Vec::from_iter(local.readings.iter().map(id)), &outputs)
+        });
+        Draft { depth: 0, inputs, outputs, circuit, fallback }
     }
 
     fn device(&self, cell: CellId) -> DeviceName {
@@ -383,7 +394,7 @@ impl Steps<'_> {
     }
 }
 
-fn enlist(list: &mut Vec<u32>, item: u32) -> u32 {
+pub fn enlist(list: &mut Vec<u32>, item: u32) -> u32 {
     let place = list.iter().position(|&listed| listed == item).unwrap_or(list.len());
     list.extend((place == list.len()).then_some(item));
     place as u32

@@ -41,9 +41,23 @@ pub struct ScopeCell {
 impl Scope {
     /// Copies the constants that `members` read.
     pub fn new(ground: &Ground, members: &[CellId], homes: &[Option<Site>]) -> Scope {
-        let constant = |cell: CellId| ground.constants[cell as usize].as_deref();
-        let derivations =
-            |cell: CellId| if constant(cell).is_some() { &[] } else { &ground.derivations[cell as usize] };
+        Scope::with_only(ground, members, homes, &BTreeMap::new())
+    }
+
+    /// The same, but some members have only the `chosen` derivations.
+    pub fn with_only(
+        ground: &Ground,
+        members: &[CellId],
+        homes: &[Option<Site>],
+        chosen: &BTreeMap<CellId, Vec<Derivation>>,
+    ) -> Scope {
+        let constant =
+            |cell: CellId| ground.constants[cell as usize].as_deref().filter(|_| !chosen.contains_key(&cell));
+        let derivations = |cell: CellId| match chosen.get(&cell) {
+            Some(chosen) => &chosen[..],
+            None if constant(cell).is_some() => &[],
+            None => &ground.derivations[cell as usize],
+        };
         let own = members.iter().map(|&id| ScopeCell { id, home: homes.get(id as usize).copied().flatten(), cycle: 0 });
         let copies = members.iter().flat_map(|&cell| derivations(cell)).flat_map(Derivation::reads);
         let copies = copies.filter(|&id| constant(id).is_some()).map(|id| ScopeCell { id, home: None, cycle: 0 });

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub mod belonging;
+mod bounding;
 mod checks;
 mod diagnostic;
 mod files;

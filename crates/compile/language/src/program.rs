@@ -65,14 +65,6 @@ impl Program {
         *key_len == 1 && columns[0].name == "id" && columns[0].ty == Type::Id(relation)
     }
 
-    /// Whether a rule offers candidates for an output's fail-safe value without being a `failsafe` rule. Under a `take`
-    /// each that reads nothing live does, so that no silent sensor lifts a limit which never depended on it.
-    pub fn bounds_failsafe(&self, rule: &Rule) -> bool {
-        let head = &self.relations[rule.head];
-        let takes = matches!(head.kind, Kind::Output { take: Some(_) }) && head.role == Role::Plain;
-        takes && !rule.failsafe && rule.reads().all(|atom| !self.relations[atom.relation].live)
-    }
-
     /// The line of its file on which a rule starts, and its text with the full stop.
     pub fn quote(&self, rule: RuleId) -> (usize, String) {
         let Rule { span, implied, .. } = &self.rules[rule];

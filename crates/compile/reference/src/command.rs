@@ -85,7 +85,7 @@ impl<'p> Run<'_, 'p> {
                 _ => vec![relation.name.clone()],
             };
             for device in self.reference.devices(output) {
-                let failsafe = self.reference.failsafe(&relation.name, device);
+                let failsafe = self.failsafe(&relation.name, device);
                 let bounded = |value| self.bounded(&relation.name, device, value);
                 let (values, source) = match self.command_of(output, device) {
                     Command::Failsafe => (Vec::from_iter(failsafe.map(bounded)), "failsafe"),

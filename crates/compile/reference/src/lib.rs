@@ -48,6 +48,8 @@ pub struct Reference<'p> {
     skeleton: Skeleton<'p>,
     scopes: OnceLock<Vec<usize>>,
     failsafes: Failsafes<'p>,
+    /// The rules that bound those by their device's schedules.
+    scheduled_bounds: Vec<Clause<'p>>,
     left_out: LeftOut,
 }
 
@@ -73,6 +75,7 @@ impl<'p> Reference<'p> {
         devices(self.program, &self.statics, relation)
     }
 
+    /// Before any schedule has bounded it.
     pub fn failsafe(&self, output: &str, device: &str) -> Option<Number> {
         self.failsafes.get(output)?.get(device).copied()
     }

@@ -104,6 +104,8 @@ impl<'p> Reference<'p> {
         };
         let failsafe_clauses = clauses(Clause::whole, &rules_that(&|rule| rule.failsafe));
         let bounds = clauses(Clause::whole, &rules_that(&|rule| program.bounds_failsafe(rule)));
+        let scheduled_bounds =
+            clauses(Clause::whole, &Vec::from_iter(program.scheduled_bounds().into_iter().filter(is_run)));
         let strata: Vec<_> = varying.iter().map(|stratum| clauses(Clause::whole, &stratum.rules)).collect();
         let bare_strata: Vec<_> = varying.iter().map(|stratum| clauses(Clause::skeleton, &stratum.rules)).collect();
 
@@ -114,7 +116,17 @@ impl<'p> Reference<'p> {
             stratum.sweep.then(|| levels(program, stratum, bare, skeleton.tables())).transpose()
         };
         let sweeps = varying.iter().zip(&bare_strata).map(sweep).collect::<Result<_, _>>()?;
-        Ok(Reference { program, statics, strata, sweeps, skeleton, scopes: OnceLock::new(), failsafes, left_out })
+        Ok(Reference {
+            program,
+            statics,
+            strata,
+            sweeps,
+            skeleton,
+            scopes: OnceLock::new(),
+            failsafes,
+            scheduled_bounds,
+            left_out,
+        })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use poletop_language::{Kind, Number, Readings, RelationId, Row};
+use poletop_language::{Kind, Number, Readings, RelationId, Row, Take};
 
 use crate::derive::{Derivation, Faulted};
 use crate::table::{Cell, Tables};
@@ -12,6 +12,8 @@ use crate::{Override, Reference, choose};
 pub struct Run<'r, 'p> {
     pub(crate) reference: &'r Reference<'p>,
     pub(crate) tables: Tables<'p>,
+    /// The same, but outputs have only the candidates by which schedules bound their fail-safes. `None` if no rule does so.
+    bounds: Option<Tables<'p>>,
     marks: Vec<Mark<'p>>,
     /// By skeleton node: one of the marks that it could depend on.
     pub(crate) marked: Vec<Option<u32>>,
@@ -74,7 +76,17 @@ impl<'p> Reference<'p> {
             Mark::Missing { input, device } => self.skeleton.node(*input, &[Cell::Text(device)]),
             Mark::Fault(faulted) => self.skeleton.node(self.program.rules[faulted.rule].head, &faulted.head),
         }));
-        Run { reference: self, tables: derivation.tables, marks, marked, overrides: Vec::new() }
+        let bounds = (!self.scheduled_bounds.is_empty()).then(|| self.bounds(derivation.tables.clone()));
+        Run { reference: self, tables: derivation.tables, bounds, marks, marked, overrides: Vec::new() }
+    }
+
+    fn bounds(&self, mut tables: Tables<'p>) -> Tables<'p> {
+        for output in self.scheduled_bounds.iter().map(|clause| clause.rule.head) {
+            tables[output] = self.statics[output].clone();
+        }
+        let mut derivation = Derivation::new(tables);
+        derivation.stratum(&self.scheduled_bounds);
+        derivation.tables
     }
 }
 
@@ -82,13 +94,26 @@ impl<'p> Run<'_, 'p> {
     /// `None` if there is no such output or device, or if it has no fail-safe value. [`Run::command`] covers those.
     pub fn setpoint(&self, output: &str, device: &str) -> Option<Setpoint<'p>> {
         let (&output, failsafes) = self.reference.failsafes.get_key_value(output)?;
-        let (&device, &failsafe) = failsafes.get_key_value(device)?;
+        let (&device, _) = failsafes.get_key_value(device)?;
         let relation = self.reference.program.relation_named(output)?;
         let (value, source) = match choose(self.reference.program, &self.tables, relation, device) {
             Ok(value) if self.mark(relation, device).is_none() => (value, Source::Rule),
-            _ => (failsafe, Source::Failsafe),
+            _ => (self.failsafe(output, device)?, Source::Failsafe),
         };
         Some(Setpoint { output, device, value: self.bounded(output, device, value), source })
+    }
+
+    /// Within what the device's schedules allow, but before any override.
+    pub fn failsafe(&self, output: &str, device: &str) -> Option<Number> {
+        let (program, declared) = (self.reference.program, self.reference.failsafe(output, device)?);
+        let output = program.relation_named(output)?;
+        let is_bounded = self.reference.scheduled_bounds.iter().any(|clause| clause.rule.head == output);
+        let Some(bounds) = self.bounds.as_ref().filter(|_| is_bounded) else { return Some(declared) };
+        Some(match (choose(program, bounds, output, device), program.relations[output].kind) {
+            (Ok(bound), Kind::Output { take: Some(Take::Max) }) => declared.max(bound),
+            (Ok(bound), _) => declared.min(bound),
+            (Err(_), _) => declared,
+        })
     }
 
     /// One for each device of each output that has fail-safes, sorted by output and then device.

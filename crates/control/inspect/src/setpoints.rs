@@ -69,7 +69,9 @@ impl Output {
     /// `None` for a state.
     pub fn standing(&self, reported: Option<&OutputReport>, world: &Atlas, saved: &Bounds) -> Option<Standing> {
         let bounds = Allowed::from_iter(self.overrides(reported, world, saved).iter().map(|it| it.allowed));
-        let failsafe = self.kind.failsafe().map(|failsafe| bounds.bound(failsafe).to_f64());
+        // Only its gateway knows a fail-safe that a schedule bounds.
+        let known = self.kind.failsafe().filter(|_| !world.scheduled_outputs.contains(&*self.port.0));
+        let failsafe = known.map(|failsafe| bounds.bound(failsafe).to_f64());
         let mut standing =
             Standing { value: failsafe, source: Source::Presumed, version: 0, revision: self.revision.0 };
         let Some(OutputReport { written, obeyed, failure, .. }) = reported else {

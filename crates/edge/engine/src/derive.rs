@@ -34,11 +34,20 @@ pub struct Scratch {
     /// How many rows have been tried or merged, of cells that have several.
     pub rows_read: u64,
     pub fuel: Fuel,
+    /// Whether a fault only gives no row, and marks nothing.
+    pub skips_faults: bool,
 }
 
 impl Scratch {
     pub fn new(fuel: Fuel) -> Scratch {
-        Scratch { registers: Vec::new(), head: Vec::new(), indexes: Vec::new(), rows_read: 0, fuel }
+        Scratch {
+            registers: Vec::new(),
+            head: Vec::new(),
+            indexes: Vec::new(),
+            rows_read: 0,
+            fuel,
+            skips_faults: false,
+        }
     }
 }
 
@@ -139,11 +148,12 @@ impl<Emit: FnMut(&[Word]) -> usize> Firing<'_, Emit> {
         if (0..self.derivation.negated.len()).any(|at| self.matches(at)) {
             return Ok(());
         }
-        let Scratch { registers, head, fuel, .. } = &mut *self.scratch;
+        let Scratch { registers, head, fuel, skips_faults, .. } = &mut *self.scratch;
         head.clear();
         head.extend(self.template.head.iter().map(|formula| compute(formula, registers)));
         faulted |= head.contains(&FAULT);
         match &self.template.mode {
+            Mode::Plain if faulted && *skips_faults => return Ok(()),
             Mode::Plain if faulted => return Err(Marked),
             Mode::Collect { .. } if faulted => {
                 // A key that cannot be computed stays a fault, which the cell puts first, so that every threshold finds it.

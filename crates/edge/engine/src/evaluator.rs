@@ -67,6 +67,12 @@ impl Evaluator {
         }
     }
 
+    /// What faults then gives no row, and the other rows stand.
+    pub fn skipping_faults(mut self) -> Evaluator {
+        self.scratch.skips_faults = true;
+        self
+    }
+
     pub fn set_reading(&mut self, input: usize, values: Option<&[Number]>) {
         self.set(input as CellId, reading_cell(&self.circuit, input, values));
     }

@@ -86,7 +86,9 @@ impl Pass<'_> {
 
     /// Whether the step's cell changed.
     pub fn update(&mut self, step: usize) -> bool {
-        let cell = self.evaluate(&self.steps[step]).unwrap_or_else(|Marked| Cell::mark());
+        let cell = self
+            .evaluate(&self.steps[step])
+            .unwrap_or_else(|Marked| Cell { marked: !self.scratch.skips_faults, ..Cell::default() });
         let slot = &mut self.own[self.own.len() - self.steps.len() + step];
         let changed = *slot != cell;
         *slot = cell;

@@ -138,8 +138,9 @@ impl Gateway {
 
     /// Call it before anything is read.
     pub(crate) fn advance_schedules(&mut self) {
-        let Gateway { booklet, devices, out, .. } = self;
+        let Gateway { booklet, devices, leaves, out, .. } = self;
         devices.timetables.advance(devices.sensors.calendar, out);
+        leaves.iter_mut().for_each(|leaf| leaf.follow_schedules(devices));
         let lacks_rows = booklet.lacks_what_is_named() || booklet.lacks_what_is_owed(out);
         devices.timetables.currency = match (booklet.named, booklet.owed) {
             _ if lacks_rows => Currency::Behind,

@@ -15,7 +15,7 @@ use rand::RngExt;
 
 use super::clock::Clock;
 use super::commands::CommandWatch;
-use super::obedience::{note_confirmations, note_rows};
+use super::obedience::{note_confirmations, note_rows, note_turns};
 use super::radio::Radio;
 use super::service::Service;
 use super::{Configure, GatewayInfo, Rival};
@@ -308,6 +308,7 @@ impl FieldGateway {
         let due = process.gateway.advance(self.clock.at(now));
         self.commands.look(now, &process.gateway);
         note_confirmations(&mut self.obedience, now, &process.gateway);
+        note_turns(&mut self.obedience.rows.turns, now, process.started, &process.gateway);
         let due = if due == Instant::NEVER { Time::NEVER } else { self.clock.time_of(due) };
         let due = process.saving.as_ref().map_or(due, |(.., synced)| due.min(*synced));
         self.wake_by(now, due)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use poletop_gateway::{Gateway, Source};
-use poletop_record::{Obedience, RowSpell, ScheduledRows, Time, Watch};
+use poletop_record::{Obedience, RowSpell, RowTurn, ScheduledRows, Time, Watch};
 
 /// Between two turns of a gateway that was not paused meanwhile.
 const LONGEST_GAP: Duration = Duration::from_millis(300);
@@ -13,6 +13,26 @@ pub fn note_confirmations(obedience: &mut Obedience, now: Time, gateway: &Gatewa
     for (terms, device) in gateway.confirmed_overrides() {
         if !obedience.confirmed.get(&terms.reason).is_some_and(|devices| devices.contains_key(&device.id)) {
             obedience.confirmed.entry(terms.reason.clone()).or_default().insert(device.id.clone(), now);
+        }
+    }
+}
+
+/// Call it whenever the gateway has run.
+pub fn note_turns(turns: &mut Vec<RowTurn>, now: Time, started: Time, gateway: &Gateway) {
+    let Some(assignment) = gateway.assignment() else { return };
+    for input in assignment.duties.iter().flat_map(|duty| duty.inputs.iter()).filter(|input| input.is_scheduled) {
+        let (schedule, device) = (input.name.clone(), input.device.id.clone());
+        let values = gateway.read_own(input).map(|values| values.to_vec());
+        match turns.iter_mut().rfind(|it| (&it.schedule, &it.device) == (&schedule, &device)) {
+            Some(last) if last.start.1 == started && last.values == values => last.to = now,
+            _ => turns.push(RowTurn {
+                schedule,
+                device,
+                start: (assignment.gateway.clone(), started),
+                from: now,
+                to: now,
+                values,
+            }),
         }
     }
 }

@@ -4,8 +4,10 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
+use poletop_language::{Number, Readings};
 use poletop_plan::Revision;
-use poletop_record::{Source, Write};
+use poletop_record::{RowTurn, Source, Write};
 
 use crate::cuts::Cuts;
 use crate::history::History;
@@ -13,9 +15,13 @@ use crate::overrides::Overrides;
 use crate::revisions::Prepared;
 use crate::tally::Tally;
 
+/// One device's present rows, by schedule.
+type Rows<'a> = BTreeMap<&'a str, &'a [Number]>;
+
 pub struct Failsafes<'a> {
     cases: BTreeMap<Revision, Vec<(History<'a>, &'a Write)>>,
     overrides: &'a Overrides<'a>,
+    turns: &'a [RowTurn],
 }
 
 impl<'a> Failsafes<'a> {
@@ -31,7 +37,7 @@ impl<'a> Failsafes<'a> {
                 }
             }
         }
-        Failsafes { cases, overrides }
+        Failsafes { cases, overrides, turns: &record.plant.obedience.rows.turns }
     }
 
     pub fn count(&self) -> u64 {
@@ -39,14 +45,46 @@ impl<'a> Failsafes<'a> {
     }
 
     pub fn check(&self, prepared: &Prepared, tally: &mut Tally) {
-        for (history, write) in self.cases.get(&prepared.revision).into_iter().flatten() {
-            let wrong = match prepared.reference.failsafe(history.output, history.device) {
+        let (reference, mut known) = (&prepared.reference, BTreeMap::new());
+        let scheduled = Vec::from_iter(reference.program().scheduled_outputs());
+        for (history @ History { output, device, .. }, write) in
+            self.cases.get(&prepared.revision).into_iter().flatten()
+        {
+            let mut failsafes = Vec::from_iter(reference.failsafe(output, device));
+            if scheduled.contains(output) {
+                let under = |rows: &Rows| {
+                    let inputs = rows
+                        .iter()
+                        .map(|(&name, values)| (name.to_owned(), [((*device).into(), values.to_vec())].into()));
+                    reference.evaluate(&Readings { inputs: inputs.collect() }).failsafe(output, device)
+                };
+                let possible = self.rows_behind(device, write).into_iter();
+                failsafes = possible
+                    .filter_map(|rows| *known.entry((output, device, rows)).or_insert_with_key(|key| under(&key.2)))
+                    .collect();
+            }
+            let wrong = match failsafes.last() {
                 _ if write.source == Source::Rule => Some(format!("did not lapse at {}", write.expires)),
-                Some(declared) if self.overrides.of(history).may_turn(declared, write) => None,
+                _ if failsafes.iter().any(|&declared| self.overrides.of(history).may_turn(declared, write)) => None,
                 Some(declared) => Some(format!("fell back to {}, but its fail-safe is {declared}", write.value)),
                 None => Some(format!("is no output of revision {}", write.revision)),
             };
             tally.case(history, write.at, wrong);
         }
+    }
+
+    /// What each start of a gateway had last offered of the device's schedules, if its lease could have lasted until the write.
+    fn rows_behind(&self, device: &str, write: &Write) -> Vec<Rows<'a>> {
+        let mut by_start = BTreeMap::<_, BTreeMap<&str, _>>::new();
+        for turn in self
+            .turns
+            .iter()
+            .filter(|it| *it.device == *device && (it.from..=it.to + super::MAX_AGE).contains(&write.at))
+        {
+            by_start.entry(&turn.start).or_default().insert(&turn.schedule, turn.values.as_deref());
+        }
+        let present =
+            |rows: BTreeMap<_, Option<_>>| rows.into_iter().filter_map(|(name, it)| Some((name, it?))).collect();
+        by_start.into_values().map(present).pad_using(1, |_| Rows::new()).collect()
     }
 }

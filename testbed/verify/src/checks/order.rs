@@ -4,7 +4,6 @@
 
 use poletop_record::Record;
 
-use super::overrides::is_forgetful;
 use crate::history::History;
 use crate::tally::{Finding, Tally};
 
@@ -20,7 +19,8 @@ pub fn check(record: &Record, history: &History, tally: &mut Tally) {
         };
         tally.checked += 1;
         if let Some(what) = wrong {
-            let is_old_debt = write.revision < revision && is_forgetful(record, history, write);
+            let is_old_debt =
+                record.plant.obedience.old_debts.contains(&(history.output.into(), history.device.into(), write.at));
             tally.found(Finding { is_old_debt, ..Finding::new(write.at, what).about(history.output, history.device) });
         }
         (version, revision) = (write.version.max(version), write.revision.max(revision));

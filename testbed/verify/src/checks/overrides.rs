@@ -52,7 +52,7 @@ fn binding_spans(record: &Record, reach: &Reach, imposed: &Imposed, device: &str
     overdue.chain(confirmed.map(|confirmed| (confirmed, end))).filter(|(from, to)| from < to).collect()
 }
 
-pub fn is_forgetful(record: &Record, history: &History, write: &Write) -> bool {
+fn is_forgetful(record: &Record, history: &History, write: &Write) -> bool {
     let mut all = record.plant.obedience.forgetful_failsafes.iter();
     all.any(|(output, device, at)| (&**output, &**device, *at) == (history.output, history.device, write.at))
 }

@@ -41,18 +41,18 @@ fn repeat(story: &mut Story, round: u64) {
 }
 
 #[test]
-fn a_value_may_be_written_again_once_while_a_lift_is_on_its_way() {
-    let repeated = |rounds: &'static [u64]| {
+fn a_value_may_be_written_again_only_with_another_reversion_value() {
+    let repeated = |has_another_reversion: bool| {
         move |story: &mut Story| {
             cap(story, 99, 150);
             lift(story, 2000);
-            rounds.iter().for_each(|&round| repeat(story, round));
+            repeat(story, 11);
+            let write = ("glow".into(), "l".into(), story.last_write().version);
+            story.record.plant.obedience.reversions.extend(has_another_reversion.then_some(write));
         }
     };
-    assert_eq!(breaks(&[], repeated(&[11])).excused.len(), 1);
-    for rounds in [&[8][..], &[11, 12], &[40]] {
-        breaks(&["duplicate"], repeated(rounds));
-    }
+    breaks(&[], repeated(true));
+    breaks(&["duplicate"], repeated(false));
 }
 
 /// The lamp falls back just before the answer of this round.

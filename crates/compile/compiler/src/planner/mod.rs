@@ -22,7 +22,7 @@ mod sites;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use poletop_language::{Diagnostics, Gateways, Grid, Model, Program};
+use poletop_language::{Diagnostics, Gateways, Grid, Model, Program, RuleId};
 
 use self::batches::Division;
 pub(crate) use self::links::LinkColumns;
@@ -50,6 +50,7 @@ pub struct Planner {
 struct Last {
     /// As it is planned, with its running totals.
     program: Program,
+    scheduled_bounds: Vec<RuleId>,
     /// False if the program had to be planned as written. That is one choice for the whole grid.
     can_go_on: bool,
     /// `None` if the program's grid cannot be divided.
@@ -106,11 +107,11 @@ impl Planner {
         let similar = self.last.as_mut().filter(|last| last.can_go_on && last.program.source == program.source);
         let outcome = match similar.zip(areas) {
             Some((last, areas)) => last.follow(&request, areas),
-            None => self.begin(running::rewrite(program).unwrap_or_else(|| program.clone()), true, &request),
+            None => self.begin(program, true, &request),
         };
         match outcome {
             // Half of a rule may meet a fault on rows that the whole rule never pairs. The program as written decides that.
-            Err(_) if crate::has_a_sort(program) => self.begin(program.clone(), false, &request)?,
+            Err(_) if crate::has_a_sort(program) => self.begin(program, false, &request)?,
             outcome => outcome?,
         }
         Ok(&self.last.as_ref().expect("it has just planned").plan)
@@ -127,10 +128,12 @@ impl Planner {
     }
 
     /// The last plan is kept until this one is made, so that a program which is refused slows no later change.
-    fn begin(&mut self, program: Program, can_go_on: bool, request: &Request) -> Result<(), Diagnostics> {
+    fn begin(&mut self, written: &Program, can_go_on: bool, request: &Request) -> Result<(), Diagnostics> {
+        let program = can_go_on.then(|| running::rewrite(written)).flatten().unwrap_or_else(|| written.clone());
+        let scheduled_bounds = written.scheduled_bounds();
         let links = self.batch_rows.and_then(|_| LinkColumns::find(&program));
         let (rows, grid, plan) = (Rows::default(), Grid::default(), Plan::default());
-        let mut fresh = Last { program, can_go_on, links, rows, grid, plan, compiled_scopes: 0 };
+        let mut fresh = Last { program, scheduled_bounds, can_go_on, links, rows, grid, plan, compiled_scopes: 0 };
         fresh.follow(request, request.site_list.all_areas())?;
         if let Some(old) = self.last.replace(fresh) {
             // Freeing the plan of a million inverters takes a second.
@@ -162,8 +165,8 @@ impl Last {
     /// `areas` are those in which the site list has changed. After an error all is as it was.
     fn follow(&mut self, request: &Request, areas: BTreeSet<usize>) -> Result<(), Diagnostics> {
         let Request { grid, ref site_list, options, check, fan_in, batch_rows } = *request;
-        let Last { program, links, rows, plan, .. } = self;
-        let passes = Passes { program, whole: grid, site_list, options, check, fan_in };
+        let Last { program, scheduled_bounds, links, rows, plan, .. } = self;
+        let passes = Passes { program, scheduled_bounds, whole: grid, site_list, options, check, fan_in };
         let before = plan.scopes.clone();
         let links = links.as_ref().filter(|_| Model::can_bind_in_pieces(program, grid));
         let scopes = match links {

@@ -34,6 +34,26 @@ struct Wiring {
     inputs: Arc<[Input]>,
     outputs: Arc<[Output]>,
     circuit: Arc<Circuit>,
+    failsafes: Option<Arc<Circuit>>,
+}
+
+impl Wiring {
+    /// With the fail-safes that the schedules among each lane's readings give them.
+    fn outputs_under<'a>(&self, readings: impl Fn(Lane) -> &'a Readings) -> Vec<Output> {
+        let mut outputs = self.outputs.to_vec();
+        let Some(mut failsafes) = self.failsafes.clone().map(|it| Evaluator::new(it).skipping_faults()) else {
+            return outputs;
+        };
+        for (at, input) in self.inputs.iter().enumerate().filter(|(_, input)| input.is_scheduled) {
+            failsafes.set_reading(at, reading(readings(input.lane), input));
+        }
+        for (at, output) in outputs.iter_mut().enumerate() {
+            if let Command::Set(failsafe) = failsafes.command(at, &output.kind) {
+                output.kind = OutputKind::Leased { failsafe };
+            }
+        }
+        outputs
+    }
 }
 
 /// That of one of the part's gateways.
@@ -79,14 +99,34 @@ impl Wired {
                 add(
                     part.plan,
                     own.1,
-                    Wiring { site: Some(own.0), depth, children, inputs: [].into(), outputs: [].into(), circuit },
+                    Wiring {
+                        site: Some(own.0),
+                        depth,
+                        children,
+                        inputs: [].into(),
+                        outputs: [].into(),
+                        circuit,
+                        failsafes: None,
+                    },
                 );
                 for (at, leaf) in part.gateways.iter().enumerate() {
                     let (inputs, outputs, circuit) = (leaf.inputs.clone(), leaf.outputs.clone(), circuit_of(&part, at));
+                    let duty = part.duty(leaf);
+                    let failsafes =
+                        duty.shape.fill(&duty.constants, Memory::UNLIMITED).unwrap().failsafes.map(Arc::new);
+                    assert!(failsafes.iter().all(|it| poletop_engine::is_sound_for(&duty, it)));
                     add(
                         part.plan,
                         leaf.position,
-                        Wiring { site: None, depth: depth + 1, children: Vec::new(), inputs, outputs, circuit },
+                        Wiring {
+                            site: None,
+                            depth: depth + 1,
+                            children: Vec::new(),
+                            inputs,
+                            outputs,
+                            circuit,
+                            failsafes,
+                        },
                     );
                 }
             }
@@ -190,8 +230,9 @@ impl Passes<'_> {
         self.load(at, |lane| usize::from(lane) % count);
         let evaluator = &mut self.nodes[at].evaluator;
         evaluator.set_parent(from_parent).unwrap();
+        let outputs = part.outputs_under(|lane| self.sets[usize::from(lane) % count]);
         let setpoints =
-            part.outputs.iter().enumerate().map(|(at, output)| (output.clone(), evaluator.command(at, &output.kind)));
+            outputs.iter().enumerate().map(|(at, output)| (output.clone(), evaluator.command(at, &output.kind)));
         if cut_off {
             self.round.cut_off_setpoints.extend(setpoints);
             self.round.cut_off_inputs.extend(part.inputs.iter().cloned());

@@ -16,6 +16,20 @@ impl Checker<'_> {
         self.lint_fragility();
         self.lint_disagreement();
         self.lint_silence();
+        self.lint_loose_restraints();
+    }
+
+    fn lint_loose_restraints(&mut self) {
+        for (rule, order) in self.program.loose_restraints() {
+            self.warn(|c| {
+                let (output, order) = (c.name(c.program.rules[rule].head), c.name(order));
+                let title = format!("in fail-safe, `{output}` ignores `{order}`");
+                c.error(title, c.written[rule].head.span, "this stops applying when a sensor or the hosts are lost")
+                    .help(format!(
+                        "declare `{output}` with `take min` or `take max`, so that this rule bounds its fail-safe"
+                    ))
+            });
+        }
     }
 
     fn lint_lone_variables(&mut self, rule: &tree::Rule) {

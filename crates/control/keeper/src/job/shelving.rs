@@ -67,7 +67,26 @@ pub fn shelved(before: &Content, after: &Content) -> Vec<Shelved> {
         };
         Some(Shelved { fact: fact.name.clone(), what: format!("{which}, since {why}") })
     };
-    declared_facts(&old).filter_map(shelved).chain(super::patching::undone(before, after)).collect()
+    declared_facts(&old)
+        .filter_map(shelved)
+        .chain(super::patching::undone(before, after))
+        .chain(loosened(&old, &new))
+        .collect()
+}
+
+/// The facts and schedules that would not hold a device in fail-safe, unless that is so already.
+fn loosened(old: &Program, new: &Program) -> Vec<Shelved> {
+    let [old, new] = [old, new].map(|program| {
+        let name = |relation: usize| &program.relations[relation].name;
+        BTreeSet::from_iter(
+            program.loose_restraints().into_iter().map(|(rule, it)| (name(it), name(program.rules[rule].head))),
+        )
+    });
+    let shelved = |&(fact, output): &(&String, &String)| Shelved {
+        fact: fact.clone(),
+        what: format!("`{fact}` would have no effect in fail-safe, since `{output}` has no `take`"),
+    };
+    new.difference(&old).map(shelved).collect()
 }
 
 /// The rows in force, and those of the grid model that a timed row covers for now.

@@ -6,6 +6,7 @@
 //!
 //! This file has the leaf's life and its edge. `running` has its rules, between `reading` and `obeying`.
 
+mod fallback;
 mod obeying;
 mod reading;
 mod running;
@@ -13,6 +14,7 @@ mod running;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use fallback::Fallback;
 use obeying::Moved;
 use poletop_part::Received;
 use poletop_plan::{Assignment, Contact, Duty, NodeId, Revision};
@@ -55,6 +57,7 @@ pub struct Leaf {
     doubted: Option<Instant>,
     /// `None` if the duty has no rules that can be run.
     running: Option<Running>,
+    fallback: Option<Box<Fallback>>,
 }
 
 /// A duty, as it was taken up.
@@ -92,6 +95,7 @@ impl Leaf {
             Charge { duty, number, started: out.now, deadline, as_of: assignment.revision, left_for: Revision(0) };
         Leaf {
             running: Running::new(&charge, &mut devices.outputs, out),
+            fallback: Fallback::new(&charge.duty, devices, out).map(Box::new),
             charge,
             hosts: assignment.hosts.clone(),
             edge: Child::new(channel, assignment.hosts.iter().map(Contact::id).collect(), Role::Gateway),
@@ -107,6 +111,10 @@ impl Leaf {
     pub fn inputs_with_ranges(&self) -> impl Iterator<Item = (&poletop_plan::Input, &poletop_plan::Ranges)> {
         let ranges = self.running.iter().filter(|_| self.superseded.is_none()).flat_map(Running::reading_ranges);
         self.charge.duty.inputs.iter().zip(ranges).filter(|(_, ranges)| ranges.iter().any(Option::is_some))
+    }
+
+    pub fn follow_schedules(&mut self, devices: &mut Devices) {
+        self.fallback.iter_mut().for_each(|fallback| fallback.follow(&self.charge.duty, devices));
     }
 
     pub fn channel(&self) -> Channel {

@@ -1,21 +1,31 @@
-"""A dead sensor raises an inverter above its envelope of 0, and `check` does not warn of that."""
+"""A dead sensor raises an inverter above its envelope of 0, in `eval` and at the equipment. So do the loss of every
+host, and then a restart of its gateway.
+"""
 
-from rig.cluster import Cluster
-from rig.grids.coop import RULES
-from rig.story import main, write
+import time
+
+from rig.grids.coop import bench
+from rig.story import main, needs, write
 
 
 def story(poletop):
-    c = Cluster(poletop)
-    write("coop.rules", RULES)
-    write("grid/controller.csv", "id,substation,kind\ns1,a,substation\n")
-    write("grid/feeder.csv", "id,controller\nf1,s1\n")
-    write("grid/bus.csv", "id,feeder,controller\nb1,f1,s1\n")
-    write("grid/inverter.csv", "id,bus,rated_kw\ni1,b1,100\n")
+    c, d = bench(poletop)
     write("now/envelope.csv", "inverter,kw\ni1,0\n")
-    check, out = c.show("check coop.rules --grid grid"), c.checked("eval coop.rules --grid grid --readings now")
-    if "limit,i1,25.0" in out.said and "envelope" not in check.said:
-        return "the envelope is known and is 0, the limit is 25 kW, and check did not warn"
+    if "limit,i1,0.0" not in c.checked("eval coop.rules --grid grid --readings now").said:
+        return "the envelope is known and is 0, and `eval` gives more"
+    write("rows.csv", "inverter,from,until,kw", "i1,2020-01-01T00:00:00Z,2090-01-01T00:00:00Z,0")
+    c.must("schedule envelope --from rows.csv")
+    needs(lambda: d["i1"].kw == 0, "the envelope", 30, 0.3)
+    for name in c.controllers:
+        c.kill(name)
+    needs(lambda: d["i2"].kw == 2, "the neighbour's fail-safe")
+    c.kill("bus/b1")
+    d["i2"].registers[0] = 800
+    c.start("bus/b1")
+    needs(lambda: d["i2"].kw == 2 or d["i1"].kw > 0, "the fail-safe after the restart")
+    time.sleep(1)
+    if d["i1"].kw > 0:
+        return f"the envelope is 0, and the inverter has {d['i1'].kw} kW"
 
 
 main(story)

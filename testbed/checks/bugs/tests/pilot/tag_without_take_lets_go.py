@@ -5,7 +5,7 @@ warns.
 import time
 
 from rig.grids.coop import RULES, bench
-from rig.story import main, needs
+from rig.story import main, needs, write
 
 
 def story(poletop):
@@ -28,6 +28,11 @@ limit(I, 0)     if tag(I).
     print("With its hosts gone, the tagged i1 holds", d["i1"].kw, "kW.")
     if d["i1"].kw > 0 and "take" not in said:
         return "the tagged inverter was switched on, and nothing had warned of it"
+    c.start("s1", "s2", "s3")
+    write("untagged.rules", rules.replace("limit(I, 0)     if tag(I).", ""))
+    needs(lambda: c.run("deploy untagged.rules --yes").returncode == 0, "a deploy", 60, 1)
+    if "no effect in fail-safe" not in c.show("deploy coop.rules").said:
+        return "a deploy that brought the rule back did not ask"
 
 
 main(story)
