@@ -139,9 +139,21 @@ impl Frame {
         if self.lacks & !other.lacks == 0 { other.missing.cmp(&self.missing) } else { Ordering::Less }
     }
 
+    /// By lane, one for each kind of count that has gone on since `old`. A site adds up its gateways' counts, so those of a
+    /// lane can go right round between two frames. Going up, `news` and `moves` are wider, and show when they may have.
+    pub fn stirs_since(&self, old: &Frame) -> impl Iterator<Item = Stir> {
+        let may_wrap = |gain: u32| self.answers.is_empty() && gain.cast_signed() > u8::MAX.into();
+        let news = may_wrap(self.news.wrapping_sub(old.news));
+        let moves = self.moves_beside(old).is_gt() && may_wrap(self.moves.wrapping_sub(old.moves).into());
+        old.stirs.iter().zip(&self.stirs).map(move |(old, new)| Stir {
+            news: (news || old.news != new.news).into(),
+            moves: (moves || old.moves != new.moves).into(),
+        })
+    }
+
     /// In the readings of the lower end of its edge.
     pub fn has_counted_news_since(&self, old: &Frame) -> bool {
-        old.stirs.iter().zip(&self.stirs).any(|(old, new)| old.news != new.news)
+        self.stirs_since(old).any(|stir| stir.news > 0)
     }
 
     pub fn moves_beside(&self, other: &Frame) -> Ordering {
@@ -152,6 +164,7 @@ impl Frame {
     pub fn has_moved_from(&self, old: &Frame) -> bool {
         (&self.stirs, self.missing, &self.unread, &self.premature)
             != (&old.stirs, old.missing, &old.unread, &old.premature)
+            || self.stirs_since(old).any(|stir| stir != Stir::default())
     }
 }
 
@@ -167,5 +180,22 @@ pub struct Stir {
 impl Stir {
     pub fn plus(self, other: Stir) -> Stir {
         Stir { news: self.news.wrapping_add(other.news), moves: self.moves.wrapping_add(other.moves) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn news_at_any_number_of_gateways_at_once_shows_in_their_sum() {
+        let sum_of = |gateways: u16| {
+            let stir = (0..gateways).fold(Stir::default(), |sum, _| sum.plus(Stir { news: 1, moves: 1 }));
+            Frame { news: gateways.into(), moves: gateways, stirs: [stir].into(), ..Frame::empty(1, Instant::LONG_AGO) }
+        };
+        for gateways in 0..2_000 {
+            assert_eq!(sum_of(gateways).has_counted_news_since(&sum_of(0)), gateways > 0, "{gateways}");
+            assert_eq!(sum_of(gateways).has_moved_from(&sum_of(0)), gateways > 0, "{gateways}");
+        }
     }
 }

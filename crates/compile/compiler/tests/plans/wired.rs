@@ -71,7 +71,7 @@ pub struct Round {
     /// Those of the silent site, and of the sites below it.
     pub cut_off_setpoints: Vec<(Output, Command)>,
     pub cut_off_inputs: Vec<Input>,
-    /// For each cell that is sent, or is a view's: whether it is marked, and its rows.
+    /// For each cell that is sent: whether it is marked, and its rows.
     pub row_counts: Vec<(bool, u32)>,
     /// In bytes.
     pub largest_frame: usize,
@@ -243,7 +243,7 @@ impl Passes<'_> {
         }
         let sent = part.circuit.to_parent.iter().chain(&part.circuit.from_parent).map(|field| field.cell);
         let cells = evaluator.cells();
-        let shown = sent.chain(part.circuit.views.iter().map(|view| view.cell)).map(|cell| &cells[cell as usize]);
+        let shown = sent.map(|cell| &cells[cell as usize]);
         self.round.row_counts.extend(shown.map(|cell| (cell.marked, cell.count)));
         for (index, &child) in part.children.iter().enumerate() {
             let rows = self.nodes[at].evaluator.rows_down(index);

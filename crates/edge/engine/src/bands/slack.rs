@@ -1,15 +1,16 @@
 //! How far a value may move each way, and how that room is handed back through arithmetic.
 //!
-//! The rules here are first-order estimates in floating point. They decide only when a value is sent, never what it is.
+//! The rules here are in floating point. They decide only when a value is sent, never what it is.
 
 use poletop_number::{Binary, Bounds, Compare, Unary};
 use poletop_plan::{Band, FAULT, Formula, Interval, Word};
 use smallvec::SmallVec;
 
+use super::curved;
 use crate::arithmetic::{binary, unary};
 
 /// A word's value is in millionths.
-const ONE: f32 = 1e6;
+pub const ONE: f32 = 1e6;
 
 /// The room below and above a value, in words.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -21,13 +22,13 @@ pub struct Room {
 /// The two rooms of a [`Band`].
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Slack {
-    calm: Room,
-    firm: Room,
+    pub calm: Room,
+    pub firm: Room,
 }
 
 impl Room {
     const NONE: Room = Room { below: 0.0, above: 0.0 };
-    const ANY: Room = Room { below: f32::INFINITY, above: f32::INFINITY };
+    pub const ANY: Room = Room { below: f32::INFINITY, above: f32::INFINITY };
 
     fn within(interval: Interval, word: Word) -> Room {
         let side = |end: Word, open: Word| if end == open { f32::INFINITY } else { end.abs_diff(word) as f32 };
@@ -90,15 +91,6 @@ impl Slack {
     pub fn shared(self, terms: f32) -> Slack {
         let firm_terms = if terms > 1.0 { terms * Band::TOLERANCE as f32 } else { terms };
         Slack { calm: self.divided(terms).calm, firm: self.divided(firm_terms).firm }
-    }
-
-    /// A gain holds only near the value at which it was found, which is of this `size`. So a room that is bounded at all
-    /// is shortened, by as much as the gain of a square or a reciprocal can grow within it.
-    fn near(self, size: f32) -> Slack {
-        let short = |side: f32| (1.0 / (1.0 / side + 1.0 / size)).min(size / 2.0);
-        self.each(
-            |room| if room == Room::ANY { room } else { Room { below: short(room.below), above: short(room.above) } },
-        )
     }
 
     /// A value that leaves its declared range takes its row with it.
@@ -206,7 +198,7 @@ impl Registers<'_> {
             true => Room { above: (last - difference) as f32, ..Room::ANY },
             false => Room { below: (difference - last - 1) as f32, ..Room::ANY },
         };
-        self.share(Slack::firm(room), [(left, 1.0), (right, -1.0)], false)
+        self.share(Slack::firm(room), [(left, 1.0), (right, -1.0)])
     }
 
     /// Narrows the slacks of the formula's variables, so that its value keeps within `slack`. Each operand is visited
@@ -240,7 +232,7 @@ impl Registers<'_> {
         operands.into_iter().zip(slacks).for_each(|(operand, slack)| self.hold_term(operand, slack));
     }
 
-    /// Keeps the operand of each square root on its side of zero, since below zero it is a fault.
+    /// Keeps each divisor, and the operand of each square root, on its side of zero.
     pub fn avoid_faults(&mut self, formula: &Formula) {
         match formula {
             Formula::Literal(_) | Formula::Register(_) => {}
@@ -250,7 +242,13 @@ impl Registers<'_> {
                 }
                 self.avoid_faults(operand);
             }
-            Formula::Binary(_, left, right) => [left, right].into_iter().for_each(|side| self.avoid_faults(side)),
+            Formula::Binary(op, left, right) => {
+                if matches!(op, Binary::Divide | Binary::Mod) {
+                    self.keep_outcome(right, Compare::Ne, &Formula::Literal(0));
+                }
+                self.avoid_faults(left);
+                self.avoid_faults(right);
+            }
         }
     }
 
@@ -259,18 +257,16 @@ impl Registers<'_> {
         let (a, b) = (left.node().value, right.node().value);
         let (x, y) = (a as f32 / ONE, b as f32 / ONE);
         match op {
-            Binary::Add => self.share(slack, [(left, 1.0), (right, 1.0)], false),
-            Binary::Subtract => self.share(slack, [(left, 1.0), (right, -1.0)], false),
-            Binary::Multiply => self.share(slack, [(left, y), (right, x)], left.node().varies && right.node().varies),
-            Binary::Divide => {
-                let [dividend, mut divisor] =
-                    self.share(slack, [(left, 1.0 / y), (right, -x / (y * y))], right.node().varies);
-                // However small the divisor is, it must stay well away from zero.
-                divisor.narrow(slack.divided(-x / (y * y)).near(b.unsigned_abs() as f32));
-                [dividend, divisor]
+            Binary::Add => self.share(slack, [(left, 1.0), (right, 1.0)]),
+            Binary::Subtract => self.share(slack, [(left, 1.0), (right, -1.0)]),
+            Binary::Multiply if left.node().varies && right.node().varies => curved::before_product(a, b, slack),
+            Binary::Multiply => self.share(slack, [(left, y), (right, x)]),
+            Binary::Divide if right.node().varies => curved::before_quotient(a, left.node().varies, b, slack),
+            Binary::Divide => [slack.divided(1.0 / y), Slack::ANY],
+            Binary::Min => before_minimum([left.node(), right.node()], a.min(b), slack),
+            Binary::Max => {
+                before_minimum([left.node(), right.node()], a.max(b), slack.divided(-1.0)).map(|it| it.divided(-1.0))
             }
-            Binary::Min => [a, b].map(|word| slack.of_minimum(a.min(b), word)),
-            Binary::Max => [a, b].map(|word| slack.of_maximum(a.max(b), word)),
             Binary::Mod => {
                 let remainder = a.checked_rem_euclid(b).unwrap_or(0) as f32;
                 let mut slack = slack;
@@ -287,14 +283,19 @@ impl Registers<'_> {
     }
 
     /// Shares `slack` equally between those of two operands that can move. Each comes with its gain.
-    fn share(&self, slack: Slack, operands: [(Term, f32); 2], is_curved: bool) -> [Slack; 2] {
+    fn share(&self, slack: Slack, operands: [(Term, f32); 2]) -> [Slack; 2] {
         let moving = operands.iter().filter(|(operand, _)| operand.node().varies).count() as f32;
-        operands.map(|(operand, gain)| {
-            let own = slack.divided(gain).shared(moving);
-            let size = (operand.node().value.unsigned_abs() as f32).max(ONE);
-            if is_curved { own.near(size) } else { own }
-        })
+        operands.map(|(_, gain)| slack.divided(gain).shared(moving))
     }
+}
+
+/// An operand may rise as it likes beside a constant to which the result may rise.
+fn before_minimum([left, right]: [Node; 2], least: Word, slack: Slack) -> [Slack; 2] {
+    [(left, right), (right, left)].map(|(own, other)| {
+        let is_capped = |room: Room| !other.varies && other.value.abs_diff(least) as f32 <= room.above;
+        let capped = slack.each(|room| if is_capped(room) { Room { above: f32::INFINITY, ..room } } else { room });
+        capped.of_minimum(least, own.value)
+    })
 }
 
 /// The slack of the operand, where `slack` is that of the result.

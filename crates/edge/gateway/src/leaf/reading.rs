@@ -150,10 +150,10 @@ fn editions(devices: &Devices) -> (u64, u64) {
     (devices.sensors.edition + devices.timetables.edition, devices.states.edition)
 }
 
-/// Counts, by lane, each reading that has come, gone or left its bands since the last frame. Says if there is any news.
+/// Counts one for each lane in which a reading has come, gone or left its bands since the last frame. Says if there is any news.
 fn count_stirs(inputs: &[Input], last: &Rows, new: &Rows, mut bands: &[Band], stirs: &mut [Stir]) -> bool {
     let widths = || inputs.iter().map(|input| input.columns.len());
-    let mut has_news = false;
+    let mut steps: SmallVec<[Stir; 1]> = smallvec![Stir::default(); stirs.len()];
     for (input, (was, is)) in inputs.iter().zip(split_readings(last, widths()).zip(split_readings(new, widths()))) {
         let own = bands.split_off(..was.map_or(0, <[_]>::len)).unwrap_or_default();
         let (mut is_news, mut has_moved) = (was.is_some() != is.is_some(), false);
@@ -162,9 +162,12 @@ fn count_stirs(inputs: &[Input], last: &Rows, new: &Rows, mut bands: &[Band], st
             is_news |= band.firm.contains(was) != band.firm.contains(is);
             has_moved |= is != was && !(band.calm.contains(is) && band.calm.contains(was));
         }
-        let stir = &mut stirs[usize::from(input.lane)];
-        *stir = stir.plus(Stir { news: is_news.into(), moves: has_moved.into() });
-        has_news |= is_news;
+        let step = &mut steps[usize::from(input.lane)];
+        step.news |= u8::from(is_news);
+        step.moves |= u8::from(has_moved);
     }
-    has_news
+    for (stir, &step) in stirs.iter_mut().zip(&steps) {
+        *stir = stir.plus(step);
+    }
+    steps.iter().any(|step| step.news > 0)
 }

@@ -54,12 +54,8 @@ impl Row {
 
 /// One count for each kind that differs, in any of these lanes.
 fn stirred(old: &Frame, new: &Frame, is_counted: impl Fn(usize) -> bool) -> Stir {
-    let pairs = old.stirs.iter().zip(&new.stirs).enumerate().filter(|&(lane, _)| is_counted(lane));
-    let differ = |(_, (old, new)): (_, (&Stir, &Stir))| Stir {
-        news: (old.news != new.news).into(),
-        moves: (old.moves != new.moves).into(),
-    };
-    pairs.map(differ).fold(Stir::default(), Stir::plus)
+    let lanes = new.stirs_since(old).enumerate().filter(|&(lane, _)| is_counted(lane));
+    lanes.map(|(_, stir)| stir).fold(Stir::default(), Stir::plus)
 }
 
 impl Table {
