@@ -113,6 +113,9 @@ pub fn local_time(unix_ms: i64) -> String {
 
 /// Whole seconds, so few that no clock overflows.
 pub fn span(text: &str) -> Result<Duration, String> {
+    if text.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "M") {
+        return Err("`M` could be minutes or months; write it as 15m or 15months".to_owned());
+    }
     let span = humantime::parse_duration(text).map_err(|error| format!("{error}; write it as 90s, 15m or 2h"))?;
     let is_usable = span.subsec_nanos() == 0 && (1..=u32::MAX.into()).contains(&span.as_secs());
     if is_usable { Ok(span) } else { Err("give whole seconds, from 1s to 136 years".to_owned()) }

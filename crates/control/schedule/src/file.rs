@@ -3,6 +3,7 @@
 use std::io::BufRead;
 use std::sync::Arc;
 
+use jiff::Span;
 use jiff::tz::TimeZone;
 use poletop_language::conventions::{are_alike, bad_value, may_group_thousands, number, opening};
 use poletop_language::{Diagnostic, Number};
@@ -25,7 +26,7 @@ pub struct Options {
     pub zone: Option<TimeZone>,
     pub dates: Option<Dates>,
     /// How long each row lasts, if there is no column for its end.
-    pub each_s: Option<u32>,
+    pub each: Option<Span>,
 }
 
 /// Which column of the file has what.
@@ -39,7 +40,7 @@ struct Layout {
 
 enum End {
     Column(usize),
-    After(u32),
+    After(Span),
 }
 
 /// One device's rows, as they came.
@@ -133,9 +134,9 @@ impl Layout {
         let places = own.iter().map(|name| find(name)?.ok_or_else(|| Box::new(lacks(name))));
         let mut values = places.collect::<Result<Vec<_>, _>>()?;
         let from = any_of(FROM)?.ok_or_else(|| lacks("from"))?;
-        let end = match (any_of(UNTIL)?, options.each_s) {
+        let end = match (any_of(UNTIL)?, options.each) {
             (Some(column), None) => End::Column(column),
-            (None, Some(seconds)) => End::After(seconds),
+            (None, Some(span)) => End::After(span),
             (None, None) => return Err(lacks("until").help("or say how long each row lasts, as in --each 5m").into()),
             (Some(column), Some(_)) => {
                 let both = format!("both the column `{}` and --each say when a row ends", &header[column]);
@@ -159,7 +160,7 @@ impl Reader<'_> {
         let from = self.times.read(&record[layout.from])?;
         let until = match layout.end {
             End::Column(column) => self.times.read(&record[column])?,
-            End::After(seconds) => (from + i64::from(seconds)).min(Row::LATEST),
+            End::After(span) => self.times.after(&record[layout.from], span)?,
         };
         if until <= from {
             let error = Diagnostic::error("this row does not end after it begins");
@@ -197,7 +198,14 @@ impl Reader<'_> {
             lines.sort_unstable();
             if let Some([one, other]) = lines.array_windows().find(|[one, next]| one.until > next.from) {
                 let (first, second) = (one.number.min(other.number), one.number.max(other.number));
-                return Err((second, first, device));
+                let error = Diagnostic::error(format!("this row of `{device}` overlaps the one on line {first}"));
+                let help = "a device has one row at a time. A row no longer holds at its `until`";
+                return Err((second, Box::new(error.help(help))));
+            }
+            if let Some((line, gap)) = ends_just_short(&lines) {
+                let error = Diagnostic::error(format!("after this row, `{device}` would have none for {gap} s"));
+                let help = "a row no longer holds at its `until`, so end it when the next begins. If the gap is meant, give it a row of `none`";
+                return Err((line, Box::new(error.help(help))));
             }
             let row = |&Line { from, until, values: place, .. }: &Line| match place {
                 Some(at) => {
@@ -209,15 +217,19 @@ impl Reader<'_> {
             Ok(Uploaded { device, line, timetable })
         };
         let results: Vec<_> = Vec::from_iter(self.devices).into_par_iter().map(of_device).collect();
-        if let Some((line, first, device)) = results.iter().filter_map(|it| it.as_ref().err()).min() {
-            let error = Diagnostic::error(format!("this row of `{device}` overlaps the one on line {first}"));
-            return Err((
-                *line,
-                error.help("a device has one row at a time. A row no longer holds at its `until`").into(),
-            ));
+        if let Some(mistake) = results.iter().filter_map(|it| it.as_ref().err()).min_by_key(|(line, _)| line) {
+            return Err(mistake.clone());
         }
         let mut all = Vec::from_iter(results.into_iter().flatten());
         all.par_sort_unstable_by(|one, other| one.device.cmp(&other.device));
         Ok(Upload(all))
     }
+}
+
+/// A row that ends as in 12:29 or 12:29:59, where the next begins at 12:30, with the gap. There is none if any two rows meet,
+/// since then the file's author knows what `until` means.
+fn ends_just_short(lines: &[Line]) -> Option<(u64, i64)> {
+    let gaps = || lines.array_windows().map(|[one, next]| (one.number, next.from - one.until, next.from));
+    let (line, gap, _) = gaps().find(|&(_, gap, next)| gap == 1 && next % 60 == 0 || gap == 60 && next % 300 == 0)?;
+    gaps().all(|(_, gap, _)| gap > 0).then_some((line, gap))
 }

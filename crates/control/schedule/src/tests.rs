@@ -11,10 +11,15 @@ fn chicago() -> Option<TimeZone> {
 }
 
 /// As the keepers would take it.
-fn read(text: &str, each_s: Option<u32>) -> Result<Upload, String> {
+fn read(text: &str, each: Option<&str>) -> Result<Upload, String> {
     let programs = [poletop_language::check("a.rules", PROGRAM).unwrap()];
     let declared = Declared::find(&programs, "envelope")?;
-    let upload = Upload::read("a.csv", text.as_bytes(), declared, Options { zone: chicago(), dates: None, each_s })?;
+    let upload = Upload::read(
+        "a.csv",
+        text.as_bytes(),
+        declared,
+        Options { zone: chicago(), dates: None, each: each.map(|it| it.parse().unwrap()) },
+    )?;
     let grid = Grid::parse([("inverter".into(), "id,controller\ni1,c\ni2,c\n".into())]).unwrap();
     let upload = Upload::unpack(&upload.pack(), Memory::UNLIMITED).unwrap();
     upload.check("a.csv", declared, &grid).map(|()| upload)
@@ -70,7 +75,7 @@ fn a_time_that_could_mean_two_moments_or_none_is_refused() {
 #[test]
 fn a_spreadsheets_file_is_read_in_any_order() {
     let text = "\u{feff}Start;Note;kW;Inverter\r\n2027-01-19 14:10;;none;i2\r\n;;;\r\n2027-01-19 14:05;a;2.5;i2\r\n";
-    let Upload(all) = read(text, Some(300)).unwrap();
+    let Upload(all) = read(text, Some("5m")).unwrap();
     let rows = all[0].timetable.rows().unwrap();
     let shown = Vec::from_iter(rows.iter().map(|it| (it.from - rows[0].from, it.until - it.from, it.values.to_vec())));
     assert_eq!(shown, [(0, 300, vec!["2.5".parse().unwrap()]), (300, 300, Vec::new())]);
@@ -111,4 +116,44 @@ fn a_column_that_only_the_shadow_declares_is_saved_if_the_file_has_it() {
         let checked = upload.check("a.csv", declared, &grid).ok();
         assert_eq!(checked.map(|()| upload.0[0].timetable.rows().unwrap()[0].columns.len()), saved);
     }
+}
+
+#[test]
+fn a_date_with_dots_follows_the_order_that_is_given() {
+    let read = |dates, cell| Times::new(chicago(), dates).read(cell).unwrap();
+    assert_eq!(read(Some(Dates::MonthFirst), "06.07.2030"), read(None, "2030-06-07"));
+    assert_eq!(read(None, "06.07.2030"), read(None, "2030-07-06"));
+}
+
+#[test]
+fn a_day_is_as_long_as_its_zone_makes_it() {
+    for (from, each, hours) in [
+        ("2027-03-14", "1d", 23),
+        ("2027-11-07", "1d", 25),
+        ("2027-11-07T00:00-05:00", "1d", 25),
+        ("2027-11-07T05:00Z", "1d", 24),
+        ("2027-11-07", "24h", 24),
+    ] {
+        let mut times = Times::new(chicago(), None);
+        let length = times.after(from, each.parse().unwrap()).unwrap() - times.read(from).unwrap();
+        assert_eq!(length, hours * 3_600, "{from} {each}");
+    }
+}
+
+#[test]
+fn a_row_may_end_just_as_the_clocks_go_forward() {
+    let read = |cell| Times::new(chicago(), None).read(cell).unwrap();
+    assert_eq!(read("2027-03-14 02:00"), read("2027-03-14 03:00"));
+}
+
+#[test]
+fn rows_that_end_just_short_of_the_next_are_refused() {
+    let file = |until: &str, more: &str| {
+        let rows = format!("i1,2027-01-19 12:00,2027-01-19 {until},1\ni1,2027-01-19 12:30,2027-01-19 13:00,2\n{more}");
+        read(&format!("inverter,from,until,kw\n{rows}"), None).err()
+    };
+    assert!(file("12:29:59", "").unwrap().contains("none for 1 s"));
+    assert!(file("12:29", "").unwrap().contains("none for 60 s"));
+    assert_eq!(file("12:20", ""), None);
+    assert_eq!(file("12:29", "i1,2027-01-19 12:29,2027-01-19 12:30,none"), None);
 }

@@ -1,29 +1,23 @@
 //! Times as people and spreadsheets write them. Nothing is guessed: a time that could mean two moments is refused.
 
-use jiff::Timestamp;
 use jiff::civil::{Date, DateTime, Time};
 use jiff::tz::{AmbiguousOffset, TimeZone};
+use jiff::{SignedDuration, Span, Timestamp};
 use poletop_language::Diagnostic;
 use poletop_plan::schedule::Row;
 use rustc_hash::FxHashMap;
 
 /// The first that fits is taken, so a year of two digits is tried before one of four.
-const PLAIN_DATES: [&str; 10] = [
-    "%d.%m.%y",
-    "%d.%m.%Y",
-    "%d-%b-%y",
-    "%d-%b-%Y",
-    "%d %b %Y",
-    "%d %B %Y",
-    "%b %d, %Y",
-    "%B %d, %Y",
-    "%b %d %Y",
-    "%B %d %Y",
-];
+const PLAIN_DATES: [&str; 8] =
+    ["%d-%b-%y", "%d-%b-%Y", "%d %b %Y", "%d %B %Y", "%b %d, %Y", "%B %d, %Y", "%b %d %Y", "%B %d %Y"];
 const YEAR_FIRST: [&str; 3] = ["%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d"];
 const DAY_FIRST: [&str; 4] = ["%d/%m/%y", "%d/%m/%Y", "%d-%m-%y", "%d-%m-%Y"];
 const MONTH_FIRST: [&str; 4] = ["%m/%d/%y", "%m/%d/%Y", "%m-%d-%y", "%m-%d-%Y"];
+/// With dots, the day comes first unless the operator says otherwise.
+const DOTTED: [&str; 2] = ["%d.%m.%y", "%d.%m.%Y"];
+const DOTTED_MONTH_FIRST: [&str; 2] = ["%m.%d.%y", "%m.%d.%Y"];
 const TIMES_OF_DAY: [&str; 4] = ["%H:%M", "%H:%M:%S%.f", "%I:%M %p", "%I:%M:%S %p"];
+const SECOND: SignedDuration = SignedDuration::from_secs(1);
 /// Most files have the same few times for every device.
 const MOST_CACHED: usize = 100_000;
 
@@ -66,6 +60,18 @@ impl Times {
         Ok(time.as_second())
     }
 
+    /// The end of a row that begins then. Days are those of the zone, unless the cell has an offset that is not the zone's.
+    pub fn after(&mut self, cell: &str, span: Span) -> Reading<i64> {
+        let from = Timestamp::from_second(self.read(cell)?).map_err(|_| not_a_time(cell))?;
+        let until = from.checked_add(span).or_else(|_| {
+            let own = offset_zone(split(cell.trim()).2);
+            let agrees = |zone: &TimeZone| own.as_ref().is_none_or(|own| own.to_offset(from) == zone.to_offset(from));
+            let zone = self.zone.clone().filter(agrees).or(own).unwrap_or(TimeZone::UTC);
+            from.to_zoned_datetime(zone).checked_add(span).map(|until| until.timestamp())
+        });
+        Ok(until.map_or(Row::LATEST, |until| until.as_second().min(Row::LATEST)))
+    }
+
     fn moment(&mut self, cell: &str) -> Reading<Timestamp> {
         if let Ok(time) = cell.parse::<Timestamp>() {
             return Ok(time);
@@ -77,8 +83,7 @@ impl Times {
                 Diagnostic::error(format!("`{cell}` does not say which time zone it is in"))
                     .help("say so, as in --zone America/Chicago, --zone UTC or --zone local, or write each offset, as in 14:05-06:00")
             })?,
-            "Z" | "UTC" | "GMT" => TimeZone::UTC,
-            _ => fixed_zone(offset).ok_or_else(|| {
+            _ => offset_zone(offset).ok_or_else(|| {
                 Diagnostic::error(format!("in `{cell}`, `{offset}` is not an offset from UTC"))
                     .help("an abbreviation can mean several zones. Write the offset, as in -06:00, or leave it out and give --zone")
             })?,
@@ -86,6 +91,12 @@ impl Times {
         let in_zone = zone.to_ambiguous_timestamp(local);
         match in_zone.offset() {
             AmbiguousOffset::Unambiguous { .. } => Ok(in_zone.unambiguous().map_err(|_| not_a_time(cell))?),
+            // The time at which the clocks go forward is one moment, though they never show it.
+            AmbiguousOffset::Gap { .. }
+                if !zone.to_ambiguous_timestamp(local.saturating_sub(SECOND)).is_ambiguous() =>
+            {
+                Ok(in_zone.later().map_err(|_| not_a_time(cell))?)
+            }
             AmbiguousOffset::Gap { .. } => {
                 Err(Diagnostic::error(format!("there is no `{cell}`, since the clocks go forward then"))
                     .help("leave that hour out, and end the row before it at the time that the clocks then show")
@@ -102,7 +113,10 @@ impl Times {
     fn date(&mut self, date: &str, cell: &str) -> Reading<Date> {
         let by = |forms: &[&str]| forms.iter().find_map(|form| Date::strptime(form, date).ok());
         let begins_with_its_year = date.bytes().take_while(u8::is_ascii_digit).count() == 4;
-        if let Some(date) = by(if begins_with_its_year { &YEAR_FIRST } else { &PLAIN_DATES }) {
+        let dotted = if self.dates == Some(Dates::MonthFirst) { DOTTED_MONTH_FIRST } else { DOTTED };
+        if let Some(date) =
+            if begins_with_its_year { by(&YEAR_FIRST) } else { by(&dotted).or_else(|| by(&PLAIN_DATES)) }
+        {
             return Ok(date);
         }
         match (self.dates, by(&DAY_FIRST), by(&MONTH_FIRST)) {
@@ -148,7 +162,10 @@ fn at(date: Date, time_of_day: &str) -> Option<DateTime> {
     }
 }
 
-fn fixed_zone(offset: &str) -> Option<TimeZone> {
+fn offset_zone(offset: &str) -> Option<TimeZone> {
+    if ["Z", "UTC", "GMT"].contains(&offset) {
+        return Some(TimeZone::UTC);
+    }
     let offset = offset.trim_start_matches("UTC").trim_start_matches("GMT");
     let by = |form| jiff::fmt::strtime::parse(form, offset).ok()?.offset();
     ["%:z", "%z", "%:::z"].into_iter().find_map(by).map(TimeZone::fixed)

@@ -37,8 +37,8 @@ pub struct Schedule {
     #[arg(long, requires = "from", value_name = "ORDER")]
     dates: Option<Order>,
     /// How long each row lasts, as in 5m, if the file has no `until`
-    #[arg(long, requires = "from", value_name = "TIME", value_parser = span)]
-    each: Option<Duration>,
+    #[arg(long, requires = "from", value_name = "TIME", value_parser = each)]
+    each: Option<jiff::Span>,
     /// End as soon as it is saved, without waiting for the gateways to have it
     #[arg(long, requires = "from")]
     no_wait: bool,
@@ -64,6 +64,12 @@ struct Shown<'a> {
     outcome: &'a Outcome,
     #[serde(skip_serializing_if = "Option::is_none")]
     schedule: Option<ScheduleInForce>,
+}
+
+/// It keeps its units, since a day need not have 24 hours.
+fn each(text: &str) -> Result<jiff::Span, String> {
+    span(text)?;
+    text.parse().map_err(|_| "write it as 5m, 1h 30m or 1d".to_owned())
 }
 
 fn zone(name: &str) -> Result<TimeZone, &'static str> {
@@ -125,7 +131,7 @@ impl Schedule {
             Order::DayFirst => Dates::DayFirst,
             Order::MonthFirst => Dates::MonthFirst,
         });
-        let options = Options { zone: self.zone.clone(), dates, each_s: self.each.map(|it| it.as_secs() as u32) };
+        let options = Options { zone: self.zone.clone(), dates, each: self.each };
         let bar = progress(file.metadata()?.len(), "Reading {wide_bar} {bytes}/{total_bytes}");
         let upload = Upload::read(&name, BufReader::with_capacity(1 << 20, bar.wrap_read(file)), declared, options);
         let (text, unix_s) = (upload.map_err(as_error)?.pack(), Some(jiff::Timestamp::now().as_second()));

@@ -114,8 +114,15 @@ impl Store {
         format::check(folder)?;
         let path = folder.join("timezone");
         if !path.exists() {
-            let system = TimeZone::system();
-            columns::replace(&path, |mut file| Ok(writeln!(file, "{}", system.iana_name().unwrap_or("UTC"))?))?;
+            let (system, now) = (TimeZone::system(), Timestamp::now());
+            let is_utc = system.to_offset(now).is_zero() && system.following(now).next().is_none();
+            let name = system.iana_name().or(is_utc.then_some("UTC")).ok_or_else(|| {
+                anyhow!(
+                    "this machine's time zone has no name: write one, such as America/Chicago, in {}",
+                    path.display()
+                )
+            })?;
+            columns::replace(&path, |mut file| Ok(writeln!(file, "{name}")?))?;
         }
         let (damaged, untold, zone_name) = Default::default();
         let store = Store { folder: folder.to_owned(), zone: TimeZone::UTC, zone_name, damaged, untold, _lock: lock };

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use poletop_edge::Address;
 use poletop_edge::gateway::{DriverConfig, EquipmentConfig};
-use poletop_language::{Diagnostic, Diagnostics};
+use poletop_language::{Diagnostic, Diagnostics, conventions};
 
 use super::gateways::Row;
 
@@ -25,12 +25,12 @@ pub struct Listed {
 
 impl Listed {
     pub fn add(&mut self, row: Row, id: &str, gateway: &str, places: &mut Places) -> Result<(), Diagnostics> {
-        if let Some(place) = row.cell("sunspec") {
+        if let Some(place) = cell(row, "sunspec") {
             let added = entry(row, id, place).and_then(|entry| self.add_sunspec(row, entry, gateway, places));
             added.map_err(|error| at(row, "sunspec", error.to_string()))?;
         }
-        if let Some(place) = row.cell("modbus") {
-            let map = row.cell("modbus_map").context("this row needs a `modbus_map`, which names its register map");
+        if let Some(place) = cell(row, "modbus") {
+            let map = cell(row, "modbus_map").context("this row needs a `modbus_map`, which names its register map");
             let entry = map.and_then(|map| Ok(EquipmentConfig { map: Some(map.into()), ..entry(row, id, place)? }));
             self.modbus.push(entry.map_err(|error| at(row, "modbus", error.to_string()))?);
         }
@@ -80,7 +80,7 @@ impl Listed {
 
 /// For a row that can have no gateway.
 pub fn refuse_any(row: Row, why: &str) -> Result<(), Diagnostics> {
-    let filled = ["sunspec", "modbus"].into_iter().find(|column| row.cell(column).is_some());
+    let filled = ["sunspec", "modbus"].into_iter().find(|column| cell(row, column).is_some());
     filled.map_or(Ok(()), |column| Err(at(row, column, why.to_owned())))
 }
 
@@ -106,9 +106,22 @@ fn entry(row: Row, id: &str, place: &str) -> Result<EquipmentConfig> {
     })
 }
 
+fn cell<'a>(row: Row<'a>, column: &str) -> Option<&'a str> {
+    row.cell(column).map(str::trim).filter(|cell| !cell.is_empty())
+}
+
+/// It is read as the file's other numbers are.
 fn number<T: FromStr>(row: Row, column: &str) -> Result<Option<T>> {
-    let parse = |cell: &str| cell.parse().ok().with_context(|| format!("its `{column}`, `{cell}`, is no number"));
-    row.cell(column).map(parse).transpose()
+    let parse = |cell: &str| {
+        let number =
+            conventions::number(cell).ok().with_context(|| format!("its `{column}`, `{cell}`, is no number"))?;
+        number
+            .short()
+            .parse()
+            .ok()
+            .with_context(|| format!("its `{column}`, `{cell}`, is not a whole number in its range"))
+    };
+    cell(row, column).map(parse).transpose()
 }
 
 /// By device, the entries that have left a gateway: as they were configured there, and as the grid gave them.

@@ -1,6 +1,6 @@
 //! The local time of day, for programs that have a `clock` input or a schedule. Nothing else depends on the wall clock.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use poletop_gateway::{Calendar, Instant};
@@ -18,10 +18,7 @@ pub struct WallClock {
 impl WallClock {
     pub fn new(config: &Config) -> Result<WallClock> {
         let zone = match &config.time_zone {
-            // A POSIX rule, such as `CST6CDT,M3.2.0,M11.1.0`, needs no database of zones.
-            Some(name) => TimeZone::get(name).or_else(|_| TimeZone::posix(name)).ok().with_context(|| {
-                format!("`{name}` is not a `time_zone` that this system knows, such as America/Chicago")
-            })?,
+            Some(name) => TimeZone::get(name).or_else(|_| by_rule(name))?,
             None => TimeZone::try_system().unwrap_or(TimeZone::UTC),
         };
         Ok(WallClock { zone, is_trusted: config.trust_clock })
@@ -37,6 +34,21 @@ impl WallClock {
         let offset_ms = i64::from(self.zone.to_offset(time).seconds()) * 1_000;
         is_trusted.then(|| Calendar { at, local_ms: time.as_millisecond() + offset_ms, unix_ms: time.as_millisecond() })
     }
+}
+
+/// A POSIX rule, such as `CST6CDT,M3.2.0,M11.1.0`, needs no database of zones. It counts its hours westwards, so one that reads
+/// as an ordinary offset is refused.
+fn by_rule(rule: &str) -> Result<TimeZone> {
+    let unknown = || format!("`{rule}` is not a `time_zone` that this system knows, such as America/Chicago");
+    let zone = TimeZone::posix(rule).ok().with_context(unknown)?;
+    let hours = rule.trim_start_matches(char::is_alphabetic);
+    let is_of_utc = ["UTC", "GMT"].iter().any(|name| name.eq_ignore_ascii_case(&rule[..rule.len() - hours.len()]));
+    ensure!(
+        !(is_of_utc || hours.starts_with('+') && !hours.contains(','))
+            || zone.to_offset(Timestamp::UNIX_EPOCH).is_zero(),
+        "the `time_zone` `{rule}` could be ahead of UTC or behind it: name the zone, as in Australia/Brisbane, or give its rule, as in AEST-10"
+    );
+    Ok(zone)
 }
 
 /// Whether a time service, such as chrony, has told the kernel that the clock is right to within 16 s.
@@ -72,6 +84,16 @@ mod tests {
     fn the_hour_is_local_and_follows_summer_time() {
         assert_eq!(local_hour(None, "2027-01-15T18:00Z", || true), Some(12));
         assert_eq!(local_hour(None, "2027-07-15T18:00Z", || true), Some(13));
+    }
+
+    #[test]
+    fn an_offset_whose_sign_is_in_doubt_is_refused() {
+        for rule in ["UTC+10", "UTC-6", "gmt+1", "UTC+05:30", "UTC3", "CET+1"] {
+            assert!(by_rule(rule).unwrap_err().to_string().contains("ahead of UTC or behind"), "{rule}");
+        }
+        for rule in ["UTC0", "AEST-10", "MST7", "<+10>-10", "GMT0BST,M3.5.0/1,M10.5.0", "EST+5EDT,M3.2.0,M11.1.0"] {
+            assert!(by_rule(rule).is_ok(), "{rule}");
+        }
     }
 
     #[test]
