@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use imara_diff::{Algorithm, BasicLineDiffPrinter, Diff, InternedInput, UnifiedDiffConfig};
 use itertools::Itertools;
 use poletop_keeper::{Change, ProgramText, Shelved, Snapshot};
-use poletop_language::{Grid, counted};
+use poletop_language::{Gateways, Grid, counted};
 
 use crate::api::{Computed, Effect, Preview, Source};
 use crate::released::released;
@@ -25,6 +25,7 @@ impl Inspector {
         let Some((replaces, in_force)) = snapshot.deploys().last() else { return Ok(Preview::default()) };
         let replaces = Some(replaces.0);
         let is_promotion = matches!(change, Change::Promote { .. });
+        let is_rollback = matches!(change, Change::Rollback { .. });
         let proposed = snapshot.after(change.shelving_all()).and_then(|after| {
             let (program, grid) = after.in_force()?;
             Ok((Prepared::on(program, &grid)?, grid, after))
@@ -56,6 +57,13 @@ impl Inspector {
         for gateway in after.revoked_gateways_back_since(snapshot) {
             preview.is_large = true;
             preview.summary.push(format!("Devices would be behind the revoked gateway {gateway}, and fail safe."));
+        }
+        if !after.has_the_model_of(snapshot)
+            && let Some(sentence) = moves(&world.grid, &grid)
+        {
+            // Whoever deploys a grid has made the gateways' files from it.
+            preview.is_large |= is_rollback;
+            preview.summary.push(sentence);
         }
         let too_large = [&world.in_force, &next].into_iter().find_map(Prepared::why_setpoints_are_unknown);
         if snapshot.has_lost_changes || too_large.is_some() {
@@ -96,6 +104,18 @@ impl Inspector {
         preview.differences = largest_differences(pairs, LISTED);
         Ok(preview)
     }
+}
+
+fn moves(old: &Grid, new: &Grid) -> Option<String> {
+    let mut moves = Gateways::changes(old, new).into_iter().filter_map(|it| Some((it.id, it.old?, it.new?)));
+    let (id, from, to) = moves.next()?;
+    let others = match moves.count() {
+        0 => String::new(),
+        more => format!(" {} would change gateway too.", counted(more, "other device")),
+    };
+    Some(format!(
+        "{id} would move from the gateway {from} to {to}, which controls it only if its gateway.toml has it.{others}"
+    ))
 }
 
 impl Preview {

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, anyhow, ensure};
 use poletop_language::Sheet;
+use poletop_language::conventions::of_file;
 use poletop_operator::Change;
 
 use crate::cluster::Cluster;
@@ -102,6 +103,13 @@ fn get(folder: &GridFolder, cluster: &Cluster) -> anyhow::Result<ExitCode> {
     folder.check_is_free()?;
     let (backup, out) = (cluster.client()?.backup_without_archive()?, folder.out.display());
     let grid = backup.grid_model().map_err(|why| anyhow!("the keepers' answer {why}"))?;
+    for file in std::fs::read_dir(&folder.out).into_iter().flatten() {
+        let file = file?.file_name().to_string_lossy().into_owned();
+        ensure!(
+            of_file(&file).is_none_or(|table| grid.sheets.contains_key(&table)),
+            "the grid model in force has no {file}, and a deploy of {out} would bring it in. Move it away first"
+        );
+    }
     grid.save(&folder.out).with_context(|| format!("cannot write {out}"))?;
     let written = Written { revision: backup.revision };
     cluster.print(&written, |it| vec![format!("Wrote the grid model of revision {} to {out}", it.revision)])?;

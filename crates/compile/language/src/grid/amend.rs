@@ -21,10 +21,22 @@ struct Given<'a> {
 }
 
 impl Sheet {
+    /// The columns that tell its rows apart, and whether each is of numbers. If the program has no relation for this file,
+    /// that is `id`, or else the first column.
+    pub fn key_columns(&self, relation: Option<&Relation>) -> Vec<(usize, bool)> {
+        match relation {
+            Some(it) => self.declared_columns(relation).into_iter().take(it.key_len).collect(),
+            None => vec![(self.column("id").unwrap_or(0), false)],
+        }
+    }
+
+    fn declared_columns(&self, relation: Option<&Relation>) -> Vec<(usize, bool)> {
+        let declared = relation.into_iter().flat_map(|relation| &relation.columns);
+        declared.filter_map(|it| Some((self.column(&it.name)?, it.ty == Type::Number))).collect()
+    }
+
     /// What removes the rows that have the keys of `remove`, and then puts the rows of `put`. A row that is there already
     /// keeps the cells that are not given.
-    ///
-    /// The key is that of `relation`. If the program has none for this file, it is `id`, or else the first column.
     pub fn amendment(
         &self,
         table: &str,
@@ -84,12 +96,7 @@ impl<'a> Given<'a> {
                 }),
             }
         }
-        let declared = relation.into_iter().flat_map(|relation| &relation.columns);
-        let declared = Vec::from_iter(declared.filter_map(|it| Some((file.column(&it.name)?, it.ty == Type::Number))));
-        let key = match relation {
-            Some(relation) => declared.iter().copied().take(relation.key_len).collect(),
-            None => vec![(file.column("id").unwrap_or(0), false)],
-        };
+        let (declared, key) = (file.declared_columns(relation), file.key_columns(relation));
         for name in key.iter().filter(|it| places[it.0].is_none()).filter_map(|it| file.header().nth(it.0)) {
             let error = Diagnostic::error(format!("`{name}` is not given")).at(rows.source(), rows.header_span(), "");
             errors.push(error.help(format!("it says which row of {table}.csv is meant")));

@@ -30,7 +30,18 @@ impl Grid {
         self.check_row(program, fact, row, &fact.columns)
     }
 
-    /// The same for [`Grid::delete`].
+    /// Refuses a fact's file in which a point may group thousands. That no longer shows once its rows are in another sheet.
+    pub fn check_points(&self, fact: &Relation) -> Result<(), Diagnostics> {
+        let mut errors = Diagnostics::default();
+        if let Some(sheet) = self.sheets.get(&fact.name)
+            && let Some(columns) = cells::columns(fact, sheet, &mut Diagnostics::default())
+        {
+            cells::check_points(fact, sheet, &columns, &mut errors);
+        }
+        errors.or_accept(())
+    }
+
+    /// Says why [`Grid::delete`] would refuse the key.
     pub fn check_delete(&self, program: &Program, fact: &str, row: &NamedRow) -> Result<(), Diagnostics> {
         let fact = find_fact(program, fact)?;
         self.check_row(program, fact, row, &fact.columns[..fact.key_len])

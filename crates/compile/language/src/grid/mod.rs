@@ -30,7 +30,7 @@ pub use text::{CsvText, Splice};
 /// How a [`Sheet`] is read, for files that are too large to be one.
 pub mod conventions {
     pub use super::cells::{bad_value, may_group_thousands, number};
-    pub use super::names::are_alike;
+    pub use super::names::{are_alike, of_file, plain};
     pub use super::sheet::opening;
 }
 

@@ -236,7 +236,7 @@ impl Keeper {
         }
         match purpose {
             Purpose::Plan(revision) => self.finish_plan(revision, result),
-            Purpose::Judge(batch) => self.canvass_or_log(batch, result),
+            Purpose::Judge(batch) => self.guard_schedules(batch, result),
             Purpose::End(facts) => self.finish_ending(facts, result),
             Purpose::Replan => self.finish_replanning(result),
             Purpose::Moot => {}

@@ -9,7 +9,7 @@ use poletop_plan::{Contact, KeyGeneration, Revision, SignedRevocation};
 
 use crate::change::Terms;
 use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, puts, spelt, stack_of};
-use crate::ledger::{Content, Edit, Fact, GridModel};
+use crate::ledger::{Content, Deploy, Edit, Fact, GridModel};
 use crate::{Change, Request, signing_again, spell};
 
 /// How a delete names the grid model's own row.
@@ -32,6 +32,7 @@ impl Judge<'_> {
         let edit = self.edit_for(request)?;
         super::addresses::check(self.content, &edit, self.revision)?;
         let deploy = super::leaving::settle(self.content, edit, self.revision, &leave)?;
+        super::stranding::check(self.content, &deploy, self.revision)?;
         super::shelving::check(self.content, &deploy, self.revision, &shelve)?;
         super::moving::note_moves(self.content, deploy, self.revision)
     }
@@ -225,16 +226,28 @@ impl Judge<'_> {
     }
 
     fn roll_back(&self, to: Option<Revision>) -> Result<Edit, Diagnostics> {
-        let mut deploys = self.content.deploys_but_for_patches().map(|deploy| deploy.revision);
+        let mut deploys = self.content.deploys_but_for_patches();
         let found = match to {
             None => deploys.nth(1),
             Some(to) if to >= self.revision => return refuse(format!("there is no revision {to} yet")),
-            Some(to) => deploys.find(|&deployed| deployed <= to),
+            Some(to) => deploys.find(|deploy| deploy.revision <= to),
         };
         match (found, self.content.deploys.first()) {
-            (Some(deployed), _) => Ok(Edit::Restore(deployed)),
+            (Some(deploy), _) => Ok(self.return_to(deploy)),
             (None, Some(oldest)) => refuse(format!("the keepers have no deploy before revision {}", oldest.revision)),
             (None, None) => refuse("nothing has been deployed yet"),
+        }
+    }
+
+    fn return_to(&self, deploy: &Deploy) -> Edit {
+        let (content, plain) = (self.content, Edit::Restore(deploy.revision));
+        let Some((in_force, model)) = content.model().zip(content.model_of(deploy)) else { return plain };
+        match deploy.checked().ok().and_then(|program| super::undoing::with_later_patches(model, &program, content)) {
+            None if content.is_kept_by_all(deploy) => plain,
+            patched => {
+                let patch = Arc::new(in_force.patch_to(patched.as_ref().unwrap_or(model)));
+                Edit::Remodel { program: deploy.program.clone(), patch }
+            }
         }
     }
 
@@ -299,6 +312,18 @@ pub fn uncovered(content: &Content, edits: &[Edit]) -> Vec<Diagnostic> {
         Some(warning.help("a delete ends one row, and `--all` every row with its key. `poletop facts` lists them"))
     };
     deletes.filter_map(back).collect()
+}
+
+/// Such a delete is saved, so that a retry is safe. But its key may be a slip, and the row that was meant still in force.
+pub fn needless_deletes(before: &Content, edits: &[Edit]) -> Vec<Diagnostic> {
+    let needless = |edit: &Edit| {
+        let ((name, key), (program, model)) = (edit.key()?, before.open().ok()?);
+        let relation = declared_facts(&program).find(|fact| fact.name == name)?;
+        let warning =
+            || Diagnostic::warning(format!("there was no row `{}`, so nothing has changed", spell(name, key)));
+        stack_of(relation, &model, &before.facts, key).is_none().then(warning)
+    };
+    edits.iter().filter(|edit| matches!(edit, Edit::Delete { .. })).filter_map(needless).collect()
 }
 
 /// A warning, if a name that is being revoked is not that of a board in the grid model in force.

@@ -10,8 +10,10 @@ mod restoring;
 mod sealing;
 mod sheets;
 mod shelving;
+mod stranding;
 mod transfer;
 mod trial;
+mod undoing;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +24,7 @@ use poletop_plan::{Contact, OperatorRevocation, Revision, SealedSlice, Slice};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::decide::Judge;
-use self::decide::{doubt_of_revoking, locate_keepers, uncovered};
+use self::decide::{doubt_of_revoking, locate_keepers, needless_deletes, uncovered};
 pub(crate) use self::departures::revoked_gateways_brought_back;
 use self::departures::{departures, hostless};
 pub(crate) use self::restoring::Landmark;
@@ -30,7 +32,7 @@ pub use self::sealing::Sealed;
 use self::sealing::Sealer;
 use self::sheets::FactSheets;
 pub use self::shelving::Shelved;
-pub(crate) use self::shelving::shelved;
+pub(crate) use self::shelving::{consent_to, loss_of_effect, shelved};
 pub use self::transfer::Transfer;
 use self::trial::Trial;
 pub use self::trial::check_central_run;
@@ -309,6 +311,7 @@ impl Job {
                         warnings.0.extend(hostless(&plan.slices));
                     }
                     warnings.0.extend(uncovered(&content, edits));
+                    warnings.0.extend(needless_deletes(&self.content, edits));
                     product.warnings = warnings.to_string();
                 }
                 product.warnings += &blindness;

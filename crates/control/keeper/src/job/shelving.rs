@@ -34,31 +34,41 @@ pub(super) fn check(
     }
     let mut after = before.clone();
     after.edit(deploy.clone(), revision);
+    consent_to(shelved(before, &after), allowed)
+}
+
+/// Refuses those that the operator has not allowed.
+pub fn consent_to(mut shelved: Vec<Shelved>, allowed: &[String]) -> Result<(), Diagnostics> {
+    shelved.retain(|shelved| !allowed.iter().any(|it| it == ALL_OTHERS || *it == shelved.fact));
     let refuse = |Shelved { fact, what }| {
         Diagnostic::error(what)
             .help(format!("to go ahead, confirm it: with `--yes`, or in the API with `\"shelve\": [\"{fact}\"]`"))
     };
-    let refusals =
-        Vec::from_iter(shelved(before, &after).into_iter().filter(|it| !allowed.contains(&it.fact)).map(refuse));
-    if refusals.is_empty() { Ok(()) } else { Err(Diagnostics(refusals)) }
+    if shelved.is_empty() { Ok(()) } else { Err(Diagnostics(shelved.into_iter().map(refuse).collect())) }
+}
+
+/// What the new program's text takes from the rows of a fact or a schedule that has any effect.
+pub fn loss_of_effect(old: &Program, new: &Program, relation: &Relation) -> Option<String> {
+    let effect = Some(Effect::of(old, relation)).filter(|effect| !effect.is_none())?;
+    let noun = if relation.role == Role::Schedule { "schedule" } else { "fact" };
+    match new.relations.iter().find(|it| it.name == relation.name && it.noun() == relation.noun()) {
+        None => Some(format!("the program has no {noun} `{}`", relation.name)),
+        Some(successor) => effect.loss(new, &Effect::of(new, successor), noun),
+    }
 }
 
 pub fn shelved(before: &Content, after: &Content) -> Vec<Shelved> {
     let (Ok((old, old_model)), Ok((new, new_model))) = (before.open(), after.open()) else { return Vec::new() };
     let shelved = |fact: &Relation| {
-        let effect = Effect::of(&old, fact);
-        if effect.is_none() {
+        if Effect::of(&old, fact).is_none() {
             return None;
         }
         let successor = declared_facts(&new).find(|it| it.name == fact.name);
         let rows = || counted_on(fact, &old_model, before);
-        let (rows, why) = match successor {
-            None => (rows(), format!("the program has no fact `{}`", fact.name)),
-            Some(successor) => match effect.loss(&new, &Effect::of(&new, successor)) {
-                Some(why) => (rows(), why),
-                None if are_read_alike([fact, successor], [&old_model, &new_model]) => return None,
-                None => displaced(rows(), successor, &new_model, after),
-            },
+        let (rows, why) = match loss_of_effect(&old, &new, fact) {
+            Some(why) => (rows(), why),
+            None if are_read_alike([fact, successor?], [&old_model, &new_model]) => return None,
+            None => displaced(rows(), successor?, &new_model, after),
         };
         let first = spell(&fact.name, &rows.first()?.row);
         let which = match rows.len() - 1 {
@@ -69,7 +79,7 @@ pub fn shelved(before: &Content, after: &Content) -> Vec<Shelved> {
     };
     declared_facts(&old)
         .filter_map(shelved)
-        .chain(super::patching::undone(before, after))
+        .chain(super::undoing::undone(before, after))
         .chain(loosened(&old, &new))
         .collect()
 }
@@ -168,12 +178,12 @@ impl<'a> Effect<'a> {
     }
 
     /// What the `new` program takes from it, if anything. An output that the program drops is another check's business.
-    fn loss(&self, new: &Program, left: &Effect) -> Option<String> {
+    fn loss(&self, new: &Program, left: &Effect, noun: &str) -> Option<String> {
         let is_still_set = |name: &&&str| new.relations.iter().any(|it| it.has_setpoints() && it.name == **name);
         if left.is_none() || (left.outputs.is_empty() && !self.outputs.is_empty()) {
-            Some("no rule that sets an output reads that fact any more".to_owned())
+            Some(format!("no rule that sets an output reads that {noun} any more"))
         } else if let Some(output) = self.outputs.difference(&left.outputs).find(is_still_set) {
-            Some(format!("the rules for `{output}` no longer read that fact"))
+            Some(format!("the rules for `{output}` no longer read that {noun}"))
         } else {
             let column = self.columns.difference(&left.columns).next()?;
             Some(format!("no rule reads the column `{column}` any more"))

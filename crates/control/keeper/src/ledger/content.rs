@@ -51,7 +51,7 @@ pub struct Deploy {
     checked: Arc<OnceLock<Result<Program, Diagnostics>>>,
 }
 
-/// A hash of a row, and of whether it came or went.
+/// A hash of some cells of a row, and of whether they came or went.
 pub type PatchedRow = u64;
 
 impl Deploy {
@@ -253,11 +253,9 @@ impl Content {
         self.deploys.iter_mut().filter(|deploy| deploy.model == base).for_each(|deploy| deploy.model = new.hash);
         let earlier = self.deploys.pop_if(|last| last.is_patch);
         self.models.insert(new.hash, new.clone());
-        self.deploy(revision, program, new.hash);
-        if let Some(last) = self.deploys.last_mut() {
-            last.is_patch = true;
-            last.share_with(earlier.as_ref());
-        }
+        let mut deploy = Deploy { is_patch: true, ..Deploy::new(revision, program, new.hash) };
+        deploy.share_with(earlier.as_ref());
+        self.add(deploy);
         let all = [&self.patched, rows].concat();
         self.patched = all[all.len().saturating_sub(PATCHED_ROWS_KEPT)..].into();
     }
@@ -268,18 +266,27 @@ impl Content {
     }
 
     fn deploy(&mut self, revision: Revision, program: Arc<ProgramText>, model: ModelHash) {
-        let mut deploy = Deploy::new(revision, program, model);
+        self.add(Deploy::new(revision, program, model));
+    }
+
+    fn add(&mut self, mut deploy: Deploy) {
         deploy.share_with(self.deploys.last());
-        if self.deploys.last().is_some_and(|last| last.model != model) {
-            self.patched = Arc::default();
-        }
         self.deploys.push(deploy);
         let models = |deploys: &[Deploy]| deploys.iter().map(|deploy| deploy.model).collect::<BTreeSet<_>>();
-        while self.deploys.len() > DEPLOYS_KEPT || models(&self.deploys).len() > MODELS_KEPT {
+        while self.deploys_but_for_patches().count() > DEPLOYS_KEPT || models(&self.deploys).len() > MODELS_KEPT {
             self.deploys.remove(0);
         }
         let used = models(&self.deploys);
         self.models.retain(|hash, _| used.contains(hash));
+    }
+
+    pub fn model_of(&self, deploy: &Deploy) -> Option<&Arc<GridModel>> {
+        self.models.get(&deploy.model)
+    }
+
+    /// A keeper whose snapshot an earlier release made may lack the others.
+    pub fn is_kept_by_all(&self, deploy: &Deploy) -> bool {
+        self.deploys.iter().rev().take(DEPLOYS_KEPT).any(|it| it.revision == deploy.revision)
     }
 
     /// Why this operator may do nothing, if so.

@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use bounds::Bounds;
-pub use content::{Content, Edit, LineageChange, PatchedRow};
+pub use content::{Content, Deploy, Edit, LineageChange, PatchedRow};
 pub use custody::{Custody, Hold, LONGEST_OUTPUT};
 pub use dropped::{DroppedOutput, LeftDevice};
 pub use fact_store::{Buckets, Facts, FactsChange, bucket_hash};

@@ -214,9 +214,10 @@ impl Ledger {
         let instalments = std::mem::take(&mut self.instalments);
         let edited = || {
             let edit = Vec::from_iter(instalments.iter().map(|it| it.as_slice())).concat();
-            Some(Arc::new(self.schedules.after(&postcard::from_bytes(&edit).ok()?)))
+            // To go on would leave this keeper with other rows than the leader has.
+            Arc::new(self.schedules.after(&postcard::from_bytes(&edit).expect("a saved edit of a schedule decodes")))
         };
-        self.schedules = result.or_else(edited).unwrap_or_else(|| self.schedules.clone());
+        self.schedules = result.unwrap_or_else(edited);
         self.number(record);
     }
 }

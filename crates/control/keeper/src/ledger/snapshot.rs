@@ -211,7 +211,9 @@ impl Snapshot {
     pub fn program_changed_after_the_shadow(&self) -> Option<Revision> {
         let (stored, _) = self.content.shadow.as_ref()?;
         let changes = self.content.deploys.windows(2).filter(|pair| pair[0].program.text != pair[1].program.text);
-        changes.map(|pair| pair[1].revision).next_back().filter(|changed| changed > stored)
+        // What came before the oldest deploy that is kept is not known.
+        let oldest = self.content.deploys.first().map(|deploy| deploy.revision);
+        changes.map(|pair| pair[1].revision).next_back().or(oldest).filter(|changed| changed > stored)
     }
 
     /// All of the plan's, in no order. It is compiled only if the keeper has not done so, and they then have no signatures.

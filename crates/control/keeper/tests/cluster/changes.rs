@@ -151,7 +151,7 @@ fn a_grid_model_that_would_orphan_a_fact_waits_for_its_delete() {
     let mut cluster = Cluster::of(3);
     cluster.save(put("exempt inverter=f1i0"));
     let without = || grid_with("inverter", |text| text.replace("f1i0,", "other,"));
-    cluster.assert_refuses(without(), "rows that operators have put");
+    cluster.assert_refuses(without(), "which `exempt inverter=f1i0` names");
     cluster.save(delete("exempt inverter=f1i0"));
     cluster.save(without());
 }

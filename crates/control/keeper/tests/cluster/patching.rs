@@ -55,7 +55,7 @@ fn a_whole_model_that_would_undo_a_patch_needs_consent() {
     cluster.assert_refuses(current.clone(), "`grid delete inverter bus=f1b1 id=new2 rated_kw=5` would be undone");
     let answer = cluster.try_change(current.shelving(vec!["inverter".into()]));
     assert!(matches!(answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("would be undone")));
-    cluster.save(stale);
+    cluster.assert_refuses(stale, "id=new1 rated_kw=5` would be undone");
 }
 
 #[test]
@@ -139,4 +139,76 @@ fn a_patch_whose_feeders_could_each_be_inspected_but_not_all_together_is_refused
     cluster.save(deploy("pairs.rules", &format!("{CURTAIL}{pairs}")));
     let rows = String::from_iter((1..20_100).map(|row| format!("f{},{row}\n", 1 + row % 4)));
     cluster.assert_refuses(patch(&[("meter", &format!("feeder,number\n{rows}"))], &[]), "pairs too many rows");
+}
+
+fn with_a_note(text: &str) -> String {
+    text.lines().enumerate().map(|(at, line)| format!("{line},{}\n", if at == 0 { "note" } else { "x" })).collect()
+}
+
+#[test]
+fn a_patch_is_known_by_its_key_whatever_columns_and_deploys_come_between() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(patch(&[], &[("inverter", "id\nf1i0\n")]));
+    let current = text_of(&mut cluster, "inverter");
+    cluster.assert_refuses(grid_with("inverter", with_a_note), "`grid delete inverter");
+    cluster.save(grid_with("inverter", |_| with_a_note(&current)));
+    cluster.save(patch(&[("inverter", "id,rated_kw\nf1i1,1.25\n")], &[]));
+    let respelt = text_of(&mut cluster, "inverter").replace("1.25", "1.2500").replace("rated_kw", "Rated_kW");
+    cluster.save(grid_with("inverter", |_| respelt.clone()));
+    cluster.assert_refuses(grid_with("inverter", |_| current.clone()), "`grid put inverter");
+}
+
+#[test]
+fn a_rollback_to_another_model_takes_later_patches_along_or_asks() {
+    let mut cluster = Cluster::of(3);
+    let feeders = text_of(&mut cluster, "feeder");
+    cluster.save(grid_with("feeder", |text| text.replace("12.47", "13.2")));
+    cluster.save(add_inverter(1));
+    cluster.save(patch(&[("inverter", "id,rated_kw\nf1i1,1.25\n")], &[("inverter", "id\nf1i0\n")]));
+    let inverters = text_of(&mut cluster, "inverter");
+    cluster.save(Change::rollback(None));
+    assert_eq!([text_of(&mut cluster, "feeder"), text_of(&mut cluster, "inverter")], [feeders, inverters]);
+
+    let mut cluster = Cluster::of(3);
+    cluster.save(grid_with("customer", |_| "id\na\n".into()));
+    cluster.save(patch(&[("customer", "id\nb\n")], &[]));
+    cluster.assert_refuses(Change::rollback(None), "`grid put customer id=b` would be undone");
+    cluster.save(Change::rollback(None).shelving_all());
+}
+
+#[test]
+fn patches_use_up_none_of_the_deploys_that_are_kept() {
+    let mut cluster = Cluster::of(3);
+    for edition in 1..32 {
+        cluster.save(deploy("next.rules", &format!("{CURTAIL}// {edition}")));
+        cluster.save(add_inverter(edition));
+    }
+    cluster.save(Change::rollback(Some(1)));
+    assert_eq!(cluster.read().program().unwrap().name, "curtail.rules");
+    assert!(text_of(&mut cluster, "inverter").contains("new31"));
+}
+
+#[test]
+fn no_deploy_strands_a_row_that_a_timed_one_covers() {
+    let mut cluster = Cluster::of(3);
+    let rules =
+        |range: &str| deploy("next.rules", &format!("{CURTAIL}fact lead(feeder; inverter, kw: {range}) at feeder."));
+    cluster.save(rules("0..9"));
+    cluster.save(put_for("lead feeder=f1 inverter=f1i0 kw=9", None));
+    cluster.save(put_for("lead feeder=f1 inverter=f1i1 kw=1", Some(600)));
+    cluster.assert_refuses(patch(&[], &[("inverter", "id\nf1i0\n")]), "first `poletop delete lead feeder=f1 --all`");
+    cluster.assert_refuses(rules("0..5"), "that timed ones cover");
+}
+
+#[test]
+fn a_facts_file_is_checked_for_thousands_though_it_has_a_put() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(put_for("ceiling feeder=f2 pu=1.04", None));
+    cluster.assert_refuses(grid_with("ceiling", |_| "feeder;pu\nf1;1.040\n".into()), "may group thousands");
+}
+
+#[test]
+fn a_delete_of_no_row_says_so() {
+    let answer = Cluster::of(3).try_change(delete("exempt inverter=f1i1"));
+    assert!(matches!(answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("there was no row")));
 }

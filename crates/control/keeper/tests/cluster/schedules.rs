@@ -75,7 +75,7 @@ fn a_save_needs_no_compile_reaches_only_its_sites_and_outlasts_a_rollback_and_a_
     assert!(cluster.boards.iter().map(|it| it.compiles).eq(compiles));
     cluster.save(put("ceiling feeder=f1 pu=1.04"));
     assert!(cluster.bundles().is_empty());
-    cluster.save(Change::rollback(None));
+    cluster.save(Change::rollback(None).shelving_all());
     cluster.crash(0..3);
     cluster.start(0..3);
     assert_eq!(cluster.envelopes("f1i0"), "121");
@@ -237,4 +237,33 @@ fn a_long_timetable_is_listed_in_pages() {
     let (first, next) = saved.page("envelope", "f1i1", 0);
     let (second, end) = saved.page("envelope", "f1i1", next.unwrap());
     assert_eq!((first.len() + second.len(), end), (25_000, None));
+}
+
+#[test]
+fn a_deploy_that_voids_rows_to_come_needs_consent() {
+    let mut cluster = Cluster::with_a_schedule();
+    let with = |from: &str, to: &str| deploy("next.rules", &rules().replace(from, to));
+    cluster.assert_refuses(Change::rollback(None), "the program has no schedule `envelope`");
+    cluster.assert_refuses(with("limit(I, Kw) if envelope(I, Kw).", ""), "reads that schedule any more");
+    cluster.assert_refuses(with("kw: 0..100) at inverter. limit", "kw: 2..100) at inverter. limit"), "do not fit");
+    let wider = rules().replace("0..100) at inverter. limit", "0..100, kvar: number) at inverter. limit");
+    cluster.assert_refuses(deploy("next.rules", &wider.replace("envelope(I, Kw)", "envelope(I, Kw, _)")), "do not fit");
+    cluster.save(with("kw: 0..100) at inverter. limit", "kw: 0..50) at inverter. limit"));
+    cluster.save(deploy("next.rules", CURTAIL).shelving(vec!["envelope".into()]));
+}
+
+#[test]
+fn neither_a_move_nor_a_save_that_frees_room_elsewhere_overfills_a_gateway() {
+    let mut cluster = Cluster::with_a_schedule();
+    let seconds = |inverter, span: Range<i64>| file(inverter, span.map(|at| (at..at + 1, 99.000_001)), 0);
+    cluster.save(seconds("f1i0", 0..150_000));
+    cluster.save(seconds("f2i0", 0..150_000));
+    let bus = grid().find("inverter", "id", "f1i0").map(|(sheet, row)| sheet.named_row(row)["bus"].clone()).unwrap();
+    let moving = Change::patch_grid([("inverter".into(), format!("id,bus\nf2i0,{bus}\n"))].into(), BTreeMap::new());
+    cluster.assert_refuses(moving, "the schedules of the gateway");
+    let mut both = seconds("f1i0", 150_000..290_000);
+    if let Change::Schedule { text, .. } = &mut both {
+        *text += "f2i0,2027-01-01T00:00Z,2028-01-01T00:00Z,none\n";
+    }
+    cluster.assert_refuses(both, "the schedules of the gateway");
 }

@@ -66,7 +66,7 @@ impl Basis {
         Some(names.map(|name| NodeId::of(&name)).collect())
     }
 
-    fn bundle(&self, site: SiteId) -> Option<Bundle> {
+    pub fn bundle(&self, site: SiteId) -> Option<Bundle> {
         let SealedSlice { label, gateways, .. } = self.plan.get(&site).filter(|slice| !slice.gateways.is_empty())?;
         let booklets = gateways.iter().map(|&it| self.schedules.booklet(self.directory.devices_of(it))).collect();
         Some(Bundle {

@@ -2,6 +2,7 @@
 //! cuts what is saved into each site's bundle (`cutting`), for the controller on its board. `listing` is for operators.
 
 mod cutting;
+mod guarding;
 mod listing;
 mod saving;
 
@@ -14,7 +15,7 @@ pub use saving::Logging;
 
 use self::cutting::{Basis, Cut};
 use super::permits::Directory;
-use crate::ledger::Ledger;
+use crate::ledger::{Content, Ledger};
 use crate::{Action, Chore, Keeper};
 
 #[derive(Default)]
@@ -47,12 +48,12 @@ impl Keeper {
 
     /// For another thread to make, since it may have to read the grid model.
     fn basis(&self, ledger: &Ledger, plan: crate::Sealed) -> impl FnOnce() -> Basis + Send + use<> {
-        let (schedules, directory) = (ledger.schedules.clone(), self.directory_for(ledger));
+        let (schedules, directory) = (ledger.schedules.clone(), self.directory_for(&ledger.content));
         move || Basis { schedules, directory: directory(), plan }
     }
 
-    fn directory_for(&self, ledger: &Ledger) -> impl FnOnce() -> Arc<Directory> + Send + use<> {
-        let model = ledger.content.in_force().map(|(_, model)| model.clone());
+    fn directory_for(&self, content: &Content) -> impl FnOnce() -> Arc<Directory> + Send + use<> {
+        let model = content.in_force().map(|(_, model)| model.clone());
         let of_the_cut = self.desk.cutter.cut.as_ref().map(|cut| &cut.basis.directory);
         let known = Vec::from_iter(of_the_cut.into_iter().chain(self.desk.permits.directory()).cloned());
         move || {
@@ -65,7 +66,8 @@ impl Keeper {
     /// For another thread to name gateways' booklets in their permits with. `None` on a grid with no schedules.
     pub(super) fn booklet_namer(&self) -> Option<impl FnOnce(Vec<&mut Permit>) + Send + use<>> {
         let ledger = Some(self.ledger()).filter(|ledger| ledger.schedules.were_ever_saved())?;
-        let (schedules, edition, directory) = (ledger.schedules.clone(), ledger.edition(), self.directory_for(ledger));
+        let (schedules, edition, directory) =
+            (ledger.schedules.clone(), ledger.edition(), self.directory_for(&ledger.content));
         Some(move |permits: Vec<&mut Permit>| {
             let directory = directory();
             for permit in permits {

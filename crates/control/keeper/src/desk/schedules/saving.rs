@@ -56,9 +56,7 @@ impl Keeper {
             let basis = basis();
             let (edit, warnings) = decide(change, blank, &content, &basis.schedules, memory)?;
             let next = Basis { schedules: Arc::new(basis.schedules.after(&edit)), ..basis.clone() };
-            if next.schedules.bytes() > basis.schedules.bytes() {
-                check_sizes(&basis, &next)?;
-            }
+            check_sizes(&basis, &next)?;
             Ok(Accepted {
                 edit: postcard::to_stdvec(&edit).expect("an edit always encodes"),
                 result: next.schedules,
@@ -177,15 +175,20 @@ fn at_most(whose: &dyn Fn() -> String, bytes: usize, most: usize) -> Result<(), 
     if bytes <= most { Ok(()) } else { Err(error()) }
 }
 
-/// Says why some of it could not be kept or delivered, if so.
-fn check_sizes(before: &Basis, next: &Basis) -> Result<(), String> {
-    at_most(&|| "the whole grid".into(), next.schedules.bytes(), MOST_BYTES)?;
+/// Says why some of it could not be kept or delivered, if so. What is too large already may stay, so long as it does not grow.
+pub(super) fn check_sizes(before: &Basis, next: &Basis) -> Result<(), String> {
+    let check = |whose: &dyn Fn() -> String, bytes: usize, was: &dyn Fn() -> usize, most: usize| {
+        at_most(whose, bytes, most).or_else(|error| if bytes <= was() { Ok(()) } else { Err(error) })
+    };
+    check(&|| "the whole grid".into(), next.schedules.bytes(), &|| before.schedules.bytes(), MOST_BYTES)?;
     let name = |gateway| next.directory.name_of(gateway).unwrap_or_default();
     for bundle in next.bundles_since(Some(before)).into_iter().filter_map(|(_, bundle)| bundle) {
         for (&gateway, booklet) in bundle.gateways.iter().zip(&bundle.booklets) {
-            at_most(&|| format!("the gateway {}", name(gateway)), booklet.bytes(), Booklet::LONGEST)?;
+            let was = || before.schedules.booklet(before.directory.devices_of(gateway)).bytes();
+            check(&|| format!("the gateway {}", name(gateway)), booklet.bytes(), &was, Booklet::LONGEST)?;
         }
-        at_most(&|| format!("the site that has {}", name(bundle.gateways[0])), bundle.bytes(), Bundle::LONGEST)?;
+        let was = || before.bundle(bundle.site).map_or(0, |it| it.bytes());
+        check(&|| format!("the site that has {}", name(bundle.gateways[0])), bundle.bytes(), &was, Bundle::LONGEST)?;
     }
     Ok(())
 }

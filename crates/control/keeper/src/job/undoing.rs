@@ -1,0 +1,139 @@
+//! Finds the patches that a whole grid model would undo. A deploy must then ask, and a rollback takes them along.
+//!
+//! A patch is remembered by the keys that it added or removed and the cells that it changed, so no other column matters.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use poletop_language::conventions::{number, plain};
+use poletop_language::{Grid, Model, NamedRow, Program, Relation, Sheet, counted};
+
+use super::Shelved;
+use crate::ledger::{Content, GridModel, PatchedRow};
+use crate::spell;
+
+pub(super) fn stored_relation<'a>(program: &'a Program, table: &str) -> Option<&'a Relation> {
+    program.relation_named(table).map(|id| &program.relations[id]).filter(|it| it.kind.is_stored())
+}
+
+/// What to remember of the patch between these.
+pub(super) fn marks(program: &Program, old: &Grid, new: &Grid) -> Vec<PatchedRow> {
+    let marks = |change: &RowChange| match (&change.old, &change.new) {
+        (Some(_), Some(_)) => change.new_cells().map(|(_, mark)| mark).collect(),
+        _ => vec![change.mark_of(&change.key)],
+    };
+    changes(program, old, new).iter().flat_map(marks).collect()
+}
+
+/// For each file, what the deploy between these undoes of the patches before it.
+pub(super) fn undone(before: &Content, after: &Content) -> Vec<Shelved> {
+    let is_a_patch = after.deploys.last().is_some_and(|deploy| deploy.is_patch);
+    let lacking = after.model().filter(|_| !is_a_patch).and_then(|model| patches_lacking_from(model, before));
+    let describe = |all: &[RowChange]| {
+        let last = all.iter().rfind(|it| it.new.is_some()).unwrap_or(&all[all.len() - 1]);
+        let verb = if last.new.is_some() { "put" } else { "delete" };
+        let others =
+            if all.len() == 1 { String::new() } else { format!(" and {}", counted(all.len() - 1, "other row")) };
+        let what =
+            format!("`grid {verb} {}`{others} would be undone by this grid model", spell(&last.table, last.row()));
+        Shelved { fact: last.table.clone(), what }
+    };
+    lacking.unwrap_or_default().chunk_by(|a, b| a.table == b.table).map(describe).collect()
+}
+
+/// An earlier model with the patches of the one in force. `None` if it lacks none, or if its program could not run with them.
+pub(super) fn with_later_patches(model: &GridModel, program: &Program, content: &Content) -> Option<Arc<GridModel>> {
+    let (lacking, grid) = (patches_lacking_from(model, content).filter(|it| !it.is_empty())?, model.grid().ok()?);
+    let (in_force, mut splices) = (content.program()?, BTreeMap::new());
+    for changes in lacking.chunk_by(|a, b| a.table == b.table) {
+        let (table, sheet) = grid.sheets.get_key_value(&changes[0].table)?;
+        let [put, delete] = [true, false].map(|is_put| {
+            let rows = changes.iter().filter(|it| it.new.is_some() == is_put).map(RowChange::row);
+            let cells = rows.map(|row| sheet.header().map(|name| cell(row, name).unwrap_or_default()).collect());
+            let records = [Vec::from_iter(sheet.header())].into_iter().chain(cells);
+            Sheet::from_records(table.clone(), records).ok().filter(|it| it.row_count() > 0)
+        });
+        let amendment = sheet.amendment(table, stored_relation(&in_force, table), put.as_ref(), delete.as_ref());
+        splices.insert(table.clone(), amendment.ok()?);
+    }
+    let patched = model.patched_once(&model.patch_of(splices))?;
+    Model::bind(program, &patched.grid().ok()?).ok().map(|_| patched)
+}
+
+/// Each leads from a row of `model` to that row as patched.
+fn patches_lacking_from(model: &GridModel, content: &Content) -> Option<Vec<RowChange>> {
+    let in_force = content.model().filter(|it| it.hash != model.hash && !content.patched.is_empty())?;
+    let known = BTreeSet::from_iter(content.patched.iter().copied());
+    let patched_part = |mut change: RowChange| {
+        // What an earlier release stored is of whole rows.
+        let is_whole = known.contains(&change.mark_of(change.row()));
+        let has_come_or_gone = change.old.is_none() || change.new.is_none();
+        let cells = change.new_cells().filter(|(_, mark)| is_whole || known.contains(mark));
+        let cells = Vec::from_iter(cells.map(|((name, cell), _)| (plain(name), cell.clone())));
+        let is_patched =
+            is_whole || !cells.is_empty() || has_come_or_gone && known.contains(&change.mark_of(&change.key));
+        if let (Some(old), Some(new)) = (&change.old, &mut change.new) {
+            *new = old.iter().map(|(name, cell)| (plain(name), cell.clone())).chain(cells).collect();
+        }
+        is_patched.then_some(change)
+    };
+    let all = changes(&content.program()?, &model.grid().ok()?, &in_force.grid().ok()?);
+    Some(all.into_iter().filter_map(patched_part).collect())
+}
+
+struct RowChange {
+    table: String,
+    key: NamedRow,
+    old: Option<NamedRow>,
+    new: Option<NamedRow>,
+}
+
+impl RowChange {
+    fn row(&self) -> &NamedRow {
+        self.new.as_ref().or(self.old.as_ref()).unwrap_or(&self.key)
+    }
+
+    fn mark_of(&self, cells: &NamedRow) -> PatchedRow {
+        let bytes = postcard::to_stdvec(&(&self.table, cells, self.new.is_some())).expect("text always encodes");
+        u64::from_le_bytes(*blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// Those that the old row did not have, each with its mark.
+    fn new_cells(&self) -> impl Iterator<Item = ((&String, &String), PatchedRow)> {
+        let old = |name: &str| cell(self.old.as_ref()?, name).map(spelt);
+        self.new.iter().flatten().filter(move |(name, cell)| old(name) != Some(spelt(cell))).map(|(name, cell)| {
+            let cells = self.key.clone().into_iter().chain([(plain(name), spelt(cell))]).collect();
+            ((name, cell), self.mark_of(&cells))
+        })
+    }
+}
+
+fn cell<'a>(row: &'a NamedRow, name: &str) -> Option<&'a str> {
+    let alike = || row.iter().find(|(own, _)| plain(own) == plain(name)).map(|(_, cell)| cell);
+    row.get(name).or_else(alike).map(String::as_str)
+}
+
+/// Numbers are the same however they are written.
+fn spelt(cell: &str) -> String {
+    number(cell).map_or_else(|_| cell.to_owned(), |number| number.to_string())
+}
+
+/// By file and key.
+fn changes(program: &Program, old: &Grid, new: &Grid) -> Vec<RowChange> {
+    let mut pairs = BTreeMap::<(&str, NamedRow), [Option<NamedRow>; 2]>::new();
+    for (side, files) in old.difference(new).into_iter().enumerate() {
+        for (table, sheet, rows) in files {
+            let (names, key) =
+                (Vec::from_iter(sheet.header().map(plain)), sheet.key_columns(stored_relation(program, table)));
+            for row in rows {
+                let part = |&(column, is_number): &(usize, bool)| {
+                    let cell = sheet.cell(row, column);
+                    (names[column].clone(), if is_number { spelt(cell) } else { cell.to_owned() })
+                };
+                pairs.entry((table, key.iter().map(part).collect())).or_default()[side] = Some(sheet.named_row(row));
+            }
+        }
+    }
+    let all = pairs.into_iter().map(|((table, key), [old, new])| RowChange { table: table.into(), key, old, new });
+    all.filter(|change| change.new.is_none() || change.new_cells().next().is_some()).collect()
+}
