@@ -7,7 +7,7 @@ use anyhow::{anyhow, bail, ensure};
 use poletop_language::{Grid, Model, Program, Readings, closest, counted};
 use poletop_reference::{Explanation, Reference, Run};
 
-use super::file::{Case, named_row};
+use super::file::{Case, Expected, Given, named_row};
 
 const ALL_OTHERS: &str = "*";
 
@@ -27,6 +27,10 @@ pub fn failures(case: &Case, program: &Program, grid: &Grid, folder: &Path) -> a
     let mut failures = Vec::new();
     for (output, expected) in &case.expect {
         require_known("output or column of a state", output, lines.iter().map(|line| line.0.as_str()).collect())?;
+        ensure!(
+            !expected.values().any(Expected::is_empty),
+            "it expects nothing of `{output}`: give `source`, `least` or `most`"
+        );
         let own = || lines.iter().filter(|line| line.0 == *output);
         require_devices(output, expected.keys(), own().map(|line| line.1).collect())?;
         for &(_, device, value, source) in own() {
@@ -43,13 +47,22 @@ pub fn failures(case: &Case, program: &Program, grid: &Grid, folder: &Path) -> a
 
 fn readings(case: &Case, program: &Program, model: &Model, folder: &Path) -> anyhow::Result<Readings> {
     let files = case.readings.as_ref().map(|readings| Grid::load(&folder.join(readings))).transpose()?;
-    let mut readings = Readings::bind(program, model, &files.unwrap_or_default())?;
+    let files = files.unwrap_or_default();
+    let mut readings = Readings::bind(program, model, &files)?;
     let inputs = || program.relations.iter().enumerate().filter(|(_, relation)| relation.kind.is_input());
+    // Other programs may share the folder, so a file is refused only if it looks like one that is lacking.
+    for name in files.sheets.keys().filter(|name| program.relation_named(name).is_none()) {
+        let lacking = inputs().map(|(_, input)| input.name.as_str()).filter(|input| !files.sheets.contains_key(*input));
+        if let Some(meant) = closest(name, lacking) {
+            bail!("its readings have {name}.csv, and there is no such input; did you mean `{meant}`?");
+        }
+    }
     for name in case.given.keys() {
         require_known("input or state", name, inputs().map(|(_, input)| input.name.as_str()).collect())?;
     }
     for (id, input) in inputs() {
         let Some(given) = case.given.get(&input.name) else { continue };
+        ensure!(given.values().all(Given::is_finite), "a reading of `{}` is not a number", input.name);
         require_devices(&input.name, given.keys(), model.devices(program, id).map(|device| &**device).collect())?;
         let (heard, columns) = (readings.inputs.entry(input.name.clone()).or_default(), input.columns.len() - 1);
         for device in model.devices(program, id) {

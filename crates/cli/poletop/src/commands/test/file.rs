@@ -114,6 +114,10 @@ impl Source {
 }
 
 impl Expected {
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Expected::Within(Within { source: None, least: None, most: None }))
+    }
+
     /// `value` and `source` are as `poletop eval` prints them. A number never matches a fail-safe that happens to equal it.
     pub fn matches(&self, value: Option<Number>, source: &str) -> bool {
         match *self {
@@ -128,6 +132,14 @@ impl Expected {
 }
 
 impl Given {
+    pub fn is_finite(&self) -> bool {
+        match self {
+            Given::One(value) => value.is_finite(),
+            Given::Several(values) => values.iter().all(|value| value.is_finite()),
+            Given::Missing(_) => true,
+        }
+    }
+
     pub fn values(&self) -> Option<Vec<Number>> {
         match self {
             Given::One(value) => Some(vec![Number::from_f64(*value)]),
