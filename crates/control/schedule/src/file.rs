@@ -88,6 +88,14 @@ impl Upload {
             let line = skipped + began.max(passed - u64::from(!has_long_breaks));
             match &mut reader {
                 _ if record.iter().all(|cell| cell.trim().is_empty()) => {}
+                _ if record.iter().any(|cell| has_swallowed_a_row(cell, separator, record.len())) => {
+                    let error = Diagnostic::error("a quote is left open, so its cell takes in the rows after it");
+                    mistakes.push(on_line(
+                        name,
+                        skipped + began,
+                        error.help("close it, and write a quote inside a cell as `\"\"`"),
+                    ));
+                }
                 Some(reader) => mistakes.extend(reader.take(&record, line).err().map(|it| on_line(name, line, *it))),
                 None => {
                     let declared = declared.widened_if(|it| Layout::of(&record, it, &options).is_ok());
@@ -232,4 +240,9 @@ fn ends_just_short(lines: &[Line]) -> Option<(u64, i64)> {
     let gaps = || lines.array_windows().map(|[one, next]| (one.number, next.from - one.until, next.from));
     let (line, gap, _) = gaps().find(|&(_, gap, next)| gap == 1 && next % 60 == 0 || gap == 60 && next % 300 == 0)?;
     gaps().all(|(_, gap, _)| gap > 0).then_some((line, gap))
+}
+
+/// The `csv` crate accepts any quoting, and a stream cannot be read again to check it.
+fn has_swallowed_a_row(cell: &str, separator: u8, width: usize) -> bool {
+    cell.split(['\r', '\n']).skip(1).any(|line| line.split(char::from(separator)).count() >= width)
 }

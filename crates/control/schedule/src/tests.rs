@@ -157,3 +157,13 @@ fn rows_that_end_just_short_of_the_next_are_refused() {
     assert_eq!(file("12:20", ""), None);
     assert_eq!(file("12:29", "i1,2027-01-19 12:29,2027-01-19 12:30,none"), None);
 }
+
+#[test]
+fn an_open_quote_swallows_no_row() {
+    let with_note = |note: &str| {
+        read(&format!("inverter,from,kw,note\ni1,2027-01-19,1,{note}\ni2,2027-01-19,2,\n"), Some("1h"))
+            .map(|it| it.0.len())
+    };
+    assert!(with_note("\"roof").unwrap_err().contains("a.csv:2: a quote is left open"));
+    assert_eq!(with_note("\"roof,\nand shed\""), Ok(2));
+}

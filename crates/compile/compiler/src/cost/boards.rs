@@ -29,8 +29,10 @@ impl LinkModel {
     pub const MESH: LinkModel =
         LinkModel { delay_ms: 300.0, jitter_ms: 300.0, loss: 0.05, burst: 1.0, pole_kbit_s: Some(50.0) };
 
+    /// With the worse loss of the two.
     pub(crate) fn or_slower(self, other: LinkModel) -> LinkModel {
-        if self.delay_ms >= other.delay_ms { self } else { other }
+        let slower = if self.delay_ms >= other.delay_ms { self } else { other };
+        LinkModel { loss: self.loss.max(other.loss), burst: self.burst.max(other.burst), ..slower }
     }
 }
 

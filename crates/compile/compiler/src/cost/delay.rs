@@ -47,11 +47,13 @@ struct Path {
 
 impl Path {
     fn across(self, link: LinkModel) -> Path {
+        // As many in a row as one packet in twenty meets.
+        let bursts = 0.05_f64.log(link.loss.min(0.999)).max(1.0);
         Path {
             hops: self.hops + 2,
             ms: self.ms + 2.0 * (link.delay_ms + link.jitter_ms),
             doubt_ms: self.doubt_ms + 2.0 * link.delay_ms,
-            burst: self.burst.max(if link.loss > 0.0 { link.burst } else { 0.0 }),
+            burst: self.burst.max(if link.loss > 0.0 { link.burst * bursts } else { 0.0 }),
         }
     }
 }

@@ -177,19 +177,23 @@ fn a_kept_state_is_saved_before_its_jump_is_reported() {
 }
 
 #[test]
-fn a_kept_state_that_cannot_be_saved_is_missing_and_its_old_jump_is_never_made() {
-    let mut rig = with_state(true);
-    rig.is_disk_full = true;
-    command(&mut rig, 0, next(7.0));
-    for wait in [LEASE, LEASE * 5] {
-        rig.wait(wait);
-        assert_eq!(reported(&rig, 2), None);
+fn a_kept_state_that_cannot_be_saved_is_missing_and_then_makes_the_last_jump_that_was_asked_for() {
+    for rows in [&[7.0][..], &[7.0, 9.0], &[7.0, 2.0]] {
+        let (mut rig, last) = (with_state(true), rows[rows.len() - 1]);
+        rig.is_disk_full = true;
+        for &row in rows {
+            command(&mut rig, 0, next(row));
+            for wait in [LEASE, LEASE * 5] {
+                rig.wait(wait);
+                assert_eq!(reported(&rig, 2), None);
+            }
+        }
+        rig.is_disk_full = false;
+        rig.wait(LEASE * 2);
+        assert_eq!(reported(&rig, 2).unwrap()[0], (last * 1e6) as i64);
+        rig.restart(rig.disk.clone());
+        assert_eq!(x(&rig), last);
     }
-    rig.is_disk_full = false;
-    rig.wait(LEASE * 2);
-    assert_eq!(reported(&rig, 2).unwrap()[0], 2_000_000);
-    rig.restart(rig.disk.clone());
-    assert_eq!(x(&rig), 2.0);
 }
 
 #[test]
