@@ -18,6 +18,8 @@ type Key = (DeviceName, Arc<str>);
 #[derive(Default)]
 pub struct Timetables {
     all: BTreeMap<Key, Followed>,
+    /// The devices that the booklet speaks for.
+    listed: BTreeSet<DeviceName>,
     /// Whether each input of the newest assignment is a schedule.
     assigned: BTreeMap<Key, bool>,
     /// The seconds in which the present rows stay so. `None` if there are none for want of a trusted clock.
@@ -41,7 +43,6 @@ struct Followed {
     rows: Vec<Row>,
     present: Option<Row>,
     recent: Recent,
-    has_left: bool,
 }
 
 fn key(input: &Input) -> Key {
@@ -58,13 +59,14 @@ impl Timetables {
     }
 
     /// From when a leaf that reads these inputs may first send anything. If nobody can say that its rows are current, they are
-    /// the best that there are.
-    pub fn ready_from(&self, inputs: &[Input], started: Instant) -> Instant {
+    /// the best that there are. Word of the booklet says nothing of a device that neither it nor a permit has named.
+    pub fn ready_from(&self, inputs: &[Input], started: Instant, permitted: impl Fn(&DeviceName) -> bool) -> Instant {
+        let mut devices = inputs.iter().filter(|input| input.is_scheduled).map(|input| &input.device).peekable();
         match self.currency {
-            Currency::Current => started,
-            _ if !inputs.iter().any(|input| input.is_scheduled) => started,
-            Currency::Unknown => started + PATIENCE,
+            _ if devices.peek().is_none() => started,
             Currency::Behind => Instant::NEVER,
+            Currency::Current if devices.all(|device| self.listed.contains(device) || permitted(device)) => started,
+            Currency::Current | Currency::Unknown => started + PATIENCE,
         }
     }
 
@@ -81,12 +83,11 @@ impl Timetables {
     pub fn replace(&mut self, entries: Vec<Entry>) {
         // A device that has left keeps its rows while an old plan may read them. Timers need the last seconds of one that has none.
         self.all.retain(|key, followed| {
-            !followed.rows.is_empty() && (!followed.has_left || self.assigned.contains_key(key))
+            !followed.rows.is_empty() && (self.listed.contains(&key.0) || self.assigned.contains_key(key))
         });
-        let devices = BTreeSet::from_iter(entries.iter().map(|entry| &entry.device));
+        self.listed = entries.iter().map(|entry| entry.device.clone()).collect();
         for ((device, _), followed) in &mut self.all {
-            followed.has_left = !devices.contains(device);
-            if !followed.has_left {
+            if self.listed.contains(device) {
                 followed.rows = Vec::new();
             }
         }
@@ -140,7 +141,8 @@ impl Timetables {
 
     /// Apart from any whose name the program gives to something else.
     pub fn present_rows(&self) -> impl Iterator<Item = (&DeviceName, &Arc<str>, &Row)> {
-        let shown = self.all.iter().filter(|(key, it)| self.assigned.get(key).copied().unwrap_or(!it.has_left));
+        let shown =
+            self.all.iter().filter(|(key, _)| self.assigned.get(key).copied().unwrap_or(self.listed.contains(&key.0)));
         shown.filter_map(|((device, name), followed)| Some((device, name, followed.present.as_ref()?)))
     }
 }

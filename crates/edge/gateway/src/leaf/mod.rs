@@ -271,7 +271,8 @@ impl Leaf {
         if out.now < self.charge.started + PERMIT_WAIT && self.charge.duty.inputs.iter().any(awaits_a_permit) {
             return out.wake_by(self.charge.started + PERMIT_WAIT);
         }
-        let ready_from = || devices.timetables.ready_from(&self.charge.duty.inputs, self.charge.started);
+        let is_permitted = |device: &_| out.disk.saved().devices.contains(device);
+        let ready_from = || devices.timetables.ready_from(&self.charge.duty.inputs, self.charge.started, is_permitted);
         if self.edge.offered().is_none() && !out.has_come(ready_from()) {
             return;
         }
