@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Expr, HeadTerm, Kind, Number, Program, RelationId, Role, Rule, RuleId, Term};
+use crate::{Compare, Expr, HeadTerm, Kind, Number, Program, RelationId, Role, Rule, RuleId, Term};
 
 impl Program {
     /// Whether it does so and reads nothing live.
@@ -89,8 +89,24 @@ impl Program {
     /// Whether each live atom of the rule is about the schedules of the device in this column of its head.
     fn keeps_to(&self, rule: &Rule, column: usize, device_columns: &[Option<usize>]) -> bool {
         rule.reads().filter(|atom| self.relations[atom.relation].live).all(|atom| {
-            let read = device_columns[atom.relation].map(|column| &atom.terms[column]);
-            matches!((read, &rule.terms[column]), (Some(Term::Variable(read)), HeadTerm::Expr(Expr::Variable(own))) if read == own)
+            let read = match device_columns[atom.relation].map(|column| &atom.terms[column]) {
+                Some(Term::Variable(variable)) => Expr::Variable(*variable),
+                Some(Term::Literal(id)) => Expr::Literal(id.clone()),
+                Some(Term::Any) | None => return false,
+            };
+            matches!(&rule.terms[column], HeadTerm::Expr(own) if equals_of(rule, read).contains(own))
         })
     }
+}
+
+/// All that the rule says is equal to this, with itself.
+fn equals_of(rule: &Rule, first: Expr) -> Vec<Expr> {
+    let compared =
+        rule.comparisons.iter().filter(|it| it.op == Compare::Eq).map(|it| [it.left.clone(), it.right.clone()]);
+    let assigned = rule.assignments.iter().map(|it| [Expr::Variable(it.variable), it.value.clone()]);
+    let (mut pairs, mut equals) = (Vec::from_iter(compared.chain(assigned)), vec![first]);
+    while let Some(at) = pairs.iter().position(|pair| pair.iter().any(|side| equals.contains(side))) {
+        equals.extend(pairs.swap_remove(at));
+    }
+    equals
 }

@@ -45,6 +45,7 @@ impl Inspector {
             preview.shelved.push(fact);
             preview.undoes(what + ".");
         }
+        preview.summary.extend(after.schedules_dropped_since(snapshot));
         if let Some(revision) = snapshot.program_changed_after_the_shadow().filter(|_| is_promotion) {
             preview.undoes(format!(
                 "It would replace the program of revision {revision}, which is newer than the shadow."

@@ -140,13 +140,13 @@ impl Gateway {
     pub(crate) fn advance_schedules(&mut self) {
         let Gateway { booklet, devices, leaves, out, .. } = self;
         devices.timetables.advance(devices.sensors.calendar, out);
-        leaves.iter_mut().for_each(|leaf| leaf.follow_schedules(devices));
         let lacks_rows = booklet.lacks_what_is_named() || booklet.lacks_what_is_owed(out);
         devices.timetables.currency = match (booklet.named, booklet.owed) {
             _ if lacks_rows => Currency::Behind,
             (None, None) => Currency::Unknown,
             _ => Currency::Current,
         };
+        leaves.iter_mut().for_each(|leaf| leaf.follow_schedules(devices, out));
         let must_wait = lacks_rows || booklet.named.is_none();
         devices.outputs.earliest_first_lease =
             booklet.is_needed.then(|| if must_wait { Instant::NEVER } else { booklet.since + LEASE });

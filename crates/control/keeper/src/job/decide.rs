@@ -66,7 +66,7 @@ impl Judge<'_> {
                     (_, files) => Edit::Deploy { program, model: files.map(GridModel::new).map(Arc::new) },
                 })
             }
-            Change::PatchGrid { put, delete, .. } => super::patching::patch(content, &put, &delete),
+            Change::PatchGrid { put, delete, .. } => super::patching::patch(content, &put, &delete, self.revision),
             Change::Schedule { .. } | Change::ClearSchedule { .. } => {
                 refuse("a schedule changes no program, so it has no preview")
             }
@@ -242,7 +242,7 @@ impl Judge<'_> {
     fn return_to(&self, deploy: &Deploy) -> Edit {
         let (content, plain) = (self.content, Edit::Restore(deploy.revision));
         let Some((in_force, model)) = content.model().zip(content.model_of(deploy)) else { return plain };
-        match deploy.checked().ok().and_then(|program| super::undoing::with_later_patches(model, &program, content)) {
+        match super::undoing::with_later_patches(deploy, content) {
             None if content.is_kept_by_all(deploy) => plain,
             patched => {
                 let patch = Arc::new(in_force.patch_to(patched.as_ref().unwrap_or(model)));

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_language::{Diagnostic, Diagnostics, Sheet, closest};
+use poletop_plan::Revision;
 
 use super::undoing::{marks, stored_relation};
 use crate::ledger::{Content, Edit};
@@ -13,6 +14,7 @@ pub(super) fn patch(
     content: &Content,
     put: &BTreeMap<String, String>,
     delete: &BTreeMap<String, String>,
+    revision: Revision,
 ) -> Result<Edit, Diagnostics> {
     let (program, grid) = content.open()?;
     let model = content.model().expect("it has just been opened");
@@ -36,5 +38,5 @@ pub(super) fn patch(
     }
     let patch = Arc::new(model.patch_of(splices));
     let patched = model.patched_once(&patch).expect("it was made for this model").grid()?;
-    Ok(Edit::Patch { patch, rows: marks(&program, &grid, &patched) })
+    Ok(Edit::Patch { patch, rows: marks(&program, &grid, &patched, revision) })
 }

@@ -7,28 +7,37 @@ use std::sync::Arc;
 
 use poletop_language::conventions::{number, plain};
 use poletop_language::{Grid, Model, NamedRow, Program, Relation, Sheet, counted};
+use poletop_plan::Revision;
 
 use super::Shelved;
-use crate::ledger::{Content, GridModel, PatchedRow};
+use crate::ledger::{Content, Deploy, GridModel, PatchedRow};
 use crate::spell;
 
 pub(super) fn stored_relation<'a>(program: &'a Program, table: &str) -> Option<&'a Relation> {
     program.relation_named(table).map(|id| &program.relations[id]).filter(|it| it.kind.is_stored())
 }
 
-/// What to remember of the patch between these.
-pub(super) fn marks(program: &Program, old: &Grid, new: &Grid) -> Vec<PatchedRow> {
-    let marks = |change: &RowChange| match (&change.old, &change.new) {
-        (Some(_), Some(_)) => change.new_cells().map(|(_, mark)| mark).collect(),
-        _ => vec![change.mark_of(&change.key)],
-    };
-    changes(program, old, new).iter().flat_map(marks).collect()
+/// What to remember of the patch between these: its revision, and then hashes, which are far above any revision.
+pub(super) fn marks(program: &Program, old: &Grid, new: &Grid, revision: Revision) -> Vec<PatchedRow> {
+    let mut marks = vec![revision.0];
+    for change in changes(program, old, new) {
+        marks.extend(change.new_cells().map(|(_, mark)| mark));
+        marks.extend(change.has_come_or_gone().then(|| change.mark_of(&change.key)));
+    }
+    marks
+}
+
+/// Those of the patches after that revision, and any that have lost their date.
+fn marks_since(content: &Content, since: Revision) -> BTreeSet<PatchedRow> {
+    let patches = content.patched.chunk_by(|_, &next| next > content.planned.0);
+    patches.filter(|marks| marks[0] > since.0).flatten().copied().collect()
 }
 
 /// For each file, what the deploy between these undoes of the patches before it.
 pub(super) fn undone(before: &Content, after: &Content) -> Vec<Shelved> {
     let is_a_patch = after.deploys.last().is_some_and(|deploy| deploy.is_patch);
-    let lacking = after.model().filter(|_| !is_a_patch).and_then(|model| patches_lacking_from(model, before));
+    let lacking =
+        after.model().filter(|_| !is_a_patch).and_then(|model| patches_lacking_from(model, before, Revision(0)));
     let describe = |all: &[RowChange]| {
         let last = all.iter().rfind(|it| it.new.is_some()).unwrap_or(&all[all.len() - 1]);
         let verb = if last.new.is_some() { "put" } else { "delete" };
@@ -41,9 +50,11 @@ pub(super) fn undone(before: &Content, after: &Content) -> Vec<Shelved> {
     lacking.unwrap_or_default().chunk_by(|a, b| a.table == b.table).map(describe).collect()
 }
 
-/// An earlier model with the patches of the one in force. `None` if it lacks none, or if its program could not run with them.
-pub(super) fn with_later_patches(model: &GridModel, program: &Program, content: &Content) -> Option<Arc<GridModel>> {
-    let (lacking, grid) = (patches_lacking_from(model, content).filter(|it| !it.is_empty())?, model.grid().ok()?);
+/// An earlier deploy's model with the patches since. `None` if it lacks none, or if its program could not run with them.
+pub(super) fn with_later_patches(deploy: &Deploy, content: &Content) -> Option<Arc<GridModel>> {
+    let model = content.model_of(deploy)?;
+    let (lacking, grid) =
+        (patches_lacking_from(model, content, deploy.revision).filter(|it| !it.is_empty())?, model.grid().ok()?);
     let (in_force, mut splices) = (content.program()?, BTreeMap::new());
     for changes in lacking.chunk_by(|a, b| a.table == b.table) {
         let (table, sheet) = grid.sheets.get_key_value(&changes[0].table)?;
@@ -57,21 +68,20 @@ pub(super) fn with_later_patches(model: &GridModel, program: &Program, content: 
         splices.insert(table.clone(), amendment.ok()?);
     }
     let patched = model.patched_once(&model.patch_of(splices))?;
-    Model::bind(program, &patched.grid().ok()?).ok().map(|_| patched)
+    Model::bind(&deploy.checked().ok()?, &patched.grid().ok()?).ok().map(|_| patched)
 }
 
 /// Each leads from a row of `model` to that row as patched.
-fn patches_lacking_from(model: &GridModel, content: &Content) -> Option<Vec<RowChange>> {
+fn patches_lacking_from(model: &GridModel, content: &Content, since: Revision) -> Option<Vec<RowChange>> {
     let in_force = content.model().filter(|it| it.hash != model.hash && !content.patched.is_empty())?;
-    let known = BTreeSet::from_iter(content.patched.iter().copied());
+    let known = marks_since(content, since);
     let patched_part = |mut change: RowChange| {
         // What an earlier release stored is of whole rows.
         let is_whole = known.contains(&change.mark_of(change.row()));
-        let has_come_or_gone = change.old.is_none() || change.new.is_none();
         let cells = change.new_cells().filter(|(_, mark)| is_whole || known.contains(mark));
         let cells = Vec::from_iter(cells.map(|((name, cell), _)| (plain(name), cell.clone())));
         let is_patched =
-            is_whole || !cells.is_empty() || has_come_or_gone && known.contains(&change.mark_of(&change.key));
+            is_whole || !cells.is_empty() || change.has_come_or_gone() && known.contains(&change.mark_of(&change.key));
         if let (Some(old), Some(new)) = (&change.old, &mut change.new) {
             *new = old.iter().map(|(name, cell)| (plain(name), cell.clone())).chain(cells).collect();
         }
@@ -89,6 +99,10 @@ struct RowChange {
 }
 
 impl RowChange {
+    fn has_come_or_gone(&self) -> bool {
+        self.old.is_none() || self.new.is_none()
+    }
+
     fn row(&self) -> &NamedRow {
         self.new.as_ref().or(self.old.as_ref()).unwrap_or(&self.key)
     }

@@ -207,6 +207,14 @@ impl Snapshot {
         crate::job::shelved(&earlier.content, &self.content)
     }
 
+    /// A sentence for each schedule that this program heeds less than the earlier one. Only the leader knows if it has rows to come.
+    pub fn schedules_dropped_since(&self, earlier: &Snapshot) -> Vec<String> {
+        let Some((old, new)) = earlier.content.program().zip(self.content.program()) else { return Vec::new() };
+        let schedules = old.relations.iter().filter(|it| it.role == poletop_language::Role::Schedule);
+        let losses = schedules.filter_map(|it| Some((&it.name, crate::job::loss_of_effect(&old, &new, it)?)));
+        losses.map(|(name, why)| format!("Any saved rows of `{name}` would lose their effect, since {why}.")).collect()
+    }
+
     /// The revision of the last deploy that changed the program after the shadow was stored, if any did.
     pub fn program_changed_after_the_shadow(&self) -> Option<Revision> {
         let (stored, _) = self.content.shadow.as_ref()?;

@@ -212,3 +212,15 @@ fn a_delete_of_no_row_says_so() {
     let answer = Cluster::of(3).try_change(delete("exempt inverter=f1i1"));
     assert!(matches!(answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("there was no row")));
 }
+
+#[test]
+fn an_added_rows_cells_are_guarded_and_a_rollback_takes_only_later_patches_along() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(add_inverter(1));
+    let rated = |kw: u8| grid_with("inverter", |text| format!("{text}new1,f1b1,{kw}\n"));
+    cluster.assert_refuses(rated(2), "id=new1 rated_kw=5` would be undone");
+    cluster.save(rated(2).shelving_all());
+    cluster.save(rated(5));
+    cluster.save(Change::rollback(None).shelving_all());
+    assert!(text_of(&mut cluster, "inverter").ends_with("new1,f1b1,2\n"));
+}

@@ -3,6 +3,7 @@
 use poletop_engine::{Evaluator, is_sound_for};
 use poletop_plan::{Command, Duty};
 
+use crate::Instant;
 use crate::devices::Devices;
 use crate::outside::Outside;
 
@@ -12,6 +13,7 @@ pub struct Fallback {
     ports: Vec<usize>,
     /// That of the rows which it last followed.
     edition: Option<u64>,
+    awaited_until: Option<Instant>,
 }
 
 impl Fallback {
@@ -23,9 +25,21 @@ impl Fallback {
             evaluator: Evaluator::within(circuit.into(), out.memory).skipping_faults(),
             ports: duty.outputs.iter().map(|output| devices.outputs.find_or_add(output, out.now)).collect(),
             edition: None,
+            awaited_until: None,
         };
         fallback.follow(duty, devices);
         Some(fallback)
+    }
+
+    /// The rows of the duty's devices are known from then.
+    pub fn await_rows(&mut self, until: Instant, devices: &mut Devices) {
+        if self.awaited_until.replace(until) != Some(until) {
+            self.ports.iter().for_each(|&port| devices.outputs.await_rows(port, until));
+        }
+    }
+
+    pub fn is_waiting(&self, now: Instant) -> bool {
+        self.awaited_until.is_none_or(|until| now < until)
     }
 
     pub fn follow(&mut self, duty: &Duty, Devices { timetables, outputs, .. }: &mut Devices) {

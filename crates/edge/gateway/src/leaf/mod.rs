@@ -29,6 +29,7 @@ use running::{Answer, Running, Served};
 use crate::devices::Devices;
 use crate::outputs::{Outputs, Port};
 use crate::outside::Outside;
+use crate::overrides::PATIENCE;
 use crate::{Instant, Trace};
 
 /// How long a plan from before a revocation is kept, whatever is on it.
@@ -113,8 +114,18 @@ impl Leaf {
         self.charge.duty.inputs.iter().zip(ranges).filter(|(_, ranges)| ranges.iter().any(Option::is_some))
     }
 
-    pub fn follow_schedules(&mut self, devices: &mut Devices) {
-        self.fallback.iter_mut().for_each(|fallback| fallback.follow(&self.charge.duty, devices));
+    pub fn follow_schedules(&mut self, devices: &mut Devices, out: &Outside) {
+        let Some(mut fallback) = self.fallback.take() else { return };
+        if fallback.is_waiting(out.now) {
+            fallback.await_rows(self.has_its_rows_from(devices, out).min(self.charge.started + PATIENCE), devices);
+        }
+        fallback.follow(&self.charge.duty, devices);
+        self.fallback = Some(fallback);
+    }
+
+    fn has_its_rows_from(&self, devices: &Devices, out: &Outside) -> Instant {
+        let is_permitted = |device: &_| out.disk.saved().devices.contains(device);
+        devices.timetables.ready_from(&self.charge.duty.inputs, self.charge.started, is_permitted)
     }
 
     pub fn channel(&self) -> Channel {
@@ -271,9 +282,7 @@ impl Leaf {
         if out.now < self.charge.started + PERMIT_WAIT && self.charge.duty.inputs.iter().any(awaits_a_permit) {
             return out.wake_by(self.charge.started + PERMIT_WAIT);
         }
-        let is_permitted = |device: &_| out.disk.saved().devices.contains(device);
-        let ready_from = || devices.timetables.ready_from(&self.charge.duty.inputs, self.charge.started, is_permitted);
-        if self.edge.offered().is_none() && !out.has_come(ready_from()) {
+        if self.edge.offered().is_none() && !out.has_come(self.has_its_rows_from(devices, out)) {
             return;
         }
         self.ask_for_what_is_awaited(out);

@@ -6,6 +6,7 @@ use poletop_number::Number;
 use poletop_plan::Revision;
 
 use super::{Outputs, Port};
+use crate::Instant;
 use crate::outside::Outside;
 
 #[derive(Clone, Debug, Default)]
@@ -13,6 +14,8 @@ pub struct Scheduled {
     /// Under each plan that has such a bound.
     failsafes: BTreeMap<Revision, Number>,
     has_changed: bool,
+    /// Until then the device's rows may be on their way.
+    awaited_until: Option<Instant>,
 }
 
 impl Scheduled {
@@ -22,6 +25,10 @@ impl Scheduled {
 }
 
 impl Outputs {
+    pub fn await_rows(&mut self, port: usize, until: Instant) {
+        self.ports[port].scheduled.awaited_until = Some(until);
+    }
+
     /// From now on it takes the place of the fail-safe that the plan of this revision declares.
     pub fn schedule_failsafe(&mut self, port: usize, revision: Revision, failsafe: Number) {
         let Port { scheduled, assigned, owed, floor, last, .. } = &mut self.ports[port];
@@ -34,9 +41,17 @@ impl Outputs {
 }
 
 impl Port {
+    /// A device that has just come is at its last gateway's fail-safe, which its rows bounded. No lease or override waits for them.
+    pub(super) fn awaits_its_rows(&self, out: &mut Outside) -> bool {
+        let is_free =
+            self.owed.is_none() && self.running_lease().is_none() && self.bounding.allowed == Default::default();
+        self.scheduled.awaited_until.is_some_and(|until| is_free && !out.has_come(until))
+    }
+
     /// Gives the write in force its present fail-safe, unless an answer has just done so.
     pub(super) fn follow_schedules(&mut self, number: u64, out: &mut Outside) {
-        if std::mem::take(&mut self.scheduled.has_changed)
+        if !self.awaits_its_rows(out)
+            && std::mem::take(&mut self.scheduled.has_changed)
             && let Some(&failsafe) = self.last.as_ref().and_then(|last| self.scheduled.failsafes.get(&last.revision))
         {
             self.bounding.unbounded.1 = failsafe;

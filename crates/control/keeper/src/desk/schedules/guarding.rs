@@ -9,7 +9,7 @@ use crate::desk::Purpose;
 use crate::desk::requests::Asked;
 use crate::job::{Product, Shelved, consent_to, loss_of_effect};
 use crate::ledger::{Content, Schedules};
-use crate::{Chore, Keeper};
+use crate::{Chore, Keeper, printable};
 
 impl Keeper {
     /// No other change is judged meanwhile.
@@ -19,14 +19,16 @@ impl Keeper {
         let (Some(terms), Ok(product), false) = (terms, &result, batch[0].1.change.is_a_restore()) else {
             return self.canvass_or_log(batch, result);
         };
-        let (content, product, revision) = (ahead.content.clone(), product.clone(), ahead.next_revision());
+        let (content, mut product, revision) = (ahead.content.clone(), product.clone(), ahead.next_revision());
         let basis = self.basis(ahead, self.newest_plan().cloned().unwrap_or_default());
         let now_s = self.clock.wall.as_secs() as i64;
         let check = move || {
             let (basis, mut after) = (basis(), Content::clone(&content));
             product.edits.iter().for_each(|edit| after.edit(edit.clone(), revision));
             if let Some((old, new)) = content.program().zip(after.program()) {
-                consent_to(voided(&old, &new, &basis.schedules, now_s), &terms.shelve).map_err(|it| it.to_string())?;
+                let voided = voided(&old, &new, &basis.schedules, now_s);
+                product.warnings.extend(voided.iter().map(|it| format!("warning: {}\n", it.what)));
+                consent_to(voided, &terms.shelve).map_err(|it| it.to_string())?;
             }
             if let Some((model, plan)) =
                 after.model().filter(|it| it.hash != basis.directory.model).zip(product.slices.clone())
@@ -59,7 +61,8 @@ fn voided(old: &Program, new: &Program, schedules: &Schedules, now_s: i64) -> Ve
         let has_one = |timetable: &Timetable| timetable.span().end > now_s && timetable.each_row().any(is_lost);
         if let Some((device, _)) = schedule.timetables.iter().find(|(_, timetable)| has_one(timetable)) {
             let why = loss.unwrap_or_else(|| "they do not fit its new declaration".to_owned());
-            let what = format!("saved rows of `{name}`, as for `{device}`, would lose their effect, since {why}");
+            let what =
+                format!("saved rows of `{name}`, as for `{}`, would lose their effect, since {why}", printable(device));
             all.push(Shelved { fact: name.to_string(), what });
         }
     }
