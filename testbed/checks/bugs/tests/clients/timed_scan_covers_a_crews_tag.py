@@ -3,12 +3,11 @@ the outstation's look at the facts and its put. That covers the tag for all of `
 --without, the master pauses while the crew saves.
 """
 
-from threading import Lock
 from time import sleep
 
 from rig.grids.coop import RULES, bench
 from rig.modbus import ModbusMaster
-from rig.story import WITHOUT, background, main, needs, until
+from rig.story import WITHOUT, background, main
 
 LOCKOUT = "fact lockout(inverter; shut: 0..1) at inverter.\nlimit(I, 0) if lockout(I, S), S > 0.\n"
 POINTS = """modbus = { listen = "127.0.0.1:5020" }
