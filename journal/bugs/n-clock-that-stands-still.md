@@ -70,13 +70,16 @@ The tests are `a_datagram_that_is_held_up_looks_no_younger_once_two_other_peers_
 In draw 5 of 31203245 a controller was paused for 3.5 s, and 2 s later for 0.35 s. A smaller allowance did not renew a greater one, so the word that cleared the first cleared both. That is our reading of the trace,
 since the draw had stopped failing before the fix. The test is `a_loss_is_not_cleared_by_the_word_that_clears_a_greater_one_before_it`.
 
-Two others are the limit below. In draw 25 of 41200041, a pause of 88 ms and datagrams that took 135 and 495 ms stretched a lease by 33 ms. In 51302377, a pause of 140 ms and datagrams that took 0.7 to 2.6 s stretched one by 103 ms.
+**A loss of under a tick.** A peer was a witness only if it had leapt by 200 ms, since links often become a little quicker. But no link can date a datagram in our future, so a peer that has done that is now a witness to a leap of any size.
+That costs nothing, and has a case in `a_datagram_that_is_held_up_looks_no_younger_once_two_other_peers_have_shown_a_loss_of_time`.
+
+Two others were put down to the limit below. In draw 25 of 41200041, a pause of 88 ms and datagrams that took 135 and 495 ms stretched a lease by 33 ms. In 51302377, a pause of 140 ms and datagrams that took 0.7 to 2.6 s stretched one by 103 ms.
 
 **Open.** Three cases have no fix, since all that the node can see is the same as in a run with no pause. A gateway that was paused with its host can write from an old reading until some datagram from another board has come:
 `known_issue_a_gateway_that_is_paused_with_its_host_writes_from_no_older_reading`. A gateway that hears no host after its pause lets its leases run on, for 2 s at most:
 `known_issue_a_gateway_whose_clock_has_stood_still_and_that_hears_no_host_ends_its_leases`. The equipment's own timer has ended them meanwhile, but the driver puts the value back.
 And a datagram that is sent before those pings are answered, and is held up for as long as the clock stood still, shows no leap, if no later one of its sender overtakes it:
-`known_issue_a_datagram_that_is_held_up_for_as_long_as_a_clock_stood_still_looks_no_younger`. No margin can cover that, since the pause may be of any length. Two other peers cover it, if they show a loss of over 200 ms and over a round trip, within 2 s of each other.
+`known_issue_a_datagram_that_is_held_up_for_as_long_as_a_clock_stood_still_looks_no_younger`. No margin can cover that, since the pause may be of any length. Two other peers cover it, if they show a loss of over a round trip, within 2 s of each other.
 In seed 25002288 every keeper's clock stood still while all links to gateways were slow. On 8a4775ea it broke promise 2 in all of 40 draws, by up to 0.7 s. On ac7a695e the seed passes. Of 400 draws, one broke promise 2 by 11 ms,
 and in one the rules could give a `hold` output no value for 0.2 s, ten seconds after the faults. Neither was traced, nor was the change that cured the rest.
 

@@ -126,8 +126,7 @@ fn a_clock_that_stands_still_for_less_than_a_lease_stretches_none() {
 
 /// The links to gateways take no time, so they add nothing to an age that could make up for what was lost.
 #[test]
-#[should_panic(expected = "seed 35:")]
-fn known_issue_a_clock_that_stands_still_for_about_a_round_trip_of_a_long_link_stretches_no_lease() {
+fn a_clock_that_stands_still_for_about_a_round_trip_of_a_long_link_stretches_no_lease() {
     for (seed, pole) in (1..=40).zip(["p4", "s1a", "p9", "p11", "p3"].into_iter().cycle()) {
         let mut stage = Stage::village("probe", 9.0).with_perfect_device_links();
         (stage.0.seed, stage.0.links, stage.0.clocks_stop_in_pauses) = (seed, Conditions::HARSH, true);

@@ -14,15 +14,20 @@ use crate::timing::{LEASE, TICK};
 const MOST_LEAPERS: usize = 8;
 
 impl Links {
-    /// Notes whether a peer that has just been heard has lately leapt ahead.
+    /// Whether it has lately leapt ahead. A small leap counts only if it came with a date in our future, since links often become a little quicker.
+    fn has_leapt(&self, peer: NodeId) -> bool {
+        let was_wrong = self.connection(peer).is_some_and(|it| self.now - it.clock.was_wrong < LEASE);
+        was_wrong || self.rise_of(peer, self.now - LEASE) >= TICK
+    }
+
+    /// This peer has just been heard.
     pub(super) fn note_leap(&mut self, peer: NodeId) {
-        let has_leapt = |links: &Links, peer| links.rise_of(peer, links.now - LEASE) >= TICK;
-        if has_leapt(self, peer) && !self.leapers.contains(&peer) {
-            self.leapers = self.leapers.iter().copied().filter(|&it| has_leapt(self, it)).collect();
+        if self.has_leapt(peer) && !self.leapers.contains(&peer) {
+            self.leapers = self.leapers.iter().copied().filter(|&it| self.has_leapt(it)).collect();
             if self.leapers.len() < MOST_LEAPERS {
                 self.leapers.push(peer);
             }
-        } else if !has_leapt(self, peer) {
+        } else if !self.has_leapt(peer) {
             self.leapers.retain(|it| *it != peer);
         }
     }

@@ -752,11 +752,11 @@ fn a_flood_of_forged_answers_costs_a_bounded_amount_and_holds_up_no_other_call()
 #[test]
 fn a_datagram_that_is_held_up_looks_no_younger_once_two_other_peers_have_shown_a_loss_of_time() {
     let at = |millis: i64| Instant(millis * 1_000);
-    // The second comes just after a start, when every session is new.
-    for pause in [5_000, 1_000] {
+    // The second comes just after a start, when every session is new. The third is shorter than a tick.
+    for (pause, lost) in [(5_000, 400), (1_000, 400), (5_000, 140)] {
         let (mut us, mut peers) = (node(A, 1), [2, 3, 4].map(|id| node(NodeId(id), id)));
-        // Our clock loses 400 ms, and the first peer is not heard afterwards.
-        for (ours, gain, heard) in [(0, 0, 0..3), (pause, 400, 1..3)] {
+        // Our clock loses time, and the first peer is not heard afterwards.
+        for (ours, gain, heard) in [(0, 0, 0..3), (pause, lost, 1..3)] {
             us.set_time(at(ours), Instant::NEVER);
             peers.iter_mut().for_each(|peer| peer.set_time(at(ours + gain), Instant::NEVER));
             for peer in &mut peers[heard] {
