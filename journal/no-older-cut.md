@@ -9,7 +9,7 @@ The rule is now that a value changes only on a cut that has no older reading tha
 | --- | --- | --- |
 | Dates: every reading was taken after the write. | Nothing. It lags by an answer's whole age. | For 2 s after a gateway starts. |
 | Stamps: every gateway's frame is later than all of the write's, by a hybrid logical clock. | 4 or 5 bytes in each frame. It lags by the spread of a cut. | A new plan, a host that died before it mirrored, slow links and slow meters. |
-| Routes: the host has used, of each neighbour, a frame no earlier than the write's host did. | Twins mirror each frame's *course*, at about 8 bytes a child. Each frame lists up to 8 that it has *passed*. | One dark or calm gateway holds dates and stamps back. |
+| Routes: the host has used, of each neighbour, a frame no earlier than the write's host did. | Twins mirror each frame's *course*, at about 8 bytes a child. Each frame lists up to 16 that it has *passed*. | One dark or calm gateway holds dates and stamps back. |
 
 Equal cuts have one digest, which proves them equal before any course has come. A part that adds no readings passes its parent's place on. A gateway that is given up breaks no route, unless it comes back with an older frame.
 Routes and digests are named in 32 bits, so about one comparison of unrelated frames in four billion proves what is not so.
@@ -35,6 +35,15 @@ Then each course was mirrored twice, and stamps were added. Nine of the hardest 
 | no courses | 8 |
 | no stamps | 10 |
 | everything, and nodes are slower to change to a twin's frame | 7 |
+
+[Under a hub](bugs/proofs-of-order-are-lost-under-a-hub.md), one area of four was then cut off, in twelve draws of 600 inverters. Before these, 5 draws of 8 had a bystander's fail-safe.
+
+| | draws with a bystander's fail-safe | writes in 3 s |
+| --- | --- | --- |
+| courses give the true age of what they have passed | 6 | 3,581 |
+| and a frame names 16 routes, for 300 ms longer | 2 | 4,028 |
+| **and a host remembers 16 routes and 48 courses** | **0** | **4,085** |
+| in place of that, a host refuses for 250 ms a twin's frame that has neither proof nor news | 0 | 4,336 |
 
 **Wrong guesses.** That an idle twin has batches for a course to ride on: it has none, so its answer pinned gateways to it for 1.2 s. That an exact proof would make dates needless: it is lost with a mirror or a host.
 And that changing hosts less often would help.

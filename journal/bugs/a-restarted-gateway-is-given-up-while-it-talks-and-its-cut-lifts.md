@@ -6,6 +6,8 @@
 
 **Cause,** by reading. The host drops the notes that show it to be alive. It could be given up and marked as living, so that only the commands which lack its reading are held back.
 
-**Fix.** Not yet fixed.
+**Fix.** Any note with no frame is now [a sign of life](../known-to-be-alive.md). A gateway that starts sends one to each host as soon as it has a session, and makes no frame until its meters have had time to speak.
 
-**Test.** The story `a_restarted_gateway_is_given_up_while_it_talks_and_its_cut_lifts`, in `testbed/checks/bugs`.
+**Test.** The story `a_restarted_gateway_is_given_up_while_it_talks_and_its_cut_lifts`, in `testbed/checks/bugs`, and `a_restarted_gateway_with_no_frame_is_given_up_in_time_but_as_one_that_lives` and `a_gateway_that_starts_says_at_once_that_it_lives_and_never_that_its_slow_meter_is_silent`.
+
+**Cost.** An output that would change for want of that gateway fails safe if its lease ends first. A gateway with a dead meter sends its first frame 1.5 s after its start.

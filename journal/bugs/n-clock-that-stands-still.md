@@ -71,7 +71,7 @@ In draw 5 of 31203245 a controller was paused for 3.5 s, and 2 s later for 0.35 
 since the draw had stopped failing before the fix. The test is `a_loss_is_not_cleared_by_the_word_that_clears_a_greater_one_before_it`.
 
 **A loss of under a tick.** A peer was a witness only if it had leapt by 200 ms, since links often become a little quicker. But no link can date a datagram in our future, so a peer that has done that is now a witness to a leap of any size.
-That costs nothing, and has a case in `a_datagram_that_is_held_up_looks_no_younger_once_two_other_peers_have_shown_a_loss_of_time`.
+The shrunken seeds 79001109 and 79002234 stretched a lease in 2 and 10 draws of 40, and 119000264 in 2 of 24. Now none does. It costs nothing, and has a case in `a_datagram_that_is_held_up_looks_no_younger_once_two_other_peers_have_shown_a_loss_of_time`.
 
 Two others were put down to the limit below. In draw 25 of 41200041, a pause of 88 ms and datagrams that took 135 and 495 ms stretched a lease by 33 ms. In 51302377, a pause of 140 ms and datagrams that took 0.7 to 2.6 s stretched one by 103 ms.
 

@@ -313,7 +313,7 @@ fn a_gateway_that_is_heard_only_under_another_plan_is_not_taken_for_dead() {
             victim.wait(TICK);
         }
         let answers = told.into_iter().filter_map(|it| if let Message::Note(note) = it { note.frame } else { None });
-        let said = Vec::from_iter(answers.map(|answer| answer.frame.is_half_delivered));
+        let said = Vec::from_iter(answers.map(|answer| answer.frame.lacks_the_living));
         assert!(!said.is_empty() && said.iter().all(|&is_alive| is_alive == is_heard), "{said:?}");
     }
 }

@@ -1,5 +1,7 @@
 //! The devices behind a gateway, as its leaves see them: what can be read, and what can be written.
 
+use std::time::Duration;
+
 use poletop_plan::permit::SavedState;
 use poletop_plan::{Assignment, Input, Revision};
 use poletop_protocol::leaf::Values;
@@ -12,6 +14,9 @@ use crate::recent::Stay;
 use crate::sensors::{SensorId, Sensors};
 use crate::states::States;
 use crate::timetables::Timetables;
+
+/// How long a new plan waits for a state whose permit is on its way.
+const PERMIT_WAIT: Duration = Duration::from_secs(1);
 
 /// What all the leaves read and write.
 pub struct Devices {
@@ -28,7 +33,7 @@ pub struct Devices {
 impl Devices {
     pub fn new(restored: Vec<SavedState>, now: Instant) -> Devices {
         Devices {
-            sensors: Sensors::default(),
+            sensors: Sensors::new(now),
             outputs: Outputs::default(),
             states: States::new(restored),
             timetables: Timetables::default(),
@@ -43,7 +48,21 @@ impl Devices {
         self.outputs.follow(outputs(), out.now);
         self.states.follow(assignment.revision, outputs().map(|(_, output)| output), out);
         self.timetables.follow(assignment.duties.iter().flat_map(|duty| duty.inputs.iter()));
-        self.sensors.follow(assignment.duties.iter().flat_map(|duty| duty.inputs.iter()));
+        self.sensors.follow(assignment.duties.iter().flat_map(|duty| duty.inputs.iter()), out.now);
+    }
+
+    /// From when a plan that was `taken_up` then may make frames of these inputs. None is to be reported as missing while it is on its way.
+    pub fn readable_from(&self, inputs: &[Input], as_of: Revision, taken_up: Instant, now: Instant) -> Instant {
+        let permitted_by = taken_up + PERMIT_WAIT;
+        let awaited_until = |input| match now < permitted_by && self.states.awaits_a_permit(input, as_of) {
+            true => Some(permitted_by),
+            false => self.sensors.awaited_until(input, now).filter(|_| !self.is_own(input, as_of)),
+        };
+        inputs.iter().find_map(awaited_until).unwrap_or(now)
+    }
+
+    fn is_own(&self, input: &Input, as_of: Revision) -> bool {
+        input.is_scheduled || self.states.has(input, as_of)
     }
 
     /// Reads an input of a plan from the assignment of revision `as_of`. A state comes from the gateway itself, and so
@@ -79,8 +98,7 @@ impl Devices {
 
     /// Whether the input is to be read from this sensor.
     fn counts(&self, sensor: SensorId, input: &Input, as_of: Revision) -> bool {
-        let is_own = || input.is_scheduled || self.states.has(input, as_of);
-        self.sensors.is_offered(sensor) && (self.sensors.stands_in(sensor) || !is_own())
+        self.sensors.is_offered(sensor) && (self.sensors.stands_in(sensor) || !self.is_own(input, as_of))
     }
 
     /// States and clocks have no samples, so they are noted whenever they may have changed.

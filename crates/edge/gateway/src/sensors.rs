@@ -1,4 +1,7 @@
 //! The latest sample of each input that the equipment offers, and the calendar.
+//!
+//! A reading is missing only once the gateway has *listened* for it in vain, for as long as a reading lives. It was not listening before
+//! its start, while it was paused, or while it had no room for the sensor. Until then the reading is *awaited*, and no frame is made.
 
 use std::ops::RangeInclusive;
 use std::sync::{Arc, LazyLock};
@@ -9,7 +12,7 @@ use poletop_plan::{DeviceName, Input, Ranges};
 use poletop_protocol::history::{InputName, InputSummary};
 use poletop_protocol::leaf::Values;
 use poletop_protocol::report::is_clock;
-use poletop_protocol::timing::{READING_LIFE, SLOW_READING_LIFE, reading_life};
+use poletop_protocol::timing::{LEASE, READING_LIFE, SLOW_READING_LIFE, reading_life};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Instant;
@@ -45,12 +48,16 @@ impl Calendar {
     }
 }
 
-#[derive(Default)]
 pub struct Sensors {
     sensors: Vec<Sensor>,
     ids: FxHashMap<(DeviceName, Arc<str>), SensorId>,
     /// The inputs of the newest assignment. One that has a range comes with its columns and their ranges.
     assigned: FxHashMap<(DeviceName, Arc<str>), Declared>,
+    /// Until when the first sample of each of those is awaited.
+    first_due: FxHashMap<(DeviceName, Arc<str>), Instant>,
+    started: Instant,
+    /// No reading is awaited from then on.
+    settled: Instant,
     /// Those that take the place of any state of their name.
     stand_ins: FxHashSet<SensorId>,
     pub calendar: Option<Calendar>,
@@ -72,6 +79,8 @@ struct Sensor {
     period: Duration,
     /// For how long that counts as a reading.
     life: Duration,
+    /// If that has run out, the next is awaited until then.
+    awaited_until: Instant,
     /// The last two times that a sample came after the one before had run out, with that one's age. A quick sample clears them.
     lapses: [Option<(Instant, Duration)>; 2],
     recent: Recent,
@@ -80,10 +89,53 @@ struct Sensor {
 }
 
 impl Sensors {
-    pub fn follow<'a>(&mut self, inputs: impl Iterator<Item = &'a Input>) {
-        self.assigned =
-            inputs.map(|input| (input.device.clone(), input.name.clone())).zip(std::iter::repeat(None)).collect();
+    pub fn new(now: Instant) -> Sensors {
+        Sensors {
+            sensors: Vec::new(),
+            ids: FxHashMap::default(),
+            assigned: FxHashMap::default(),
+            first_due: FxHashMap::default(),
+            started: now,
+            settled: now,
+            stand_ins: FxHashSet::default(),
+            calendar: None,
+            recent_clock: Recent::default(),
+            edition: 0,
+        }
+    }
+
+    pub fn follow<'a>(&mut self, inputs: impl Iterator<Item = &'a Input>, now: Instant) {
+        let listening_since = if self.sensors.len() < MOST_SENSORS { self.started } else { now };
+        let until = listening_since + SLOW_READING_LIFE;
+        let keys = inputs.map(|input| (input.device.clone(), input.name.clone()));
+        self.first_due = keys.map(|key| (key.clone(), self.first_due.get(&key).copied().unwrap_or(until))).collect();
+        self.settled = self.settled.max(until);
+        self.assigned = self.first_due.keys().map(|key| (key.clone(), None)).collect();
         self.sensors.iter_mut().for_each(|sensor| sensor.tally.declared = None);
+    }
+
+    /// The gateway may not have been running since `last_run`, so that time does not count against any sensor.
+    pub fn note_pause(&mut self, last_run: Instant, now: Instant) {
+        // One that is always late must still make frames.
+        if self.sensors.iter().any(|sensor| sensor.is_awaited(last_run)) {
+            return;
+        }
+        for sensor in self.sensors.iter_mut().filter(|sensor| last_run < sensor.expires()) {
+            sensor.awaited_until = sensor.awaited_until.max(now + (sensor.expires() - last_run).min(sensor.life));
+            self.settled = self.settled.max(sensor.awaited_until);
+        }
+    }
+
+    /// If the input has no reading, and cannot yet be said to be missing: from when it can.
+    pub fn awaited_until(&self, input: &Input, now: Instant) -> Option<Instant> {
+        if now >= self.settled {
+            return None;
+        }
+        let key = (input.device.clone(), input.name.clone());
+        match self.ids.get(&key).map(|id| &self.sensors[id.0]).filter(|it| it.sampled > Instant::LONG_AGO) {
+            Some(sensor) => sensor.is_awaited(now).then_some(sensor.awaited_until),
+            None => self.first_due.get(&key).copied().filter(|&until| now < until && !is_clock(&input.name)),
+        }
     }
 
     pub fn note_ranges(&mut self, input: &Input, ranges: &Ranges) {
@@ -125,6 +177,7 @@ impl Sensors {
                     arrived: Instant::LONG_AGO,
                     period: Duration::ZERO,
                     life: READING_LIFE,
+                    awaited_until: Instant::LONG_AGO,
                     lapses: [None; 2],
                     recent: Recent::default(),
                     is_offered: true,
@@ -158,7 +211,9 @@ impl Sensors {
         let is_first = sensor.sampled == Instant::LONG_AGO;
         let (expired, age) = (sensor.expires(), arrived - if is_first { taken } else { sensor.sampled });
         sensor.tally.add(taken, expired <= taken, &sensor.columns, values);
-        if expired < arrived {
+        // Samples that have waited through a pause leave no gap, unless the gateway has run and found one.
+        let was_missed = expired.max(sensor.awaited_until) <= now || taken - sensor.sampled >= LEASE;
+        if expired < arrived && was_missed {
             sensor.recent.note(expired.max(sensor.arrived), &sensor.columns, None);
         }
         if age > SLOW_READING_LIFE {
@@ -169,7 +224,16 @@ impl Sensors {
         if sensor.life == READING_LIFE {
             sensor.lapses = [None; 2];
         }
-        sensor.recent.note(arrived, &sensor.columns, (arrived < sensor.expires()).then(|| values.into()));
+        sensor.recent.note(
+            arrived,
+            &sensor.columns,
+            (arrived < sensor.expires() || !was_missed).then(|| values.into()),
+        );
+        // It has not been missed, and may be a slow sensor.
+        if is_first && arrived < self.settled {
+            sensor.awaited_until = taken + SLOW_READING_LIFE;
+            self.settled = self.settled.max(sensor.awaited_until);
+        }
         sensor.sample = Some((taken, values.into()));
         self.edition += 1;
     }
@@ -268,6 +332,10 @@ impl Sensors {
 impl Sensor {
     fn expires(&self) -> Instant {
         self.sampled + self.life
+    }
+
+    fn is_awaited(&self, now: Instant) -> bool {
+        self.is_offered && (self.expires()..self.awaited_until).contains(&now)
     }
 
     fn fresh(&self, now: Instant) -> Option<&(Instant, Values)> {

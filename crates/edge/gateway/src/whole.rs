@@ -1,7 +1,7 @@
-//! A gateway that is only on another plan is not absent.
+//! Nobody does without a reading that is known to be alive.
 //!
-//! Rules may do without optional readings, and so give other values once a gateway has been given up. But some are missing only because
-//! they or their site lack the plan, or are behind a site that an older plan or another host still hears. While any are, a [partial](Frame::partial)
+//! Rules may do without optional readings, and so give other values once a gateway has been given up. But some are missing though a host
+//! hears them, or are behind a site that an older plan or another host still reaches. While any are, a [partial](Frame::partial)
 //! command can only confirm the last *whole* one, and any other counts as a fail-safe.
 
 use poletop_plan::{Command, Revision};
@@ -25,15 +25,20 @@ struct Reached {
     matched_by: Revision,
     /// The [`Frame::left_for`] of the freshest. Plans up to that lack none of its gateways, whatever else they have that is not heard.
     left_for: Revision,
+    /// Whether that lacks a gateway of a site that it reaches. Such a one may come back to this plan alone.
+    lacks_a_gateway: bool,
 }
 
 impl Reach {
     pub fn hear(&mut self, revision: Revision, answer: &Frame, now: Instant) {
         let (unreached, oldest, left_for) = (answer.unreached, answer.oldest.min(now), answer.left_for);
+        let lacks_a_gateway = answer.missing > unreached;
         match self.0.iter_mut().find(|it| (it.revision, it.unreached) == (revision, unreached)) {
             Some(same) if oldest < same.oldest => {}
-            Some(same) => (same.oldest, same.left_for) = (oldest, left_for),
-            None => self.0.push(Reached { revision, unreached, oldest, matched_by: revision, left_for }),
+            Some(same) => (same.oldest, same.left_for, same.lacks_a_gateway) = (oldest, left_for, lacks_a_gateway),
+            None => {
+                self.0.push(Reached { revision, unreached, oldest, matched_by: revision, left_for, lacks_a_gateway })
+            }
         }
         self.0.retain(|it| now - it.oldest < ROLLOUT);
         for matched in self.0.iter_mut().filter(|it| it.unreached >= unreached) {
@@ -49,11 +54,10 @@ impl Reach {
         fuller.any(|it| it.left_for < revision && (now - it.oldest < LEASE || it.matched_by < revision))
     }
 
-    /// Whether the `old` plan has lately heard sites that no plan from `floor` on has. Only its answers show that those live.
+    /// Whether the `old` plan has lately heard sites that no later one has, though the output is on `floor`. Only its answers show that those live.
     pub fn rests_on(&self, old: Revision, floor: Revision, now: Instant) -> bool {
-        self.0
-            .iter()
-            .any(|it| it.revision == old && it.matched_by.max(it.left_for) < floor && now - it.oldest < ROLLOUT)
+        let mut unmatched = self.0.iter().filter(|it| it.revision == old && it.matched_by == old);
+        unmatched.any(|it| old < floor && (it.left_for < floor || it.lacks_a_gateway) && now - it.oldest < ROLLOUT)
     }
 }
 
@@ -63,10 +67,11 @@ pub struct Whole {
     command: Command,
     /// How many gateways its answer lacked, or 0 if it could depend on none of them.
     missing: u32,
+    came: Instant,
 }
 
 impl Whole {
-    pub const NONE: Whole = Whole { command: Command::Failsafe, missing: 0 };
+    pub const NONE: Whole = Whole { command: Command::Failsafe, missing: 0, came: Instant::LONG_AGO };
 
     /// What to make of the answer's command to this output, and whether that is whole. `lacks_a_living_site` is the word of an older plan or another host.
     pub fn vet(
@@ -75,13 +80,17 @@ impl Whole {
         output: usize,
         command: Command,
         lacks_a_living_site: bool,
+        now: Instant,
     ) -> (Command, bool) {
         let missing = if answer.partial.has(output) { answer.missing } else { 0 };
-        if missing > 0 && (answer.is_half_delivered || lacks_a_living_site) {
+        if missing > 0 && (answer.lacks_the_living || lacks_a_living_site) {
             let is_harmless = command == self.command && missing > self.missing;
             return (if is_harmless { command } else { Command::Failsafe }, false);
         }
-        *self = Whole { command: command.clone(), missing };
+        // A gateway that has just been given up may yet turn out to be alive.
+        if missing <= self.missing || now - self.came >= LEASE {
+            *self = Whole { command: command.clone(), missing, came: now };
+        }
         (command, true)
     }
 }

@@ -67,6 +67,11 @@ impl Joined {
         &self.views[usize::from(lane)]
     }
 
+    /// For a gateway: those of the frames of its own readings that are in the cut.
+    pub fn ids_of_readings(&self) -> impl Iterator<Item = u64> {
+        self.views.iter().flat_map(|view| view.frames.iter().flatten()).map(|it| it.frame.id)
+    }
+
     pub fn parent(&self) -> Option<Remote> {
         self.parent.as_ref().map(Received::remote)
     }

@@ -8,13 +8,13 @@ pub struct Coverage {
     pub missing: u32,
     pub lacks: u32,
     pub unreached: u32,
-    pub is_half_delivered: bool,
+    pub lacks_the_living: bool,
 }
 
 impl Coverage {
     pub(crate) fn of(frame: &Frame) -> Coverage {
-        let Frame { missing, lacks, unreached, is_half_delivered, .. } = *frame;
-        Coverage { missing, lacks, unreached, is_half_delivered }
+        let Frame { missing, lacks, unreached, lacks_the_living, .. } = *frame;
+        Coverage { missing, lacks, unreached, lacks_the_living }
     }
 
     /// That of a frame which is made from both.
@@ -23,13 +23,13 @@ impl Coverage {
             missing: self.missing.saturating_add(other.missing),
             lacks: self.lacks | other.lacks,
             unreached: self.unreached.saturating_add(other.unreached),
-            is_half_delivered: self.is_half_delivered || other.is_half_delivered,
+            lacks_the_living: self.lacks_the_living || other.lacks_the_living,
         }
     }
 
     /// A frame that says this, and nothing else.
     pub(crate) fn frame(self, id: u64, oldest: Instant) -> Frame {
-        let Coverage { missing, lacks, unreached, is_half_delivered } = self;
-        Frame { missing, lacks, unreached, is_half_delivered, ..Frame::empty(id, oldest) }
+        let Coverage { missing, lacks, unreached, lacks_the_living } = self;
+        Frame { missing, lacks, unreached, lacks_the_living, ..Frame::empty(id, oldest) }
     }
 }

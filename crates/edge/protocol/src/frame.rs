@@ -24,8 +24,8 @@ pub struct Frame {
     pub lacks: u32,
     /// How many of them are behind sites that are not heard. The rest are silent themselves.
     pub unreached: u32,
-    /// Some are missing because a site or a gateway that is alive does not have this plan, and may be running another.
-    pub is_half_delivered: bool,
+    /// Some are missing though they or their site are known to be alive. They may be running another plan, or have only just started.
+    pub lacks_the_living: bool,
     /// Each gateway that it covers has an assignment of at least this revision, and is heard under the plans that have
     /// replaced this one. It is 0 while any is not.
     pub left_for: Revision,
@@ -80,7 +80,7 @@ impl Frame {
             missing: 0,
             lacks: 0,
             unreached: 0,
-            is_half_delivered: false,
+            lacks_the_living: false,
             left_for: Revision(0),
             unread: Unread::default(),
             partial: Places::default(),
@@ -162,8 +162,8 @@ impl Frame {
 
     /// Whether it says more than `old`, and not only the same on fresher readings. Its values are judged by their bands.
     pub fn has_moved_from(&self, old: &Frame) -> bool {
-        (&self.stirs, self.missing, &self.unread, &self.premature)
-            != (&old.stirs, old.missing, &old.unread, &old.premature)
+        (&self.stirs, self.missing, self.lacks_the_living, &self.unread, &self.premature)
+            != (&old.stirs, old.missing, old.lacks_the_living, &old.unread, &old.premature)
             || self.stirs_since(old).any(|stir| stir != Stir::default())
     }
 }

@@ -70,13 +70,16 @@ impl Waypoint {
 pub struct Course {
     pub is_an_answer: bool,
     pub at: Waypoint,
-    pub passed: Vec<Waypoint>,
+    /// Each with its age in milliseconds, which tells for how long it is still worth naming.
+    pub passed: Vec<(Waypoint, u16)>,
     /// For each neighbour and lane, the latest frame that its route has lately used.
     pub sources: Vec<Option<Waypoint>>,
+    /// A few places among those, each with an age in milliseconds. Only a frame with no reading that old has reached that source.
+    pub floors: Vec<(u32, u16)>,
 }
 
 impl Course {
     pub fn has_reached(&self, other: Waypoint) -> bool {
-        other.is_reached_by(self.at, &self.passed)
+        self.at.follows(other) || self.passed.iter().any(|(at, _)| at.follows(other))
     }
 }

@@ -23,8 +23,7 @@ pub fn suite(name: &str) -> ProgramText {
 }
 
 #[test]
-#[should_panic(expected = "fail-safes, such as")]
-fn known_issue_hubs_come_and_go_with_a_deploy_and_cause_no_failsafe() {
+fn hubs_come_and_go_with_a_deploy_and_cause_no_failsafe() {
     let stage = Stage::on(grid(), suite("one-team"), 12.0).deploy(1.0, suite("two-teams"));
     let outcome = stage.deploy(7.0, suite("one-team")).play();
     outcome.assert_all_saved();

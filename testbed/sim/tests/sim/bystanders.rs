@@ -8,23 +8,28 @@ use crate::field::with_fault;
 use crate::flat::counting_buses;
 use crate::half_delivered::{BUSES_OF_F1, counting, counting_village, value_at, with_grid};
 use crate::outcome::Outcome;
-use crate::stage::{CUT, KILL, named, seconds};
+use crate::stage::{CUT, KILL, Stage, named, seconds};
 
-/// Area s3 is dark from second 1 to the end. At second 8 a count of the whole grid is deployed, with these rows added to the grid.
-fn assert_the_other_areas_go_on(before: ProgramText, added: &[(&str, &str)]) {
-    let (mut stage, area) = (counting_buses(16.0).0.attached(Attachment::Standard), ["s3a", "s3b", "p9"]);
-    let (program, mut grid) = (std::mem::replace(&mut stage.0.program, before), stage.0.grid.clone());
-    let inside = cells(&grid, "bus", ["id", "controller"]).into_iter().filter(|[_, it]| area.contains(it));
+/// Each inverter counts the buses of the whole grid, and area s3 is dark from second 1 to the end.
+pub fn with_a_dark_area(length: f64) -> Stage {
+    let (mut stage, area) = (counting_buses(length).0.attached(Attachment::Standard), ["s3a", "s3b", "p9"]);
+    let inside = cells(&stage.0.grid, "bus", ["id", "controller"]).into_iter().filter(|[_, it]| area.contains(it));
     let (buses, controllers) = (inside.map(|[id, _]| id.to_owned()).collect(), Vec::new());
     let dark = PlantEvent::Field { buses, controllers, fault: KILL, lasting: None };
     stage.0.add(seconds(1.0), Happening::Plant(dark));
+    stage.fault(1.0, KILL, named(&area), length - 1.0)
+}
 
+/// At second 8 that count is deployed, with these rows added to the grid.
+fn assert_the_other_areas_go_on(before: ProgramText, added: &[(&str, &str)]) {
+    let mut stage = with_a_dark_area(16.0);
+    let (program, mut grid) = (std::mem::replace(&mut stage.0.program, before), stage.0.grid.clone());
     for &(sheet, row) in added {
         let text = format!("{}{row}\n", grid.sheets[sheet].text());
         grid.sheets.extend(Grid::parse([(sheet.to_owned(), text)]).unwrap().sheets);
     }
     let stage = stage.ask(8.0, Request::Deploy { program, grid: Some(grid), leave: Default::default() });
-    let outcome = Outcome::with_nothing_to_converge(&stage.fault(1.0, KILL, named(&area), 15.0).0, Default::default());
+    let outcome = Outcome::with_nothing_to_converge(&stage.0, Default::default());
     for inverter in ["f1", "f2"].into_iter().flat_map(|feeder| outcome.inverters("feeder", feeder)) {
         let writes = Vec::from_iter(outcome.writes("edition", inverter).filter(|it| outcome.seconds(it.at) > 8.0));
         assert!(writes.iter().all(|write| write.source == Source::Rule), "{inverter} failed safe: {writes:?}");

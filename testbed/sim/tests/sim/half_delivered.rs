@@ -274,8 +274,7 @@ fn a_plan_is_taken_up_as_soon_as_the_site_that_is_behind_has_it_though_its_gatew
 
 /// Each old plan is whole and has all of its slices replaced, so only the new one can tell that an area is behind.
 #[test]
-#[should_panic(expected = "fail-safes, such as")]
-fn known_issue_feeders_stay_on_their_plans_while_an_area_lacks_the_one_that_is_to_span_them_all() {
+fn feeders_stay_on_their_plans_while_an_area_lacks_the_one_that_is_to_span_them_all() {
     let mut spanning = suite("two-teams");
     spanning.text = spanning.text.replace("at inverter optional", "at inverter");
     let stage = Stage::on(grid(), suite("one-team"), 18.0).deploy(2.0, spanning);

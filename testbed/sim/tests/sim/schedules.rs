@@ -87,6 +87,22 @@ fn a_device_that_moves_is_never_without_its_rows() {
 }
 
 #[test]
+fn no_total_lacks_the_rows_of_a_device_that_moves() {
+    for mut stage in Stage::with_envelopes(8.0).schedule(0.5, &[(0, 59, "1")]).draws(4) {
+        stage.0.program.text += "
+            output promised(inverter; kw: number) at inverter.
+            failsafe promised(I, 1000) if inverter(I, _, _).
+            total(sum Kw) if envelope(_, Kw).
+            promised(I, Kw) if inverter(I, _, _), total(Kw).";
+        let all = cells(&stage.0.grid, "inverter", ["id"]).len() as f64;
+        let grid = edited(&stage.0.grid, "inverter", "f1i1,f1b5,", "f1i1,f3b2,");
+        let outcome = remodel(stage, 4.0, grid).play();
+        let mut later = outcome.writes("promised", "f1i0").filter(|it| outcome.seconds(it.at) > 4.0);
+        assert_eq!(later.find(|it| it.value.to_f64() < all), None);
+    }
+}
+
+#[test]
 fn a_schedule_reaches_an_area_whose_depots_are_all_down() {
     let stage = Stage::with_envelopes(18.0).fault(0.0, KILL, named(&["s3a", "s3b"]), 18.0);
     let outcome = stage.schedule(12.0, &[(0, 59, "1")]).play();

@@ -57,7 +57,7 @@ impl Running {
     /// Gives the computation the table, and works out the rhythm from the round trips as they now are.
     pub(super) fn look(&mut self, computation: &mut Computation, out: &Outside) {
         let frames = self.host.frames().map(|heard| heard.map(received)).collect();
-        let coverage = Coverage { is_half_delivered: self.host.is_half_delivered(out.now), ..Coverage::default() };
+        let coverage = Coverage { lacks_the_living: self.host.lacks_the_living(out.now), ..Coverage::default() };
         let depth = self.host.ways().map(|(hop, descent)| hop + descent).max().unwrap_or_default();
         let departures = self.host.departures().map(|it| it.map(|(last, at)| (received(last), *at))).collect();
         computation.see(Sight { frames, departures, coverage, depth }, out.now);
@@ -109,8 +109,7 @@ impl Running {
             Ok(joined) => {
                 let basis = computation.pass_down(joined, out);
                 let lacks_plan = is_alone && self.parent.as_ref().is_some_and(|parent| parent.lacks_plan(out.now));
-                let marked =
-                    |it: Frame| Arc::new(Frame { is_half_delivered: it.is_half_delivered || lacks_plan, ..it });
+                let marked = |it: Frame| Arc::new(Frame { lacks_the_living: it.lacks_the_living || lacks_plan, ..it });
                 self.host.offer((0..).map(|place| computation.answer_to(place, &basis).map(marked)), has_news, out.now);
                 self.host.offer_course(computation.course_down(&basis));
                 self.untraced = Some(Box::new(basis));

@@ -34,8 +34,6 @@ use crate::{Instant, Trace};
 
 /// How long a plan from before a revocation is kept, whatever is on it.
 const DOUBTED_OVERLAP: Duration = Duration::from_secs(10);
-/// How long a new plan's leaf says nothing, rather than report a state as missing whose permit is on its way.
-const PERMIT_WAIT: Duration = Duration::from_secs(1);
 /// How long before the readings that will end a timer the scope is asked for them, so that every gateway has heard.
 const WARNING: Duration = Duration::from_millis(300);
 /// How long the leaf of an old plan is kept after it was last used. It is wanted beyond this only by outputs that are on it.
@@ -245,8 +243,8 @@ impl Leaf {
         let patience = match self.edge.answer().map(|held| &held.frame).filter(|held| held.news == frame.news) {
             None => TICK / 2,
             Some(held) if frame.moves_beside(held).is_gt() || frame.oldest - held.oldest >= 2 * TICK => SOONEST,
-            // A twin's answer is often only a sample behind, which is no reason to stir the whole scope.
-            Some(_) => return,
+            // A twin's answer is often only a sample behind, which is no reason to stir the whole scope while the lease is young.
+            Some(_) => LEASE,
         };
         let latest = self.edge.answer().map_or(*came, |held| held.frame.oldest + LEASE / 2);
         self.refused = self.refused.or(self.awaits().map(|after| (latest.min(*came + patience), after)));
@@ -272,19 +270,16 @@ impl Leaf {
             return Served::Taken;
         }
         let received = Received { sender: heard.host, boot: heard.boot, frame: heard.frame.clone() };
-        let is_disputed = self.edge.is_disputed(heard, out.now);
-        running.serve(&self.charge, &Answer { received, host: &host.name, came: heard.came, is_disputed }, devices, out)
+        let (is_disputed, rhythm) = (self.edge.is_disputed(heard, out.now), self.edge.rhythm(&out.links));
+        let answer = Answer { received, host: &host.name, came: heard.came, is_disputed, rhythm };
+        running.serve(&self.charge, &answer, devices, out)
     }
 
     /// Sends up what the rules make of the newest readings, if that is worth sending.
     pub fn report(&mut self, devices: &Devices, out: &mut Outside) {
-        let awaits_a_permit = |input| devices.states.awaits_a_permit(input, self.charge.as_of);
-        if out.now < self.charge.started + PERMIT_WAIT && self.charge.duty.inputs.iter().any(awaits_a_permit) {
-            return out.wake_by(self.charge.started + PERMIT_WAIT);
-        }
-        if self.edge.offered().is_none() && !out.has_come(self.has_its_rows_from(devices, out)) {
-            return;
-        }
+        let Charge { duty: Duty { inputs, .. }, as_of, started, .. } = &self.charge;
+        let is_readable = out.has_come(devices.readable_from(inputs, *as_of, *started, out.now))
+            && (self.edge.offered().is_some() || out.has_come(self.has_its_rows_from(devices, out)));
         self.ask_for_what_is_awaited(out);
         let (now, is_wanted) = (out.now, self.is_wanted(devices, out));
         let (edge, Some(running)) = (&mut self.edge, &mut self.running) else { return };
@@ -295,7 +290,7 @@ impl Leaf {
         self.used = now;
         // The readings are judged by the newest bands, and may then need others.
         share_bands(running, edge, out);
-        if running.reader.is_due(devices, now) || edge.offered().is_none() {
+        if is_readable && (running.reader.is_due(devices, now) || edge.offered().is_none()) {
             edge.offer(running.read(&self.charge, devices, out));
             edge.expect_measurement(running.reader.next_measurement(devices, now));
             share_bands(running, edge, out);
@@ -303,7 +298,8 @@ impl Leaf {
         if edge.send(&mut out.links) {
             running.note_sent(&self.charge, out);
         }
-        out.wake_by(edge.next_timer(&out.links).min(running.reader.next_timer()));
+        let next_frame = if is_readable { running.reader.next_timer() } else { Instant::NEVER };
+        out.wake_by(edge.next_timer(&out.links).min(next_frame));
     }
 
     /// An old plan is wanted while any output would take its answers. But each plan costs as much as the others, so a
@@ -332,6 +328,10 @@ pub fn note_plans_left(leaves: &mut [Leaf], assigned: Revision, now: Instant) {
         let is_old = leaf.superseded.is_some();
         is_heard &= is_old || leaf.edge.answer().is_some_and(hears_us);
         leaf.charge.left_for = if is_old && is_heard { assigned } else { Revision(0) };
+    }
+    // Its hosts may be the only ones that can tell the scope that the gateway is alive.
+    if let Some(last_answered) = leaves.iter_mut().rfind(|leaf| leaf.edge.answer().is_some()).filter(|_| !is_heard) {
+        last_answered.used = now;
     }
 }
 

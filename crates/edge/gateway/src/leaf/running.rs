@@ -8,6 +8,7 @@ use std::sync::Arc;
 use poletop_part::{Computation, Received, Sight, Unusable};
 use poletop_plan::{Band, NodeId};
 use poletop_protocol::budget::Budget;
+use poletop_protocol::edge::Rhythm;
 use poletop_protocol::timing::LEASE;
 use poletop_protocol::{Frame, Remote};
 
@@ -63,6 +64,7 @@ pub struct Answer<'a> {
     pub came: Instant,
     /// Whether it does without a site that another host still reaches.
     pub is_disputed: bool,
+    pub rhythm: Rhythm,
 }
 
 impl Running {
@@ -198,17 +200,21 @@ impl Running {
         let own = Remote { controller: self.me, boot: out.links.boot(), number: basis.id };
         let cut = parent.filter(|_| !self.computation.has_own_lane()).unwrap_or(own);
         let Received { frame, .. } = &answer.received;
+        let own_frames = || basis.joined.ids_of_readings();
         let origin = Origin {
             lacks_the_living: answer.is_disputed || self.computation.lacks_own_reading(&basis),
             cut,
             route: Route {
                 plan: charge.duty.revision,
                 at: parent.map(|_| answer.received.waypoint()),
-                passed: &frame.passed,
+                answer: frame,
+                came: answer.came,
+                earliest_own: own_frames().min().unwrap_or(u64::MAX),
+                added: own_frames().max().filter(|_| cut == own),
             },
             is_local: parent.is_none(),
-            read_by: if cut == own { out.now } else { answer.came },
             host: answer.host,
+            longest_hold_up: answer.rhythm.longest_hold_up(charge.duty.depth),
             expires: commands.cut.oldest.min(frame.oldest) + LEASE,
         };
         let Outcome { obeyed, is_put_off, is_refused } = self.obedience.obey(charge, commands, &origin, devices, out);

@@ -166,3 +166,29 @@ fn hosts_that_have_lost_their_parent_do_not_second_one_that_is_cut_off() {
     }
     assert_eq!(rig.written(), [(9.0, Rule), (1.5, Failsafe)]);
 }
+
+#[test]
+fn a_gateway_is_waited_for_as_long_as_a_correction_can_be_put_off_however_the_other_readings_move() {
+    let mut rig = limited();
+    rig.answer(0, Answer { age: ms(1_100), ..[set(2.0)].into() });
+    for value in [9.0, 9.1, 9.2, 9.3] {
+        rig.wait(ms(150));
+        rig.answer(0, Answer { missing: 1, is_partial: true, ..[set(value)].into() });
+    }
+    rig.answer(0, [set(2.0)]);
+    assert_eq!(rig.written(), [(2.0, Rule)]);
+}
+
+#[test]
+fn a_gateway_that_is_given_up_and_then_found_alive_changes_no_value_and_ends_none_that_stands_without_it() {
+    for (without_it, written) in [(2.0, vec![(2.0, Rule)]), (9.0, vec![(2.0, Rule), (1.5, Failsafe)])] {
+        let mut rig = limited();
+        rig.answer(0, Answer { age: ms(1_200), ..[set(2.0)].into() });
+        for tick in 0..15 {
+            rig.wait(TICK);
+            let short = Answer { missing: 1, is_partial: true, ..[set(without_it)].into() };
+            rig.answer(0, Answer { lacks_the_living: tick > 0, ..short });
+        }
+        assert_eq!(rig.written(), written);
+    }
+}

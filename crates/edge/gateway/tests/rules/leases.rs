@@ -481,8 +481,8 @@ fn a_new_plan_that_lacks_gateways_is_in_force_within_five_seconds_whatever_it_sa
 }
 
 #[test]
-fn a_plan_that_is_half_delivered_or_gives_no_answer_is_in_force_at_its_deadline_with_a_leader_or_none() {
-    let half = |is_partial| Some(Answer { is_half_delivered: true, is_partial, ..under(2, 5.0, 3) });
+fn a_plan_that_lacks_the_living_or_gives_no_answer_is_in_force_at_its_deadline_with_a_leader_or_none() {
+    let half = |is_partial| Some(Answer { lacks_the_living: true, is_partial, ..under(2, 5.0, 3) });
     let late = Some(Answer { age: LEASE, ..under(2, 5.0, 0) });
     let failsafe = (2.5, Failsafe);
     for (answer, expected) in [(None, failsafe), (late, failsafe), (half(true), failsafe), (half(false), (5.0, Rule))] {
@@ -523,7 +523,7 @@ fn no_output_moves_before_the_deadline_to_a_plan_that_a_living_site_lacks_even_w
     rig.answer(0, [set(9.0)]);
     rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
     for _ in 0..11 {
-        rig.answer(0, Answer { is_half_delivered: true, ..under(2, 5.0, 3) });
+        rig.answer(0, Answer { lacks_the_living: true, ..under(2, 5.0, 3) });
         rig.wait(TICK);
     }
     rig.answer(0, under(1, 9.0, 0));
@@ -544,7 +544,7 @@ fn a_plan_from_before_a_revocation_is_not_kept_for_the_sake_of_a_site_that_is_be
     rig.keepers.has_leader = false;
     for _ in 0..26 {
         rig.answer(0, under(1, 9.0, 0));
-        rig.answer(0, Answer { is_half_delivered: true, is_partial: true, ..under(Revision::first_of(1).0, 5.0, 3) });
+        rig.answer(0, Answer { lacks_the_living: true, is_partial: true, ..under(Revision::first_of(1).0, 5.0, 3) });
         rig.wait(ms(500));
     }
     assert_eq!(rig.written(), [(9.0, Rule), (1.5, Failsafe)]);

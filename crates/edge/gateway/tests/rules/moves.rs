@@ -186,6 +186,25 @@ fn a_kept_state_is_missing_until_its_device_comes_and_takes_its_row_only_then() 
 }
 
 #[test]
+fn a_device_that_brings_a_kept_state_takes_no_answer_that_was_made_without_that() {
+    let mut plan = latch();
+    plan.outputs.push(leased("limit", 0.0));
+    let mut rig = Rig::new(plan);
+    rig.keepers.terms.devices.clear();
+    rig.restart(Default::default());
+    rig.wait(START);
+    (rig.keepers.terms.devices, rig.keepers.states) = (vec![device()], vec![(0, tripped())]);
+    while read_latch(&rig).is_none() {
+        rig.answer(0, [Command::Failsafe, set(9.0)]);
+        rig.wait(ms(50));
+    }
+    rig.wait(ms(50));
+    rig.answer(0, [Command::Failsafe, set(1.0)]);
+    let computed = rig.written().into_iter().filter(|&(_, source)| source == Rule);
+    assert_eq!(Vec::from_iter(computed), [(1.0, Rule)]);
+}
+
+#[test]
 fn rows_that_were_handed_over_while_the_gateway_was_away_replace_its_own() {
     let mut rig = Rig::new(latch());
     rig.keepers.index += 10;

@@ -44,7 +44,7 @@ pub struct Answer {
     pub unreached: u32,
     /// By default each answer that lacks fewer lacks only some of the same.
     pub lacks: u32,
-    pub is_half_delivered: bool,
+    pub lacks_the_living: bool,
     /// It lacks the first so many optional readings, and the `absences`.
     pub unread: u32,
     pub absences: Vec<Absence>,
@@ -297,7 +297,7 @@ impl Rig {
                 missing,
                 unreached,
                 lacks,
-                is_half_delivered,
+                lacks_the_living,
                 unread: count,
                 absences,
                 is_partial,
@@ -334,7 +334,7 @@ impl Rig {
             passed,
             stands_for: None,
             made,
-            is_half_delivered,
+            lacks_the_living,
             left_for: Default::default(),
             unreached,
             descent_ms: 0,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use poletop_number::Number;
-use poletop_plan::Input;
+use poletop_plan::{Input, PlanName};
 use poletop_protocol::leaf::split_readings;
 use poletop_protocol::timing::{READING_LIFE, SLOW_READING_LIFE, TICK};
 
@@ -65,4 +65,55 @@ fn a_sample_ages_from_the_earliest_time_that_it_can_have_been_taken_and_has_held
     assert_eq!(present.rows.words[..], [9_000_000]);
     assert!(frame.oldest <= arrived - ms(700));
     assert!(present.since.time(frame.oldest) - frame.oldest >= ms(700), "it would count time before it arrived");
+}
+
+/// Whether the frame that the first host last had, or any moment of its past since the first reading, lacks the reading.
+fn shows_a_gap(rig: &Rig) -> bool {
+    let frame = rig.hosts[0].readings.as_ref().unwrap();
+    let past = frame.past.of_lane(0).iter().rev().map(|moment| &moment.rows);
+    past.skip_while(|rows| rows.words.is_empty()).chain([&frame.rows]).any(|rows| rows.words.is_empty())
+}
+
+/// Its control thread wakes before the one that reads the equipment's socket.
+#[test]
+fn a_gateway_that_wakes_from_a_pause_reports_no_gap_before_it_has_listened() {
+    for has_gone_on in [true, false] {
+        let mut rig = with_a_meter();
+        for _ in 0..10 {
+            rig.wait(TICK);
+            sample(&mut rig, Duration::ZERO, 4.0);
+        }
+        rig.pause(TICK * 9);
+        rig.wait(ms(5));
+        assert!(!shows_a_gap(&rig));
+        for age in (1..9).rev().filter(|_| has_gone_on) {
+            sample(&mut rig, TICK * age, 4.0);
+        }
+        rig.wait(if has_gone_on { TICK * 3 } else { TICK * 9 });
+        assert_eq!(shows_a_gap(&rig), !has_gone_on);
+    }
+}
+
+#[test]
+fn a_gateway_that_starts_says_at_once_that_it_lives_and_never_that_its_slow_meter_is_silent() {
+    let mut rig = with_a_meter();
+    (rig.hosts[0].readings, rig.hosts[0].note) = (None, None);
+    rig.restart(rig.disk.clone());
+    rig.wait(ms(1_000));
+    assert!(rig.hosts[0].note.is_some() && rig.hosts[0].readings.is_none());
+    for _ in 0..3 {
+        sample(&mut rig, Duration::ZERO, 4.0);
+        assert!(is_read_for(&mut rig, ms(1_300)));
+    }
+}
+
+#[test]
+fn an_input_that_there_was_no_room_for_is_not_missing_from_the_first_frame_that_reads_it() {
+    let mut rig = Rig::new(Plan::new(1, []));
+    let columns = ["kw".into()].into();
+    assert!((0..10_000).any(|n| rig.gateway.sensor(&device(), &format!("other{n}").into(), &columns).is_none()));
+    rig.deploy(Plan { inputs: vec![input("power", &["kw"])], ..Plan::new(2, []) });
+    assert!(!rig.hosts[0].wanted.contains(&PlanName(2)), "it has sent a frame without the reading");
+    sample(&mut rig, Duration::ZERO, 4.0);
+    assert!(rig.hosts[0].wanted.contains(&PlanName(2)));
 }

@@ -134,7 +134,7 @@ fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mu
     writer.field(&frame.ramping);
     writer.field(&frame.premature);
     writer.field(&frame.unreached);
-    writer.flag(frame.is_half_delivered);
+    writer.flag(frame.lacks_the_living);
     let mut added = Bytes::new();
     append(&mut added, &frame.left_for);
     added.extend_from_slice(later.unwrap_or_default());
@@ -169,7 +169,7 @@ fn read_frame(bytes: &[u8]) -> Option<Dated> {
         ramping: reader.field()?,
         premature: reader.field()?,
         unreached: reader.field()?,
-        is_half_delivered: reader.flag(),
+        lacks_the_living: reader.flag(),
         left_for: reader.first_of_later()?,
         rows: Rows::read(reader.bytes)?,
     };
@@ -315,7 +315,7 @@ mod tests {
             missing: 3,
             lacks: 13,
             unreached: 4,
-            is_half_delivered: true,
+            lacks_the_living: true,
             left_for: poletop_plan::Revision(14),
             unread: [(0, Absence::Timer(5))].into_iter().collect(),
             partial: only(1),

@@ -182,9 +182,11 @@ fn service<'a>(
     rhythm: &'a Rhythm,
     is_needed: bool,
 ) -> Service<'a> {
-    let Place { answer, due, carrier, .. } = &places[place];
+    let Place { answer, due, carrier, is_gateway, .. } = &places[place];
+    let given_up = table.given_up(place).filter(|_| *is_gateway);
     Service {
         held: table.held(place),
+        hoped_for_until: given_up.map(|last| last.frame.oldest + rhythm.age_hoped_for(table.lane + 1)),
         answer: answer.as_ref(),
         due: *due,
         is_mirrored: carrier.is_some(),

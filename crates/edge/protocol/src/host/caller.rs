@@ -71,6 +71,8 @@ pub struct Caller {
 pub struct Service<'a> {
     /// The child's frame in its table.
     pub held: Option<&'a Heard>,
+    /// If the child is a gateway that has been given up: until when outputs will put off doing without it.
+    pub hoped_for_until: Option<Instant>,
     pub answer: Option<&'a Arc<Frame>>,
     /// When the child's next frame should have come.
     pub due: Instant,
@@ -272,7 +274,9 @@ impl Caller {
         // Otherwise it goes with the news that is about to be told.
         if now >= self.told_news && (is_fuller || lacks_a_token || is_a_move) {
             self.has_moved = true;
-            self.owe(self.moves.ready_at());
+            // Its outputs may be about to do without the gateway that is back.
+            let is_pressing = is_fuller && now < self.owed.min(self.moves.ready_at()) && self.news.take_spare(now);
+            self.owe(if is_pressing { now } else { self.moves.ready_at() });
         }
     }
 
@@ -336,10 +340,18 @@ impl Caller {
                 ((self.awaiting.ours(held.frame.oldest, now)? + TICK).max(affordable), self.chosen_until)
             }
             Timer::Call => {
-                (service.is_needed.then(|| self.overdue_from(service, now).max(affordable))?, Instant::NEVER)
+                let next = service.is_needed.then(|| self.overdue_from(service, now).max(affordable))?;
+                (next.min(self.last_call(service, now)), Instant::NEVER)
             }
         };
         Some(from.max(now).max(self.sent_at.max(self.called) + self.schedule.hold_off())).filter(|&time| time < until)
+    }
+
+    /// A gateway that has been given up is called once out of turn, as late as a reply could keep outputs from doing without it.
+    fn last_call(&self, service: Service, now: Instant) -> Instant {
+        let Some(too_late) = service.hoped_for_until else { return Instant::NEVER };
+        let time = too_late - self.schedule.trip - self.hop;
+        if self.called < time && now < too_late && self.schedule.queue == Queue::None { time } else { Instant::NEVER }
     }
 
     fn overdue_from(&self, service: Service, now: Instant) -> Instant {

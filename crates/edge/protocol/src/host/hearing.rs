@@ -6,7 +6,7 @@ use std::time::Duration;
 use poletop_plan::NodeId;
 
 use super::caller::Caller;
-use super::{Host, Post};
+use super::{Host, Life, Post};
 use crate::edge::{Favour, Header, Heard, Kind, Note, Stranger};
 use crate::link::Sender;
 use crate::timing::{CALL_LIFE, TICK};
@@ -16,10 +16,15 @@ impl Host {
     /// Takes a note from the child at this place.
     pub fn hear(&mut self, place: usize, sender: Sender, note: Note, post: &impl Post) -> Result<(), Stranger> {
         let (Some(at), Header::Up(up)) = (self.caller(place, sender.id), note.header) else { return Err(Stranger) };
-        // A gateway that has restarted is as good as down until it has a frame. The others' leases run from its last start's.
-        let has_restarted = || self.table.held(place).is_some_and(|held| held.boot != sender.boot);
-        if note.frame.is_none() && self.places[place].is_gateway && has_restarted() {
-            return Ok(());
+        if note.frame.is_none() && self.places[place].is_gateway {
+            let has_restarted = self.table.held(place).map(|held| held.boot != sender.boot);
+            if has_restarted != Some(false) {
+                self.hear_sign_of_life(place, sender, post.now());
+            }
+            // The others' leases run from the frame of its last start, so it cannot be waited for.
+            if has_restarted == Some(true) {
+                return Ok(());
+            }
         }
         self.hear_of(place, sender, note.frame.as_ref().map(|frame| frame.age_ms), post.now());
         if note.frame.is_none() && !up.counts_on_us() {
@@ -111,7 +116,11 @@ impl Host {
         }
         self.expire(now);
         self.table.wait_if_empty(now);
-        self.table.merge(place, heard, carrier, favour, late)
+        let is_kept = self.table.merge(place, heard, carrier, favour, late);
+        if is_kept {
+            self.places[place].life = Life::NONE;
+        }
+        is_kept
     }
 
     /// The parent wants its frames.

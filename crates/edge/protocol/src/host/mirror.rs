@@ -35,6 +35,8 @@ pub struct Mirror {
     pub terms: Option<Terms>,
     /// The places of the children that the sender has called in vain. A twin that hears one of them mirrors its frame.
     pub unheard: Vec<u32>,
+    /// The places of those that it hears, though it has no frame of theirs, each with the milliseconds for which it counts as alive.
+    pub living: Vec<(u32, u16)>,
     /// Those of the last frames that the sender has sent up and down.
     pub courses: Vec<Course>,
 }
@@ -51,6 +53,7 @@ impl Mirror {
             is_telling: false,
             terms: None,
             unheard: Vec::new(),
+            living: Vec::new(),
             courses: Vec::new(),
         }
     }
@@ -60,8 +63,8 @@ impl Mirror {
         let frames = self.frames.iter().map(|it| &it.frame).chain(self.answer.iter().map(|it| &it.frame));
         frames
             .map(|it| it.frame.size())
-            .chain(self.courses.iter().map(|it| it.sources.len() + it.passed.len()))
-            .chain([self.choice.as_ref().map_or(0, Choice::size).max(self.unheard.len())])
+            .chain(self.courses.iter().map(|it| it.sources.len() + it.passed.len() + it.floors.len()))
+            .chain([self.choice.as_ref().map_or(0, Choice::size).max(self.unheard.len()).max(self.living.len())])
     }
 
     /// Of all its bands, unpacked.
@@ -132,6 +135,8 @@ pub struct Outbox {
     rows: Vec<(bool, Instant)>,
     /// The places of the children that have been called since the last mirror.
     pub called: BTreeSet<u32>,
+    /// Those that have given a sign of life since then, and no frame.
+    pub living: BTreeSet<u32>,
     pub due: Instant,
 }
 
@@ -141,6 +146,7 @@ impl Outbox {
             places: Vec::new(),
             rows: vec![(false, Instant::LONG_AGO); children],
             called: BTreeSet::new(),
+            living: BTreeSet::new(),
             due: Instant::NEVER,
         }
     }

@@ -12,7 +12,9 @@ use crate::timing::{LEASE, TICK};
 use crate::{Course, Instant, Remote};
 
 /// The last few in each direction from each twin.
-const COURSES_KEPT: usize = 16;
+const COURSES_KEPT: usize = 48;
+/// Of its own, beside the last.
+const COURSES_OWED: usize = 4;
 /// A full batch leaves room in its datagram for this many sources.
 const LONG_COURSE: usize = 24;
 
@@ -66,6 +68,9 @@ impl Host {
         for place in mirror.unheard {
             self.hear_that_a_twin_lacks(place as usize, now)?;
         }
+        for (place, for_ms) in mirror.living {
+            self.hear_that_a_twin_hears(place as usize, for_ms, now)?;
+        }
         if has_lost_a_child {
             self.recount_users();
         }
@@ -100,7 +105,7 @@ impl Host {
             return;
         }
         self.courses.retain(|(it, _)| !course.has_reached(it.at.without_digest()));
-        self.courses.truncate(COURSES_KEPT / 4);
+        self.courses.truncate(COURSES_OWED);
         self.courses.insert(0, (course, false));
         self.owe_courses(now, now);
     }
@@ -167,6 +172,7 @@ impl Host {
         let (now, mut is_telling) = (post.now(), std::mem::take(&mut self.has_told));
         self.mirrors.take(now);
         let mut terms = self.is_used(now).then(|| self.rhythm.terms(now));
+        let mut living = self.take_the_living(now);
         let mut answer = self.answer.as_ref().filter(|_| self.owes_answer);
         self.owes_answer = false;
         let called = std::mem::take(&mut self.outbox.called).into_iter();
@@ -175,9 +181,10 @@ impl Host {
         self.courses.retain_mut(|(_, is_told)| !std::mem::replace(is_told, true));
         for batch in self.outbox.take(&self.table, now) {
             let (choice, terms, is_telling) = (self.choice.take(), terms.take(), std::mem::take(&mut is_telling));
-            let (answer, unheard) = (answer.take(), std::mem::take(&mut unheard));
+            let (answer, unheard, living) = (answer.take(), std::mem::take(&mut unheard), std::mem::take(&mut living));
             if batch.is_empty()
                 && unheard.is_empty()
+                && living.is_empty()
                 && choice.is_none()
                 && answer.is_none()
                 && !is_telling
@@ -214,6 +221,7 @@ impl Host {
                     is_telling,
                     terms,
                     unheard,
+                    living: living.clone(),
                     courses: courses.clone(),
                     part: self.part,
                 };

@@ -8,6 +8,7 @@ mod answering;
 mod caller;
 mod earliest;
 mod hearing;
+mod living;
 mod mirror;
 mod mirroring;
 mod table;
@@ -23,6 +24,7 @@ use std::time::Duration;
 
 use caller::Caller;
 use earliest::Earliest;
+use living::Life;
 pub use mirror::{Choice, Lineup, Mirror, Mirrored, Relayed};
 use mirror::{Choices, Outbox};
 use poletop_plan::{Lane, NodeId};
@@ -76,8 +78,7 @@ struct Place {
     uncalled_due: Instant,
     /// The twin that its frames came by when they last came unasked, if they did not come directly.
     carrier: Option<NodeId>,
-    /// When it last said that it does not have the plan.
-    lacked_plan: Instant,
+    life: Life,
     /// When it last sent a note, and had no frame of this plan.
     had_no_frame: Instant,
     /// What it has put on its answer.
@@ -160,7 +161,7 @@ impl Host {
             due: Instant::LONG_AGO,
             uncalled_due: Instant::LONG_AGO,
             carrier: None,
-            lacked_plan: Instant::LONG_AGO,
+            life: Life::NONE,
             had_no_frame: Instant::LONG_AGO,
             wants: Wants::UNKNOWN,
             sent_news: Instant::LONG_AGO,

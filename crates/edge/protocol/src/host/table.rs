@@ -4,7 +4,7 @@ use poletop_plan::{Lane, NodeId};
 
 use super::earliest::Earliest;
 use crate::edge::{Favour, Heard};
-use crate::timing::LEAST_LIMIT;
+use crate::timing::{LEASE, LEAST_LIMIT};
 use crate::{Frame, Instant, Stir};
 
 /// What can be told of a table without computing anything from it.
@@ -25,7 +25,7 @@ pub struct Table {
     /// Of each frame that has not been given up.
     oldest: Earliest,
     /// The lane of the readings that stop here.
-    lane: Lane,
+    pub lane: Lane,
     missing: u32,
     above: Stir,
     here: Stir,
@@ -93,8 +93,14 @@ impl Table {
         self.awaited == 0
     }
 
-    pub fn has_ever_had(&self, place: usize) -> bool {
-        self.held(place).is_some() || self.rows[place].departed.is_some()
+    /// Whether it has been given up, and no lease can still rest on its readings.
+    pub fn is_done_without(&self, place: usize, now: Instant) -> bool {
+        self.has_given_up(place) && self.given_up(place).is_none_or(|last| now - last.frame.oldest >= LEASE)
+    }
+
+    /// The last frame of a child that has been given up.
+    pub fn given_up(&self, place: usize) -> Option<&Heard> {
+        self.rows[place].departed.as_ref().filter(|_| self.has_given_up(place)).map(|(last, _)| last)
     }
 
     pub fn has_given_up(&self, place: usize) -> bool {
@@ -118,8 +124,15 @@ impl Table {
     }
 
     pub fn count_news(&mut self) {
-        let news = Stir { news: 1, moves: 0 };
-        (self.above, self.here) = (self.above.plus(news), self.here.plus(news));
+        self.count(Stir { news: 1, moves: 0 });
+    }
+
+    pub fn count_move(&mut self) {
+        self.count(Stir { news: 0, moves: 1 });
+    }
+
+    fn count(&mut self, stir: Stir) {
+        (self.above, self.here) = (self.above.plus(stir), self.here.plus(stir));
     }
 
     /// Absence is dated like a reading.

@@ -334,3 +334,64 @@ fn an_overtaken_frame_is_dropped_unless_its_sender_has_restarted_and_none_looks_
     }
     assert!(rig.host.frames().flatten().all(|heard| rig.out.now - heard.frame.oldest >= TICK));
 }
+
+impl Rig {
+    /// For so many ticks the first gateway sends its frames, and the second does this. Gives what the host made of each.
+    fn lacks_the_living(&mut self, ticks: u32, second: impl Fn(&mut Rig)) -> Vec<bool> {
+        Vec::from_iter((0..ticks).map(|_| {
+            self.hear(0, 1 + self.out.now.0 as u64);
+            second(self);
+            self.wait(TICK);
+            self.host.lacks_the_living(self.out.now)
+        }))
+    }
+
+    fn hear_under_another_plan(&mut self) {
+        self.host.hear_under_another_plan(self.sender(GATEWAYS[1]), true, self.out.now);
+    }
+}
+
+#[test]
+fn a_restarted_gateway_with_no_frame_is_given_up_in_time_but_as_one_that_lives() {
+    let mut rig = Rig::new();
+    rig.hear(1, 6);
+    let said = rig.lacks_the_living(9, |rig| {
+        let up = Header::Up(Up { number: 0, kind: Kind::Reply, is_chosen: false, due_in: TICK.into() });
+        rig.host.hear(1, Sender { boot: 2, ..rig.sender(GATEWAYS[1]) }, Note::new(PART, up, None), &rig.out).unwrap();
+    });
+    assert_eq!((rig.missing(), said[8]), (Some(1), true));
+}
+
+#[test]
+fn a_host_that_cannot_hear_a_gateway_learns_from_its_twin_that_it_lives() {
+    let (mut deaf, mut twin) = (Rig::new(), Rig::new());
+    twin.lacks_the_living(10, Rig::hear_under_another_plan);
+    assert!(!deaf.lacks_the_living(10, |_| {})[9]);
+    for (_, mirror) in twin.out.mirrors {
+        deaf.host.hear_mirror(deaf.sender(TWINS[0]), mirror, deaf.out.now).unwrap();
+    }
+    let said = deaf.lacks_the_living(20, |_| {});
+    assert!(said[0] && !said[19]);
+}
+
+#[test]
+fn a_gateway_that_is_done_without_counts_as_alive_only_once_it_has_talked_for_a_lease() {
+    for (ticks, counts) in [(4, false), (12, true)] {
+        let mut rig = Rig::new();
+        rig.lacks_the_living(20, |_| {});
+        assert_eq!(rig.lacks_the_living(ticks, Rig::hear_under_another_plan).contains(&true), counts);
+        assert!(!rig.lacks_the_living(ticks, |_| {}).pop().unwrap());
+    }
+}
+
+#[test]
+fn a_gateway_that_is_given_up_is_called_just_before_outputs_would_do_without_it() {
+    let mut rig = Rig::new();
+    rig.hear(1, 6);
+    rig.lacks_the_living(8, |_| {});
+    rig.hear(0, u64::MAX);
+    rig.wait(Instant(0) + rig.host.rhythm().age_hoped_for(2) - rig.out.hop * 3 - rig.out.now);
+    rig.out.notes.clear();
+    rig.wait(rig.out.hop);
+    assert_eq!(rig.out.notes.iter().filter(|(to, note)| *to == GATEWAYS[1] && note.is_call()).count(), 1);
+}

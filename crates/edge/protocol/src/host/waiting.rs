@@ -6,51 +6,19 @@
 
 use std::time::Duration;
 
-use poletop_plan::NodeId;
-
 use super::caller::Caller;
 use super::{Gist, Host, Place};
 use crate::Instant;
 use crate::edge::{Heard, Rhythm, Stranger};
 use crate::link::Sender;
-use crate::timing::{LACK_LIFE, LATE, LEASE, LEAST_LIMIT, TICK};
+use crate::timing::{LATE, LEASE, LEAST_LIMIT, TICK};
 
 /// No lease could be served over a link that is slower than this, so a child whose notes take longer counts as silent.
-const SLOWEST_NOTE: Duration = LATE.saturating_mul(2);
+pub(super) const SLOWEST_NOTE: Duration = LATE.saturating_mul(2);
 /// A gateway tries every host by itself, and is silent this long after the first call, if it has had time to reply to a second.
 const GATEWAYS_SILENCE: Duration = Duration::from_millis(500);
 
 impl Host {
-    /// This node is alive, and does not have the plan.
-    pub fn hear_no_such_part(&mut self, place: usize, from: NodeId, now: Instant) {
-        if self.caller(place, from).is_some() {
-            self.places[place].lacked_plan = now;
-        }
-    }
-
-    /// This gateway has sent readings under some other plan, so it is alive. If it has yet to reply to a call, that was lost.
-    ///
-    /// If it has never sent any under this one, it lacks it. One that gets answers is not urgent for long, and says so itself.
-    pub fn hear_under_another_plan(&mut self, gateway: Sender, is_urgent: bool, now: Instant) {
-        if now - self.last_call >= LEASE && self.table.gist(now).missing == 0 || now - gateway.sent >= SLOWEST_NOTE {
-            return;
-        }
-        let Some(place) = self.callers.iter().find(|it| it.node == gateway.id).map(|it| it.place) else { return };
-        if is_urgent && !self.table.has_ever_had(place) {
-            self.places[place].lacked_plan = now;
-        } else if self.table.held(place).is_some() && self.places[place].called < now {
-            self.places[place].had_no_frame = now;
-        }
-    }
-
-    /// Whether any child is missing that has lately been known to lack the plan. It looks at every child.
-    pub fn is_half_delivered(&self, now: Instant) -> bool {
-        self.places.iter().zip(self.frames()).zip(self.departures()).any(|((place, held), departed)| {
-            let has_sent_since = departed.is_some_and(|(last, _)| last.came > place.lacked_plan);
-            held.is_none() && now - place.lacked_plan < LACK_LIFE && !has_sent_since
-        })
-    }
-
     /// Somebody needs what this host computes, so it calls each child whose frame is overdue.
     pub fn need_until(&mut self, until: Instant, now: Instant) {
         let was_needed = now < self.needed_until;

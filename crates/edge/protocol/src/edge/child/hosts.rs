@@ -32,6 +32,9 @@ impl Child {
         if is_chosen {
             self.ask_all();
         }
+        // Any call to a gateway that has just started was lost, and it may be about to be done without.
+        let has_no_frame = self.role == Role::Gateway && self.offered.is_none() && !self.is_retiring;
+        self.callers.extend(self.rank_of(peer).filter(|rank| has_no_frame && !self.callers.contains(rank)));
         is_chosen
     }
 
