@@ -38,7 +38,8 @@ impl Request {
             Request::Overriding(Overriding::Override(it)) if it.is_a_stop() => Change::Stop { reason: id.into() },
             Request::Overriding(Overriding::Override(Override { name, output, allowed, on, for_s })) => {
                 let (at_least, at_most) = (allowed.at_least.map(Number::short), allowed.at_most.map(Number::short));
-                Change::Override { name, output, at_most, at_least, on, for_s, reason: id.into() }
+                let shelve = Vec::from_iter(at_least.iter().map(|_| "*".to_owned()));
+                Change::Override { name, output, at_most, at_least, on, for_s, reason: id.into(), shelve }
             }
             Request::Overriding(Overriding::Lift { name }) => Change::lift(name, false),
         }

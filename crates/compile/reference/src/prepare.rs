@@ -21,7 +21,7 @@ use crate::{Failsafes, LeftOut, Reference, Undecided, choose, devices};
 pub type Recalled = BTreeMap<RelationId, Arc<[Vec<Value>]>>;
 
 /// Why a program cannot be prepared.
-struct Refusal {
+pub(crate) struct Refusal {
     diagnostic: Diagnostic,
     /// The rule that is too large, if that is why.
     outgrown: Option<RuleId>,
@@ -134,7 +134,7 @@ fn is_output(program: &Program, relation: RelationId) -> bool {
     matches!(program.relations[relation].kind, Kind::Output { .. })
 }
 
-fn static_views<'p>(
+pub(crate) fn static_views<'p>(
     program: &'p Program,
     model: &'p Model,
     strata: &[&'p Stratum],

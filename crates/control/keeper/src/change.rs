@@ -215,6 +215,9 @@ pub enum Change {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         for_s: Option<u32>,
         reason: String,
+        /// The facts that may hold some of its devices below `at_least`. The name `*` stands for all.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        shelve: Vec<String>,
     },
     /// The override named `stop`: every `limit` is at most 0. Send it to every keeper, since each passes it on with no leader.
     Stop { reason: String },
@@ -526,7 +529,7 @@ impl Change {
                     files.into_iter().flatten().map(|(verb, (table, text))| format!("{verb} {}", rows(table, text)));
                 write!(f, "in the grid model, {}", Vec::from_iter(each).join(", and "))
             }
-            Change::Override { name, output, at_most, at_least, on, for_s, reason } => {
+            Change::Override { name, output, at_most, at_least, on, for_s, reason, shelve: _ } => {
                 let bounds = spell_bounds(at_least.as_deref(), at_most.as_deref());
                 let on = if on.is_empty() { "every device".to_owned() } else { on.join(", ") };
                 let lifetime = for_s.map(|s| format!(" for {s} s")).unwrap_or_default();

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 /// A calendar that has gained or lost more than this since the last mark has been stepped.
 const STEP: Duration = Duration::from_millis(500);
+/// A follower's crystal may be faster than its leader's, so it carries one word of the time on only for so much of the leader's.
+const CARRIED_FOR: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Source {
@@ -35,6 +37,8 @@ pub struct Clock {
     /// The time is surely no earlier.
     floor: Duration,
     read_at: Instant,
+    /// What it was last set to.
+    last_set: Duration,
     /// The last mark to go to the disk.
     written: Option<Mark>,
 }
@@ -44,7 +48,7 @@ impl Clock {
         let floor = mark.map_or(Duration::ZERO, |mark| mark.time);
         let off = mark.map_or(Duration::ZERO, |mark| wall.saturating_sub(mark.wall));
         let source = if mark.is_some() { Source::Calendar } else { Source::Unset };
-        Clock { time: floor.saturating_add(off), source, wall, floor, read_at: now, written: mark }
+        Clock { time: floor.saturating_add(off), source, wall, floor, read_at: now, last_set: floor, written: mark }
     }
 
     pub fn advance(&mut self, now: Instant, wall: Duration) {
@@ -72,7 +76,14 @@ impl Clock {
     }
 
     pub fn set(&mut self, time: Duration) {
-        (self.time, self.floor, self.source) = (time, time, Source::Leader);
+        (self.time, self.floor, self.last_set, self.source) = (time, time, time, Source::Leader);
+    }
+
+    /// The leader's time has grown stale on its way, so the highest that has lately been heard is the best.
+    pub fn follow(&mut self, time: Duration) {
+        if self.source != Source::Leader || time >= self.time.min(self.last_set.saturating_add(CARRIED_FOR)) {
+            self.set(time);
+        }
     }
 
     /// Sets the clock of a new era from those of its founders. In doubt, a fact lasts longer.
@@ -86,5 +97,21 @@ impl Clock {
         let median = guesses.get(guesses.len().saturating_sub(1) / 2).copied();
         self.set(from(Source::Leader).max().or(median).unwrap_or_default().max(floor));
         self.time - floor
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_follower_with_a_fast_crystal_does_not_run_away_from_its_leader_and_is_not_set_back_by_old_news() {
+        let mut clock = Clock::new(Instant(0), Duration::ZERO, None);
+        for time in (0..72_000).map(|tick| Duration::from_millis(100 * tick)) {
+            clock.advance(Instant(0) + time + time / 5_000, Duration::ZERO);
+            clock.follow(time);
+            clock.follow(time / 2);
+            assert!((time..time + Duration::from_millis(1)).contains(&clock.time), "{:?} at {time:?}", clock.time);
+        }
     }
 }

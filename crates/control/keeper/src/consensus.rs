@@ -10,7 +10,6 @@ use raft::eraftpb::{ConfChangeV2, Entry, Message, MessageType};
 use raft::{ProgressState, RawNode, ReadState, Ready, SnapshotStatus, StateRole};
 
 use crate::chores::cost;
-use crate::clock::Source;
 use crate::ledger::{Incarnation, Ledger, Seats, Step};
 use crate::log::Log;
 use crate::wire::{Body, Piece, RaftMessage, Standing};
@@ -218,9 +217,7 @@ impl Keeper {
         (peer.speaks_as, peer.active_at) = (Some(sender), Some(self.now));
         if from_leader && self.raft.raft.leader_id == sender.0 {
             self.led_at = Some(self.now);
-            // The time has grown stale on its way, so the highest heard is the best.
-            let in_step = self.outside.is_none() && self.clock.source == Source::Leader;
-            self.clock.set(if in_step { time.max(self.clock.time) } else { time });
+            if self.outside.is_none() { self.clock.follow(time) } else { self.clock.set(time) }
         }
     }
 

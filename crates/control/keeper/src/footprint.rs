@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use poletop_plan::directive::Subject;
+use serde::{Deserialize, Serialize};
 
 use crate::ledger::{Content, Ledger, Pieces, Schedules, encoded_size};
 
@@ -24,7 +25,7 @@ pub struct Footprint {
     pub overrides: Size,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Size {
     pub encoded: usize,
     /// What it takes beyond that, once it is decoded.
@@ -35,18 +36,26 @@ pub struct Size {
 #[derive(Default)]
 pub struct SizeCache(RefCell<BTreeMap<Subject, (usize, Size)>>);
 
+impl SizeCache {
+    pub fn of(&self, subject: Subject, pieces: &Pieces) -> Size {
+        let mut known = self.0.borrow_mut();
+        let (count, size) = known.entry(subject).or_default();
+        if std::mem::replace(count, pieces.len()) != pieces.len() {
+            *size = Size::of_an_override(pieces);
+        }
+        *size
+    }
+}
+
 impl Footprint {
     pub fn of(ledger: &Ledger, cache: &SizeCache) -> Footprint {
-        let mut known = cache.0.borrow_mut();
-        let sizes = ledger.overrides.in_force.iter().map(|(&subject, saved)| {
-            let cached = known.get(&subject).copied().filter(|&(pieces, _)| pieces == saved.pieces.len());
-            (subject, cached.unwrap_or_else(|| (saved.pieces.len(), Size::of_an_override(&saved.pieces))))
-        });
-        *known = sizes.collect();
+        let in_force = &ledger.overrides.in_force;
+        cache.0.borrow_mut().retain(|subject, _| in_force.contains_key(subject));
+        let sizes = in_force.iter().map(|(&subject, saved)| cache.of(subject, &saved.pieces));
         Footprint {
             content: Size::of_content(&ledger.content),
             schedules: Size::of_schedules(&ledger.schedules),
-            overrides: known.values().fold(Size::default(), |total, &(_, size)| total + size),
+            overrides: sizes.fold(Size::default(), |total, size| total + size),
         }
     }
 
@@ -60,6 +69,13 @@ impl Footprint {
 }
 
 impl Size {
+    pub fn beyond(self, other: Size) -> Size {
+        Size {
+            encoded: self.encoded.saturating_sub(other.encoded),
+            overhead: self.overhead.saturating_sub(other.overhead),
+        }
+    }
+
     pub fn of_content(content: &Content) -> Size {
         Size { encoded: content.bytes(), overhead: content.facts.totals.overhead_bytes }
     }

@@ -61,7 +61,7 @@ pub use job::{Compiled, Job, Planner, Sealed, Shelved, Transfer, Work, check_cen
 pub use keys::{KeyReader, RetiredKeys};
 pub use later_rows::LaterRows;
 pub use ledger::{Bounds, DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
-pub use overrides::{Census, CensusJob, CoverJob, Covered, OverrideInForce};
+pub use overrides::{Census, CensusJob, CoverJob, Covered, HOW_TO_OVERRULE, OverrideInForce};
 use poletop_controller::Instant;
 use poletop_plan::{Contact, Memory, NodeId, Revision, SealedSlice};
 use raft::RawNode;

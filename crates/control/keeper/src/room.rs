@@ -35,10 +35,11 @@ fn with_a_margin(needs: usize) -> usize {
 
 impl Keeper {
     /// Why too few keepers could be sent the edit, or could be sent all that it leads to after a restart. An edit that may be
-    /// what an emergency calls for is never too large, unless it adds a row.
-    pub(crate) fn lack_of_room_for(&self, edit: &Edit) -> Option<String> {
+    /// what an emergency calls for is never too large, unless it adds a row, or overrides have `gained` devices by it.
+    pub(crate) fn lack_of_room_for(&self, edit: &Edit, gained: Size) -> Option<String> {
         let is_one_put = matches!(edit, Edit::Put(rows) if rows.len() == 1);
-        if edit.is_rollback() || !(edit.is_deploy() || matches!(edit, Edit::Shadow(_) | Edit::Put(_))) {
+        let is_exempt = edit.is_rollback() || !(edit.is_deploy() || matches!(edit, Edit::Shadow(_) | Edit::Put(_)));
+        if is_exempt && gained.encoded == 0 {
             return None;
         }
         let ahead = self.ahead();
@@ -49,10 +50,15 @@ impl Keeper {
             return None;
         }
         let before = self.footprint();
-        let after = Footprint { content: Size::of_content(&content), ..before };
-        let grows = adds_rows || after.content.encoded > before.content.encoded + SMALL_BYTES;
+        let after = Footprint { content: Size::of_content(&content), overrides: before.overrides + gained, ..before };
+        let grows = adds_rows || gained.encoded > 0 || after.content.encoded > before.content.encoded + SMALL_BYTES;
         let needs = needs_of_an_entry(encoded_size(edit)).max(if grows { after.needs_beyond(before) } else { 0 });
-        self.lack_of(if is_one_put { needs } else { with_a_margin(needs) })
+        let lack = self.lack_of(if is_one_put || is_exempt { needs } else { with_a_margin(needs) })?;
+        Some(if gained.encoded > 0 {
+            lack + "help: or lift some of the overrides that it gives more devices\n"
+        } else {
+            lack
+        })
     }
 
     /// The same for an entry of so many bytes, which leads to these schedules.

@@ -20,7 +20,8 @@ pub const MAX_DRAFT_BYTES: usize = 4 << 20;
 /// A header of a change: the milliseconds, from the opening of its connection, after which it must not be logged. That
 /// needs no common clock, and counts any time for which the keeper was paused with the request unread.
 pub const WITHIN_MS: &str = "poletop-within-ms";
-/// A header of a change: the milliseconds since its client began to send it. By this a lift spares the overrides given since.
+/// A header of a change: for how many milliseconds its client had been sending it when it opened the connection. By this a
+/// lift spares the overrides given since, however long the link has held it.
 pub const AGE_MS: &str = "poletop-age-ms";
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -52,6 +53,9 @@ pub struct History {
     pub revision: u64,
     /// Oldest first.
     pub records: Vec<Record>,
+    /// Overrides and lifts that were saved after those, during a compile. Until it ends, each bears the revision that was in force.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unnumbered: Vec<Record>,
     /// Set if one answer could not hold all that was asked for. Ask again with this as `before`.
     pub more_before: Option<u64>,
     /// Set while the controllers run changes that the keepers have lost: the highest revision that any is known to have seen.

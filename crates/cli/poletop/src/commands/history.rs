@@ -19,7 +19,9 @@ pub struct History {
 
 impl History {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let history = self.cluster.client()?.history(self.last)?;
+        let mut history = self.cluster.client()?.history(self.last)?;
+        let count = history.records.len() + history.unnumbered.len();
+        history.records.drain(..count.saturating_sub(self.last.unwrap_or(count)).min(history.records.len()));
         self.cluster.print(&history, |history| {
             let heading = format!("{:>8}  {:20}  {:12}  change", "revision", "when", "who");
             let (mut lines, mut shown) = (vec![heading], self.last.is_none().then_some(0));
@@ -28,17 +30,18 @@ impl History {
                     let (from, to) = (shown + 1, record.previous);
                     lines.push(format!("(no keeper that answered has the records of revisions {from} to {to})"));
                 }
-                lines.push(line(record));
+                lines.push(line(&record.revision.to_string(), record));
                 shown = Some(record.revision);
             }
+            lines.extend(history.unnumbered.iter().map(|record| line("-", record)));
             lines
         })?;
         Ok(ExitCode::SUCCESS)
     }
 }
 
-fn line(record: &Record) -> String {
+fn line(revision: &str, record: &Record) -> String {
     let when = SystemTime::UNIX_EPOCH + Duration::from_secs(record.unix_s.min(LAST_UNIX_S));
     let who = if record.operator.is_empty() { "(keepers)" } else { &record.operator };
-    format!("{:>8}  {}  {who:12}  {}", record.revision, humantime::format_rfc3339_seconds(when), record.what)
+    format!("{revision:>8}  {}  {who:12}  {}", humantime::format_rfc3339_seconds(when), record.what)
 }

@@ -2,12 +2,14 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::bail;
+use poletop_language::leave::ALL_OTHERS;
 use poletop_operator::api::{Confirmations, OverrideInForce};
-use poletop_operator::{Change, Outcome, new_request_id};
+use poletop_operator::{Change, HOW_TO_OVERRULE, Outcome, new_request_id, printable};
 use serde::Serialize;
 
 use crate::cluster::{Cluster, local_time, span};
 use crate::columns::some_of;
+use crate::guard::{ask, can_ask};
 use crate::saving::{Saving, exit_code, remark, tell};
 
 /// `--json` has the rest.
@@ -37,6 +39,9 @@ pub struct Override {
     /// Why, for whoever finds it in force
     #[arg(long)]
     reason: String,
+    /// Go ahead without asking, even if --at-least raises a device that a fact holds lower
+    #[arg(long, short)]
+    yes: bool,
     #[command(flatten)]
     saving: Saving,
 }
@@ -92,9 +97,10 @@ impl<T> Confirmed<T> {
 
 impl Override {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let Override { name, output, at_most, at_least, on, lifetime, reason, saving } = self;
+        let Override { name, output, at_most, at_least, on, lifetime, reason, yes, saving } = self;
         let for_s = lifetime.map(|lifetime| u32::try_from(lifetime.as_secs())).transpose()?;
-        save_and_confirm(saving, Change::Override { name, output, at_most, at_least, on, for_s, reason })
+        let shelve = Vec::from_iter(yes.then(|| ALL_OTHERS.to_owned()));
+        save_and_confirm(saving, Change::Override { name, output, at_most, at_least, on, for_s, reason, shelve })
     }
 }
 
@@ -111,11 +117,18 @@ impl Lift {
 }
 
 /// One that is not known to be saved may be in force all the same, so the devices are asked then too.
-fn save_and_confirm(Saving { cluster, id, .. }: Saving, change: Change) -> anyhow::Result<ExitCode> {
+fn save_and_confirm(Saving { cluster, id, .. }: Saving, mut change: Change) -> anyhow::Result<ExitCode> {
     let (client, what, maybe_sent) = (cluster.client()?, change.to_string(), id.is_some());
-    let request_id = id.unwrap_or_else(new_request_id);
+    let mut request_id = id.unwrap_or_else(new_request_id);
+    let mut outcome = client.submit(request_id.clone(), change.clone(), maybe_sent);
+    if let Change::Override { shelve, .. } = &mut change
+        && !maybe_sent
+        && is_overruling_confirmed(&outcome)
+    {
+        (*shelve, request_id) = (vec![ALL_OTHERS.to_owned()], new_request_id());
+        outcome = client.submit(request_id.clone(), change.clone(), false);
+    }
     let id = client.id_of_override(&request_id, &change);
-    let outcome = client.submit(request_id, change, maybe_sent);
     let mut printed =
         if cluster.json { Ok(true) } else { cluster.print(&(), |()| Vec::from_iter(tell(&outcome, &what, false))) };
     let asked = (!matches!(outcome, Outcome::Refused { .. })).then(|| client.confirmations(&id)).transpose();
@@ -124,6 +137,13 @@ fn save_and_confirm(Saving { cluster, id, .. }: Saving, change: Change) -> anyho
     printed = printed.and(cluster.print(&shown, |it| it.confirmations.iter().flat_map(confirmation_lines).collect()));
     let status = exit_code(&outcome, printed);
     Ok(if matches!(outcome, Outcome::Saved { .. }) && !shown.is_confirmed() { UNCONFIRMED.into() } else { status })
+}
+
+fn is_overruling_confirmed(outcome: &Outcome) -> bool {
+    let Outcome::Refused { reason } = outcome else { return false };
+    let Some(doubt) = reason.strip_suffix(HOW_TO_OVERRULE).filter(|_| can_ask()) else { return false };
+    remark(&printable(doubt.trim()));
+    ask()
 }
 
 fn confirmation_lines(Confirmations { devices, confirmed, unconfirmed, standings, .. }: &Confirmations) -> Vec<String> {

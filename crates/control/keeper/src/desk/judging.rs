@@ -143,7 +143,9 @@ impl Keeper {
     /// The job has accepted the first few of the batch, or refused the very first.
     pub(super) fn finish_judging(&mut self, mut batch: Vec<Asked>, result: Result<Product, String>) {
         // Only the first can be refused. Any others are single rows, which the margin allows for.
-        let result = result.and_then(|product| match product.edits.first().and_then(|it| self.lack_of_room_for(it)) {
+        let lack_of_room =
+            |product: &Product| self.lack_of_room_for(product.edits.first()?, product.gained_by_overrides);
+        let result = result.and_then(|product| match lack_of_room(&product) {
             Some(reason) => Err(reason),
             None => Ok(product),
         });
@@ -152,6 +154,7 @@ impl Keeper {
         match result {
             Ok(mut product) => {
                 product.warnings.extend(batch.iter().filter_map(|(_, request)| self.doubt(&request.change)));
+                product.warnings.extend(product.edits.iter().filter_map(|edit| self.warning_of_an_override(edit)));
                 let each = batch.into_iter().map(|(ticket, request)| self.entry_for(ticket, request));
                 self.save(each.collect(), product);
             }
@@ -191,7 +194,17 @@ impl Keeper {
 
     /// For each of the product's edits: who asked for it, with which id, and its line in the history.
     pub(super) fn save(&mut self, entries: Vec<(Option<(Ticket, String)>, Record)>, product: Product) {
-        let Product { edits, lineage, keepers, slices, warnings, warned, unfit: _, is_afresh: _ } = product;
+        let Product {
+            edits,
+            lineage,
+            keepers,
+            slices,
+            warnings,
+            warned,
+            unfit: _,
+            is_afresh: _,
+            gained_by_overrides: _,
+        } = product;
         let (mut answers, mut changes) = (Vec::new(), Vec::new());
         for (((request, record), edit), revision) in
             entries.into_iter().zip(edits).zip(self.ahead().next_revision().0..)

@@ -214,8 +214,10 @@ impl Keeper {
         let ahead = self.ahead();
         let is_a_restore = matches!(&task, Task::Changes(changes) if changes.iter().any(|it| it.change.is_a_restore()));
         let landmark = |Record { previous, revision, unix_s, .. }| Landmark { previous, revision, unix_s };
+        let may_deploy = matches!(&task, Task::Changes(changes) if changes.iter().any(|it| !it.change.is_of_a_fact()));
         Job {
             task,
+            overrides: if may_deploy { self.outlines_of_overrides() } else { Vec::new() },
             unix_s: self.clock.wall.as_secs(),
             history: if is_a_restore { self.ledger().records().map(landmark).collect() } else { Vec::new() },
             content: ahead.content.clone(),

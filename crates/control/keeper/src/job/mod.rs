@@ -36,7 +36,9 @@ pub(crate) use self::shelving::{consent_to, loss_of_effect, shelved};
 pub use self::transfer::Transfer;
 use self::trial::Trial;
 pub use self::trial::check_central_run;
+use crate::footprint::Size;
 use crate::ledger::{Content, Edit, LineageChange, facts};
+use crate::overrides::{Outline, growth};
 use crate::signing_again::{from_hex, sign_those_of_operators};
 use crate::{Change, Request, Seal};
 
@@ -66,6 +68,8 @@ pub struct Job {
     /// For a restore: the leader's calendar, and the records that it has not archived.
     pub(crate) unix_s: u64,
     pub(crate) history: Vec<Landmark>,
+    /// Those that a deploy could give more devices.
+    pub(crate) overrides: Vec<Outline>,
 }
 
 /// What is kept from one job to the next, so that each does only what its change calls for.
@@ -132,6 +136,8 @@ pub(crate) struct Product {
     pub warnings: String,
     /// For a deploy, the titles of all its warnings, old and new.
     pub warned: Vec<String>,
+    /// For a deploy, the pieces that overrides will gain by it.
+    pub gained_by_overrides: Size,
     /// Why the boards cannot keep the promises with the plan, if they cannot. Only the job itself reads it.
     #[serde(skip)]
     pub unfit: Diagnostics,
@@ -198,7 +204,14 @@ impl Job {
             Task::End(facts) => self.produce(&[Edit::End(facts)], planner),
             Task::Replan => self.produce(&[Edit::Replan], planner),
         };
+        let product = product.map(|it| Product { gained_by_overrides: self.gained_by_overrides(&it.edits), ..it });
         Compiled { is_of_a_shadow, result: product.map_err(|refusal| refusal.to_string()), was_cut_short: false }
+    }
+
+    fn gained_by_overrides(&self, edits: &[Edit]) -> Size {
+        let deploy = edits.iter().find(|edit| edit.is_deploy() && !self.overrides.is_empty());
+        let gained = |edit: &Edit| growth(&self.overrides, &self.content, &self.after(edits), edit.is_rollback());
+        deploy.and_then(gained).unwrap_or_default()
     }
 
     /// As many as can share a compile. One that is refused, or that would hide an earlier one from the compiler, ends them.

@@ -22,7 +22,7 @@ pub struct Overrides {
     /// Any gateway may come back with one, however long it has been off.
     pub lifted: BTreeSet<Subject>,
     /// Lines of the history that have yet to be given revisions.
-    unnumbered: Vec<Record>,
+    pub(super) unnumbered: Vec<Record>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -34,6 +34,9 @@ pub struct Snapshot {
     /// With any that have been passed on, and are not known to be saved.
     #[serde(skip)]
     pub overrides: Arc<Bounds>,
+    /// The records of overrides and lifts that are saved, and get their revisions once a compile has ended.
+    #[serde(skip)]
+    pub unnumbered: Vec<Record>,
     /// Another process is not sent them.
     #[serde(skip)]
     pub schedules: SavedSchedules,
@@ -119,6 +122,7 @@ impl Ledger {
             lost_up_to: None,
             content: self.content.clone(),
             overrides: Arc::default(),
+            unnumbered: self.overrides.unnumbered.clone(),
             schedules: SavedSchedules::default(),
             sealed: Default::default(),
             history,
@@ -178,6 +182,7 @@ impl Snapshot {
             revision,
             content: Arc::new(content),
             overrides: self.overrides.clone(),
+            unnumbered: Vec::new(),
             schedules: self.schedules.clone(),
             history,
             certificates,

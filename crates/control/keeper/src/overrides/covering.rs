@@ -10,6 +10,7 @@ use poletop_plan::overrides::{Cover, Override, Piece, Reach};
 use poletop_plan::permit::in_batches;
 use poletop_plan::{NodeId, Revision};
 
+use super::overruling::Restraints;
 use crate::ledger::{Content, Pieces, SavedOverride, terms_of};
 
 /// With its terms and its seal, a piece then usually fits one datagram.
@@ -26,6 +27,8 @@ pub(super) struct Wanted {
     pub terms: Arc<Override>,
     /// With none it is for every device.
     pub rows: Vec<String>,
+    /// The facts that it may overrule.
+    pub shelve: Vec<String>,
 }
 
 pub struct Covered {
@@ -52,7 +55,7 @@ pub struct Census {
 /// One device of a [`Cover`]: the row that the override is on, and the device's table and id.
 type Member<'a> = (&'a str, &'a str, &'a str);
 
-struct Finder<'a> {
+pub(super) struct Finder<'a> {
     belonging: Belonging<'a>,
     gateways: Gateways<'a>,
 }
@@ -69,7 +72,7 @@ fn members(pieces: &Pieces) -> impl Iterator<Item = (NodeId, Member<'_>)> {
 }
 
 /// What is read is not kept, since the keeper's own process has no other use for it.
-fn open(content: &Content) -> Option<(Program, Grid)> {
+pub(super) fn open(content: &Content) -> Option<(Program, Grid)> {
     Some((content.program()?, content.model()?.grid().ok()?))
 }
 
@@ -94,8 +97,12 @@ impl CoverJob {
             let new = new.iter().map(|_| Err("the keepers have no program and grid model yet".into())).collect();
             return Covered { as_of: *as_of, new, gained: outdated.iter().map(|it| (it.0, Pieces::new())).collect() };
         };
-        let mut finder = Finder { belonging: Belonging::of(&program, &grid), gateways: Gateways::of(&grid) };
-        let new = new.iter().map(|wanted| finder.first_pieces(&program, wanted)).collect();
+        let mut finder = Finder::new(&program, &grid);
+        let mut restraints = Restraints::new(&program, &grid, &content.facts);
+        let new = Vec::from_iter(new.iter().map(|wanted| {
+            let pieces = finder.first_pieces(&program, wanted)?;
+            restraints.objection_to(&pieces, &wanted.shelve).map_or(Ok(pieces), Err)
+        }));
         Covered {
             as_of: *as_of,
             new,
@@ -105,7 +112,15 @@ impl CoverJob {
 }
 
 impl<'a> Finder<'a> {
-    fn first_pieces(&mut self, program: &Program, Wanted { terms, rows }: &'a Wanted) -> Result<Pieces, String> {
+    pub fn new(program: &'a Program, grid: &'a Grid) -> Finder<'a> {
+        Finder { belonging: Belonging::of(program, grid), gateways: Gateways::of(grid) }
+    }
+
+    pub fn gateway_of(&self, (_, table, id): Member) -> NodeId {
+        NodeId::of(&self.gateways.name(table, id))
+    }
+
+    fn first_pieces(&mut self, program: &Program, Wanted { terms, rows, .. }: &'a Wanted) -> Result<Pieces, String> {
         let output = leased_output(program, &terms.output)?;
         if let Some(range) = output.columns[1].range
             && ![range.low, range.high].into_iter().all(|end| range.contains(terms.allowed.bound(end)))
@@ -142,11 +157,11 @@ impl<'a> Finder<'a> {
         self.pieces(&saved.terms, all, &known)
     }
 
-    fn members_of(&mut self, row: &'a str) -> Option<impl Iterator<Item = Member<'a>> + use<'a>> {
+    pub fn members_of(&mut self, row: &'a str) -> Option<impl Iterator<Item = Member<'a>> + use<'a>> {
         Some(self.belonging.rows_of(row)?.into_iter().map(move |(table, id)| (row, table, id)))
     }
 
-    fn pieces(&self, terms: &Arc<Override>, all: BTreeSet<Member>, known: &BTreeSet<(NodeId, Member)>) -> Pieces {
+    pub fn pieces(&self, terms: &Arc<Override>, all: BTreeSet<Member>, known: &BTreeSet<(NodeId, Member)>) -> Pieces {
         // Neighbouring gateways have like names, so in that order a piece goes to few hosts.
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for member @ (row, table, id) in all {

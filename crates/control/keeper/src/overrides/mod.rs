@@ -2,12 +2,14 @@
 //!
 //! `requests` judges and logs them, `lifting` says which a lift ends, `covering` finds their devices on another thread, and
 //! `spreading` seals what is saved for the controller on this board. `adopting` saves what only the field knows of, and
-//! `listing` is for operators.
+//! `listing` is for operators. `growing` weighs what a deploy adds to them, and `overruling` finds the facts that they defeat.
 
 mod adopting;
 mod covering;
+mod growing;
 mod lifting;
 mod listing;
+mod overruling;
 mod requests;
 mod spreading;
 mod terms;
@@ -15,7 +17,9 @@ mod terms;
 use std::collections::{BTreeMap, VecDeque};
 
 pub use covering::{Census, CensusJob, CoverJob, Covered};
+pub use growing::{Outline, growth};
 pub use listing::OverrideInForce;
+pub use overruling::HOW_TO_OVERRULE;
 use poletop_plan::Revision;
 use poletop_plan::directive::{Directive, DirectiveId};
 

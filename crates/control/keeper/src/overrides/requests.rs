@@ -124,10 +124,13 @@ impl Keeper {
             std::mem::take(&mut self.overrides.waiting).into_iter().partition(|(_, it)| !self.is_logged(&it.id));
         self.overrides.waiting = rest.into();
         let wanted = |(_, request): &(Ticket, Request)| {
-            let Change::Override { on, .. } = &request.change else { unreachable!("the rest have been judged") };
+            let Change::Override { on, shelve, .. } = &request.change else {
+                unreachable!("the rest have been judged")
+            };
             Wanted {
                 terms: Arc::new(request.override_terms(self.clock.wall).expect("it has been checked")),
                 rows: on.clone(),
+                shelve: shelve.clone(),
             }
         };
         let (ahead, as_of) = (self.ahead(), last_deploy(self.ahead()));

@@ -17,7 +17,16 @@ fn tag(name: &str, on: &str) -> Change {
 
 fn bound(name: &str, output: &str, at_most: &str, on: &str, for_s: Option<u32>) -> Change {
     let [name, output, at_most, on, reason] = [name, output, at_most, on, "a crew"].map(String::from);
-    Change::Override { name, output, at_most: Some(at_most), at_least: None, on: vec![on], for_s, reason }
+    Change::Override {
+        name,
+        output,
+        at_most: Some(at_most),
+        at_least: None,
+        on: vec![on],
+        for_s,
+        reason,
+        shelve: Vec::new(),
+    }
 }
 
 fn stop() -> Change {
@@ -111,6 +120,7 @@ fn an_override_waits_behind_no_compile_and_gets_its_place_in_the_history_afterwa
     for change in [stop(), tag("wo-12", "feeder/f1"), lift("stop")] {
         assert!(matches!(cluster.answer_to("bob", leader, change), Answer::Saved { .. }));
     }
+    assert_eq!(cluster.read().unnumbered[0].what, "stop (an order)");
     cluster.run_for(seconds(25));
     assert_eq!(cluster.boards[leader].compiles, compiles);
     let tagged = "override wo-12 (a crew): limit at most 0 on feeder/f1";
@@ -378,4 +388,27 @@ fn a_stop_that_has_not_left_a_lone_keepers_board_by_its_deadline_is_never_saved(
         cluster.boards[lone].keeper.as_ref().unwrap().overrides(9).len()
     });
     assert!(listed == [1, 0] && cluster.for_gateways.iter().any(|it| matches!(it, ForGateways::Recall(_))));
+}
+
+fn support(on: &str, shelve: &str) -> Change {
+    let terms = r#""do": "override", "output": "limit", "at_least": "4", "reason": "a peak""#;
+    serde_json::from_str(&format!(r#"{{{terms}, "name": "{on}", "on": ["{on}"], "shelve": [{shelve}]}}"#)).unwrap()
+}
+
+#[test]
+fn an_at_least_overrules_a_fact_only_with_leave() {
+    for rule in [
+        "limit(I, 0) if tag(I).",
+        "limit(I, 0) if tag(I), power(I, P, _), P >= 0.",
+        "out(B) if tag(I), inverter(I, B, _). limit(I, 0 * R) if out(B), inverter(I, B, R).",
+    ] {
+        let mut cluster = Cluster::of(3);
+        cluster.save(deploy("tags.rules", &format!("{CURTAIL} fact tag(inverter) at inverter. {rule}")));
+        cluster.save(put("tag inverter=f1i1"));
+        cluster.assert_refuses(support("feeder/f1", ""), "it would raise f1i1, which the fact `tag` holds at 0");
+        cluster.save(support("feeder/f1", r#""tag""#));
+        cluster.save(support("feeder/f2", ""));
+        let answer = cluster.try_change(put("tag inverter=f2i1"));
+        assert!(matches!(answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("at least 4 at f2i1")));
+    }
 }

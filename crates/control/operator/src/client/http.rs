@@ -38,6 +38,8 @@ pub struct Connection {
     /// Who answered, and by which key.
     pub peer: (Identity, KeyId),
     keeper: KeeperApi,
+    /// Before its first packet.
+    opened: Instant,
     sender: SendRequest<Full<Bytes>>,
 }
 
@@ -74,10 +76,10 @@ impl Call {
 
 impl Connection {
     pub async fn open(keeper: &KeeperApi, me: &Credentials, wait: Duration) -> Result<Connection, String> {
-        let name = keeper.name.clone();
+        let (name, opened) = (keeper.name.clone(), Instant::now());
         let connecting = connect(&keeper.address, me, move |it| it.role == Role::Substation && it.name == name);
         let (sender, peer) = within(&keeper.name, CONNECT_WITHIN.min(wait), connecting).await?;
-        Ok(Connection { keeper: keeper.clone(), sender, peer })
+        Ok(Connection { keeper: keeper.clone(), opened, sender, peer })
     }
 
     /// A historian shows the certificate of an operator who may operate.
@@ -85,7 +87,7 @@ impl Connection {
         let server = KeeperApi { name: format!("no historian answers at {address}"), address: address.to_owned() };
         let connecting = connect(address, me, |it| it.role.access() >= Some(Access::Operate));
         let (sender, peer) = within(&server.name, CONNECT_WITHIN, connecting).await?;
-        Ok(Connection { keeper: server, sender, peer })
+        Ok(Connection { keeper: server, opened: Instant::now(), sender, peer })
     }
 
     pub fn is_closed(&self) -> bool {
@@ -93,11 +95,13 @@ impl Connection {
     }
 
     pub async fn send(&mut self, call: Call, wait: Duration) -> Result<(StatusCode, Bytes), String> {
-        let Connection { keeper, sender, .. } = self;
+        let Connection { keeper, opened, sender, .. } = self;
         within(&keeper.name, wait, async {
             let mut request =
                 Request::builder().method(call.method).uri(call.path).header(header::HOST, &keeper.address);
-            request = request.header(AGE_MS, call.began.elapsed().as_millis().to_string());
+            if let Some(age) = opened.checked_duration_since(call.began) {
+                request = request.header(AGE_MS, age.as_millis().to_string());
+            }
             if let Some(deadline) = call.deadline {
                 request = request.header(WITHIN_MS, (deadline - Instant::now()).as_millis().to_string());
             }

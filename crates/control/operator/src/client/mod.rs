@@ -8,6 +8,7 @@ mod inspect;
 mod listing;
 mod overrides;
 mod relay;
+mod request_id;
 mod search;
 mod signing_again;
 mod witness;
@@ -25,6 +26,8 @@ use tokio::time::{Instant, sleep};
 pub use self::historian::USUAL_HISTORIAN;
 use self::http::{Call, Connection};
 pub use self::inspect::escape;
+use self::request_id::age_of;
+pub use self::request_id::new_request_id;
 use self::search::Search;
 use crate::api::{
     Answer, Change, Facts, History, MAX_BODY_BYTES, Programs, Schedules, SignedChange, Status, Timetable,
@@ -87,10 +90,6 @@ pub struct Error {
 pub fn default_profile() -> Option<PathBuf> {
     let config = std::env::var_os("XDG_CONFIG_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
     Some(config.or_else(|| Some(std::env::home_dir()?.join(".config")))?.join("poletop/profile.toml"))
-}
-
-pub fn new_request_id() -> String {
-    format!("{:016x}{:016x}", crate::random(), crate::random())
 }
 
 impl Client {
@@ -156,7 +155,8 @@ impl Client {
             let reason = format!("a request may have {MAX_BODY_BYTES} bytes, and this has {}", body.len());
             return Outcome::Refused { reason };
         }
-        let call = Call { deadline: self.deadline, ..Call::new(Method::POST, "/v1/changes", body.into()) };
+        let began = age_of(&signed.id).and_then(|age| Instant::now().checked_sub(age)).unwrap_or_else(Instant::now);
+        let call = Call { deadline: self.deadline, began, ..Call::new(Method::POST, "/v1/changes", body.into()) };
         let is_bulky = matches!(signed.change, Change::Schedule { .. }) && self.deadline.is_none();
         let deadline = self.give_up_at() + if is_bulky { COPYING_A_MIB * call.mib() } else { Duration::ZERO };
         let answer = block_on(async {

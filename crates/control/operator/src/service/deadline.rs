@@ -23,7 +23,7 @@ impl<S: Sync> FromRequestParts<S> for Times {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Times, Refusal> {
         let (now, age, within) = (Instant::now(), span(parts, AGE_MS)?, span(parts, WITHIN_MS)?);
         let opened = parts.extensions.get::<Opened>().map_or(now, |Opened(opened)| *opened);
-        let first_sent = age.and_then(|age| now.checked_sub(age)).unwrap_or(now);
+        let first_sent = age.and_then(|age| opened.checked_sub(age)).unwrap_or(now);
         Ok(Times { first_sent, deadline: within.map(|within| opened + within) })
     }
 }

@@ -25,5 +25,14 @@ pub fn page(now: &Snapshot, query: HistoryQuery, archive: &mut Archive, is_copyi
         records.extend(older);
     }
     records.reverse();
-    Ok(History { revision: now.revision.0, records, more_before, lost_up_to: now.lost_up_to.map(|it| it.0) })
+    let is_the_newest_page = before > now.revision.0;
+    let skipped = now.unnumbered.len().saturating_sub(if is_the_newest_page { last } else { 0 });
+    let unnumbered = now.unnumbered[skipped..].to_vec();
+    Ok(History {
+        revision: now.revision.0,
+        records,
+        unnumbered,
+        more_before,
+        lost_up_to: now.lost_up_to.map(|it| it.0),
+    })
 }

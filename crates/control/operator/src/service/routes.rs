@@ -90,7 +90,7 @@ pub fn router(
 /// Saves a change: a deploy, a fact, an override, a rollback, a restore, a shadow program, a new keeper or a revocation.
 #[utoipa::path(post, path = "/v1/changes", request_body = SignedChange, params(
     ("poletop-within-ms" = Option<u32>, Header, description = "It is not logged later than this after its connection was opened"),
-    ("poletop-age-ms" = Option<u32>, Header, description = "How long ago it was first sent. A lift spares overrides given since"),
+    ("poletop-age-ms" = Option<u32>, Header, description = "How long before its connection was opened it was first sent. A lift spares overrides given since"),
 ), responses(
     (status = 200, body = Answer, description = "Saved"),
     (status = 400, body = Answer, description = "Refused: not a well-formed change"),

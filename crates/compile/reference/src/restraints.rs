@@ -1,0 +1,99 @@
+//! The devices that facts hold down, as far as that can be told with no reading.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use poletop_language::{Expr, Kind, Model, Number, Program, RelationId, Rule, RuleId, Take, Term};
+
+use crate::clause::Clause;
+use crate::derive::Derivation;
+use crate::limits::Limits;
+use crate::prepare::static_views;
+
+/// With the rows of the fact some rule can give the device this value, and without them none gives it so little.
+#[derive(Debug)]
+pub struct Restraint {
+    pub fact: String,
+    pub device: String,
+    pub value: Number,
+}
+
+pub fn restraints(program: &Program, mut model: Model, output: RelationId) -> Vec<Restraint> {
+    if program.relations[output].kind == (Kind::Output { take: Some(Take::Max) }) {
+        return Vec::new();
+    }
+    // A fail-safe holds a device down only if a fact can take its candidates away.
+    let is_static = |relation: RelationId| !program.relations[relation].live;
+    let own = || program.rules.iter().enumerate().filter(|(_, rule)| rule.head == output);
+    let can_withdraw = own().any(|(_, rule)| !rule.failsafe && rule.negated.iter().any(|it| is_static(it.relation)));
+    let (mut cut_down, mut rules) = (program.clone(), Vec::new());
+    for (id, rule) in own().filter(|(_, rule)| can_withdraw || !rule.failsafe) {
+        if let Some(rule) = without_readings(program, rule) {
+            cut_down.rules[id] = rule;
+            rules.push(id);
+        }
+    }
+    let behind = relations_behind(&cut_down, &rules);
+    let (with_all, mut found) = (least_candidates(&cut_down, &model, &rules, &behind), Vec::new());
+    for &fact in behind.iter().filter(|&&it| program.relations[it].kind == Kind::Fact) {
+        let rows = std::mem::take(&mut model.rows[fact]);
+        let without = least_candidates(&cut_down, &model, &rules, &behind);
+        model.rows[fact] = rows;
+        let held = with_all.iter().filter(|&(device, value)| without.get(device).is_none_or(|free| value < free));
+        let fact = &program.relations[fact].name;
+        found.extend(held.map(|(device, &value)| Restraint { fact: fact.clone(), device: device.clone(), value }));
+    }
+    found
+}
+
+/// The rule as if all that it asks of readings were so. `None` if its device or its value comes from them.
+fn without_readings(program: &Program, rule: &Rule) -> Option<Rule> {
+    let mut rule = rule.clone();
+    rule.atoms.retain(|atom| !program.relations[atom.relation].live);
+    let variable = |term: &Term| if let Term::Variable(variable) = term { Some(*variable) } else { None };
+    let mut bound = BTreeSet::from_iter(rule.atoms.iter().flat_map(|atom| &atom.terms).filter_map(variable));
+    rule.assignments.retain(|it| is_known(&it.value, &bound) && bound.insert(it.variable));
+    rule.comparisons.retain(|it| is_known(&it.left, &bound) && is_known(&it.right, &bound));
+    rule.negated.retain(|atom| {
+        !program.relations[atom.relation].live && atom.terms.iter().filter_map(variable).all(|it| bound.contains(&it))
+    });
+    rule.terms.iter().all(|term| is_known(term.expr(), &bound)).then_some(rule)
+}
+
+fn is_known(expr: &Expr, bound: &BTreeSet<usize>) -> bool {
+    let mut is_known = true;
+    expr.each_variable(&mut |variable| is_known &= bound.contains(&variable));
+    is_known
+}
+
+fn relations_behind(program: &Program, rules: &[RuleId]) -> BTreeSet<RelationId> {
+    let (mut reached, mut pending) = (BTreeSet::new(), Vec::from_iter(rules.iter().map(|&id| &program.rules[id])));
+    while let Some(rule) = pending.pop() {
+        for atom in rule.reads().filter(|atom| reached.insert(atom.relation)) {
+            pending.extend(program.rules.iter().filter(|rule| rule.head == atom.relation));
+        }
+    }
+    reached
+}
+
+/// By device. There are none if the views beneath the rules cannot be run.
+fn least_candidates(
+    program: &Program,
+    model: &Model,
+    rules: &[RuleId],
+    behind: &BTreeSet<RelationId>,
+) -> BTreeMap<String, Number> {
+    let strata = Vec::from_iter(program.strata.iter().filter(|stratum| behind.contains(&stratum.relations[0])));
+    let (limits, mut least) = (Limits::of_grid(model), BTreeMap::<String, Number>::new());
+    let Ok(mut tables) = static_views(program, model, &strata, &BTreeMap::new(), limits) else { return least };
+    let clauses = Vec::from_iter(rules.iter().map(|&rule| Clause::whole(program, rule)));
+    clauses.iter().for_each(|clause| clause.index(&mut tables));
+    let mut derivation = Derivation::bounded(limits, tables);
+    for clause in &clauses {
+        derivation.each_head(clause, &clause.join, 0, |row, _| {
+            let known = least.entry(row[0].text().to_owned()).or_insert(row[1].number());
+            *known = row[1].number().min(*known);
+            false
+        });
+    }
+    least
+}
