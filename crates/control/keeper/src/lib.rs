@@ -338,6 +338,7 @@ impl Keeper {
             Body::Piece(piece) => self.receive_piece(from, piece),
             Body::Spare(bytes) => self.peers.entry(from).or_default().spare = Some((self.now, bytes)),
             Body::Alarms(alarms) => self.hear_alarms(from, &alarms),
+            Body::UnsavedStop(line) => self.hear_of_a_stop(line),
             Body::NoRoom => self.hear_no_room(from),
         }
         self.send_pieces();

@@ -9,7 +9,7 @@ use poletop_plan::directive::{Directive, Subject};
 use poletop_plan::overrides::Override;
 
 use crate::ledger::{OverrideStep, Overrides, Pieces, SavedOverride, terms_of};
-use crate::{Keeper, printable};
+use crate::{Keeper, Record, printable};
 
 impl Overrides {
     pub(super) fn knows(&self, directive: &Directive) -> bool {
@@ -60,10 +60,13 @@ impl Keeper {
         let Override { name, owner, reason, output, allowed, until_unix_s } = &*terms;
         let what =
             printable(&format!("{owner}'s override {name}, as found in the field: {output} {allowed} ({reason})"));
-        let line = (!self.ahead().overrides.in_force.contains_key(&subject)).then(|| self.record(what));
+        let is_unused = |line: &Record| line.request_id().is_some_and(|id| !self.ahead().knows(&id));
+        let line = self.overrides.unsaved.first_line_of(subject).filter(is_unused).unwrap_or_else(|| self.record(what));
+        let since_unix_s = line.unix_s;
+        let line = (!self.ahead().overrides.in_force.contains_key(&subject)).then_some(line);
         let left = until_unix_s.map(|until| Duration::from_secs(until).saturating_sub(self.clock.wall));
         let ends = left.map(|left| self.clock.time.saturating_add(left));
-        let saved = SavedOverride { terms, since_unix_s: self.clock.wall.as_secs(), ends, pieces, as_of: Revision(0) };
+        let saved = SavedOverride { terms, since_unix_s, ends, pieces, as_of: Revision(0) };
         self.log_override(Vec::new(), OverrideStep::Add(subject, saved, line));
     }
 

@@ -13,6 +13,7 @@ mod overruling;
 mod requests;
 mod spreading;
 mod terms;
+mod unsaved;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -39,6 +40,7 @@ pub struct OverrideDesk {
     must_review_found: bool,
     spreading: Spreading,
     first_sent: lifting::FirstSent,
+    unsaved: unsaved::UnsavedStops,
 }
 
 fn last_deploy(ledger: &Ledger) -> Revision {
@@ -57,6 +59,7 @@ impl Keeper {
         self.overrides.must_review_found = true;
         self.overrides.first_sent.forget_old(self.now);
         self.recall_late_stops();
+        self.tell_of_unsaved_stops();
         let in_force = self.ahead().overrides.in_force.iter().filter(|_| self.is_in_office());
         let timed = Vec::from_iter(in_force.filter_map(|(&subject, it)| Some((it.ends?, subject, it.terms.clone()))));
         for (_, subject, terms) in Vec::from_iter(timed.iter().filter(|(ends, ..)| *ends <= self.clock.time)) {

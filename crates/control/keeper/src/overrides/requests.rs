@@ -29,7 +29,8 @@ impl Keeper {
         match self.why_not(waiting) {
             None => self.overrides.waiting.push_back((ticket, request)),
             Some(why) if is_a_stop => {
-                let deadline = self.deadline_of(ticket);
+                let (deadline, line) = (self.deadline_of(ticket), self.line_for(&request, request.change.to_string()));
+                self.overrides.unsaved.note_own(request.subject(), line);
                 self.overrides.spreading.offer_until(request.subject(), deadline);
                 let reason = format!("{}. It has passed the stop on, but that is not known to be saved", why.reason);
                 self.answer(ticket, Answer::Unknown { reason });
@@ -184,14 +185,18 @@ impl Keeper {
         mut warnings: String,
         step: impl FnOnce(Option<Record>) -> OverrideStep,
     ) {
-        let (Request { id, change, operator, signature }, revision) = (request.clone(), self.ledger().confirmed.0);
-        let mut what = change.to_string();
+        let mut what = request.change.to_string();
         // It was found in the field, so the history lacks its id.
         if self.ahead().overrides.lifted.contains(&request.subject()) {
             what = format!("WITHOUT EFFECT, as a repeat of what has been lifted: {what}");
             warnings += LIFTED_SINCE;
         }
-        let line = Record { revision, operator, signature, statement: change.statement(&id), ..self.record(what) };
-        self.log_override(vec![(ticket, Answer::Saved { revision, warnings })], step(Some(line)));
+        let line = self.line_for(request, what);
+        self.log_override(vec![(ticket, Answer::Saved { revision: line.revision, warnings })], step(Some(line)));
+    }
+
+    fn line_for(&self, request: &Request, what: String) -> Record {
+        let (Request { id, change, operator, signature }, revision) = (request.clone(), self.ledger().confirmed.0);
+        Record { revision, operator, signature, statement: change.statement(&id), ..self.record(what) }
     }
 }

@@ -70,6 +70,8 @@ pub enum Body {
     Spare(usize),
     /// To a leader: its author's own.
     Alarms(Vec<String>),
+    /// The history's line for a stop that its author has passed on.
+    UnsavedStop(crate::Record),
 }
 
 /// Comes back with the answer.

@@ -38,13 +38,13 @@ fn overrides_share_the_memory_with_facts_and_a_lift_a_delete_and_the_stop_always
 fn a_change_of_grid_is_charged_for_the_devices_that_overrides_gain_by_it() {
     let mut cluster = Cluster::of(3);
     for n in 0..30 {
-        let terms = r#""output": "limit", "at_most": "0", "on": ["feeder/f5"], "reason": "a crew""#;
+        let terms = r#""output": "limit", "at_most": "0", "on": ["feeder/f3"], "reason": "a crew""#;
         cluster.save(change(&format!(r#"{{"do": "override", "name": "wo-{n}", {terms}}}"#)));
     }
     let keepers = cluster.boards.iter_mut().filter_map(|board| board.keeper.as_mut());
     keepers.for_each(|keeper| keeper.limit_memory(poletop_plan::Memory::new(1_000_000, || 0)));
     let with_more_at =
         |bus| grid_with("inverter", |text| (0..300).fold(text.to_owned(), |text, n| format!("{text}n{n},{bus},5\n")));
-    cluster.assert_refuses(with_more_at("f5b1"), "lift some of the overrides");
+    cluster.assert_refuses(with_more_at("f3b1"), "lift some of the overrides");
     cluster.save(with_more_at("f4b1"));
 }

@@ -339,7 +339,10 @@ fn the_history_says_that_a_stop_from_the_field_has_no_effect_if_it_is_repeated_a
     cluster.crash(1..3);
     cluster.run_for(seconds(10));
     cluster.send_to(0, "<a>", Some(stop()));
-    cluster.start(1..3);
+    cluster.drive(0);
+    // Only the field then knows of it.
+    cluster.crash([0]);
+    cluster.start(0..3);
     cluster.settle(3);
     cluster.show_them(&cluster.directives());
     cluster.save(lift("stop"));
@@ -411,4 +414,22 @@ fn an_at_least_overrules_a_fact_only_with_leave() {
         let answer = cluster.try_change(put("tag inverter=f2i1"));
         assert!(matches!(answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("at least 4 at f2i1")));
     }
+}
+
+#[test]
+fn a_stop_that_was_given_with_no_leader_keeps_its_time_and_its_operator_whoever_saves_it() {
+    let mut cluster = Cluster::of(3);
+    cluster.crash(1..3);
+    cluster.run_for(seconds(10));
+    let given = cluster.clocks(0).1.as_secs();
+    cluster.answer_to("ann", 0, stop());
+    let passed_on = cluster.directives();
+    cluster.run_for(seconds(70));
+    cluster.start(1..3);
+    cluster.settle(3);
+    cluster.crash([0]);
+    cluster.settle(2);
+    cluster.show_them(&passed_on);
+    let line = cluster.read().history().next_back().unwrap();
+    assert_eq!((&*line.what, &*line.operator, line.unix_s), ("stop (an order)", "ann", given));
 }

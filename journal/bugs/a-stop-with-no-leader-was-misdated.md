@@ -1,0 +1,15 @@
+# A stop that was given with no leader was dated by the next
+
+**How it showed.** Row O15 of the list of a79917ef. The stop was said to be in force only since the election, and was signed by the keepers.
+
+**Found by** a tester (a model) who wrote none of the code.
+
+**Cause.** A stop's piece must be the same from every keeper, so it has no time and no signature. The next leader had only that piece.
+
+**Fix.** The keeper that takes such a stop makes its line of the history, and tells the others until it is saved.
+
+**Tests.** `a_stop_that_was_given_with_no_leader_keeps_its_time_and_its_operator_whoever_saves_it`, and the story `stop_with_no_leader_is_dated_by_the_next`.
+
+**Cost.** Five messages a second to each other keeper, for each such stop.
+
+**What is left.** If every keeper that knew of it restarts first, the stop is still dated when it is found.
