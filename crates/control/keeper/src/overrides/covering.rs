@@ -35,8 +35,8 @@ pub struct Covered {
     pub(super) as_of: Revision,
     /// For each new override: at least one piece, or why it is refused.
     pub(super) new: Vec<Result<Pieces, String>>,
-    /// For each outdated one: the devices that have joined it, or that have another gateway.
-    pub(super) gained: Vec<(Subject, Pieces)>,
+    /// For each outdated one: the devices that have joined it, or that have another gateway. `None` if the grid cannot be read.
+    pub(super) gained: Option<Vec<(Subject, Pieces)>>,
 }
 
 /// Lists the devices that must confirm one override.
@@ -95,7 +95,7 @@ impl CoverJob {
         let CoverJob { content, as_of, new, outdated } = self;
         let Some((program, grid)) = open(content) else {
             let new = new.iter().map(|_| Err("the keepers have no program and grid model yet".into())).collect();
-            return Covered { as_of: *as_of, new, gained: outdated.iter().map(|it| (it.0, Pieces::new())).collect() };
+            return Covered { as_of: *as_of, new, gained: None };
         };
         let mut finder = Finder::new(&program, &grid);
         let mut restraints = Restraints::new(&program, &grid, &content.facts);
@@ -106,7 +106,7 @@ impl CoverJob {
         Covered {
             as_of: *as_of,
             new,
-            gained: outdated.iter().map(|(subject, it)| (*subject, finder.more_pieces(it))).collect(),
+            gained: Some(outdated.iter().map(|(subject, it)| (*subject, finder.more_pieces(it))).collect()),
         }
     }
 }
@@ -195,5 +195,16 @@ impl CensusJob {
             devices.entry(NodeId::of(&gateways.name(table, id))).or_default().push(id.into());
         }
         Census { table: table.to_owned(), devices }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_grid_that_cannot_be_read_is_not_taken_to_bring_no_devices() {
+        let job = CoverJob { content: Arc::default(), as_of: Revision(2), new: Vec::new(), outdated: Vec::new() };
+        assert!(job.run().gained.is_none());
     }
 }

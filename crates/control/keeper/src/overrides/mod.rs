@@ -34,6 +34,8 @@ pub struct OverrideDesk {
     /// There while a [`CoverJob`] runs: the requests that it is for.
     covering: Option<Vec<(Ticket, Request)>>,
     covered: Option<Covered>,
+    /// A deploy that such a job could not read.
+    unreadable: Option<Revision>,
     /// What the field has, and the ledger may lack.
     found: BTreeMap<DirectiveId, Directive>,
     /// Whether that is to be compared with the ledger again.

@@ -13,6 +13,8 @@ use crate::{Action, Answer, Change, Keeper, Record, Request, Ticket};
 
 /// A stop is taken even beyond these.
 const MOST_IN_FORCE: usize = 10_000;
+const UNREADABLE: &str =
+    "it cannot read the last deploy to find the devices that overrides cover, so it gives no permits. Deploy again";
 const LIFTED_SINCE: &str =
     "warning: this has been lifted since, and is NOT in force. To give it again, make a new request, with no --id\n";
 
@@ -137,7 +139,7 @@ impl Keeper {
         let (ahead, as_of) = (self.ahead(), last_deploy(self.ahead()));
         let outdated = ahead.overrides.in_force.iter().filter(|(_, saved)| saved.may_lack_devices_of(as_of));
         let outdated = Vec::from_iter(outdated.map(|(&subject, saved)| (subject, saved.clone())));
-        if batch.is_empty() && outdated.is_empty() {
+        if batch.is_empty() && (outdated.is_empty() || self.overrides.unreadable == Some(as_of)) {
             return false;
         }
         let job = CoverJob { content: ahead.content.clone(), as_of, new: batch.iter().map(wanted).collect(), outdated };
@@ -160,7 +162,11 @@ impl Keeper {
                 Err(reason) => self.refuse((ticket, request), reason),
             }
         }
-        for (subject, pieces) in gained.into_iter().filter(|_| !is_void) {
+        self.overrides.unreadable = gained.is_none().then_some(as_of);
+        if gained.is_none() && self.ahead().overrides.in_force.values().any(|it| it.may_lack_devices_of(as_of)) {
+            self.alarm_once(UNREADABLE.to_owned());
+        }
+        for (subject, pieces) in gained.into_iter().flatten().filter(|_| !is_void) {
             if let Some(saved) = self.ahead().overrides.in_force.get(&subject) {
                 let more = SavedOverride { terms: saved.terms.clone(), pieces, as_of, ..**saved };
                 self.log_override(Vec::new(), OverrideStep::Add(subject, more, None));

@@ -233,6 +233,8 @@ fn a_log_that_is_set_aside_leaves_its_revocations_and_a_record_of_each_change() 
     let disks = |cluster: &Cluster| Vec::from_iter(cluster.boards[..3].iter().map(|board| board.disk.clone()));
     let start_with = |cluster: &mut Cluster, disks: Vec<Vec<Vec<u8>>>| {
         cluster.crash(0..3);
+        // A packet that is still on its way would show the next keepers a loss.
+        cluster.run_for(seconds(1));
         cluster
             .boards
             .iter_mut()
