@@ -30,7 +30,7 @@ No seed was changed, and no scenario file.
 
 ## What is weaker
 
-1. **`old_debt` hides more than the open bug.** A check keeps its three earliest examples, and the search takes its failures from those. So three old debts hide every later failure of `order` in that seed.
+1. **`old_debt` hides more than the open bug.** A check keeps its three earliest examples, and the search takes its failures from those. So three old debts hide every later failure of `order` in that seed. (The bug has since been fixed, and the exemption deleted.)
    They are matched by time alone, and include a fail-safe of no lower revision that cuts a lease short, which used to fail. Seeds 3714647, 31201941, 41300046 and 70000002 pass their tests only by this exemption, which nearly all other seeds get too.
 2. **The outside check no longer tests a confirmation.** Its clients never say what they hold, so no device confirms, and a bound is owed only once it is seen or has settled. "A stop is confirmed" passes on status 4, which means that it is not. A lift may exit with 4 too.
 3. **The ceiling on traffic has doubled:** from 773 kbit/s to 1,620 for `curtail`, and from 706 to 1,643 for `islands`, while the busy traffic that is foretold rose by 5 to 7%. The test would now pass a storm twice as large.

@@ -6,6 +6,8 @@
 
 **Cause,** by reading. A lift has no order against plans. The gateway writes the old plan's unbounded value at once, while the fact waits for its rollout. A lift could name the revision that it follows, and an output keep its bound until it has reached that.
 
-**Fix.** Not yet fixed.
+**Fix.** A lift is passed on with the saved revisions of its receiver's slices. A gateway keeps the bound until the outputs concerned have left every older plan, and it has any piece that it is owed. The keepers' latest revision would not do, since a site that a change does not touch never gets that. The revisions have no seal, so the wait ends after 30 s.
 
-**Test.** The story `a_lift_overtakes_the_tag_that_was_saved_before_it`, in `testbed/checks/bugs`.
+**Tests.** `a_lift_does_not_overtake_a_tag_that_was_saved_before_it_and_waits_for_it_nowhere_else`, `an_area_that_was_cut_off_from_a_tag_and_a_lift_takes_them_in_order`, and the story `a_lift_overtakes_the_tag_that_was_saved_before_it`, in `testbed/checks/bugs`.
+
+**Cost.** A lift that follows a change waits for its rollout. Each lift is about 12 bytes longer for each of its receiver's sites.

@@ -6,6 +6,8 @@
 
 **Cause,** by reading. While a piece of an override is owed, only rises wait.
 
-**Fix.** Not yet fixed.
+**Fix.** While a piece is owed, an output that has lapsed is not moved either way. One that is in service may still fall, so that no cut waits.
 
-**Test.** The story `returning_gateway_goes_below_an_at_least`, in `testbed/checks/bugs`.
+**Tests.** `an_output_that_has_lapsed_is_not_lowered_either_while_an_override_is_owed`, and the story `returning_gateway_goes_below_an_at_least`, in `testbed/checks/bugs`.
+
+**Cost.** Such an output stays in fail-safe for a round trip more.

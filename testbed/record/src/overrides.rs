@@ -21,9 +21,6 @@ pub struct Obedience {
     pub confirmed: BTreeMap<String, BTreeMap<Arc<str>, Time>>,
     /// Each output and device that a gateway with an old disk, or none, set to its fail-safe before it had a permit.
     pub forgetful_failsafes: Vec<(Arc<str>, Arc<str>, Time)>,
-    /// Each that such a gateway set to the fail-safe of a lower revision, though it knew of the later one.
-    #[serde(default)]
-    pub old_debts: Vec<(Arc<str>, Arc<str>, Time)>,
     /// By output and device: the versions of those writes that changed only the value that the equipment reverts to.
     #[serde(default)]
     pub reversions: BTreeSet<(Arc<str>, Arc<str>, u64)>,
@@ -40,7 +37,6 @@ impl Obedience {
             }
         }
         self.forgetful_failsafes.extend(other.forgetful_failsafes);
-        self.old_debts.extend(other.old_debts);
         self.reversions.extend(other.reversions);
         self.rows.merge(other.rows);
     }

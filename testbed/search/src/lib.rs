@@ -35,9 +35,6 @@ pub struct Outcome {
     /// The first, if there was [one](Violation::is_relapse). It fails the seed too. It is told apart since it comes and
     /// goes with the luck of the links, and would otherwise hide the other failures of a seed.
     pub relapse: Option<String>,
-    /// The first fail-safe that came out of order from an old disk, though its gateway knew of the later revision. It fails the
-    /// seed too. It is an open bug that many seeds meet, and would otherwise hide their other failures.
-    pub old_debt: Option<String>,
     /// Each fail-safe that lost packets account for.
     pub excused: Vec<String>,
     /// How many came out of order from a gateway with an old disk.
@@ -51,7 +48,7 @@ impl Outcome {
 
     /// Empty if the seed has passed.
     pub fn complaints(&self) -> Vec<&str> {
-        self.failures.iter().chain(&self.relapse).chain(&self.old_debt).map(String::as_str).collect()
+        self.failures.iter().chain(&self.relapse).map(String::as_str).collect()
     }
 }
 
@@ -85,15 +82,13 @@ impl Trial {
         };
         let verdict = poletop_verify::verify_with(&record, Effort::Everything);
         let mut failures = demands::unmet(self, &record, &verdict);
-        let old_debt = verdict.examples.iter().find(|it| it.is_old_debt).map(ToString::to_string);
-        failures.extend(verdict.examples.iter().find(|it| !it.is_relapse && !it.is_old_debt).map(ToString::to_string));
+        failures.extend(verdict.examples.iter().find(|it| !it.is_relapse).map(ToString::to_string));
         let relapse = verdict.examples.iter().find(|it| it.is_relapse).map(ToString::to_string);
         Outcome {
             seed,
             checked: verdict.checked,
             failures,
             relapse,
-            old_debt,
             excused: verdict.excused,
             late_failsafes: verdict.late_failsafes,
         }

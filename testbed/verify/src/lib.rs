@@ -72,7 +72,7 @@ fn check_devices(record: &Record, cuts: &Cuts) -> Tallies {
     let histories: Vec<History> = History::all(record).collect();
     let check = |history: &History| {
         let mut tallies = Tallies::default();
-        order::check(record, history, &mut tallies.order);
+        order::check(history, &mut tallies.order);
         duplicate::check(cuts, history, &grants, &mut tallies.duplicate);
         duplicate::check_resumptions(history, &grants, cuts, &mut tallies.duplicate);
         probe.check(history, &cuts.overrides.of(history), &mut tallies);

@@ -24,8 +24,6 @@ pub struct Tally {
 pub struct Finding {
     /// See [`crate::Violation::is_relapse`]. It comes first, so that relapses crowd nothing worse out of the examples.
     pub is_relapse: bool,
-    /// See [`crate::Violation::is_old_debt`]. These too come after all others.
-    pub is_old_debt: bool,
     pub at: Time,
     /// The output and device, if it is about one.
     pub subject: Option<(String, String)>,
@@ -36,7 +34,7 @@ pub struct Finding {
 
 impl Finding {
     pub fn new(at: Time, what: String) -> Finding {
-        Finding { is_relapse: false, is_old_debt: false, at, subject: None, what, evidence: Vec::new() }
+        Finding { is_relapse: false, at, subject: None, what, evidence: Vec::new() }
     }
 
     pub fn about(self, output: &str, device: &str) -> Finding {

@@ -36,8 +36,6 @@ pub struct Violation {
     /// Whether it is a miss of promise 1 on harsh links, by a device that had converged in time and did so again. That
     /// breaks the promise like any other miss, but has other causes.
     pub is_relapse: bool,
-    /// Whether it is a fail-safe of a lower revision from an old disk, whose gateway knew of the later one.
-    pub is_old_debt: bool,
     pub at: Time,
     pub what: String,
     /// The device's writes, the faults and the operator's requests before it, in order.
@@ -95,7 +93,7 @@ impl Verdict {
 
 impl Violation {
     fn new(record: &Record, check: &'static str, finding: Finding) -> Violation {
-        let (what, Finding { is_relapse, is_old_debt, at, subject, evidence, .. }) = (finding.told(), finding);
+        let (what, Finding { is_relapse, at, subject, evidence, .. }) = (finding.told(), finding);
         let recent = |time: Time| at - LEAD_UP <= time && time <= at;
         let writes = subject.as_ref().map_or(&[][..], |(output, device)| History::of(record, output, device).until(at));
         let faults = record.all_faults().into_iter().filter(|fault| recent(fault.at));
@@ -106,7 +104,7 @@ impl Violation {
         events.extend(latest(faults.map(|fault| (fault.at, format!("fault: {:?} {}", fault.kind, fault.controller)))));
         events.extend(latest(operations.map(|operation| (operation.sent, tell_operation(operation)))));
         events.sort_by_key(|&(at, _)| at);
-        Violation { check, is_relapse, is_old_debt, at, what, events, evidence }
+        Violation { check, is_relapse, at, what, events, evidence }
     }
 }
 

@@ -218,6 +218,10 @@ pub enum ForGateways {
     Summons(Vec<NodeId>),
     /// These have asked by way of this controller, and must ask again with their [`Inventory`].
     RollCall { relay: NodeId, gateways: Vec<NodeId> },
+    /// Whether this keeper now leads, so that its board can tell a host that it has missed nothing.
+    Leads(bool),
+    /// Goes before any lifts: the revision of each site's slice, as saved. The keeper may have yet to compile those.
+    SavedSlices(Vec<(SiteId, Revision)>),
     /// Any keeper may send these...
     Directives(Vec<SealedDirective>),
     /// ...and begin this.

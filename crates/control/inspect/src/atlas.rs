@@ -198,6 +198,10 @@ impl Atlas {
         }
     }
 
+    pub fn sites_that_dropped(&self, is_wanted: impl Fn(&Port) -> bool) -> impl Iterator<Item = SiteIndex> {
+        (0..self.sites.len()).filter(move |&site| self.sites[site].dropped.iter().any(|(port, _)| is_wanted(port)))
+    }
+
     /// A device that has since left the grid model is left out. One whose site has left is shown with the first.
     fn add_dropped(&mut self, output: &Arc<DroppedOutput>) {
         if self.program.relations.iter().any(|it| it.has_setpoints() && it.name == output.name) {

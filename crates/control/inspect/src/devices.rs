@@ -108,7 +108,7 @@ impl Inspector {
         let readings = those(|it| it.kind.is_input()).map(|id| readings_table(program, id, picture, devices, &live));
         let setpoints = those(|it| it.kind.is_output() && it.has_setpoints())
             .map(|id| setpoints_table(program, id, picture, devices));
-        let dropped = atlas.dropped.iter().map(|it| dropped_table(atlas, it, |id| is_wanted(&it.table, id)));
+        let dropped = atlas.dropped.iter().map(|it| dropped_table(picture, it, |id| is_wanted(&it.table, id)));
         Devices {
             not_current: None,
             revision: atlas.revision.0,

@@ -50,9 +50,9 @@ impl Inspector {
         if let Some(output) = world.dropped.iter().find(|it| it.name == name && program.relation_named(name).is_none())
         {
             let wanted: Vec<_> = key.unwrap_or_default().lines().map(|key| key.trim_matches('"')).collect();
-            let table = dropped_table(&world, output, |device| {
-                wanted.is_empty() || wanted.iter().any(|&it| it == device || it == "_")
-            });
+            let is_wanted = |device: &str| wanted.is_empty() || wanted.iter().any(|&it| it == device || it == "_");
+            let sites = world.sites_that_dropped(|(output, device)| **output == *name && is_wanted(device));
+            let table = dropped_table(&self.survey(&world, sites), output, is_wanted);
             let freshness = Freshness { refresh_ms: 2_000, ..Freshness::default() };
             return Ok(Rows { revision: world.revision.0, table, freshness, ..Rows::default() });
         }

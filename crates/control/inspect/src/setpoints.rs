@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_keeper::Bounds;
+use poletop_language::Number;
 use poletop_plan::overrides::{Allowed, Override};
 use poletop_plan::{Command, DeviceName, Label, OutputKind};
 use poletop_protocol::report::{self, OutputReport, Report};
@@ -17,7 +18,7 @@ pub struct Standing {
     pub value: Option<f64>,
     pub source: Source,
     version: u64,
-    revision: u64,
+    pub revision: u64,
 }
 
 impl Standing {
@@ -131,8 +132,28 @@ impl Picture<'_> {
                 all.extend(standing.map(|standing| (&output.port, standing)));
             }
         }
-        all.extend(site.dropped.iter().map(|(port, setpoint)| (port, Standing::from(*setpoint))));
+        all.extend(self.dropped(index));
         all
+    }
+
+    /// An override or its lift moves a dropped output, but only while its gateway remembers it. So without that gateway's word, one
+    /// whose fail-safe an override forbids has no known value.
+    pub fn dropped(&self, index: SiteIndex) -> Vec<(&Port, Standing)> {
+        let site = &self.world.sites[index];
+        let surveys = self.surveys_at(index).filter(|_| !site.dropped.is_empty());
+        let outputs = surveys.flat_map(|survey| survey.reports.values().flatten()).flat_map(|report| &report.outputs);
+        let each = outputs.flat_map(|output| output.devices.iter().map(|it| ((&output.name, &it.device), it)));
+        let reported = BTreeMap::from_iter(each.filter(|(_, it)| it.written.is_some()));
+        let value = |(name, id): &Port, failsafe: f64| {
+            if let Some(reported) = reported.get(&(name, id)) {
+                return reported.written.filter(|_| reported.failure.is_none()).map(|it| it.value.to_f64());
+            }
+            let table = self.world.dropped.iter().find(|it| it.name == **name)?.table.as_str().into();
+            let allowed = self.overrides.allowed(&DeviceName { table, id: id.clone() }, name);
+            allowed.includes(Number::from_f64(failsafe)).then_some(failsafe)
+        };
+        let standing = |port, setpoint: Setpoint| Standing { value: value(port, setpoint.value), ..setpoint.into() };
+        site.dropped.iter().map(|(port, setpoint)| (port, standing(port, *setpoint))).collect()
     }
 
     pub fn count_setpoints(&self, site: SiteIndex, is_wanted: impl Fn(Source) -> bool) -> usize {

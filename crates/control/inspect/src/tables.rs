@@ -12,7 +12,7 @@ use crate::doubts::{Doubtful, cells};
 use crate::readings::{Device, Live};
 use crate::setpoints::Standing;
 use crate::survey::Picture;
-use crate::world::{Atlas, Prepared};
+use crate::world::{Port, Prepared};
 
 pub fn describe(program: &Program, relation: &Relation) -> api::Relation {
     let column = |column: &poletop_language::Column| {
@@ -114,10 +114,11 @@ pub fn setpoints_table(program: &Program, id: RelationId, picture: &Picture, dev
 }
 
 /// Of the devices that are wanted, by id.
-pub fn dropped_table(world: &Atlas, output: &DroppedOutput, is_wanted: impl Fn(&str) -> bool) -> Table {
-    let all = world.sites.iter().flat_map(|site| &site.dropped);
-    let wanted = all.filter(|((name, device), _)| **name == output.name && is_wanted(device));
-    let rows = wanted.map(|((_, device), setpoint)| setpoint_row(device, Standing::from(*setpoint))).collect();
+pub fn dropped_table(picture: &Picture, output: &DroppedOutput, is_wanted: impl Fn(&str) -> bool) -> Table {
+    let is_wanted = |(name, device): &Port| **name == output.name && is_wanted(device);
+    let all = picture.world.sites_that_dropped(is_wanted).flat_map(|site| picture.dropped(site));
+    let wanted = all.filter(|(port, _)| is_wanted(port));
+    let rows = wanted.map(|((_, device), standing)| setpoint_row(device, standing)).collect();
     Table { name: output.name.clone(), columns: [&output.columns[..], &["source".to_owned()]].concat(), rows }
 }
 

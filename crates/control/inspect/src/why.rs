@@ -10,9 +10,10 @@ use poletop_plan::{Command, OutputKind};
 use poletop_protocol::report::{Obeyed, Report};
 use poletop_reference::Explanation;
 
-use crate::api::{self, Account, Candidate, Missing, Reason, Rule, Setpoint, Source, Trouble, Variable, Why};
+use crate::api::{self, Account, Candidate, Missing, Reason, Rule, Source, Trouble, Variable, Why};
 use crate::census::table_of;
 use crate::cut::{Cut, Opened, named};
+use crate::setpoints::Standing;
 use crate::sites::silent_neighbours;
 use crate::survey::Picture;
 use crate::tables::{command_text, split_command};
@@ -50,7 +51,8 @@ impl Inspector {
                 output,
             })
             .collect();
-        let dropped = dropped_accounts(&world, device);
+        let dropped =
+            dropped_accounts(&self.survey(&world, world.sites_that_dropped(|port| *port.1 == *device)), device);
         if subjects.is_empty() && dropped.is_empty() {
             return Err(no_setpoint(&world, device));
         }
@@ -156,13 +158,13 @@ impl Inspector {
 }
 
 /// For each output of the device that an earlier program set, and that nothing writes now.
-fn dropped_accounts(world: &World, device: &str) -> Vec<Account> {
-    let all = world.sites.iter().enumerate().flat_map(|(at, site)| site.dropped.iter().map(move |it| (at, it)));
-    let account = |(site, (port, setpoint)): (SiteIndex, &(Port, Setpoint))| {
+fn dropped_accounts(picture: &Picture, device: &str) -> Vec<Account> {
+    let all = picture.sites.iter().flat_map(|&at| picture.dropped(at).into_iter().map(move |it| (at, it)));
+    let account = |(site, (port, standing)): (SiteIndex, (&Port, Standing))| {
         let (output, site, reason) =
-            (port.0.to_string(), world.name(site), Reason::Dropped { revision: setpoint.revision });
+            (port.0.to_string(), picture.world.name(site), Reason::Dropped { revision: standing.revision });
         let (holder, gateway, holds, state, command, readings, missing, disagreement) = Default::default();
-        let setpoint = Some(*setpoint);
+        let setpoint = standing.setpoint();
         Account {
             output,
             site,

@@ -180,7 +180,8 @@ impl Gateway {
             let obeyed = port.obeyed.clone().filter(|_| now < port.basis.expires);
             let output = OutputReport {
                 device: port.device.id.clone(),
-                written: port.last.as_ref().map(written),
+                // The driver may have spared a command that was in force.
+                written: port.last.as_ref().filter(|last| !(port.is_hold && last.is_unnumbered())).map(written),
                 obeyed: obeyed.map(|it| Obeyed { answer: it.answer.filter(|_| wants_answers), ..it }),
                 failure: self.inspection.failure(port).cloned(),
                 overrides: self.overrides.reported_for(port, wants_answers),

@@ -1,14 +1,15 @@
 //! Keeps the gateway's overrides, on its disk too, and tells each output what they allow.
 //!
 //! Only a sealed lift ends one. The disk may be old, so a permit lists the pieces that are in force, and no output
-//! enters service until the gateway has them.
+//! enters service until the gateway has them. A lift waits until its outputs have left each plan that was replaced before it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_plan::directive::{Confirmation, DirectiveId, Subject};
 use poletop_plan::evidence::{Evidence, Standing};
 use poletop_plan::overrides::{Override, Piece};
-use poletop_plan::{Contact, DeviceName, NodeId, Revocations};
+use poletop_plan::{Contact, DeviceName, NodeId, Revision, Revocations};
 use poletop_protocol::Message;
 use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, ask_for_lifts};
 use poletop_protocol::timing::LEASE;
@@ -20,9 +21,20 @@ use crate::{Gateway, Instant};
 const SEALED_LIFTS_KEPT: usize = 16;
 /// A piece that a permit lists and that has not come after this long may have been lifted since, so another permit is asked for.
 pub const PATIENCE: Duration = Duration::from_secs(3);
+/// Nothing seals the revision that a lift waits for, so a host could otherwise keep an override in force.
+const LONGEST_WAIT_FOR_A_PLAN: Duration = Duration::from_secs(30);
+
+/// A lift that is not on the disk. If it is lost, its override is offered to the hosts, and they give it again.
+struct WaitingLift {
+    held: Held,
+    from: NodeId,
+    after: Revision,
+    since: Instant,
+}
 
 pub struct Overrides {
     directives: Directives,
+    waiting: BTreeMap<Subject, WaitingLift>,
     /// The edition of the disk that has them all.
     edition: u64,
     /// Those that the latest permit lists, and when it came.
@@ -38,7 +50,7 @@ impl Overrides {
     pub fn new(saved: &[Held], now: Instant) -> Overrides {
         let mut directives = Directives::new(SEALED_LIFTS_KEPT);
         directives.restore(saved, now);
-        Overrides { directives, edition: 0, listed: None, owed: None, has_news: true }
+        Overrides { directives, waiting: BTreeMap::new(), edition: 0, listed: None, owed: None, has_news: true }
     }
 
     /// There may be new outputs or hosts, or a sealer may have been revoked.
@@ -103,20 +115,63 @@ impl Gateway {
     }
 
     pub(crate) fn hear_directives(&mut self, from: NodeId, talk: DirectiveTalk) {
+        if let DirectiveTalk::Newest(_) = talk
+            && self.hosts.may_ask(from)
+            && self.devices.outputs.clearance.give(self.out.now)
+        {
+            return self.leaves.iter_mut().for_each(|leaf| leaf.serve_again());
+        }
         if let DirectiveTalk::Owed(id) = talk
             && !self.overrides.directives.knows(id)
             && self.overrides.owed.replace((id, self.out.now)).is_none()
         {
             return self.hear_directives(from, DirectiveTalk::Offer(vec![id]));
         }
-        let Gateway { overrides: Overrides { directives, .. }, out, signatures, revocations, .. } = self;
+        let after = match &talk {
+            DirectiveTalk::GiveAfter(_, slices) => slices.iter().map(|&(_, revision)| revision).max(),
+            _ => None,
+        };
+        let Gateway { overrides: Overrides { directives, waiting, .. }, out, signatures, revocations, .. } = self;
         let Some(sealed) = directives.hear(from, talk, out.now, &mut out.links) else { return };
         let held = Held::check(from, sealed, (&**signatures, revocations), &mut out.links);
         let Some(held) = held.filter(|held| held.sealed.directive.is_for(NodeId::of(&out.name))) else {
             out.counters.forged += 1;
             return;
         };
-        let directive = &held.sealed.directive;
+        if held.sealed.directive.piece().is_some() {
+            return self.take_directive(held, from);
+        }
+        let (subject, after) = (held.sealed.directive.subject, after.unwrap_or_default());
+        let (after, since) = waiting.get(&subject).map_or((after, out.now), |it| (after.max(it.after), it.since));
+        waiting.insert(subject, WaitingLift { held, from, after, since });
+    }
+
+    /// Takes each lift that has no more to wait for.
+    pub(crate) fn take_lifts(&mut self) {
+        let Gateway { overrides: Overrides { directives, waiting, owed, .. }, assignment, devices, out, .. } = self;
+        // The override that is to take its place may be on its way.
+        let is_owed_a_piece = owed.is_some_and(|(id, _)| !directives.knows(id) && !waiting.contains_key(&id.subject));
+        let is_due = |&subject: &Subject, lift: &mut WaitingLift| {
+            let pieces = directives.pieces_of(subject).filter_map(|it| it.piece());
+            let is_behind = |port: &&Port| {
+                is_owed_a_piece
+                    || assignment.as_ref().is_some_and(|own| own.revision < lift.after)
+                    || port.may_obey_a_plan_before(lift.after)
+            };
+            let is_bounded = |port: &Port| pieces.clone().any(|piece| piece.bounds(&port.device, &port.name));
+            !devices.outputs.ports().iter().filter(is_behind).any(is_bounded)
+                || out.has_come(lift.since + LONGEST_WAIT_FOR_A_PLAN)
+        };
+        for (_, WaitingLift { held, from, .. }) in Vec::from_iter(waiting.extract_if(.., is_due)) {
+            if !self.revocations.bars(held.sealer) {
+                self.take_directive(held, from);
+                self.out.wake_by(self.out.now);
+            }
+        }
+    }
+
+    fn take_directive(&mut self, held: Held, from: NodeId) {
+        let (directives, out, directive) = (&mut self.overrides.directives, &mut self.out, &held.sealed.directive);
         match (directive.piece(), directives.pieces_of(directive.subject).find_map(|it| it.piece())) {
             (Some(new), None) => {
                 out.notice(format!("has the override {:?}: {} {}", new.of.name, new.of.output, new.of.allowed))

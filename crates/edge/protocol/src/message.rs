@@ -1,5 +1,6 @@
 //! Everything that nodes say to each other in datagrams. A datagram holds any number of messages.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use poletop_plan::permit::{PermitRequest, PermitRequests, SealedPermits};
@@ -167,8 +168,27 @@ impl CheckIn {
 pub struct Claim {
     /// A digest of the devices that both its assignment and its permit have.
     pub devices: u64,
-    /// Of its newest plan.
+    /// Of its newest plan, or of its assignment if that has none.
     pub revision: Revision,
+    /// The outputs that would be owed a fail-safe if it died.
+    pub leases: OutputNames,
+}
+
+/// A Bloom filter, with two bits for each name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutputNames(u32);
+
+impl OutputNames {
+    pub fn may_have(self, name: &str) -> bool {
+        OutputNames::from_iter([name]).0 & !self.0 == 0
+    }
+}
+
+impl<'a> FromIterator<&'a str> for OutputNames {
+    fn from_iter<T: IntoIterator<Item = &'a str>>(names: T) -> OutputNames {
+        let hashes = BTreeSet::from_iter(names).into_iter().map(|name| NodeId::of(name).0);
+        OutputNames(hashes.fold(0, |bits, hash| bits | 1 << (hash % 32) | 1 << (hash / 32 % 32)))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

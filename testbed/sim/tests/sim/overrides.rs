@@ -160,3 +160,74 @@ fn a_gateway_that_returns_from_a_cut_raises_nothing_under_a_stop_that_it_has_mis
         assert!(later.all(|write| write.value == Number::ZERO) && ends_at_zero(&outcome, "f1i1"), "{lasting}");
     }
 }
+
+impl Stage {
+    /// Each limit is 9 kW, or 0 on a feeder that has a ceiling, and its fail-safe is 1.
+    fn taggable(length: f64) -> Stage {
+        let mut stage = Stage::village("curtail", length);
+        let declarations = stage.0.program.text.split("\nfailsafe").next().unwrap();
+        stage.0.program.text = format!(
+            "{declarations}
+            failsafe limit(I, 1) if inverter(I, _, _).
+            peak(F, max V) if voltage(B, V), bus(B, F, _).
+            limit(I, 9) if inverter(I, B, _), bus(B, F, _), peak(F, _).
+            limit(I, 0) if inverter(I, B, _), bus(B, F, _), ceiling(F, Pu), Pu < 1."
+        );
+        stage
+    }
+
+    fn stop_tag_and_lift(self) -> Stage {
+        self.impose(1.0, Override::stop()).put_ceiling(4.0, 0.9).lift(4.3, "stop")
+    }
+}
+
+#[track_caller]
+fn assert_the_tag_took_over_from_the_stop(outcome: &Outcome) {
+    let raised = outcome.writes("limit", "f1i1").find(|it| outcome.seconds(it.at) > 2.0 && it.value != Number::ZERO);
+    assert!(raised.is_none(), "{raised:?}");
+}
+
+#[test]
+fn a_lift_does_not_overtake_a_tag_that_was_saved_before_it_and_waits_for_it_nowhere_else() {
+    for dead in ["p1", "p3", "s1a"] {
+        let outcome = Stage::taggable(10.0).stop_tag_and_lift().fault(2.0, KILL, named(&[dead]), 7.0).play();
+        assert_the_tag_took_over_from_the_stop(&outcome);
+        let freed = outcome.writes("limit", "f3i1").find(|it| outcome.seconds(it.at) > 2.0 && it.value != Number::ZERO);
+        assert!(outcome.seconds(freed.unwrap().at) < 5.3, "{dead}: {freed:?}");
+    }
+}
+
+#[test]
+fn an_area_that_was_cut_off_from_a_tag_and_a_lift_takes_them_in_order() {
+    for lasting in [3.0, 3.4, 9.0] {
+        let stage = Stage::taggable(lasting + 9.0).stop_tag_and_lift();
+        let poles = named(&["p1", "p2", "p3", "p4", "p5", "p6"]);
+        assert_the_tag_took_over_from_the_stop(&stage.fault(2.0, CUT, poles, lasting).play());
+    }
+}
+
+#[test]
+fn poles_that_return_from_a_cut_with_a_gateway_raise_nothing_under_a_stop_that_they_have_all_missed() {
+    for lasting in [4.0, 4.3, 4.6, 12.0] {
+        let mut stage = Stage::village("exports", lasting + 5.0).impose(4.0, Override::stop());
+        stage.0.program.text = stage.0.program.text.replace("envelope(I, Kw)", "Kw = 99");
+        let hosts = named(&stage.hosts_of("bus/f1b5"));
+        let outcome = with_fault(stage.fault(1.0, CUT, hosts, lasting), 1.0, CUT, lasting).play();
+        let mut later = outcome.writes("limit", "f1i1").filter(|it| outcome.seconds(it.at) > 4.0);
+        assert_eq!(later.find(|write| write.value != Number::ZERO), None, "{lasting}");
+    }
+}
+
+#[test]
+fn hosts_that_return_from_a_cut_with_a_gateway_raise_nothing_under_a_tag_that_they_have_all_missed() {
+    for lasting in [10.0, 10.4, 14.0] {
+        let stage = Stage::taggable(lasting + 6.0).put_ceiling(6.0, 0.9);
+        let hosts = named(&stage.hosts_of("bus/f1b5"));
+        let mut stage = with_fault(stage.fault(1.0, CUT, hosts, lasting), 1.0, CUT, lasting);
+        stage.0.program.text = stage.0.program.text.replace("bus(B, F, _), peak(F, _)", "voltage(B, _)");
+        let outcome = stage.play();
+        let mut later = outcome.writes("limit", "f1i1").filter(|it| outcome.seconds(it.at) > 6.0);
+        assert_eq!(later.find(|write| write.value > Number::ONE), None, "{lasting}");
+        assert!(ends_at_zero(&outcome, "f1i1"));
+    }
+}

@@ -2,12 +2,10 @@
 //!
 //! A case is a write that reached a device. A repeated version is left to `duplicate`.
 
-use poletop_record::Record;
-
 use crate::history::History;
 use crate::tally::{Finding, Tally};
 
-pub fn check(record: &Record, history: &History, tally: &mut Tally) {
+pub fn check(history: &History, tally: &mut Tally) {
     let (mut version, mut revision) = Default::default();
     for write in history.sent() {
         let wrong = if write.version < version {
@@ -19,9 +17,7 @@ pub fn check(record: &Record, history: &History, tally: &mut Tally) {
         };
         tally.checked += 1;
         if let Some(what) = wrong {
-            let is_old_debt =
-                record.plant.obedience.old_debts.contains(&(history.output.into(), history.device.into(), write.at));
-            tally.found(Finding { is_old_debt, ..Finding::new(write.at, what).about(history.output, history.device) });
+            tally.found(Finding::new(write.at, what).about(history.output, history.device));
         }
         (version, revision) = (write.version.max(version), write.revision.max(revision));
     }

@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use poletop_controller::{Canvass, Instant};
 use poletop_plan::Revision;
+use poletop_plan::permit::ForGateways;
 
 use self::canvassing::FirstDeploy;
 use self::deadlines::Held;
@@ -177,6 +178,7 @@ impl Keeper {
             return;
         }
         (self.desk.publishing.is_pushed, self.desk.stood_by) = (false, Revision(0));
+        self.actions.push_back(Action::SendToGateways(ForGateways::Leads(office.is_some())));
         self.desk.lifetimes = Lifetimes::default();
         self.desk.permits.leave_office();
         self.peers.values_mut().for_each(|peer| peer.applicant = None);

@@ -360,7 +360,6 @@ impl Ledger {
             sign_those_of_operators(&mut self.operator_revocations, signatures);
         }
         Arc::make_mut(&mut self.content).edit(edit, self.revision);
-        self.bound_dropped_outputs();
     }
 
     fn recall(&mut self, revocation: AnyRevocation, unix_s: u64) {

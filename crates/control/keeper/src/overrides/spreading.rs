@@ -187,7 +187,11 @@ impl Keeper {
             spreading.rests_until = Some(self.now + TICK);
         }
         if count > 0 {
-            let sealed = spreading.unsealed.drain(..count).map(|it| it.seal(&*self.desk.seal)).collect();
+            let sealed = Vec::from_iter(spreading.unsealed.drain(..count).map(|it| it.seal(&*self.desk.seal)));
+            if sealed.iter().any(|it| it.directive.piece().is_none()) {
+                let saved = self.ledger().roster.revisions();
+                self.actions.push_back(Action::SendToGateways(ForGateways::SavedSlices(saved)));
+            }
             self.actions.push_back(Action::SendToGateways(ForGateways::Directives(sealed)));
         }
     }

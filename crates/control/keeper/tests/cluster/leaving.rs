@@ -93,7 +93,7 @@ fn a_revision_is_due_at_every_site_ten_seconds_after_it_was_saved() {
 }
 
 #[test]
-fn an_output_that_is_dropped_during_a_stop_is_left_at_zero_and_the_inspector_is_told_of_the_stop() {
+fn an_output_that_is_dropped_during_a_stop_is_at_its_failsafe_after_the_lift_and_the_inspector_is_told_of_the_stop() {
     let mut cluster = Cluster::of(3);
     let (mut ours, mut theirs) = (Transfer::default(), Transfer::default());
     let inverter = DeviceName { table: "inverter".into(), id: "any".into() };
@@ -107,5 +107,5 @@ fn an_output_that_is_dropped_during_a_stop_is_left_at_zero_and_the_inspector_is_
     cluster.save(Change::lift("stop", false));
     assert!(!is_stopped(&mut cluster));
     let left = cluster.read().dropped_outputs().next().unwrap().clone();
-    assert!(left.devices.iter().all(|device| device.failsafe.to_f64() == 0.0));
+    assert!(left.devices.iter().all(|device| device.failsafe.to_f64() == 1.5));
 }

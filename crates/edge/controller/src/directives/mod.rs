@@ -4,7 +4,10 @@
 //! memory: after a restart it is offered them from both sides. `headcount` gathers the gateways' confirmations.
 
 mod headcount;
+mod precedence;
+mod returning;
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -14,8 +17,11 @@ use poletop_plan::{KeyId, Label, NodeId, SealedSlice, Signatures};
 use poletop_protocol::Message;
 use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, TURN, ask_for_lifts};
 use poletop_protocol::link::Sender;
+use precedence::Precedence;
+use returning::Returning;
 
 use crate::outside::Outside;
+use crate::schedules::Courier;
 use crate::stock::{Stock, first_stops};
 use crate::{Action, Instant};
 
@@ -26,6 +32,8 @@ const PIECES_ALWAYS_TAKEN: usize = 256;
 pub struct Carrier {
     directives: Directives,
     headcounts: Headcounts,
+    pub precedence: Precedence,
+    pub returning: Returning,
     /// Those that the keeper on this board may not know of.
     found: BTreeSet<DirectiveId>,
     /// On a keeper's board, the peers that did not answer at the last look.
@@ -81,6 +89,8 @@ impl Default for Carrier {
         Carrier {
             directives,
             headcounts,
+            precedence: Precedence::default(),
+            returning: Returning::default(),
             found: BTreeSet::new(),
             silent: BTreeSet::new(),
             sought: BTreeSet::new(),
@@ -132,12 +142,25 @@ impl Carrier {
 
     pub fn hear(
         &mut self,
-        from: NodeId,
+        sender @ Sender { id: from, .. }: Sender,
         talk: DirectiveTalk,
         seals: &dyn Signatures,
         stock: &Stock,
         out: &mut Outside,
     ) {
+        match talk {
+            DirectiveTalk::GiveAfter(_, ref slices) => {
+                out.behind |= self.precedence.hear_from_a_peer(slices, stock, out.now)
+            }
+            DirectiveTalk::MayBeBehind => {
+                self.directives.hurry(from, out.now);
+                return self.returning.hear_a_question(sender, out.now);
+            }
+            DirectiveTalk::Newest(slices) if stock.sources.upstream().contains(&from) => {
+                return self.returning.hear_an_answer(from, slices, stock, out);
+            }
+            _ => {}
+        }
         let Some(sealed) = self.directives.hear(from, talk, out.now, &mut out.links) else { return };
         let id = sealed.directive.id();
         if !id.is_a_lift() && out.memory.is_short() && self.directives.pieces().nth(PIECES_ALWAYS_TAKEN).is_some() {
@@ -177,9 +200,14 @@ impl Carrier {
         self.address(stock, out)
     }
 
-    pub fn advance(&mut self, stock: &Stock, out: &mut Outside) {
+    pub fn advance(&mut self, stock: &Stock, courier: &Courier, out: &mut Outside) {
         self.renew_lifts(stock, out);
-        let due = self.directives.advance(out.now, &mut out.links);
+        self.returning.advance(stock, out);
+        self.returning.answer(stock, |it| self.directives.owed_piece(it).is_some() || courier.owes(it), out);
+        let now = out.now;
+        let slices = LazyCell::new(|| self.precedence.by_peer(stock, now));
+        let slices_for = |peer| slices.get(&peer).cloned().unwrap_or_default();
+        let due = self.directives.advance_with_slices(now, &mut out.links, slices_for);
         out.wake_by(due);
         self.headcounts.advance(&self.directives, out);
         if out.round.is_some() && !self.found.is_empty() {

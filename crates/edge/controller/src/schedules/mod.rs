@@ -203,6 +203,17 @@ impl Courier {
         }
     }
 
+    pub fn owes(&self, peer: NodeId) -> bool {
+        self.behind.contains_key(&peer)
+    }
+
+    /// The peer waits for whatever it is owed, so its turn is now.
+    pub fn hurry(&mut self, peer: NodeId, now: Instant) {
+        if self.behind.get(&peer).is_some_and(|errand| errand.sending_until <= now) {
+            self.remind(peer, now);
+        }
+    }
+
     pub fn warning_for(&self, gateway: NodeId) -> Option<Message> {
         self.handing.owed_to(gateway).map(|mark| Message::Schedules(ScheduleTalk::Owed(mark)))
     }

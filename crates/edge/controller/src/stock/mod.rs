@@ -216,6 +216,20 @@ impl Stock {
         self.kept.get(&site).is_none_or(|kept| kept.label.revision < revision)
     }
 
+    /// Whether it keeps an older slice of one of these sites.
+    pub fn is_behind_any_of(&self, slices: &[(SiteId, Revision)]) -> bool {
+        slices.iter().any(|&(site, revision)| self.kept.contains_key(&site) && self.lacks(site, revision))
+    }
+
+    /// Of each slice that the peer is to keep, even if it has yet to begin.
+    pub fn newest_for(&self, peer: NodeId) -> BTreeMap<SiteId, Revision> {
+        self.meant_for(peer)
+            .into_values()
+            .chain(self.published_to(peer).filter(|_| self.is_pushing))
+            .map(version)
+            .collect()
+    }
+
     pub fn wants(&self, label: &Label, me: NodeId) -> bool {
         self.lacks(label.site, label.revision) && audience(label).any(|keeper| keeper == me)
     }
@@ -550,7 +564,7 @@ impl Stock {
         lost
     }
 
-    fn poll(&self, peer: NodeId, out: &mut Outside) {
+    pub fn poll(&self, peer: NodeId, out: &mut Outside) {
         out.tell(peer, SliceTalk::Have(self.kept.values().map(version).collect()));
     }
 

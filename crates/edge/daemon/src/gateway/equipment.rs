@@ -125,6 +125,10 @@ impl Equipment {
         self.drivers.write_unless_higher(write.map_expiry(for_drivers));
     }
 
+    pub fn end_lease(&self, write: Write, may_raise: bool) {
+        self.drivers.end_lease(write.map_expiry(for_drivers), may_raise);
+    }
+
     pub fn bound(&self, device: DeviceName, output: Arc<str>, allowed: Allowed) {
         self.drivers.bound(device, output, allowed);
     }

@@ -222,6 +222,7 @@ pub struct Host {
     pub claim: Option<Claim>,
     pub last_stamp: Option<u64>,
     pub is_strained: bool,
+    pub is_catching_up: bool,
     /// Whether its slice has the gateway.
     pub is_assigned: bool,
     /// The last that the gateway has said it has no duty for.
@@ -250,6 +251,7 @@ impl Host {
             check_ins: 0,
             claim: None,
             last_stamp: None,
+            is_catching_up: false,
             is_strained: false,
             is_assigned: true,
             lacked: None,
@@ -262,6 +264,9 @@ impl Host {
     pub fn reply(&mut self, keepers: &mut Keepers) {
         while let Some(event) = self.links.poll_event() {
             match event {
+                Event::Message(_, Message::Directives(DirectiveTalk::MayBeBehind)) if !self.is_catching_up => {
+                    self.links.send(id(GATEWAY), Message::Directives(DirectiveTalk::Newest(Vec::new())));
+                }
                 Event::Message(_, Message::CheckIn(check_in)) => {
                     self.check_ins += 1;
                     self.claim = check_in.claim.or(self.claim);

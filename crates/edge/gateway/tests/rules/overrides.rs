@@ -399,3 +399,50 @@ fn an_output_that_has_lapsed_is_not_raised_by_a_plan_that_is_known_to_be_old() {
     rig.compute(4.0);
     assert_eq!(rig.equipment()[0], 4.0);
 }
+
+#[test]
+fn an_output_that_has_lapsed_is_not_lowered_either_while_an_override_is_owed() {
+    let (mut rig, at_least) = (long_limited_to(5.0), piece(1, (Some(1.0), None), "i"));
+    rig.wait(2 * LEASE);
+    rig.written();
+    rig.say(0, Message::Directives(DirectiveTalk::Owed(at_least.id())));
+    rig.compute(0.5);
+    rig.give(at_least);
+    assert_eq!(rig.written(), [(1.0, Rule)]);
+}
+
+#[test]
+fn a_lift_gives_an_output_that_has_lapsed_the_failsafe_of_the_newest_plan() {
+    let mut rig = stopped();
+    rig.wait(2 * LEASE);
+    rig.deploy(Plan::new(2, [leased("limit", 0.5)]));
+    rig.wait(2 * LEASE);
+    rig.written();
+    rig.give(lift(1));
+    assert_eq!(rig.written(), [(0.5, Failsafe)]);
+}
+
+#[test]
+fn a_lift_reaches_an_output_that_was_dropped_under_its_override_though_the_gateway_has_restarted() {
+    let mut rig = stopped();
+    rig.deploy(Plan::new(2, []));
+    rig.wait(3 * LEASE);
+    rig.restart(rig.disk.clone());
+    rig.wait(2 * START);
+    assert_eq!(rig.equipment(), [0.0, 0.0]);
+    rig.give(lift(1));
+    assert_eq!(rig.equipment(), [1.5, 1.5]);
+}
+
+#[test]
+fn an_output_that_has_long_lapsed_waits_for_its_hosts_to_catch_up_but_not_for_ever() {
+    let mut rig = long_limited_to(5.0);
+    rig.wait(2 * LEASE);
+    rig.hosts.iter_mut().for_each(|host| host.is_catching_up = true);
+    let values = [(); 9].map(|()| {
+        rig.wait(ms(400));
+        rig.answer(0, [set(5.0)]);
+        rig.equipment()[0]
+    });
+    assert_eq!([values[0], values[6], values[8]], [1.5, 1.5, 5.0]);
+}

@@ -230,14 +230,14 @@ impl Rig {
                     host.links.handle_datagram(address(99), &datagram.bytes);
                 }
             }
-            Action::WriteUnlessHigher(write) => {
+            Action::WriteUnlessHigher(write) | Action::EndLease { write, may_raise: false } => {
                 self.carry_out(Action::Write(write));
                 self.must_not_raise = true;
             }
             Action::Watch { device, output } if self.takes_writes => {
                 self.gateway.handle_evidence(&device, &output, Evidence::seen(self.last().value));
             }
-            Action::Write(write) => {
+            Action::Write(write) | Action::EndLease { write, .. } => {
                 self.must_not_raise = false;
                 let is_same_output = |(_, it): &&(Instant, Write)| it.output == write.output && !it.is_unnumbered();
                 if let Some((_, last)) = self.writes.iter().rfind(is_same_output).filter(|_| !write.is_unnumbered()) {

@@ -538,3 +538,13 @@ fn inputs_that_no_program_reads_are_bounded_and_crowd_out_none_that_one_does() {
     assert_eq!((0..5_000).filter(|number| is_taken(&format!("junk{number}"))).count(), 1_024);
     assert!(is_taken("power") && is_taken("junk0"));
 }
+
+#[test]
+fn a_state_that_has_lapsed_is_not_set_by_a_plan_that_is_known_to_be_old() {
+    let mut rig = with_state(true);
+    rig.wait(2 * LEASE);
+    rig.say(0, poletop_protocol::Message::Reminder(poletop_plan::Revision(2)));
+    command(&mut rig, 0, next(7.0));
+    rig.wait(ms(100));
+    assert_eq!(x(&rig), 2.0);
+}

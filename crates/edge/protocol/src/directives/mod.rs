@@ -17,7 +17,7 @@ use std::time::Duration;
 use peer::Peer;
 use poletop_plan::directive::{Confirmation, Directive, DirectiveId, Headcount, SealedDirective, Subject};
 use poletop_plan::evidence::Standing;
-use poletop_plan::{KeyId, NodeId, Revocations, Signatures};
+use poletop_plan::{KeyId, NodeId, Revision, Revocations, Signatures, SiteId};
 use renewing::Renewal;
 pub use renewing::ask_for_lifts;
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,8 @@ use crate::{Instant, Message};
 pub const TURN: Duration = Duration::from_millis(150);
 /// A directive is offered upstream only after this long. By then it has nearly always been offered from there.
 pub const LAST_TURN: Duration = Duration::from_millis(1_500);
+/// Between two of a node's [`DirectiveTalk::MayBeBehind`].
+pub const ASKING_GAP: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DirectiveTalk {
@@ -43,7 +45,15 @@ pub enum DirectiveTalk {
     },
     /// Goes ahead of all that a host sends a gateway which is owed this piece, so that no answer finds it behind unawares.
     Owed(DirectiveId),
+    /// Gives a lift, with the slices that may have been saved before it. No gateway obeys it under an older one.
+    GiveAfter(SealedDirective, SliceRevisions),
+    /// The sender may have been cut off. A controller first catches up itself, and then says `Newest`.
+    MayBeBehind,
+    Newest(SliceRevisions),
 }
+
+/// The newest revision that is known of each of some sites.
+pub type SliceRevisions = Vec<(SiteId, Revision)>;
 
 /// A keeper's board asks each area's depots, a depot asks the hosts, and a host asks the gateways.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -187,9 +197,19 @@ impl Directives {
         self.peers.values().flat_map(move |peer| peer.pieces_of(subject))
     }
 
-    /// Some piece that the peer has yet to say that it has.
+    /// Of the pieces that the peer has yet to say that it has, the one that it is likeliest to lack.
     pub fn owed_piece(&self, peer: NodeId) -> Option<DirectiveId> {
-        self.peers.get(&peer)?.first_owed_piece()
+        let peer = self.peers.get(&peer)?;
+        let first = peer.first_owed_piece()?;
+        Some(self.urgent.newest_first().find(|&id| !id.is_a_lift() && peer.is_owed_this(id)).unwrap_or(first))
+    }
+
+    /// The peer waits for what it is owed, so its turn is now.
+    pub fn hurry(&mut self, peer: NodeId, now: Instant) {
+        if let Some((id, peer)) = self.owed_piece(peer).zip(self.peers.get_mut(&peer)) {
+            peer.hear_stock(&[], &[id], now);
+            self.due = self.due.min(peer.due);
+        }
     }
 
     /// Those that have ignored two offers running.
@@ -273,8 +293,10 @@ impl Directives {
         links: &mut Links,
     ) -> Option<SealedDirective> {
         match talk {
-            DirectiveTalk::Give(sealed) if !self.knows(sealed.directive.id()) => return Some(sealed),
-            DirectiveTalk::Give(sealed) => {
+            DirectiveTalk::Give(sealed) | DirectiveTalk::GiveAfter(sealed, _) if !self.knows(sealed.directive.id()) => {
+                return Some(sealed);
+            }
+            DirectiveTalk::Give(sealed) | DirectiveTalk::GiveAfter(sealed, _) => {
                 self.note_that_it_has(from, sealed.directive.id(), now);
                 if !self.cannot_show_the_end_of(sealed.directive.id()) {
                     acknowledge(from, sealed.directive.id(), links);
@@ -287,7 +309,7 @@ impl Directives {
                 has.retain(|&id| !self.cannot_show_the_end_of(id));
                 links.send(from, Message::Directives(DirectiveTalk::Stock { has, lacks }));
             }
-            DirectiveTalk::Owed(_) => {}
+            DirectiveTalk::Owed(_) | DirectiveTalk::MayBeBehind | DirectiveTalk::Newest(_) => {}
             DirectiveTalk::Stock { has, lacks } => {
                 for &lift in lacks.iter().filter(|id| id.is_a_lift()) {
                     self.hear_wish_for(lift, from, now);
@@ -315,12 +337,28 @@ impl Directives {
 
     /// Sends what is due, and says when more will be.
     pub fn advance(&mut self, now: Instant, links: &mut Links) -> Instant {
+        self.advance_with_slices(now, links, |_| Vec::new())
+    }
+
+    /// The same, for a node that knows which slices concern each peer.
+    pub fn advance_with_slices(
+        &mut self,
+        now: Instant,
+        links: &mut Links,
+        slices_for: impl Fn(NodeId) -> SliceRevisions,
+    ) -> Instant {
         self.drop_old_seals(now);
         if self.due <= now {
             let urgent = self.urgent.in_order();
             for (&to, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.due <= now) {
                 let (given, offered) = peer.take_turn(now, links.heard(to).map(|_| links.round_trip(to)), &urgent);
-                let given = given.iter().map(|id| DirectiveTalk::Give(self.held[id].sealed.clone()));
+                let given = given.iter().map(|id| {
+                    let (sealed, slices) = (self.held[id].sealed.clone(), id.is_a_lift().then(|| slices_for(to)));
+                    match slices.filter(|slices| !slices.is_empty()) {
+                        Some(slices) => DirectiveTalk::GiveAfter(sealed, slices),
+                        None => DirectiveTalk::Give(sealed),
+                    }
+                });
                 for talk in given.chain((!offered.is_empty()).then_some(DirectiveTalk::Offer(offered))) {
                     links.send(to, Message::Directives(talk));
                 }
