@@ -12,8 +12,10 @@ whoever has it. The disk's format is the same, with an empty seal. Having hosts 
 keepers down, a real stop must still pass from gateway to gateway.
 
 **Test.** `a_lifted_stop_cannot_come_back_after_any_number_of_other_lifts` and
-`a_piece_that_comes_back_long_after_its_lift_goes_no_further_and_has_that_asked_for`.
+`a_piece_that_comes_back_long_after_its_lift_is_ended_by_any_node_that_had_that`.
 
 **Cost.** About 20 bytes of a gateway's disk, and 100 of a controller's memory, for each lift that it has had.
+
+**Since then** old lifts [keep their signatures](restored-stop-is-shown-as-on-and-ignored.md).
 
 **Not done.** A gateway that never had the lift, because it is new or has lost its disk, still obeys such a piece until a keeper answers.

@@ -6,6 +6,8 @@
 
 **Cause,** by reading. The backup's holds are taken as they are, and no gateway's account at the roll call ends one.
 
-**Fix.** Not yet fixed.
+**Fix.** Once the two ledgers are joined, each revocation of either has its usual effect on the holds and commands of both.
 
-**Test.** The story `restore_holds_a_running_device_for_a_revoked_gateway`, in `testbed/checks/bugs`.
+**Test.** `a_gateway_that_was_revoked_after_the_backup_holds_no_device`, and the story `restore_holds_a_running_device_for_a_revoked_gateway`.
+
+**Cost.** None.

@@ -6,6 +6,8 @@
 
 **Cause,** by reading. Empty keepers recall only the first 256 from a slice, which the backup has anyway, and read each slice once.
 
-**Fix.** Not yet fixed.
+**Fix.** A keeper takes every revocation from the slice. Only a message between keepers is limited to 256, and the rest follow as those are logged.
 
-**Test.** The story `restore_is_refused_once_a_grid_has_had_256_revocations`, in `testbed/checks/bugs`.
+**Test.** `every_revocation_comes_back_however_many_there_are`, and the story `restore_is_refused_once_a_grid_has_had_256_revocations`.
+
+**Cost.** None.

@@ -6,6 +6,9 @@
 
 **Cause,** by reading. A gateway knows that the piece has ended, so does not take it, but cannot prove the lift. Nobody tells the keepers.
 
-**Fix.** Not yet fixed.
+**Fix.** An old lift keeps its signature, and shares its sealer's certificate with the others. So any node can show any lift that it has had, and the restored keepers
+take it back. To have gateways obey a piece whose end they cannot prove was rejected: a lifted stop would come back.
 
-**Test.** The story `restored_stop_is_shown_as_on_and_ignored`, in `testbed/checks/bugs`.
+**Test.** `a_piece_that_comes_back_long_after_its_lift_is_ended_by_any_node_that_had_that`, and the story `restored_stop_is_shown_as_on_and_ignored`.
+
+**Cost.** About 100 bytes of a gateway's disk for each lift, where it was 20.

@@ -6,6 +6,9 @@
 
 **Cause,** by reading. An edition of the schedules compares its count of revocations first.
 
-**Fix.** Not yet fixed.
+**Fix.** A gateway notes who sealed its rows, and gives them up for an earlier save's only if that key is revoked or retired. It must then, since a thief can claim any save.
+The note follows the booklet's bytes on the disk, where a79917ef ignores it. A new format would have kept that release's gateways from starting.
 
-**Test.** The story `revocation_after_a_restore_puts_back_replaced_schedule_rows`, in `testbed/checks/bugs`.
+**Test.** `a_revocation_ends_a_later_save_only_if_it_is_of_that_saves_sealer`, and the story `revocation_after_a_restore_puts_back_replaced_schedule_rows`.
+
+**Cost.** About 30 bytes of a gateway's disk. After going back to a79917ef, gateways follow their rows, but `poletop schedule` may list them as lacking those until the next save.

@@ -154,13 +154,25 @@ impl Directive {
 }
 
 impl SealedDirective {
-    /// All that a node needs to remember it by. Nobody else would believe this.
-    pub fn without_its_seal(self) -> SealedDirective {
-        SealedDirective { seal: Arc::default(), ..self }
+    /// A seal is a signature of so many bytes, and then the sealer's certificate.
+    const SIGNATURE_BYTES: usize = 64;
+
+    /// With a short digest in place of the certificate, and then that certificate. `None` if it would be no shorter.
+    pub fn abridged(&self) -> Option<(SealedDirective, &[u8])> {
+        let (signature, certificate) = self.seal.split_at_checked(Self::SIGNATURE_BYTES)?;
+        let seal = [signature, &short(hash("poletop 1 certificate", &certificate)).to_le_bytes()].concat();
+        let abridged = SealedDirective { directive: self.directive.clone(), seal: seal.into() };
+        (abridged.seal.len() < self.seal.len()).then_some((abridged, certificate))
     }
 
-    pub fn has_a_seal(&self) -> bool {
-        !self.seal.is_empty()
+    /// That digest, if it is abridged.
+    pub fn lacking_certificate(&self) -> Option<u64> {
+        Some(u64::from_le_bytes(self.seal.get(Self::SIGNATURE_BYTES..)?.try_into().ok()?))
+    }
+
+    /// Undoes [`SealedDirective::abridged`].
+    pub fn complete_with(&mut self, certificate: &[u8]) {
+        self.seal = self.seal.iter().take(Self::SIGNATURE_BYTES).chain(certificate).copied().collect();
     }
 
     /// Of the key that it says has sealed it.

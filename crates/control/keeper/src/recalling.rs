@@ -11,8 +11,8 @@ use crate::Keeper;
 use crate::driver::Administrator;
 use crate::ledger::Ledger;
 
-/// Each takes about 500 bytes of every message until it is logged.
-const MOST: usize = 256;
+/// Each takes about 500 bytes of every message until it is logged. The rest follow as those are.
+const MOST_TOLD: usize = 256;
 
 pub struct Recalled {
     administrator: Administrator,
@@ -65,9 +65,9 @@ impl Keeper {
         if heard.is_empty() {
             return;
         }
-        let (mut known, ledger) = (self.lost_revocations(), self.ledger());
-        for revocation in heard.into_iter().filter(|it| ledger.should_take_back(it)).take(MOST) {
-            if known.len() == MOST || known.iter().any(|it| it.is_of_the_same_as(&revocation)) {
+        let (mut known, ledger) = (Vec::from_iter(self.lost_revocations().cloned()), self.ledger());
+        for revocation in heard.into_iter().filter(|it| ledger.should_take_back(it)) {
+            if known.iter().any(|it| it.is_of_the_same_as(&revocation)) {
                 continue;
             }
             let (statement, signature) = revocation.signed();
@@ -83,7 +83,12 @@ impl Keeper {
     }
 
     /// Those that it has heard of and its ledger lacks.
-    pub(crate) fn lost_revocations(&self) -> Vec<AnyRevocation> {
-        self.recalled.revocations.iter().filter(|it| self.ledger().should_take_back(it)).cloned().collect()
+    pub(crate) fn lost_revocations(&self) -> impl Iterator<Item = &AnyRevocation> {
+        self.recalled.revocations.iter().filter(|it| self.ledger().should_take_back(it))
+    }
+
+    /// For each message to another keeper.
+    pub(crate) fn revocations_to_tell(&self) -> Vec<AnyRevocation> {
+        self.lost_revocations().take(MOST_TOLD).cloned().collect()
     }
 }

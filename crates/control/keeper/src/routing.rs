@@ -17,7 +17,7 @@ impl Keeper {
     pub(crate) fn send(&mut self, to: NodeId, body: Body) {
         let relays = self.relays_for(to, &body);
         let (hears_you, has_archive) = (self.hears(to), self.outside.is_none() && self.has_archive());
-        let (seen, lost_revocations) = (self.seen, self.lost_revocations());
+        let (seen, lost_revocations) = (self.seen, self.revocations_to_tell());
         let mut envelope = Envelope { route: Route::Direct, hears_you, has_archive, seen, body, lost_revocations };
         self.post(to, &envelope);
         envelope.route = Route::For(to);

@@ -14,6 +14,7 @@ use poletop_protocol::timing::LEASE;
 
 use crate::outside::Outside;
 use crate::overrides::PATIENCE;
+use crate::provenance::Rows;
 use crate::timetables::Currency;
 use crate::{Gateway, Instant};
 
@@ -22,6 +23,8 @@ const TURN: Duration = Duration::from_secs(2);
 
 pub struct Fetching {
     held: Mark,
+    /// It differs from that digest while the gateway keeps rows that the keepers have lost.
+    sealed_digest: u64,
     /// When the timetables last changed.
     since: Instant,
     asked: Option<(NodeId, Instant)>,
@@ -38,6 +41,7 @@ impl Default for Fetching {
     fn default() -> Fetching {
         Fetching {
             held: Mark::default(),
+            sealed_digest: 0,
             since: Instant::LONG_AGO,
             asked: None,
             named: None,
@@ -58,7 +62,7 @@ impl Fetching {
     }
 
     fn lacks(&self, mark: Mark) -> bool {
-        mark.digest != self.held.digest && mark.edition > self.held.edition
+        ![self.held.digest, self.sealed_digest].contains(&mark.digest) && mark.edition > self.held.edition
     }
 
     fn lacks_what_is_named(&self) -> bool {
@@ -80,13 +84,18 @@ impl Fetching {
 impl Gateway {
     /// It is not checked again, or a certificate that has expired would end its rows.
     pub(crate) fn open_the_saved_booklet(&mut self) {
-        let Some((edition, booklet)) = &self.out.disk.saved().booklet else { return };
+        let Some(Rows { edition, booklet, provenance }) = self.saved_rows() else { return };
         let digest = booklet.digest(NodeId::of(&self.out.name));
         if digest != self.booklet.held.digest {
             self.devices.timetables.replace(booklet.entries());
             self.booklet.since = self.out.now;
         }
-        self.booklet.held = Mark { edition: *edition, digest };
+        self.booklet.held = Mark { edition, digest };
+        self.booklet.sealed_digest = provenance.sealed_digest;
+    }
+
+    fn saved_rows(&self) -> Option<Rows> {
+        self.out.disk.saved().booklet.as_ref().map(Rows::from_disk)
     }
 
     pub(crate) fn hear_of_schedules(&mut self, from: NodeId, talk: ScheduleTalk) {
@@ -118,13 +127,18 @@ impl Gateway {
         if !self.out.links.may_show_a_seal(from) {
             return;
         }
-        let (edition, known) = (sealed.edition, self.out.disk.saved().booklet.as_ref().map(|(_, booklet)| booklet));
-        let Some(booklet) = sealed.open(NodeId::of(&self.out.name), known, (&*self.signatures, &self.revocations))
-        else {
+        let (me, edition, own) = (NodeId::of(&self.out.name), sealed.edition, self.saved_rows());
+        let known = own.as_ref().map(|own| &own.booklet);
+        let Some((booklet, sealer)) = sealed.open(me, known, (&*self.signatures, &self.revocations)) else {
             // It may only follow a revocation that the gateway has yet to hear of. The host offers it again.
             return self.out.links.note_forgery(from);
         };
-        self.out.disk.change(|saved| saved.booklet = Some((edition, booklet)));
+        let digest = booklet.digest(me);
+        let mut rows = Rows::as_sealed(edition, booklet, Some(sealer), digest);
+        if let Some(own) = own {
+            rows = own.followed_by(rows, &self.revocations);
+        }
+        self.out.disk.change(|saved| saved.booklet = Some(rows.for_disk()));
         self.open_the_saved_booklet();
         self.booklet.asked = None;
         for host in Vec::from_iter(self.hosts.ids().filter(|&host| host != from).chain([from])) {

@@ -17,7 +17,7 @@ use poletop_protocol::timing::LEASE;
 use crate::outputs::Port;
 use crate::{Gateway, Instant};
 
-/// Each takes about 500 bytes of the disk, and each older one about 20.
+/// Each takes about 500 bytes of the disk, and each older one about 100.
 const SEALED_LIFTS_KEPT: usize = 16;
 /// A piece that a permit lists and that has not come after this long may have been lifted since, so another permit is asked for.
 pub const PATIENCE: Duration = Duration::from_secs(3);

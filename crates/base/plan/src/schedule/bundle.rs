@@ -1,15 +1,20 @@
 //! Timetables as they travel: by site between controllers, and by gateway from there.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Timetable;
 use crate::hash_tree::{Hash, HashTree, short};
-use crate::{Assignment, DeviceName, NodeId, Revision, Revocations, SealedSlice, Signatures, SiteId};
+use crate::{Assignment, DeviceName, KeyId, NodeId, Revision, Revocations, SealedSlice, Signatures, SiteId};
 
 /// A point in the keepers' log. Each keeper seals a bundle as of the point at which it first made it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+///
+/// Within one log its three parts rise together. Keepers that have lost saves go on with a lower `save`, and must still be able to
+/// move a device. So editions are ordered by their plans before their saves, and a gateway keeps the later rows by itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Edition {
     /// How many revocations there had been. As with revisions, a thief cannot reach the generation that revokes it.
     pub generation: u64,
@@ -79,6 +84,18 @@ pub struct SealedBooklet {
     seal: Arc<[u8]>,
 }
 
+impl Ord for Edition {
+    fn cmp(&self, other: &Edition) -> Ordering {
+        (self.generation, self.planned, self.save).cmp(&(other.generation, other.planned, other.save))
+    }
+}
+
+impl PartialOrd for Edition {
+    fn partial_cmp(&self, other: &Edition) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
 impl Booklet {
     /// It must fit one message to its gateway.
     pub const LONGEST: usize = Assignment::LONGEST;
@@ -89,6 +106,17 @@ impl Booklet {
 
     pub fn entries(&self) -> Vec<Entry> {
         postcard::from_bytes(&self.0).unwrap_or_default()
+    }
+
+    /// With something after its entries, which [`Booklet::entries`] ignores.
+    pub fn followed_by(&self, trailer: &impl Serialize) -> Booklet {
+        Booklet(postcard::to_extend(trailer, self.0.to_vec()).expect("a trailer always encodes").into())
+    }
+
+    /// Undoes [`Booklet::followed_by`].
+    pub fn split_off_trailer<T: DeserializeOwned>(&self) -> (Booklet, Option<T>) {
+        let trailer = postcard::take_from_bytes::<Vec<Entry>>(&self.0).map_or(&[][..], |(_, rest)| rest);
+        (Booklet(self.0[..self.0.len() - trailer.len()].into()), postcard::from_bytes(trailer).ok())
     }
 
     pub fn bytes(&self) -> usize {
@@ -179,22 +207,22 @@ impl SentBundle {
         let booklets: Vec<_> = booklets.into_iter().enumerate().map(or_known).collect::<Option<_>>()?;
         let bundle = (booklets.len() == heading.gateways.len()).then_some(Bundle { booklets, ..heading })?;
         let tree = bundle.tree();
-        let is_genuine = is_believed(edition, text(edition, bundle.heading(), tree.root()), &seal, trust);
-        is_genuine.then_some(SealedBundle { bundle, edition, tree, seal })
+        believed_sealer(edition, text(edition, bundle.heading(), tree.root()), &seal, trust)?;
+        Some(SealedBundle { bundle, edition, tree, seal })
     }
 }
 
 impl SealedBooklet {
-    /// `None` unless a keeper that may be believed has sealed it for this gateway. `known` is the gateway's booklet.
+    /// With its sealer. `None` unless a keeper that may be believed has sealed it for this gateway. `known` is the gateway's booklet.
     pub fn open(
         self,
         gateway: NodeId,
         known: Option<&Booklet>,
         trust: (&dyn Signatures, &Revocations),
-    ) -> Option<Booklet> {
+    ) -> Option<(Booklet, KeyId)> {
         let booklet = self.booklet.or_else(|| known.cloned())?;
         let root = HashTree::root_above(booklet.leaf(gateway), &self.path);
-        is_believed(self.edition, text(self.edition, self.heading, root), &self.seal, trust).then_some(booklet)
+        Some((booklet, believed_sealer(self.edition, text(self.edition, self.heading, root), &self.seal, trust)?))
     }
 }
 
@@ -203,6 +231,11 @@ fn text(edition: Edition, heading: Hash, root: Hash) -> Hash {
     blake3::derive_key("poletop 1 bundle", &postcard::to_stdvec(&(edition, heading, root)).expect("it always encodes"))
 }
 
-fn is_believed(edition: Edition, text: Hash, seal: &[u8], (seals, revoked): (&dyn Signatures, &Revocations)) -> bool {
-    seals.sealing_key(&text, seal).is_some_and(|sealer| revoked.admits(sealer, Revision::first_of(edition.generation)))
+fn believed_sealer(
+    edition: Edition,
+    text: Hash,
+    seal: &[u8],
+    (seals, revoked): (&dyn Signatures, &Revocations),
+) -> Option<KeyId> {
+    seals.sealing_key(&text, seal).filter(|&sealer| revoked.admits(sealer, Revision::first_of(edition.generation)))
 }

@@ -1,16 +1,20 @@
 //! A deploy that would be the cluster's first is held back until some of its controllers have been asked for their slices.
 //!
 //! If one has any, it is not the first: every keeper's disk has been lost. Saved as revision 1, it would never take effect.
+//!
+//! A restore after a loss is held back too, if it is to undo nothing after some revision. A lost change may have reached only one
+//! site, so then every area is asked.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use poletop_controller::{Canvass, Instant};
-use poletop_plan::Revision;
+use poletop_controller::{Canvass, Instant, first_stops};
+use poletop_plan::{Revision, SealedSlice};
 
 use super::publishing::HEARING;
 use super::requests::Asked;
 use crate::job::Product;
-use crate::{Action, Keeper};
+use crate::{Action, Change, Keeper, Sealed};
 
 /// Enough for some to be up if any great part of the grid is, and too few for their handshakes to matter.
 const WITNESSES: usize = 16;
@@ -23,6 +27,16 @@ pub struct FirstDeploy {
     since: Instant,
 }
 
+fn base_of_a_restore(batch: &[Asked]) -> Option<Revision> {
+    if let Change::Restore { based_on, .. } = batch.first()?.1.change { based_on.map(Revision) } else { None }
+}
+
+/// The own slices of those that get slices straight from the keepers. Together those controllers have every site's.
+fn of_every_area(slices: &Sealed) -> Vec<SealedSlice> {
+    let stops = BTreeSet::from_iter(slices.values().flat_map(|slice| first_stops(&slice.label)));
+    stops.into_iter().filter_map(|stop| slices.get(&stop.home_site())).cloned().collect()
+}
+
 impl Keeper {
     /// What `Controller::canvass` says. It must not come before the [`Keeper::handle_controller`] of the same moment.
     pub fn handle_canvass(&mut self, canvass: Canvass) {
@@ -31,7 +45,12 @@ impl Keeper {
 
     pub(super) fn canvass_or_log(&mut self, batch: Vec<Asked>, result: Result<Product, String>) {
         let is_first = self.ahead().content.planned == Revision(0) && self.ahead().loss.is_none();
+        let may_undo_unseen = (is_first || self.ahead().loss.is_some()) && base_of_a_restore(&batch).is_some();
         match result {
+            Ok(product) if may_undo_unseen => {
+                self.actions.extend(product.slices.as_ref().map(|slices| Action::Canvass(of_every_area(slices))));
+                self.desk.first = Some(FirstDeploy { batch, product, since: self.now });
+            }
             Ok(product) if is_first && product.slices.is_some() => {
                 if self.desk.canvass != Canvass::Over {
                     // An id is a hash, so these are from all over the grid.
@@ -51,13 +70,17 @@ impl Keeper {
             Canvass::Answering => LONGEST_HEARING,
             Canvass::Over => Duration::ZERO,
         };
+        // Word that an earlier canvass is over may be the last that has come.
+        let base = self.desk.first.as_ref().and_then(|first| base_of_a_restore(&first.batch));
+        let wait = if base.is_some() { wait + HEARING } else { wait };
         let Some(first) = self.desk.first.take_if(|it| is_lost || self.now - it.since >= wait) else { return false };
         if is_lost {
             // It is judged again after the loss is logged, and after other slices have had time to show what was revoked.
             self.desk.requests.put_back(first.batch);
             self.desk.publishing.hear_controllers_from(self.now);
         } else {
-            self.log_or_hold(first.batch, Ok(first.product));
+            let objection = base.and_then(|base| self.objection_to_restoring(base));
+            self.log_or_hold(first.batch, objection.map_or(Ok(first.product), Err));
         }
         true
     }

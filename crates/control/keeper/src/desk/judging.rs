@@ -24,7 +24,8 @@ impl Keeper {
             let step = Step::Lose { seen: self.seen, unix_s: self.clock.wall.as_secs() };
             return self.desk.proposals.is_empty() && self.propose_for(Vec::new(), step, None);
         }
-        if let Some(revocation) = self.lost_revocations().into_iter().find(|it| self.ahead().should_take_back(it)) {
+        let lost = self.lost_revocations().find(|it| self.ahead().should_take_back(it)).cloned();
+        if let Some(revocation) = lost {
             let step = Step::Recall { revocation, unix_s: self.clock.wall.as_secs() };
             return self.propose_for(Vec::new(), step, None);
         }

@@ -183,17 +183,20 @@ impl Custody {
                 self.roll_call.release(devices);
             }
             Edit::Settle { device, output, delivery } => self.settle(device, output, *delivery),
-            Edit::Revoke(revocation) if revocation.revoked().is_some() => {
-                self.writers.remove(&NodeId::of(&revocation.name));
-                // It may have been a thief's, so nothing is known of what its devices were sent.
-                let said = self.commands.values_mut().filter(|(speaker, _)| *speaker == NodeId::of(&revocation.name));
-                for command in said.flat_map(|(_, commands)| commands) {
-                    command.amend(|it| (it.in_force, it.later) = (None, Later::Lost));
-                }
-                self.free_by_force(|_, hold| *hold.gateway == revocation.name);
-            }
+            Edit::Revoke(revocation) if revocation.revoked().is_some() => self.note_revoked(&revocation.name),
             _ => {}
         }
+    }
+
+    pub(super) fn note_revoked(&mut self, gateway: &str) {
+        let id = NodeId::of(gateway);
+        self.writers.remove(&id);
+        // It may have been a thief's, so nothing is known of what its devices were sent.
+        let said = self.commands.values_mut().filter(|(speaker, _)| *speaker == id);
+        for command in said.flat_map(|(_, commands)| commands) {
+            command.amend(|it| (it.in_force, it.later) = (None, Later::Lost));
+        }
+        self.free_by_force(|_, hold| *hold.gateway == *gateway);
     }
 
     fn hold(&mut self, taken: &[(DeviceName, Arc<str>)], number: u64, content: &Content) {

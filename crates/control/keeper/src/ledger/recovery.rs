@@ -101,7 +101,10 @@ impl Ledger {
         add_operator_revocations(&mut self.operator_revocations, &recovery.operator_revocations);
         if let Some(past) = &recovery.past {
             self.take_history(&past.records, recovery.revision);
-            Arc::make_mut(&mut self.custody).take_in(past);
+            let custody = Arc::make_mut(&mut self.custody);
+            custody.take_in(past);
+            // Each of the two may have revoked a gateway that the other still waits for.
+            recovery.base.revoked_names().for_each(|name| custody.note_revoked(name));
         }
         // A gateway that is running asks for no new permit, so nothing else would show that it has had one.
         if had_a_loss || recovery.past.is_some() {

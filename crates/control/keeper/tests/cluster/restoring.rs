@@ -320,3 +320,43 @@ fn a_deploy_before_the_restore_costs_neither_the_backups_holds_nor_its_earlier_p
     assert_eq!(cluster.holders(), holders);
     cluster.save(Change::rollback(Some(1)));
 }
+
+#[test]
+fn a_restore_waits_for_an_area_that_has_a_later_change_than_the_one_that_showed_the_loss() {
+    let (mut cluster, backup) = backed_up();
+    let later = Revision(cluster.save(put(LATER)));
+    cluster.lose_every_disk(seconds(1));
+    let far = cluster.plans.remove(&later).unwrap();
+    cluster.unheard_until = cluster.now;
+    cluster.assert_refuses(put(LATER), "HAVE BEEN LOST");
+    let leader = cluster.settle(3);
+    let ticket = cluster.send_to(leader, "<restore>", Some(restore(&backup).based_on(Some(later.0 - 1))));
+    cluster.run_for(Duration::from_millis(600));
+    cluster.plans.insert(later, far);
+    cluster.run_for(seconds(5));
+    assert!(matches!(&cluster.answers[&ticket], Answer::Refused { reason } if reason.contains("keepers have lost")));
+}
+
+#[test]
+fn every_revocation_comes_back_however_many_there_are() {
+    let (mut cluster, _) = backed_up();
+    (0..300).for_each(|number| _ = cluster.save(Change::RevokeOperator { operator: format!("o{number}") }));
+    cluster.lose_every_disk(seconds(1));
+    let leader = cluster.settle(3);
+    (cluster.unheard_until, cluster.boards[leader].hears_no_controller) = (cluster.now, true);
+    cluster.run_for(seconds(60));
+    assert_eq!(cluster.boards[leader].keeper.as_ref().unwrap().status().revoked_operators.len(), 300);
+}
+
+#[test]
+fn a_gateway_that_was_revoked_after_the_backup_holds_no_device() {
+    let mut cluster = Cluster::of(3);
+    assert!(cluster.may_write(OLD));
+    cluster.save(move_to(NEW));
+    let backup = cluster.backup();
+    cluster.save(Change::Revoke { controller: OLD.into() });
+    cluster.lose_every_disk(seconds(1));
+    cluster.unheard_until = cluster.now;
+    cluster.save(restore(&backup));
+    assert!(cluster.holders().is_empty());
+}

@@ -120,10 +120,13 @@ fn a_restore_takes_no_row_away_and_the_next_save_overtakes_any_that_were_lost() 
     cluster.lose_every_disk(seconds(5));
     cluster.save(restore(&backup));
     assert_eq!(cluster.envelopes("f1i0"), "111");
-    assert!(cluster.bundles().iter().all(|(site, edition)| *edition < lost[site]), "gateways keep the later save");
+    assert!(
+        cluster.bundles().iter().all(|(site, edition)| edition.save < lost[site].save),
+        "gateways keep the later save"
+    );
     cluster.save(hours("f1i1", 0..1, 3.0));
     let after = cluster.bundles();
-    assert!(lost.iter().all(|(site, edition)| after[site] > *edition));
+    assert!(lost.iter().all(|(site, edition)| after[site].save > edition.save));
 }
 
 #[test]
@@ -172,11 +175,11 @@ fn a_restore_in_several_requests_leaves_gateways_a_save_that_the_keepers_have_lo
     cluster.save(hours("f1i0", 0..200, 2.0));
     let backup = cluster.backup();
     cluster.save(hours("f1i0", 0..1, 3.0));
-    let lost = cluster.bundles().into_values().max();
+    let lost = cluster.bundles().values().map(|it| it.save).max();
     cluster.lose_every_disk(seconds(5));
     restore_in_parts(&mut cluster, &backup, 100);
     assert_eq!(cluster.envelopes("f1i0"), "2".repeat(200));
-    assert!(cluster.bundles().into_values().max() < lost);
+    assert!(cluster.bundles().values().map(|it| it.save).max() < lost);
 }
 
 #[test]

@@ -291,6 +291,7 @@ impl Stock {
         let newest_here = self.kept.values().map(|slice| slice.label.revision).max();
         let was_pushing = std::mem::replace(&mut self.is_pushing, push);
         self.sources.note_keeper_here(out.me);
+        self.witnesses = None;
         let (mut before, slices) = match publication {
             Publication::All(slices) => {
                 self.published_for.clear();
@@ -404,8 +405,8 @@ impl Stock {
         self.hear_offers(from, &offers, true, out);
         if let Some(&newest) = theirs.iter().max_by_key(|had| had.1) {
             self.hear_newest(from, newest, out);
-        } else if let Some(witnesses) = &mut self.witnesses {
-            witnesses.awaited.remove(&from);
+        } else {
+            self.note_nothing_newer_at(from);
         }
         let theirs: BTreeMap<_, _> = theirs.into_iter().collect();
         let ours = self.meant_for(from);
@@ -432,9 +433,16 @@ impl Stock {
     /// So they ask for the slice as proof.
     fn hear_newest(&mut self, from: NodeId, (site, revision): (SiteId, Revision), out: &mut Outside) {
         self.polled_with.insert(from, revision);
-        if revision > self.highest_revision && (self.kept.is_empty() || !self.published.is_empty()) {
+        if revision <= self.highest_revision {
+            self.note_nothing_newer_at(from);
+        } else if self.kept.is_empty() || self.may_be_a_keepers(out.me) {
             out.tell(from, SliceTalk::Want(vec![site]));
         }
+    }
+
+    /// A keeper that has lost its log publishes nothing, and its board may get other slices before its own.
+    fn may_be_a_keepers(&self, me: NodeId) -> bool {
+        !self.published.is_empty() || self.witnesses.is_some() || self.sources.all_keepers().0.contains(&me)
     }
 
     pub fn hear_stocked(&mut self, from: NodeId, is_empty: bool, newer: &[Offer], out: &mut Outside) {

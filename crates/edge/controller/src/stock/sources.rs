@@ -95,7 +95,7 @@ impl Sources {
         Keepers(&self.all_keepers)
     }
 
-    /// It has published slices, whatever its own says.
+    /// Its configuration says so, or it has published slices, whatever its own says.
     pub fn note_keeper_here(&mut self, me: NodeId) {
         if !self.all_keepers.contains(&me) {
             self.all_keepers.push(me);

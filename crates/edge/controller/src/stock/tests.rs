@@ -240,6 +240,14 @@ fn a_depot_calls_a_pole_that_a_thief_has_told_not_to_call_it() {
 }
 
 #[test]
+fn a_keepers_board_asks_another_area_for_a_newer_slice_though_it_has_some_of_its_own() {
+    let own = Slice { keepers: vec![id("pole")], ..slice(40, &[]) };
+    let (mut board, site) = (Board::start("pole", vec![own.seal(|_| "keeper".into())]), id("far").home_site());
+    board.hear("far", &SliceTalk::Have(vec![(site, Revision(41))]));
+    assert!(board.step_sends("far", &SliceTalk::Want(vec![site])));
+}
+
+#[test]
 fn no_stream_of_offers_keeps_a_pole_from_asking_its_depot() {
     let site = id("pole").home_site();
     let offer = |site, revision, is_coming| Offer {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use poletop_number::Number;
 use poletop_plan::directive::{Confirmation, DirectiveId};
 use poletop_plan::permit::{Permit, PermitRequest, SavedState, SealedPermits, SentCommand, Terms, number_at};
+use poletop_plan::schedule::ScheduleTalk;
 use poletop_plan::{
     Assignments, Contact, DeviceName, Input, KeyGeneration, Label, Leaf, NodeId, Output, OutputKind, Part, PlanName,
     Revision, SealedAssignment, Shape, Signatures, SignedRevocation, Slice,
@@ -231,6 +232,8 @@ pub struct Host {
     pub replies: usize,
     pub confirmation: Option<Confirmation>,
     pub directive_talk: Vec<DirectiveTalk>,
+    /// The digest of the rows that the gateway last said it has.
+    pub booklet: u64,
 }
 
 impl Host {
@@ -258,6 +261,7 @@ impl Host {
             replies: 0,
             confirmation: None,
             directive_talk: Vec::new(),
+            booklet: 0,
         }
     }
 
@@ -293,6 +297,9 @@ impl Host {
                 }
                 Event::Message(_, Message::Headcount(HeadcountTalk::Gateway(_, it))) => self.confirmation = Some(it),
                 Event::Message(_, Message::Directives(talk)) => self.directive_talk.push(talk),
+                Event::Message(_, Message::Schedules(ScheduleTalk::Has { booklet, .. })) => {
+                    self.booklet = booklet.digest
+                }
                 Event::Message(_, Message::NoSuchDuty(channel)) => self.lacked = Some(channel),
                 Event::Message(_, Message::Reply(_)) => self.replies += 1,
                 Event::Message(_, Message::Note(note)) => {

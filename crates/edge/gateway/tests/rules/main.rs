@@ -1,6 +1,7 @@
 //! The gateway's rules, from outside: stub hosts say whatever a test likes, and the test watches the equipment.
 
 mod assignments;
+mod booklets;
 mod clocks;
 mod doubts;
 mod holds;

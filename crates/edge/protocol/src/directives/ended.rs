@@ -1,25 +1,45 @@
-//! Remembers every lift, since a piece may come back from a gateway that has been off for any time.
+//! Remembers every lift, since a piece may come back at any time: from a gateway that has been off, or from a backup.
 //!
-//! Nearly all of a lift's bytes are its seal. That is kept for the newest few, and for each that some peer is still owed. If a
-//! peer needs another after all, it is asked for upstream, as in `renewing`.
+//! Nearly all of a lift's bytes are its sealer's certificate. So lifts that are old, and that no peer is owed, are put away with
+//! one copy of each certificate among them. Any of them can be shown again.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use poletop_plan::directive::DirectiveId;
+use poletop_plan::directive::{DirectiveId, Subject};
 
-use super::{Directives, Held};
+use super::Directives;
 use crate::Instant;
 
 const TRIM_PERIOD: Duration = Duration::from_secs(1);
 
 impl Directives {
-    /// Whether this is a piece that has ended, by a lift that this node cannot show.
-    pub(super) fn cannot_show_the_end_of(&self, id: DirectiveId) -> bool {
-        !id.is_a_lift() && self.ended.contains_key(&id.subject)
+    /// Has the subject's lift ready to be given, if it has been put away.
+    pub(super) fn take_out_lift(&mut self, subject: Subject) {
+        let Some(mut held) = self.ended.get(&subject).cloned() else { return };
+        if let Some(digest) = held.sealed.lacking_certificate() {
+            let Some(certificate) = self.certificates.get(&digest) else { return };
+            held.sealed.complete_with(certificate);
+        }
+        if self.held.insert(subject.lift(), held).is_none() {
+            self.lifts.push_back(subject.lift());
+        }
     }
 
-    pub(super) fn drop_old_seals(&mut self, now: Instant) {
+    /// The first with each certificate stays whole, so that a disk has that too.
+    pub(super) fn put_a_copy_away(&mut self, lift: DirectiveId) {
+        let Some(held) = self.held.get(&lift).filter(|_| !self.ended.contains_key(&lift.subject)) else { return };
+        let mut copy = held.clone();
+        if let Some((abridged, certificate)) = held.sealed.abridged()
+            && let Some(digest) = abridged.lacking_certificate()
+            && self.certificates.insert(digest, certificate.into()).is_some()
+        {
+            copy.sealed = abridged;
+        }
+        self.ended.insert(lift.subject, copy);
+    }
+
+    pub(super) fn put_old_lifts_away(&mut self, now: Instant) {
         if self.lifts.len() <= self.most_lifts || now < self.next_trim {
             return;
         }
@@ -28,9 +48,7 @@ impl Directives {
         let newest = self.lifts.split_off(self.lifts.len() - self.most_lifts);
         let (kept, old): (Vec<_>, Vec<_>) = self.lifts.drain(..).partition(|lift| owed.contains(lift));
         for lift in old {
-            if let Some(Held { sealed, sealer }) = self.held.remove(&lift) {
-                self.ended.insert(lift.subject, Held { sealed: sealed.without_its_seal(), sealer });
-            }
+            self.put_a_copy_away(lift);
             self.forget(lift);
         }
         self.lifts = kept.into_iter().chain(newest).collect();

@@ -93,11 +93,12 @@ pub struct Directives {
     void: BTreeMap<DirectiveId, Held>,
     renewal: Renewal,
     asked_for: BTreeSet<DirectiveId>,
-    /// Those that have their seals, oldest first, void or not.
+    /// The lifts that are ready to be given, and the void ones, oldest first.
     lifts: VecDeque<DirectiveId>,
     most_lifts: usize,
-    /// The lifts that no longer have.
+    /// The lifts that have ever been put away, and their certificates by digest.
     ended: BTreeMap<Subject, Held>,
+    certificates: BTreeMap<u64, Box<[u8]>>,
     next_trim: Instant,
     peers: BTreeMap<NodeId, Peer>,
     urgent: Urgent,
@@ -140,6 +141,7 @@ impl Directives {
             lifts,
             most_lifts,
             ended: BTreeMap::new(),
+            certificates: BTreeMap::new(),
             next_trim: Instant::LONG_AGO,
             peers,
             urgent: Urgent::default(),
@@ -151,14 +153,18 @@ impl Directives {
     pub fn restore(&mut self, all: &[Held], now: Instant) {
         for held in all {
             let lift = held.sealed.directive.subject.lift();
-            if !held.sealed.has_a_seal() && held.sealed.directive.id() == lift {
+            if held.sealed.lacking_certificate().is_some() && held.sealed.directive.id() == lift {
                 self.ended.insert(lift.subject, held.clone());
                 continue;
             }
-            if self.held.contains_key(&lift) {
+            if self.held.contains_key(&lift) && held.sealed.directive.id() != lift {
                 self.make_void(lift, now);
             }
             self.add(held.clone(), None, now);
+        }
+        // The certificates that those lack are among these.
+        for lift in if self.ended.is_empty() { VecDeque::new() } else { self.lifts.clone() } {
+            self.put_a_copy_away(lift);
         }
     }
 
@@ -184,7 +190,9 @@ impl Directives {
 
     /// Whether it has this, or the lift that has ended it.
     pub fn knows(&self, id: DirectiveId) -> bool {
-        self.held.contains_key(&id) || self.held.contains_key(&id.subject.lift()) || self.cannot_show_the_end_of(id)
+        self.held.contains_key(&id)
+            || self.held.contains_key(&id.subject.lift())
+            || self.ended.contains_key(&id.subject)
     }
 
     /// Whether the peer has yet to say that it has some piece of this subject.
@@ -244,7 +252,6 @@ impl Directives {
         if self.void.remove(&lift).is_none() {
             self.lifts.push_back(lift);
         }
-        self.ended.remove(&lift.subject);
     }
 
     fn forget(&mut self, id: DirectiveId) {
@@ -298,15 +305,11 @@ impl Directives {
             }
             DirectiveTalk::Give(sealed) | DirectiveTalk::GiveAfter(sealed, _) => {
                 self.note_that_it_has(from, sealed.directive.id(), now);
-                if !self.cannot_show_the_end_of(sealed.directive.id()) {
-                    acknowledge(from, sealed.directive.id(), links);
-                }
+                acknowledge(from, sealed.directive.id(), links);
             }
             DirectiveTalk::Offer(ids) => {
-                let (mut has, lacks): (Vec<_>, _) = ids.into_iter().partition(|&id| self.knows(id));
+                let (has, lacks): (Vec<_>, _) = ids.into_iter().partition(|&id| self.knows(id));
                 has.iter().for_each(|&id| self.note_that_it_has(from, id, now));
-                // The peer then goes on offering those, and each time their lifts are asked for.
-                has.retain(|&id| !self.cannot_show_the_end_of(id));
                 links.send(from, Message::Directives(DirectiveTalk::Stock { has, lacks }));
             }
             DirectiveTalk::Owed(_) | DirectiveTalk::MayBeBehind | DirectiveTalk::Newest(_) => {}
@@ -324,12 +327,11 @@ impl Directives {
 
     /// Of one that is known here.
     fn note_that_it_has(&mut self, peer: NodeId, id: DirectiveId, now: Instant) {
+        self.take_out_lift(id.subject);
         let state = self.peers.entry(peer).or_default();
         if self.held.contains_key(&id) {
             state.note_that_it_has(id);
-        } else if self.ended.contains_key(&id.subject) {
-            self.hear_wish_for(id.subject.lift(), peer, now);
-        } else {
+        } else if self.held.contains_key(&id.subject.lift()) {
             state.forget(id.subject.lift());
             self.owe(peer, id.subject.lift(), Duration::ZERO, now);
         }
@@ -347,7 +349,7 @@ impl Directives {
         links: &mut Links,
         slices_for: impl Fn(NodeId) -> SliceRevisions,
     ) -> Instant {
-        self.drop_old_seals(now);
+        self.put_old_lifts_away(now);
         if self.due <= now {
             let urgent = self.urgent.in_order();
             for (&to, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.due <= now) {

@@ -64,6 +64,7 @@ impl Directives {
     }
 
     pub(super) fn hear_wish_for(&mut self, lift: DirectiveId, from: NodeId, now: Instant) {
+        self.take_out_lift(lift.subject);
         let peer = self.peers.entry(from).or_default();
         if self.held.contains_key(&lift) {
             if !peer.is_owed_this(lift) {

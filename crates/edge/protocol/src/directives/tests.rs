@@ -8,11 +8,14 @@ use poletop_plan::overrides::{Allowed, Override, Piece, Reach};
 use super::*;
 use crate::link::{Event, Route, Unsecured};
 
+/// With room for a certificate.
+const LONG_SEAL: [u8; 400] = [7; 400];
+
 struct AnySeal;
 
 impl Signatures for AnySeal {
     fn sealed_by(&self, _: &[u8], seal: &[u8]) -> Option<NodeId> {
-        (seal == b"sound").then_some(NodeId(99))
+        [b"sound", &LONG_SEAL[..]].contains(&seal).then_some(NodeId(99))
     }
 
     fn is_an_administrators(&self, _: &str, _: &[u8]) -> bool {
@@ -193,15 +196,17 @@ fn every_lift_arrives_however_many_come_together() {
 }
 
 #[test]
-fn a_piece_that_comes_back_long_after_its_lift_goes_no_further_and_has_that_asked_for() {
+fn a_piece_that_comes_back_long_after_its_lift_is_ended_by_any_node_that_had_that() {
     let mut chain = Chain::new(5);
-    (0..100).for_each(|subject| chain.add(1, sealed(subject, Content::Lift, b"sound")));
-    chain.run(true);
-    chain.add(2, stop(0, b"sound"));
-    chain.run(true);
-    assert_eq!(chain.pieces(), [0, 0, 1]);
-    assert_eq!(chain.nodes[1].1.take_lifts_asked_for(), [Subject(0).lift()]);
-    chain.add(1, sealed(0, Content::Lift, b"sound"));
-    chain.run(true);
-    assert_eq!(chain.pieces(), [0; 3]);
+    (0..100).for_each(|subject| chain.add(2, sealed(subject, Content::Lift, &LONG_SEAL)));
+    for subject in [1, 0, 1, 50] {
+        chain.run(true);
+        let disk = Vec::from_iter(chain.nodes[2].1.all().cloned());
+        assert!(crate::message::encode(&disk).len() < 12_000);
+        chain.nodes = (0..3).map(|place| chain.start(place)).collect();
+        chain.nodes[2].1.restore(&disk, chain.now);
+        chain.add(0, stop(subject, b"sound"));
+        chain.run(true);
+        assert_eq!(chain.pieces(), [0; 3]);
+    }
 }
