@@ -71,6 +71,8 @@ pub enum FromTheField {
     Found(Vec<Directive>),
     /// Some node has lifts of these whose seals no longer count. It goes on asking for them.
     VoidLifts(Vec<Subject>),
+    /// Those of a gateway's assignment that is newer than any slice.
+    Revocations(Vec<crate::SignedRevocation>),
     /// Each replaces any earlier one of its gateway.
     Confirmations(Headcount, Vec<(NodeId, Confirmation)>),
     /// Which gateways have their schedules. Each replaces any earlier word of its site.

@@ -5,7 +5,7 @@
 //! it judges any change. After a restore, a controller that comes back shows its slice even if that is an older one.
 //! Nothing undoes a revocation, so one is taken back whenever it is shown, however long ago the loss was.
 
-use poletop_plan::{AnyRevocation, Revision, SealedSlice, SiteId};
+use poletop_plan::{AnyRevocation, Revision, SealedSlice, SignedRevocation, SiteId};
 
 use crate::Keeper;
 use crate::driver::Administrator;
@@ -58,6 +58,11 @@ impl Keeper {
             self.recalled.read = name;
             self.recall(slice.revocations(self.memory));
         }
+    }
+
+    /// Those of an assignment that only a gateway still has.
+    pub fn handle_shown_revocations(&mut self, shown: Vec<SignedRevocation>) {
+        self.recall(shown.into_iter().map(AnyRevocation::Node).collect());
     }
 
     /// A stolen keeper could say anything, and a revoked administrator could sign anything.

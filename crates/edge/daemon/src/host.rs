@@ -8,11 +8,13 @@ use std::time::{Duration, Instant};
 const LOOKUP_GAP: Duration = Duration::from_secs(1);
 
 /// Where one peer may be. Either address can be the stale one: the configuration's if the peer has moved since it was
-/// written, and the learned one if it comes from the disk of a node that was away meanwhile, or from a thief.
+/// written, and the learned one if it comes from the disk of a node that was away meanwhile, or from a thief. Both are
+/// stale if the peer has moved and a rollback has gone back past that, so a gateway also tries the last that worked.
 #[derive(Debug, Default)]
 pub struct Addresses {
     configured: Option<(Arc<str>, Host)>,
     learned: Option<(Arc<str>, Host)>,
+    pub worked: Option<SocketAddr>,
 }
 
 impl Addresses {
@@ -24,10 +26,11 @@ impl Addresses {
         set(&mut self.learned, address);
     }
 
-    /// The learned one comes first, and neither comes twice.
+    /// The learned one comes first, and none comes twice.
     pub fn all(&self) -> impl Iterator<Item = SocketAddr> + use<> {
         let [learned, configured] = [&self.learned, &self.configured].map(|it| it.as_ref()?.1.address());
-        learned.into_iter().chain(configured.filter(|_| configured != learned))
+        let worked = self.worked.filter(|_| ![learned, configured].contains(&self.worked));
+        learned.into_iter().chain(configured.filter(|_| configured != learned)).chain(worked)
     }
 }
 
@@ -101,5 +104,9 @@ mod tests {
             Vec::from_iter(addresses.all().map(|address| address.port()))
         };
         assert_eq!(["127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"].map(&mut ports_after), [&[1][..], &[2, 1], &[3, 1]]);
+        for (worked, count) in [(2, 3), (3, 2)] {
+            addresses.worked = Some(([127, 0, 0, 1], worked).into());
+            assert_eq!(addresses.all().count(), count);
+        }
     }
 }

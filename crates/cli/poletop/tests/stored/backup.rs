@@ -88,6 +88,29 @@ fn keepers_that_are_all_gone_are_restored_while_the_poles_that_have_later_change
     eventually("the lost revocation", || has(&fixture.json("status"), &revoked).then_some(()));
 }
 
+#[test]
+fn a_revocation_that_only_a_gateway_still_knows_of_comes_back_and_the_restore_takes_effect() {
+    let (mut fixture, controllers) = (Fixture::of("88f3375"), ["s1", "s2", "s3", "s4", "p1", "p2"]);
+    fixture.start(&controllers);
+    fixture.start(&["bus/a"]);
+    let inverters = Inverters::default();
+    inverters.connect(&fixture, "a");
+    inverters.first_limit("i1");
+    fixture.json("backup night.backup");
+    fixture.json("revoke bus/d");
+    fixture.json("put cap inverter=i1 kw=2");
+    inverters.await_limit("i1", 2.0);
+    fixture.kill(&controllers);
+    for name in controllers {
+        fs::remove_dir_all(fixture.path(&format!("cluster/controllers/{name}/data"))).unwrap();
+    }
+    fixture.start(&controllers);
+    fixture.json("restore night.backup --yes");
+    fixture.json("put cap inverter=i1 kw=3");
+    inverters.await_limit("i1", 3.0);
+    assert!(list(&fixture.json("status")["revoked"]).contains(&json!("bus/d")));
+}
+
 /// Keepers with empty disks begin with the first three.
 fn lose_every_keeper(fixture: &mut Fixture) {
     fixture.kill(&["s1", "s2", "s4"]);

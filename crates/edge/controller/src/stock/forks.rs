@@ -23,7 +23,7 @@ pub struct Forks {
     pub plan: Revision,
     published_at: Option<Instant>,
     differing: BTreeMap<NodeId, Difference>,
-    /// What the keeper is to be told once a fork has been found.
+    /// What the keeper is to be told once a fork has been found, or a gateway has shown a loss.
     seen: Revision,
 }
 
@@ -66,6 +66,11 @@ impl Stock {
         if self.revision_seen() > before || self.is_from_before_a_leap(slice) {
             self.newest = Some(slice.clone());
         }
+    }
+
+    /// A sealed assignment has this revision, and no slice here has.
+    pub fn note_lost(&mut self, revision: Revision) {
+        self.forks.seen = self.forks.seen.max(revision);
     }
 
     /// For a plan that has just been published.

@@ -1,6 +1,8 @@
-//! The gateway's one file, written by a thread of its own so that a lease never waits for a disk.
+//! The gateway's files, written by a thread of their own so that a lease never waits for a disk.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex};
@@ -9,14 +11,21 @@ use std::thread::JoinHandle;
 use anyhow::{Context, Result};
 use mio::Waker;
 use poletop_gateway::Saved;
+use poletop_plan::NodeId;
 
 use crate::stored::{self, Contents};
 
 const KIND: &str = "poletop gateway";
+const MEETINGS_FILE: &str = "addresses";
+const MEETINGS_HEADING: &[u8] = b"poletop addresses 1\n";
+
+/// Where each controller was last met.
+pub type Meetings = BTreeMap<NodeId, SocketAddr>;
 
 /// Dropping it finishes the pending write and unlocks the folder.
 pub struct StateFile {
     shared: Arc<Shared>,
+    meetings: Meetings,
     writer: Option<JoinHandle<()>>,
     _lock: File,
 }
@@ -34,7 +43,13 @@ struct Shared {
 struct Work {
     /// Only the newest edition, which bounds it however slow the disk is.
     pending: Option<(u64, Box<Saved>)>,
+    meetings: Option<Meetings>,
     is_stopping: bool,
+}
+
+enum Job {
+    State(u64, Box<Saved>),
+    Meetings(Meetings),
 }
 
 impl StateFile {
@@ -43,11 +58,22 @@ impl StateFile {
         let (lock, path, shared) = (stored::lock(data, "gateway")?, data.join("state"), Arc::<Shared>::default());
         let (saved, theirs) = (read(&path)?.unwrap_or_default(), shared.clone());
         let writer = std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&path, &waker))?;
-        Ok((StateFile { shared, writer: Some(writer), _lock: lock }, saved))
+        let meetings = stored::read(&data.join(MEETINGS_FILE), MEETINGS_HEADING).unwrap_or_default();
+        Ok((StateFile { shared, meetings, writer: Some(writer), _lock: lock }, saved))
     }
 
     pub fn save(&self, edition: u64, saved: Box<Saved>) {
         self.shared.change(|work| work.pending = Some((edition, saved)));
+    }
+
+    pub fn meetings(&self) -> &Meetings {
+        &self.meetings
+    }
+
+    pub fn note_meeting(&mut self, controller: NodeId, address: SocketAddr) {
+        if self.meetings.insert(controller, address) != Some(address) {
+            self.shared.change(|work| work.meetings = Some(self.meetings.clone()));
+        }
     }
 
     /// The newest edition that a power cut could not undo, or 0.
@@ -108,28 +134,43 @@ impl Shared {
         self.changed.notify_one();
     }
 
-    fn next(&self) -> Option<(u64, Box<Saved>)> {
+    fn next(&self) -> Option<Job> {
         let work = self.work.lock().expect("no holder panics");
-        let work = self.changed.wait_while(work, |work| work.pending.is_none() && !work.is_stopping);
-        work.expect("no holder panics").pending.take()
+        let work = self
+            .changed
+            .wait_while(work, |work| work.pending.is_none() && work.meetings.is_none() && !work.is_stopping);
+        let mut work = work.expect("no holder panics");
+        let state = work.pending.take().map(|(edition, saved)| Job::State(edition, saved));
+        state.or_else(|| work.meetings.take().map(Job::Meetings))
+    }
+
+    fn write_all(&self, path: &Path, waker: &Waker) {
+        while let Some(job) = self.next() {
+            match job {
+                Job::State(edition, saved) => self.write_state(path, edition, &saved, waker),
+                Job::Meetings(all) => {
+                    if let Err(error) = stored::replace(&path.with_file_name(MEETINGS_FILE), MEETINGS_HEADING, &all) {
+                        tracing::warn!(%error, "cannot save the controllers' addresses");
+                    }
+                }
+            }
+        }
     }
 
     /// A save that fails is not tried again here, because the gateway asks again.
-    fn write_all(&self, path: &Path, waker: &Waker) {
+    fn write_state(&self, path: &Path, edition: u64, saved: &Saved, waker: &Waker) {
         let heading = format!("{KIND} {}\n", Saved::FIRST_PART);
-        while let Some((edition, saved)) = self.next() {
-            let outcome = stored::commit(path, heading.as_bytes(), &saved.stored());
-            self.is_failing.store(outcome.is_err(), Ordering::Relaxed);
-            match outcome {
-                Ok(()) => {
-                    self.synced.store(edition, Ordering::Release);
-                    let _ = waker.wake();
-                }
-                Err(error) => {
-                    let total = self.errors.fetch_add(1, Ordering::Relaxed) + 1;
-                    if total.is_power_of_two() {
-                        tracing::warn!(file = %path.display(), %error, total, "cannot save the gateway's state");
-                    }
+        let outcome = stored::commit(path, heading.as_bytes(), &saved.stored());
+        self.is_failing.store(outcome.is_err(), Ordering::Relaxed);
+        match outcome {
+            Ok(()) => {
+                self.synced.store(edition, Ordering::Release);
+                let _ = waker.wake();
+            }
+            Err(error) => {
+                let total = self.errors.fetch_add(1, Ordering::Relaxed) + 1;
+                if total.is_power_of_two() {
+                    tracing::warn!(file = %path.display(), %error, total, "cannot save the gateway's state");
                 }
             }
         }
@@ -149,6 +190,17 @@ mod tests {
         std::os::unix::fs::symlink(&path, &path).unwrap();
         assert!(read(&path).is_err_and(|error| error.to_string().contains("cannot read")));
         assert!(path.is_symlink());
+    }
+
+    #[test]
+    fn where_a_controller_was_last_met_outlasts_a_restart() {
+        let (data, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+        let waker = Arc::new(Waker::new(poll.registry(), mio::Token(0)).unwrap());
+        let open = || StateFile::open(data.path(), waker.clone()).unwrap().0;
+        for address in [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port))) {
+            open().note_meeting(NodeId(7), address);
+            assert_eq!(*open().meetings(), Meetings::from([(NodeId(7), address)]));
+        }
     }
 
     #[test]

@@ -269,3 +269,13 @@ fn a_thiefs_permit_does_not_outlive_its_revocation() {
     rig.say(0, after_revoking(&["keeper-stolen"]).message());
     assert_eq!(revision(&rig), Revision::first_of(1).0);
 }
+
+#[test]
+fn a_gateway_shows_its_assignment_only_once_no_controller_has_that() {
+    for (forgetful, is_shown) in [(1.., false), (0.., true)] {
+        let mut rig = crate::leases::limited();
+        rig.hosts[forgetful].iter_mut().for_each(|host| host.plan.revision = 0);
+        rig.wait(std::time::Duration::from_secs(30));
+        assert_eq!(rig.hosts.iter().any(|host| host.showings > 0), is_shown);
+    }
+}

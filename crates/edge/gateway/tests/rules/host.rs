@@ -234,6 +234,8 @@ pub struct Host {
     pub directive_talk: Vec<DirectiveTalk>,
     /// The digest of the rows that the gateway last said it has.
     pub booklet: u64,
+    /// How often the gateway has shown it its assignment.
+    pub showings: usize,
 }
 
 impl Host {
@@ -262,6 +264,7 @@ impl Host {
             confirmation: None,
             directive_talk: Vec::new(),
             booklet: 0,
+            showings: 0,
         }
     }
 
@@ -300,6 +303,7 @@ impl Host {
                 Event::Message(_, Message::Schedules(ScheduleTalk::Has { booklet, .. })) => {
                     self.booklet = booklet.digest
                 }
+                Event::Message(_, Message::Assignment(..)) => self.showings += 1,
                 Event::Message(_, Message::NoSuchDuty(channel)) => self.lacked = Some(channel),
                 Event::Message(_, Message::Reply(_)) => self.replies += 1,
                 Event::Message(_, Message::Note(note)) => {

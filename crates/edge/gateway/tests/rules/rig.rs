@@ -259,6 +259,7 @@ impl Rig {
                 }
                 self.writes.push((self.now, write));
             }
+            Action::Met { .. } => {}
             Action::Contact(contact) => self.contacts.push(contact),
             Action::WriteIfVacant(write) => self.if_vacant = Some(write.value.to_f64()),
             Action::LeaveAlone { .. } => (self.is_driven, self.if_vacant) = (false, None),
