@@ -6,6 +6,9 @@
 
 **Cause,** by reading. Any archived record below the start of the history counts as this log's.
 
-**Fix.** Not yet fixed.
+**Fix.** Each record names the one before it. Whatever that chain leaps over is moved from the archive to `history.set-aside`, since it may be the only copy. That replaces a special
+case for going back a release, and also mends an archive that an earlier build has left so.
 
-**Test.** The story `change_saved_again_after_a_restore_is_called_saved_and_does_nothing`, in `testbed/checks/bugs`.
+**Test.** `the_records_of_lost_changes_are_set_aside_once_the_history_has_leapt_over_them`, and the story `change_saved_again_after_a_restore_is_called_saved_and_does_nothing`.
+
+**Cost.** The archive is read through again when that happens.

@@ -6,6 +6,8 @@
 
 **Cause,** by reading. `fits` ignores a key's generation, and `rotate issue` passes over folders that the grid lacks.
 
-**Fix.** Not yet fixed.
+**Fix.** A board that the last grid lacked gets a new key, unless its own is of the latest generation. An enrolled board must enrol again, as after any rotation.
 
-**Test.** The story `init_hands_a_returning_board_a_retired_key`, in `testbed/checks/bugs`.
+**Test.** `a_board_that_was_out_of_the_grid_during_a_rotation_gets_a_new_key_and_no_other_does`, and the story `init_hands_a_returning_board_a_retired_key`.
+
+**Cost.** None. If the old key was not retired, it still works.

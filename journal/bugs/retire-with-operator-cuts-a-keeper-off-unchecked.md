@@ -6,6 +6,8 @@
 
 **Cause,** by reading. The command skips its check for any name that is said to be an operator's, and the keepers guard only the leader's key.
 
-**Fix.** Not yet fixed.
+**Fix.** `--operator` only allows a name that no node has. A node of that name is checked as ever.
 
-**Test.** The story `retire_with_operator_cuts_a_keeper_off_unchecked`, in `testbed/checks/bugs`.
+**Test.** A case in `sunspec/keys.rs`, and the story `retire_with_operator_cuts_a_keeper_off_unchecked`.
+
+**Cost.** Retiring an operator's key asks the nodes first.

@@ -6,6 +6,8 @@
 
 **Cause,** by reading. `boards_for` knows only the present key.
 
-**Fix.** Not yet fixed.
+**Fix.** The authority's folder lists every key that has been enrolled, in `enrolled-keys`, and none is signed twice. A key that an earlier release has already replaced is not on the list.
 
-**Test.** The story `signing_an_old_request_revives_a_retired_key`, in `testbed/checks/bugs`.
+**Test.** A case in `tests/node.rs`, and the story `signing_an_old_request_revives_a_retired_key`.
+
+**Cost.** One more file.

@@ -109,8 +109,12 @@ fn an_enrolled_boards_key_is_never_in_the_authoritys_folder_and_its_role_comes_f
 
     expect(at, "enrol request bus/b1 gateway", true, "new key");
     expect(at, "enrol sign gateway/request.pem --yes", true, "generation 3");
+    std::fs::copy(at.join("gateway/request.pem"), at.join("first.pem")).unwrap();
     expect(at, "enrol accept cluster/gateways/bus/b1 gateway", true, "ready for bus/b1 (gateway)");
     expect(at, "gateway gateway --check", true, "is sound");
+    expect(at, "enrol request bus/b1 gateway", true, "new key");
+    expect(at, "enrol sign gateway/request.pem --yes", true, "generation 4");
+    expect(at, "enrol sign first.pem --yes", false, "has been signed before");
 
     std::fs::write(at.join("controller.csv"), read("controller.csv").replace("p,a,pole", "p,b,substation")).unwrap();
     expect(at, "init .", true, "4 controllers");

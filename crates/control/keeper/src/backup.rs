@@ -92,16 +92,15 @@ impl Backup {
         }
     }
 
-    /// Drops the oldest records of its archive until the rest take no more than so many bytes. Says how many it dropped.
-    pub fn keep_newest_records(&mut self, bytes: usize) -> usize {
+    /// Takes out the oldest records of its archive until the rest take no more than so many bytes.
+    pub fn split_off_oldest_records(&mut self, bytes: usize) -> Vec<Record> {
         let size = |record: &Record| serde_json::to_vec(record).expect("a record always encodes").len();
         let totals = self.archive.iter().rev().scan(0, |total, record| {
             *total += size(record);
             Some(*total)
         });
         let dropped = self.archive.len() - totals.take_while(|&total| total <= bytes).count();
-        self.archive.drain(..dropped);
-        dropped
+        self.archive.drain(..dropped).collect()
     }
 
     /// Takes out the latest rows of its schedules until the rest have no more than so many bytes. Gives the changes that save

@@ -306,7 +306,11 @@ impl Keeper {
     }
 
     /// False if the entry leaves this incarnation without a seat.
-    fn follow(&mut self, Applied { change, is_loss }: Applied) -> bool {
+    fn follow(&mut self, Applied { change, is_loss, is_a_restore }: Applied) -> bool {
+        // If operators go back to a79917ef, that would replay the entry with another meaning.
+        if is_a_restore {
+            self.disk.compact_next();
+        }
         self.note_applied(self.ledger().tip.index);
         self.archive_old_records();
         if let Some(loss) = self.ledger().loss.filter(|_| is_loss) {
@@ -323,11 +327,16 @@ impl Keeper {
 struct Applied {
     change: Option<ConfChangeV2>,
     is_loss: bool,
+    is_a_restore: bool,
 }
 
 fn apply(ledger: &mut Ledger, entry: &Entry) -> Applied {
     let step = Step::decode(&entry.context);
-    let applied = Applied { change: conf_change(&ledger.seats, &step), is_loss: matches!(step, Step::Lose { .. }) };
+    let applied = Applied {
+        change: conf_change(&ledger.seats, &step),
+        is_loss: matches!(step, Step::Lose { .. }),
+        is_a_restore: step.is_a_restore(),
+    };
     ledger.apply(entry.term, entry.index, step);
     applied
 }

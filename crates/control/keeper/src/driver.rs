@@ -53,7 +53,7 @@ pub enum Action {
     Chore(Chore),
     /// For `Controller::publish`: every slice of a saved revision.
     Publish { revision: Revision, slices: poletop_controller::Publication, push: bool },
-    /// For `Controller::begin_canvass`: some slices of a first plan, which is not saved. They must not be handed out.
+    /// For `Controller::begin_canvass`: some slices of a first plan or a restore, which is not saved. They must not be handed out.
     Canvass(Vec<SealedSlice>),
     /// For `Controller::send_to_gateways`. It may be lost.
     SendToGateways(ForGateways),

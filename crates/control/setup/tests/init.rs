@@ -420,3 +420,13 @@ fn a_key_that_cannot_be_read_is_not_replaced() {
     std::os::unix::fs::symlink(&key, &key).unwrap();
     assert!(init_in(&out, rows).is_err() && key.is_symlink());
 }
+
+#[test]
+fn a_board_that_was_out_of_the_grid_during_a_rotation_gets_a_new_key_and_no_other_does() {
+    let ((_folder, out), rest) = (scratch(), "id,substation,kind s,a,substation p,a,pole");
+    let all = format!("{rest} away,a,pole");
+    [&*all, rest].into_iter().for_each(|controllers| _ = init_in(&out, controllers).unwrap());
+    poletop_setup::init::Keys::open(out.clone()).unwrap().issue(&["s".to_owned()]).unwrap();
+    init_in(&out, &all).unwrap();
+    assert_eq!(["p", "away"].map(|name| load(&out, name).1.certificate().generation.0), [1, 2]);
+}

@@ -2,14 +2,14 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anstream::eprintln;
-use anyhow::{anyhow, bail};
+use anyhow::{Context, anyhow, bail};
 use poletop_operator::{Backup, Change, Client, Outcome, new_request_id, printable};
 
 use crate::cluster::local_time;
 use crate::saving::{Consent, Saving, sign_again};
 
-/// Of the records that are sent to the keepers, as JSON. A request may have twice as much.
-const ARCHIVE_BYTES: usize = 32 << 20;
+/// Of the records that go with the restore itself, as JSON. Older ones follow it.
+const ARCHIVE_BYTES: usize = 8 << 20;
 /// Of the rows of schedules that go with them. In the request they take twice as much.
 const SCHEDULE_BYTES: usize = 8 << 20;
 const MOST_LISTED: usize = 20;
@@ -31,12 +31,7 @@ impl Restore {
             Ok(backup) => backup,
             Err(error) => return self.saving.give_up(error),
         };
-        let left_out = backup.keep_newest_records(ARCHIVE_BYTES);
-        if left_out > 0 {
-            eprintln!(
-                "warning: the oldest {left_out} records of the history are too many to send, and stay only in the file"
-            );
-        }
+        let oldest = backup.split_off_oldest_records(ARCHIVE_BYTES);
         let name = self.file.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let later = match backup.has_schedules().then(|| client.history(None)).transpose() {
             Ok(Some(history)) => {
@@ -68,7 +63,14 @@ impl Restore {
                 bail!("the later rows of the backup's schedules are not restored. Repeat the restore\n{reason}");
             }
         }
-        Ok(if code == ExitCode::SUCCESS { sign_again(&client, code) } else { code })
+        if code != ExitCode::SUCCESS {
+            return Ok(code);
+        }
+        let code = sign_again(&client, code);
+        client
+            .restore_records(oldest)
+            .context("the oldest records of the history are not restored. Repeat the restore")?;
+        Ok(code)
     }
 }
 
@@ -91,12 +93,14 @@ fn undone(client: &Client, backup: &Backup) -> (Option<String>, Option<u64>) {
     };
     // Keepers that began again with empty disks use the backup's revisions for later changes.
     let later = history.records.iter().filter(|it| it.revision > backup.revision || it.unix_s > backup.unix_s);
-    let later = Vec::from_iter(later.filter(|record| !record.operator.is_empty() || record.is_of_a_loss()));
+    let later = Vec::from_iter(later.filter(|record| record.is_undone_by_a_restore() || record.is_of_a_loss()));
     let mut lines = Vec::new();
     if later.iter().any(|record| !record.is_of_a_loss()) {
         let skipped = later.len().saturating_sub(MOST_LISTED);
         lines.push("It undoes what these changes did to the program, the grid model and the facts:".to_owned());
-        lines.extend((skipped > 0).then(|| "  ...".to_owned()));
+        lines.extend(
+            (skipped > 0).then(|| format!("  ... {skipped} earlier ones, which `poletop history` lists, and then:")),
+        );
         lines.extend(
             later[skipped..].iter().map(|it| printable(&format!("  {}  {}  {}", it.revision, it.operator, it.what))),
         );

@@ -3,7 +3,7 @@ use std::process::ExitCode;
 
 use anstream::{eprintln, println};
 use anyhow::{Context, Result, bail, ensure};
-use poletop_operator::{Change, printable};
+use poletop_operator::{Change, Client, printable};
 use poletop_setup::init::{Issued, Keys, Layout};
 
 use crate::columns::some_of;
@@ -35,7 +35,7 @@ pub struct Retire {
     /// A controller's id in controller.csv, or a gateway's name, such as bus/b7
     #[arg(required_unless_present = "all")]
     name: Option<String>,
-    /// The name is an operator's, so there is no node to ask
+    /// The name is an operator's, so no node need have it
     #[arg(long)]
     operator: bool,
     /// The keys of every controller, gateway and operator
@@ -93,20 +93,23 @@ impl Retire {
         }
     }
 
-    /// Names each node that this might cut off, and fails unless that has been asked for.
+    fn is_of_a_keeper(&self, client: &Client) -> Result<bool> {
+        Ok(client.status()?.keepers.iter().any(|keeper| Some(&keeper.name) == self.name.as_ref()))
+    }
+
+    /// Names each node that this might cut off, and fails unless that has been asked for. Keys are retired by name alone, so
+    /// calling a node an operator spares it no check.
     fn check_the_nodes(&self) -> Result<()> {
-        if self.operator {
-            return Ok(());
-        }
         let client = self.saving.client()?;
         let mut old = match client.keys() {
             Err(_) if self.force => return Ok(()),
+            Err(_) if self.operator && !self.is_of_a_keeper(&client)? => return Ok(()),
             found => found.context("the nodes cannot be asked for their keys, so this needs --force")?.generations,
         };
         if let Some(name) = &self.name {
             old.retain(|node, _| node == name);
             ensure!(
-                !old.is_empty() || self.force,
+                !old.is_empty() || self.force || self.operator,
                 "the program in force has no controller or gateway {name}. For an operator add --operator, and for a \
                  gateway that it does not use, --force"
             );

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use poletop_operator::Backup;
+use poletop_operator::api::Record;
 use serde_json::{Value, json};
 
 use crate::equipment::Inverters;
@@ -41,8 +43,9 @@ fn a_running_cluster_is_restored_only_from_a_sound_backup_of_its_own_and_if_that
     }
 
     let later = revision(&fixture.json("put cap inverter=i6 kw=0"));
+    fixture.json("revoke --operator operate");
     let said = refusal(&fixture, "restore night.backup");
-    assert!(said.contains("put cap inverter=i6 kw=0") && said.contains("--yes"), "{said}");
+    assert!(said.contains("put cap inverter=i6 kw=0") && said.contains("--yes") && !said.contains("revoke"), "{said}");
     assert!(revision(&fixture.json("restore night.backup --yes")) > later);
     assert!(!fixture.json("facts").to_string().contains("i6"));
 }
@@ -157,4 +160,56 @@ fn a_restore_asks_before_it_undoes_changes_that_the_keepers_have_lost() {
     let said = refusal(&fixture, "restore night.backup");
     assert!(said.contains("The keepers have lost those") && said.contains("--yes"), "{said}");
     fixture.json("restore night.backup --yes");
+}
+
+/// Enough for the keepers to archive some.
+fn save_a_mebibyte(fixture: &Fixture) {
+    (0..72).for_each(|count| _ = fixture.json(&format!("put note feeder=f1 words={count}{}", "z".repeat(15_000))));
+}
+
+fn whole_history(fixture: &Fixture) -> Vec<Value> {
+    let history = list(&fixture.json("history -n 100000")["records"]);
+    assert!(history.windows(2).all(|pair| pair[1]["previous"] == pair[0]["revision"]));
+    history
+}
+
+#[test]
+fn a_late_restore_puts_the_backups_history_before_what_the_keepers_have_archived_since() {
+    let mut fixture = Fixture::of("88b231a");
+    fixture.start(&["s1", "s2", "s4", "p1", "p2"]);
+    fixture.json("revoke --operator operate");
+    fixture.json("backup night.backup");
+    let theirs = whole_history(&fixture);
+    eventually("the slice on a depot's disk", || fixture.has_stored("s1", "operate").then_some(()));
+    lose_every_keeper(&mut fixture);
+    fixture.json("deploy second.rules --grid cluster/grid --yes");
+    save_a_mebibyte(&fixture);
+    let own = whole_history(&fixture);
+    fixture.json("restore night.backup --yes");
+    let both = whole_history(&fixture);
+    assert!(has_first(&both, &theirs) && both.len() == theirs.len() + own.len() + 1);
+}
+
+#[test]
+fn a_history_that_is_too_long_for_one_request_is_restored_whole() {
+    let mut fixture = Fixture::of("88b231a");
+    fixture.start(&["s1", "s2", "s4", "p1", "p2"]);
+    fixture.json("revoke --operator operate");
+    save_a_mebibyte(&fixture);
+    fixture.json("backup night.backup");
+    let count = whole_history(&fixture).len();
+    // The revisions that a revocation has skipped have room for 9 MB more.
+    let mut backup = Backup::parse(&fs::read_to_string(fixture.path("night.backup")).unwrap()).unwrap();
+    let at = backup.archive.iter().position(|record| record.revision == 1_000_000_000).unwrap();
+    let last = backup.archive[at - 1].clone();
+    let long = |previous| Record { previous, revision: previous + 1, what: "w".repeat(15_000), ..last.clone() };
+    backup.archive[at].previous += 600;
+    backup.archive.splice(at..at, (last.revision..).take(600).map(long));
+    fs::write(fixture.path("night.backup"), backup.to_text()).unwrap();
+
+    eventually("the slice on a depot's disk", || fixture.has_stored("s1", "operate").then_some(()));
+    lose_every_keeper(&mut fixture);
+    fixture.json("restore night.backup --yes");
+    let history = whole_history(&fixture);
+    assert!(history[0]["revision"] == 1 && history.len() > count + 600);
 }

@@ -184,6 +184,7 @@ fn a_node_that_force_has_cut_off_is_back_once_it_has_its_key_and_neither_a_histo
     let retire = "rotate retire --all --below 2";
     let named = "bus/b4 still uses a key of generation 1\np3 still uses a key of generation 1\nerror";
     eventually("only those two are named", || rig.try_command(retire).1.starts_with(named));
+    rig.expect("rotate retire p3 --operator --below 2", 1, "nothing is retired");
     rig.expect(&format!("{retire} --force"), 0, "Saved");
     rig.wait_for(&["i4"], FAILSAFE, 0.0);
     late.iter().for_each(|node| rig.deliver(&rig.key_file(node)));

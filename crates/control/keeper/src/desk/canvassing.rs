@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use poletop_controller::{Canvass, Instant, first_stops};
-use poletop_plan::{Revision, SealedSlice};
+use poletop_plan::{NodeId, Revision, SealedSlice};
 
 use super::publishing::HEARING;
 use super::requests::Asked;
@@ -31,9 +31,16 @@ fn base_of_a_restore(batch: &[Asked]) -> Option<Revision> {
     if let Change::Restore { based_on, .. } = batch.first()?.1.change { based_on.map(Revision) } else { None }
 }
 
-/// The own slices of those that get slices straight from the keepers. Together those controllers have every site's.
-fn of_every_area(slices: &Sealed) -> Vec<SealedSlice> {
-    let stops = BTreeSet::from_iter(slices.values().flat_map(|slice| first_stops(&slice.label)));
+/// The own slices of those that get slices straight from the keepers. Together those controllers have every site's. If they
+/// are all keepers themselves, they may have lost it, so its hosts are asked too.
+fn of_every_area(slices: &Sealed, is_a_keeper: impl Fn(NodeId) -> bool) -> Vec<SealedSlice> {
+    let mut stops = BTreeSet::<NodeId>::new();
+    for SealedSlice { label, .. } in slices.values() {
+        stops.extend(first_stops(label));
+        if first_stops(label).iter().all(|&stop| is_a_keeper(stop)) {
+            stops.extend(&label.hosts);
+        }
+    }
     stops.into_iter().filter_map(|stop| slices.get(&stop.home_site())).cloned().collect()
 }
 
@@ -48,7 +55,8 @@ impl Keeper {
         let may_undo_unseen = (is_first || self.ahead().loss.is_some()) && base_of_a_restore(&batch).is_some();
         match result {
             Ok(product) if may_undo_unseen => {
-                self.actions.extend(product.slices.as_ref().map(|slices| Action::Canvass(of_every_area(slices))));
+                let witnesses = product.slices.as_ref().map(|slices| of_every_area(slices, |node| self.knows(node)));
+                self.actions.extend(witnesses.map(Action::Canvass));
                 self.desk.first = Some(FirstDeploy { batch, product, since: self.now });
             }
             Ok(product) if is_first && product.slices.is_some() => {
@@ -79,7 +87,9 @@ impl Keeper {
             self.desk.requests.put_back(first.batch);
             self.desk.publishing.hear_controllers_from(self.now);
         } else {
-            let objection = base.and_then(|base| self.objection_to_restoring(base));
+            let objection = base.and_then(|base| {
+                self.objection_to_restoring(base).or_else(|| self.objection_of_the_schedules(base, &first.product))
+            });
             self.log_or_hold(first.batch, objection.map_or(Ok(first.product), Err));
         }
         true

@@ -217,7 +217,8 @@ impl Keeper {
         }
         let before = self.newest_plan().filter(|_| self.ahead().roster.planned == self.ahead().content.planned);
         let roster = slices.as_ref().map(|slices| self.ahead().roster.change_to(slices, before));
-        self.propose_for(answers, Step::Save(Box::new(Saving { roster, changes, lineage, keepers, warned })), slices);
+        let saving = Saving { roster, changes, lineage, keepers, warned, is_unmarked: false };
+        self.propose_for(answers, Step::Save(Box::new(saving)), slices);
     }
 
     pub(crate) fn refuse(&mut self, (ticket, Request { id, change, .. }): Asked, reason: String) {

@@ -36,8 +36,8 @@ use self::requests::{Asked, Requests};
 use self::retry::Retry;
 pub use self::schedules::{ListedRow, SavedSchedules, ScheduleInForce};
 use self::shadows::ShadowJob;
-use crate::job::{Landmark, Task};
-use crate::{Action, Compiled, Compiling, Job, Keeper, Record, Seal, Signer, Unavailable};
+use crate::job::Task;
+use crate::{Action, Compiled, Compiling, Job, Keeper, Seal, Signer, Unavailable};
 
 /// Of each operator's changes, again of their shadow programs, and again of all reads.
 const MAX_WAITING: usize = 64;
@@ -66,6 +66,8 @@ pub struct Desk {
     logging: Option<schedules::Logging>,
     /// The revision at which this leader last tried to answer a loss with a restore that came before it.
     stood_by: Revision,
+    /// The latest save of a schedule that a controller has told of.
+    save_seen: u64,
 }
 
 /// Why a job is running.
@@ -104,6 +106,7 @@ impl Desk {
             cutter: schedules::Cutter::default(),
             logging: None,
             stood_by: Revision(0),
+            save_seen: 0,
         }
     }
 
@@ -214,14 +217,13 @@ impl Keeper {
 
     fn job(&self, task: Task) -> Job {
         let ahead = self.ahead();
-        let is_a_restore = matches!(&task, Task::Changes(changes) if changes.iter().any(|it| it.change.is_a_restore()));
-        let landmark = |Record { previous, revision, unix_s, .. }| Landmark { previous, revision, unix_s };
+        let history = self.history_for(&task);
         let may_deploy = matches!(&task, Task::Changes(changes) if changes.iter().any(|it| !it.change.is_of_a_fact()));
         Job {
             task,
             overrides: if may_deploy { self.outlines_of_overrides() } else { Vec::new() },
             unix_s: self.clock.wall.as_secs(),
-            history: if is_a_restore { self.ledger().records().map(landmark).collect() } else { Vec::new() },
+            history,
             content: ahead.content.clone(),
             revision: ahead.next_revision(),
             time: self.clock.time,

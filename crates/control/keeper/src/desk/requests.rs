@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use poletop_controller::Instant;
 
-use crate::{Action, Answer, Keeper, Request, Ticket};
+use crate::{Action, Answer, Keeper, Record, Request, Ticket};
 
 pub type Asked = (Ticket, Request);
 
@@ -15,6 +15,8 @@ pub struct Requests {
     pub waiting: VecDeque<Asked>,
     /// Of the unanswered requests that must not be logged after some time.
     pub deadlines: BTreeMap<Ticket, Instant>,
+    /// For unanswered restores, each with its id: see [`Keeper::lend_history`].
+    pub histories: BTreeMap<Ticket, (String, Vec<Record>)>,
     /// The operators whose requests have been taken, the most recent last.
     served: Vec<String>,
 }
@@ -108,6 +110,7 @@ impl Keeper {
 
     pub(crate) fn answer(&mut self, ticket: Ticket, answer: Answer) {
         self.desk.requests.deadlines.remove(&ticket);
+        self.desk.requests.histories.remove(&ticket);
         self.actions.push_back(Action::Answer { ticket, answer });
     }
 }

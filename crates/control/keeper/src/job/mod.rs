@@ -27,7 +27,6 @@ pub(crate) use self::decide::Judge;
 use self::decide::{doubt_of_revoking, locate_keepers, needless_deletes, uncovered};
 pub(crate) use self::departures::revoked_gateways_brought_back;
 use self::departures::{departures, hostless};
-pub(crate) use self::restoring::Landmark;
 pub use self::sealing::Sealed;
 use self::sealing::Sealer;
 use self::sheets::FactSheets;
@@ -65,9 +64,9 @@ pub struct Job {
     pub(crate) warned: Vec<String>,
     /// Each with its revision.
     pub(crate) operator_revocations: Vec<(Revision, OperatorRevocation)>,
-    /// For a restore: the leader's calendar, and the records that it has not archived.
+    /// For a restore: the leader's calendar, and as much of its history as is needed, oldest first.
     pub(crate) unix_s: u64,
-    pub(crate) history: Vec<Landmark>,
+    pub(crate) history: Vec<crate::Record>,
     /// Those that a deploy could give more devices.
     pub(crate) overrides: Vec<Outline>,
 }

@@ -11,26 +11,17 @@ use std::time::Duration;
 use poletop_language::leave::Leave;
 use poletop_language::{Diagnostic, Diagnostics, Gateways, Sheet, counted};
 use poletop_plan::{Contact, NodeId, Revision};
-use serde::{Deserialize, Serialize};
 
 use super::{Job, Planner, Product, leaving, moving};
 use crate::backup::{Backup, BackupDraft};
 use crate::clock::Mark;
-use crate::ledger::{Content, Edit, Fact, Facts, GridModel, Ledger, Past, Recovery, add_operator_revocations};
+use crate::ledger::{Content, Edit, Fact, Facts, GridModel, Past, Recovery, add_operator_revocations, joined};
 use crate::{Change, Request};
 
 const LEAP: u64 = 1_000_000;
 const LEAP_PER_S: u64 = 10;
 /// A calendar that is far out must not use the numbers up. This is about a fortieth of them.
 const LONGEST_LEAP: Duration = Duration::from_secs(30 * 86_400);
-
-/// Enough of a record to tell whether a backup is of the same history.
-#[derive(Serialize, Deserialize)]
-pub struct Landmark {
-    pub previous: u64,
-    pub revision: u64,
-    pub unix_s: u64,
-}
 
 /// At the most. Each million revisions may stand for a restore that has been lost, which raised the permits by up to two million.
 fn permits_leapt_between(backup: Revision, now: Revision) -> u64 {
@@ -95,7 +86,8 @@ impl Job {
         let mut base = before.clone();
         base.facts = self.still_standing(&theirs.content.facts, taken, age);
         base.shadow = theirs.content.shadow.clone();
-        if is_ahead && !self.has_the_history_of(&theirs) {
+        let records = joined(backup.archive.into_iter().chain(theirs.records()).collect(), &self.history);
+        if is_ahead && records.is_some() {
             base.add_earlier_deploys_of(&theirs.content);
         }
         base.add_what_lasts_of(own);
@@ -110,15 +102,14 @@ impl Job {
         let deploy = moving::note_moves(before, leaving::settle(before, deploy, revision, leave)?, revision)?;
         let mut gateways = BTreeSet::new();
         for model in before.model().into_iter().chain([&**model]) {
-            gateways.extend(Gateways::of_all_devices(&model.grid()?).values().map(|name| NodeId::of(name)));
+            let grid = model.grid()?;
+            let of_devices =
+                Gateways::of_all_devices(&grid).into_iter().filter(|((table, _), _)| *table != "controller");
+            gateways.extend(of_devices.map(|(_, name)| NodeId::of(&name)));
         }
         base.revoked_names().for_each(|name| _ = gateways.remove(&NodeId::of(name)));
 
-        let past = (!self.has_the_history_of(&theirs)).then(|| Past {
-            records: backup.archive.into_iter().chain(theirs.records()).collect(),
-            custody: theirs.custody.clone(),
-            is_ahead: !is_ahead,
-        });
+        let past = records.map(|records| Past { records, custody: theirs.custody.clone(), is_ahead: !is_ahead });
         let ended = theirs.content.facts.totals.count - base.facts.totals.count;
         let known_to = theirs.permit_number(theirs.tip.index);
         let by_lost_leaps = if past.is_some() { permits_leapt_between(theirs.revision, self.revision) } else { 0 };
@@ -159,12 +150,5 @@ impl Job {
             ))
             .help("`poletop revoke` that controller again. With no program in force, first deploy any with the grid")
         })
-    }
-
-    /// If the keepers have archived that revision, it is taken to be the backup's.
-    fn has_the_history_of(&self, theirs: &Ledger) -> bool {
-        let Some(last) = theirs.records().next_back() else { return true };
-        let is_archived = self.history.first().is_some_and(|first| first.previous >= last.revision);
-        is_archived || self.history.iter().any(|own| (own.revision, own.unix_s) == (last.revision, last.unix_s))
     }
 }

@@ -4,8 +4,10 @@ mod bounds;
 mod content;
 mod custody;
 mod dropped;
+mod earlier_restores;
 mod fact_store;
 pub mod facts;
+mod joining;
 mod model;
 mod overrides;
 mod recovery;
@@ -29,6 +31,7 @@ pub use fact_store::{Buckets, Facts, FactsChange, bucket_hash};
 pub use facts::Fact;
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
+pub use joining::joined;
 pub use model::{GridModel, ModelHash, ModelPatch};
 pub use overrides::{OverrideStep, Overrides, Pieces, SavedOverride, terms_of};
 use poletop_plan::permit::{LetGo, SentCommand};
@@ -158,6 +161,9 @@ pub struct Saving {
     pub keepers: Vec<Contact>,
     /// For a deploy, the titles of all its warnings.
     pub warned: Vec<String>,
+    /// Whether any restore in it is one of a79917ef's: see `earlier_restores`.
+    #[serde(skip)]
+    pub is_unmarked: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -303,7 +309,7 @@ impl Ledger {
         }
     }
 
-    fn save(&mut self, Saving { changes, lineage, roster, keepers, warned }: Saving) {
+    fn save(&mut self, Saving { changes, lineage, roster, keepers, warned, is_unmarked }: Saving) {
         let had_a_loss = self.loss.is_some();
         // During a loss the leader plans again only if a restore has answered it.
         self.loss.take_if(|_| changes.iter().any(|change| matches!(change.edit, Edit::Replan)));
@@ -312,8 +318,9 @@ impl Ledger {
         }
         for Saved { id, mut record, edit } in changes {
             if let Edit::Recover(recovery) = &edit {
-                record.what += &format!(", a backup of revision {}", recovery.backup_of);
-                self.recover(recovery, had_a_loss);
+                record.what += &format!("{}{}", joining::A_BACKUP_OF, recovery.backup_of);
+                let recover = if is_unmarked { Ledger::recover_as_a79917ef_did } else { Ledger::recover };
+                recover(self, recovery, had_a_loss);
             }
             let record = Record { previous: self.revision.0, ..record };
             self.revision = Revision(record.revision);
@@ -440,7 +447,13 @@ fn hash_of(statement: &str) -> String {
 
 impl Step {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a step always encodes")
+        let mut bytes = postcard::to_stdvec(self).expect("a step always encodes");
+        bytes.extend(self.is_a_restore().then_some(earlier_restores::MARK));
+        bytes
+    }
+
+    pub fn is_a_restore(&self) -> bool {
+        matches!(self, Step::Save(saving) if saving.changes.iter().any(|it| matches!(it.edit, Edit::Recover(_))))
     }
 
     /// Of an encoded step. However short such a one is, it may take long to apply.
@@ -450,7 +463,11 @@ impl Step {
 
     /// Raft's own entry at the start of each term is empty.
     pub fn decode(bytes: &[u8]) -> Step {
-        postcard::from_bytes(bytes).unwrap_or(Step::Mark)
+        let (mut step, rest) = postcard::take_from_bytes(bytes).unwrap_or((Step::Mark, &[]));
+        if let Step::Save(saving) = &mut step {
+            saving.is_unmarked = rest.is_empty();
+        }
+        step
     }
 }
 

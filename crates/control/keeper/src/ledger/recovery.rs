@@ -41,7 +41,7 @@ pub struct Recovery {
 /// What the backup knows of the time up to it.
 #[derive(Serialize, Deserialize)]
 pub struct Past {
-    /// Oldest first.
+    /// From where the two histories part, with the keepers' own after the backup's.
     pub records: Vec<Record>,
     pub custody: Arc<Custody>,
     /// Whether it has a later deploy than any of the keepers' own.
@@ -93,9 +93,7 @@ impl Ledger {
         self.raise_permits_to(recovery.permit_number);
         self.restored_in = Some(self.tip.era);
         Arc::make_mut(&mut self.overrides).merge(&recovery.overrides);
-        let is_unknown = |it: &&Record| {
-            it.revision >= self.history_begins().0 && it.request_id().is_some_and(|id| !self.saved.contains_key(&id))
-        };
+        let is_unknown = |it: &&Record| it.request_id().is_some_and(|id| !self.saved.contains_key(&id));
         let unknown = recovery.past.iter().flat_map(|past| &past.records).filter(is_unknown).map(|it| it.revision);
         self.schedules = Arc::new(self.schedules.with_those_of(&recovery.schedules, &unknown.collect()));
         add_operator_revocations(&mut self.operator_revocations, &recovery.operator_revocations);
@@ -106,6 +104,10 @@ impl Ledger {
             // Each of the two may have revoked a gateway that the other still waits for.
             recovery.base.revoked_names().for_each(|name| custody.note_revoked(name));
         }
+        self.call_the_roll_after(recovery, had_a_loss);
+    }
+
+    pub(super) fn call_the_roll_after(&mut self, recovery: &Recovery, had_a_loss: bool) {
         // A gateway that is running asks for no new permit, so nothing else would show that it has had one.
         if had_a_loss || recovery.past.is_some() {
             let custody = Arc::make_mut(&mut self.custody);
@@ -116,29 +118,6 @@ impl Ledger {
                 Arc::make_mut(&mut self.custody).roll_call.carry_on(&past.custody.roll_call);
             }
         }
-    }
-
-    /// These come first, and then the keepers' own. Those get new revisions where they had used the backup's.
-    fn take_history(&mut self, theirs: &[Record], before: Revision) {
-        let (mut end, begins) = (theirs.last().map_or(0, |last| last.revision), theirs.first());
-        let shared = BTreeSet::from_iter(theirs.iter().map(|it| (it.unix_s, &it.what, &it.statement)));
-        // The oldest of the backup's may not have been sent.
-        let is_older = |own: &Record| begins.is_some_and(|it| own.revision < it.revision && own.unix_s <= it.unix_s);
-        let is_own = |it: &Record| !is_older(it) && !shared.contains(&(it.unix_s, &it.what, &it.statement));
-        let mut own = Vec::from_iter(self.records().filter(is_own));
-        for record in &mut own {
-            record.revision = record.revision.max(end + 1);
-            record.previous = std::mem::replace(&mut end, record.revision);
-        }
-        // An earlier build may have left no room for them.
-        own.retain(|record| record.revision < before.0);
-        let end = end.min(before.0 - 1);
-        (self.history, self.certificates, self.saved) = Default::default();
-        for record in theirs.iter().cloned().chain(own) {
-            self.saved.extend(record.request_id().map(|id| (id, self.history.len())));
-            self.record(record);
-        }
-        self.revision = self.revision.max(Revision(end));
     }
 }
 

@@ -202,10 +202,26 @@ impl Custody {
         }
     }
 
+    /// A permit that names a held device shows that the hold had ended. Whatever states its holder has are then out of date.
+    fn note_a_lost_permit(&mut self, device: &DeviceName, gateway: &str, number: u64) {
+        match self.holds.get_mut(device).filter(|hold| hold.since < number) {
+            // It was moved back, so no earlier permit of another gateway's may free it.
+            Some(hold) if *hold.gateway == *gateway => hold.since = number,
+            Some(_) => {
+                self.holds.remove(device);
+                self.states.remove(device);
+            }
+            None => {}
+        }
+    }
+
     fn hear_account(&mut self, Account { gateway, number, expected, unexpected, lacking, .. }: Account, since: u64) {
         let is_news = number > self.roll_call.known_to;
         for device in expected {
             self.unclaimed.remove(&device);
+            if is_news {
+                self.note_a_lost_permit(&device, &gateway, number.min(since));
+            }
             self.roll_call.account_for(device);
         }
         for device in unexpected {

@@ -17,15 +17,19 @@ impl Ledger {
     pub fn trim_history(&mut self) -> Vec<Record> {
         let size = |line: &Line| line.record.what.len() + line.record.statement.len();
         let mut bytes: usize = self.history.iter().map(|line| size(line)).sum();
-        if self.history.len() <= HISTORY_RECORDS && bytes <= HISTORY_BYTES {
-            return Vec::new();
-        }
+        // A restore may have brought records from before a gap, and only the archive can have gaps.
+        let gap = self.history.windows(2).rposition(|pair| pair[1].record.previous > pair[0].record.revision);
+        let is_too_long = self.history.len() > HISTORY_RECORDS || bytes > HISTORY_BYTES;
         let mut count = 0;
         for line in self.history.iter().take_while(|line| Revision(line.record.revision) < self.confirmed) {
-            if self.history.len() - count <= HISTORY_RECORDS / 2 && bytes <= HISTORY_BYTES / 2 {
+            let is_halved = self.history.len() - count <= HISTORY_RECORDS / 2 && bytes <= HISTORY_BYTES / 2;
+            if (is_halved || !is_too_long) && gap < Some(count) {
                 break;
             }
             (count, bytes) = (count + 1, bytes - size(line));
+        }
+        if count == 0 {
+            return Vec::new();
         }
         // Recording the rest afresh drops the certificates that only the trimmed records had.
         let (lines, certificates) = (std::mem::take(&mut self.history), std::mem::take(&mut self.certificates));

@@ -205,3 +205,35 @@ fn permits_go_on_above_those_of_lost_restores_whether_a_gateway_or_a_controller_
         assert!(cluster.permit(OLD).number > last);
     }
 }
+
+#[test]
+fn a_move_that_was_under_way_at_the_backup_is_over_if_the_new_gateway_has_had_the_device() {
+    for is_moved_back in [false, true] {
+        let mut cluster = Cluster::of(3);
+        assert!(cluster.may_write(OLD));
+        cluster.save(move_to(NEW));
+        let backup = cluster.backup();
+        cluster.save(release("inverter/f1i1"));
+        let permit = cluster.permit(NEW);
+        if is_moved_back {
+            cluster.save(move_to(OLD));
+            cluster.obey(NEW);
+            assert!(cluster.may_write(OLD));
+            cluster.permits.insert(NEW.into(), permit);
+        }
+        cluster.lose_all_and_restore(&backup);
+        assert!(!cluster.may_write(OLD));
+        assert_eq!([cluster.may_write(NEW), cluster.holders().is_empty()], [!is_moved_back; 2]);
+    }
+}
+
+#[test]
+fn a_controller_that_is_retired_after_a_restore_is_no_device_to_be_held() {
+    let mut cluster = Cluster::of(3);
+    let add_a_spare = |text: &str| format!("{text}spare{}\n", text.lines().last().unwrap());
+    cluster.save(grid_with("controller", add_a_spare));
+    let backup = cluster.backup();
+    cluster.lose_all_and_restore(&backup);
+    cluster.save(grid_with("controller", str::to_owned));
+    assert!(cluster.holders().is_empty());
+}

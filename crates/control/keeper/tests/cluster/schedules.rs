@@ -270,3 +270,20 @@ fn neither_a_move_nor_a_save_that_frees_room_elsewhere_overfills_a_gateway() {
     }
     cluster.assert_refuses(both, "the schedules of the gateway");
 }
+
+#[test]
+fn a_restore_is_not_saved_unasked_if_a_controller_has_a_later_save_than_the_backup() {
+    for is_later in [false, true] {
+        let mut cluster = Cluster::with_a_schedule();
+        let backup = cluster.backup();
+        if is_later {
+            cluster.save(hours("f1i0", 0..1, 3.0));
+        }
+        let latest = cluster.bundles().values().map(|it| it.save).max().unwrap();
+        cluster.lose_every_disk(seconds(5));
+        let leader = cluster.settle(3);
+        cluster.boards[leader].keeper.as_mut().unwrap().handle_save_seen(latest);
+        let answer = cluster.try_change(restore(&backup).based_on(Some(Backup::parse(&backup).unwrap().revision)));
+        assert_eq!(matches!(answer, Some(Answer::Refused { .. })), is_later);
+    }
+}

@@ -1,10 +1,15 @@
 //! Fetches a backup, with the whole history.
 
-use poletop_keeper::Backup;
+use hyper::Method;
+use poletop_keeper::{Backup, Record};
+use poletop_plan::permit::in_batches;
 use serde::Deserialize;
 
 use super::http::Call;
 use super::{Client, Error};
+
+/// The keeper's thread writes each batch in one go.
+const BATCH_BYTES: usize = 512 << 10;
 
 #[derive(Deserialize)]
 #[serde(untagged)]
@@ -27,6 +32,14 @@ impl Client {
             Reply::Backup { text } => Backup::parse(&text).map_err(|why| failure(format!("the answer {why}"))),
             Reply::Refusal { reason } => Err(failure(reason)),
         }
+    }
+
+    /// After a restore: the backup's oldest records, which did not fit its request.
+    pub fn restore_records(&self, records: Vec<Record>) -> Result<(), Error> {
+        in_batches(records.into_iter().rev(), BATCH_BYTES).into_iter().try_for_each(|batch| {
+            let body = serde_json::to_vec(&batch).expect("records always encode");
+            self.call(&Call::new(Method::POST, "/v1/backup/records", body.into()))
+        })
     }
 
     /// The fingerprint of the authority, as a backup has it.

@@ -53,6 +53,7 @@ fn paths() -> OpenApiRouter<Api> {
         .routes(routes!(programs))
         .routes(routes!(status))
         .routes(routes!(super::backup::backup))
+        .routes(routes!(super::backup::old_records))
         .routes(routes!(super::overrides::overrides))
         .routes(routes!(super::overrides::confirmations))
         .routes(routes!(super::schedules::schedules))
@@ -111,8 +112,8 @@ async fn change(
         return Err(refusal(StatusCode::BAD_REQUEST, format!("a request id has 1 to {MAX_ID_BYTES} bytes")));
     }
     let request = changer.authorize(&api.trust, signed)?;
-    super::backup::check_cluster(&request.change, &api.trust).await?;
-    Ok(respond(api.ask(|reply| Input::Change(Box::new(Asked { request, times, reply, share }))).await?))
+    let history = super::backup::prepare_to_restore(&request.change, &api).await?;
+    Ok(respond(api.ask(|reply| Input::Change(Box::new(Asked { request, times, reply, share, history }))).await?))
 }
 
 /// The record of a change, from any keeper that knows it to be saved. It is a second keeper's word for the leader's answer.
@@ -141,9 +142,7 @@ async fn history(
     _: Caller,
     Query(query): Query<HistoryQuery>,
 ) -> Result<Json<History>, Refusal> {
-    let now = api.ask(Input::Read).await?.map_err(|unavailable| respond(Answer::Unavailable(unavailable)))?;
-    let page = api.ask(|reply| Input::History(now, query, reply)).await?;
-    page.map(Json).map_err(unavailable)
+    api.history(query).await.map(Json)
 }
 
 /// The text of the program in force, and of the shadow program.
@@ -180,6 +179,11 @@ impl Api {
         let (reply, replied) = oneshot::channel();
         self.keeper.try_send(input(reply)).map_err(|_| unavailable("the keeper is too busy"))?;
         replied.await.map_err(|_| stopping())
+    }
+
+    pub async fn history(&self, query: HistoryQuery) -> Result<History, Refusal> {
+        let now = self.ask(Input::Read).await?.map_err(|unavailable| respond(Answer::Unavailable(unavailable)))?;
+        self.ask(|reply| Input::History(now, query, reply)).await?.map_err(unavailable)
     }
 
     /// From this keeper's own ledger, with or without a leader. The answer says if that may be out of date.

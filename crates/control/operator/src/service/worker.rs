@@ -63,6 +63,8 @@ pub enum Input {
     /// A read that a follower can serve too.
     ReadAnywhere(oneshot::Sender<Result<Snapshot, Unavailable>>),
     History(Snapshot, HistoryQuery, oneshot::Sender<Result<History, String>>),
+    /// From a backup, for the gaps in the archive.
+    OldRecords(Vec<Record>, oneshot::Sender<io::Result<()>>),
     /// Why this operator is to be turned away, if so.
     Bars(Caller, oneshot::Sender<Option<String>>),
     Status(oneshot::Sender<Status>),
@@ -80,6 +82,7 @@ pub enum Input {
     Found(Vec<Directive>),
     VoidLifts(Vec<poletop_plan::directive::Subject>),
     Revocations(Vec<poletop_plan::SignedRevocation>),
+    SaveSeen(u64),
     Overrides(oneshot::Sender<Vec<OverrideInForce>>),
     Headcount(Headcount, oneshot::Sender<Option<CensusJob>>),
     Stop,
@@ -92,6 +95,8 @@ pub struct Asked {
     pub times: super::deadline::Times,
     pub reply: oneshot::Sender<Answer>,
     pub share: Share,
+    /// For [`Keeper::lend_history`].
+    pub history: Vec<Record>,
 }
 
 struct Worker {
@@ -104,6 +109,8 @@ struct Worker {
     writer: Writer,
     archive: Archive,
     copying: Copying,
+    /// Where the history began when the archive was last checked against its restores.
+    fitted_to: Option<Revision>,
     findings: Vec<(Finding, Asked)>,
     launcher: Launcher,
     /// For the plan in force. It lasts from job to job.
@@ -169,6 +176,7 @@ pub fn run(
         writer,
         archive,
         copying: Copying::default(),
+        fitted_to: None,
         findings: Vec::new(),
         launcher,
         planner,
@@ -246,6 +254,7 @@ impl Worker {
                 let is_copying = !self.awaited().is_empty();
                 drop(reply.send(history::page(&now, query, &mut self.archive, is_copying)));
             }
+            Input::OldRecords(records, reply) => drop(reply.send(self.fill_archive(records))),
             Input::ReadAnywhere(reply) => {
                 let ticket = self.next_ticket();
                 self.reads.insert(ticket, reply);
@@ -269,6 +278,7 @@ impl Worker {
             Input::Found(found) => self.keeper.handle_found(found),
             Input::VoidLifts(subjects) => self.keeper.handle_void_lifts(subjects),
             Input::Revocations(shown) => self.keeper.handle_shown_revocations(shown),
+            Input::SaveSeen(save) => self.keeper.handle_save_seen(save),
             Input::Overrides(reply) => drop(reply.send(self.keeper.overrides(usize::MAX))),
             Input::Headcount(headcount, reply) => drop(reply.send(self.keeper.begin_headcount(headcount))),
             Input::Stop => return false,
@@ -281,9 +291,10 @@ impl Worker {
         Ticket(self.tickets)
     }
 
-    fn submit(&mut self, Asked { request, times, reply, share }: Asked) {
+    fn submit(&mut self, Asked { request, times, reply, share, history }: Asked) {
         let ticket = self.next_ticket();
         self.changes.insert(ticket, (reply, share));
+        self.keeper.lend_history(ticket, &request, history);
         self.keeper.note_first_sent(&request, self.on_its_clock(times.first_sent));
         match times.deadline {
             Some(deadline) => self.keeper.submit_by(self.on_its_clock(deadline), ticket, request),

@@ -1,6 +1,6 @@
 //! The boards' keys, as the authority's folder has them: whole if they were made here, and else only their certificates.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
 
@@ -44,11 +44,14 @@ impl Board {
     }
 
     /// Replaces a certificate that no longer fits the grid, and says whether it did. An enrolled board keeps its key.
-    pub(super) fn keep_certified(&self, authority: &Authority) -> Result<bool> {
+    ///
+    /// One that `has_been_away` from the grid has missed any rotation meanwhile, so an earlier generation's key may be retired.
+    pub(super) fn keep_certified(&self, authority: &Authority, has_been_away: bool) -> Result<bool> {
         let fits = |held: &Certificate| {
             let is_served = self.host.as_ref().is_none_or(|host| held.serves(host));
             held.identity == self.identity && authority.has_issued(held) && is_served
         };
+        let is_usable = |held: Certificate| fits(&held) && (!has_been_away || held.generation >= authority.generation);
         if self.is_enrolled() {
             let held = Certificate::load(&self.file())?;
             ensure!(authority.has_issued(&held), "{} is not from this authority", self.file().display());
@@ -58,7 +61,7 @@ impl Board {
             }
             // In a later generation, a key that has been retired would work again.
             self.certify(authority, held.key, held.generation)?;
-        } else if Credentials::load(&self.file()).is_ok_and(|held| fits(&held.certificate())) {
+        } else if Credentials::load(&self.file()).is_ok_and(|held| is_usable(held.certificate())) {
             return Ok(false);
         } else {
             // A key that cannot be read may be sound, and in use.
@@ -118,13 +121,18 @@ impl Keys {
 
     /// The board that each request is for. Only its name and its key come from the request.
     pub fn boards_for(&self, requests: &[Request]) -> Result<Vec<(&Board, PublicKey)>> {
-        let mut found = BTreeMap::new();
+        let (mut found, earlier) = (BTreeMap::new(), self.enrolled_keys()?);
         for Request { name, key } in requests {
             let board = self.boards.get(name).with_context(|| {
                 format!("the grid has no controller or gateway `{name}`: add its row, and run `poletop init` again")
             })?;
             let is_known = Certificate::load(&board.file()).is_ok_and(|held| held.key == *key);
             ensure!(!is_known, "that key of `{name}` has its certificate already, in {}", board.folder.display());
+            // In a later generation, a key that has been retired would work again.
+            ensure!(
+                !earlier.contains(&key.to_string()),
+                "that request of `{name}` has been signed before, and its key may be retired: have the board make a new one"
+            );
             ensure!(found.insert(name, (board, *key)).is_none(), "two of these requests are for `{name}`");
         }
         Ok(found.into_values().collect())
@@ -132,7 +140,20 @@ impl Keys {
 
     pub fn enrol(&self, boards: &[(&Board, PublicKey)]) -> Result<()> {
         self.begin_generation()?;
+        let mut keys = self.enrolled_keys()?;
+        for (board, key) in boards {
+            let replaced = Certificate::load(&board.file()).ok().filter(|_| board.is_enrolled());
+            keys.extend(replaced.iter().map(|held| &held.key).chain([key]).map(PublicKey::to_string));
+        }
+        install(&self.out.enrolled_keys(), &String::from_iter(keys.into_iter().map(|key| key + "\n")))?;
         boards.iter().try_for_each(|(board, key)| board.certify(&self.authority, *key, self.authority.generation))
+    }
+
+    fn enrolled_keys(&self) -> Result<BTreeSet<String>> {
+        let file = self.out.enrolled_keys();
+        let text = file.exists().then(|| fs::read_to_string(&file)).transpose();
+        let text = text.with_context(|| format!("cannot read {}", file.display()))?.unwrap_or_default();
+        Ok(text.lines().map(str::to_owned).collect())
     }
 
     /// Makes new keys for these boards and operators, or for all if none is named. Enrolled boards must make their own.

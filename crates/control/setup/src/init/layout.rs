@@ -30,6 +30,11 @@ impl Layout {
         self.0.join("key-generation")
     }
 
+    /// The fingerprint of each key that a board has ever enrolled with, one a line.
+    pub(super) fn enrolled_keys(&self) -> PathBuf {
+        self.0.join("enrolled-keys")
+    }
+
     /// The grid to deploy: the one given, with addresses.
     pub fn grid(&self) -> PathBuf {
         self.0.join("grid")

@@ -75,6 +75,9 @@ pub fn init(
     let placed = membership.members.iter().map(place).collect::<Result<Vec<_>>>()?;
     let addresses = membership.members.iter().map(|member| member.name.as_str()).zip(&placed).collect();
 
+    let was_there =
+        |member: &Member| earlier_grid.as_ref().and_then(|it| it.find("controller", "id", &member.name)).is_some();
+    let were_there = Vec::from_iter(membership.members.iter().map(was_there));
     let (gateways, before) = rayon::join(
         || if options.skip_gateways { Ok(Vec::new()) } else { plan_gateways(grid, &membership) },
         || earlier_grid.filter(|_| !options.skip_gateways).map(|grid| earlier_gateways(&grid)).unwrap_or_default(),
@@ -88,7 +91,8 @@ pub fn init(
     let retired = |name: &str| earlier.iter().flatten().find(|keeper| keeper.name == name).cloned();
     writer.keepers = membership.keepers.iter().filter_map(|name| writer.peer(name).or_else(|| retired(name))).collect();
 
-    let controllers = membership.members.par_iter().map(|member| writer.controller(member, &membership));
+    let controllers = membership.members.par_iter().zip(were_there);
+    let controllers = controllers.map(|(member, was_there)| writer.controller(member, &membership, !was_there));
     let (mut digests, are_new): (Vec<_>, Vec<bool>) = controllers.collect::<Result<_>>()?;
     let issued = are_new.into_iter().filter(|&is_new| is_new).count();
     let departed = writer.departed(before.values(), &gateways)?;

@@ -35,7 +35,7 @@ impl Writer<'_> {
     }
 
     /// Also says whether its key is new.
-    pub fn controller(&self, member: &Member, membership: &Membership) -> Result<(Digest, bool)> {
+    pub fn controller(&self, member: &Member, membership: &Membership, has_been_away: bool) -> Result<(Digest, bool)> {
         let (served_at, config) = (self.api(member).map(|api| &api.known_as), self.new_config(member, membership)?);
         let board = Board::controller(self.out, member, served_at);
         let digest = digest(&(self.authority.certificate_pem(), &board.identity, served_at, &config));
@@ -43,7 +43,7 @@ impl Writer<'_> {
         if self.manifest.vouches_for(&digest, &files) {
             return Ok((digest, false));
         }
-        let is_new = board.keep_certified(&self.authority)?;
+        let is_new = board.keep_certified(&self.authority, has_been_away)?;
         update_config(&files[1], config).map(|()| (digest, is_new))
     }
 
@@ -99,7 +99,7 @@ impl Writer<'_> {
         if self.manifest.vouches_for(&digest, &[board.file(), path.clone()]) {
             return Ok((digest, None));
         }
-        board.keep_certified(&self.authority)?;
+        board.keep_certified(&self.authority, before.is_none())?;
         let earlier = path.exists().then(|| gateway::Config::read(&path)).transpose()?;
         let mut config = earlier.clone().map_or_else(|| self.new_gateway_config(plan), Ok)?;
         config.contacts = contacts;

@@ -214,6 +214,14 @@ impl Courier {
         }
     }
 
+    /// For a keeper that is about to save a restore.
+    pub fn tell_of_the_latest_save(&self, keeper: NodeId, out: &mut Outside) {
+        let marks = self.held.iter().map(|(&site, held)| (site, held.sealed.mark()));
+        if let Some(latest) = marks.max_by_key(|(_, mark)| mark.edition.save) {
+            tell(keeper, ScheduleTalk::Have { bundles: vec![latest], wanted_from: None }, out);
+        }
+    }
+
     pub fn warning_for(&self, gateway: NodeId) -> Option<Message> {
         self.handing.owed_to(gateway).map(|mark| Message::Schedules(ScheduleTalk::Owed(mark)))
     }
@@ -363,6 +371,9 @@ impl Courier {
     }
 
     fn hear_have(&mut self, from: NodeId, bundles: Vec<(SiteId, Mark)>, wanted_from: Option<usize>, out: &mut Outside) {
+        let later = bundles.iter().filter(|(site, mark)| mark.edition.save > self.mark_of(*site).edition.save);
+        let latest = later.map(|(_, mark)| mark.edition.save).max();
+        out.actions.extend(latest.map(|save| Action::FromTheField(FromTheField::Save(save))));
         let theirs = BTreeMap::from_iter(bundles);
         // A peer that has not been told of news is sent nothing, however often it asks.
         let sites = self.sites_of.get(&from).filter(|_| self.behind.contains_key(&from));

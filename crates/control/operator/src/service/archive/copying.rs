@@ -2,17 +2,16 @@
 //!
 //! It asks one keeper, and asks again as soon as records come. If none come, it asks the next. Silence proves nothing, so
 //! the records are taken to be lost only when every other keeper has said that it has none of them. Until then the keeper
-//! is shown as recovering, and an operator who replaces disks in turn knows to wait.
+//! is shown as recovering, and an operator who replaces disks in turn knows to wait. It goes on asking even then, since a
+//! restore may bring them back.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use poletop_keeper::Record;
 use poletop_plan::NodeId;
 
+use super::Gaps;
 use super::messages::{MOST_GAPS, Message};
-use super::{Archive, Gaps};
 
 /// The wait doubles after each round of the keepers that has brought nothing, since an answer may be slow to cross a link.
 const FIRST_WAIT: Duration = Duration::from_secs(1);
@@ -57,16 +56,6 @@ impl Copying {
             self.asks_at = None;
         }
         is_about_them && others.iter().all(|other| self.have_none.contains(other))
-    }
-
-    /// What is in the archive already is never replaced.
-    pub fn take_records(&self, archive: &mut Archive, mut records: Vec<Record>) {
-        let fills = |record: &Record, gap: &Range<u64>| {
-            gap.contains(&record.revision) && (gap.start - 1..record.revision).contains(&record.previous)
-        };
-        records.retain(|record| self.gaps.iter().any(|gap| fills(record, gap)));
-        // While the disk refuses what is waiting, more would only pile up in memory.
-        archive.add(Vec::new()).and_then(|()| archive.add(records)).ok();
     }
 }
 

@@ -50,7 +50,7 @@ impl Message {
 impl Archive {
     pub fn answer_want(&mut self, gaps: Gaps, now: &Snapshot) -> Option<Message> {
         for gap in gaps.iter().take(MOST_GAPS) {
-            let mut records = self.newest(gap.clone(), usize::MAX, BATCH_BYTES).ok()?;
+            let mut records = self.newest(gap.start..gap.end.min(history_begins(now)), usize::MAX, BATCH_BYTES).ok()?;
             // Keepers do not all trim at the same record.
             if records.is_empty() {
                 records.extend(now.history().filter(|record| gap.contains(&record.revision)));
@@ -64,10 +64,16 @@ impl Archive {
 
     pub fn answer_find(&mut self, id: String, now: &Snapshot) -> Option<Message> {
         let recent = now.history().find(|record| record.request_id().as_ref() == Some(&id));
-        let mut lacks = self.awaited(now.history().next().map_or(0, |first| first.previous + 1));
+        let mut lacks = self.awaited(history_begins(now));
         lacks.push(to_come(now));
-        Some(Message::Found { record: recent.or(self.find(&id).ok()?), id, lacks })
+        let archived = self.find(&id).ok()?.filter(|record| record.revision < history_begins(now));
+        Some(Message::Found { record: recent.or(archived), id, lacks })
     }
+}
+
+/// Any archived record from here on may be of another log.
+fn history_begins(now: &Snapshot) -> u64 {
+    now.history().next().map_or(0, |first| first.previous + 1)
 }
 
 fn to_come(now: &Snapshot) -> Range<u64> {

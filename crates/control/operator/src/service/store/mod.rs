@@ -21,7 +21,7 @@ use self::held_back::HeldBack;
 const CACHE_BYTES: usize = 256 * 1024;
 
 pub struct Store {
-    path: PathBuf,
+    pub path: PathBuf,
     /// All that this build knows such a file to have.
     tables: Vec<String>,
     /// Opened when first needed, and again after each error, which redb does not recover from by itself.

@@ -40,14 +40,15 @@ impl Worker {
         if !others.contains(&from) {
             return;
         }
-        let is_member = matches!(self.keeper.role(), Role::Leader | Role::Follower);
+        let is_member = self.is_member();
         let answer = match message {
             Message::Want(gaps) if is_member => self.archive.answer_want(gaps, &self.keeper.snapshot()),
             Message::Find(id) if is_member => self.archive.answer_find(id, &self.keeper.snapshot()),
             Message::Want(_) | Message::Find(_) => None,
-            Message::Records(records) => return self.copying.take_records(&mut self.archive, records),
+            // After an error they are asked for again.
+            Message::Records(records) => return drop(self.fill_archive(records)),
             Message::HasNone(gaps) => {
-                if self.copying.note_has_none(from, &gaps, &others) {
+                if self.copying.note_has_none(from, &gaps, &others) && !self.awaited().is_empty() {
                     // After an error they are still awaited, and are asked for again.
                     self.archive.give_up_on(gaps).ok();
                 }
@@ -65,8 +66,11 @@ impl Worker {
     pub(super) fn tend_archive(&mut self) {
         self.archive.take_alarms().into_iter().for_each(|alarm| self.keeper.alarm(alarm));
         let (now, begins) = (Instant::now(), self.keeper.history_begins());
-        let gaps = if self.keeper.is_dormant() { Gaps::new() } else { self.awaited() };
-        self.keeper.handle_archived(gaps.first().map_or(begins, |gap| Revision(gap.start)));
+        self.fit_archive_to_history();
+        let end = if self.keeper.is_dormant() { 0 } else { begins.0 };
+        let awaited = self.archive.awaited(end);
+        self.keeper.handle_archived(awaited.first().map_or(begins, |gap| Revision(gap.start)));
+        let gaps = if awaited.is_empty() { self.archive.gaps(end) } else { awaited };
         let mut copying = std::mem::take(&mut self.copying);
         if let Some((to, question)) = copying.ask(now, gaps, || self.keeper.others_seated()) {
             self.tell(to, &question);
@@ -78,6 +82,29 @@ impl Worker {
                 None => self.findings.push((finding, asked)),
             }
         }
+    }
+
+    /// Only a member's ledger is known to be the true one. After an error it is done at the next call.
+    fn fit_archive_to_history(&mut self) {
+        let Some(begins) = self.is_member().then(|| self.keeper.history_begins()) else {
+            self.fitted_to = None;
+            return;
+        };
+        // It may have missed a restore.
+        if self.fitted_to != Some(begins) {
+            let restored = self.keeper.snapshot().history().rev().find_map(|record| record.restored_revision());
+            let is_done = restored.filter(|&it| it < begins.0).is_none_or(|it| self.archive.expect(it).is_ok());
+            self.fitted_to = is_done.then_some(begins);
+        }
+        self.archive.follow_the_chain(begins.0).ok();
+    }
+
+    fn is_member(&self) -> bool {
+        matches!(self.keeper.role(), Role::Leader | Role::Follower)
+    }
+
+    pub(super) fn fill_archive(&mut self, records: Vec<Record>) -> std::io::Result<()> {
+        self.archive.fill(&self.archive.gaps(self.keeper.history_begins().0), records)
     }
 
     fn conclude(&mut self, asked: Asked, verdict: Verdict) {
