@@ -27,5 +27,9 @@ Random trials shaped that rule. Half of them are *blind*: the restored keepers h
 | Leaders check too | 4 of 1,200 | That second cluster had logged a loss, which gave it the highest revision and the latest date. And members that were holding an election told nothing, so they pledged in vain. |
 | Two signs from any one keeper | none | But a tester found that [one spare could outweigh two sound keepers](bugs/one-spares-log-replaced-a-majoritys.md). |
 
-**What is left.** After a blind restore that began below the lost revisions, a former keeper and a keeper with an old disk can agree against the one other keeper that they hear.
-They cannot tell that from one old disk with a wrong calendar. To trust a date alone would make saves depend on the calendars. It is a known issue.
+## When two old disks agree
+
+After a blind restore that began below the lost revisions, a former keeper and a keeper with an old disk could agree against the one other keeper that they heard.
+They could not tell that from one old disk with a wrong calendar. So each report now says whether a majority of its log's own keepers are heard to have that history.
+If so, its later date counts as the seat does. If that depends on a keeper that is not heard, the other log founds nothing and gives it no seat. That costs
+availability only between logs that have really diverged, and a board with an empty disk in the missing keeper's place ends the wait.

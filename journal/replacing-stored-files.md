@@ -22,7 +22,7 @@ A † marks what this reading found and changed. The others that changed have [e
 
 | place | if it cannot be read | if the other has less |
 | --- | --- | --- |
-| A gateway's `data/state` | The gateway does not start. A damaged one is renamed. | Each edition is whole and synced. Release 88f3375 **takes today's for damaged**, so going back to it lifts `kept` latches. |
+| A gateway's `data/state` | The gateway does not start. A damaged one is renamed. | Each edition is whole and synced. It begins in the format that the gateway was upgraded from. |
 | Its list of the equipment that it has written | It logs an error, and never writes that file in that run. | An entry goes only when its equipment is done with. |
 | A controller's slices, shelf and evidence | Each is renamed, and slices are fetched again. | Only a newer slice replaces one, and not before any evidence of a revocation is synced. |
 | `enrol accept` | A key that cannot be read stops it. An unreadable certificate is replaced, as it was asked to do. | It refuses a certificate that may not replace the one held, and keeps the configuration. |

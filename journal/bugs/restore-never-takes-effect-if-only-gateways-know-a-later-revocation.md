@@ -7,7 +7,8 @@ each device stayed in fail-safe for good.
 
 **Cause.** Keepers learned of a loss only from slices. The gateways had a revision of the next generation, and refused all below it.
 
-**Fix.** A gateway that has been ahead of every controller that answers it for 5 s shows them its sealed assignment and its revocations. A controller checks those as it would
+**Fix.** A gateway that is ahead of every controller that answers it shows them its sealed assignment and its revocations. It waits 5 s first only if a host is silent: with that wait
+always, a stopgap deploy was saved before the loss was known, and had to be repeated. A controller checks those as it would
 a slice, and passes them to the keepers. To take a gateway's bare word was rejected, since a stolen one could then stop all changes. An operator's revocation is in no assignment,
 so it does not come back this way.
 

@@ -103,7 +103,7 @@ impl Keeper {
     ///
     /// Only progress depends on this. A pledge costs a member its vote, so none is asked for in vain.
     fn founding_delay(&self) -> Option<Duration> {
-        if self.knows_of_a_leader() || self.has_an_abandoned_log() {
+        if self.knows_of_a_leader() || self.has_an_abandoned_log() || self.has_a_disputed_log() {
             return None;
         }
         // An election goes by the seats that are applied, and a founding by all that the log holds.
@@ -202,7 +202,7 @@ impl Keeper {
     }
 
     fn advance_founding(&mut self) {
-        if self.has_an_abandoned_log() {
+        if self.has_an_abandoned_log() || self.has_a_disputed_log() {
             return;
         }
         let (Some(founding), Some(outside)) = (&mut self.founding, &self.outside) else { return };

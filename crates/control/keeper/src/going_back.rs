@@ -1,9 +1,72 @@
 //! A disk has an earlier release's log beside today's. If operators have gone back to that release, it may have grown.
+//!
+//! Each keeper joins its own two logs. The one that founds the next era may have missed some of today's, so the others tell its
+//! leader what they have set aside too.
 
-use poletop_plan::{NodeId, Revision};
+use std::collections::BTreeSet;
+use std::time::Duration;
 
-use crate::Record;
+use poletop_controller::Instant;
+use poletop_plan::{Contact, NodeId, Revision};
+
 use crate::disk::{Found, load, record_of};
+use crate::ledger::{Ledger, OverrideStep, Step};
+use crate::wire::Body;
+use crate::{Keeper, Record};
+
+const TELL_EVERY: Duration = Duration::from_secs(1);
+const MOST_TOLD: usize = 32;
+
+/// The lines of what this keeper has set aside that the history may lack, oldest first.
+#[derive(Default)]
+pub struct Unlisted {
+    lines: Vec<String>,
+    told_at: Option<Instant>,
+}
+
+impl Unlisted {
+    /// There are none unless its log ends in them.
+    pub fn of(disk: &Ledger) -> Unlisted {
+        let mut lines = Vec::from_iter(disk.lines().rev().take_while(|it| it.is_set_aside()).map(|it| it.what.clone()));
+        lines.reverse();
+        Unlisted { lines, told_at: None }
+    }
+}
+
+impl Keeper {
+    pub(crate) fn tell_what_is_set_aside(&mut self) {
+        let is_due = !self.unlisted.lines.is_empty() && !self.is_within(self.unlisted.told_at, TELL_EVERY);
+        let Some(leader) = is_due.then(|| self.leader().map(Contact::id)).flatten().filter(|_| self.outside.is_none())
+        else {
+            return;
+        };
+        // Whoever has one line has had all those before it.
+        let listed = BTreeSet::from_iter(self.ledger().lines().map(|line| &line.what));
+        let count = self.unlisted.lines.iter().rposition(|line| listed.contains(line)).map_or(0, |last| last + 1);
+        self.unlisted.lines.drain(..count);
+        self.unlisted.told_at = Some(self.now);
+        let lines = Vec::from_iter(self.unlisted.lines.iter().take(MOST_TOLD).cloned());
+        if leader == self.me {
+            self.list_as_set_aside(lines);
+        } else if !lines.is_empty() {
+            self.send(leader, Body::SetAside(lines));
+        }
+    }
+
+    pub(crate) fn list_as_set_aside(&mut self, mut lines: Vec<String>) {
+        if !self.is_in_office() || self.ahead().overrides.has_unnumbered_lines() {
+            return;
+        }
+        lines.truncate(MOST_TOLD);
+        lines.retain(|line| self.ledger().lines().chain(self.ahead().lines()).all(|it| it.what != *line));
+        let unix_s = self.clock.wall.as_secs();
+        for line in lines.into_iter().map(|it| Record::by_keepers(Revision(0), unix_s, it)).filter(Record::is_set_aside)
+        {
+            // A lift of nothing only adds its line to the history.
+            self.propose_for(Vec::new(), Step::Override(Box::new(OverrideStep::Lift(Vec::new(), Some(line)))), None);
+        }
+    }
+}
 
 pub struct TwoLogs {
     earlier: Found,

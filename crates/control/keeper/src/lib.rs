@@ -135,6 +135,7 @@ pub struct Keeper {
     /// The same, of the controller on this board alone.
     seen_here: Revision,
     recalled: Recalled,
+    unlisted: going_back::Unlisted,
     /// The keepers, by the slice of the controller on this board.
     rumoured: Vec<NodeId>,
     /// The driver's archive lacks no record before this that it could still get.
@@ -190,6 +191,7 @@ impl Keeper {
             clock: Clock::new(now, wall, found.mark),
             raft: consensus::member(Incarnation::draw(&mut random), Log::default()),
             random,
+            unlisted: going_back::Unlisted::of(&found.remnant),
             outside: Some(Outside::new(found.remnant)),
             founding: None,
             could_found_since: None,
@@ -309,6 +311,7 @@ impl Keeper {
         self.tick_room();
         self.tick_overrides();
         self.tell_alarms();
+        self.tell_what_is_set_aside();
         self.tick_disk();
         if !self.is_paused() {
             self.tick_asking();
@@ -339,6 +342,8 @@ impl Keeper {
             Body::Spare(bytes) => self.peers.entry(from).or_default().spare = Some((self.now, bytes)),
             Body::Alarms(alarms) => self.hear_alarms(from, &alarms),
             Body::UnsavedStop(line) => self.hear_of_a_stop(line),
+            Body::SetAside(lines) if self.knows(from) => self.list_as_set_aside(lines),
+            Body::SetAside(_) => {}
             Body::NoRoom => self.hear_no_room(from),
         }
         self.send_pieces();

@@ -162,7 +162,8 @@ impl Keeper {
 
     /// The incarnation that has applied for this keeper's seat, as it is held now.
     fn applicant_of(&self, keeper: NodeId) -> Option<Incarnation> {
-        let application = self.peers.get(&keeper)?.applicant.as_ref()?;
+        let application =
+            self.peers.get(&keeper)?.applicant.as_ref().filter(|it| !self.is_disputed_by(it.last_saved))?;
         (application.holder == self.ledger().seats.holder_of(keeper)).then_some(application.applicant)
     }
 

@@ -9,7 +9,7 @@ use poletop_protocol::Message;
 
 use crate::{Gateway, Instant};
 
-/// A controller that is only behind has caught up by then. Each later wait is twice the last.
+/// For a host that does not answer, and may have it. Each later wait is twice the last.
 const FIRST_WAIT: Duration = Duration::from_secs(5);
 const MOST_DOUBLINGS: u32 = 3;
 
@@ -21,13 +21,15 @@ pub struct Showing {
 impl Gateway {
     pub(crate) fn show_a_lost_assignment(&mut self) {
         let Gateway { assignment, hosts, showing, out, .. } = self;
-        if !assignment.as_ref().is_some_and(|own| hosts.are_all_before(own.revision)) {
+        let Some(answering) = assignment.as_ref().and_then(|own| hosts.all_lacking(own.revision)) else {
             *showing = None;
             return;
-        }
+        };
         let Showing { due, times } = showing.get_or_insert(Showing { due: out.now + FIRST_WAIT, times: 0 });
-        if out.has_come(*due) {
-            let (saved, answering) = (out.disk.saved(), Vec::from_iter(hosts.receipts().map(|(id, _)| id)));
+        // Keepers with empty disks may be about to take a deploy for the cluster's first.
+        let is_certain = *times == 0 && hosts.ids().all(|host| answering.contains(&host));
+        if is_certain || out.has_come(*due) {
+            let saved = out.disk.saved();
             if let Some(sealed) = saved.assignment.clone() {
                 let message = Message::Assignment(Box::new(sealed), saved.revocations.clone(), Vec::new());
                 out.links.send(answering[*times as usize % answering.len()], message);

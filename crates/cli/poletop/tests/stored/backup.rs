@@ -192,15 +192,16 @@ fn a_late_restore_puts_the_backups_history_before_what_the_keepers_have_archived
 
 #[test]
 fn a_history_that_is_too_long_for_one_request_is_restored_whole() {
-    let mut fixture = Fixture::of("88b231a");
+    let mut fixture = Fixture::of("a79917ef");
     fixture.start(&["s1", "s2", "s4", "p1", "p2"]);
     fixture.json("revoke --operator operate");
+    let revoked = revision(&fixture.json("revoke bus/d"));
     save_a_mebibyte(&fixture);
     fixture.json("backup night.backup");
     let count = whole_history(&fixture).len();
     // The revisions that a revocation has skipped have room for 9 MB more.
     let mut backup = Backup::parse(&fs::read_to_string(fixture.path("night.backup")).unwrap()).unwrap();
-    let at = backup.archive.iter().position(|record| record.revision == 1_000_000_000).unwrap();
+    let at = backup.archive.iter().position(|record| record.revision == revoked).unwrap();
     let last = backup.archive[at - 1].clone();
     let long = |previous| Record { previous, revision: previous + 1, what: "w".repeat(15_000), ..last.clone() };
     backup.archive[at].previous += 600;

@@ -41,7 +41,13 @@ fn assert_the_keepers_have_it_all(fixture: &Fixture) {
     assert!(before.len() > 90 && has_first(&history, &before), "the history differs");
     assert!(history.windows(2).all(|pair| pair[1]["previous"] == pair[0]["revision"]));
     assert!(history[before.len()..].iter().all(|record| record["what"] == "planned again, by another build"));
+    let status = fixture.json("status");
+    assert!(has(&status["program"], &fixture.said("status")["program"]), "{status}");
+    assert!(has(&status["keepers"], &json!(KEEPERS.map(|name| json!({ "name": name })))), "{status}");
+    assert_the_same_is_in_force(fixture);
+}
 
+fn assert_the_same_is_in_force(fixture: &Fixture) {
     let mut facts = list(&fixture.json("facts")["facts"]);
     for earlier in list(&fixture.said("facts")["facts"]) {
         let place = facts.iter().position(|fact| has(fact, &earlier)).unwrap_or_else(|| panic!("{earlier} is gone"));
@@ -51,10 +57,10 @@ fn assert_the_keepers_have_it_all(fixture: &Fixture) {
     assert!(facts.iter().all(|fact| fact["row"] == json!({"inverter": "i1", "kw": "7"})), "{facts:?}");
 
     let (status, before) = (fixture.json("status"), fixture.said("status"));
-    for field in ["program", "shadow", "revoked", "revoked_operators", "held", "alarms"] {
+    assert_eq!(status["program"]["name"], before["program"]["name"]);
+    for field in ["shadow", "revoked", "revoked_operators", "held", "alarms"] {
         assert!(before.get(field).is_none_or(|before| has(&status[field], before)), "{field} in {status}");
     }
-    assert!(has(&status["keepers"], &json!(KEEPERS.map(|name| json!({ "name": name })))), "{status}");
 }
 
 fn assert_the_keepers_go_on(fixture: &Fixture) {
@@ -74,15 +80,15 @@ fn assert_the_keepers_go_on(fixture: &Fixture) {
     eventually("a slice of the new generation", || fixture.log("p1").contains("2000000000").then_some(()));
 }
 
-/// `moved` is the limit of the inverter that was tripped and then moved.
-fn assert_the_gateways_have_it_all(fixture: &mut Fixture, moved: u32) {
+/// The limits are those of the inverters that later builds override, give an envelope, and move with its latch.
+fn assert_the_gateways_have_it_all(fixture: &mut Fixture, [overridden, scheduled, moved]: [f64; 3]) {
     let inverters = Inverters::default();
     fixture.start(&["bus/a", "bus/b"]);
     ["a", "b"].into_iter().for_each(|bus| inverters.connect(fixture, bus));
     let before = fixture.said("writes");
-    for (inverter, kw) in [("i1", 6), ("i2", 4), ("i3", 0), ("i4", 8), ("i6", moved)] {
+    for (inverter, kw) in [("i1", overridden), ("i2", 4.0), ("i3", 0.0), ("i4", scheduled), ("i6", moved)] {
         let (first, last) = (inverters.first_limit(inverter), &before[format!("inverter/{inverter}")]);
-        assert_eq!(first["value"], f64::from(kw), "{first}");
+        assert_eq!(first["value"], kw, "{first}");
         assert!(first["version"].as_u64() > last["version"].as_u64(), "{first} after {last}");
         assert!(first["revision"].as_u64() >= last["revision"].as_u64(), "{first} after {last}");
     }
@@ -128,26 +134,55 @@ fn the_stores_of_88b231a_open_whole() {
 fn the_stores_of_88f3375_open_whole() {
     let mut fixture = upgraded("88f3375");
     assert_the_historian_has_it_all(&mut fixture);
-    assert_the_gateways_have_it_all(&mut fixture, 9);
+    assert_the_gateways_have_it_all(&mut fixture, [6.0, 8.0, 9.0]);
     assert_the_keepers_go_on(&fixture);
 }
 
 #[test]
 fn the_stores_of_ca7f9eb1_open_whole() {
-    assert_all_opens_whole("ca7f9eb1");
+    assert_the_others_have_it_all(upgraded("ca7f9eb1"), [6.0, 8.0, 0.0]);
 }
 
 #[test]
 fn the_stores_of_a79917ef_open_whole() {
-    assert_all_opens_whole("a79917ef");
+    let fixture = upgraded("a79917ef");
+    assert_the_same_rows_and_overrides(&fixture);
+    assert_the_others_have_it_all(fixture, [5.5, 7.5, 0.0]);
 }
 
-fn assert_all_opens_whole(commit: &str) {
-    let mut fixture = upgraded(commit);
+#[test]
+fn a_backup_of_a79917ef_is_restored_whole() {
+    let mut fixture = Fixture::of("a79917ef");
+    for keeper in ["s1", "s2", "s3"] {
+        std::fs::remove_dir_all(fixture.path(&format!("cluster/controllers/{keeper}/data"))).unwrap();
+        fixture.start(&[keeper]);
+    }
+    fixture.json("restore night.backup");
+    assert!(has_first(&list(&fixture.json("history -n 1000")["records"]), &list(&fixture.said("history")["records"])));
+    assert_the_same_is_in_force(&fixture);
+    assert_the_same_rows_and_overrides(&fixture);
+}
+
+#[test]
+fn the_restores_in_a_log_of_a79917ef_add_up_to_what_they_did() {
+    let mut fixture = Fixture::of("a79917ef-restored");
+    fixture.start(&["s1", "s2", "s3"]);
+    assert!(has_first(&list(&fixture.json("history -n 1000")["records"]), &list(&fixture.said("history")["records"])));
+    assert_the_same_rows_and_overrides(&fixture);
+}
+
+fn assert_the_same_rows_and_overrides(fixture: &Fixture) {
+    for (name, line) in [("schedule", "schedule envelope --of i4"), ("overrides", "overrides")] {
+        let (today, earlier) = (fixture.json(line), fixture.said(name));
+        assert!(has(&today, &earlier), "{today} after {earlier}");
+    }
+}
+
+fn assert_the_others_have_it_all(mut fixture: Fixture, limits: [f64; 3]) {
     assert_the_historian_has_it_all(&mut fixture);
     let commands = equipment::breaker(&fixture);
     fixture.start(&["bus/d"]);
-    assert_the_gateways_have_it_all(&mut fixture, 0);
+    assert_the_gateways_have_it_all(&mut fixture, limits);
     let is_given = || fixture.json("why w1")["outputs"][0]["setpoint"]["source"] == "rule";
     eventually("the breaker's command in force", || is_given().then_some(()));
     assert_the_keepers_go_on(&fixture);

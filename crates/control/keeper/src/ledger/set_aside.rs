@@ -8,6 +8,7 @@ use poletop_plan::Revision;
 use super::{Ledger, Record};
 
 const HEADING: &str = "going on from what an earlier release has saved, with the revocations of both";
+const SET_ASIDE: &str = "SET ASIDE, by going back a release";
 /// Each keeper joins its own two logs. Adding the same to all their eras keeps them in order, and puts them ahead of a keeper
 /// that missed what the earlier release saved.
 const ERAS_AHEAD: u64 = 1 << 20;
@@ -16,6 +17,11 @@ impl Record {
     /// Whether the revisions that it leaps over were those of a log that has been set aside.
     pub fn sets_a_log_aside(&self) -> bool {
         self.operator.is_empty() && self.what == HEADING
+    }
+
+    /// Whether it lists one change of that log.
+    pub(crate) fn is_set_aside(&self) -> bool {
+        self.operator.is_empty() && self.what.starts_with(SET_ASIDE)
     }
 }
 
@@ -30,7 +36,7 @@ impl Ledger {
         let lacked =
             theirs.iter().chain(other.lines()).filter(|it| !it.operator.is_empty() && known.insert(&it.statement));
         let told = lacked.map(|Record { revision, operator, what, .. }| {
-            format!("SET ASIDE, by going back a release: revision {revision}, by {operator}: {what}")
+            format!("{SET_ASIDE}: revision {revision}, by {operator}: {what}")
         });
         let lines = [HEADING.to_owned()].into_iter().chain(told).collect();
         self.go_on_above(other, lines);

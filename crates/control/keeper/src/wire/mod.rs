@@ -15,7 +15,7 @@ use crate::clock::Source;
 use crate::divergence::LastSaved;
 use crate::ledger::{Incarnation, ModelHash, Tip};
 
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 
 #[derive(Serialize, Deserialize)]
 pub struct Envelope {
@@ -72,6 +72,8 @@ pub enum Body {
     Alarms(Vec<String>),
     /// The history's line for a stop that its author has passed on.
     UnsavedStop(crate::Record),
+    /// To a leader: lines that its history lacks. See `going_back`.
+    SetAside(Vec<String>),
 }
 
 /// Comes back with the answer.

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use poletop_keeper::Change;
-use poletop_plan::NodeId;
+use poletop_keeper::{Backup, Change};
+use poletop_plan::{NodeId, Revision};
 
 use crate::bench::{Cluster, NAMES, STANDARD, seconds};
 use crate::faults::{SMALL, search};
 use crate::operator::{deploy_instead, put, replace};
+use crate::permits::OLD;
 use crate::restoring::restore;
 
 const SINCE: &str = "ceiling feeder=f1 pu=1.07";
@@ -80,10 +81,9 @@ fn a_spare_on_which_a_restore_was_rehearsed_does_not_outweigh_two_sound_keepers(
     }
 }
 
-/// The old disk and the former keeper's agree, and have the higher revision. Only one keeper's dates speak against them.
+/// The old disk and the former keeper's agree, and have the higher revision. At first only one keeper's dates speak against them.
 #[test]
-#[should_panic(expected = "the old log has won")]
-fn known_issue_an_old_disk_and_a_former_keeper_do_not_undo_a_restore_that_heard_no_controller() {
+fn an_old_disk_and_a_former_keeper_do_not_undo_a_restore_that_heard_no_controller() {
     let mut cluster = Cluster::of(3);
     (0..4).for_each(|_| cluster.cut_the_power(&[0, 1, 2], &[]));
     let backup = cluster.backup();
@@ -117,9 +117,14 @@ fn trial(seed: u64) -> Duration {
     cluster.save(deploy_instead("small.rules", SMALL));
     let (mut keepers, mut backups) = (Vec::from_iter(0..count), vec![cluster.backup()]);
     let mut old_disks = vec![vec![Vec::new()]; NAMES.len()];
+    let mut permit = (0, Revision(0));
     for step in 0..16 {
         cluster.save(put(&format!("ceiling feeder=f1 pu=1.{step}1")));
         cluster.settle(count);
+        // A device's versions begin with its permit's number. No revision can be kept from falling where no slice is heard.
+        let next = cluster.permit(OLD);
+        let last = std::mem::replace(&mut permit, (next.number, next.revision));
+        assert!(last.0 < permit.0 && (is_blind || last.1 <= permit.1), "{permit:?} after {last:?}");
         let (history, place) = (cluster.history(), cluster.random.usize(..count));
         keepers.iter().for_each(|&at| old_disks[at].push(cluster.boards[at].disk.clone()));
         match cluster.random.u8(..8) {
@@ -137,11 +142,13 @@ fn trial(seed: u64) -> Duration {
                 cluster.begin_again(&keepers, is_blind);
                 let backup = cluster.random.choice(&backups).unwrap();
                 cluster.save(restore(backup));
+                if cluster.random.bool() {
+                    restore_another(&mut cluster, &backups, step);
+                }
             }
             _ => {
                 cluster.crash(0..NAMES.len());
-                // The rest is the known issue above.
-                if cluster.random.bool() && !(is_blind && old_disks[count].len() > 1) {
+                if cluster.random.bool() {
                     cluster.boards[keepers[place]].disk =
                         cluster.random.choice(&old_disks[keepers[place]]).unwrap().clone();
                 }
@@ -152,4 +159,15 @@ fn trial(seed: u64) -> Duration {
         }
     }
     cluster.now
+}
+
+/// The first was the wrong one. The history must then have every change of either, and what was saved in between.
+fn restore_another(cluster: &mut Cluster, backups: &[String], step: usize) {
+    cluster.save(put(&format!("ceiling feeder=f1 pu=1.{step}2")));
+    let (before, other) = (cluster.backup(), cluster.random.choice(backups).unwrap());
+    cluster.save(restore(other));
+    let after = Backup::parse(&cluster.backup()).unwrap();
+    for backup in [&before, other] {
+        assert_eq!(Backup::parse(backup).unwrap().changes_missing_from(&after).unwrap(), []);
+    }
 }

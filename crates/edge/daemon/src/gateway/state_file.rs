@@ -10,8 +10,9 @@ use std::thread::JoinHandle;
 
 use anyhow::{Context, Result};
 use mio::Waker;
-use poletop_gateway::Saved;
+use poletop_gateway::{Saved, Upgraded};
 use poletop_plan::NodeId;
+use serde::Serialize;
 
 use crate::stored::{self, Contents};
 
@@ -54,10 +55,13 @@ enum Job {
 
 impl StateFile {
     /// With what it holds. That is nothing if it is absent or damaged. `waker` is woken after each save.
-    pub fn open(data: &Path, waker: Arc<Waker>) -> Result<(StateFile, Saved)> {
+    /// `secret` is [`Upgraded::SECRET`].
+    pub fn open(data: &Path, secret: [u8; 32], waker: Arc<Waker>) -> Result<(StateFile, Saved)> {
         let (lock, path, shared) = (stored::lock(data, "gateway")?, data.join("state"), Arc::<Shared>::default());
         let (saved, theirs) = (read(&path)?.unwrap_or_default(), shared.clone());
-        let writer = std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&path, &waker))?;
+        let upgraded = upgraded(&path, secret).unwrap_or_default();
+        let writer =
+            std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&path, upgraded, &waker))?;
         let meetings = stored::read(&data.join(MEETINGS_FILE), MEETINGS_HEADING).unwrap_or_default();
         Ok((StateFile { shared, meetings, writer: Some(writer), _lock: lock }, saved))
     }
@@ -121,6 +125,14 @@ fn read(path: &Path) -> Result<Option<Saved>> {
     Ok(Some(saved))
 }
 
+/// From the copy that the last migration left, if there is one.
+fn upgraded(path: &Path, secret: [u8; 32]) -> Option<Upgraded> {
+    let open = |path: &Path| stored::open(path, KIND).ok()?.and_then(|it| Some((it.format, it.body?)));
+    let (format, then) = (1..Saved::FORMAT).rev().find_map(|format| open(&stored::aside(path, format)))?;
+    let (heading, now) = open(path)?;
+    Some(Upgraded::new(format, Saved::read(format, &then)?.0, (heading, &now), secret))
+}
+
 impl Drop for StateFile {
     fn drop(&mut self) {
         self.shared.change(|work| work.is_stopping = true);
@@ -144,10 +156,10 @@ impl Shared {
         state.or_else(|| work.meetings.take().map(Job::Meetings))
     }
 
-    fn write_all(&self, path: &Path, waker: &Waker) {
+    fn write_all(&self, path: &Path, mut upgraded: Upgraded, waker: &Waker) {
         while let Some(job) = self.next() {
             match job {
-                Job::State(edition, saved) => self.write_state(path, edition, &saved, waker),
+                Job::State(edition, saved) => self.write_state(path, edition, saved.stored(&mut upgraded), waker),
                 Job::Meetings(all) => {
                     if let Err(error) = stored::replace(&path.with_file_name(MEETINGS_FILE), MEETINGS_HEADING, &all) {
                         tracing::warn!(%error, "cannot save the controllers' addresses");
@@ -158,9 +170,9 @@ impl Shared {
     }
 
     /// A save that fails is not tried again here, because the gateway asks again.
-    fn write_state(&self, path: &Path, edition: u64, saved: &Saved, waker: &Waker) {
-        let heading = format!("{KIND} {}\n", Saved::FIRST_PART);
-        let outcome = stored::commit(path, heading.as_bytes(), &saved.stored());
+    fn write_state(&self, path: &Path, edition: u64, (format, stored): (u32, impl Serialize), waker: &Waker) {
+        let heading = format!("{KIND} {format}\n");
+        let outcome = stored::commit(path, heading.as_bytes(), &stored);
         self.is_failing.store(outcome.is_err(), Ordering::Relaxed);
         match outcome {
             Ok(()) => {
@@ -196,7 +208,7 @@ mod tests {
     fn where_a_controller_was_last_met_outlasts_a_restart() {
         let (data, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
         let waker = Arc::new(Waker::new(poll.registry(), mio::Token(0)).unwrap());
-        let open = || StateFile::open(data.path(), waker.clone()).unwrap().0;
+        let open = || StateFile::open(data.path(), [0; 32], waker.clone()).unwrap().0;
         for address in [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port))) {
             open().note_meeting(NodeId(7), address);
             assert_eq!(*open().meetings(), Meetings::from([(NodeId(7), address)]));

@@ -51,14 +51,15 @@ pub struct SealedAssignment {
 
 /// With any bytes that follow it.
 pub fn read(format: u32, bytes: &[u8]) -> Option<(Saved, &[u8])> {
-    let since_format2 = match format {
+    let (since_format2, rest) = match format {
         1 => {
-            let Format1 { boot, revocations, states, .. } = whole(bytes)?;
-            Format2 { revocations, states, number: boot.map_or(0, |(starts, ..)| starts.into()), ..Format2::default() }
+            let (Format1 { boot, revocations, states, .. }, rest) = postcard::take_from_bytes(bytes).ok()?;
+            let number = boot.map_or(0, |(starts, ..)| starts.into());
+            (Format2 { revocations, states, number, ..Format2::default() }, rest)
         }
-        2 => whole(bytes)?,
+        2 => (whole(bytes)?, &[][..]),
         3 => return postcard::take_from_bytes(bytes).ok(),
         _ => return None,
     };
-    Some((Saved { since_format2, ..Saved::default() }, &[]))
+    Some((Saved { since_format2, ..Saved::default() }, rest))
 }

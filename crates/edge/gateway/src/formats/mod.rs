@@ -2,31 +2,94 @@
 
 mod format3;
 
+use std::collections::BTreeMap;
+
 use poletop_plan::earlier::{all, command, device, number, revocation, state, whole};
+use poletop_plan::permit::SavedState;
 use poletop_plan::{Revision, SealedAssignment};
 use serde::Serialize;
 
 use crate::Saved;
 use crate::driver::Owed;
 
+/// What a gateway had when it was upgraded. Operators may go back to that release, whose keepers know of nothing since.
+pub struct Upgraded {
+    format: u32,
+    /// The `kept` states that it had then, each with its last row here.
+    states: Vec<SavedState>,
+    /// Format 1 believes only a number that is vouched for with this.
+    secret: [u8; 32],
+}
+
+impl Default for Upgraded {
+    fn default() -> Upgraded {
+        Upgraded { format: Saved::FIRST_PART, states: Vec::new(), secret: [0; 32] }
+    }
+}
+
+impl Upgraded {
+    /// Names the secret that is derived from the gateway's key.
+    pub const SECRET: &str = "poletop 1 boot records";
+
+    /// `then` is what the disk had at the upgrade, in that format. `now` is the file's heading and bytes today.
+    pub fn new(format: u32, then: Saved, now: (u32, &[u8]), secret: [u8; 32]) -> Upgraded {
+        let mut upgraded = Upgraded { format, states: then.states, secret };
+        let first = format3::read(now.0, now.1).and_then(|(first, _)| upgrade(first));
+        upgraded.with(&first.unwrap_or_default().states);
+        upgraded
+    }
+
+    /// Format 1's count of starts, which its versions begin with. Its revision and its nonce are zero.
+    fn boot_record(&self, number: u64) -> Option<(u32, u64, [u8; 8], [u8; 16])> {
+        let number = u32::try_from(number).ok()?;
+        let tag = blake3::keyed_hash(&self.secret, &[&number.to_le_bytes()[..], &[0; 16]].concat());
+        Some((number, 0, [0; 8], *tag.as_bytes().first_chunk()?))
+    }
+
+    /// These rows, and then those of the states that have left the gateway or the program.
+    fn with(&mut self, today: &[SavedState]) -> Vec<SavedState> {
+        let (by_name, mut all) =
+            (BTreeMap::from_iter(today.iter().map(|it| ((&it.device, &it.name), it))), today.to_vec());
+        for state in &mut self.states {
+            match by_name.get(&(&state.device, &state.name)) {
+                Some(row) => state.columns = row.columns.clone(),
+                None => all.push(state.clone()),
+            }
+        }
+        all
+    }
+}
+
 impl Saved {
     /// Raise it in each release that changes the form or the meaning of any field.
     pub const FORMAT: u32 = 4;
-    /// The format that a file begins in, and is headed with.
+    /// The latest format that a file begins in, and is headed with.
     pub const FIRST_PART: u32 = 3;
 
-    /// What to put on the disk, as postcard: the states in format 3, and then the whole in today's.
+    /// What to put on the disk, as postcard, with the format to head it with: the states in that format, and then the whole in today's.
     ///
-    /// Releases of format 3 take any other for damage, and would start each latch afresh. They ignore what follows their
+    /// Releases of formats 1 and 3 take any later one for damage, and would start each latch afresh. They ignore what follows their
     /// own. So going back a release keeps the `kept` states and the versions, and so does coming forward again.
-    pub fn stored(&self) -> impl Serialize {
-        let Saved { revocations, states, number, devices, dropped_states, owed, .. } = self;
+    pub fn stored(&self, upgraded: &mut Upgraded) -> (u32, impl Serialize) {
+        #[derive(Serialize)]
+        #[serde(untagged)]
+        enum First<One, Three> {
+            Format1(One),
+            Format3(Three),
+        }
+        let (Saved { revocations, number, devices, dropped_states, owed, .. }, states) =
+            (self, upgraded.with(&self.states));
         let of_names = revocations.iter().filter_map(|it| Some((it.revoked()?, &it.request, &it.signature)));
         let revocations = Vec::from_iter(of_names);
         let (no_assignment, no_earlier, no_commands) = (None::<()>, &[(); 0][..], &[(); 0][..]);
-        let first =
-            (no_assignment, revocations, states, number, devices, dropped_states, owed, no_earlier, no_commands);
-        (first, Saved::FORMAT, self)
+        let (heading, first) = if upgraded.format == 1 {
+            (1, First::Format1((upgraded.boot_record(*number), no_assignment, revocations, states)))
+        } else {
+            let first =
+                (no_assignment, revocations, states, number, devices, dropped_states, owed, no_earlier, no_commands);
+            (Saved::FIRST_PART, First::Format3(first))
+        };
+        (heading, (first, Saved::FORMAT, self))
     }
 
     /// From a file with this heading. Also gives the format that it was. `None` if this release cannot read it all.
@@ -69,7 +132,6 @@ fn assignment(old: format3::SealedAssignment) -> Option<SealedAssignment> {
 #[cfg(test)]
 mod tests {
     use poletop_number::Number;
-    use poletop_plan::permit::SavedState;
     use poletop_plan::{DeviceName, SignedRevocation};
 
     use super::*;
@@ -96,14 +158,29 @@ mod tests {
 
     #[test]
     fn a_release_of_format_3_finds_the_states_in_todays_file() {
-        let file = postcard::to_stdvec(&saved().stored()).unwrap();
+        let file = postcard::to_stdvec(&saved().stored(&mut Upgraded::default()).1).unwrap();
         assert_eq!(Saved::read(Saved::FIRST_PART, &file), Some((saved(), Saved::FORMAT)));
         assert_eq!(upgrade(postcard::from_bytes(&file).unwrap()), Some(saved()));
     }
 
     #[test]
+    fn the_release_that_a_gateway_came_from_finds_its_states_though_their_device_has_left_since() {
+        for format in [1, 3] {
+            let (mut then, mut file) = (saved(), (format, Vec::new()));
+            then.states[0].columns[0].1 = Number::ZERO;
+            for today in [saved(), Saved::default(), Saved::default()] {
+                let mut upgraded = Upgraded::new(format, then.clone(), (file.0, &file.1), [0; 32]);
+                let (heading, stored) = today.stored(&mut upgraded);
+                file = (heading, postcard::to_stdvec(&stored).unwrap());
+                assert_eq!(Saved::read(format, &file.1), Some((today.clone(), Saved::FORMAT)));
+                assert_eq!(upgrade(format3::read(format, &file.1).unwrap().0).unwrap().states, saved().states);
+            }
+        }
+    }
+
+    #[test]
     fn a_later_format_is_not_read_though_it_begins_in_the_same_way() {
-        let mut file = postcard::to_stdvec(&saved().stored()).unwrap();
+        let mut file = postcard::to_stdvec(&saved().stored(&mut Upgraded::default()).1).unwrap();
         let format_at = file.len() - postcard::to_stdvec(&saved()).unwrap().len() - 1;
         file[format_at] += 1;
         assert_eq!(Saved::read(Saved::FIRST_PART, &file), None);
