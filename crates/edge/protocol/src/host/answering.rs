@@ -183,10 +183,9 @@ fn service<'a>(
     is_needed: bool,
 ) -> Service<'a> {
     let Place { answer, due, carrier, is_gateway, .. } = &places[place];
-    let given_up = table.given_up(place).filter(|_| *is_gateway);
     Service {
         held: table.held(place),
-        hoped_for_until: given_up.map(|last| last.frame.oldest + rhythm.age_hoped_for(table.lane + 1)),
+        hoped_for_until: table.hoped_for_until(place, rhythm).filter(|_| *is_gateway),
         answer: answer.as_ref(),
         due: *due,
         is_mirrored: carrier.is_some(),

@@ -3,8 +3,8 @@
 use poletop_plan::{Lane, NodeId};
 
 use super::earliest::Earliest;
-use crate::edge::{Favour, Heard};
-use crate::timing::{LEASE, LEAST_LIMIT};
+use crate::edge::{Favour, Heard, Rhythm};
+use crate::timing::{LEASE, LEAST_LIMIT, REPEAT};
 use crate::{Frame, Instant, Stir};
 
 /// What can be told of a table without computing anything from it.
@@ -25,7 +25,7 @@ pub struct Table {
     /// Of each frame that has not been given up.
     oldest: Earliest,
     /// The lane of the readings that stop here.
-    pub lane: Lane,
+    lane: Lane,
     missing: u32,
     above: Stir,
     here: Stir,
@@ -95,12 +95,18 @@ impl Table {
 
     /// Whether it has been given up, and no lease can still rest on its readings.
     pub fn is_done_without(&self, place: usize, now: Instant) -> bool {
-        self.has_given_up(place) && self.given_up(place).is_none_or(|last| now - last.frame.oldest >= LEASE)
+        self.has_given_up(place) && self.given_up(place).is_none_or(|(last, _)| now - last.frame.oldest >= LEASE)
     }
 
-    /// The last frame of a child that has been given up.
-    pub fn given_up(&self, place: usize) -> Option<&Heard> {
-        self.rows[place].departed.as_ref().filter(|_| self.has_given_up(place)).map(|(last, _)| last)
+    /// Until when outputs will put off doing without a child that has been given up.
+    pub fn hoped_for_until(&self, place: usize, rhythm: &Rhythm) -> Option<Instant> {
+        let (last, at) = self.given_up(place)?;
+        Some((*at + rhythm.longest_hold_up(self.lane.saturating_add(1))).min(last.frame.oldest + LEASE - REPEAT))
+    }
+
+    /// The last frame of such a child, and when that went.
+    fn given_up(&self, place: usize) -> Option<&(Heard, Instant)> {
+        self.rows[place].departed.as_ref().filter(|_| self.has_given_up(place))
     }
 
     pub fn has_given_up(&self, place: usize) -> bool {

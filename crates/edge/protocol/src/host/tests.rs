@@ -390,7 +390,8 @@ fn a_gateway_that_is_given_up_is_called_just_before_outputs_would_do_without_it(
     rig.hear(1, 6);
     rig.lacks_the_living(8, |_| {});
     rig.hear(0, u64::MAX);
-    rig.wait(Instant(0) + rig.host.rhythm().age_hoped_for(2) - rig.out.hop * 3 - rig.out.now);
+    let too_late = rig.host.table.hoped_for_until(1, &rig.host.rhythm()).unwrap();
+    rig.wait(too_late - rig.out.hop * 3 - rig.out.now);
     rig.out.notes.clear();
     rig.wait(rig.out.hop);
     assert_eq!(rig.out.notes.iter().filter(|(to, note)| *to == GATEWAYS[1] && note.is_call()).count(), 1);

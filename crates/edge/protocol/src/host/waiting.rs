@@ -120,6 +120,7 @@ impl Host {
         while let Some(place) = self.table.due_for_review(now) {
             if now >= self.missing_from(place) {
                 self.table.give_up(place, now);
+                self.arm(self.places[place].callers.clone(), now);
                 continue;
             }
             if self.table.held(place).is_some_and(|held| now - held.frame.oldest >= LEASE) {
