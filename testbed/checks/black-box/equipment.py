@@ -59,7 +59,8 @@ class Equipment(threading.Thread):
             return
         if kind == "write" and message["version"] == 0:
             # From a gateway that has started and has no permit yet. It stands for the lapse that the last start owed.
-            if last and last.revision <= message["revision"] and (last.source, last.value) != ("lapse", message["value"]):
+            # It is taken whatever its revision, as a Modbus device would.
+            if last and (last.source, last.value) != ("lapse", message["value"]):
                 fields = {"value": message["value"], "failsafe": message["value"], "revision": message["revision"]}
                 self.writes.append(Write(at=now(), leases=last.leases[-1:], source="lapse", version=last.version, **fields))
         elif kind == "write":

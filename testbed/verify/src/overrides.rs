@@ -148,6 +148,10 @@ impl Bounds<'_, '_> {
         self.0.iter().flat_map(|it| [(it.arrives.0, it.arrives.1.min(it.leaves.1)), it.leaves])
     }
 
+    pub fn may_come_or_go(&self, at: Time) -> bool {
+        self.arrivals().any(|(from, to)| (from..=to).contains(&at))
+    }
+
     /// Whether one of them, or its lift, may have been on its way.
     pub fn were_changing(&self, at: Time) -> bool {
         let mut spans =

@@ -30,11 +30,26 @@ def _show(device: str, output: str, write: Write | None) -> str:
     return f"{device} {output} had " + (f"{write.value}, bounded by {_bound(write)} ({write.source}, version {write.version}, from {write.gateway})" if write else "nothing")
 
 
+def _forgetful(record: Record) -> list[tuple[str, float, float]]:
+    """When a node's disk may lack its overrides: from each harm until it has room, and has had a permit for a second."""
+    harms = [event for event in record.of("disk") if event["disk"] not in ("same", "freed")]
+    served: dict[str, list[float]] = {harm["node"]: [] for harm in harms}
+    for write in (write for writes in record.writes.values() for write in writes if write.numbered and write.gateway in served):
+        served[write.gateway].append(write.t)
+
+    def healed(node: str, disk: str, t: float) -> float:
+        if disk == "full":
+            t = next((it["t"] for it in record.of("disk") if (it["node"], it["disk"]) == (node, "freed") and it["t"] > t), inf)
+        return min((it for it in served[node] if it > t + 1), default=inf) + 1
+
+    return [(harm["node"], harm["t"], healed(harm["node"], harm["disk"], harm["t"])) for harm in harms]
+
+
 def bounds(record: Record, revisions: Revisions, verdict: Verdict) -> None:
     """An override is owed from when the device first shows it, or its command says that it has, until its lift is sent."""
     ordered, settled = list(revisions.values()), _settled(record, revisions)
     sent = [it.sent for it in ordered]
-    harms = [event for event in record.of("disk") if event["disk"] != "same"]
+    forgetful = _forgetful(record)
     given = [(it["t"], revisions.lines.get(it["id"]), it["bounds"], set(it["answer"]["confirmations"]["unconfirmed"]))
              for it in record.of("change") if "bounds" in it and it["status"] == 0 and "confirmations" in it["answer"]]
 
@@ -55,7 +70,7 @@ def bounds(record: Record, revisions: Revisions, verdict: Verdict) -> None:
             judge_write(device, output, write, spans)
 
     def judge_write(device: str, output: str, write: Write, spans: list[list[float]]) -> None:
-        if not write.numbered and any(harm["node"] == write.gateway and harm["t"] < write.t for harm in harms):
+        if not write.numbered and any(node == write.gateway and since < write.t < until for node, since, until in forgetful):
             return
         bound, least = _bound(write), last_before(settled, write.t, lambda it: it[0])[1]
         if write.gateway in revisions[least].revoked or write.gateway != revisions[least].gateway_of.get(device) and not write.numbered:

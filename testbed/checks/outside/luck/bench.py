@@ -146,7 +146,7 @@ class Bench:
 
     def must(self, line: str) -> str:
         done = self.run(line)
-        if done.returncode not in (0, 4):  # An override that is saved and not confirmed gives 4.
+        if done.returncode not in ((0, 4) if line.startswith(("stop", "override")) else (0,)):  # One that is not confirmed gives 4.
             raise Void(f"`{line}` failed: {done.stdout} {done.stderr}")
         return done.stdout
 

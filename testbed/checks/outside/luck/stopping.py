@@ -59,7 +59,7 @@ class Room(Overridden):
         return bool(self.post("/local/changes", change=change).get("outcome") == "saved")
 
     def by_command(self, is_on: bool) -> bool:
-        return self.run("stop --reason fire" if is_on else "lift stop").returncode in (0, 4)
+        return self.run("stop --reason fire" if is_on else "lift stop").returncode == 0
 
 
 def stops(poletop: str) -> Findings:

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use poletop_language::{Number, Readings};
 use poletop_plan::{Command, Output, PlanName, Revision};
 use poletop_protocol::Remote;
-use poletop_record::Time;
+use poletop_record::{Time, Write};
 use poletop_reference::Run;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -111,7 +111,7 @@ impl<'c, 'a> Served<'c, 'a> {
                     let expected = run.command(&output.name, &output.device.id).map(as_planned);
                     tally.checked += 1;
                     if expected.as_ref() != Some(command) {
-                        let at = self.landing(output, *version).unwrap_or(serving.expires);
+                        let at = self.written(output, *version).map_or(serving.expires, |write| write.at);
                         tally.violated(at, || self.describe(at, cut.top, output, (*version, command), &run));
                     }
                 }
@@ -177,17 +177,25 @@ impl<'c, 'a> Served<'c, 'a> {
         });
     }
 
-    /// When a write landed that this serving made, and did not merely renew.
+    /// When a write landed that this serving made, and did not merely renew. An override, a lift or a new fail-safe makes a
+    /// version too, some time before the serving that first renews it.
     fn first_landing(&self, duty: &Part, serving: &Serving) -> Option<Time> {
         let before = duty.servings[..duty.servings.partition_point(|it| it.order < serving.order)].last()?;
-        let mut pairs = before.outputs.iter().zip(serving.outputs.iter());
-        let (_, (index, version, _)) = pairs.find(|(was, is)| was.0 == is.0 && was.1 < is.1)?;
-        self.landing(&duty.outputs[*index as usize], *version)
+        let (record, pairs) = (self.cuts.record, before.outputs.iter().zip(serving.outputs.iter()));
+        pairs.filter(|(was, is)| was.0 == is.0 && was.1 < is.1).find_map(|((.., was), (index, version, is))| {
+            let output @ Output { name, device, .. } = &duty.outputs[*index as usize];
+            let write = self.written(output, *version)?;
+            let may_be_anothers = || {
+                let bounds = self.cuts.overrides.of(&History::of(record, name, &device.id));
+                bounds.may_come_or_go(write.at)
+                    || record.plant.obedience.changed_only_the_reversion(name, &device.id, *version)
+            };
+            (was != is && *is == Command::Set(write.value) || !may_be_anothers()).then_some(write.at)
+        })
     }
 
-    fn landing(&self, output: &Output, version: u64) -> Option<Time> {
-        let history = History::of(self.cuts.record, &output.name, &output.device.id);
-        history.sent().find(|write| write.version == version).map(|write| write.at)
+    fn written<'o>(&'o self, output: &'o Output, version: u64) -> Option<&'o Write> {
+        History::of(self.cuts.record, &output.name, &output.device.id).sent().find(|write| write.version == version)
     }
 
     fn describe(&self, at: Time, top: Remote, output: &Output, (version, got): (u64, &Command), run: &Run) -> Finding {

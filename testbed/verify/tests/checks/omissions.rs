@@ -100,6 +100,18 @@ fn an_outage_that_begins_later_excuses_nothing() {
     assert!(poletop_verify::verify(&story.finish()).violations.omission > 0);
 }
 
+/// A cap writes the lamp at 9.01 s, the gateway goes dark, and only then comes the answer that lacks it.
+#[test]
+fn the_write_of_an_override_does_not_date_the_answer_that_first_renews_it() {
+    let mut story = Story::new();
+    without_b(&mut story, 5);
+    crate::overrides::cap(&mut story, 3, 9_020);
+    (story.last_write().at, story.last_write().value) = (ms(9_010), number(3));
+    fault(&mut story, 9_030, FaultKind::Dark, "bus/b");
+    let verdict = poletop_verify::verify(&story.finish());
+    assert!(verdict.checked.omission > 0 && verdict.violations.omission == 0, "{verdict}");
+}
+
 #[test]
 fn one_controller_that_is_out_excuses_nothing_and_two_of_the_scope_leave_it_unchecked() {
     for (paused, is_judged) in [(["far", "head"], true), (["pole", "head"], false)] {

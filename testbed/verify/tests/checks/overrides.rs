@@ -42,17 +42,21 @@ fn repeat(story: &mut Story, round: u64) {
 
 #[test]
 fn a_value_may_be_written_again_only_with_another_reversion_value() {
-    let repeated = |has_another_reversion: bool| {
+    let repeated = |rounds: &'static [u64], has_another_reversion: bool| {
         move |story: &mut Story| {
             cap(story, 99, 150);
             lift(story, 2000);
-            repeat(story, 11);
-            let write = ("glow".into(), "l".into(), story.last_write().version);
-            story.record.plant.obedience.reversions.extend(has_another_reversion.then_some(write));
+            for &round in rounds {
+                repeat(story, round);
+                let write = ("glow".into(), "l".into(), story.last_write().version);
+                story.record.plant.obedience.reversions.extend(has_another_reversion.then_some(write));
+            }
         }
     };
-    breaks(&[], repeated(true));
-    breaks(&["duplicate"], repeated(false));
+    breaks(&[], repeated(&[11], true));
+    for (rounds, has_another_reversion) in [(&[11][..], false), (&[8], true), (&[11, 12], true), (&[40], true)] {
+        breaks(&["duplicate"], repeated(rounds, has_another_reversion));
+    }
 }
 
 /// The lamp falls back just before the answer of this round.

@@ -43,6 +43,28 @@ fn an_override_that_bounds_neither_value_excuses_nothing() {
     });
 }
 
+/// Bus `a` reads 1, 2, 2, 4 and 1, and the lamp is given the answers of the rounds 1, 2, 5 and 3.
+#[test]
+fn an_override_that_is_on_its_way_does_not_put_a_write_down_to_an_answer_that_was_replaced() {
+    let mut story = Story::new();
+    *story.series("a") = Default::default();
+    for (round, level) in (1..).zip([1, 2, 2, 4, 1]) {
+        story.series("a").push(ms(200 * round), &[number(0), number(level)]);
+    }
+    story.a.truncate(11);
+    story.a.retain(|trace| !matches!(trace, Trace::Served { .. }));
+    let first = std::mem::take(story.writes())[0];
+    for (version, (round, value, at)) in (1..).zip([(1, 11, 260), (2, 12, 460), (5, 11, 1_060), (3, 12, 1_070)]) {
+        let (value, expires) = (number(value), ms(200 * round + 1_990));
+        let (answer, outputs) = (remote("pole", 2 * round + 1), vec![(0, version, Command::Set(value))]);
+        story.a.push(Trace::Served { part: 0, host: first.controller, answer, expires: instant(expires), outputs });
+        story.writes().push(Write { at: ms(at), version, value, expires, ..first });
+    }
+    crate::overrides::cap(&mut story, 99, 2_000);
+    story.record.run.end = ms(1_100);
+    crate::story_breaks(story, &["reversal"], |_| {});
+}
+
 #[test]
 fn a_value_that_the_device_never_had_may_not_come_on_older_readings_either() {
     breaks(&["reversal"], |story| {

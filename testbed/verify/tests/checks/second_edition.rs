@@ -5,11 +5,12 @@
 
 use std::sync::Arc;
 
+use poletop_language::Grid;
 use poletop_plan::{Command, NodeId, OutputKind, Revision, StateColumn, StateKind, StateSpec};
 use poletop_protocol::{Reading, Trace};
-use poletop_record::{CommandSpell, FaultKind, InputRecord, Promises, Source, Time, Write};
+use poletop_record::{Answer, CommandSpell, FaultKind, HistoryEntry, InputRecord, Promises, Source, Time, Write};
 
-use crate::honest::{ROUNDS, Story, device, input, instant, lamps, ms, number, remote, sampled};
+use crate::honest::{ROUNDS, Story, device, input, instant, lamps, ms, number, operation, remote, sampled};
 use crate::story_breaks;
 
 const PROGRAM: &str = "
@@ -179,6 +180,14 @@ fn a_command_to_a_state_must_be_the_references_on_the_row_that_was_sent() {
     });
 }
 
+fn move_the_lamp_at_the_end(story: &mut Story) {
+    let mut moved = story.record.revisions[&Revision(1)].clone();
+    moved.grid.sheets.extend(Grid::parse([("lamp".into(), "id,bus\nl,b\n".into())]).unwrap().sheets);
+    story.record.revisions.insert(Revision(2), moved);
+    story.record.operator.push(operation("move", ms(9_900), Answer::Saved(Revision(2))));
+    story.record.run.history.as_mut().unwrap().push(HistoryEntry { revision: Revision(2), request: "move".into() });
+}
+
 #[test]
 fn a_command_that_is_not_sent_is_excused_only_by_an_alarm_for_it() {
     let withheld = |value, from_ms, until| {
@@ -197,6 +206,11 @@ fn a_command_that_is_not_sent_is_excused_only_by_an_alarm_for_it() {
             crate::fault(story, millis, FaultKind::Restart, gateway);
         });
     }
+    breaks(&["convergence"], |story| {
+        withheld(515, 1300, Time::NEVER)(story);
+        story.record.faults.clear();
+        move_the_lamp_at_the_end(story);
+    });
     for alarm in [withheld(514, 1300, Time::NEVER), withheld(515, 6000, Time::NEVER), withheld(515, 1300, ms(6000))] {
         breaks(&["convergence"], alarm);
     }
