@@ -28,6 +28,25 @@ fn packets_that_are_lost_disturb_nothing() {
     }
 }
 
+fn no_twin_computes_a_setpoint(stage: Stage) {
+    let outcome = stage.play();
+    for pole in POLES {
+        let spells = outcome.spells(outcome.inverters("controller", pole)[0]);
+        assert!(matches!(spells[..], [(only, _)] if only == pole), "twins served {pole}: {spells:.2?}");
+    }
+}
+
+#[test]
+fn no_twin_computes_a_setpoint_while_no_packet_is_lost() {
+    no_twin_computes_a_setpoint(Stage::village("probe", 120.0).with_no_loss());
+}
+
+#[test]
+#[should_panic(expected = "twins served")]
+fn known_issue_what_standard_links_lose_has_no_twin_compute_a_setpoint() {
+    no_twin_computes_a_setpoint(Stage::village("probe", 120.0));
+}
+
 #[test]
 fn packets_that_are_held_back_cause_no_fail_safe() {
     let mut stage = Stage::village("probe", 200.0);

@@ -48,16 +48,20 @@ fn wrong_bands_cost_traffic_or_time_and_no_promise() {
         outcome.assert_no_failsafe();
         let between_controllers = outcome.record.run.usage.values().map(|usage| usage.traffic.packets_out);
         let with_gateways = outcome.record.plant.field.traffic.values().map(|it| it.packets_in + it.packets_out);
-        between_controllers.chain(with_gateways).sum::<u64>()
+        [between_controllers.clone().sum::<u64>(), between_controllers.chain(with_gateways).sum()]
     };
+    let are_fewer = |one: [u64; 2], other: [u64; 2]| one[0] < other[0] && one[1] < other[1];
     for seed in 1..=3 {
         let [wide, right, narrow, _] =
             [Some(WrongBands::Wide), None, Some(WrongBands::Narrow), Some(WrongBands::Erratic)]
                 .map(|bands| packets(bands, 0.0002, seed));
-        assert!(wide.max(right) < narrow, "seed {seed}: {wide}, {right} and {narrow} packets");
+        assert!(
+            are_fewer(wide, narrow) && are_fewer(right, narrow),
+            "seed {seed}: {wide:?}, {right:?} and {narrow:?} packets"
+        );
         // Wide bands have something to save only if readings leave the right ones.
         let [wide, right] = [Some(WrongBands::Wide), None].map(|bands| packets(bands, 0.005, seed));
-        assert!(wide < right, "seed {seed}: {wide} and {right} packets");
+        assert!(are_fewer(wide, right), "seed {seed}: {wide:?} and {right:?} packets");
     }
 }
 

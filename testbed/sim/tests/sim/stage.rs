@@ -86,6 +86,12 @@ impl Stage {
         self
     }
 
+    /// Packets are still delayed as before.
+    pub fn with_no_loss(mut self) -> Stage {
+        (self.0.links.loss, self.0.device_links.loss) = (0.0, 0.0);
+        self
+    }
+
     /// The same story, with other luck each time.
     pub fn draws(self, count: u64) -> impl Iterator<Item = Stage> {
         (1..=count).map(move |seed| Stage(Scenario { seed, ..self.0.clone() }))

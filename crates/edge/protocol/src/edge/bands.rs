@@ -295,6 +295,22 @@ mod tests {
     }
 
     #[test]
+    fn no_band_is_rounded_on_the_wire() {
+        let rooms = [0, 1, 127, 128, 29_999, (1 << 24) + 1, (1 << 53) + 1];
+        for word in [0, -1, 1_020_001, -(1 << 60)] {
+            for (below, above) in rooms.into_iter().flat_map(|below| rooms.map(|above| (below, above))) {
+                let calm = Interval::around(word, below, above);
+                let bands =
+                    [Band { calm, firm: calm }, Band { calm, firm: Interval::around(word, below * 3, above + 1) }];
+                let mut rows = Rows::default();
+                rows.push([word; 2]);
+                let heard: Bands = postcard::from_bytes(&crate::message::encode(&Bands::new(&rows, &bands))).unwrap();
+                assert_eq!(heard.of(&rows), bands);
+            }
+        }
+    }
+
+    #[test]
     fn bands_are_told_again_only_when_they_are_left_or_much_too_wide() {
         let (rows, bands) = under(1_020_000, 1_050_000);
         let told = Bands::new(&rows, &bands);

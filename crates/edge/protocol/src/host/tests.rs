@@ -176,6 +176,20 @@ fn a_child_that_replies_to_no_call_is_given_up_at_the_limit() {
     }
 }
 
+/// These are the times that are shipped.
+#[test]
+fn a_gateway_that_misses_a_beat_is_given_up_at_the_limit_with_no_gap_in_the_answers() {
+    let mut rig = Rig::new();
+    let Rhythm { beat, limit, .. } = rig.host.rhythm();
+    let up = Header::Up(Up { number: 1, kind: Kind::Plain, is_chosen: true, due_in: beat.into() });
+    rig.host.hear(1, rig.sender(GATEWAYS[1]), Note::new(PART, up, Some(rig.frame(1))), &rig.out).unwrap();
+    for id in 1..=200 {
+        rig.hear(0, id.into());
+        rig.wait(TICK / 20);
+        assert_eq!(rig.missing(), Some((TICK / 20 * id >= limit).into()), "after {:?}", TICK / 20 * id);
+    }
+}
+
 /// Its meter is slow, so its frame is too old by the time that it is first called.
 #[test]
 fn a_gateway_on_a_long_link_has_time_to_reply_to_a_second_call() {

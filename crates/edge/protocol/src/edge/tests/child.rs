@@ -206,16 +206,31 @@ fn a_child_whose_hosts_are_all_dead_sends_about_two_packets_a_tick_and_soon_find
 
 #[test]
 fn a_gateway_whose_link_is_queueing_tries_once_more_before_its_leases_end() {
+    [TICK, TICK * 2, TICK * 3].into_iter().for_each(|queue| tries_before_its_leases_end(4, queue));
+    tries_before_its_leases_end(2, SECOND);
+}
+
+#[test]
+#[should_panic(expected = "it sent")]
+fn known_issue_a_gateway_whose_link_queues_for_a_second_tries_every_host_before_its_leases_end() {
+    tries_before_its_leases_end(4, SECOND);
+}
+
+fn tries_before_its_leases_end(hosts: usize, queue: Duration) {
     for phase in 0..220 {
         let mut rig = Rig::new();
         rig.run(STEP * phase);
-        (rig.hosts, rig.wire.hop) = ([Host::Dead; 4], SECOND);
+        (rig.hosts, rig.wire.hop) = ([Host::Dead; 4], queue);
         // An answer that is already on its way renews the leases.
         while !rig.replies.is_empty() {
             rig.step();
         }
         let left = rig.child.answer().unwrap().frame.oldest + LEASE - rig.wire.now;
-        assert!(rig.run(left).iter().filter(|&&notes| notes > 0).count() >= 2, "in phase {phase}");
+        let notes = rig.run(left);
+        assert!(
+            notes.iter().filter(|&&notes| notes > 0).count() >= hosts,
+            "{queue:?}, in phase {phase}: it sent {notes:?}"
+        );
     }
 }
 
