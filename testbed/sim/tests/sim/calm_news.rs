@@ -66,7 +66,7 @@ fn reactions_under(program: &str) -> Vec<f64> {
     for feeder in 1..=20 {
         stage.0.add(seconds(2.0 + 0.3 * f64::from(feeder)), swell(&format!("f{feeder}b1"), 1.06, 3.0));
     }
-    let Outcome { record, verdict } = stage.play();
+    let Outcome { record, verdict, .. } = stage.play();
     Report::new(&record, verdict.violations, verdict.checked).reaction_ms.healthy.all
 }
 

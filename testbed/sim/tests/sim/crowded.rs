@@ -22,7 +22,7 @@ fn children(slice: &Slice) -> usize {
 fn a_crowded_parent_gets_fewer_frames_than_one_a_tick() {
     let stage = crowded(4.0);
     let most_children = stage.slices().iter().map(children).max().unwrap();
-    let Outcome { record, verdict } = stage.play();
+    let Outcome { record, verdict, .. } = stage.play();
     let frames = Report::new(&record, verdict.violations, verdict.checked).controller.frames_in_per_s.max.unwrap();
     assert!(frames < 4.7 * most_children as f64, "{frames} frames a second from {most_children} children");
 }

@@ -41,7 +41,7 @@ fn a_deploy_takes_effect_though_it_comes_just_as_every_keeper_starts_with_an_emp
             let record = crate::outcome::simulate(&scenario, Default::default()).unwrap();
             let deploy = &record.operator[1];
             assert!(matches!(deploy.answer, Answer::Saved(it) if it.0 > 1), "seed {}: {deploy:?}", scenario.seed);
-            let outcome = Outcome { verdict: poletop_verify::verify(&record), record };
+            let outcome = Outcome::unchecked(record);
             assert_eq!(outcome.writes("edition", "f1i0").last().unwrap().value.to_string(), "222.000000");
         }
     }

@@ -33,38 +33,50 @@ fn flat(scenario: &Scenario, grid: Grid) -> Scenario {
 pub struct Outcome {
     pub record: Record,
     pub verdict: Verdict,
+    /// Of the same story on flat trees, if this one has `local` gateways.
+    flat: Option<Box<Outcome>>,
+    /// Names the run, for a failure.
+    setting: String,
 }
 
 impl Outcome {
     /// Fails unless every promise is kept, and was put to the test. A story with `local` gateways must keep them on
-    /// flat trees too, which are the default.
+    /// flat trees too, which are the default. What it asserts of fail-safes, delays and saves is asserted of both runs.
     pub fn of(scenario: &Scenario) -> Outcome {
         Outcome::with(scenario, Options::default())
     }
 
     pub fn with(scenario: &Scenario, options: Options) -> Outcome {
         let outcome = Outcome::with_nothing_to_converge(scenario, options);
-        assert!(outcome.verdict.checked.convergence > 0, "seed {}:\n{}", scenario.seed, outcome.verdict);
+        for Outcome { verdict, setting, .. } in outcome.and_flat() {
+            assert!(verdict.checked.convergence > 0, "{setting}:\n{verdict}");
+        }
         outcome
     }
 
     /// For a program that may have only states, or outputs that its rules leave alone.
     pub fn with_nothing_to_converge(scenario: &Scenario, options: Options) -> Outcome {
-        if let Some(grid) = reattached(&scenario.grid, Attachment::Standard) {
-            Outcome::judged(&flat(scenario, grid), options, "on flat trees, ");
-        }
-        Outcome::judged(scenario, options, "")
+        let grid = reattached(&scenario.grid, Attachment::Standard);
+        let flat = grid.map(|grid| Outcome::judged(&flat(scenario, grid), options, "on flat trees, ").into());
+        Outcome { flat, ..Outcome::judged(scenario, options, "") }
+    }
+
+    /// Whatever its verdict is.
+    pub fn unchecked(record: Record) -> Outcome {
+        let (verdict, setting) = (poletop_verify::verify(&record), format!("seed {}", record.run.seed));
+        Outcome { record, verdict, flat: None, setting }
+    }
+
+    fn and_flat(&self) -> impl Iterator<Item = &Outcome> {
+        [self].into_iter().chain(self.flat.as_deref())
     }
 
     fn judged(scenario: &Scenario, options: Options, setting: &str) -> Outcome {
         let record = simulate(scenario, options).unwrap();
         let verdict = poletop_verify::verify_with(&record, Effort::Everything);
-        assert!(
-            verdict.promises_kept() && verdict.checked.lost_save > 0,
-            "{setting}seed {}:\n{verdict}",
-            scenario.seed
-        );
-        Outcome { record, verdict }
+        let setting = format!("{setting}seed {}", scenario.seed);
+        assert!(verdict.promises_kept() && verdict.checked.lost_save > 0, "{setting}:\n{verdict}");
+        Outcome { record, verdict, flat: None, setting }
     }
 
     pub fn seconds(&self, time: Time) -> f64 {
@@ -134,9 +146,11 @@ impl Outcome {
     #[track_caller]
     pub fn assert_undisturbed(&self) {
         self.assert_no_failsafe();
-        for device in self.record.plant.writes["oldest"].keys() {
-            let wait = self.slowest_reaction(device, 0.0..);
-            assert!(wait < 1.0, "seed {}: {device} waited {wait:.2} s", self.record.run.seed);
+        for outcome in self.and_flat() {
+            for device in outcome.record.plant.writes["oldest"].keys() {
+                let wait = outcome.slowest_reaction(device, 0.0..);
+                assert!(wait < 1.0, "{}: {device} waited {wait:.2} s", outcome.setting);
+            }
         }
     }
 
@@ -168,14 +182,16 @@ impl Outcome {
 
     #[track_caller]
     pub fn assert_no_failsafe(&self) {
-        assert!(self.record.run.all_controlled);
-        let failsafes = self.failsafes();
-        assert!(failsafes.is_empty(), "{} fail-safes, such as {:?}", failsafes.len(), failsafes.first());
+        for outcome @ Outcome { record, setting, .. } in self.and_flat() {
+            assert!(record.run.all_controlled, "{setting}");
+            let failsafes = outcome.failsafes();
+            assert!(failsafes.is_empty(), "{setting}: {} fail-safes, such as {:?}", failsafes.len(), failsafes.first());
+        }
     }
 
     #[track_caller]
     pub fn assert_all_saved(&self) {
-        for operation in &self.record.operator {
+        for operation in self.and_flat().flat_map(|outcome| &outcome.record.operator) {
             assert!(matches!(operation.answer, Answer::Saved(_)), "{operation:?}");
         }
     }

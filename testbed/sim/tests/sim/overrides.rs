@@ -41,7 +41,7 @@ fn a_stop_is_in_force_within_a_second_with_or_without_a_leader() {
     for dead in [0, 2] {
         let stage = Stage::generous(8.0).impose(4.0, Override::stop());
         let keepers = stage.keepers();
-        let Outcome { record, verdict } = stage.fault(1.0, KILL, named(&keepers[..dead]), 6.0).play();
+        let Outcome { record, verdict, .. } = stage.fault(1.0, KILL, named(&keepers[..dead]), 6.0).play();
         let report = Report::new(&record, verdict.violations, verdict.checked);
         let confirmed = report.overrides[0].confirmed_ms.clone().unwrap();
         assert!(confirmed.count == report.inverters && confirmed.p99 < 1_000.0, "{dead} dead: {confirmed:?}");

@@ -69,7 +69,7 @@ fn a_link_that_has_been_filled_empties_again() {
         (stage.0.sun, stage.0.device_links.pole_kbit_s) = (0.3, pole_kbit_s);
         let change = ConditionsChange { delay_ms: Some(400.0), ..Default::default() };
         let stage = with_links_to_gateways(stage, 4.0, change, &[], 3.0);
-        let Outcome { record, verdict } = Outcome::of(&stage.0);
+        let Outcome { record, verdict, .. } = Outcome::of(&stage.0);
         let report = Report::new(&record, verdict.violations, verdict.checked);
         report.controller.packets_by_second[12..].iter().map(|&packets| packets as f64).sum::<f64>()
     };
