@@ -32,8 +32,10 @@ pub fn unmet(trial: &Trial, record: &Record, verdict: &Verdict) -> Vec<String> {
         unmet.push(format!("`{} {}` is valid, and was refused at {}", refused.verb, refused.what, refused.answered));
     }
     unmet.extend(first_double_jump(trial, record));
-    if trial.temper == Temper::Gentle {
-        unmet.extend(first_failsafe(record));
+    match trial.temper {
+        Temper::Gentle => unmet.extend(first_failsafe(record)),
+        Temper::Steady => unmet.extend(crate::steady::unmet(&trial.scenario, record)),
+        Temper::Rough => {}
     }
     unmet
 }

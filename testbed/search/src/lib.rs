@@ -15,6 +15,7 @@ mod refusals;
 pub mod remodel;
 mod schedules;
 mod shrink;
+mod steady;
 mod subject;
 mod trial;
 

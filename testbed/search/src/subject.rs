@@ -237,9 +237,12 @@ impl Subject {
     }
 
     pub fn ids(&self, table: &str) -> Vec<String> {
-        let ids = cells(&self.grid, table, ["id"]).into_iter().map(|[id]| id.to_owned());
-        ids.collect()
+        ids(&self.grid, table)
     }
+}
+
+pub fn ids(grid: &Grid, table: &str) -> Vec<String> {
+    cells(grid, table, ["id"]).into_iter().map(|[id]| id.to_owned()).collect()
 }
 
 fn fact_request(is_put: bool, relation: String, row: NamedRow) -> Request {

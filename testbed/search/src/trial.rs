@@ -7,7 +7,7 @@ use poletop_scenario::{Conditions, Devices, Happening, PlantEvent, Request, Scen
 use crate::draws::Draws;
 use crate::faults::Faults;
 use crate::ranges::{
-    WITH_OVERRIDES, WITH_SCHEDULED_FAILSAFES, WITH_SCHEDULES, has_long_absences, is_frantic, is_in_the_field,
+    STEADY, WITH_OVERRIDES, WITH_SCHEDULED_FAILSAFES, WITH_SCHEDULES, has_long_absences, is_frantic, is_in_the_field,
     spares_nothing,
 };
 use crate::subject::Subject;
@@ -32,12 +32,20 @@ pub enum Temper {
     Gentle,
     /// Anything.
     Rough,
+    /// Readings stand still, and a cut may not be lifted even for a moment.
+    Steady,
 }
 
 impl Trial {
     /// The tests name seeds that once failed. So draw anything new last, and only for seeds that are not among them.
     pub fn new(seed: u64) -> Trial {
         let draws = &mut Draws(fastrand::Rng::with_seed(seed ^ 0x5eed));
+        if STEADY.contains(&seed) {
+            let mut scenario = crate::steady::scenario(seed, draws);
+            add_lull(&mut scenario);
+            crate::attachments::declare(&mut scenario, draws);
+            return Trial { scenario, temper: Temper::Steady, may_be_refused: false };
+        }
         let temper = if draws.percent(20) { Temper::Gentle } else { Temper::Rough };
         let is_random = temper == Temper::Rough && draws.percent(60);
         let mut subject = if is_random { Subject::random(draws) } else { Subject::example(draws) };
@@ -66,7 +74,7 @@ impl Trial {
             Temper::Gentle if draws.percent(50) => {
                 faults.add_single(draws.before(scenario.length), &mut scenario, draws)
             }
-            Temper::Gentle => add_requests(&mut scenario, &mut subject, draws),
+            Temper::Gentle | Temper::Steady => add_requests(&mut scenario, &mut subject, draws),
             Temper::Rough => {
                 add_requests(&mut scenario, &mut subject, draws);
                 for _ in 0..draws.0.u32(1..if is_frantic(seed) { 18 } else { 9 }) {
@@ -116,7 +124,7 @@ fn links(temper: Temper, draws: &mut Draws) -> Conditions {
     let standard = Conditions::STANDARD;
     let shuffling = Conditions { duplicate: 0.1, reorder: 0.2, ..standard };
     match temper {
-        Temper::Gentle => standard,
+        Temper::Gentle | Temper::Steady => standard,
         Temper::Rough => draws.pick(&[Conditions::default(), standard, standard, shuffling, Conditions::HARSH]),
     }
 }
