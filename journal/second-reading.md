@@ -49,3 +49,37 @@ No seed was changed, and no scenario file.
 - **J3: the flat replay is judged only on the promises.** A story's own limits on delay, fail-safes and traffic are not applied to it. Tests that call `simulate` directly get no replay, and seeds below 50,000,000 are still `local` or wired.
 
 Since this reading, the outside check's clients say what they hold.
+
+# The next reading
+
+Another reader (a model), who wrote none of these changes either, read the commit that put the stricter judges into use, and each change to a judge or an existing test since then.
+
+## What became of the items above
+
+| item | now |
+| --- | --- |
+| 2, status 4 | `override_doors` demands 0 of a stop and of its lift. The stories of bad luck take 4 only from `stop`, `override` and `overrides`. |
+| 3, the ceiling | **The higher limit hid a real rise.** With `local` gateways five boards of 13 pass their ceilings of `a79917ef`, the worst by 31%. On flat trees none does. The test now holds each board to its old ceiling on flat trees, and to 1.5 times that with `local` gateways. The old limit there is a known issue. |
+| 4, a `hold` command that is replaced | The first mending asked whether the gateway is wired to the device. That holds of every gateway that any grid model of the run gives it, so it forbade nothing. The fail-safe must now be of a later revision than the command, and the writer's assignment must have the output. |
+| 5, the pinned limit | A second test uses the shipped times, in steps of 10 ms. |
+| 6 | It stands, as the price of the rule. |
+| An override blunts `reversal` | A write may be put down only to the value that the rules gave last. The case of A, B, A and B is a test. |
+| The cause of an alarm may come after it | Only revisions that were asked for before the alarm count, and a device that is merely added is no cause. **Left:** any restart since the last write still counts, even for a device that can be read. |
+| The black box's equipment | It takes an unnumbered write of any revision, and `order` then judges that with no excuse. |
+| The outside check's judge of bounds | A harmed disk excuses until it has room, and its gateway has numbered a write. |
+| The flat replay | It must put convergence to the test. A story's demands of no fail-safe, of reactions within 1 s and of saved requests now apply to it. **Left:** limits on traffic do not, and tests that call `simulate` get no replay. |
+
+## The changes since
+
+| test or judge | what changed | as strict? |
+| --- | --- | --- |
+| `duplicate` | It lets a repeat by if that changes the reversion value. | Stricter, in that an override alone excuses nothing. **But any number passed at any time,** so a gateway that flipped its reversion value could write for ever, and three cases that forbade that were deleted. Both conditions are now demanded, and the cases are back. |
+| `stale`, of a fail-safe that a schedule bounds | It asks the reference, on the rows that the gateway says it had. | Yes, since `schedules` judges those rows. A gateway that wrongly has no row is seen only once that check's 5 s are over. |
+| `old_debt` | It names only a lower revision from an old disk. | Stricter. |
+| `with_harsh_links_only_a_long_run_of_loss_ends_a_lease` | It became a known issue, in a commit about something else. | **It bounds nothing now.** The README lists it. |
+| The properties of bands | No move may matter, where one in a hundred might. Values move together too, in 1,000 programs for 300. | Stricter. A view that is not sent is compared only by whether it has rows, and a new test covers views that are counted. |
+| `failsafe_exceeds_envelope`, `tag_without_take_lets_go` | They look at the equipment, and at a deploy. | Stricter. |
+| The keeper's tests of restored schedules | They compare saves, and not whole editions. | Yes, with the gateway's new test of which rows it follows. |
+| A piece that comes back after its lift; a kept state on a full disk; a stale model after a patch; an output that is dropped during a stop | Each demanded a bug, and now forbids it. | Yes. |
+| The probe's trials, a command that a fail-safe has overwritten, a rollback under a schedule | Their fakes and requests follow new guards. | Yes. The assertions stand. |
+| `pass`, in the tests of seeds | Unchanged. | It passed over a relapse to a wrong computed value, which `all_pass` forbade. Both now forbid it. |

@@ -6,6 +6,6 @@
 
 **Cause.** The judge took the gateway's own alarm as proof that it could not know what had been sent.
 
-**Fix.** The record must show the cause: since the device's last write, its gateway has restarted or the device has changed gateway.
+**Fix.** The record must show the cause: between the device's last write and the alarm, its gateway has restarted or the device has changed gateway.
 
-**Test.** `a_command_that_is_not_sent_is_excused_only_by_an_alarm_for_it`, which now also tries a restart that is too early, too late, or another gateway's. **Cost.** None in the product.
+**Test.** `a_command_that_is_not_sent_is_excused_only_by_an_alarm_for_it`, which now also tries a restart that is too early, too late, or another gateway's, and a move that comes too late. **Cost.** None in the product.
