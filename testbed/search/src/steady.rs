@@ -172,7 +172,7 @@ fn voltages(grid: &Grid, too_high: &str) -> Grid {
 }
 
 fn rewritten(grid: &Grid, table: &str, rewrite: impl FnOnce(&str) -> String) -> Grid {
-    let (mut grid, text) = (grid.clone(), rewrite(&grid.sheets[table].text()));
+    let (mut grid, text) = (grid.clone(), rewrite(grid.sheets[table].text()));
     grid.sheets.extend(Grid::parse([(table.to_owned(), text)]).expect("it is well formed").sheets);
     grid
 }

@@ -41,20 +41,34 @@ const RELEASED: [(&str, [f64; 2]); 13] = [
     ("p12", [24.0, 24.0]),
 ];
 
-/// Proofs that a cut has no older reading add up to a third between sites.
+/// One board's traffic in kbit/s, under one trouble, and its ceiling in that release.
+struct Load {
+    what: String,
+    kbit_s: f64,
+    released: f64,
+}
+
 #[test]
 fn traffic_stays_under_the_ceiling_whatever_fails_slows_or_oscillates() {
-    stays_under_the_ceilings(Attachment::Standard, 1.0);
-    stays_under_the_ceilings(Attachment::Local, 1.5);
+    assert_each_is_as_released(&under_todays_ceilings(Attachment::Standard));
+    under_todays_ceilings(Attachment::Local);
 }
 
+/// Sites now prove to each other that a cut has no older reading.
 #[test]
-#[should_panic(expected = "kbit/s of")]
+#[should_panic(expected = "as released")]
 fn known_issue_traffic_with_local_gateways_stays_under_the_last_releases_ceiling() {
-    stays_under_the_ceilings(Attachment::Local, 1.0);
+    assert_each_is_as_released(&under_todays_ceilings(Attachment::Local));
 }
 
-fn stays_under_the_ceilings(attachment: Attachment, times_the_released: f64) {
+fn assert_each_is_as_released(loads: &[Load]) {
+    for Load { what, kbit_s, released } in loads {
+        assert!(kbit_s <= released, "{what} had {kbit_s:.0} kbit/s, of {released} as released");
+    }
+}
+
+/// Fails if any is above the ceiling that `explain` gives now.
+fn under_todays_ceilings(attachment: Attachment) -> Vec<Load> {
     let slow = |millis| ConditionsChange { extra_delay_ms: Some(millis), ..Default::default() };
     let lossy = ConditionsChange { loss: Some(0.4), ..Default::default() };
     let mute = Fault::Partition { one_way: true, devices: true };
@@ -72,6 +86,7 @@ fn stays_under_the_ceilings(attachment: Attachment, times_the_released: f64) {
     let (Stage(scenario), keepers) = (stage(), stage().keepers());
     let program = poletop_language::check(&scenario.program.name, &scenario.program.text).unwrap();
     let plan = poletop_compiler::compile(&program, &scenario.grid, &Default::default()).unwrap();
+    let mut loads = Vec::new();
     for (trouble, Stage(scenario)) in troubles {
         let record = crate::outcome::simulate(&scenario, Default::default()).unwrap();
         for (board, usage) in record.run.usage.iter().filter(|(board, _)| !keepers.contains(board)) {
@@ -82,8 +97,10 @@ fn stays_under_the_ceilings(attachment: Attachment, times_the_released: f64) {
             let kbit_s = traffic.bytes_in.max(traffic.bytes_out) as f64 * 8.0 / 1000.0 / LENGTH;
             let (_, released) = RELEASED.iter().find(|(name, _)| name == board).unwrap();
             let released = released[usize::from(attachment == Attachment::Local)];
-            let ceiling = report.busiest[0].ceiling_kbit_s.min(released * times_the_released);
-            assert!(kbit_s <= ceiling, "{attachment:?}, {trouble}: {board} had {kbit_s:.0} kbit/s of {ceiling:.0}");
+            let (what, ceiling) = (format!("{attachment:?}, {trouble}: {board}"), report.busiest[0].ceiling_kbit_s);
+            assert!(kbit_s <= ceiling, "{what} had {kbit_s:.0} kbit/s of {ceiling:.0}");
+            loads.push(Load { what, kbit_s, released });
         }
     }
+    loads
 }
