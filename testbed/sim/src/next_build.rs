@@ -1,6 +1,6 @@
 //! Stands in for the next build, whose messages each have a field that this one does not know.
 
-use poletop_protocol::link::{Agreed, Cipher, Handshake, MAX_DATAGRAM, Security, TAG_BYTES, Unsecured};
+use poletop_protocol::link::{Agreed, Cipher, Handshake, MAX_DATAGRAM, Security, TAG_BYTES, Token, Unsecured};
 use poletop_protocol::message::{Message, encode};
 
 /// What a datagram's short header has in the clear, and what it has before the messages.
@@ -26,6 +26,10 @@ impl Security for NextBuild<Unsecured> {
 
     fn respond(&mut self, first: &[u8], payload: &[u8]) -> Option<(Vec<u8>, Agreed)> {
         self.0.respond(first, payload).map(|(second, agreed)| (second, adding_fields(agreed)))
+    }
+
+    fn token(&self, of: &[u8]) -> Token {
+        self.0.token(of)
     }
 }
 

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use poletop_plan::{KeyGeneration, NodeId};
-use poletop_protocol::link::{Agreed, Cipher, Handshake, MAX_DATAGRAM, Security, TAG_BYTES};
+use poletop_protocol::link::{Agreed, Cipher, Handshake, MAX_DATAGRAM, Security, TAG_BYTES, Token};
 use poletop_trust::{Certificate, Credentials, Purpose, Role, Trust, key_behind};
 use snow::params::DHChoice;
 use snow::resolvers::{CryptoResolver, DefaultResolver, FallbackResolver, RingResolver};
@@ -25,6 +25,7 @@ pub struct Noise(Arc<Keys>);
 
 struct Keys {
     static_key: [u8; 32],
+    token_key: [u8; 32],
     proof: Vec<u8>,
     trust: Trust,
     generation: KeyGeneration,
@@ -37,7 +38,8 @@ impl Noise {
         pair.set(&static_key);
         let proof = credentials.sign(Purpose::SessionKey, pair.pubkey());
         let Certificate { trust, generation, .. } = credentials.certificate();
-        Noise(Arc::new(Keys { static_key, proof, trust, generation }))
+        let token_key = credentials.derive_secret("poletop 1 address token");
+        Noise(Arc::new(Keys { static_key, token_key, proof, trust, generation }))
     }
 
     /// Has a daemon's credentials follow their file. If they have changed, it gives what the links should now use.
@@ -101,6 +103,10 @@ impl Peer {
 impl Security for Noise {
     fn key_generation(&self) -> KeyGeneration {
         self.0.generation
+    }
+
+    fn token(&self, of: &[u8]) -> Token {
+        *blake3::keyed_hash(&self.0.token_key, of).as_bytes().first_chunk().expect("a hash is longer")
     }
 
     fn initiate(&mut self, payload: &[u8]) -> (Vec<u8>, Box<dyn Handshake>) {

@@ -35,7 +35,7 @@ impl Transport {
     }
 
     pub(super) fn answer(&mut self, now: Instant, incoming: Incoming) {
-        let verdict = self.admission.judge(now, incoming.remote_address_validated());
+        let verdict = self.admission.judge(now, incoming.remote_address(), incoming.remote_address_validated());
         self.counters.deferred += u64::from(verdict != Verdict::Accept);
         match verdict {
             Verdict::Accept => self.accept(now, incoming),
@@ -52,7 +52,7 @@ impl Transport {
         match self.endpoint.accept(incoming, now, self.wire.buffer(), None) {
             Ok((handle, quic)) => {
                 self.connections.insert(handle, Box::new(Connection::new(now, quic, None, now + HANDSHAKE_TIME)));
-                if let Some(oldest) = self.admission.begin(handle) {
+                if let Some(oldest) = self.admission.begin(handle, address) {
                     self.remove(oldest);
                 }
                 self.attend(now, handle);

@@ -6,8 +6,8 @@ use std::time::Duration;
 use poletop_plan::NodeId;
 
 use super::clock::PeerClock;
-use super::header::{HELLO, Index, SHORT_INDEXES, WELCOME, index_of};
-use super::security::{Agreed, Handshake};
+use super::header::{CHALLENGE, HELLO, Index, PROVEN_HELLO, SHORT_INDEXES, WELCOME, index_of};
+use super::security::{Agreed, Handshake, Token};
 use super::session::Session;
 use super::{Connection, Datagram, Event, Links, Route};
 use crate::budget::Budget;
@@ -23,6 +23,8 @@ const HELLO_LIFE: Duration = Duration::from_secs(60);
 const MOST_UNPROVEN: usize = 512;
 /// The two ends may call each other at once, and then each sends on a different session.
 const MOST_SESSIONS: usize = 3;
+/// A `CHALLENGE` repeats this much of its call's random key, so only one who has seen the call can make one.
+const QUOTED: usize = 8;
 
 /// A call of ours that has not been answered.
 pub struct Dial {
@@ -34,6 +36,8 @@ pub struct Dial {
     gap: Duration,
     /// Whoever overhears a call can forge answers to it. This keeps them from using up [`Links::answers`].
     answers: Budget<16, 10>,
+    /// Each sending is followed by one with a token at most.
+    was_challenged: bool,
 }
 
 /// A call that we have answered.
@@ -42,6 +46,8 @@ pub struct Unproven {
     peer: NodeId,
     is_gateway: bool,
     clock: Instant,
+    /// It was admitted from the reserve, so the others make way first.
+    has_a_place: bool,
     /// The `welcome` is sent again only if all of this comes again, so that a short packet cannot draw a long one.
     hello: Vec<u8>,
     welcome: Vec<u8>,
@@ -76,7 +82,7 @@ impl Links {
             let hello = [&[HELLO][..], &index, &first].concat();
             self.owners.insert(index, to);
             let (sent, gap, answers) = (Instant::LONG_AGO, FIRST_REDIAL / 2, Budget::FULL);
-            let dial = Dial { index, hello, handshake, made: now, sent, gap, answers };
+            let dial = Dial { index, hello, handshake, made: now, sent, gap, answers, was_challenged: false };
             if let Some(stale) = self.peer(to).dial.replace(Box::new(dial)) {
                 self.owners.remove(&stale.index);
             }
@@ -84,25 +90,52 @@ impl Links {
         let Some(dial) = &mut self.peer(to).dial else { return };
         if now - dial.sent >= if is_alive { FIRST_REDIAL } else { dial.gap } {
             (dial.sent, dial.gap) = (now, (dial.gap * 2).min(LONGEST_REDIAL));
+            dial.was_challenged = false;
             let bytes = dial.hello.clone();
             self.datagrams.push_back(Datagram { to: Route::Contact(to), bytes });
             self.counters.dials += 1;
         }
     }
 
-    pub(super) fn hear_hello(&mut self, origin: SocketAddr, theirs: Index, first: &[u8]) {
+    /// It is good until the end of the minute. A caller that is too late with it is given another.
+    fn token_for(&self, origin: SocketAddr) -> Token {
+        self.security.token(&encode(&(origin.ip(), self.now.0 / HELLO_LIFE.as_micros() as i64)))
+    }
+
+    fn challenge(&mut self, origin: SocketAddr, theirs: Index, first: &[u8]) {
+        if let Some(quoted) = first.get(..QUOTED) {
+            let bytes = [&[CHALLENGE][..], &theirs, &self.token_for(origin), quoted].concat();
+            self.datagrams.push_back(Datagram { to: Route::Origin(origin), bytes });
+        }
+    }
+
+    pub(super) fn hear_challenge(&mut self, ours: Index, rest: &[u8]) {
+        let dialled: Option<(_, (&Token, _))> = self.owners.get(&ours).copied().zip(rest.split_first_chunk());
+        let Some((id, (token, quoted))) = dialled else { return self.counters.stray += 1 };
+        let Some(dial) = self.peer(id).dial.as_mut().filter(|dial| !dial.was_challenged) else { return };
+        let first = &dial.hello[1 + ours.len()..];
+        if first.get(..QUOTED) == Some(quoted) {
+            dial.was_challenged = true;
+            let bytes = [&[PROVEN_HELLO][..], &dial.index, token, first].concat();
+            self.datagrams.push_back(Datagram { to: Route::Contact(id), bytes });
+        }
+    }
+
+    pub(super) fn hear_hello(&mut self, origin: SocketAddr, theirs: Index, token: Option<Token>, first: &[u8]) {
         if let Some(call) = self.unproven.iter().find(|call| call.session.theirs == theirs && call.hello == first) {
             return self.datagrams.push_back(Datagram { to: Route::Origin(origin), bytes: call.welcome.clone() });
         }
-        if !self.callers.pay_for_handshake(origin.ip(), self.now) {
+        let has_proved_its_address = token.is_some_and(|token| token == self.token_for(origin));
+        let has_a_place = has_proved_its_address && self.admission.admits_proven(self.now, origin);
+        if !(has_a_place || self.admission.admits_anyone(self.now)) {
+            if !has_proved_its_address {
+                self.challenge(origin, theirs, first);
+            }
             return self.counters.deferred += 1;
         }
         let (ours, introduction) = (self.new_index(), self.introduction());
         let answered = self.security.respond(first, &introduction);
-        let Some((second, agreed)) = answered else {
-            self.callers.note_bad_call(origin.ip());
-            return self.counters.refused += 1;
-        };
+        let Some((second, agreed)) = answered else { return self.counters.refused += 1 };
         let (peer, is_gateway) = (agreed.peer, agreed.is_gateway);
         if self.peers.get(&peer).is_some_and(|peer| !peer.ration.admits_session(self.now)) {
             return self.counters.excessive += 1;
@@ -111,9 +144,18 @@ impl Links {
         let welcome = [&[WELCOME][..], &theirs, &ours, &second].concat();
         self.datagrams.push_back(Datagram { to: Route::Origin(origin), bytes: welcome.clone() });
         if self.unproven.len() == MOST_UNPROVEN {
-            self.unproven.pop_front();
+            let oldest = self.unproven.iter().position(|call| !call.has_a_place);
+            self.unproven.remove(oldest.unwrap_or(0));
         }
-        self.unproven.push_back(Unproven { session, peer, is_gateway, clock, hello: first.to_vec(), welcome });
+        self.unproven.push_back(Unproven {
+            session,
+            peer,
+            is_gateway,
+            clock,
+            has_a_place,
+            hello: first.to_vec(),
+            welcome,
+        });
     }
 
     pub(super) fn hear_welcome(&mut self, origin: SocketAddr, ours: Index, rest: &[u8]) {

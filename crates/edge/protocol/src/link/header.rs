@@ -19,6 +19,10 @@ pub const WELCOME: u8 = 0x22;
 const LONG: u8 = 0x23;
 /// The receiver of a datagram has no such session. Anyone could say that, so it only prompts a new handshake.
 pub const RESET: u8 = 0x24;
+/// The receiver of a `HELLO` has too many, and asks for proof of the caller's address. Earlier releases ignore this.
+pub const CHALLENGE: u8 = 0x25;
+/// A `HELLO` with the token of a `CHALLENGE`.
+pub const PROVEN_HELLO: u8 = 0x26;
 
 /// The most that is in the clear.
 pub const HEADER_BYTES: usize = 12;

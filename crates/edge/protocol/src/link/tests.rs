@@ -6,7 +6,7 @@ use std::net::Ipv4Addr;
 use poletop_plan::{PlanName, Rows};
 use rustc_hash::FxBuildHasher;
 
-use super::header::{RESET, WELCOME};
+use super::header::{CHALLENGE, HELLO, PROVEN_HELLO, RESET, WELCOME};
 use super::session::LONGEST_SESSION;
 use super::upkeep::FORGET;
 use super::*;
@@ -52,6 +52,10 @@ impl Security for Keyed {
 
     fn respond(&mut self, first: &[u8], payload: &[u8]) -> Option<(Vec<u8>, Agreed)> {
         Some((self.initiate(payload).0, self.agree(first)?))
+    }
+
+    fn token(&self, of: &[u8]) -> Token {
+        FxBuildHasher.hash_one(of).to_le_bytes()
     }
 }
 
@@ -550,8 +554,52 @@ fn a_flood_of_calls_costs_a_bounded_amount_and_disturbs_no_session() {
         say(&mut stranger, [0]);
         deliver(&mut b, &datagrams(&mut stranger));
     }
-    assert!(datagrams(&mut b).len() < 500 && b.counters.deferred > 1_000);
+    let (challenges, welcomes): (Vec<_>, Vec<_>) = datagrams(&mut b).into_iter().partition(|it| it[0] == CHALLENGE);
+    assert!(welcomes.len() < 500 && b.counters.deferred > 1_000);
+    assert!(challenges.len() as u64 <= b.counters.deferred && challenges.iter().all(|it| it.len() <= 20));
     assert_they_talk(&mut a, &mut b, [0, 0]);
+}
+
+/// Twenty calls that are no good, each from the next address. Their sender may return the tokens that it is sent.
+fn crowd(b: &mut Links, addresses: &mut impl Iterator<Item = u32>, returns_tokens: bool) {
+    for number in addresses.take(20) {
+        let origin = (Ipv4Addr::from_bits(0x0a00_0000 + number), 1).into();
+        b.handle_datagram(origin, &[&[HELLO][..], &[0xff; 40]].concat());
+        for challenge in datagrams(b).into_iter().filter(|_| returns_tokens) {
+            b.handle_datagram(origin, &[&[PROVEN_HELLO], &challenge[1..12], &[0xff; 37]].concat());
+        }
+    }
+}
+
+#[test]
+fn a_flood_of_calls_keeps_no_new_session_out() {
+    for (count, returns_tokens) in [(1, false), (100_000, false), (1, true), (200, true)] {
+        let (mut a, mut b, mut addresses) = (node(A, 1), node(B, 2), (0..count).cycle());
+        for _ in 0..2_000 {
+            pass(Duration::from_millis(1), [&mut a, &mut b]);
+            crowd(&mut b, &mut addresses, returns_tokens);
+        }
+        assert!(b.counters.refused < 2 * 1_250 + 330, "{} were worked on", b.counters.refused);
+        say(&mut a, [0]);
+        exchange(&mut a, &mut b);
+        assert_they_talk(&mut a, &mut b, [1, 1]);
+    }
+}
+
+#[test]
+fn a_token_is_good_only_from_its_address_and_a_call_answers_only_one_challenge_that_quotes_it() {
+    let (mut a, mut b) = (node(A, 1), node(B, 2));
+    (0..20).for_each(|_| crowd(&mut b, &mut (0..), false));
+    say(&mut a, [0]);
+    deliver(&mut b, &datagrams(&mut a));
+    let challenge = datagrams(&mut b).remove(0);
+    deliver(&mut a, [&[&challenge[..12], &[0xff; 8]].concat()]);
+    assert!(datagrams(&mut a).is_empty());
+    deliver(&mut a, [&challenge, &challenge]);
+    let [proven] = &datagrams(&mut a)[..] else { panic!("it should call once") };
+    b.handle_datagram(([10, 0, 0, 1], 1).into(), proven);
+    deliver(&mut b, [proven]);
+    assert_eq!(Vec::from_iter(datagrams(&mut b).iter().map(|it| it[0])), [CHALLENGE, WELCOME]);
 }
 
 #[test]
@@ -858,9 +906,10 @@ fn is_answered_amid_a_flood_from(addresses: u32) -> bool {
             b.handle_datagram((std::net::Ipv4Addr::from(1 + sender % addresses), 9).into(), &call[..call.len() - 1]);
         }
     }
-    assert!(b.counters.refused > 0 && datagrams(&mut b).is_empty());
+    assert!(b.counters.refused > 0 && datagrams(&mut b).iter().all(|it| it[0] == CHALLENGE));
     deliver(&mut b, &[call]);
-    !datagrams(&mut b).is_empty()
+    exchange(&mut a, &mut b);
+    b.session_count() == 1
 }
 
 #[test]
@@ -869,7 +918,6 @@ fn a_flood_of_calls_from_a_few_addresses_keeps_no_other_caller_out() {
 }
 
 #[test]
-#[should_panic(expected = "kept out")]
-fn known_issue_a_flood_of_calls_from_forged_addresses_keeps_no_caller_out() {
+fn a_flood_of_calls_from_forged_addresses_keeps_no_caller_out() {
     assert!(is_answered_amid_a_flood_from(3_000), "it is kept out");
 }

@@ -24,6 +24,7 @@ impl Links {
     /// Keeps warm sessions warm, ends silent ones, and counts what has been lost. Call it every second or so.
     pub fn upkeep(&mut self) {
         let now = self.now;
+        self.admission.upkeep(now);
         self.unproven.retain(|call| now - call.session.opened < REWARM);
         let connections = self.peers.values_mut().filter_map(|peer| peer.connection.as_mut());
         connections.flat_map(|it| &mut it.sessions).for_each(|session| self.loss.note(session.tally()));
