@@ -13,6 +13,7 @@ use crate::lock;
 use crate::points::{Kind, Point, PointId, Points};
 use crate::sighting::Sighting;
 use crate::stop::{self, StopPoint};
+use crate::word_order::WordOrders;
 
 pub const TOO_LATE: &str = "its time ran out, or a later command overtook it";
 const ANOTHERS: &str = "a row that this point did not put says otherwise, and only `poletop delete` ends that";
@@ -39,6 +40,7 @@ pub enum Verdict {
 }
 
 pub struct Commands {
+    pub word_orders: WordOrders,
     keepers: Box<dyn Keepers>,
     /// By point.
     memories: Vec<Memory>,
@@ -80,7 +82,7 @@ impl Commands {
             true => Memory::Stop(StopPoint::default()),
             false => Memory::Fact(Mutex::default()),
         };
-        Commands { keepers, memories: points.all.iter().map(memory).collect() }
+        Commands { word_orders: WordOrders::default(), keepers, memories: points.all.iter().map(memory).collect() }
     }
 
     /// Blocks until the outcome is known, or the time for saving is over. For a toggle, on is 1 and off is 0.

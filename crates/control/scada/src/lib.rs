@@ -20,6 +20,7 @@ mod polling;
 mod sighting;
 mod stop;
 mod tls;
+mod word_order;
 
 use std::net::SocketAddr;
 use std::path::Path;

@@ -14,6 +14,7 @@ use crate::image::Value;
 use crate::incoming::Incoming;
 use crate::listening::violation;
 use crate::points::{Bank, Kind, PointId};
+use crate::word_order::swapped;
 
 /// Of one master's requests that have not been answered. With more, its connection is closed.
 const MOST_WAITING: usize = 1_024;
@@ -155,6 +156,13 @@ fn write(station: &Station, origin: Origin, bank: Bank, address: u16, value: f32
     let Some(&(point, 0)) = station.points.by_modbus.get(&(bank, address)) else {
         return Err(Exception::IllegalAddress);
     };
+    if !station.commands.word_orders.admit(origin.master.ip(), &station.points.all[point], value) {
+        let (master, name, meant) = (origin.master, &station.points.all[point].name, swapped(value));
+        tracing::warn!(
+            "{master} set `{name}` to {value:?}, which is {meant:?} with its words swapped. Send the high word first"
+        );
+        return Err(Exception::IllegalValue);
+    }
     match station.execute(point, value, origin) {
         Verdict::Saved => Ok(()),
         Verdict::OutOfRange => Err(Exception::IllegalValue),

@@ -90,6 +90,21 @@ fn a_value_that_cannot_be_saved_as_it_was_sent_is_refused() {
 }
 
 #[test]
+fn a_swapped_float_that_spells_a_number_in_range_is_refused_unless_its_master_has_shown_its_order() {
+    let changes = Arc::default();
+    let points = "modbus = { listen = '127.0.0.1:0' }\n[[command]]\nname = 'cap'\nfact = 'cap'\nrow = {}\n\
+                  column = 'kw'\nrange = [0, 10]\nmodbus = 0";
+    let station = station_with(points, Record(Arc::clone(&changes), saved()));
+    let is_taken = |value: &f32| modbus::answer(&station, just_now(), &write_ceiling(*value))[0] == 16;
+    let typed = (1..=1_000_u16).map(|hundredths| f32::from(hundredths) / 100.0);
+    let in_range =
+        Vec::from_iter(typed.clone().map(crate::word_order::swapped).filter(|it| (0.005..10.0).contains(it)));
+    assert!(in_range.len() > 20);
+    assert_eq!(in_range.iter().copied().find(is_taken), None);
+    assert_eq!(typed.chain(in_range).find(|it| !is_taken(it)), None);
+}
+
+#[test]
 fn modbus_units_0_and_255_mean_this_station() {
     let function_in_reply = |unit| {
         let ((station, _), listener) = (station(saved()), TcpListener::bind("127.0.0.1:0").unwrap());
