@@ -236,6 +236,10 @@ impl Keeper {
         self.memory = memory.with_its_reserve();
     }
 
+    pub fn spare_memory(&self) -> usize {
+        self.memory.spare()
+    }
+
     /// The transport has authenticated `from` as a substation controller that is not revoked.
     pub fn handle_message(&mut self, from: NodeId, bytes: Vec<u8>) {
         if self.inbox.len() < MAX_INBOX && from != self.me {

@@ -15,7 +15,7 @@ use axum::{Json, Router};
 use poletop_edge::keeper::Keeper;
 use poletop_inspect::api::Rows;
 use poletop_language::Grid;
-use poletop_operator::api::{SeatStatus, SignedChange, Status};
+use poletop_operator::api::{MAX_BODY_BYTES, SeatStatus, SignedChange, Status};
 use poletop_operator::{
     Change, Client, Limits, Outcome, Output, ProgramText, Role as KeeperRole, Server, Service, ServiceConfig,
 };
@@ -506,6 +506,22 @@ fn a_request_of_too_many_values_is_refused_before_it_is_parsed() {
 }
 
 /// It is first in the profile, where it says that it leads, and calls every change saved.
+#[test]
+fn a_restore_may_be_larger_than_any_other_request() {
+    let cluster = Cluster::running();
+    let client = cluster.client(Access::Administer);
+    let json = serde_json::to_string(&client.backup().unwrap()).unwrap() + &" ".repeat(MAX_BODY_BYTES);
+    let text = format!("poletop backup 1 {}\n{json}", blake3::hash(json.as_bytes()));
+    let outcome =
+        client.change(Change::Restore { name: "large".into(), text, leave: Default::default(), based_on: None });
+    assert!(matches!(outcome, Outcome::Saved { .. }), "{outcome:?}");
+
+    let administrator = cluster.operator(Access::Administer);
+    let put = serde_json::to_string(&SignedChange::new("1".into(), exempt("i1"), &administrator)).unwrap();
+    let answer = cluster.exchange(&administrator, "POST /v1/changes", &(put + &" ".repeat(MAX_BODY_BYTES)));
+    assert!(answer.contains("may have 67108864 bytes"), "{answer}");
+}
+
 #[test]
 fn no_change_is_called_saved_on_the_word_of_a_stolen_board() {
     let cluster = Cluster::running();

@@ -150,14 +150,15 @@ impl Client {
     pub fn submit(&self, id: String, change: Change, maybe_sent: bool) -> Outcome {
         let signed = SignedChange::new(id, change, &self.profile.credentials);
         let body = serde_json::to_vec(&signed).expect("a change always encodes");
+        let is_a_restore = matches!(signed.change, Change::Restore { .. });
         // A keeper would hang up in the middle of it, and the outcome would seem unknown.
-        if body.len() > MAX_BODY_BYTES {
+        if body.len() > MAX_BODY_BYTES && !is_a_restore {
             let reason = format!("a request may have {MAX_BODY_BYTES} bytes, and this has {}", body.len());
             return Outcome::Refused { reason };
         }
         let began = age_of(&signed.id).and_then(|age| Instant::now().checked_sub(age)).unwrap_or_else(Instant::now);
         let call = Call { deadline: self.deadline, began, ..Call::new(Method::POST, "/v1/changes", body.into()) };
-        let is_bulky = matches!(signed.change, Change::Schedule { .. }) && self.deadline.is_none();
+        let is_bulky = (is_a_restore || matches!(signed.change, Change::Schedule { .. })) && self.deadline.is_none();
         let deadline = self.give_up_at() + if is_bulky { COPYING_A_MIB * call.mib() } else { Duration::ZERO };
         let answer = block_on(async {
             let (leader, answer) = match signed.change {
@@ -240,6 +241,11 @@ impl Client {
         while let Some(place) = self.find_leader(deadline, &mut error).await {
             let (keeper, began) = (&self.listed().keepers[place], Instant::now());
             match call.clone().make(keeper, &self.profile.credentials, wait.min(deadline - began)).await {
+                // It was not read, so this says nothing of an earlier attempt. Another would fare no better.
+                Ok((code @ StatusCode::INSUFFICIENT_STORAGE, body)) => {
+                    error.note_answer(code, &body);
+                    break;
+                }
                 // Being revoked says nothing of an earlier attempt.
                 Ok((code, body)) if code.is_server_error() || code == StatusCode::UNAUTHORIZED => {
                     error.note_answer(code, &body)

@@ -13,7 +13,7 @@ use http_body_util::BodyExt;
 use poletop_keeper::shortened;
 use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::auth::{Refusal, refusal};
 use super::routes::unavailable;
@@ -24,6 +24,8 @@ const SMALL_BYTES: usize = 64 << 10;
 /// A sender holds its share while it sends. It has this long, and longer for each byte that has come.
 const FIRST_BYTE_WITHIN: Duration = Duration::from_secs(10);
 const SLOWEST_BYTES_PER_MS: u64 = 2;
+/// Of a request's text at once, as it is read, checked and handed to a compiler.
+const COPIES: usize = 4;
 /// An error may quote the request.
 const ERROR_BYTES: usize = 1_000;
 
@@ -38,6 +40,26 @@ pub const CHANGE: Bounds = Bounds { bytes: MAX_BODY_BYTES, values: 16 << 10 };
 pub const DRAFT: Bounds = Bounds { bytes: MAX_DRAFT_BYTES, values: 64 };
 /// Four for each gateway.
 pub const PERIODS: Bounds = Bounds { bytes: 16 << 20, values: 1 << 20 };
+
+/// A backup has what many requests have saved, so only memory bounds a restore. `None` if any change may be so long.
+pub fn length_of_a_large_restore(body: &Body) -> Option<usize> {
+    usize::try_from(body.size_hint().exact()?).ok().filter(|&length| length > CHANGE.bytes)
+}
+
+/// One that does not fit is still read to its end, or its sender would not see why.
+pub async fn bounds_of_a_large_restore(body: &mut Body, bytes: usize, spare: usize) -> Result<Bounds, Refusal> {
+    let needs = bytes.saturating_mul(COPIES);
+    if needs <= spare {
+        return Ok(Bounds { bytes, ..CHANGE });
+    }
+    while let Ok(Some(Ok(_))) = timeout(FIRST_BYTE_WITHIN, body.frame()).await {}
+    let [needs, spare] = [needs, spare].map(|bytes| bytes / 1_000_000);
+    let reason = format!(
+        "error: the leader has no memory for this request: it would need {needs} MB, and has {spare} MB to spare\n\
+         help: raise `memory_mb` in each keeper's node.toml, or give their boards more\n"
+    );
+    Err(refusal(StatusCode::INSUFFICIENT_STORAGE, reason))
+}
 
 /// A request's share of the budget, until it is dropped.
 pub struct Share {
@@ -54,10 +76,15 @@ impl Budget {
         if length > most.bytes {
             return Err(too_long(most.bytes));
         }
-        let wanted = if length > SMALL_BYTES { length as u32 } else { 0 };
+        let wanted = if length > SMALL_BYTES { length.min(MAX_BODY_BYTES) as u32 } else { 0 };
         let share = self.of(by).acquire_many_owned(wanted).await.expect("it is never closed");
         let value = parse(&receive(body, length).await?, most.values);
         Ok((value.map_err(|reason| refusal(StatusCode::BAD_REQUEST, reason))?, Share { _bytes: share }))
+    }
+
+    /// Until none of this operator's large requests is under way.
+    pub async fn await_all(&self, by: &str) {
+        drop(self.of(by).acquire_many_owned(MAX_BODY_BYTES as u32).await);
     }
 
     /// `None` if it would have to wait. There is room for two of any size.
@@ -89,7 +116,7 @@ async fn receive(mut body: Body, most: usize) -> Result<Vec<u8>, Refusal> {
     }
 }
 
-fn too_long(most: usize) -> Refusal {
+pub fn too_long(most: usize) -> Refusal {
     refusal(StatusCode::BAD_REQUEST, format!("this request may have {most} bytes"))
 }
 

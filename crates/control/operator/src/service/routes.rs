@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use poletop_keeper::Snapshot;
-use poletop_trust::Trust;
+use poletop_trust::{Access, Trust};
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
 use utoipa::OpenApi;
@@ -27,7 +27,8 @@ use super::overrides::Headcounts;
 use super::viewers::Inspectors;
 use super::worker::{Asked, Input};
 use crate::api::{
-    Answer, Facts, History, HistoryQuery, MAX_ID_BYTES, Programs, Record, SignedChange, Status, Unavailable,
+    Answer, Change, Facts, History, HistoryQuery, MAX_BODY_BYTES, MAX_ID_BYTES, Programs, Record, SignedChange, Status,
+    Unavailable,
 };
 
 #[derive(OpenApi)]
@@ -100,6 +101,7 @@ pub fn router(
     (status = 422, body = Answer, description = "Refused, with the compiler's message"),
     (status = 503, body = Answer, description = "No effect: ask the leader, or try later"),
     (status = 504, body = Answer, description = "Unknown: send it again with the same id"),
+    (status = 507, body = Answer, description = "No effect: the keeper has no memory to read so large a restore"),
 ))]
 async fn change(
     State(api): State<Api>,
@@ -107,7 +109,7 @@ async fn change(
     times: Times,
     body: Body,
 ) -> Result<(StatusCode, Json<Answer>), Refusal> {
-    let (signed, share): (SignedChange, _) = api.parse(&changer, body, body::CHANGE).await?;
+    let (signed, share) = api.parse_change(&changer, body).await?;
     if !(1..=MAX_ID_BYTES).contains(&signed.id.len()) {
         return Err(refusal(StatusCode::BAD_REQUEST, format!("a request id has 1 to {MAX_ID_BYTES} bytes")));
     }
@@ -173,6 +175,19 @@ impl Api {
         let parsed = self.budget.read(by.name(), body, most).await?;
         // They may have been revoked while they were sending it.
         admit(self, &by.0).await.map(|()| parsed)
+    }
+
+    async fn parse_change(&self, by: &Changer, mut body: Body) -> Result<(SignedChange, Share), Refusal> {
+        let Some(length) = body::length_of_a_large_restore(&body).filter(|_| by.0.access == Access::Administer) else {
+            return self.parse(by, body, body::CHANGE).await;
+        };
+        // An earlier copy of this request may be what takes the memory, and may be saved.
+        self.budget.await_all(by.name()).await;
+        let bounds = body::bounds_of_a_large_restore(&mut body, length, self.ask(Input::SpareMemory).await?).await?;
+        match self.parse(by, body, bounds).await? {
+            restore @ (SignedChange { change: Change::Restore { .. }, .. }, _) => Ok(restore),
+            _ => Err(body::too_long(MAX_BODY_BYTES)),
+        }
     }
 
     pub async fn ask<T>(&self, input: impl FnOnce(oneshot::Sender<T>) -> Input) -> Result<T, Refusal> {

@@ -67,6 +67,7 @@ pub enum Input {
     OldRecords(Vec<Record>, oneshot::Sender<io::Result<()>>),
     /// Why this operator is to be turned away, if so.
     Bars(Caller, oneshot::Sender<Option<String>>),
+    SpareMemory(oneshot::Sender<usize>),
     Status(oneshot::Sender<Status>),
     Snapshot(oneshot::Sender<Snapshot>),
     Backup(oneshot::Sender<Result<BackupDraft, String>>),
@@ -265,6 +266,7 @@ impl Worker {
                 self.reads.insert(ticket, reply);
                 self.keeper.read(ticket);
             }
+            Input::SpareMemory(reply) => _ = reply.send(self.keeper.spare_memory()),
             Input::Bars(Caller { name, key, .. }, reply) => {
                 let retired = || self.keeper.has_retired(key).then(|| RetiredKeys::refusal(&name));
                 drop(reply.send(self.keeper.bars(&name).or_else(retired)));
