@@ -20,3 +20,14 @@ writes is left to that, and a silent device is given up after a day.
 **What is left.** An empty disk has no entries. A device that leaves the grid is tried for only 5 s, since it must then be let go.
 
 **Tests.** `known_issue_e16_...` is now plain. It drove only the drivers, so it has been given a disk. The four after it are new, as is one of the same name on real processes.
+
+## What is left, row K84
+
+An empty disk, with the entry gone from `gateway.toml` too, leaves the address nowhere, so nothing can cure that. Nor can a moved device be waited for: its old gateway may never reach it again, and its new one must not write until the old has stopped trying.
+
+A device that leaves the grid model altogether could be waited for. The story `silent_inverter_that_leaves_the_grid_keeps_its_setpoint` shows that it is not. Neither of these has been built:
+
+| option | on paper |
+| --- | --- |
+| After letting go, write the fail-safe if the device still shows the last value | A later gateway may have written that same value, such as full power. The device would then have two writers. |
+| Hold the device until it has its fail-safe, or another gateway is given it | It is right. But a permit must then say which held devices are wanted, and a gateway must let go of them one by one. A gateway that is retired meanwhile would hold the device until it is released. |

@@ -32,6 +32,9 @@ use crate::tree::{Position, Tree};
 const PROMPTNESS_BYTES: f64 = 10.0;
 /// The weight of all nodes' costs together, beside that of the busiest. It decides what does not touch the busiest.
 const WEIGHT_OF_ALL: f64 = 0.01;
+/// Of all the trials of one search together. Each arranges every stratum, so thousands of them would take many minutes.
+/// Any placement is right, and one of 500 strata still gets two rounds.
+const MOST_STRATA_ARRANGED: usize = 1_500_000;
 
 /// Where one stratum is computed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -200,6 +203,7 @@ impl<'a> Placer<'a> {
             self.cost(&self.arrange(choices)) + promptness * f64::from(stages.clone().map(penalty).sum::<u32>())
         };
         let improve = |mut least: f64, mut choices: Choices| {
+            let mut trials = 0..MOST_STRATA_ARRANGED / choices.len().max(1);
             loop {
                 let before = least;
                 for stage in stages.clone().rev().map(|all| stage(&all[0])) {
@@ -208,6 +212,9 @@ impl<'a> Placer<'a> {
                         .into_iter()
                         .filter(|&it| it != present)
                     {
+                        if trials.next().is_none() {
+                            return (least, choices);
+                        }
                         let mut other = choices.clone();
                         other.insert(stage, choice);
                         let cost = score(&other);

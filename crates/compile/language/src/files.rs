@@ -48,7 +48,7 @@ impl Source {
                 Some((_, first)) => Ok(format!("// This is {first} again.\n")),
                 None => Source::read(&place, MAX_PROGRAM_BYTES).map(|file| file.text),
             };
-            let text = match text {
+            let text = match text.map(|text| format!("{HEADING}{used}\"\n{text}")) {
                 Ok(text) if seen.len() < MAX_FILES && source.text.len() + text.len() <= MAX_PROGRAM_BYTES => text,
                 Ok(_) => {
                     let title =
@@ -60,7 +60,7 @@ impl Source {
                     return Err(error.help("the path starts from the folder of the file that says `use`").into());
                 }
             };
-            source.text += &format!("{HEADING}{used}\"\n{text}");
+            source.text += &text;
             seen.push((identity(&place), used));
         }
         Ok(source)

@@ -79,11 +79,24 @@ fn sizes_are_bounded() {
     assert!(check("test.rules", &nested(47)).is_ok());
     assert!(refusal(&nested(100_000)).contains("nested more than"));
     assert!(refusal(&format!("a({}1).", "-".repeat(3_990))).contains("steps deep"));
+    assert!(check("test.rules", &format!("a({}1).", "1+".repeat(200))).is_ok());
+    assert!(refusal(&format!("a({}1).", "1+".repeat(201))).contains("steps deep"));
     assert!(refusal(&format!("a({}1).", "1+".repeat(1_990))).contains("steps deep"));
     assert!(refusal(&format!("a({}1).", "1+".repeat(100_000))).contains("words and symbols"));
     assert!(refusal(&"a(1).".repeat(10_001)).contains("statements"));
     assert!(refusal(&" ".repeat(2 << 20)).contains("larger than"));
     assert_eq!(check("test.rules", &"? . ".repeat(100_000)).unwrap_err().0.len(), Diagnostics::MAX);
+}
+
+#[test]
+fn files_that_can_be_read_as_a_program_are_not_too_large_once_they_are_joined() {
+    let (folder, first) = (tempfile::tempdir().unwrap(), "use \"b.rules\".");
+    fs::write(folder.path().join("a.rules"), first).unwrap();
+    let joined = (0..30).find_map(|spare| {
+        fs::write(folder.path().join("b.rules"), " ".repeat((1 << 20) - first.len() - spare)).unwrap();
+        Source::read_program(&folder.path().join("a.rules")).ok()
+    });
+    assert_eq!(joined.unwrap().text.len(), poletop_language::MAX_PROGRAM_BYTES);
 }
 
 #[test]

@@ -107,8 +107,8 @@ impl<'p> Derivation<'p> {
         let Derivation { tables, faults, rows_left, limits, .. } = self;
         self.visits_left = binding::search_within(self.visits_left, clause, join, from, tables, &mut |binding| {
             let is_kept = head_or_fault(clause, binding, faults).is_some_and(|row| take(row, tables));
+            let gives_up = is_kept && *rows_left == 0 || limits.is_some() && !faults.is_empty();
             *rows_left = rows_left.saturating_sub(is_kept.into());
-            let gives_up = *rows_left == 0 || limits.is_some() && !faults.is_empty();
             if gives_up { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         });
         self.outgrown = (self.visits_left == 0).then_some(clause.id);

@@ -112,6 +112,13 @@ fn candidates_must_agree_without_take() {
 }
 
 #[test]
+fn a_recursion_may_have_just_as_many_rows_as_its_limit() {
+    let rules = |rows| format!("n(1). n(N + 1) if n(N), N < {rows}. out(B, X) if must(B, X), n({rows}).");
+    gives(&rules(poletop_language::MAX_STATIC_ROWS), "1 2 3", "- - -", "1 2 3");
+    refused(&rules(poletop_language::MAX_STATIC_ROWS + 1), "does not seem to end");
+}
+
+#[test]
 fn what_goes_wrong_before_any_reading_refuses_the_program() {
     refused("v(1 / S) if bus(_, _, _, S).", "division by zero");
     refused("out(B, 1 / S) if bus(B, _, _, S). out(B, X) if may(B, X).", "division by zero");

@@ -46,6 +46,17 @@ fn fail_safes_that_miss_a_device_or_disagree() {
     insta::assert_snapshot!(messages(&[some, rule]) + &messages(&[FAILSAFE, some, rule]));
 }
 
+/// It takes a few seconds. A search that tried every choice took many minutes.
+#[test]
+fn a_chain_of_as_many_views_as_a_program_may_have_is_planned() {
+    let views: String = (0..9_990).map(|n| format!("v{}(B, V) if v{n}(B, V).\n", n + 1)).collect();
+    let ends = "v0(B, V) if voltage(B, V).\nlimit(I, V) if inverter(I, B, _), v9990(B, V).";
+    let (tell, told) = std::sync::mpsc::channel();
+    std::thread::spawn(move || tell.send(messages(&[FAILSAFE, &views, ends])));
+    let said = told.recv_timeout(std::time::Duration::from_secs(240)).expect("it should end");
+    assert!(!said.contains("error"), "{said}");
+}
+
 #[test]
 fn a_product_too_large_to_plan() {
     let rule = "limit(I, V) if inverter(I, B, _), voltage(B, V), inverter(_, _, J), inverter(_, _, K), \

@@ -29,7 +29,8 @@ impl Checker<'_> {
     }
 
     pub(super) fn expression(&mut self, expr: &tree::Expr, scope: &Scope) -> Option<Expr> {
-        if is_deeper(expr, MAX_DEPTH) {
+        // A variable or a number is one more level, beneath the last operation.
+        if is_deeper(expr, MAX_DEPTH + 1) {
             self.refuse(|c| {
                 c.error(
                     format!("this expression is more than {MAX_DEPTH} steps deep"),
