@@ -285,6 +285,18 @@ fn a_kept_state_outlasts_a_move_that_is_rolled_back_before_it_is_handed_over() {
 }
 
 #[test]
+fn a_kept_state_outlasts_a_move_that_the_keepers_have_lost() {
+    let mut rig = with_a_tripped_latch();
+    rig.keepers.has_leader = false;
+    rig.deploy(Plan::new(2, []));
+    rig.deploy(Plan { revision: 1_000_000, ..latch() });
+    summon(&mut rig);
+    (rig.keepers.has_leader, rig.keepers.revision) = (true, 1_000_000);
+    rig.wait(START);
+    assert_eq!(read_latch(&rig), Some(Number::ONE));
+}
+
+#[test]
 fn a_kept_state_that_a_program_has_dropped_starts_afresh_here_or_at_the_next_gateway() {
     for moves in [false, true] {
         let mut rig = with_a_tripped_latch();
