@@ -18,9 +18,9 @@ def story(poletop):
     c, units = bench(poletop, rules=RULES + LOCKOUT)
     c.scada(POINTS)
     master = ModbusMaster()
-    for n in range(40):
+    for n in range(120):
         crew = background(c.must, "put lockout inverter=i1 shut=1", "ann")
-        crew.join(None if WITHOUT else n * 0.003)
+        crew.join(None if WITHOUT else n % 40 * 0.0005)
         master.set_coil(0, False)
         crew.join()
         if "shut=0" in c.must("facts"):
