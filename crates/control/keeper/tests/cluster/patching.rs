@@ -1,14 +1,11 @@
 //! Rows of the grid model are put and deleted without sending the rest.
 
-use std::collections::BTreeMap;
-
 use poletop_keeper::{Answer, Change};
-use poletop_plan::Revision;
 
 use crate::bench::{Cluster, seconds};
 use crate::operator::{CURTAIL, addressed, delete, deploy, grid, grid_with, put_for};
 
-fn patch(put: &[(&str, &str)], delete: &[(&str, &str)]) -> Change {
+pub fn patch(put: &[(&str, &str)], delete: &[(&str, &str)]) -> Change {
     let files = |files: &[(&str, &str)]| files.iter().map(|&(name, text)| (name.into(), text.into())).collect();
     Change::patch_grid(files(put), files(delete))
 }
@@ -79,40 +76,6 @@ fn a_bad_patch_is_refused_whole_with_the_reason() {
         cluster.assert_refuses(change, words);
     }
     assert_eq!(cluster.save(patch(&[good], &[])), 2);
-}
-
-#[test]
-fn what_any_series_of_changes_publishes_is_the_plan_from_scratch() {
-    let (mut cluster, mut dice, grid) = (Cluster::of(3), fastrand::Rng::with_seed(1), grid());
-    let mut saved = BTreeMap::<u8, usize>::new();
-    for step in 0..400 {
-        let [feeder, bus, controller, inverter] = ["feeder", "bus", "controller", "inverter"]
-            .map(|table| grid.sheets[table].cell(dice.usize(..grid.sheets[table].row_count()), 0));
-        let (kind, digit, lifetime) = (dice.u8(..12), dice.u8(1..5), dice.bool().then(|| dice.u32(1..9)));
-        let change = match kind {
-            0 => put_for(&format!("ceiling feeder={feeder} pu=1.0{digit}"), lifetime),
-            1 => put_for(&format!("exempt inverter={inverter}"), lifetime),
-            2 => delete(&format!("ceiling feeder={feeder}")),
-            3 => delete(&format!("exempt inverter={inverter}")),
-            4 => patch(&[("inverter", &format!("id,bus,rated_kw\nnew{digit},{bus},{digit}\n"))], &[]),
-            5 => patch(&[], &[("inverter", &format!("id\nnew{digit}\n"))]),
-            6 => patch(&[("inverter", &format!("id,bus\n{inverter},{bus}\n"))], &[]),
-            7 => patch(&[("bus", &format!("id,controller\n{bus},{controller}\n"))], &[]),
-            8 => patch(&[("controller", &format!("id\nnew{digit}\n"))], &[]),
-            9 => patch(&[], &[("controller", &format!("id\nnew{digit}\n"))]),
-            10 => deploy("next.rules", &CURTAIL.replace("0.003", &format!("0.00{digit}"))),
-            _ => Change::rollback(None),
-        };
-        *saved.entry(kind).or_default() +=
-            usize::from(matches!(cluster.try_change(change), Some(Answer::Saved { .. })));
-        cluster.run_for(seconds(1));
-        let snapshot = cluster.read();
-        let mut expected = snapshot.plan().unwrap().slices;
-        expected.sort_by_key(|slice| slice.label.site);
-        let (_, published) = cluster.plans.range(Revision(0)..=snapshot.revision).next_back().unwrap();
-        assert!(published.iter().map(|slice| slice.open().unwrap()).eq(expected), "step {step}");
-    }
-    assert!(saved.values().all(|&count| count > 3), "{saved:?}");
 }
 
 #[test]

@@ -19,7 +19,7 @@ use crate::restoring::restore;
 const START_S: i64 = 1_800_000_000;
 const HOUR_S: i64 = 3_600;
 
-fn rules() -> String {
+pub fn rules() -> String {
     format!("{CURTAIL}schedule envelope(inverter; kw: 0..100) at inverter. limit(I, Kw) if envelope(I, Kw).")
 }
 
@@ -38,7 +38,7 @@ fn file(inverter: &str, rows: impl IntoIterator<Item = (Range<i64>, f64)>, now_s
     }
 }
 
-fn hours(inverter: &str, hours: Range<i64>, kw: f64) -> Change {
+pub fn hours(inverter: &str, hours: Range<i64>, kw: f64) -> Change {
     file(inverter, hours.map(|hour| (hour * HOUR_S..(hour + 1) * HOUR_S, kw)), 0)
 }
 
