@@ -2,7 +2,9 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer, request } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, afterEach, before, beforeEach, test } from "node:test";
@@ -454,6 +456,44 @@ test("a refusal stays until it is dismissed, whatever is saved after it", async 
   await see("A stop by");
   await command("lift", "stop");
   assert.equal(await page.getByText("not this time").count(), 1);
+});
+
+test("a stop does not wait behind reads that hang on all of the browser's connections", async (t) => {
+  let hung;
+  const { host, port, hostname } = new URL(demo.origin);
+  const proxy = createServer(({ method, url: path, headers }, response) => {
+    if (method === "POST") return proxy.emit("change");
+    if (hung) return hung.push(path);
+    const pass = (answer) => answer.pipe(response.writeHead(answer.statusCode, answer.headers));
+    request({ hostname, port, path, headers: { ...headers, host, origin: demo.origin } }, pass).end();
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  const other = await browser.newPage();
+  t.after(() => other.close().then(() => proxy.close().closeAllConnections()));
+  const stored = await page.evaluate(() => ({ ...localStorage }));
+  await other.addInitScript((stored) => Object.assign(localStorage, stored), stored);
+  await other.goto(`http://127.0.0.1:${proxy.address().port}/#/overrides`);
+  await press("Stop", other);
+  await press("Cancel", other);
+  hung = [];
+  for (let turn = 0; hung.length < 6; turn++) {
+    assert.ok(turn < 100, `only ${hung.length} reads hang`);
+    await other.evaluate((view) => (location.hash = view), turn % 2 ? "#/overrides" : "#/facts");
+    await other.waitForTimeout(100);
+  }
+  await other.evaluate(() => (location.hash = "#/overrides"));
+  const sent = once(proxy, "change", { signal: AbortSignal.timeout(20_000) });
+  await press("Stop", other);
+  await Promise.all([press("Sign and save", other), sent]);
+});
+
+test("the history has a stop that waits for its revision", async (t) => {
+  const stop = { revision: 1, previous: 0, unix_s: 1, operator: "ann", what: "stop (a fire)" };
+  const json = { records: [{ ...stop, what: "deploy first.rules" }], unnumbered: [stop] };
+  await page.route("**/v1/history*", (route) => route.fulfill({ json }));
+  t.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await page.goto(`${demo.origin}/#/facts`);
+  for (const what of ["stop (a fire)", "deploy first.rules"]) await see(what, panel("History"));
 });
 
 test("the key Enter in an alarm's note acknowledges nothing", async (t) => {

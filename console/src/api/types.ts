@@ -61,7 +61,7 @@ export type Fact = {
 };
 export type Facts = { revision: number; facts: Fact[] };
 export type HistoryRecord = { revision: number; previous: number; unix_s: number; operator: string; what: string };
-export type History = { records: HistoryRecord[] };
+export type History = { records: HistoryRecord[]; unnumbered?: HistoryRecord[] };
 export type Programs = { revision: number; in_force: ProgramText | null; shadow: ProgramText | null };
 export type Relation = { name: string; kind: string; columns: { name: string; type: string }[]; key_len: number };
 

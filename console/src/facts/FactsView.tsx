@@ -25,7 +25,7 @@ export function FactsView() {
         </Panel>
         <FactsPanel revision={status.revision} />
       </div>
-      <HistoryPanel revision={status.revision} />
+      <HistoryPanel saved={`${status.revision} ${status.override_count}`} />
     </div>
   );
 }
@@ -87,10 +87,10 @@ function FactsPanel({ revision }: { revision: number }) {
   );
 }
 
-function HistoryPanel({ revision }: { revision: number }) {
+function HistoryPanel({ saved }: { saved: string }) {
   const { before, buttons } = usePages();
   const path = `/v1/history?last=${CHANGES_IN_A_PAGE}${before ? `&before=${before}` : ""}`;
-  const history = useAnswer<History>(path, { since: before ?? revision });
+  const history = useAnswer<History>(path, { since: before ?? saved });
   const [search, setSearch] = useState("");
   const oldest = history.value?.records[0];
   const aside = (
@@ -102,13 +102,13 @@ function HistoryPanel({ revision }: { revision: number }) {
   return (
     <Panel title="History" aside={aside}>
       <Answered answer={history}>
-        {({ records }) => (
+        {({ records, unnumbered = [] }) => (
           <DataTable<HistoryRecord>
-            rows={records.filter((it) => finds(search, `${it.operator} ${it.what}`)).reverse()}
-            id={(it) => it.revision}
+            rows={[...records, ...unnumbered].filter((it) => finds(search, `${it.operator} ${it.what}`)).reverse()}
+            id={(it) => (unnumbered.includes(it) ? `+${unnumbered.indexOf(it)}` : it.revision)}
             empty="Nothing on this page matches."
             columns={[
-              { title: "Revision", show: (it) => it.revision },
+              { title: "Revision", show: (it) => (unnumbered.includes(it) ? "–" : it.revision) },
               { title: "When", show: (it) => dateAndTime(1000 * it.unix_s) },
               textColumn("Signed by", (it) => it.operator || "(the keepers)"),
               { title: "Change", show: (it) => <code>{it.what}</code>, wraps: true },
