@@ -9,6 +9,6 @@
 **Fix.** Today's entries end in one more byte, and those without it have a frozen replay. A disk is compacted at its next write after a restore, so that going back replays none of today's.
 A new kind of entry was rejected, since a79917ef would silently skip it.
 
-**Test.** `the_restores_in_a_log_of_a79917ef_add_up_to_what_they_did`, and the story `upgrade_replays_a_restore_and_replaces_a_saved_row`.
+**Test.** `the_restores_in_a_log_of_a79917ef_add_up_to_what_they_did`, and the story `upgrade_replays_a_restore_and_replaces_a_saved_row`. The way back is in `going_back_replays_a_restore_and_loses_its_rows`.
 
 **Cost.** Sixty lines that are frozen.
