@@ -284,6 +284,14 @@ pub fn grant_as_planned(slices: &[Slice], index: u64, requests: &PermitRequests)
 }
 
 impl Terms {
+    /// The most bytes that the names of one gateway's devices may take, since its permit is one message.
+    pub const LONGEST: usize = 2_200_000;
+
+    /// What a device counts for against that.
+    pub fn bytes_of(device: &DeviceName) -> usize {
+        postcard::experimental::serialized_size(device).expect("a name always encodes")
+    }
+
     /// For [`PermitRequest::terms`]. It also changes when an operator settles one of the permit's commands.
     pub fn digest_with<'a>(&self, commands: impl IntoIterator<Item = &'a SentCommand>) -> u64 {
         self.digest().wrapping_add(commands.into_iter().filter_map(SentCommand::in_doubt).count() as u64)

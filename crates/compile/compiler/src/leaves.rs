@@ -3,7 +3,8 @@
 use std::sync::{Arc, Mutex};
 
 use poletop_language::{Diagnostic, Diagnostics, Gateways};
-use poletop_plan::{Assignment, Part, Revision, Shape};
+use poletop_plan::permit::Terms;
+use poletop_plan::{Assignment, Leaf, Part, Revision, Shape};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::ground::Ground;
@@ -82,13 +83,15 @@ pub fn duty_bytes(part: &Part) -> impl Iterator<Item = usize> {
     part.gateways.iter().map(|leaf| part.duty(leaf).bytes_to_send() + size_of::<Revision>())
 }
 
-/// A gateway has one assignment, from one site's slice, and it must fit in one message.
+/// A gateway has one assignment, from one site's slice, and it must fit in one message. So must its permit.
 pub fn check<'a>(
     site_list: &SiteList,
     scopes: impl Iterator<Item = (&'a ScopePlan, &'a ScopeLayout)>,
 ) -> Result<(), Diagnostics> {
     let mut gateways = FxHashMap::<&str, (Site, usize)>::default();
+    let mut all = Vec::new();
     for (plan, scope) in scopes {
+        all.extend(plan.parts.iter().flat_map(|part| &part.gateways));
         let parts = plan.parts.iter().zip(&scope.tree.sites);
         let leaves = parts.flat_map(|(part, &site)| part.gateways.iter().map(move |leaf| (&*leaf.name, site)));
         for ((name, site), duty_bytes) in leaves.zip(&plan.duty_bytes) {
@@ -99,8 +102,27 @@ pub fn check<'a>(
             }
         }
     }
+    // Those with a short assignment cannot have so many names.
+    check_permits(all.into_iter().filter(|leaf| gateways[&*leaf.name].1 > Assignment::LONGEST / 2))?;
     let largest = gateways.into_iter().map(|(name, (_, bytes))| (bytes, name)).max();
     largest.filter(|&(bytes, _)| bytes > Assignment::LONGEST).map_or(Ok(()), |it| Err(too_large(it).into()))
+}
+
+fn check_permits<'a>(leaves: impl Iterator<Item = &'a Leaf>) -> Result<(), Diagnostic> {
+    let (mut seen, mut gateways) = (FxHashSet::default(), FxHashMap::<&str, usize>::default());
+    for leaf in leaves {
+        let devices = leaf.inputs.iter().map(|it| &it.device).chain(leaf.outputs.iter().map(|it| &it.device));
+        let bytes: usize = devices.filter(|&device| seen.insert(device)).map(Terms::bytes_of).sum();
+        *gateways.entry(&leaf.name).or_default() += bytes;
+    }
+    let largest = gateways.into_iter().map(|(name, bytes)| (bytes, name)).max();
+    let Some((bytes, gateway)) = largest.filter(|&(bytes, _)| bytes > Terms::LONGEST) else { return Ok(()) };
+    let [size, most] = [bytes, Terms::LONGEST].map(|bytes| bytes as f64 / 1e6);
+    Err(Diagnostic::error(format!("gateway `{gateway}` has too many devices: their ids would take {size:.1} MB")).help(
+        format!(
+            "a permit holds {most:.1} MB: shorten the ids, or give some devices another gateway in a `gateway` column"
+        ),
+    ))
 }
 
 fn at_two_sites(gateway: &str, mut sites: [Site; 2], site_list: &SiteList) -> Diagnostic {

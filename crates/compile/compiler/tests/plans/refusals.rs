@@ -123,6 +123,19 @@ fn a_gateway_whose_assignment_could_not_be_sent_is_refused() {
 }
 
 #[test]
+fn a_gateway_whose_permit_could_not_be_sent_is_refused() {
+    let program = check("farm.rules", &[DECLARATIONS, FAILSAFE, "limit(I, 4) if inverter(I, _, _)."].concat()).unwrap();
+    let with_ids_of = |length: usize| {
+        let mut grid = farm(1, 15_000);
+        let text = grid.sheets["inverter"].text().replace("inverter", &"i".repeat(length));
+        grid.sheets.extend(Grid::parse([("inverter".to_owned(), text)]).unwrap().sheets);
+        compile(&program, &grid, &Options::default()).map(drop)
+    };
+    with_ids_of(120).unwrap();
+    assert!(with_ids_of(150).unwrap_err().to_string().contains("their ids would take 2.5 MB"));
+}
+
+#[test]
 fn a_plan_whose_frames_could_not_be_sent_is_unfit() {
     let list = |item: fn(usize) -> String| Vec::from_iter((0..200).map(item)).join(", ");
     let (columns, values) = (list(|it| format!("c{it}: number")), list(|it| format!("V{it}")));

@@ -47,6 +47,7 @@ const PIECES_APART: Duration = Duration::from_millis(150);
 const REPLY_STALLED: Duration = Duration::from_millis(600);
 
 const _: () = assert!(poletop_plan::Assignment::LONGEST < LONGEST_MESSAGE / 2, "revocations need room beside it");
+const _: () = assert!(poletop_plan::permit::Terms::LONGEST < LONGEST_MESSAGE - 50_000, "a permit has more than names");
 const _: () = assert!(poletop_plan::Rows::MOST_BYTES < LONGEST_MESSAGE / 2, "bands need room beside them");
 
 /// Of a whole message, or of its first piece.
