@@ -106,6 +106,13 @@ impl<Time: Copy + Ord> Write<Time> {
         self.hold.iter_mut().for_each(|hold| hold.asked_until = until);
     }
 
+    /// Makes it the fail-safe that follows it, which keeps its version.
+    pub fn lapse(&mut self) {
+        if let Some(failsafe) = self.failsafe() {
+            (self.value, self.source) = (failsafe, Source::Lapse);
+        }
+    }
+
     /// The end of its lease or of its hold.
     pub fn granted_until(&self) -> Option<Time> {
         self.expires().or(self.hold.map(|hold| hold.asked_until))

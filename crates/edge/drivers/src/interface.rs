@@ -38,6 +38,8 @@ pub enum Event {
     WriteOnly(BTreeMap<DeviceName, Vec<Arc<str>>>),
     /// Sent when what is known of an output changes, after [`Drivers::watch`](crate::Drivers::watch).
     Evidence { device: DeviceName, output: Arc<str>, evidence: Evidence },
+    /// A renewal of this version came after its lease had ended, and was ignored.
+    LateRenewal { device: DeviceName, output: Arc<str>, version: u64 },
     /// The answer to [`Drivers::let_go`](crate::Drivers::let_go).
     LetGo(DeviceName),
 }

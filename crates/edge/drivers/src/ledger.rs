@@ -168,8 +168,19 @@ impl Ledger {
         self.end_if_confirmed(name, if is_polled { CONFIRMATION } else { Duration::ZERO });
     }
 
+    /// A renewal may have waited for a busy processor. No lease that has ended meanwhile is brought back.
     pub fn renew(&self, name: &OutputName, expires: Duration) {
-        self.update(name, |entry| entry.write.renew(expires));
+        self.update(name, |Entry { write, .. }| {
+            if write.has_expired(now()) {
+                self.report(Event::LateRenewal {
+                    device: name.0.clone(),
+                    output: name.1.clone(),
+                    version: write.version,
+                });
+            } else {
+                write.renew(expires);
+            }
+        });
     }
 
     pub fn newest(&self, name: &OutputName) -> Option<Write> {

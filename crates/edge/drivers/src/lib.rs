@@ -17,6 +17,7 @@
 //!         Event::Trouble(device, trouble) => println!("{device}: {trouble:?}"),
 //!         Event::WriteOnly(outputs) => println!("{outputs:?} cannot be read back"),
 //!         Event::Evidence { device, output, evidence } => println!("{device} {output}: {evidence:?}"),
+//!         Event::LateRenewal { device, output, .. } => println!("{device} {output} has lapsed"),
 //!         Event::LetGo(device) => println!("{device} is written no more"),
 //!     }
 //! }

@@ -10,7 +10,7 @@
 //!
 //! A command that is withheld, or unanswered, has an [unknown](Delivery::Unknown) outcome until it ends or an operator settles it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -148,7 +148,8 @@ impl Witness {
             self.unaccounted = Some(first..number * VERSIONS_IN_A_PERMIT);
         }
         let says_something = |own: &SentCommand| own.stamp != UNDATED || own.in_force.is_some();
-        merged.retain(|it| terms.devices.contains(&it.device) || terms.held.contains(&it.device));
+        let [permitted, held] = [&terms.devices, &terms.held].map(BTreeSet::from_iter);
+        merged.retain(|it| permitted.contains(&it.device) || held.contains(&it.device));
         merged.retain(|own| says_something(own) || find(commands, &own.device, &own.output).is_some());
         for own in merged.iter_mut().filter(|own| own.is_from_after(*number)) {
             own.stamp = number * VERSIONS_IN_A_PERMIT;
@@ -174,7 +175,7 @@ impl Witness {
             merged.push(record);
         }
         out.disk.change(|saved| saved.commands = merged);
-        self.opened.retain(|(device, _), _| terms.devices.contains(device));
+        self.opened.retain(|(device, _), _| permitted.contains(device));
         (self.known, self.word) = (Some((commands.clone(), out.now)), None);
         changed
     }

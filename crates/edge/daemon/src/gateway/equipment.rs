@@ -80,6 +80,9 @@ impl Equipment {
                 Event::Delivery { device, output, version, sending } => {
                     gateway.handle_delivery(&device, &output, version, sending);
                 }
+                Event::LateRenewal { device, output, version } => {
+                    gateway.handle_late_renewal(&device, &output, version)
+                }
                 Event::Evidence { device, output, evidence } => gateway.handle_evidence(&device, &output, evidence),
                 Event::Trouble(device, trouble) => {
                     let kind = |is_too_slow| if is_too_slow { TroubleKind::TooSlow } else { TroubleKind::Unread };

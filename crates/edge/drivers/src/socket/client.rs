@@ -22,7 +22,7 @@ use super::protocol::ToClient;
 use crate::interface::OutputName;
 use crate::ledger::Ledger;
 use crate::witness::Sight;
-use crate::{Status, Write, now};
+use crate::{Source, Status, Write, now};
 
 /// Errors beyond this many bytes are dropped, for a client that causes them and does not read them.
 const MOST_UNSENT: usize = 64 << 10;
@@ -32,6 +32,7 @@ pub struct Client {
     ledger: Rc<Ledger>,
     state: RefCell<State>,
     is_behind: Notify,
+    lapses_sooner: Notify,
 }
 
 #[derive(Default)]
@@ -47,6 +48,8 @@ struct State {
     /// The last write that it knows of for each output, and whether it has been sent that write yet. One that has not
     /// been sent was in force before it asked, and so is not new.
     known: BTreeMap<OutputName, (Write, bool)>,
+    /// No lease of those ends sooner.
+    next_lapse: Option<Duration>,
     /// Outputs to bring it up to date on, oldest first, and the same as a set.
     queue: VecDeque<OutputName>,
     queued: BTreeSet<OutputName>,
@@ -70,7 +73,13 @@ impl Client {
         if !socket.local_addr()?.is_unix() {
             socket.set_tcp_nodelay(true)?;
         }
-        Ok(Client { socket: super::register(socket)?, ledger, state: RefCell::default(), is_behind: Notify::new() })
+        Ok(Client {
+            socket: super::register(socket)?,
+            ledger,
+            state: RefCell::default(),
+            is_behind: Notify::new(),
+            lapses_sooner: Notify::new(),
+        })
     }
 
     pub fn offers(&self, device: &DeviceName) -> bool {
@@ -183,6 +192,23 @@ impl Client {
         }
     }
 
+    /// Sends each lapse when it is due, however busy the gateway's control thread is.
+    pub async fn end_leases(self: Rc<Self>) {
+        loop {
+            let wait = self.state.borrow().next_lapse.map_or(Duration::MAX, |next| next.saturating_sub(now()));
+            if tokio::time::timeout(wait, self.lapses_sooner.notified()).await.is_err() {
+                self.take_the_lapsed().iter().for_each(|output| self.announce(output));
+            }
+        }
+    }
+
+    fn take_the_lapsed(&self) -> Vec<OutputName> {
+        let (State { known, next_lapse, .. }, now) = (&mut *self.state.borrow_mut(), now());
+        let deadlines = known.iter().filter_map(|(output, (write, _))| Some((output, write.deadline()?)));
+        *next_lapse = deadlines.clone().map(|(_, deadline)| deadline).filter(|&deadline| deadline > now).min();
+        deadlines.filter(|&(_, deadline)| deadline <= now).map(|(output, _)| output.clone()).collect()
+    }
+
     /// Sends until there is nothing left, or fails with [`ErrorKind::WouldBlock`].
     fn flush(&self, state: &mut State) -> io::Result<()> {
         loop {
@@ -198,8 +224,10 @@ impl Client {
     }
 
     fn update(&self, state: &mut State, output: &OutputName) -> io::Result<()> {
-        // A value whose lease has ended is not sent. The gateway's lapse follows, and is.
-        let Some(write) = self.ledger.newest(output).filter(|write| !write.has_expired(now())) else { return Ok(()) };
+        let Some(mut write) = self.ledger.newest(output) else { return Ok(()) };
+        if write.has_expired(now()) {
+            write.lapse();
+        }
         let has_arrived = self.ledger.has_arrived(output);
         if !state.accepts(output) && !state.is_watching || self.ledger.is_resting(output) && !has_arrived {
             return Ok(());
@@ -222,14 +250,20 @@ impl Client {
         let message = match state.known.get(output).filter(|(known, _)| is_same(known)) {
             // The client has no lease to keep for an output that is declared `hold`.
             Some((_, true)) if write.hold.is_some() => return Ok(()),
-            Some((_, true)) => ToClient::renew(&write),
-            Some((_, false)) => ToClient::write(&write, false),
-            None if state.known.get(output).is_some_and(still_holds_it) => ToClient::write(&write, false),
-            None => ToClient::write(&write, !write.hold.is_some_and(|hold| hold.may_be_in_force)),
+            Some((_, true)) if write.source == Source::Lapse && !write.is_unnumbered() => None,
+            Some((known, true)) if !known.has_expired(now()) => Some(ToClient::renew(&write)),
+            Some(_) => Some(ToClient::write(&write, false)),
+            None if state.known.get(output).is_some_and(still_holds_it) => Some(ToClient::write(&write, false)),
+            None => Some(ToClient::write(&write, !write.hold.is_some_and(|hold| hold.may_be_in_force))),
         };
-        let mut line = message.to_line();
-        let sent = self.send(&line)?;
-        state.unsent = line.split_off(sent);
+        if let Some(mut line) = message.map(|message| message.to_line()) {
+            let sent = self.send(&line)?;
+            state.unsent = line.split_off(sent);
+        }
+        if let Some(deadline) = write.deadline().filter(|&it| state.next_lapse.is_none_or(|next| it < next)) {
+            state.next_lapse = Some(deadline);
+            self.lapses_sooner.notify_one();
+        }
         state.known.insert(output.clone(), (write, true));
         if state.accepts(output) {
             if !state.spoken_of.contains_key(output) {

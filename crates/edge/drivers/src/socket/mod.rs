@@ -40,7 +40,7 @@ fn register(socket: Socket) -> std::io::Result<AsyncFd<Socket>> {
 pub struct Server {
     ledger: Rc<Ledger>,
     /// Each client, with the tasks that read from it and write to it.
-    clients: RefCell<Vec<(Rc<Client>, [Task; 2])>>,
+    clients: RefCell<Vec<(Rc<Client>, [Task; 3])>>,
     /// The client that offers each device.
     offers: RefCell<BTreeMap<DeviceName, Rc<Client>>>,
     /// The devices that Modbus drivers have, which no client may offer.
@@ -105,8 +105,11 @@ impl Server {
                 Ok(client) => {
                     client.say(&ToClient::Hello { protocol: protocol::VERSION, now: now().as_secs_f64() });
                     let client = Rc::new(client);
-                    let tasks =
-                        [Task::spawn(self.clone().read(client.clone())), Task::spawn(client.clone().catch_up())];
+                    let tasks = [
+                        Task::spawn(self.clone().read(client.clone())),
+                        Task::spawn(client.clone().catch_up()),
+                        Task::spawn(client.clone().end_leases()),
+                    ];
                     self.clients.borrow_mut().push((client, tasks));
                 }
                 Err(error) => {

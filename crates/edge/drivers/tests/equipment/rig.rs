@@ -74,6 +74,7 @@ pub struct Gateway {
     pub last_sending: Option<poletop_plan::write::Sending>,
     pub deliveries: Vec<String>,
     pub let_go: Vec<DeviceName>,
+    pub late_renewals: Vec<u64>,
     pub evidence: Vec<Evidence>,
     /// It then records no command.
     pub is_disk_full: bool,
@@ -108,6 +109,7 @@ impl Gateway {
             statuses: BTreeMap::new(),
             troubles: BTreeMap::new(),
             let_go: Vec::new(),
+            late_renewals: Vec::new(),
             evidence: Vec::new(),
             deliveries: Vec::new(),
             last_sending: None,
@@ -132,6 +134,7 @@ impl Gateway {
                     self.last_sending = Some(sending);
                 }
                 Event::Trouble(device, trouble) => _ = self.troubles.insert(device.id.to_string(), trouble),
+                Event::LateRenewal { version, .. } => self.late_renewals.push(version),
                 Event::LetGo(device) => self.let_go.push(device),
                 Event::Status { device, output, status } => {
                     self.statuses.insert(format!("{} {output}", device.id), status);

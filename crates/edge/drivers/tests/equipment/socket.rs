@@ -88,6 +88,25 @@ fn clients_are_told_what_is_in_force_and_then_every_write_and_renewal() {
 }
 
 #[test]
+fn a_lease_ends_on_time_though_the_gateway_is_late_and_no_renewal_brings_it_back() {
+    let (folder, mut gateway) = start();
+    gateway.drivers.write(rule("a", "limit", 3.25, LONG));
+    let mut client = Client::offering(&folder, "d/a");
+    assert_eq!(client.receive()["value"], 3.25);
+    let short = Write { version: 2, ..rule("a", "limit", 4.0, Duration::from_millis(200)) };
+    gateway.drivers.write(short.clone());
+    // On a busy machine the value itself is never sent.
+    let lapse = std::iter::repeat_with(|| client.receive()).find(|line| line["source"] != "rule").unwrap();
+    assert_eq!(json!([lapse["source"], lapse["version"], lapse["value"]]), json!(["lapse", 2, 1.5]));
+
+    gateway.drivers.renew(&name("a"), &"limit".into(), now() + LONG);
+    until(|| gateway.drain().late_renewals == [2]);
+    gateway.drivers.write(Write { source: Source::Lapse, value: short.failsafe().unwrap(), ..short });
+    gateway.drivers.write(Write { version: 3, ..rule("a", "limit", 4.0, LONG) });
+    assert_eq!(client.receive()["version"], 3);
+}
+
+#[test]
 fn a_bad_line_gets_an_error_and_a_reading_keeps_its_own_time() {
     let (folder, mut gateway) = start();
     let mut client = Client::offering(&folder, "d/a");

@@ -35,6 +35,18 @@ fn an_output_that_nobody_has_spoken_for_gets_its_failsafe() {
 }
 
 #[test]
+fn a_value_whose_renewal_came_too_late_for_the_driver_lapses_and_is_given_a_new_version() {
+    let mut rig = long_limited_to(4.0);
+    rig.answer(0, [set(4.0)]);
+    let (_, last) = (rig.written(), rig.last().clone());
+    for _ in 0..2 {
+        rig.gateway.handle_late_renewal(&last.device, &last.output, last.version);
+        rig.wait(ms(1));
+    }
+    assert_eq!(rig.written(), [(1.5, Lapse), (4.0, Rule)]);
+}
+
+#[test]
 fn a_lease_runs_from_the_oldest_reading_and_is_renewed_without_a_write() {
     let mut rig = limited();
     for _ in 0..5 {
