@@ -7,6 +7,4 @@
 **Cause.** It has nothing to do with `hold`. The depot was strained as it woke, said so in its receipts, and the gateways' first requests for a permit came to nothing. A gateway checks in with a strained host only once in 2.5 s.
 This gateway's next check-in brought no permit either, and it asks poles to pass a request on only after 3.1 s while a depot answers. So it had its permit 4.4 s after the pause, and the value a second later.
 
-**Open.** The seed passes now, and so do 560 other draws of it and of its shrunken form, some on slower boards. But those rules are unchanged, so that is by luck of timing.
-Asking sooner, or asking the poles as soon as a depot is strained, would cure it. Neither was tried, since both add work for boards that are behind, just when every gateway is asking, which is what those rules are there to prevent.
-`known_issue_a_gateway_soon_has_its_permit_once_a_host_that_was_behind_has_caught_up` shows the wait, and is expected to fail.
+**Fix.** The gateway now [asks sooner at first](a-hosts-old-strain-slows-its-gateways.md).

@@ -45,6 +45,8 @@ struct Slot {
     part: Arc<Part>,
     /// The newest slice that had the part. It says who the neighbours' hosts are.
     slice: Arc<Slice>,
+    /// The end of the handover, if it has replaced a part that was in use.
+    takes_over_until: Instant,
     /// When a slice came that does not have it.
     superseded: Option<Instant>,
     /// For each of its gateways, the end of the handover if that has left the site. It is empty until the part is old.
@@ -68,7 +70,10 @@ impl Slot {
     /// `None` if there is no memory for it.
     fn run(&mut self, out: &Outside) -> Option<&mut Running> {
         if self.running.is_none() && self.part.bytes_to_run() <= out.memory.spare() {
-            self.running = Some(Box::new(Running::new(self.part.clone(), &self.slice, out)));
+            let running = self.running.insert(Box::new(Running::new(self.part.clone(), &self.slice, out)));
+            if out.now < self.takes_over_until {
+                running.begin_quietly(out.now);
+            }
         }
         self.running.as_deref_mut()
     }
@@ -121,12 +126,14 @@ impl Parts {
             }
         }
         let Some(slice) = slice else { return };
+        let takes_over_until = self.in_use_at(site, now).next().map_or(Instant::LONG_AGO, |_| now + HANDOVER);
         for part in &slice.parts {
             let key = Channel { plan: part.plan, child: part.position };
             self.below.extend(channels_below(part).zip(0..).map(|(channel, place)| (channel, (key, place))));
             let slot = self.slots.entry(key).or_insert_with(|| Slot {
                 part: part.clone(),
                 slice: slice.clone(),
+                takes_over_until,
                 superseded: None,
                 dismissed: Vec::new(),
                 running: None,

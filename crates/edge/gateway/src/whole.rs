@@ -94,3 +94,17 @@ impl Whole {
         (command, true)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_output_rests_only_on_the_newest_of_the_plans_that_reach_more_than_its_own() {
+        let (mut reach, now) = (Reach::default(), Instant(0));
+        for (revision, unreached) in [(1, 0), (2, 0), (3, 0), (4, 5)] {
+            reach.hear(Revision(revision), &Frame { unreached, ..Frame::empty(1, now) }, now);
+        }
+        assert_eq!([1, 2, 3].map(|old| reach.rests_on(Revision(old), Revision(4), now)), [false, false, true]);
+    }
+}

@@ -35,7 +35,7 @@ fn failsafes_after(outcome: &Outcome, time: f64) -> usize {
     writes.filter(|write| write.source != Source::Rule && outcome.seconds(write.at) > time).count()
 }
 
-fn packets(Outcome { record, .. }: &Outcome, span: Range<usize>) -> u32 {
+pub fn packets(Outcome { record, .. }: &Outcome, span: Range<usize>) -> u32 {
     Report::new(record, Default::default(), Default::default()).controller.packets_by_second[span].iter().sum()
 }
 

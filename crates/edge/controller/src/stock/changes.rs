@@ -21,16 +21,23 @@ pub const DELIVERY: Duration = Duration::from_millis(1_500);
 const ASKING_GAP: Duration = Duration::from_millis(250);
 const GAP_FOR_EACH_SLICE: Duration = Duration::from_micros(20);
 /// Areas may share a network or a machine, so they are told one after another that a change has begun, this long for each gateway.
-/// That uses only what is left of [`DELIVERY`].
-const TURN_FOR_EACH_GATEWAY: Duration = Duration::from_micros(500);
+/// That uses only what is left of [`DELIVERY`], and [`LAST_TURNS`] more.
+const TURN_FOR_EACH_GATEWAY: Duration = Duration::from_micros(700);
+/// Delivery is slowest when turns are most needed. A change that begins this much later still has the whole of its rollout.
+const LAST_TURNS: Duration = Duration::from_millis(500);
+/// A new plan runs beside the last for a second or two, and costs as much. So a site's next change is not sent until this long
+/// after the last began, and all that is saved meanwhile becomes one plan. No change waits longer, which leaves it time for its delivery.
+const REST: Duration = DELIVERY.saturating_sub(ASKING_GAP.saturating_mul(2));
 
 #[derive(Default)]
 pub struct Changes {
     /// No two that are being delivered have a site in common.
     under_way: Vec<Change>,
-    /// The sites of all that has had to wait for one of those, and when the first of it was published.
+    /// The sites of all that has had to wait for one of those, and when the first and the last of it were published.
     queued: BTreeSet<SiteId>,
-    queued_at: Option<Instant>,
+    queued_at: Option<(Instant, Instant)>,
+    /// The sites of each change that has lately begun, and the end of their [`REST`].
+    resting: Vec<(BTreeSet<SiteId>, Instant)>,
     /// For each site whose newest slice has not begun: the last that has, if this board has seen it.
     pub in_force: BTreeMap<SiteId, Option<SealedSlice>>,
 }
@@ -99,6 +106,16 @@ impl Changes {
         self.being_delivered().any(|change| sites.iter().any(|site| change.parcels.contains_key(site)))
     }
 
+    /// A change of these sites has just begun.
+    pub fn rest(&mut self, sites: BTreeSet<SiteId>, now: Instant) {
+        self.resting.push((sites, now + REST));
+    }
+
+    fn rests_until(&self, sites: &BTreeSet<SiteId>) -> Instant {
+        let last = self.resting.iter().rfind(|(resting, _)| !resting.is_disjoint(sites));
+        last.map_or(Instant::LONG_AGO, |&(_, until)| until)
+    }
+
     /// `spare` is whoever is to have one of that slice.
     pub fn hear_confirmed(
         &mut self,
@@ -130,15 +147,17 @@ impl Changes {
 impl Stock {
     /// The published slices of these sites are new. They are one change, or part of the next if any of the sites is in another.
     pub(super) fn add_change(&mut self, mut sites: BTreeSet<SiteId>, out: &Outside) {
-        if self.changes.must_wait(&sites) || !self.changes.queued.is_disjoint(&sites) {
+        let is_resting = out.now < self.changes.rests_until(&sites);
+        if is_resting || self.changes.must_wait(&sites) || !self.changes.queued.is_disjoint(&sites) {
             self.changes.queued.append(&mut sites);
-            self.changes.queued_at.get_or_insert(out.now);
+            self.changes.queued_at.get_or_insert((out.now, out.now)).1 = out.now;
         } else if !sites.is_empty() {
-            self.deliver(sites, out.now, out);
+            self.deliver(sites, out.now, out.now, out);
         }
     }
 
-    fn deliver(&mut self, sites: BTreeSet<SiteId>, published: Instant, out: &Outside) {
+    /// Nobody is asked about it before `from`.
+    fn deliver(&mut self, sites: BTreeSet<SiteId>, published: Instant, from: Instant, out: &Outside) {
         let in_force = |site| self.changes.in_force.get(site).and_then(Option::as_ref);
         let slices = sites.iter().filter_map(|site| Some((self.published.get(site)?, in_force(site))));
         let parcel = |(new, old): (&SealedSlice, Option<&SealedSlice>)| {
@@ -156,12 +175,13 @@ impl Stock {
             deadline: out.now,
         };
         // One that has spent its time in the queue still has enough to reach those who answer.
-        change.ask_afresh(out.now, (published + DELIVERY).max(out.now + 2 * ASKING_GAP));
+        change.ask_afresh(from, (published + DELIVERY).max(from + 2 * ASKING_GAP));
         for (&site, Parcel { slice, .. }) in &change.parcels {
             self.ages.note((site, slice.label.revision), (out.now - published).into(), out.now);
             let first = slice.label.depots.get(..1).unwrap_or(&slice.label.hosts);
             let others = first.iter().copied().chain(self.spares_of(site, &change)).filter(|_| self.is_pushing);
-            for to in BTreeSet::from_iter(others.chain(is_for(out.me, slice).then_some(out.me))) {
+            let own = (is_for(out.me, slice) && from <= out.now).then_some(out.me);
+            for to in BTreeSet::from_iter(others.chain(own)) {
                 self.courier.push(to, change.parcel_for(to, site).expect("the change has the site"));
             }
         }
@@ -182,27 +202,24 @@ impl Stock {
     }
 
     pub fn advance_changes(&mut self, out: &mut Outside) {
-        let (mut all, mut has_any_begun) = (std::mem::take(&mut self.changes.under_way), false);
+        self.changes.resting.retain(|&(_, until)| out.now < until);
+        let mut all = std::mem::take(&mut self.changes.under_way);
         // A spare is asked for only twice, so that one dead pole does not hold up the sites of others.
         for change in all.iter_mut().filter(|it| out.now >= it.next_ask.max(it.first_asked + 2 * ASKING_GAP)) {
             change.unconfirmed.retain(|_, progress| !progress.is_enough);
         }
         for change in all.iter_mut().filter(|change| !change.has_begun) {
+            if self.is_pushing && out.now < change.first_asked {
+                change.ask_afresh(out.now, out.now + 2 * ASKING_GAP);
+            }
             let has_begun_elsewhere = change.revisions.iter().all(|&revision| self.shelf.has_begun(revision));
             if change.unconfirmed.is_empty() || out.now >= change.deadline || has_begun_elsewhere {
                 self.begin_change(change, out);
-                has_any_begun = true;
             }
         }
         all.retain(|change| !change.unconfirmed.is_empty() && out.now < change.deadline);
         self.changes.under_way = all;
-        if has_any_begun
-            && !self.changes.must_wait(&self.changes.queued)
-            && let Some(published) = self.changes.queued_at.take()
-        {
-            let sites = std::mem::take(&mut self.changes.queued);
-            self.deliver(sites, published, out);
-        }
+        self.advance_the_queue(out);
         let mut all = std::mem::take(&mut self.changes.under_way);
         for change in &mut all {
             if out.now >= change.next_ask {
@@ -213,11 +230,26 @@ impl Stock {
         self.changes.under_way = all;
     }
 
+    fn advance_the_queue(&mut self, out: &mut Outside) {
+        let Changes { queued, queued_at, .. } = &self.changes;
+        let Some((published, last)) = queued_at.filter(|_| !self.changes.must_wait(queued)) else { return };
+        let due = self.changes.rests_until(queued).min(published + REST);
+        if out.now < due {
+            return out.wake_by(due);
+        }
+        self.changes.queued_at = None;
+        let sites = std::mem::take(&mut self.changes.queued);
+        // Each keeper merges other saves, and would begin a plan of its own. By then the leader's has overtaken a follower's.
+        let from = if self.is_pushing { out.now } else { out.now.max(last + DELIVERY) };
+        self.deliver(sites, published, from, out);
+    }
+
     fn begin_change(&mut self, change: &mut Change, out: &Outside) {
+        self.changes.rest(change.parcels.keys().copied().collect(), out.now);
         change.has_begun = true;
         let left = change.deadline - out.now;
         change.ask_afresh(out.now, out.now + DELIVERY);
-        change.take_turns(left);
+        change.take_turns(left + LAST_TURNS);
         change.revisions.iter().for_each(|&revision| self.shelf.begin(revision, out.now));
         for (site, parcel) in &mut change.parcels {
             parcel.pending = None;

@@ -304,7 +304,7 @@ impl Stock {
             }
         };
         self.spares.choose(&slices, &self.sources.all_keepers());
-        let mut changed = BTreeSet::new();
+        let (mut changed, mut begun) = (BTreeSet::new(), BTreeSet::new());
         for slice in slices {
             let label = &slice.label;
             self.highest_revision = self.highest_revision.max(label.revision);
@@ -317,10 +317,12 @@ impl Stock {
                 false => !push && self.shelf.has_begun(label.revision),
             };
             let is_waiting = self.changes.in_force.contains_key(&label.site);
-            if old.as_ref().is_none_or(|old| old.label.revision < label.revision) && (is_waiting || !has_begun) {
+            let is_new = old.as_ref().is_none_or(|old| old.label.revision < label.revision);
+            if is_new && (is_waiting || !has_begun) {
                 changed.insert(label.site);
                 self.changes.in_force.entry(label.site).or_insert(old);
             } else if !is_waiting {
+                begun.extend((is_new && !is_first).then_some(label.site));
                 // A keeper that has just started, or begun to lead, cannot tell what the depots lack.
                 for &to in first_stops(label).iter().filter(|_| is_first || push && !was_pushing) {
                     self.courier.mention(to, &slice);
@@ -332,6 +334,7 @@ impl Stock {
             self.published.insert(label.site, slice);
         }
         self.add_change(changed, out);
+        self.changes.rest(begun, out.now);
         self.mention_spares(|_| is_first || push && !was_pushing, out);
         self.look_for_forks_here(out.now);
     }

@@ -57,10 +57,20 @@ fn a_gateway_that_is_waiting_checks_in_seldom_if_either_end_is_behind() {
     assert!(usual >= 4 && behind <= 2 && host_behind <= 2, "{usual}, {behind} and {host_behind}");
 }
 
+#[test]
+fn a_gateway_that_is_behind_still_asks_at_once_for_an_assignment_that_it_hears_of() {
+    let mut rig = Rig::new(Plan::new(1, [leased("limit", 1.5)]));
+    for revision in [8, 9] {
+        let before = rig.hosts[1].check_ins;
+        rig.say(1, Message::Reminder(Revision(revision)));
+        fall_behind(&mut rig, TICK * 2);
+        assert!(rig.hosts[1].check_ins > before, "revision {revision}");
+    }
+}
+
 /// The hosts are behind for a moment as the gateway starts, and its first request for a permit comes to nothing.
 #[test]
-#[should_panic(expected = "it had no permit a second after its hosts had caught up")]
-fn known_issue_a_gateway_soon_has_its_permit_once_a_host_that_was_behind_has_caught_up() {
+fn a_gateway_soon_has_its_permit_once_a_host_that_was_behind_has_caught_up() {
     let has_a_permit = |were_behind| {
         let mut rig = Rig::new(Plan::new(1, [leased("limit", 1.5)]));
         (rig.keepers.has_leader, rig.keepers.last_granted) = (false, None);
@@ -74,4 +84,18 @@ fn known_issue_a_gateway_soon_has_its_permit_once_a_host_that_was_behind_has_cau
     };
     assert!(has_a_permit(false));
     assert!(has_a_permit(true), "it had no permit a second after its hosts had caught up");
+}
+
+#[test]
+fn a_hosts_last_word_that_it_was_behind_does_not_slow_check_ins_for_good() {
+    let mut rig = Rig::new(Plan::new(1, [leased("limit", 1.5)]));
+    rig.hosts[0].is_strained = true;
+    rig.say(1, Message::Reminder(Revision(9)));
+    rig.wait(LEASE * 3);
+    rig.reach_only(&[1]);
+    rig.wait(LEASE * 3);
+    let before = rig.hosts[0].check_ins;
+    rig.reach_only(&[0, 1]);
+    rig.wait(TICK * 2);
+    assert!(rig.hosts[0].check_ins > before);
 }

@@ -167,7 +167,8 @@ impl Caller {
         self.banding.hear(note);
         self.awaiting.hear(note, sender);
         (self.heard, self.due) = (now, now + Duration::from(up.due_in) + self.schedule.trip / 4);
-        self.chosen_until = if up.counts_on_us() { self.due + self.schedule.patience } else { Instant::LONG_AGO };
+        self.chosen_until =
+            if up.counts_on_us() { (self.due + self.schedule.patience).min(now + LEASE) } else { Instant::LONG_AGO };
         let by = match up.kind {
             Kind::Plain => now + rhythm.linger,
             // It takes the place of a plain frame that was lost.

@@ -26,6 +26,9 @@ impl Host {
                 return Ok(());
             }
         }
+        if self.is_too_slow_to_wait_for(place, sender, post) {
+            return Ok(());
+        }
         self.hear_of(place, sender, note.frame.as_ref().map(|frame| frame.age_ms), post.now());
         if note.frame.is_none() && !up.counts_on_us() {
             return Ok(());

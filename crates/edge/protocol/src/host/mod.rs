@@ -213,6 +213,16 @@ impl Host {
         host
     }
 
+    /// Its plan has just replaced one that still holds the leases, so there is no haste. A part sends by itself as soon as it has
+    /// the plan, and each of its other hosts that is called would call all its own children.
+    pub fn begin_quietly(&mut self, now: Instant) {
+        for place in self.places.iter().filter(|place| !place.is_gateway) {
+            for (rank, caller) in self.callers[place.callers.clone()].iter_mut().enumerate() {
+                caller.first_call = now + TICK * if rank > 0 { 4 } else { 2 * u32::from(self.rank == 0) };
+            }
+        }
+    }
+
     /// A new slice may give the part or its children other hosts, though the plan is the same. One that leaves takes its
     /// frames with it.
     pub fn set_hosts(&mut self, family: Family, post: &impl Post) {

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::caller::Caller;
-use super::{Gist, Host, Place};
+use super::{Gist, Host, Place, Post};
 use crate::Instant;
 use crate::edge::{Heard, Rhythm, Stranger};
 use crate::link::Sender;
@@ -72,6 +72,15 @@ impl Host {
             self.outbox.due = self.outbox.due.min(now + TICK / 2);
             self.review(place, now);
         }
+    }
+
+    /// Whether this note is from a silent gateway, and too slow to bring it back. It would only be given up again, and each
+    /// time the others' leases would run low. A link that is merely long, and keeps several notes in flight, is allowed its length.
+    pub(super) fn is_too_slow_to_wait_for(&self, place: usize, sender: Sender, post: &impl Post) -> bool {
+        let (now, hop) = (post.now(), post.hop(sender.id));
+        let is_merely_long = hop < self.rhythm.of_child(hop, Duration::ZERO).too_slow;
+        let slowest = if is_merely_long { SLOWEST_NOTE.max(hop + TICK) } else { SLOWEST_NOTE };
+        now - sender.sent >= slowest && self.places[place].is_gateway && now >= self.silent_from(place)
     }
 
     /// Of a frame that is taken from this child.
@@ -150,7 +159,11 @@ impl Host {
         let way = |(place, held): (usize, Option<&Heard>)| {
             // A child's twin may be on this very node, and yet have its frames from the first host.
             let first = self.callers[self.places[place].callers.clone()].first()?.hop.min(2 * TICK);
-            Some((self.callers[self.caller(place, held?.host)?].hop.max(first), held?.frame.descent()))
+            let (Heard { frame, came, .. }, hop) =
+                (held?, self.callers[self.caller(place, held?.host)?].hop.max(first));
+            // The round trip to a child that is now heard only through a twin may be from a queue that has gone.
+            let is_mirrored = self.table.heard_directly(place).is_none();
+            Some((if is_mirrored && hop > LATE { hop.min(*came - frame.oldest) } else { hop }, frame.descent()))
         };
         self.frames().enumerate().filter_map(way)
     }

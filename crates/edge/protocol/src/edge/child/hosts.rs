@@ -5,7 +5,7 @@ use poletop_plan::NodeId;
 use super::{Called, Child, Ranks, Role, Sent, Unechoed};
 use crate::Instant;
 use crate::edge::{Heard, Kind, Post, RepairTokens, Schedule};
-use crate::timing::TICK;
+use crate::timing::{LATE, TICK};
 
 impl Child {
     /// If the hosts have changed, it asks them all. It keeps the answer of a host that stays.
@@ -64,6 +64,15 @@ impl Child {
             self.chosen_after = now - sent;
             // A better one may yet echo too.
             self.choose(rank, now + schedule.trip / 2);
+        }
+    }
+
+    /// Its times follow the round trip to its host, so one that is very slow would keep it from turning to any other. It takes
+    /// the best of these that is much quicker, and waits for no echo.
+    pub(super) fn leave_a_slow_host(&mut self, mut ranks: impl Iterator<Item = usize>, post: &impl Post) {
+        let Some(slow) = self.host().map(|host| post.hop(host)).filter(|&hop| hop > LATE) else { return };
+        if let Some(rank) = ranks.find(|&rank| post.hop(self.hosts[rank]) + LATE < slow) {
+            self.choose(rank, post.now());
         }
     }
 

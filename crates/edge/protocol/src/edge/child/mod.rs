@@ -243,6 +243,9 @@ impl Child {
     pub fn hear(&mut self, sender: Sender, mut note: Note, post: &impl Post) -> Result<Option<Heard>, Stranger> {
         let rank = self.hosts.iter().position(|&host| host == sender.id).ok_or(Stranger)?;
         let Header::Down(down) = note.header else { return Err(Stranger) };
+        if down.is_call && post.now() - sender.sent < TICK {
+            self.leave_a_slow_host([rank].into_iter(), post);
+        }
         let (now, schedule) = (post.now(), self.schedule(post));
         self.note_contact(&schedule, now);
         let late = now - schedule.late;

@@ -13,6 +13,9 @@ use crate::{Frame, Instant};
 impl Child {
     /// Sends the frame on offer, if that is due. Says whether it went to anyone.
     pub fn send(&mut self, post: &mut impl Post) -> bool {
+        if self.sent.is_none() {
+            self.leave_a_slow_host(0..self.hosts.len(), post);
+        }
         let (now, schedule) = (post.now(), self.schedule(post));
         let Some(frame) = self.sendable(now).cloned() else {
             // A caller is shown that it is alive, and so will soon have a frame.
