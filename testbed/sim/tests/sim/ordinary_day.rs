@@ -1,0 +1,58 @@
+//! Cellular gateways are weak, dark and stalling, while readings move under a cap on the whole grid.
+
+use poletop_lakeshore::{Size, generate};
+use poletop_language::Attachment;
+use poletop_record::Report;
+use poletop_scenario::{Conditions, ConditionsChange, GatewayLinks, Happening, PlantEvent, Quantity, Request, Spells};
+
+use crate::outcome::simulate;
+use crate::stage::{Stage, example, seconds};
+
+const LENGTH: f64 = 14.0;
+
+/// The benchmark's links, but spells come five times as often, so that its 500 gateways have as many as a larger grid.
+fn capped_by_a_fact() -> Stage {
+    let grid = generate(Size::of(50), 5).unwrap();
+    let Stage(mut day) = Stage::on(grid, example("backstop"), LENGTH).attached(Attachment::Standard);
+    let Conditions { delay_ms, jitter_ms, loss, burst, .. } = Conditions::HARSH;
+    let [delay_ms, jitter_ms, loss, burst] = [delay_ms, jitter_ms, loss, burst].map(Some);
+    let spells = |times: [f64; 3]| {
+        let [every, shortest, longest] = times.map(seconds);
+        Some(Spells { every, shortest, longest })
+    };
+    day.device_links = Conditions { delay_ms: 50.0, jitter_ms: 30.0, loss: 0.03, ..Conditions::STANDARD };
+    day.gateways = GatewayLinks {
+        has_one_radio: true,
+        weak: Some((0.1, ConditionsChange { delay_ms, jitter_ms, loss, burst, ..Default::default() })),
+        dark: spells([1_300.0, 10.0, 30.0]),
+        stalls: spells([120.0, 0.3, 1.0]),
+        ..Default::default()
+    };
+    (day.sun, day.devices.noise_kw, day.trace) = (0.5, 0.01, false);
+    let brightening = PlantEvent::Ramp { quantity: Quantity::Sun, feeders: None, to: 0.9, over: seconds(LENGTH) };
+    day.add(seconds(0.0), Happening::Plant(brightening));
+    Stage(day).ask(1.0, Request::Put { relation: "cap".into(), row: [("kw".into(), "2000".into())].into() })
+}
+
+/// Of the time for which an inverter's own gateway was neither dark nor stalled.
+fn share_in_failsafe(Stage(day): Stage) -> f64 {
+    let record = simulate(&day, Default::default()).unwrap();
+    let writes = record.plant.writes["limit"].values();
+    let capped = writes.clone().filter(|writes| writes.iter().filter(|write| write.revision.0 == 2).count() > 5);
+    assert!(capped.count() * 10 > writes.len() * 9, "the cap is not at work");
+    Report::new(&record, Default::default(), Default::default()).servable.failsafe_share.unwrap()
+}
+
+/// That is the benchmark's limit.
+#[test]
+fn inverters_that_could_be_served_are_in_failsafe_for_under_a_thousandth_of_the_time() {
+    for share in capped_by_a_fact().draws(2).map(share_in_failsafe) {
+        assert!(share < 0.001, "{share} of the time");
+    }
+}
+
+#[test]
+#[should_panic(expected = "of the time")]
+fn known_issue_no_inverter_that_could_be_served_fails_safe_on_an_ordinary_day() {
+    capped_by_a_fact().draws(12).map(share_in_failsafe).for_each(|share| assert!(share == 0.0, "{share} of the time"));
+}
