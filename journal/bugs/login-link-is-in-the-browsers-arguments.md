@@ -6,8 +6,10 @@
 
 **Cause.** The link was given to the program that opens a browser.
 
-**Fix.** That program is given a file which only the operator can read, and which leads to the link.
+**Fix.** That link admits only a connection of the console's own user, or of root, as Linux lists it.
 
-**Cost.** A browser that has a temporary folder of its own, as a snap has, cannot open the file. The printed link still works.
+**Tried and left.** A private file that leads to the link worked too. But a browser that has a temporary folder of its own, as a snap has, cannot open it.
 
-**Test.** `only_its_owner_can_read_the_page_that_has_the_login_link`.
+**Cost.** Another user can use the link up. A new one is then printed.
+
+**Test.** `a_code_that_others_could_read_admits_only_our_user_and_the_next_admits_anyone` and `another_users_connection_is_not_even_once_it_is_closed`.

@@ -5,7 +5,7 @@
 //! once, carries its calls over mutual TLS, and signs its changes. The keepers see an ordinary operator.
 //! `journal/console-login.md` has the reasons.
 
-mod doorway;
+mod caller;
 mod login;
 mod routes;
 
@@ -41,7 +41,6 @@ pub enum DemoButton {
 /// Dropping it closes the port, and ends every session.
 pub struct Console {
     _runtime: Runtime,
-    _doorway: Option<tempfile::NamedTempFile>,
 }
 
 impl Console {
@@ -57,13 +56,15 @@ impl Console {
         let address = listener.local_addr()?;
         // After the `#`, the code is in no request line and no Referer.
         let link = move |code: &str| format!("http://{address}/#login={code}");
-        let logins = Logins::new(Instant::now());
+        let mut logins = Logins::new(Instant::now());
         say(format!("The console is at {}", link(logins.code())));
-        // With no browser here, the printed link will do.
-        let doorway = options.open.then(|| doorway::to(&link(logins.code()))).and_then(Result::ok);
-        let doorway = doorway.filter(|page| open::that_detached(page.path()).is_ok());
+        if options.open {
+            // With no browser here, the printed link will do.
+            open::that_detached(link(logins.expose_code())).ok();
+        }
         let announce = move |code: &str| say(format!("To log in again, or in another browser: {}", link(code)));
-        runtime.spawn(axum::serve(listener, routes::router(client, logins, demo, Box::new(announce))).into_future());
-        Ok(Console { _runtime: runtime, _doorway: doorway })
+        let router = routes::router(client, address, logins, demo, Box::new(announce));
+        runtime.spawn(axum::serve(listener, router.into_make_service_with_connect_info::<SocketAddr>()).into_future());
+        Ok(Console { _runtime: runtime })
     }
 }

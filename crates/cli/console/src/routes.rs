@@ -1,11 +1,12 @@
 //! What the browser may ask. A session's token goes in a header and never in a cookie, so no other page can ride on it.
 
+use std::net::SocketAddr;
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
-use axum::extract::{FromRequestParts, Path, State};
+use axum::extract::{ConnectInfo, FromRequestParts, Path, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderName, HeaderValue, Method, StatusCode, Uri, header};
 use axum::middleware::map_response;
@@ -16,6 +17,7 @@ use poletop_operator::{Change, Client, ConsoleFile, Outcome};
 use serde::{Deserialize, Serialize};
 
 use crate::DemoButton;
+use crate::caller::is_our_user;
 use crate::login::{Attempt, Logins};
 
 /// The page shows text that keepers sent. Even if some got in as markup, it could neither run nor call out.
@@ -36,6 +38,7 @@ type Shared = State<Arc<Desk>>;
 
 struct Desk {
     client: Client,
+    address: SocketAddr,
     logins: Mutex<Logins>,
     demo: Option<SyncSender<DemoButton>>,
     announce: Announce,
@@ -68,7 +71,13 @@ struct Unsigned {
     change: Change,
 }
 
-pub fn router(client: Client, logins: Logins, demo: Option<SyncSender<DemoButton>>, announce: Announce) -> Router {
+pub fn router(
+    client: Client,
+    address: SocketAddr,
+    logins: Logins,
+    demo: Option<SyncSender<DemoButton>>,
+    announce: Announce,
+) -> Router {
     Router::new()
         .route("/", get(async |desk| file(desk, Path("index.html".to_owned())).await))
         .route("/{file}", get(file))
@@ -78,7 +87,7 @@ pub fn router(client: Client, logins: Logins, demo: Option<SyncSender<DemoButton
         .route("/v1/{*call}", get(relay).post(relay))
         .route("/historian/{*call}", get(relay).post(relay))
         .layer(map_response(safeguard))
-        .with_state(Arc::new(Desk { client, logins: Mutex::new(logins), demo, announce }))
+        .with_state(Arc::new(Desk { client, address, logins: Mutex::new(logins), demo, announce }))
 }
 
 /// The page can have changes signed, so a keeper must not get to choose its code: only this build's own is let through.
@@ -94,15 +103,22 @@ async fn file(State(desk): Shared, Path(name): Path<String>) -> Result<Response,
     Ok(known.into_response())
 }
 
-async fn log_in(State(desk): Shared, Json(Login { code }): Json<Login>) -> Result<Json<String>, Refusal> {
+async fn log_in(
+    State(desk): Shared,
+    ConnectInfo(caller): ConnectInfo<SocketAddr>,
+    Json(Login { code }): Json<Login>,
+) -> Result<Json<String>, Refusal> {
     let mut logins = desk.logins();
-    let attempt = logins.log_in(Instant::now(), &code);
+    let attempt = logins.log_in(Instant::now(), &code, || is_our_user(desk.address, caller));
     if attempt != Attempt::Wrong {
         (desk.announce)(logins.code());
     }
     match attempt {
         Attempt::Admitted(token) => Ok(Json(token)),
         Attempt::Expired => Err(Refusal(StatusCode::UNAUTHORIZED, "That link is too old.".to_owned())),
+        Attempt::Foreign => {
+            Err(Refusal(StatusCode::UNAUTHORIZED, "That link was for another user of this machine.".to_owned()))
+        }
         Attempt::Wrong => Err(Refusal(StatusCode::UNAUTHORIZED, "That link is used up, or wrong.".to_owned())),
     }
 }
