@@ -2,7 +2,7 @@
 
 use poletop_keeper::{Answer, Change};
 
-use crate::bench::{Cluster, seconds};
+use crate::bench::Cluster;
 use crate::operator::{CURTAIL, addressed, delete, deploy, grid, grid_with, put_for};
 
 pub fn patch(put: &[(&str, &str)], delete: &[(&str, &str)]) -> Change {
