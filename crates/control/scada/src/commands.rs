@@ -8,6 +8,7 @@ use poletop_inspect::api::Column;
 use poletop_operator::Change;
 use poletop_operator::api::FactRow;
 
+use crate::incoming::LOOK_EVERY;
 use crate::keepers::{Keepers, refuse, report};
 use crate::lock;
 use crate::points::{Kind, Point, PointId, Points};
@@ -27,6 +28,13 @@ pub struct Origin {
     pub arrived: Instant,
     /// When it was read. This puts the commands to one point in order.
     pub received: Instant,
+}
+
+impl Origin {
+    /// An outstation that has just started has found nothing yet, and goes by this.
+    pub fn was_read_at_once(&self) -> bool {
+        self.received - self.arrived < 4 * LOOK_EVERY
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +68,6 @@ struct Last {
     saved: Option<Change>,
     /// Whether the point has ever put a row, or been left with none. Until then it may have one that bears no outstation's mark.
     knows_its_row: bool,
-    is_off: bool,
     /// By its revision.
     twins: Sighting<u64>,
     /// The revision of the row that the point last put.
@@ -107,14 +114,15 @@ impl Commands {
         }
         last.received = Some(received);
         let is_an_off = point.kind == Kind::Toggle && value == 0.0;
-        if is_an_off && last.is_off && self.may_have_been_overtaken(&change, &mut last, arrived, deadline) {
+        let may_be_its_own = (!last.knows_its_row || last.is_in_doubt) && origin.was_read_at_once();
+        if is_an_off && !may_be_its_own && self.may_have_been_overtaken(&change, &mut last, arrived, deadline) {
             return refuse(
                 master,
                 &change,
                 "another outstation may have turned it on after this was sent: send it again",
             );
         }
-        let verdict = match change {
+        match change {
             Change::Delete { .. } => self.turn_off(point, change, &mut last, master, deadline),
             // Many masters write every output on each scan. Each would be a revision, and a line of the history.
             _ if last.saved.as_ref() == Some(&change)
@@ -124,9 +132,7 @@ impl Commands {
             }
             _ if point.kind == Kind::Toggle => self.set_toggle(point, change, &mut last, master, deadline),
             _ => self.put((point, change, None), &mut last, master, deadline),
-        };
-        last.is_off = is_an_off && (last.is_off || verdict == Verdict::Saved);
-        verdict
+        }
     }
 
     /// Whether the point is on though its off has been carried out, as it is by someone else's stop.

@@ -20,6 +20,10 @@ pub trait Keepers: Send + Sync {
     fn save_again(&self, _id: String, change: Change, deadline: Instant) -> Outcome {
         self.save(change, deadline)
     }
+    /// As [`Keepers::save`]. It also gives the id under which the stop is listed.
+    fn save_stop(&self, stop: Change, deadline: Instant) -> (Outcome, String) {
+        (self.save(stop, deadline), String::new())
+    }
     /// How the program in force declares a fact, and its rows as the leader has them. `None` if that cannot be learnt.
     fn fact(&self, name: &str, deadline: Instant) -> Option<(Relation, Vec<FactRow>)>;
     /// As any keeper has them. `None` if none answers.
@@ -43,6 +47,12 @@ pub trait Keepers: Send + Sync {
 impl Keepers for Client {
     fn save(&self, change: Change, deadline: Instant) -> Outcome {
         self.until(deadline).change(change)
+    }
+
+    fn save_stop(&self, stop: Change, deadline: Instant) -> (Outcome, String) {
+        let request = new_request_id();
+        let id = self.id_of_override(&request, &stop);
+        (self.until(deadline).submit(request, stop, false), id)
     }
 
     fn save_marked(&self, mark: &str, change: Change, deadline: Instant) -> Outcome {

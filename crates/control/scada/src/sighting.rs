@@ -1,6 +1,7 @@
-//! What has been turned on through another outstation, since this one last turned it off.
+//! What has been turned on through another outstation.
 //!
-//! An off may have lain here unread while its master went to the other. So it ends only what this one had found before it arrived.
+//! An off may have lain here unread while its master went to the other. So it ends only what this one has saved,
+//! or had found before the off arrived.
 
 use std::time::Instant;
 

@@ -36,6 +36,8 @@ struct Last {
     done: Done,
     /// The requests' ids of its stops whose outcome was unknown. A keeper that is cut off may yet pass them on.
     in_doubt: BTreeSet<String>,
+    /// The ids of those that it has sent or confirmed since its last lift.
+    given: BTreeSet<String>,
     twins: Sighting<Vec<String>>,
     /// Whether the last off found someone else's stop in force.
     is_kept_on: bool,
@@ -53,7 +55,6 @@ enum Done {
     Stopped,
     /// With its request's id, and when that was first used.
     PerhapsStopped(String, Instant),
-    Lifted,
 }
 
 fn reason_of(point: &Point) -> String {
@@ -105,7 +106,9 @@ impl StopPoint {
         if let Some(since) =
             stops.iter().flatten().filter(|it| is_own(it, keepers, point)).map(|it| it.since_unix_s).max()
         {
-            lock(&self.0).under_way -= 1;
+            let mut last = lock(&self.0);
+            last.given.extend(stops.iter().flatten().filter(|it| is_own(it, keepers, point)).map(|it| it.id.clone()));
+            last.under_way -= 1;
             return if since.is_some() { Verdict::Saved } else { Verdict::Unknown };
         }
         let began = Instant::now();
@@ -117,7 +120,11 @@ impl StopPoint {
         };
         // The one warning that a stop can have is that it has been lifted since.
         let again = again.filter(|(it, _)| !matches!(it, Outcome::Saved { warnings, .. } if !warnings.is_empty()));
-        let (outcome, first) = again.unwrap_or_else(|| (keepers.save(stop.clone(), deadline), began));
+        let (outcome, first) = again.unwrap_or_else(|| {
+            let (outcome, id) = keepers.save_stop(stop.clone(), deadline);
+            lock(&self.0).given.insert(id);
+            (outcome, began)
+        });
         let mut last = lock(&self.0);
         last.under_way -= 1;
         match &outcome {
@@ -145,7 +152,13 @@ impl StopPoint {
             if before.under_way + last.under_way > 0 || last.done != before.done {
                 return Err("another command to this point is being saved");
             }
-            if last.done == Done::Lifted && !ids.is_empty() && !last.twins.was_found_by(ids.clone(), origin.arrived) {
+            let (given, others): (Vec<_>, Vec<_>) =
+                stops.iter().filter(|it| is_own(it, keepers, point)).partition(|it| last.given.contains(&it.id));
+            let newest = given.iter().filter_map(|it| it.since_unix_s).max();
+            let are_earlier = last.twins.was_found_by(ids.clone(), origin.arrived)
+                || others.iter().all(|it| it.since_unix_s.is_some() && it.since_unix_s <= newest)
+                || before.received.is_none() && origin.was_read_at_once();
+            if !are_earlier {
                 return Err("another outstation may have given its stop after this was sent: send it again");
             }
             (last.done, last.is_kept_on) = (Done::Nothing, stops.len() > ids.len());
@@ -165,7 +178,7 @@ impl StopPoint {
             }
             lock(&self.0).in_doubt.retain(|id| !ended.contains_key(id));
         }
-        self.take_turn(origin, deadline, |last| last.done = Done::Lifted);
+        self.take_turn(origin, deadline, |last| last.given.clear());
         if ids.is_empty() && !stops.is_empty() {
             refuse("the stop in force is not this point's")
         } else {

@@ -71,6 +71,10 @@ impl Keepers for Stopping {
         saved()
     }
 
+    fn save_stop(&self, stop: Change, deadline: Instant) -> (Outcome, String) {
+        (self.save(stop, deadline), self.state().stops.last().map(|it| it.id.clone()).unwrap_or_default())
+    }
+
     fn save_again(&self, id: String, _: Change, _: Instant) -> Outcome {
         Outcome::Unknown { id, reason: "passed on".into() }
     }
@@ -173,4 +177,15 @@ fn after_an_off_the_point_says_whether_anyones_stop_is_left() {
     assert_eq!(read_after(&[0.0]), Some(0.0));
     keepers.save(Change::Stop { reason: "a fire".into() }, Instant::now());
     assert_eq!(read_after(&[1.0, 0.0]), Some(1.0));
+}
+
+#[test]
+fn an_off_that_was_held_up_spares_the_stop_that_a_twin_has_given_in_place_of_its_own() {
+    let keepers = Stopping::default();
+    let paused = keepers.commander();
+    paused(1.0);
+    assert_eq!([0.0, 1.0].map(keepers.commander()), [Verdict::Saved; 2]);
+    assert_eq!(paused(0.0), Verdict::Refused);
+    assert_eq!([1.0, 0.0].map(keepers.commander()), [Verdict::Saved; 2], "one from before its own is no later");
+    assert!(keepers.state().stops.is_empty());
 }
