@@ -11,3 +11,5 @@
 **Tests.** `a_lift_does_not_overtake_a_tag_that_was_saved_before_it_and_waits_for_it_nowhere_else`, `an_area_that_was_cut_off_from_a_tag_and_a_lift_takes_them_in_order`, and the story `a_lift_overtakes_the_tag_that_was_saved_before_it`, in `testbed/checks/bugs`.
 
 **Cost.** A lift that follows a change waits for its rollout. Each lift is about 12 bytes longer for each of its receiver's sites.
+
+**A tester of this fix** (a model) showed that a lift still overtook a schedule, or an override that the hosts lacked too. It now also waits for [the hosts to catch up](an-area-that-returned-ran-by-what-it-had.md), and for an answer on any new rows, which costs a round trip to the leader. A gateway that resumed from a pause wrote the old plan's fail-safe, and now leaves that write to the new plan. The stories are `a_lift_overtakes_the_schedule_that_was_saved_before_it` and `a_paused_gateway_lifts_to_the_failsafe_from_before_a_tag`.

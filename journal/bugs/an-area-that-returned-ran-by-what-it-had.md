@@ -18,3 +18,5 @@
 **Cost.** After a long lapse an output returns later by a round trip to the leader, or by 1 s if no leader answers, and by 2 s if its depots are silent too. Nothing is sent while nothing has lapsed.
 
 **What is left.** An area whose gateways return over that long before its way to the leader runs by what it has, since control must not need the keepers. So does one that was cut off for under about 2.5 s, until the news comes.
+
+**A tester of this fix** (a model) cut off an area whose rules need another's reading. Its hosts answered with the fail-safe, so nothing lapsed and nothing asked. A fail-safe that lacks some gateway now counts as a lapse. The story is `an_area_in_failsafe_returns_and_runs_under_a_stop`.

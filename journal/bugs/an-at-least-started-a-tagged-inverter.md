@@ -15,3 +15,5 @@ Asking whenever some fact bears on the output, as a deploy's check does, was rej
 **Cost.** An `at_least` binds the grid and runs the static views beneath its output, and other new overrides wait for that. The stop does not.
 
 **What is left.** A fact that acts only through a live view is not found.
+
+**A tester of this fix** (a model) hid a tag behind a rule that could also give 0, and behind a second fact. Candidates are now compared rule by rule, and each fact is also tried alone. The story is `at_least_beats_a_tag_beside_a_trip_rule`.

@@ -9,13 +9,16 @@ use crate::derive::Derivation;
 use crate::limits::Limits;
 use crate::prepare::static_views;
 
-/// With the rows of the fact some rule can give the device this value, and without them none gives it so little.
+/// With the rows of the fact some rule can give the device this value, and without them that rule does not give it so little.
 #[derive(Debug)]
 pub struct Restraint {
     pub fact: String,
     pub device: String,
     pub value: Number,
 }
+
+/// The least that each rule gives each device.
+type Candidates = BTreeMap<(String, RuleId), Number>;
 
 pub fn restraints(program: &Program, mut model: Model, output: RelationId) -> Vec<Restraint> {
     if program.relations[output].kind == (Kind::Output { take: Some(Take::Max) }) {
@@ -33,14 +36,26 @@ pub fn restraints(program: &Program, mut model: Model, output: RelationId) -> Ve
         }
     }
     let behind = relations_behind(&cut_down, &rules);
-    let (with_all, mut found) = (least_candidates(&cut_down, &model, &rules, &behind), Vec::new());
-    for &fact in behind.iter().filter(|&&it| program.relations[it].kind == Kind::Fact) {
-        let rows = std::mem::take(&mut model.rows[fact]);
-        let without = least_candidates(&cut_down, &model, &rules, &behind);
-        model.rows[fact] = rows;
-        let held = with_all.iter().filter(|&(device, value)| without.get(device).is_none_or(|free| value < free));
-        let fact = &program.relations[fact].name;
-        found.extend(held.map(|(device, &value)| Restraint { fact: fact.clone(), device: device.clone(), value }));
+    let facts = Vec::from_iter(behind.iter().copied().filter(|&it| program.relations[it].kind == Kind::Fact));
+    let mut with = |is_kept: &dyn Fn(RelationId) -> bool| {
+        let hidden = facts.iter().filter(|&&fact| !is_kept(fact));
+        let hidden = Vec::from_iter(hidden.map(|&fact| (fact, std::mem::take(&mut model.rows[fact]))));
+        let least = least_candidates(&cut_down, &model, &rules, &behind);
+        hidden.into_iter().for_each(|(fact, rows)| model.rows[fact] = rows);
+        least
+    };
+    let (all, none, mut found) = (with(&|_| true), with(&|_| false), Vec::new());
+    for &fact in &facts {
+        // Where two facts hold one device, neither is missed.
+        let (others, alone) = (with(&|it| it != fact), with(&|it| it == fact));
+        for (key @ (device, _), &value) in &all {
+            let lowers = |with: &Candidates, without: &Candidates| {
+                with.get(key).is_some_and(|held| without.get(key).is_none_or(|free| held < free))
+            };
+            if lowers(&all, &others) || lowers(&alone, &none) {
+                found.push(Restraint { fact: program.relations[fact].name.clone(), device: device.clone(), value });
+            }
+        }
     }
     found
 }
@@ -75,22 +90,17 @@ fn relations_behind(program: &Program, rules: &[RuleId]) -> BTreeSet<RelationId>
     reached
 }
 
-/// By device. There are none if the views beneath the rules cannot be run.
-fn least_candidates(
-    program: &Program,
-    model: &Model,
-    rules: &[RuleId],
-    behind: &BTreeSet<RelationId>,
-) -> BTreeMap<String, Number> {
+/// There are none if the views beneath the rules cannot be run.
+fn least_candidates(program: &Program, model: &Model, rules: &[RuleId], behind: &BTreeSet<RelationId>) -> Candidates {
     let strata = Vec::from_iter(program.strata.iter().filter(|stratum| behind.contains(&stratum.relations[0])));
-    let (limits, mut least) = (Limits::of_grid(model), BTreeMap::<String, Number>::new());
+    let (limits, mut least) = (Limits::of_grid(model), Candidates::new());
     let Ok(mut tables) = static_views(program, model, &strata, &BTreeMap::new(), limits) else { return least };
     let clauses = Vec::from_iter(rules.iter().map(|&rule| Clause::whole(program, rule)));
     clauses.iter().for_each(|clause| clause.index(&mut tables));
     let mut derivation = Derivation::bounded(limits, tables);
-    for clause in &clauses {
+    for (clause, &rule) in clauses.iter().zip(rules) {
         derivation.each_head(clause, &clause.join, 0, |row, _| {
-            let known = least.entry(row[0].text().to_owned()).or_insert(row[1].number());
+            let known = least.entry((row[0].text().to_owned(), rule)).or_insert(row[1].number());
             *known = row[1].number().min(*known);
             false
         });

@@ -1,5 +1,5 @@
 //! After a long lapse, the hosts that answer again may have missed a change too. So before an output or a state returns to
-//! service, they are asked to catch up. Their reply brings a warning of whatever the gateway lacks.
+//! service, or a lift is obeyed, they are asked to catch up. Their reply brings a warning of whatever the gateway lacks.
 
 use std::time::Duration;
 

@@ -1,7 +1,8 @@
 //! Keeps the gateway's overrides, on its disk too, and tells each output what they allow.
 //!
 //! Only a sealed lift ends one. The disk may be old, so a permit lists the pieces that are in force, and no output
-//! enters service until the gateway has them. A lift waits until its outputs have left each plan that was replaced before it.
+//! enters service until the gateway has them. A lift waits until the hosts have caught up, and its outputs have left each plan
+//! and schedule that was replaced before it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Hel
 use poletop_protocol::timing::LEASE;
 
 use crate::outputs::Port;
+use crate::timetables::Currency;
 use crate::{Gateway, Instant};
 
 /// Each takes about 500 bytes of the disk, and each older one about 100.
@@ -151,10 +153,18 @@ impl Gateway {
         let Gateway { overrides: Overrides { directives, waiting, owed, .. }, assignment, devices, out, .. } = self;
         // The override that is to take its place may be on its way.
         let is_owed_a_piece = owed.is_some_and(|(id, _)| !directives.knows(id) && !waiting.contains_key(&id.subject));
+        let (is_cleared, outputs) = (devices.outputs.clearance.is_given(out.now), &devices.outputs);
+        let (lacks_rows, now) = (matches!(devices.timetables.currency, Currency::Behind), out.now);
         let is_due = |&subject: &Subject, lift: &mut WaitingLift| {
             let pieces = directives.pieces_of(subject).filter_map(|it| it.piece());
             let is_behind = |port: &&Port| {
-                is_owed_a_piece
+                let may_rest_on_old_rows = port.obeyed.is_some()
+                    && now < port.basis.expires
+                    && Some(port.basis.expires) < outputs.earliest_first_lease;
+                !is_cleared
+                    || is_owed_a_piece
+                    || lacks_rows
+                    || may_rest_on_old_rows
                     || assignment.as_ref().is_some_and(|own| own.revision < lift.after)
                     || port.may_obey_a_plan_before(lift.after)
             };
@@ -167,6 +177,9 @@ impl Gateway {
                 self.take_directive(held, from);
                 self.out.wake_by(self.out.now);
             }
+        }
+        if let Some(lift) = self.overrides.waiting.values().next().filter(|_| !is_cleared) {
+            self.devices.outputs.clearance.want(lift.from);
         }
     }
 

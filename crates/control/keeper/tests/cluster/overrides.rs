@@ -402,6 +402,7 @@ fn support(on: &str, shelve: &str) -> Change {
 fn an_at_least_overrules_a_fact_only_with_leave() {
     for rule in [
         "limit(I, 0) if tag(I).",
+        "limit(I, 0) if tag(I). limit(I, 0) if power(I, P, _), P > 50.",
         "limit(I, 0) if tag(I), power(I, P, _), P >= 0.",
         "out(B) if tag(I), inverter(I, B, _). limit(I, 0 * R) if out(B), inverter(I, B, R).",
     ] {

@@ -156,7 +156,9 @@ impl Carrier {
                 self.directives.hurry(from, out.now);
                 return self.returning.hear_a_question(sender, out.now);
             }
-            DirectiveTalk::Newest(slices) if stock.sources.upstream().contains(&from) => {
+            DirectiveTalk::Newest(slices)
+                if stock.sources.upstream().contains(&from) || stock.sources.keepers().contains(&from) =>
+            {
                 return self.returning.hear_an_answer(from, slices, stock, out);
             }
             _ => {}

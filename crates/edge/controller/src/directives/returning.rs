@@ -21,7 +21,7 @@ const LONGEST_CHECK: Duration = Duration::from_secs(1);
 /// Between two checks. No cut that began within it has yet ended a lease.
 const REST: Duration = Duration::from_millis(1_500);
 const ASKERS_PATIENCE: Duration = ASKING_GAP.saturating_mul(3);
-/// Once its depots have been silent through so many questions, each next one goes to a keeper too. That takes a handshake, and time.
+/// Once its depots have been silent through so many questions, each next one goes to a keeper even if that takes a handshake.
 const QUESTIONS_FOR_DEPOTS: usize = 3;
 
 #[derive(Default)]
@@ -106,14 +106,16 @@ impl Check {
         }
         let (upstream, keepers) = (stock.sources.upstream(), stock.sources.keepers());
         let is_heard = |&peer: &NodeId| out.links.heard(peer).is_some_and(|at| self.began - at < REST);
-        let has_lost_its_depots =
-            self.questions > QUESTIONS_FOR_DEPOTS && !stock.sources.is_depot() && !upstream.iter().any(is_heard);
+        let has_lost_its_depots = !stock.sources.is_depot() && !upstream.iter().any(is_heard);
         let turn = usize::from(out.me.0 as u8) + self.questions;
-        let keeper = keepers.get(turn % keepers.len().max(1)).filter(|_| has_lost_its_depots);
+        let keeper = keepers
+            .get(turn % keepers.len().max(1))
+            .filter(|_| has_lost_its_depots && self.questions > QUESTIONS_FOR_DEPOTS);
         if keeper.is_some() {
             self.until = self.began + 2 * LONGEST_CHECK;
         }
-        let in_touch = keepers.iter().filter(|&it| has_lost_its_depots && is_heard(it) && Some(it) != keeper);
+        let in_touch =
+            keepers.iter().filter(|&it| has_lost_its_depots && out.links.heard(*it).is_some() && Some(it) != keeper);
         for peer in Vec::from_iter(upstream.iter().chain(keeper).chain(in_touch).copied()) {
             out.links.send(peer, Message::Directives(DirectiveTalk::MayBeBehind));
         }

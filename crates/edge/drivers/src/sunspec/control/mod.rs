@@ -318,7 +318,7 @@ impl Control {
     pub fn has_no_lease(&self) -> bool {
         let shows = |field, value| !self.hides(field) && self.holds(field, value);
         let has_reverted = self.layout.reversion.is_some_and(|(then, _)| shows(then, self.shown()));
-        let is_meant_to_stay = |timer| has_reverted || shows(timer, 0) && self.steps() != self.when_off();
+        let is_meant_to_stay = |timer| (has_reverted || shows(timer, 0)) && self.steps() != self.when_off();
         self.shows(self.shown()) && !self.is_write_only() && self.layout.timer.is_some_and(is_meant_to_stay)
     }
 
