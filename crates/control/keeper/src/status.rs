@@ -301,6 +301,7 @@ impl Keeper {
         let (all, mut listed) = (self.alarms.iter().chain(told).cloned().chain(overdue), BTreeSet::new());
         all.chain(self.ledger().alarms())
             .chain(self.alarm_of_missing_devices())
+            .chain(self.alarm_of_lost_schedules())
             .filter(|alarm| listed.insert(alarm.clone()))
             .collect()
     }

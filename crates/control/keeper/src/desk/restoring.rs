@@ -35,6 +35,15 @@ impl Keeper {
         self.desk.save_seen = self.desk.save_seen.max(save);
     }
 
+    /// Only the leader is sure to have every save that is not lost. The next save ends it.
+    pub(crate) fn alarm_of_lost_schedules(&self) -> Option<String> {
+        (self.is_in_office() && self.ahead().schedules.last_save < self.desk.save_seen).then(|| {
+            "saves of a schedule have been lost. Gateways still follow them, but the next save of any schedule puts the \
+             keepers' rows in force. Check those with `poletop schedule`, and save the lost files again first"
+                .to_owned()
+        })
+    }
+
     /// A save of a schedule is in no slice, so an operator who knows of no revision after the backup's has not been told of it.
     pub(super) fn objection_of_the_schedules(&self, base: Revision, product: &Product) -> Option<String> {
         let Edit::Recover(recovery) = product.edits.first()? else { return None };

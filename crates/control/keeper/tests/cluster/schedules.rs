@@ -287,3 +287,17 @@ fn a_restore_is_not_saved_unasked_if_a_controller_has_a_later_save_than_the_back
         assert_eq!(matches!(answer, Some(Answer::Refused { .. })), is_later);
     }
 }
+
+#[test]
+fn a_save_that_only_controllers_have_is_an_alarm_until_the_next() {
+    let mut cluster = Cluster::with_a_schedule();
+    let (last, leader) = (cluster.bundles().values().map(|it| it.save).max().unwrap(), cluster.settle(3));
+    let alarms_after = |cluster: &mut Cluster, save| {
+        let keeper = cluster.boards[leader].keeper.as_mut().unwrap();
+        keeper.handle_save_seen(save);
+        keeper.status().alarms.len()
+    };
+    assert_eq!([last, last + 1].map(|save| alarms_after(&mut cluster, save)), [0, 1]);
+    cluster.save(hours("f1i0", 0..1, 3.0));
+    assert_eq!(alarms_after(&mut cluster, last + 1), 0);
+}
