@@ -56,7 +56,7 @@ fn rows_of_the_grid_model_are_put_and_deleted_one_by_one_or_from_folders() {
     cluster.says("deploy first.rules --grid cluster/grid");
     assert!(cluster.says("grid put pump id=p2 controller=b").starts_with("Saved as revision 2"));
     cluster.says("put cap pump=p2 kw=1");
-    cluster.assert_fails("grid delete pump id=p2", 1, "there is no pump called `p2`");
+    cluster.assert_fails("grid delete pump id=p2", 1, "which `cap kw=1 pump=p2` names");
     cluster.assert_fails("grid put pump id=p3 controller=d", 1, "there is no controller called `d`");
     cluster.assert_fails("grid delete pump id=p1 --profile cluster/operators/operate.toml", 1, "administer");
 

@@ -1,7 +1,9 @@
 //! Every case in `cases/` gives its expected setpoints. One run plays all of a case's readings in turn.
 
 use std::fs;
+use std::path::Path;
 
+use poletop_language::{Relation, Role};
 use poletop_record::{Record, Source, Time};
 
 use crate::trial::{Trial, held, repository, second};
@@ -27,16 +29,33 @@ fn every_case(links: &str, turn: usize) {
     for batch in [first, second] {
         std::thread::scope(|scope| {
             for case in batch {
-                scope.spawn(move || if has_commands(case) { play_one(case, links, turn) } else { play(case, links) });
+                scope.spawn(move || {
+                    if needs_a_run_for_each_turn(case) { play_one(case, links, turn) } else { play(case, links) }
+                });
             }
         });
     }
 }
 
-/// Whether the case has a state or an output that holds.
-fn has_commands(case: &str) -> bool {
-    let program = poletop_language::load(&repository(&format!("cases/{case}/program.rules"))).unwrap();
-    program.relations.iter().any(|relation| relation.is_state() || relation.role == poletop_language::Role::Hold)
+fn relations(case: &str) -> Vec<Relation> {
+    poletop_language::load(&repository(&format!("cases/{case}/program.rules"))).unwrap().relations
+}
+
+fn needs_a_run_for_each_turn(case: &str) -> bool {
+    relations(case).iter().any(|it| it.is_state() || matches!(it.role, Role::Hold | Role::Schedule))
+}
+
+/// Gives the events that save each schedule's rows among these readings, for the whole run.
+fn saving_schedules(case: &str, readings: &Path, scratch: &Path) -> String {
+    let event = |Relation { name, .. }| {
+        let (file, rows) =
+            (scratch.join(format!("{name}.csv")), fs::read_to_string(readings.join(format!("{name}.csv"))).unwrap());
+        let times = ["from,until"].into_iter().chain(std::iter::repeat("2020-01-01T00:00:00Z,2090-01-01T00:00:00Z"));
+        fs::write(&file, String::from_iter(rows.lines().zip(times).map(|(row, times)| format!("{row},{times}\n"))))
+            .unwrap();
+        format!("[[event]]\nat = 0\ndo = \"schedule\"\nrelation = {name:?}\nfrom = {file:?}\n")
+    };
+    relations(case).into_iter().filter(|it| it.role == Role::Schedule).map(event).collect()
 }
 
 fn names_in(folder: &str) -> Vec<String> {
@@ -72,7 +91,9 @@ fn play_one(case: &str, links: &str, turn: usize) {
     let turns: [String; 2] = names_in(&format!("cases/{case}/readings")).try_into().unwrap();
     let (folder, turn) = (repository(&format!("cases/{case}")), &turns[turn]);
     let readings = folder.join("readings").join(turn);
-    let rest = format!("seconds = {}\nreadings = {readings:?}\nreadings_only = true\n{links}", TURN_S + 3);
+    let scratch = tempfile::tempdir().unwrap();
+    let events = saving_schedules(case, &readings, scratch.path());
+    let rest = format!("seconds = {}\nreadings = {readings:?}\nreadings_only = true\n{links}\n{events}", TURN_S + 3);
     let trial = Trial::new(&format!("cases/{case}/grid"), &format!("cases/{case}/program.rules"), &rest);
     trial.run();
     let expected = fs::read_to_string(folder.join(format!("expected/{turn}.csv"))).unwrap();
