@@ -83,7 +83,7 @@ fn with_no_leader_a_stop_still_arrives_and_names_the_inverter_that_has_not_taken
 
     rig.ask("i4 well");
     KEEPERS[..2].iter().for_each(|keeper| rig.start(keeper));
-    rig.await_words("history", "override stop, as found in the field");
+    rig.await_words("history", "operate       stop (order)");
     rig.wait_for(&INVERTERS, 0.0, 0.0);
     rig.expect("lift stop --force", 0, "Saved");
     rig.wait_for(&INVERTERS, NORMAL, 0.0);
