@@ -115,6 +115,27 @@ fn a_command_is_not_given_again_when_one_optional_reading_goes_as_another_return
     }
 }
 
+/// The command is withdrawn for f1b5's voltage. The gateway cannot tell that the power of f1i1 was not the reason.
+#[test]
+#[should_panic(expected = "two commands were taken for one")]
+fn known_issue_a_command_that_ends_and_begins_again_with_an_unrelated_reading_is_given_anew() {
+    let rules = "
+        input power(inverter; kw: number) at inverter optional.
+        metered(F, count) if power(I, _), inverter(I, B), bus(B, F, _).
+        limit(I, 0) if hot(I), inverter(I, B), bus(B, F, _), metered(F, N), N > 0.
+    ";
+    let mut stage = holding("", rules, 13.0);
+    stage.0.events.clear();
+    stage.0.devices.read_back = false;
+    [(1.0, 5.0), (9.0, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
+    // So that reading will go and come in the very frames in which the high voltage does.
+    let mut stage = cut_off_f1b5(cut_off_f1b5(stage, 5.7, 0.7), 8.8, 0.7);
+    assert_eq!(cuts(&Stage(stage.0.clone()).play(), "f1i0").len(), 2);
+    let mute = PlantEvent::Mute { buses: Vec::new(), inverters: vec!["f1i1".to_owned()], lasting: Some(seconds(4.0)) };
+    stage.0.add(seconds(5.0), Happening::Plant(mute));
+    assert!(cuts(&stage.play(), "f1i0").len() == 2, "two commands were taken for one");
+}
+
 /// f1b5 has the timer, and all the feeder's inverters are cut by it.
 const TIMED_AT_F1B5: &str = "
     high(B) if voltage(B, V), V > 1.2.

@@ -192,3 +192,14 @@ fn a_gateway_that_is_given_up_and_then_found_alive_changes_no_value_and_ends_non
         assert_eq!(rig.written(), written);
     }
 }
+
+#[test]
+fn a_fuller_answer_that_was_held_up_takes_nothing_off_the_wait_for_a_missing_gateway() {
+    let mut rig = limited();
+    rig.answer(0, Answer { age: ms(1_000), ..[set(2.0)].into() });
+    rig.answer(0, Answer { age: ms(1_800), ..[set(2.0)].into() });
+    rig.answer(0, Answer { missing: 1, is_partial: true, ..[set(9.0)].into() });
+    rig.wait(ms(700));
+    rig.answer(0, [set(2.0)]);
+    assert_eq!(rig.written(), [(2.0, Rule)]);
+}
