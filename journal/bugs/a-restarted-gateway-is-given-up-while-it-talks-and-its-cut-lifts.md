@@ -10,4 +10,4 @@
 
 **Test.** The story `a_restarted_gateway_is_given_up_while_it_talks_and_its_cut_lifts`, in `testbed/checks/bugs`, and `a_restarted_gateway_with_no_frame_is_given_up_in_time_but_as_one_that_lives` and `a_gateway_that_starts_says_at_once_that_it_lives_and_never_that_its_slow_meter_is_silent`.
 
-**Cost.** An output that would change for want of that gateway fails safe if its lease ends first. A gateway with a dead meter sends its first frame 1.5 s after its start.
+**Cost.** An output that would change for want of that gateway fails safe if its lease ends first. A gateway whose meter has died meanwhile sends its first frame 1.5 s after its start.

@@ -52,13 +52,19 @@ impl Devices {
     }
 
     /// From when a plan that was `taken_up` then may make frames of these inputs. None is to be reported as missing while it is on its way.
-    pub fn readable_from(&self, inputs: &[Input], as_of: Revision, taken_up: Instant, now: Instant) -> Instant {
-        let permitted_by = taken_up + PERMIT_WAIT;
+    pub fn readable_from(&self, inputs: &[Input], as_of: Revision, taken_up: Instant, out: &Outside) -> Instant {
+        let (now, permitted_by) = (out.now, taken_up + PERMIT_WAIT);
+        let may_speak = |input| !self.is_own(input, as_of) && !out.disk.saved().shows_silent(input);
         let awaited_until = |input| match now < permitted_by && self.states.awaits_a_permit(input, as_of) {
             true => Some(permitted_by),
-            false => self.sensors.awaited_until(input, now).filter(|_| !self.is_own(input, as_of)),
+            false => self.sensors.awaited_until(input, now).filter(|_| may_speak(input)),
         };
         inputs.iter().find_map(awaited_until).unwrap_or(now)
+    }
+
+    /// Whether the input is the equipment's to give, and has no reading.
+    pub fn is_silent(&self, input: &Input, as_of: Revision, now: Instant) -> bool {
+        self.sensors.lacks(input, now) && !self.is_own(input, as_of)
     }
 
     fn is_own(&self, input: &Input, as_of: Revision) -> bool {

@@ -41,6 +41,8 @@ pub struct Outside {
 pub struct Disk {
     saved: Saved,
     edition: u64,
+    /// The last that has a change which anything must wait for.
+    needed: u64,
     /// The last edition that the driver was asked to save, and when.
     asked: (u64, Instant),
     synced: u64,
@@ -53,13 +55,20 @@ impl Disk {
 
     /// Gives the edition that will have the change.
     pub fn change(&mut self, change: impl FnOnce(&mut Saved)) -> u64 {
-        change(&mut self.saved);
-        self.edition += 1;
-        self.edition
+        self.hint(change);
+        self.needed = self.edition;
+        self.needed
     }
 
-    pub fn edition(&self) -> u64 {
-        self.edition
+    /// A change that may be lost, and so holds nothing up while the disk is full.
+    pub fn hint(&mut self, change: impl FnOnce(&mut Saved)) {
+        change(&mut self.saved);
+        self.edition += 1;
+    }
+
+    /// The edition of the last change, hints aside.
+    pub fn needed(&self) -> u64 {
+        self.needed
     }
 
     pub fn note_synced(&mut self, edition: u64) {
@@ -73,7 +82,7 @@ impl Disk {
 
 impl Outside {
     pub fn new(now: Instant, name: Arc<str>, links: Links, saved: Saved, memory: Memory, is_tracing: bool) -> Outside {
-        let disk = Disk { saved, edition: 0, asked: (0, now), synced: 0 };
+        let disk = Disk { saved, edition: 0, needed: 0, asked: (0, now), synced: 0 };
         Outside {
             name,
             now,

@@ -126,9 +126,19 @@ impl Sensors {
         }
     }
 
+    /// Whether no reading is awaited.
+    pub fn are_settled(&self, now: Instant) -> bool {
+        now >= self.settled
+    }
+
+    pub fn lacks(&self, input: &Input, now: Instant) -> bool {
+        let sensor = self.ids.get(&(input.device.clone(), input.name.clone()));
+        sensor.map_or(!is_clock(&input.name), |id| self.sensors[id.0].fresh(now).is_none())
+    }
+
     /// If the input has no reading, and cannot yet be said to be missing: from when it can.
     pub fn awaited_until(&self, input: &Input, now: Instant) -> Option<Instant> {
-        if now >= self.settled {
+        if self.are_settled(now) {
             return None;
         }
         let key = (input.device.clone(), input.name.clone());

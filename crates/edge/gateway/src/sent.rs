@@ -274,7 +274,7 @@ impl Gateway {
         let Some(value) = value.filter(|_| !(is_pending && witness.is_stopped)) else { return };
         note(device, output, (sending.delivery != Delivery::Failed).then_some((value, sending)), out);
         if is_pending {
-            let pending = Pending { version, sending, edition: out.disk.edition() };
+            let pending = Pending { version, sending, edition: out.disk.needed() };
             witness.pending.insert((device.clone(), output.clone()), pending);
         }
         out.save_if_due();

@@ -121,6 +121,7 @@ fn upgrade(
         commands: all(commands, command)?,
         directives: Vec::new(),
         booklet: None,
+        silent: Default::default(),
     })
 }
 

@@ -278,7 +278,7 @@ impl Leaf {
     /// Sends up what the rules make of the newest readings, if that is worth sending.
     pub fn report(&mut self, devices: &Devices, out: &mut Outside) {
         let Charge { duty: Duty { inputs, .. }, as_of, started, .. } = &self.charge;
-        let is_readable = out.has_come(devices.readable_from(inputs, *as_of, *started, out.now))
+        let is_readable = out.has_come(devices.readable_from(inputs, *as_of, *started, out))
             && (self.edge.offered().is_some() || out.has_come(self.has_its_rows_from(devices, out)));
         self.ask_for_what_is_awaited(out);
         let (now, is_wanted) = (out.now, self.is_wanted(devices, out));

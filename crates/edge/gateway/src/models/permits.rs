@@ -218,7 +218,7 @@ impl Story {
                 lapse.into_iter().for_each(|lapse| state.actuate(at, &lapse));
             }
             Step::Sync(_) => {
-                out.disk.note_synced(out.disk.edition());
+                out.disk.note_synced(out.disk.needed());
                 gateway.synced = out.disk.saved().clone();
                 gateway.backup =
                     gateway.backup.take().or(Some(gateway.synced.clone()).filter(|it| !it.devices.is_empty()));
@@ -250,7 +250,7 @@ impl Story {
             gateway.permits.note_let_go(&output().device);
         }
         if self.has(Flaw::DoesNotWaitForItsDisk) {
-            out.disk.note_synced(out.disk.edition());
+            out.disk.note_synced(out.disk.needed());
         }
         gateway.disk = out.disk;
         for action in out.actions {

@@ -97,6 +97,8 @@ fn a_gateway_that_wakes_from_a_pause_reports_no_gap_before_it_has_listened() {
 #[test]
 fn a_gateway_that_starts_says_at_once_that_it_lives_and_never_that_its_slow_meter_is_silent() {
     let mut rig = with_a_meter();
+    sample(&mut rig, Duration::ZERO, 4.0);
+    rig.wait(ms(900));
     (rig.hosts[0].readings, rig.hosts[0].note) = (None, None);
     rig.restart(rig.disk.clone());
     rig.wait(ms(1_000));
@@ -116,4 +118,14 @@ fn an_input_that_there_was_no_room_for_is_not_missing_from_the_first_frame_that_
     assert!(!rig.hosts[0].wanted.contains(&PlanName(2)), "it has sent a frame without the reading");
     sample(&mut rig, Duration::ZERO, 4.0);
     assert!(rig.hosts[0].wanted.contains(&PlanName(2)));
+}
+
+#[test]
+fn a_gateway_that_starts_holds_no_frame_back_for_a_meter_that_was_already_silent() {
+    let mut rig = with_a_meter();
+    rig.wait(SLOW_READING_LIFE * 2);
+    rig.hosts[0].readings = None;
+    rig.restart(rig.disk.clone());
+    rig.wait(TICK * 2);
+    assert!(rig.hosts[0].readings.is_some());
 }
