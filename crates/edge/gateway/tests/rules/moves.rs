@@ -1,6 +1,6 @@
 //! A device that a deploy takes from the gateway, or gives it.
 
-use poletop_gateway::Source::{Lapse, Rule};
+use poletop_gateway::Source::{Failsafe, Lapse, Rule};
 use poletop_number::Number;
 use poletop_plan::permit::{SavedState, Terms, number_at};
 use poletop_plan::{Command, OutputKind, StateColumn, StateKind, StateSpec};
@@ -130,7 +130,8 @@ fn an_assignment_is_no_leave_to_write_to_a_device_that_another_gateway_holds() {
     assert_eq!(rig.written(), []);
     rig.keepers.terms.devices.push(device());
     rig.wait(ms(500));
-    assert_eq!(rig.written(), [(7.0, Rule)]);
+    rig.answer(0, [set(7.0)]);
+    assert_eq!(rig.written(), [(1.5, Failsafe), (7.0, Rule)]);
 }
 
 fn latch() -> Plan {
@@ -376,4 +377,22 @@ fn a_running_gateway_writes_nothing_unnumbered_to_a_device_whose_permit_is_newer
         rig.deploy(Plan::new(3, [leased("limit", 1.5)]));
         control(&mut rig);
     }
+}
+
+#[test]
+fn a_device_that_has_just_come_takes_no_readings_from_before_its_last_gateway_let_go() {
+    let mut rig = Rig::new(Plan::new(1, [leased("limit", 0.0)]));
+    rig.keepers.terms.devices.clear();
+    rig.restart(Default::default());
+    rig.wait(START);
+    rig.keepers.terms.devices = vec![device()];
+    let without = rig.disk.clone();
+    while rig.disk == without {
+        rig.answer(0, [set(9.0)]);
+        rig.wait(ms(50));
+    }
+    rig.wait(ms(50));
+    rig.answer(0, [set(1.0)]);
+    let computed = rig.written().into_iter().filter(|&(_, source)| source == Rule);
+    assert_eq!(Vec::from_iter(computed), [(1.0, Rule)]);
 }
