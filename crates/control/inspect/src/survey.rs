@@ -321,7 +321,10 @@ impl Picture<'_> {
         let servers: Vec<NodeId> = reports.filter_map(|told| told.report.served_by).collect();
         let served = |host: &NodeId| servers.iter().filter(|&server| server == host).count();
         let most = site.label.hosts.iter().map(served).max()?;
-        site.label.hosts.iter().filter(|host| served(host) == most).find_map(|&controller| {
+        let named = site.label.hosts.iter().filter(|host| served(host) == most);
+        // A twin may have been first with the last answer, and have stopped since.
+        let have_replied = named.clone().all(|&host| self.surveys_by(host).is_some());
+        named.chain(site.label.hosts.iter().filter(|_| have_replied)).find_map(|&controller| {
             let survey = self.surveys_by(controller)?.iter().find(|survey| survey.site == site.label.site)?;
             survey.is_computing.then_some(Holder { controller, survey })
         })

@@ -108,7 +108,8 @@ fn why_takes_each_lane_from_its_own_answer_and_does_not_miss_what_cannot_matter(
 fn a_silent_gateway_is_named_and_its_devices_are_counted_as_in_failsafe() {
     let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
     village.cut_off(&["bus/f1b5"]);
-    let site = village.site("p2", |it| it.failsafes == 5);
+    // A twin may be first with the answer that lacks it, and has the site until the next.
+    let site = village.site("p2", |it| it.failsafes == 5 && it.state != SiteState::Rehomed);
     assert_eq!((site.state, site.missing_readings, site.silent_optional_gateways), (SiteState::Home, 1, 0));
     assert_eq!(site.silent_gateways, ["bus/f1b5"]);
     assert_eq!(village.row("limit", "f1i11"), ["1", "presumed"]);
