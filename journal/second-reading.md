@@ -83,3 +83,15 @@ Another reader (a model), who wrote none of these changes either, read the commi
 | A piece that comes back after its lift; a kept state on a full disk; a stale model after a patch; an output that is dropped during a stop | Each demanded a bug, and now forbids it. | Yes. |
 | The probe's trials, a command that a fail-safe has overwritten, a rollback under a schedule | Their fakes and requests follow new guards. | Yes. The assertions stand. |
 | `pass`, in the tests of seeds | Unchanged. | It passed over a relapse to a wrong computed value, which `all_pass` forbade. Both now forbid it. |
+
+# A reading of what was put back
+
+A third reader (a model), who wrote none of them, read the five commits that answered the reading above. It ran none of their tests, so each verdict is reasoned from the code.
+
+| commit | as strict as what it replaced? |
+| --- | --- |
+| Let each excuse of the judges last only while the record shows its cause | Stricter in `duplicate`, `reversal`, withheld commands, the plant, the black box and the outside check. **Weaker in `omission`:** near an override or a lift, a write no longer dates its answer unless it has a new command's exact value. So a new value that an override clamps is dated by the end of its lease, and an outage up to 2 s after it excuses a missing reading. The old rule failed a sound run, but only an unchanged command needed sparing for that. |
+| Put back what tests of failover, bands and traffic had given up | Stricter. Every old case and assertion is kept. Four of the new demands fail, and are known issues. |
+| Hold a story's flat replay to its limits on fail-safes and delay | Stricter. A story that takes `record` out of its outcome still judges only the first run, as the test of a stop within a second does. |
+| Search for cuts that are lifted while the judge cannot tell | Stricter. But a trial keeps only its first relapse, so a relapse to a fail-safe still hides a later one to a wrong computed value. The two are told apart by the words `(rule) until` in a message. |
+| Hold only flat trees to the released ceilings | **No.** The limit of 1.5 times the released ceiling for `local` gateways failed, and was deleted. The known issue's test passes at any excess, so only today's doubled ceiling bounds a further rise. Flat trees are held as before. |
