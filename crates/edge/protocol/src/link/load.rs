@@ -35,6 +35,8 @@ pub struct Load {
     overloaded_until: Instant,
     /// The round trip, when it is empty, of the link that last showed a long one.
     pub quickest: Duration,
+    /// The least of all since its start. No queue that has come since can make that look long.
+    pub quickest_ever: Duration,
     /// The last time that it was late for.
     missed: Instant,
     /// One pause, however long, is over when it is noticed. Only a node that is late again and again is short of time.
@@ -81,6 +83,7 @@ impl Run {
 impl Load {
     pub const NONE: Load = Load {
         quickest: Duration::ZERO,
+        quickest_ever: Duration::MAX,
         queued_until: Instant::LONG_AGO,
         overloaded_until: Instant::LONG_AGO,
         missed: Instant::LONG_AGO,
@@ -126,6 +129,7 @@ impl Load {
         if run.is_telling(SLOW_IN_A_ROW, is_strained) {
             self.strain(now, sample.took.saturating_sub(sample.timeout));
         }
+        self.quickest_ever = self.quickest_ever.min(sample.took);
         self.note_wait(now, from, is_gateway, sample);
         // A site writes to all its gateways at once. If each reply in turn is late, the rest are in the same queue.
         // Those of one gateway say nothing of the rest. It may have been paused, and be answering all that has waited.

@@ -13,6 +13,7 @@ const RUNS_BY_CHANCE: u32 = 2;
 pub struct Loss {
     /// How many packets must come before every run is forgotten.
     owed: u32,
+    noted: u32,
 }
 
 impl Loss {
@@ -20,11 +21,17 @@ impl Loss {
     pub fn note(&mut self, fates: impl Iterator<Item = bool>) {
         let mut lost = 0;
         for has_come in fates {
+            self.noted = self.noted.saturating_add(1);
             if has_come && RUN.contains(&lost) {
                 self.owed = (self.owed + PACKETS_FOR_A_RUN).min(MOST_RUNS_REMEMBERED * PACKETS_FOR_A_RUN);
             }
             (lost, self.owed) = if has_come { (0, self.owed.saturating_sub(1)) } else { (lost + 1, self.owed) };
         }
+    }
+
+    /// Whether too few packets have come to show that there are no runs.
+    pub fn is_unknown(&self) -> bool {
+        self.noted < PACKETS_FOR_A_RUN
     }
 
     pub fn comes_in_runs(&self) -> bool {

@@ -921,3 +921,19 @@ fn a_flood_of_calls_from_a_few_addresses_keeps_no_other_caller_out() {
 fn a_flood_of_calls_from_forged_addresses_keeps_no_caller_out() {
     assert!(is_answered_amid_a_flood_from(3_000), "it is kept out");
 }
+
+#[test]
+fn a_node_that_has_just_started_on_slow_links_keeps_its_second_copies_in_a_queue() {
+    use crate::edge::{Post, Queue};
+    let queue_on_links_of = |millis| {
+        let mut links = Links::new(Instant(0), NodeId(9), 1, Box::new(Unsecured { me: NodeId(9), is_gateway: true }));
+        let quickest = Duration::from_millis(millis);
+        for turn in 0..10 {
+            let took = quickest + Duration::from_millis(600 * turn.min(1));
+            let sample = clock::Sample { took, mean: took, timeout: took, late: took, quickest };
+            links.load.note_round_trip(Instant(0), NodeId(turn % 2), false, sample);
+        }
+        links.queue()
+    };
+    assert_eq!([50, 250].map(queue_on_links_of), [Queue::Long, Queue::Short]);
+}
