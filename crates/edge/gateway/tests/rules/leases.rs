@@ -333,6 +333,22 @@ fn a_busy_old_plan_makes_way_for_a_new_one_by_its_deadline_with_no_failsafe() {
     }
 }
 
+/// The old plan has a slow gateway that the new one lacks, so its leases are short, and one may end just before the deadline.
+#[test]
+fn an_old_plan_with_short_leases_makes_way_too() {
+    for age in (1_200..=1_500).step_by(50).map(ms) {
+        let mut rig = long_limited_to(2.0);
+        rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+        for round in 0..40 {
+            rig.answer(0, Answer { age, ..under(1, 3.0 + f64::from(round), 0) });
+            rig.answer(0, Answer { age: ms(300), is_partial: true, unreached: 0, ..under(2, 2.05, 1) });
+            rig.wait(ms(100));
+        }
+        let written = rig.written();
+        assert!(written.iter().all(|it| it.1 == Rule) && written.last() == Some(&(2.05, Rule)), "{age:?}: {written:?}");
+    }
+}
+
 #[test]
 fn a_lifted_cut_is_not_made_again_by_a_new_plan_as_its_lease_ends() {
     let mut rig = refusing_a_new_plan();
