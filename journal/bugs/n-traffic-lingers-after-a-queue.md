@@ -7,8 +7,8 @@
 **Cause.** During the queue, gateways turned to every host. Afterwards the twins heard them only through mirrors, so they kept the round trips of a second that they had last measured.
 They then took each answer of their parent to be about to lapse, and kept asking all its hosts.
 
-**Fix.** For a child that is heard through a twin, a long round trip counts for no more than the age at which its frame came.
+**Fix.** For a gateway that counts on another host, a round trip counts for 400 ms at most. Bounding it by the age of its mirrored frame was tried first, and left 3 draws of 29 over the limit.
 
-**Test.** `traffic_is_back_to_usual_two_seconds_after_narrow_links_have_healed`. With other luck, 2 draws of 16 still reach 1.6 times the usual.
+**Test.** `traffic_is_back_to_usual_two_seconds_after_narrow_links_have_healed`.
 
 **Cost.** None.

@@ -8,12 +8,10 @@ use poletop_scenario::{Conditions, ConditionsChange, GatewayLinks, Happening, Pl
 use crate::outcome::simulate;
 use crate::stage::{Stage, example, seconds};
 
-const LENGTH: f64 = 14.0;
-
-/// The benchmark's links, but spells come five times as often, so that its 500 gateways have as many as a larger grid.
-fn capped_by_a_fact() -> Stage {
-    let grid = generate(Size::of(50), 5).unwrap();
-    let Stage(mut day) = Stage::on(grid, example("backstop"), LENGTH).attached(Attachment::Standard);
+/// With the benchmark's links. Spells come `scale` times as often, so that there are as many as on a grid that much larger.
+fn capped_by_a_fact(controllers: usize, scale: f64, length: f64) -> Stage {
+    let grid = generate(Size::of(controllers), 5).unwrap();
+    let Stage(mut day) = Stage::on(grid, example("backstop"), length).attached(Attachment::Standard);
     let Conditions { delay_ms, jitter_ms, loss, burst, .. } = Conditions::HARSH;
     let [delay_ms, jitter_ms, loss, burst] = [delay_ms, jitter_ms, loss, burst].map(Some);
     let spells = |times: [f64; 3]| {
@@ -24,14 +22,15 @@ fn capped_by_a_fact() -> Stage {
     day.gateways = GatewayLinks {
         has_one_radio: true,
         weak: Some((0.1, ConditionsChange { delay_ms, jitter_ms, loss, burst, ..Default::default() })),
-        dark: spells([1_300.0, 10.0, 30.0]),
-        stalls: spells([120.0, 0.3, 1.0]),
+        dark: spells([6_500.0 / scale, 10.0, 30.0]),
+        stalls: spells([600.0 / scale, 0.3, 1.0]),
         ..Default::default()
     };
     (day.sun, day.devices.noise_kw, day.trace) = (0.5, 0.01, false);
-    let brightening = PlantEvent::Ramp { quantity: Quantity::Sun, feeders: None, to: 0.9, over: seconds(LENGTH) };
+    let brightening = PlantEvent::Ramp { quantity: Quantity::Sun, feeders: None, to: 0.9, over: seconds(length) };
     day.add(seconds(0.0), Happening::Plant(brightening));
-    Stage(day).ask(1.0, Request::Put { relation: "cap".into(), row: [("kw".into(), "2000".into())].into() })
+    Stage(day)
+        .ask(1.0, Request::Put { relation: "cap".into(), row: [("kw".into(), (40 * controllers).to_string())].into() })
 }
 
 /// Of the time for which an inverter's own gateway was neither dark nor stalled.
@@ -43,10 +42,10 @@ fn share_in_failsafe(Stage(day): Stage) -> f64 {
     Report::new(&record, Default::default(), Default::default()).servable.failsafe_share.unwrap()
 }
 
-/// That is the benchmark's limit.
+/// That is the benchmark's limit. The larger grid has over 64 sites, and so a tree of three levels.
 #[test]
 fn inverters_that_could_be_served_are_in_failsafe_for_under_a_thousandth_of_the_time() {
-    for share in capped_by_a_fact().draws(2).map(share_in_failsafe) {
+    for share in [capped_by_a_fact(50, 5.0, 14.0), capped_by_a_fact(140, 1.0, 10.0)].map(share_in_failsafe) {
         assert!(share < 0.001, "{share} of the time");
     }
 }
@@ -54,5 +53,8 @@ fn inverters_that_could_be_served_are_in_failsafe_for_under_a_thousandth_of_the_
 #[test]
 #[should_panic(expected = "of the time")]
 fn known_issue_no_inverter_that_could_be_served_fails_safe_on_an_ordinary_day() {
-    capped_by_a_fact().draws(12).map(share_in_failsafe).for_each(|share| assert!(share == 0.0, "{share} of the time"));
+    capped_by_a_fact(50, 5.0, 14.0)
+        .draws(12)
+        .map(share_in_failsafe)
+        .for_each(|share| assert!(share == 0.0, "{share} of the time"));
 }

@@ -88,7 +88,7 @@ impl Running {
         };
         out.capture.note(out.now, &self.part, id, &view.frames, None);
         if let Some(course) = self.computation.as_ref().and_then(|computation| computation.course_up()) {
-            self.host.share_course(course, out.now);
+            self.host.share_course(course, &out.links);
         }
         if let Some(lineup) = view.lineup(self.part.depth) {
             let frames = view.frames.iter().map(|frame| frame.as_ref().map(Received::remote));

@@ -149,7 +149,7 @@ impl Host {
             }
         }
         if let Some(course) = self.course.take_if(|_| has_answered) {
-            self.share_course(course, now);
+            self.share_course(course, post);
         }
         if now >= self.mirror_due() {
             self.mirror(post);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::Rows;
+use poletop_plan::{NodeId, Rows};
 
 use super::{Choice, Host, Lineup, Mirror, Mirrored, MirroredBands, Place, Post, Relayed};
 use crate::edge::{Bands, Change, Dated, Favour, Heard, Queue, Rhythm, Span, Stranger};
@@ -99,9 +99,11 @@ impl Host {
     }
 
     /// It has sent a frame with this course.
-    pub fn share_course(&mut self, course: Course, now: Instant) {
+    pub fn share_course(&mut self, course: Course, post: &impl Post) {
         // On slow links they would come hardly sooner than stamps that prove as much, and would help to fill those links.
-        if self.rhythm.depth >= 2 * TICK {
+        // But a scope that is only deep, or has a few weak gateways, has no time to wait for stamps.
+        let (now, is_far) = (post.now(), |&twin: &NodeId| post.hop(twin) >= TICK);
+        if self.rhythm.depth >= 2 * TICK && self.twins.iter().all(is_far) {
             return;
         }
         self.courses.retain(|(it, _)| !course.has_reached(it.at.without_digest()));

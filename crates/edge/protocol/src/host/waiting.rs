@@ -159,11 +159,11 @@ impl Host {
         let way = |(place, held): (usize, Option<&Heard>)| {
             // A child's twin may be on this very node, and yet have its frames from the first host.
             let first = self.callers[self.places[place].callers.clone()].first()?.hop.min(2 * TICK);
-            let (Heard { frame, came, .. }, hop) =
-                (held?, self.callers[self.caller(place, held?.host)?].hop.max(first));
-            // The round trip to a child that is now heard only through a twin may be from a queue that has gone.
-            let is_mirrored = self.table.heard_directly(place).is_none();
-            Some((if is_mirrored && hop > LATE { hop.min(*came - frame.oldest) } else { hop }, frame.descent()))
+            let caller = &self.callers[self.caller(place, held?.host)?];
+            // The round trip to a gateway that counts on another host may be from a queue that has gone.
+            let is_current = !self.places[place].is_gateway || caller.takes_our_bands(held?.came);
+            let hop = if is_current { caller.hop } else { caller.hop.min(2 * TICK) };
+            Some((hop.max(first), held?.frame.descent()))
         };
         self.frames().enumerate().filter_map(way)
     }
