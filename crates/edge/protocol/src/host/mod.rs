@@ -210,10 +210,13 @@ impl Host {
         for caller in host.callers.iter_mut().filter(|caller| host.rank == 0 && host.places[caller.place].is_gateway) {
             caller.first_call = now + 2 * TICK;
         }
+        if host.is_crowded() {
+            host.begin_quietly(now);
+        }
         host
     }
 
-    /// Its plan has just replaced one that still holds the leases, so there is no haste. A part sends by itself as soon as it has
+    /// For a plan that has replaced one which still holds the leases, or a crowd. A part sends by itself as soon as it has
     /// the plan, and each of its other hosts that is called would call all its own children.
     pub fn begin_quietly(&mut self, now: Instant) {
         for place in self.places.iter().filter(|place| !place.is_gateway) {

@@ -173,7 +173,10 @@ impl Host {
     }
 
     pub fn set_rhythm(&mut self, rhythm: Rhythm) {
-        let is_crowded = self.places.iter().filter(|place| !place.is_gateway).count() > Rhythm::CROWD;
-        self.rhythm = Rhythm { is_crowded, ..rhythm };
+        self.rhythm = Rhythm { is_crowded: self.is_crowded(), ..rhythm };
+    }
+
+    pub(super) fn is_crowded(&self) -> bool {
+        self.places.iter().filter(|place| !place.is_gateway).count() > Rhythm::CROWD
     }
 }
