@@ -29,3 +29,6 @@ A bound of 256 was tried, which makes those trees flat. All five seeds then pass
 keeps fan-in from overloading a small board in every other grid. So it was not kept. What is left is a bound for each controller, which follows the board and the link that it declares.
 
 On bd18b34a the seeds 26000829 and 26003355 had such deep scopes, of about 80 and 200 sites, with both hops harsh. No answer of a new revision was fresh in time, so an output kept the value of the one before for 4 s and 1 s beyond the deadline. The first is declared `hold`.
+
+In the fifth draw of 41300046, a weak gateway with one radio lost some twenty answers in a row, over a second, and lapsed for 14 ms. No design could have kept that lease.
+The judge does not excuse it, since it counts a run towards a gateway on each link by itself, and none of the three had lost eight.
