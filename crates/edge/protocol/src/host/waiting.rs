@@ -162,8 +162,12 @@ impl Host {
             let caller = &self.callers[self.caller(place, held?.host)?];
             // The round trip to a gateway that counts on another host may be from a queue that has gone.
             let is_current = !self.places[place].is_gateway || caller.takes_our_bands(held?.came);
-            let hop = if is_current { caller.hop } else { caller.hop.min(2 * TICK) };
-            Some((hop.max(first), held?.frame.descent()))
+            let hop = match caller.hop {
+                hop if is_current => hop.max(first),
+                hop if hop < SLOWEST_NOTE => first,
+                _ => TICK / 4,
+            };
+            Some((hop, held?.frame.descent()))
         };
         self.frames().enumerate().filter_map(way)
     }
