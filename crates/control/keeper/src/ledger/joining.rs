@@ -38,12 +38,18 @@ pub fn joined(mut theirs: Vec<Record>, own: &[Record]) -> Option<Vec<Record>> {
 fn following(earlier: &[Record], later: impl Iterator<Item = Record>) -> Vec<Record> {
     let known = BTreeSet::from_iter(earlier.iter().map(Record::identity));
     let mut end = earlier.last().map_or(0, |last| last.revision);
-    let next = |record: Record| {
-        let previous = record.previous.max(end);
-        end = record.revision.max(end + 1);
-        Record { revision: end, previous, ..record }
-    };
-    later.filter(|it| !known.contains(&it.identity())).map(next).collect()
+    // One that is left out leaves no gap.
+    let (mut accounted_to, mut has_a_gap, mut records) = (end, false, Vec::new());
+    for record in later {
+        has_a_gap |= record.previous > accounted_to;
+        accounted_to = accounted_to.max(record.revision);
+        if !known.contains(&record.identity()) {
+            let previous = if std::mem::take(&mut has_a_gap) { record.previous.max(end) } else { end };
+            end = record.revision.max(end + 1);
+            records.push(Record { revision: end, previous, ..record });
+        }
+    }
+    records
 }
 
 impl Ledger {

@@ -106,6 +106,12 @@ fn nothing_saved_since_the_last_restore_is_lost_whichever_disks_come_back() {
     search(trial);
 }
 
+/// A record that one restore had given a new revision goes back to its first.
+#[test]
+fn a_record_that_a_second_restore_moves_leaves_no_gap() {
+    trial(16_152);
+}
+
 /// It draws backups, moves of seats, losses of every keeper with a restore of any backup, and power cuts. In a power cut all
 /// former keepers return, and one of today's may have any disk that it ever had.
 fn trial(seed: u64) -> Duration {
