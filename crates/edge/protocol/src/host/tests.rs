@@ -15,7 +15,6 @@ const PART: Channel = Channel { plan: PlanName(1), child: 9 };
 struct Outside {
     now: Instant,
     hop: Duration,
-    is_full: bool,
     notes: Vec<(NodeId, Note)>,
     mirrors: Vec<(NodeId, Mirror)>,
 }
@@ -31,10 +30,6 @@ impl crate::edge::Post for Outside {
 
     fn hop(&self, _: NodeId) -> Duration {
         self.hop
-    }
-
-    fn is_full(&self) -> bool {
-        self.is_full
     }
 
     fn age_for(&self, _: NodeId, then: Instant) -> Option<Duration> {
@@ -68,7 +63,7 @@ impl Rig {
             rank: 1,
             children: GATEWAYS.map(member).into(),
         };
-        let out = Outside { now: Instant(0), hop: TICK / 4, is_full: false, notes: Vec::new(), mirrors: Vec::new() };
+        let out = Outside { now: Instant(0), hop: TICK / 4, notes: Vec::new(), mirrors: Vec::new() };
         Rig { host: Host::new(family, &out), out }
     }
 
@@ -126,18 +121,6 @@ fn a_direct_frame_goes_to_every_twin_and_a_mirrored_one_to_none() {
     rig.wait(TICK * 2);
     assert!(TWINS.iter().all(|twin| rig.out.mirrors.iter().any(|(to, _)| to == twin)));
     assert!(rig.out.mirrors.iter().flat_map(|(_, mirror)| &mirror.frames).all(|frame| frame.place == 0));
-}
-
-#[test]
-fn a_host_whose_link_is_full_mirrors_once_a_tick() {
-    let mut rig = Rig::new();
-    rig.out.is_full = true;
-    for id in 1..=40 {
-        rig.hear(id as usize % 2, id);
-        rig.wait(TICK / 4);
-    }
-    let mirrors = rig.out.mirrors.len() / TWINS.len();
-    assert!((9..=11).contains(&mirrors), "{mirrors}");
 }
 
 #[test]

@@ -23,8 +23,6 @@ const QUEUED_IN_A_ROW: u8 = 5;
 /// A queue that takes up the lease's whole reserve overloads a node. It stays so until a lease after the queue has become short.
 const LONG_QUEUE: Duration = RESERVE;
 const SHORT_QUEUE: Duration = Duration::from_millis(100);
-/// A full link drains as soon as less is sent, and would fill again at once.
-const STAYS_FULL: Duration = LEASE.saturating_mul(2);
 
 /// After a pause a node is strained only while it reads what has waited, so that nobody fails back to it in the middle of that.
 const BACKLOG: Duration = Duration::from_millis(100);
@@ -35,8 +33,6 @@ pub struct Load {
     /// Until when its queue counts as short, and as long.
     queued_until: Instant,
     overloaded_until: Instant,
-    /// See [`Post::is_full`](crate::edge::Post::is_full).
-    pub full_until: Instant,
     /// The round trip, when it is empty, of the link that last showed a long one.
     pub quickest: Duration,
     /// The least of all since its start. No queue that has come since can make that look long.
@@ -90,7 +86,6 @@ impl Load {
         quickest_ever: Duration::MAX,
         queued_until: Instant::LONG_AGO,
         overloaded_until: Instant::LONG_AGO,
-        full_until: Instant::LONG_AGO,
         missed: Instant::LONG_AGO,
         hiccups: Budget::FULL,
         resumed: Instant::LONG_AGO,
@@ -155,10 +150,6 @@ impl Load {
         long.note(from, took > (quickest + LONG_QUEUE).min(LEASE / 2));
         if any.is_telling(QUEUED_IN_A_ROW, queue != Queue::None) {
             self.queued_until = now + STRAIN;
-            // A lease on a long link hangs on its copies.
-            if !is_gateway && quickest < SHORT_QUEUE {
-                self.full_until = now + STAYS_FULL;
-            }
         }
         if long.is_telling(QUEUED_IN_A_ROW, false) || queue == Queue::Long && any.is_telling(LATE_IN_A_ROW, true) {
             (self.overloaded_until, self.quickest) = (now + LEASE, quickest);
@@ -182,7 +173,7 @@ impl Load {
     pub fn queue(&self, now: Instant) -> Queue {
         if now < self.overloaded_until {
             Queue::Long
-        } else if now < self.queued_until.max(self.full_until) {
+        } else if now < self.queued_until {
             Queue::Short
         } else {
             Queue::None
@@ -253,8 +244,7 @@ mod tests {
         assert_eq!(after(NOW, 2, LEASE), Queue::Long);
         assert_eq!(after(NOW + STRAIN, 2, LATE), Queue::Long);
         assert_eq!(after(NOW + LEASE, 2, LATE / 8), Queue::Long);
-        assert_eq!(after(NOW + STRAIN + LEASE, 2, LATE / 8), Queue::Short);
-        assert_eq!(after(NOW + STRAIN + STAYS_FULL, 2, LATE / 8), Queue::None);
+        assert_eq!(after(NOW + STRAIN + LEASE, 2, LATE / 8), Queue::None);
     }
 
     #[test]

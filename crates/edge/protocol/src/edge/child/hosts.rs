@@ -109,11 +109,7 @@ impl Child {
         };
         let window = schedule.window();
         let room = match kind {
-            Kind::Plain | Kind::Urgent
-                if schedule.is_overloaded() || self.role == Role::Aggregator && post.is_full() =>
-            {
-                0
-            }
+            Kind::Plain | Kind::Urgent if schedule.is_overloaded() => 0,
             Kind::Plain => window,
             _ => 2 * window,
         };
