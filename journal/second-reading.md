@@ -95,3 +95,22 @@ A third reader (a model), who wrote none of them, read the five commits that ans
 | Hold a story's flat replay to its limits on fail-safes and delay | Stricter. A story that takes `record` out of its outcome still judges only the first run, as the test of a stop within a second does. |
 | Search for cuts that are lifted while the judge cannot tell | Stricter. But a trial keeps only its first relapse, so a relapse to a fail-safe still hides a later one to a wrong computed value. The two are told apart by the words `(rule) until` in a message. |
 | Hold only flat trees to the released ceilings | **No.** The limit of 1.5 times the released ceiling for `local` gateways failed, and was deleted. The known issue's test passes at any excess, so only today's doubled ceiling bounds a further rise. Flat trees are held as before. |
+
+The second reader answers that a changed command needs sparing in `omission` too: an override may write its bound, and the next answer then be clamped to the same. The test of that fix is such a case.
+
+# The later changes
+
+The second reader read these too, and wrote none of them.
+
+| test | what changed | as strict? |
+| --- | --- | --- |
+| `an_idle_gateway_soon_has_new_work...` | It is plain again, but passed over any relapse in seed 41300046. | **No.** It now forbids one to a wrong computed value. A relapse to the fail-safe is a known issue. |
+| `inverters_that_could_be_served_are_in_failsafe...` | A larger grid took the place of its second draw. | **Its workload changed.** That draw is back, and passes. |
+| `an_outage_well_within_the_lease_lifts_a_cut` | The story is unchanged, and is set aside, since load can decide it. | **CI no longer plays it.** Deterministic tests cover its cause. |
+| Two known issues of chance | They try more draws, and one no longer names its seed. | Yes. |
+| `an_assignment_is_no_leave_to_write...` | A moved device needs a fresh answer, and has a fail-safe until then. | Stricter on values. **It now demands a fail-safe,** which is that fix's cost. |
+| SCADA's lift of a twin's stop | The first "off" is refused, and the second lifts it. | **Reversed** with the design. |
+| A flood of calls | Challenges are bounded apart from welcomes. | Yes. Replies in all are more, of 20 bytes each. |
+| The stores of earlier releases | A covered row's time left has the allowance that others had. There are more fixtures. | Yes. |
+| The keeper's trials of divergence, and a log that is set aside | They skip no case. Keepers are down for 2 s between releases. | Stricter. The wait mends the rig. |
+| A stop that is given with no leader; unwritten outputs; the protocol's fingerprint; a disk that lists no debts | They follow new behaviour or fields. | Yes. |

@@ -7,7 +7,8 @@
 **Cause.** With no cap their poles send 28 to 50 kbit/s, mostly as mirrors, which proofs make half as large again. With the cap they sent 52 to 87. A queue of a third of a second made each part send copies, and each copy was answered:
 33 notes a second, for 7. Mirrors were slowed only by a long queue. And the queue was forgotten a second after each sign of it, so a third of the bytes went as if there were none.
 
-**Fix.** A queue on a quick link between controllers marks it as full for two leases. Parts then send no copies of plain frames, and mirrors go once a tick with no proofs, as on slow links.
+**A fix that is not in use.** It is the commit "Send less for a while on a quick link between controllers that has filled". All 71 tests of seeds passed with it, but it changes the timing of every run with a queue, and there was no time to run all the simulated tests.
+A queue on a quick link between controllers marks it as full for two leases. Parts then send no copies of plain frames, and mirrors go once a tick with no proofs, as on slow links.
 
 | in 7.5 s that are well after any stall | draws with a fail-safe | inverter-seconds in each |
 | --- | --- | --- |
@@ -22,6 +23,6 @@
 
 **Left.** Those links are still about full, at 50 to 77 kbit/s. They are below the ceiling that `explain` gives, and the grid does not declare them.
 
-**Tests.** `a_host_whose_link_is_full_mirrors_once_a_tick`. The test above passes in eight draws of eight, but so did the code just before the fix.
+**Tests.** `known_issue_poles_on_narrow_links_fail_nothing_safe_while_all_is_well`. The test above passes in eight draws of eight, with the fix or without.
 
 **Cost.** For 4 s after such a queue, twins' tables are up to 100 ms older, and a change of host waits for younger readings.

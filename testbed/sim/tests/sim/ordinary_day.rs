@@ -45,7 +45,9 @@ fn share_in_failsafe(Stage(day): Stage) -> f64 {
 /// That is the benchmark's limit. The larger grid has over 64 sites, and so a tree of three levels.
 #[test]
 fn inverters_that_could_be_served_are_in_failsafe_for_under_a_thousandth_of_the_time() {
-    for share in [capped_by_a_fact(50, 5.0, 14.0), capped_by_a_fact(140, 1.0, 10.0)].map(share_in_failsafe) {
+    for share in
+        capped_by_a_fact(50, 5.0, 14.0).draws(2).chain([capped_by_a_fact(140, 1.0, 10.0)]).map(share_in_failsafe)
+    {
         assert!(share < 0.001, "{share} of the time");
     }
 }
