@@ -6,6 +6,10 @@
 
 **Cause.** A debt from the disk is paid only if the device may still have that lease. But this path forgot the debt just before it wrote, so the write no longer looked like one.
 
-**Fix.** It forgets the debt afterwards.
+Seeds 118000145 and 50000222 then showed a second cause. If the permit took the device away while the assignment still leased it, the disk's fail-safe was written in place of the assignment's: 2.5 kW for 7.6.
+
+**Fix.** It forgets the debt afterwards, and writes the assignment's fail-safe if there is one.
+
+**Left.** In seed 70000180 an override comes to such a gateway before its permit. It writes the bound, which the device had already, under the disk's revision. That is a known issue. Seed 118000126 once failed `order` after a full disk, and was not traced before timing moved.
 
 **Test.** `an_old_disks_failsafe_does_not_follow_a_later_one_at_a_device_that_is_leaving`. **Cost.** None.

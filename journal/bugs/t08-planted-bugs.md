@@ -42,3 +42,22 @@ The search found 21, each with a seed that passes without the bug. `revision-for
 **Open.** `revision-forgotten-at-a-restart` escaped about 750 seeds. It lets a gateway write under an assignment that is older than its permit, which is still a bug. The search can hardly reach it:
 a permit must arrive, and for 2 s no newer assignment, though both come through the same controllers. So `planted/run` has a test of the gateway catch it. What is left to try is a trial
 that gives an area's poles and gateways old disks while its depots are down. The other half of that rule is now planted too, as `old-plan-served-after-a-restart`, and six of the first hundred seeds catch that.
+
+## The hunt after `a79917ef`
+
+Two patches applied and no longer compiled, one because `patch` had put it in another function. So `run` now allows no fuzz. Eight bugs are new, each a fix of the list of `a79917ef` taken out.
+They were hunted by hand while the code was changing, on three builds, and `planted/run` was not run whole. Of 35, the search caught 31, each with a seed that passes without the bug.
+
+| row | bug | caught by | seed |
+| --- | --- | --- | --- |
+| V1 | `timer-on-a-fact-has-no-past` | a cut that does not come | 130000000 |
+| V2 | `gateway-heard-under-another-plan-is-dead` | **only a test,** since no simulated gateway can be deaf | |
+| V3 | `first-back-from-an-outage-serves-alone` | a lifted cut | 130000006 |
+| V4 | `value-changes-on-an-older-cut` | `reversal` | 20000001 |
+| O4 | `raising-before-catching-up` | a lifted cut | 130000003 |
+| O11 | `old-disks-debts-are-paid` | `order` | 20000000 |
+| A1 | `rows-compared-by-bare-cells` | `convergence` | 130000004 |
+| F1 | `dark-area-casts-doubt-for-ever` | a bystander's fail-safe | 130000002 |
+
+Of the 27 earlier bugs, 23 fell within the first 15 seeds of their range, and `assignment-mentioned-once` at 20000138. But `no-revision-check` and `voting-with-an-empty-disk` first failed `convergence`, which may be only a shift of timing.
+`revision-forgotten-at-a-restart` failed its test. So did `serving-before-the-overrides-come`, which escaped about 40 seeds. **`lost-time-is-not-noticed` escaped** about 180, and no more were tried.
