@@ -9,6 +9,6 @@ So it sent two frames a second to one host, and a short run of loss gave it up. 
 
 **Fix.** A node that has never had a quick round trip takes its links to be lossy until it has seen 1,000 packets.
 
-**Test.** `a_node_that_has_just_started_on_slow_links_keeps_its_second_copies_in_a_queue`. The seed passes with or without the fix, since other timing has moved.
+**Test.** `a_node_that_has_just_started_on_slow_links_keeps_its_second_copies_in_a_queue`. The seed passes with or without the fix, since other timing has moved. None of 192 draws of it and its three fellows now relapses, though one first converges 0.15 s late.
 
 **Cost.** Such a node sends as much in a long queue as in a short one.

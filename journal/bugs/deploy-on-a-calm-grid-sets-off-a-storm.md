@@ -56,9 +56,11 @@ On real processes, with 300 controllers on six cores. Other builds and tests sha
 | a79917ef, seed 9101 twice | 117,940; 118,940 | 3,090; 1,671 | convergence, and in force |
 | with a first form of this fix, seed 9101 twice | 2,619; 3,003 | 327; 319 | none |
 | with [areas in turn](../areas-begin-in-turn.md) too, seeds 9101 to 9103 | 2.4; 0.3; 3,929 | 82; 111; 347 | in the third, 6 outputs were not on the new revision in time |
+| with longer turns, and [quieter plans](saves-keep-twenty-plans-at-work.md), seeds 9201 to 9203 | 0; 0.5; 400; 484; 815; 1,898; 2,170; 2,206 | 80 to 353 | in at least one, 4 outputs were not on the new revision in time |
 
-No run was clean, and none was made on an idle machine. The third was not traced.
+None was made on an idle machine. In a profile of one of the last, the calm grid took 3.5 of the six cores, and the plant took 2.4 of those. The deploy filled all six for 3 s, with no one function over 2% of that.
+In two others, lapses came in runs of neighbouring feeders, 2.5 to 4 s after the deploy, and were longest on the feeders of 195 gateways.
 
-Row F10, where one slow link amid saves fails hundreds of outputs safe, was thought to be the same bug. It is not cured. On five cores that were full, and shared in the same way, the outside check's `queues` with seed 968 still broke P4, P5, P9, P10 and P19.
+Row F10 was thought to be the same bug, and had causes of its own. The outside check's `queues` with seed 968 and `absent` with 972 now keep every promise on five cores. `slow` with 962 still broke P12, in `slow_gateways` alone.
 
 **Left to try.** Each change makes every gateway check in with all four hosts, only to raise the revision of its claim. That is about a quarter of a deploy's messages, and is paid again for each save of a stream.
