@@ -230,6 +230,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 - [The areas begin a change in turn](areas-begin-in-turn.md)
 - [Choosing between two logs that have diverged](diverged-logs.md)
 - [How a gateway knows that a cut has no older reading](no-older-cut.md)
+- [Nobody does without a reading that is known to be alive](known-to-be-alive.md)
 - [Every place that replaces a stored file, or chooses between two](replacing-stored-files.md)
 - [A reserve in the lease](reserve-in-the-lease.md)
 - [A second reading of the tests and judges since a79917ef](second-reading.md)

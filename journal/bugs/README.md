@@ -171,7 +171,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Editing a device's entry just after a command sent a write-only switch that command again](n-edit-repeats-a-command.md)
 - [Keepers whose disks were all empty called a deploy saved before they heard of the loss](n-empty-keepers-save-a-deploy-at-once.md)
 - [A timer that had ended came true again just after a dip](n-ended-timer-outlives-a-dip.md)
-- [After a silence, an inverter on a serial line waits 4 s for its fail-safe](n-failsafe-waits-after-a-silence.md) **Partly open.**
+- [After a silence, an inverter on a serial line waits 4 s for its fail-safe](n-failsafe-waits-after-a-silence.md)
 - [Fail-safes that were left out at a stop or a removal, and one that was out of order at a move](n-failsafes-at-a-stop-or-a-move.md)
 - [A voltage beyond the program's declared range raised no alarm](n-far-out-voltage-raises-no-alarm.md)
 - [The SCADA tests failed now and then on a busy machine](n-flaky-iec-104-master.md)
@@ -304,44 +304,113 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A backup through a symbolic link replaced the link](a-backup-replaced-its-link.md)
 - [After a loss and one deploy, the nightly backup replaced the only whole one](a-backup-replaced-the-only-whole-one.md)
 - [A backup could not be restored once half the keepers had new addresses](a-backup-was-refused-once-keepers-had-moved.md)
+- [Under a cap on the whole grid, weak and dark gateways fail healthy inverters safe](a-cap-on-an-ordinary-day-fails-healthy-inverters-safe.md)
+- [A capital M meant months](a-capital-m-meant-months.md)
+- [A case passed with a misspelt file](a-case-passed-with-a-misspelt-file.md)
+- [A crowded root called every standby at its start](a-crowded-root-calls-every-standby-at-its-start.md)
+- [A day always had 24 hours](a-day-always-had-24-hours.md)
+- [A delete of no row said only that it was saved](a-delete-of-no-row-said-only-saved.md)
+- [A deploy stranded a covered row](a-deploy-stranded-a-covered-row.md)
 - [A deploy that changed only a header was saved, and took no effect](a-deploy-that-changed-only-a-header-took-no-effect.md)
+- [A deploy voided a schedule's rows to come](a-deploy-voided-rows-to-come.md)
+- [Each fact stalled a large gateway until its leases lapsed](a-fact-stalls-a-large-gateway.md)
 - [An `init` that stopped at a mistake lost a moved device's settings](a-failed-init-lost-settings.md)
+- [A fail-safe raised an inverter above its envelope](a-failsafe-raised-an-inverter-above-its-envelope.md)
+- [A fail-safe was written before its rows came](a-failsafe-was-written-before-its-rows-came.md)
 - [A few packets of an absent gateway fail its feeder safe](a-few-packets-of-an-absent-gateway-fail-its-feeder-safe.md)
 - [A former keeper's old log replaced all that was saved since a restore](a-former-keepers-log-replaced-all-since-a-restore.md)
+- [A full disk forgot a trip](a-full-disk-forgot-a-trip.md)
 - [A living gateway that is moved to a dark area is dropped, and its cut lifts](a-gateway-moved-to-a-dark-area-is-dropped-and-its-cut-lifts.md)
+- [A large gateway with long ids never got its permit](a-gateway-with-long-ids-gets-no-permit.md)
+- [A gateway's old or empty disk lifts a tripped latch](a-gateways-old-or-empty-disk-lifts-a-tripped-latch.md)
+- [An answer that was held up ended the wait for a missing gateway](a-held-up-answer-ends-the-wait-for-a-gateway.md)
+- [A host's old word that it was strained slowed its gateways' check-ins](a-hosts-old-strain-slows-its-gateways.md)
 - [A host's restart lifts the cut of a gateway that is still heard](a-hosts-restart-lifts-the-cut-of-a-gateway-that-is-still-heard.md)
+- [A large backup could not be restored](a-large-backup-could-not-be-restored.md)
 - [A restore of a large schedule brought withdrawn rows back](a-large-restore-brought-withdrawn-rows-back.md)
 - [A restore of a large schedule took later rows from the gateways](a-large-restore-took-later-rows-from-the-gateways.md)
 - [A lift overtakes a tag that was saved before it](a-lift-overtakes-the-tag-that-was-saved-before-it.md)
+- [A lift that a link held back ended a stop that was given meanwhile](a-lift-that-was-held-back-ended-a-later-stop.md)
+- [A limit was shown as in force, though its socket client read back another](a-limit-that-its-client-read-back-otherwise.md)
+- [A long chain of views took minutes to place](a-long-chain-of-views-took-minutes-to-place.md)
+- [A move overfilled a gateway's schedules](a-move-overfilled-a-gateways-schedules.md)
+- [A moved device stepped back on an older reading](a-moved-device-steps-back-on-an-older-reading.md)
+- [A moved device was read before its rows came](a-moved-device-was-read-before-its-rows-came.md)
+- [A named device's envelope did not bound its fail-safe](a-named-devices-envelope-did-not-bound-its-failsafe.md)
+- [A narrow link between controllers stayed full](a-narrow-link-between-controllers-stays-full.md)
+- [A patch was known only by its whole row](a-patch-was-known-only-by-its-whole-row.md)
 - [A paused gateway drops a reading that it has, and lifts the cut](a-paused-gateway-drops-its-reading-and-lifts-the-cut.md)
+- [A phase that was lost before its gateway started was ignored](a-phase-lost-before-the-start-was-ignored.md)
+- [A product of two zeros had no band](a-product-at-zero-had-no-band.md)
+- [A put hid doubtful thousands](a-put-hid-doubtful-thousands.md)
+- [A question hid a voided schedule](a-question-hid-a-voided-schedule.md)
+- [Model 702's rating hid model 121's maximum power](a-rating-hid-the-older-models-maximum.md)
 - [A stop's reason forged a line in another operator's terminal](a-reason-forged-a-line.md)
+- [A reminder went ahead of every reply](a-reminder-went-ahead-of-every-reply.md)
+- [On busy cores a renewal came after its lease, and a fail-safe came late](a-renewal-comes-after-its-lease.md)
+- [A lift that was repeated with its id ended a later stop](a-repeated-lift-ended-a-later-stop.md)
 - [A leader whose successor was down gave no permits, and could not see the grid](a-replaced-leader-gave-no-permits.md)
+- [A restart beside a silent inverter failed the feeder safe](a-restart-beside-a-silent-inverter-fails-the-feeder-safe.md)
 - [A restarted gateway is given up while it talks, and its cut lifts](a-restarted-gateway-is-given-up-while-it-talks-and-its-cut-lifts.md)
 - [A restore took the keepers' own records out of the history](a-restore-dropped-the-keepers-own-records.md)
 - [A restore lifted a tag without asking, though the keepers knew of later revisions](a-restore-lifted-a-lost-tag-unasked.md)
 - [A restore undid what others saved while it waited for its answer](a-restore-undid-what-was-saved-while-it-asked.md)
 - [A gateway that returns from a cut closes a tagged switch by the old plan](a-returning-gateway-closes-a-tagged-switch-by-the-old-plan.md)
+- [A rollback kept a cell that was once put](a-rollback-kept-a-cell-that-was-once-put.md)
+- [A rollback lost a later patch](a-rollback-lost-a-later-patch.md)
+- [A rollback moved a device unasked](a-rollback-moved-a-device-unasked.md)
+- [A row could not end as the clocks went forward](a-row-could-not-end-as-the-clocks-went-forward.md)
+- [A save that freed room elsewhere skipped the limit](a-save-that-freed-room-skipped-the-limit.md)
 - [The manual's install command, given twice, ran two copies of a gateway](a-second-install-ran-two-copies-of-a-gateway.md)
+- [A second restore left a false gap in the history](a-second-restore-left-a-false-gap.md)
+- [A site that its home was computing was shown as unheld](a-site-at-home-is-shown-as-unheld.md)
+- [A slow gateway came and went, and each time the others' leases ran out](a-slow-gateway-comes-and-goes.md)
+- [A slow pole kept its gateways from every new plan](a-slow-pole-keeps-its-gateways-from-a-new-plan.md)
+- [A stop that was given with no leader was dated by the next](a-stop-with-no-leader-was-misdated.md)
 - [A restore after a stopgap deploy dropped the backup's `kept` states and earlier programs](a-stopgap-deploy-cost-the-backups-states.md)
+- [A swapped float that spelt a number in range was saved](a-swapped-float-in-range-was-saved.md)
+- [A tagged inverter was said not to exist](a-tagged-inverter-was-said-not-to-exist.md)
+- [A timed override ended early under a new leader](a-timed-override-ended-early.md)
 - [A tripped inverter gets full power from its new gateway](a-tripped-inverter-gets-full-power-from-its-new-gateway.md)
 - [A viewer that read no answers filled the leader's memory](a-viewer-that-did-not-read-filled-the-leader.md)
+- [A gateway that had just started sent no copies on harsh links, and was given up](a-young-gateway-drops-its-copies-on-harsh-links.md)
 - [Once one inverter's fail-safe is acknowledged, the rest of its feeder can fail safe with no new alarm](acknowledged-failsafe-hides-the-rest-of-its-feeder.md)
 - [An adapter's echo was taken for the device's answer](adapters-echo-taken-for-an-answer.md)
 - [An alarm cleared just as its optional reading was lost](alarm-clears-as-its-sensor-falls-silent.md)
 - [The alarm that no keeper leads took 34 s](alarm-that-no-keeper-leads-is-late.md)
 - [Alarms were lost at a restart on a full disk](alarms-are-lost-at-a-restart-on-a-full-disk.md)
+- [The alert `KeeperAlarm` missed an alarm at a start](alert-misses-alarm-at-start.md)
+- [An added row's cells were not guarded](an-added-rows-cells-were-not-guarded.md)
+- [An area that returned from an outage ran under a stop, and closed tagged switches](an-area-that-returned-ran-by-what-it-had.md)
+- [`--at-least` started a tagged inverter unasked](an-at-least-started-a-tagged-inverter.md)
+- [An ended timer forgave a real dip](an-ended-timer-forgave-a-real-dip.md)
 - [An id became a formula in `report --csv`](an-id-became-a-formula.md)
+- [An old disk's fail-safe was written over a later program's value](an-old-disks-debt-was-paid-again.md)
+- [An old disk's fail-safe followed a later one, at a device that was leaving](an-old-disks-failsafe-at-a-device-that-is-leaving.md)
+- [An old disk's permit let a gateway write to another's device](an-old-permit-wrote-over-another-gateway.md)
+- [A returning gateway set a latch by a plan that it knew to be old](an-old-plan-set-a-latch.md)
+- [An old plan's last write left the new one no time](an-old-plans-last-write-fails-the-new-one-safe.md)
+- [An old shadow was promoted unasked](an-old-shadow-was-promoted-unasked.md)
+- [An open quote swallowed a schedule's rows](an-open-quote-swallowed-a-schedules-rows.md)
+- [An ordinary day collapsed in one run of three](an-ordinary-day-collapsed.md)
 - [An outage well within the lease lifts a cut, if readings move](an-outage-well-within-the-lease-lifts-a-cut.md)
+- [An override actuated a value again](an-override-actuated-a-value-again.md)
+- [The judge took an override's write for the time of an answer](an-overrides-write-misdated-an-answer.md)
 - [A gateway wrote over a state file that it could not read, and lifted a latch](an-unreadable-state-was-overwritten.md)
 - [After an upgrade the keepers could not read their grid, and nothing could replace it](an-upgrade-could-not-read-a-stored-grid.md)
 - [The upgrade from 88f3375 took a saved row out of force](an-upgrade-took-a-saved-row-out-of-force.md)
+- [Any alarm excused a withheld command](any-alarm-excused-a-withheld-command.md)
+- [Any new model forgot the patches](any-new-model-forgot-the-patches.md)
 - [After going back a release, archived changes had no line, and were later called saved](archived-changes-were-not-set-aside.md)
+- [Bands went only once round a recursion](bands-went-once-round-a-recursion.md)
 - [If `voltage` is declared for inverters, a bus over its ceiling raises no alarm](bus-meter-raises-no-alarm-if-voltage-is-an-inverters.md)
+- [A model 704 that was always busy kept a working model 123 from being used](busy-model-704-blocks-model-123.md)
 - [A space before a number makes the historian ignore a ceiling](ceiling-with-a-space-raises-no-alarm.md)
 - [A change during an outage failed the healthy areas safe](change-during-an-outage-fails-healthy-areas-safe.md)
 - [A lost change that is saved again after a restore is called saved, and does nothing](change-saved-again-after-a-restore-is-called-saved-and-does-nothing.md)
 - [One key acknowledged every alarm](console-acknowledges-every-alarm-at-one-key.md)
 - [The console's count of confirmations looked live](console-count-of-confirmations-has-no-date.md)
+- [The console counted unheard inverters as free](console-counts-unheard-inverters-as-free.md)
 - [The console's Deploy stayed disabled after an outage](console-deploy-stays-disabled.md)
 - [The console destroyed a draft](console-destroys-a-draft.md)
 - [A draft was said to be overtaken by its own deploy](console-draft-is-overtaken-by-its-own-deploy.md)
@@ -349,37 +418,52 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [The console hid a refusal](console-hides-a-refusal.md)
 - [The console showed 0 inverters on each feeder](console-shows-no-inverters.md)
 - [The console gave the rules' values as those in force](console-shows-the-rules-values-as-in-force.md)
+- [Counts of news went right round](counts-of-news-went-right-round.md)
 - [A cut was lifted just after a short outage of the links](cut-is-lifted-just-after-a-short-outage.md)
 - [A dead pole was shown nowhere, and an alarm named a living one](dead-pole-is-shown-nowhere.md)
+- [A deploy at a large gateway gave short totals](deploy-at-a-large-gateway-gives-short-totals.md)
 - [A deploy on a calm grid set off a storm that fed itself](deploy-on-a-calm-grid-sets-off-a-storm.md)
 - [A device that rounds is said to be in fail-safe, and its command is written without end](device-that-rounds-is-called-failsafe-and-rewritten.md)
+- [A count of distinct readings had no band](distinct-readings-had-no-band.md)
 - [DNP3 events were lost when a link broke with no close](dnp3-events-are-lost-when-a-link-breaks.md)
 - [A DNP3 master got no more reports after it reconnected](dnp3-reports-stop-after-a-reconnection.md)
+- [Dates with dots ignored `--dates`](dotted-dates-ignored-their-order.md)
 - [An earlier lift ended a later stop, and the lift of one row ended others](earlier-lift-ends-a-later-stop.md)
+- [`explain` ignored the loss](explain-ignored-the-loss.md)
 - [A fact made the rules drop a gateway that was still heard](fact-drops-a-gateway-that-is-still-heard.md)
+- [A flood of calls kept new sessions out](flood-of-calls-keeps-new-sessions-out.md)
+- [A gateway's full disk was shown nowhere in the control room](full-disk-of-a-gateway-is-shown-nowhere.md)
 - [A gateway aborts when an inverter with two models of measurements wakes](gateway-dies-when-an-inverter-with-two-models-wakes.md)
 - [A gateway took a value that lacked its own reading](gateway-does-without-its-own-reading.md)
 - [Going back a release after a move lifts the moved device's latch](going-back-after-a-move-lifts-the-moved-devices-latch.md)
+- [Going back to 88f3375 lifted every `kept` latch](going-back-to-88f3375-lifts-every-kept-latch.md)
 - [`grid get --replace` leaves a removed file, and the next deploy brings it back](grid-get-leaves-a-removed-file-and-the-next-deploy-brings-it-back.md)
+- [A historian that was upgraded first raised no alarm about the grid](historian-upgraded-first-is-blind.md)
 - [`why --at` blamed the rules for a stop](history-blames-the-rules-for-a-stop.md)
 - [`why --at` blamed a sensor that was well at the time](history-blames-the-wrong-sensor.md)
 - [A new inverter's history was lost while no keeper led](history-of-a-new-inverter-is-lost-with-no-leader.md)
+- [The history had an unreachable inverter at 0](history-says-an-unreachable-inverter-was-at-zero.md)
+- [A `hold` output stayed unwritten after its client had reconnected](hold-output-stays-unwritten-after-its-client-restarts.md)
 - [Idle connections to its metrics port stopped the historian](idle-connections-stopped-the-historian.md)
 - [`init` leaves a returning board its retired key](init-hands-a-returning-board-a-retired-key.md)
 - [An inverter that is moved after a restore runs with no envelope](inverter-moved-after-a-restore-runs-with-no-envelope.md)
 - [An inverter over its limit is said to be in fail-safe](inverter-over-its-limit-is-called-failsafe.md)
+- [A keeper that was down hid what going back had set aside](keeper-that-was-down-hides-what-going-back-set-aside.md)
 - [A late restore leaves out the backup's whole history](late-restore-leaves-out-the-backups-whole-history.md)
 - [A lifted stop came back with a gateway that had been off](lifted-stop-comes-back.md)
 - [A stop that was sent again after its lift was called saved, with no warning](lifted-stop-is-called-saved-when-sent-again.md)
 - [A fail-safe that was left in model 123 holds an inverter at 0](limit-left-in-model-123-holds-the-inverter-at-zero.md)
 - [A limit that always reads 0 was not sent the stop](limit-that-reads-zero-is-not-sent-the-stop.md)
 - [Listing a long schedule aborted one leader after another](listing-a-long-schedule-aborted-the-leader.md)
+- [The console's login link was in the browser's arguments](login-link-is-in-the-browsers-arguments.md)
 - [A meter that no rule reads raises a lasting alarm that its history is not fetched](meter-that-no-rule-reads-raises-a-lasting-alarm.md)
 - [A Modbus master that called seldom always read NaN](modbus-master-that-calls-seldom-reads-nothing.md)
 - [A moved gateway waited up to 20 s for its assignment](moved-gateway-waits-for-its-routine-check-in.md)
 - [Adding a state or an inverter took back a timer that had ended](new-state-or-inverter-takes-back-an-ended-timer.md)
 - [If `power` is declared for meters, an inverter over its limit raises no alarm](no-alarm-for-a-disobedient-inverter-if-power-is-a-meters.md)
 - [No alarm about the grid was raised while no keeper led](no-alarm-is-raised-while-no-keeper-leads.md)
+- [Nothing warned that a tag lets go](nothing-warned-that-a-tag-lets-go.md)
+- [An off at a paused outstation ended a later stop](off-at-a-paused-outstation-ends-a-later-stop.md)
 - [An old disk undid a stop at a limit that was dropped or declared `hold`](old-disk-undoes-a-stop-at-a-dropped-limit.md)
 - [With 80 `alarm` views, one dead gateway leaves a healthy bus's alarms unraised](one-dead-gateway-blinds-a-historian-with-many-alarm-views.md)
 - [One lost call gave a living gateway up](one-lost-call-gives-a-living-gateway-up.md)
@@ -391,66 +475,106 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [One wild reading of power lets a later stop be confirmed at 4 kW](one-wild-power-reading-confirms-every-later-stop.md)
 - [A host that had lost its parent seconded one that was cut off](orphaned-host-seconds-one-that-is-cut-off.md)
 - [An output undid a change on older readings](output-steps-back-on-an-older-reading.md)
+- [A running outstation never found new keepers](outstation-never-finds-new-keepers.md)
 - [An outstation refuses to turn off what its twin has turned on](outstation-refuses-the-off-of-its-twins-on.md)
 - [An over-voltage of 40 s raised no alarm](over-voltage-of-40-seconds-raises-no-alarm.md)
+- [An override sent an unchanged value as a new one](override-actuates-a-value-that-is-in-force.md)
 - [An override was confirmed by devices outside its bounds](override-confirmed-by-devices-outside-its-bounds.md)
 - [An override on a feeder covered none of its inverters](override-on-a-feeder-misses-its-inverters.md)
 - [Overrides filled the keepers' memory, and then not even a lift was saved](overrides-filled-the-keepers-memory.md)
 - [Overrides that ended together stayed in force](overrides-that-end-together-stay-in-force.md)
 - [Overrides that gain devices fill the keepers' memory](overrides-that-gain-devices-fill-the-keepers-memory.md)
+- [Overrides were called current though the grid could not be read](overrides-were-called-current-with-no-grid.md)
+- [Patches used up the deploys that are kept](patches-used-up-the-kept-deploys.md)
+- [`poletop plant` did not live on today's date](plant-ignores-todays-schedule.md)
+- [`poletop plant` did not meter a moved inverter](plant-moved-inverter-unmetered.md)
 - [A probe disturbed the gateway on its serial port](probe-disturbs-a-serial-gateway.md)
 - [`probe --try-limit` says that a slow inverter does not hold a limit that it holds](probe-fails-a-slow-inverter-that-obeys.md)
 - [`probe --try-limit` does not put back the settings of an inverter that answers "busy"](probe-leaves-a-busy-inverters-settings-changed.md)
 - [`probe --try-limit` passes an inverter that ignores its limit](probe-passes-an-inverter-that-ignores-its-limit.md)
 - [A probe's trial lifted a standing limit](probe-trial-lifts-a-standing-limit.md)
 - [A promotion was previewed on the replaced rows of a schedule](promotion-previewed-on-replaced-rows.md)
+- [Proofs of order were lost under a hub, and outputs failed safe](proofs-of-order-are-lost-under-a-hub.md)
 - [A reading that equals its map's `max` can be dropped](reading-at-a-maps-max-is-dropped.md)
 - [A register map rounded a value to beyond its override](register-map-rounds-beyond-an-override.md)
 - [A removed entry's fail-safe landed on the new inverter at its address](removed-entrys-failsafe-lands-on-a-new-inverter.md)
+- [A removed inverter's last energy was under no feeder](removed-inverter-loses-its-feeder-in-the-report.md)
 - [A removed inverter was raised during a stop](removed-inverter-raised-during-a-stop.md)
 - [`report` counts the energy of a power that is outside its declared range](report-counts-a-power-that-is-out-of-range.md)
 - [A restart of the outstation lifts a confirmed stop](restart-of-the-outstation-lifts-a-confirmed-stop.md)
 - [Restarting one gateway failed its whole feeder safe](restarting-a-gateway-fails-its-feeder-safe.md)
+- [A restore asked nothing if only schedules were lost](restore-does-not-ask-about-a-lost-schedule.md)
 - [A restore holds a running device for a gateway that is revoked](restore-holds-a-running-device-for-a-revoked-gateway.md)
 - [After 256 revocations, one more since the backup has the restore refused](restore-is-refused-once-a-grid-has-had-256-revocations.md)
+- [A restore never took effect if only gateways knew of a later revocation](restore-never-takes-effect-if-only-gateways-know-a-later-revocation.md)
+- [A backup from the middle of a move lifted a latch](restore-of-a-backup-from-during-a-move-lifts-the-latch.md)
 - [With two areas, a restore lifts a lost tag unasked](restore-still-lifts-a-lost-tag-of-another-area-unasked.md)
+- [A restore that undid an unfinished move lifted a latch](restore-that-undoes-an-unfinished-move-lifts-the-latch.md)
 - [A restored stop is shown as on, and every gateway ignores it](restored-stop-is-shown-as-on-and-ignored.md)
+- [A restore's question hid the tag that it would lift](restores-question-hides-the-tag-that-it-lifts.md)
 - [`rotate retire --operator` cuts a keeper off with no check](retire-with-operator-cuts-a-keeper-off-unchecked.md)
+- [After a restore, a retired controller was listed as held](retired-controller-is-listed-as-held-for-good.md)
+- [A DNP3 master was taken for a broken link, and lost events in silence](returning-dnp3-master-loses-events-to-its-twin.md)
 - [A gateway that returned gave the rules the replaced rows of a schedule](returning-gateway-gives-replaced-rows.md)
 - [A gateway that returns from a cut goes below a saved `--at-least`](returning-gateway-goes-below-an-at-least.md)
 - [A gateway that returned from a cut raised its inverters under a stop](returning-gateway-raises-its-inverters-under-a-stop.md)
 - [A revocation after a restore puts a schedule's replaced rows back](revocation-after-a-restore-puts-back-replaced-schedule-rows.md)
+- [A revoked operator could pose as the historian](revoked-operator-poses-as-the-historian.md)
 - [A rollback or restore to before new addresses strands an area's gateways](rollback-or-restore-past-new-addresses-strands-an-areas-gateways.md)
 - [Rows that were saved for a shadow lost the column that it added](rows-for-a-shadow-lost-its-column.md)
+- [Rows that ended at :59 left gaps](rows-that-ended-at-59-left-gaps.md)
 - [Timed rows that ended under the earlier release left gateways in fail-safe](rows-that-ended-while-gone-back-left-gateways-in-failsafe.md)
+- [A stream of saves kept twenty plans at work](saves-keep-twenty-plans-at-work.md)
 - [Saves that were made after going back a release vanished if one keeper had missed them](saves-under-the-earlier-release-vanished.md)
 - [A SCADA master's off deleted a crew's tag](scada-off-deletes-a-crews-tag.md)
+- [A SCADA off lifted the stop that followed it](scada-off-lifts-the-stop-that-followed-it.md)
 - [A toggle's on and off erases a crew's row with another value](scada-on-and-off-erases-a-crews-cap.md)
 - [A scanning master erases a crew's tag, if its toggle has a `column`](scada-scan-of-a-column-erases-a-crews-tag.md)
 - [SCADA showed a lifted stop as on, and confirmed a new one that it never sent](scada-shows-a-lifted-stop-as-on.md)
 - [The SCADA stop waited behind another command](scada-stop-waits-behind-another-command.md)
+- [A master that wrote off on each scan could never read the stop point](scanned-off-keeps-the-stop-point-invalid.md)
 - [A second offer of a device ends its first outputs in silence](second-offer-silently-ends-the-first.md)
 - [A serial port that has two names in `gateway.toml` locks the gateway out of some inverters](serial-port-under-two-names-locks-its-gateway-out.md)
 - [A short total was shown as sound as a pole lost its gateways](short-total-is-shown-as-sound.md)
 - [Signing an old request revives a retired key](signing-an-old-request-revives-a-retired-key.md)
+- [Silence cleared the alarm of an inverter that could not be written](silence-clears-the-alarm-of-an-unwritten-inverter.md)
 - [A simulation's profile took the place of the real grid's](simulation-takes-the-real-stop.md)
 - [With no leader, a socket client that reconnects gets no fail-safe](socket-client-that-reconnects-gets-no-failsafe-without-a-leader.md)
 - [The stop was confirmed by devices that had ignored it](stop-confirmed-by-devices-that-ignored-it.md)
 - [A stop was called saved because another operator had used its id](stop-is-called-saved-for-another-operators-id.md)
+- [The stop was confirmed between two readings of full power](stop-is-confirmed-between-two-readings.md)
 - [The stop missed a limit that was left unwritten](stop-misses-a-limit-that-was-left-unwritten.md)
 - [A SCADA stop takes effect after its off was confirmed](stop-takes-effect-after-its-off-was-confirmed.md)
 - [The stop waited behind overrides that were sealed afresh](stop-waits-behind-overrides-that-are-sealed-afresh.md)
+- [Some simulated tests pass only by their seeds](tests-that-pass-by-their-seeds.md)
+- [Six tests were loosened when twins came](tests-were-loosened-with-twins.md)
+- [The console's stop waited behind reads that hung](the-consoles-stop-waited-behind-reads.md)
+- [The excuses for an old disk lasted a whole start](the-excuses-for-an-old-disk-lasted-a-whole-start.md)
+- [The historian took UTC in silence](the-historian-took-utc-in-silence.md)
+- [The history lacked a saved stop while a deploy compiled](the-history-lacked-a-saved-stop.md)
 - [The judge saw only exact returns to a value](the-judge-saw-only-exact-returns.md)
 - [The right backup's schedules were left out after a wrong one was restored](the-right-backups-schedules-were-left-out.md)
+- [The search could not see most of the worst bugs](the-search-could-not-see-a-lifted-cut.md)
+- [Most tests forced a topology that is not the default](the-tests-forced-local-gateways.md)
+- [Three limits were not where the manual has them](three-limits-were-not-where-the-manual-has-them.md)
+- [A scanned off covered a tag that was saved at that very moment](timed-scan-covers-a-crews-tag.md)
 - [A timer on a fact never ended, and lifted a cut](timer-on-a-fact-never-ends.md)
+- [A toggle took another toggle's row](toggle-takes-another-toggles-row.md)
 - [Two DNP3 masters take each other's events](two-dnp3-masters-take-each-others-events.md)
 - [Two `[[modbus]]` entries with one address write its register in turn](two-entries-write-one-register-in-turn.md)
+- [Two lost disks lost a save of a schedule unnoticed](two-lost-disks-lose-a-schedule-unnoticed.md)
+- [An old disk and a former keeper undid a restore that had heard no controller](two-old-disks-undid-a-blind-restore.md)
 - [Two sensors of one bus take turns as its reading](two-sensors-of-one-bus-take-turns.md)
 - [A stop that was not confirmed exited with 0](unconfirmed-stop-exits-with-0.md)
 - [An under-voltage alarm clears when its meter stops giving `lowest_pu`](under-voltage-clears-when-its-phase-is-no-longer-read.md)
 - [A gateway that distrusted its clock ignored its schedules in silence](untrusted-clock-is-silent.md)
+- [An inverter that could not be written was said to be in fail-safe](unwritten-called-failsafe.md)
+- [The upgrade replayed a restore with another meaning](upgrade-replays-a-restore-and-replaces-a-saved-row.md)
+- [`UTC+10` was ten hours behind](utc-plus-ten-was-behind.md)
 - [A setpoint that does not fit its register is shown as in force](value-beyond-its-register-is-shown-as-written.md)
+- [Vars were cut to the limit on watts, and shown as written](vars-are-cut-to-the-limit-on-watts.md)
 - [Versions fell after an older backup was restored](versions-fell-after-an-older-backup.md)
 - [`watch` showed a fail-safe that was not in the device](watch-shows-a-failsafe-that-is-not-in-the-device.md)
+- [After a lift, `watch` showed 0 for a dropped limit that was at its fail-safe](watch-was-wrong-after-a-lift.md)
 - [`why --at` drops the offset of a time of day](why-at-ignores-the-offset-of-a-time-of-day.md)
 - [A `hold` command that was withheld was reported as the one before](withheld-hold-command-reported-as-the-old-one.md)
