@@ -164,7 +164,7 @@ impl Host {
             let is_current = !self.places[place].is_gateway || caller.takes_our_bands(held?.came);
             let hop = match caller.hop {
                 hop if is_current => hop.max(first),
-                hop if hop < SLOWEST_NOTE => first,
+                hop if hop < SLOWEST_NOTE || held?.came - caller.heard < LEASE => first,
                 _ => TICK / 4,
             };
             Some((hop, held?.frame.descent()))
