@@ -338,6 +338,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A moved device was read before its rows came](a-moved-device-was-read-before-its-rows-came.md)
 - [A named device's envelope did not bound its fail-safe](a-named-devices-envelope-did-not-bound-its-failsafe.md)
 - [A narrow link between controllers stayed full](a-narrow-link-between-controllers-stays-full.md)
+- [A new field shut out the last release's state](a-new-field-shut-out-the-last-releases-state.md)
 - [A patch was known only by its whole row](a-patch-was-known-only-by-its-whole-row.md)
 - [A paused gateway drops a reading that it has, and lifts the cut](a-paused-gateway-drops-its-reading-and-lifts-the-cut.md)
 - [A phase that was lost before its gateway started was ignored](a-phase-lost-before-the-start-was-ignored.md)

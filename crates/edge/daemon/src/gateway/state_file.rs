@@ -1,6 +1,6 @@
 //! The gateway's files, written by a thread of their own so that a lease never waits for a disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::Path;
@@ -19,6 +19,8 @@ use crate::stored::{self, Contents};
 const KIND: &str = "poletop gateway";
 const MEETINGS_FILE: &str = "addresses";
 const MEETINGS_HEADING: &[u8] = b"poletop addresses 1\n";
+const SILENT_FILE: &str = "silent";
+const SILENT_HEADING: &[u8] = b"poletop silent 1\n";
 
 /// Where each controller was last met.
 pub type Meetings = BTreeMap<NodeId, SocketAddr>;
@@ -58,10 +60,13 @@ impl StateFile {
     /// `secret` is [`Upgraded::SECRET`].
     pub fn open(data: &Path, secret: [u8; 32], waker: Arc<Waker>) -> Result<(StateFile, Saved)> {
         let (lock, path, shared) = (stored::lock(data, "gateway")?, data.join("state"), Arc::<Shared>::default());
-        let (saved, theirs) = (read(&path)?.unwrap_or_default(), shared.clone());
+        let (mut saved, theirs) = (read(&path)?.unwrap_or_default(), shared.clone());
+        let silent = stored::read(&data.join(SILENT_FILE), SILENT_HEADING).unwrap_or_default();
+        saved.silent.clone_from(&silent);
         let upgraded = upgraded(&path, secret).unwrap_or_default();
-        let writer =
-            std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&path, upgraded, &waker))?;
+        let writer = std::thread::Builder::new()
+            .name("disk".into())
+            .spawn(move || theirs.write_all(&path, upgraded, silent, &waker))?;
         let meetings = stored::read(&data.join(MEETINGS_FILE), MEETINGS_HEADING).unwrap_or_default();
         Ok((StateFile { shared, meetings, writer: Some(writer), _lock: lock }, saved))
     }
@@ -156,10 +161,16 @@ impl Shared {
         state.or_else(|| work.meetings.take().map(Job::Meetings))
     }
 
-    fn write_all(&self, path: &Path, mut upgraded: Upgraded, waker: &Waker) {
+    fn write_all(&self, path: &Path, mut upgraded: Upgraded, mut silent: BTreeSet<u32>, waker: &Waker) {
         while let Some(job) = self.next() {
             match job {
-                Job::State(edition, saved) => self.write_state(path, edition, saved.stored(&mut upgraded), waker),
+                Job::State(edition, saved) => {
+                    self.write_state(path, edition, saved.stored(&mut upgraded), waker);
+                    let save = || stored::replace(&path.with_file_name(SILENT_FILE), SILENT_HEADING, &saved.silent);
+                    if saved.silent != silent && save().is_ok() {
+                        silent = saved.silent;
+                    }
+                }
                 Job::Meetings(all) => {
                     if let Err(error) = stored::replace(&path.with_file_name(MEETINGS_FILE), MEETINGS_HEADING, &all) {
                         tracing::warn!(%error, "cannot save the controllers' addresses");
