@@ -577,5 +577,6 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Versions fell after an older backup was restored](versions-fell-after-an-older-backup.md)
 - [`watch` showed a fail-safe that was not in the device](watch-shows-a-failsafe-that-is-not-in-the-device.md)
 - [After a lift, `watch` showed 0 for a dropped limit that was at its fail-safe](watch-was-wrong-after-a-lift.md)
+- [`why` asked a gateway through a host that could not reach it](why-asked-through-a-host-that-could-not-reach.md)
 - [`why --at` drops the offset of a time of day](why-at-ignores-the-offset-of-a-time-of-day.md)
 - [A `hold` command that was withheld was reported as the one before](withheld-hold-command-reported-as-the-old-one.md)

@@ -100,7 +100,9 @@ impl Inspector {
                 wanted.extend(cut.add(scope, &next, step.clone()));
             }
         }
-        let recalled = self.recall_readings(world, choices.iter().map(|it| (it.host, it.remote)));
+        // The host that took a choice may have had it only from a twin.
+        let through = |it: &WantedChoice| if it.remote.controller == gateway { host } else { it.host };
+        let recalled = self.recall_readings(world, choices.iter().map(|it| (through(it), it.remote)));
         for WantedChoice { remote, position, lanes, age_ms, .. } in choices {
             let readings = recalled.get(&remote)?.readings.clone();
             cut.frames.entry((position, remote.controller)).or_default().push((lanes, (age_ms, readings)));
