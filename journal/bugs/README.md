@@ -406,6 +406,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Bands went only once round a recursion](bands-went-once-round-a-recursion.md)
 - [If `voltage` is declared for inverters, a bus over its ceiling raises no alarm](bus-meter-raises-no-alarm-if-voltage-is-an-inverters.md)
 - [A model 704 that was always busy kept a working model 123 from being used](busy-model-704-blocks-model-123.md)
+- [Catching up still fails on busy cores](catching-up-fails-on-busy-cores.md)
 - [A space before a number makes the historian ignore a ceiling](ceiling-with-a-space-raises-no-alarm.md)
 - [A change during an outage failed the healthy areas safe](change-during-an-outage-fails-healthy-areas-safe.md)
 - [A lost change that is saved again after a restore is called saved, and does nothing](change-saved-again-after-a-restore-is-called-saved-and-does-nothing.md)

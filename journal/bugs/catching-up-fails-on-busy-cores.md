@@ -1,0 +1,7 @@
+# Catching up still fails on busy cores
+
+**Open.** **Found by** the project's own stories, played beside a build and the simulated tests.
+
+**How it showed.** `an_area_that_returns_closes_tagged_switches` closed one tagged switch, and `a_lift_overtakes_the_schedule_that_was_saved_before_it` gave 8 kW for 0.05 s. Both had passed since their fixes.
+
+**Cause.** It has not been traced. A gateway waits for its hosts to catch up for only a second or two, which a busy machine may use up.
