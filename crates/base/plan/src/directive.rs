@@ -71,6 +71,8 @@ pub enum FromTheField {
     Found(Vec<Directive>),
     /// Some node has lifts of these whose seals no longer count. It goes on asking for them.
     VoidLifts(Vec<Subject>),
+    /// Some node may have missed what was saved. A leader replies with this number.
+    Question(u64),
     /// The latest save of a schedule that some controller has, by its own word.
     Save(u64),
     /// Those of a gateway's assignment that is newer than any slice.

@@ -218,10 +218,8 @@ pub enum ForGateways {
     Summons(Vec<NodeId>),
     /// These have asked by way of this controller, and must ask again with their [`Inventory`].
     RollCall { relay: NodeId, gateways: Vec<NodeId> },
-    /// Whether this keeper now leads, so that its board can tell a host that it has missed nothing.
-    Leads(bool),
-    /// Goes before any lifts: the revision of each site's slice, as saved. The keeper may have yet to compile those.
-    SavedSlices(Vec<(SiteId, Revision)>),
+    /// This keeper has led since its board asked the question with that number.
+    Led(u64, Handover),
     /// Any keeper may send these...
     Directives(Vec<SealedDirective>),
     /// ...and begin this.
@@ -230,6 +228,13 @@ pub enum ForGateways {
     Recall(Subject),
     /// Each takes the place of the last that this keeper gave for its site. A site that has gone has `None`.
     Bundles(Vec<(SiteId, Option<Arc<SealedBundle>>)>),
+}
+
+/// Whether the leader has given its board each slice, override and schedule that had been saved by some time.
+#[derive(Clone, Copy, Debug)]
+pub enum Handover {
+    UnderWay,
+    Done { has_a_plan: bool },
 }
 
 /// A version is a permit's number times this, plus a count of writes. That is sixty years at five a second.

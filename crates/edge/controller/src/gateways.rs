@@ -112,10 +112,10 @@ impl Gateways {
         }
     }
 
-    /// For a gateway that has been away during a change, or whose slice `came_late` to this host.
-    pub fn warning_for(&self, gateway: NodeId, now: Instant, came_late: bool) -> Option<Message> {
+    /// For a gateway that has been away during a change.
+    pub fn warning_for(&self, gateway: NodeId, now: Instant) -> Option<Message> {
         let &(revision, _, overdue) = self.reminders.get(&gateway)?;
-        (came_late || overdue <= now).then_some(Message::Reminder(revision))
+        (overdue <= now).then_some(Message::Reminder(revision))
     }
 
     pub fn hear_noted(&mut self, gateway: NodeId, noted: Revision) {

@@ -132,8 +132,9 @@ impl Controller {
         match message {
             ForGateways::Permits { relay, sealed } => links.send(relay, Message::Permits(sealed)),
             ForGateways::RollCall { relay, gateways } => links.send(relay, Message::Summons(gateways)),
-            ForGateways::Leads(leads) => self.carrier.returning.leads = leads,
-            ForGateways::SavedSlices(all) => self.carrier.precedence.hear(all, self.out.now),
+            ForGateways::Led(question, handover) => {
+                self.carrier.returning.hear_the_leader(question, handover, &self.stock, &self.out)
+            }
             ForGateways::Directives(all) => self.carrier.spread(all, &*self.check_seal, &self.out),
             ForGateways::Recall(stop) => self.carrier.recall(stop, self.out.now),
             ForGateways::Bundles(all) => self.courier.publish(all, &self.stock, &self.out),

@@ -108,6 +108,9 @@ impl Gateway {
         self.order_leaves();
         self.permits.note_assignment(self.assignment.as_ref(), &assignment, now);
         self.overrides.note_assignment();
+        if self.devices.outputs.clearance.note_assignment(&assignment) {
+            self.leaves.iter_mut().for_each(Leaf::serve_again);
+        }
         self.booklet.is_needed = self.devices.timetables.are_read();
         if assignment.duties.is_empty() {
             self.booklet.note_idleness();

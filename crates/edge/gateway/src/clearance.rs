@@ -1,71 +1,139 @@
 //! After a long lapse, the hosts that answer again may have missed a change too. So before an output or a state returns to
-//! service, or a lift is obeyed, they are asked to catch up. Their reply brings a warning of whatever the gateway lacks.
+//! service, or a lift is obeyed, the gateway asks what has been saved, and waits until it has that.
+//!
+//! Only the leader can say. Control must outlast the keepers, so an output that can get no word at all returns in the end. A lift never does.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use poletop_plan::{Contact, NodeId};
-use poletop_protocol::Message;
-use poletop_protocol::directives::{ASKING_GAP, DirectiveTalk};
-use poletop_protocol::timing::LEASE;
+use poletop_plan::{Assignment, Contact, NodeId, Revision, SiteId};
+use poletop_protocol::directives::catching_up::{ASKING_GAP, CatchingUp, LONGEST_ASKING_GAP, Questions};
 
 use crate::Instant;
 use crate::outside::Outside;
 
 /// A shorter one comes of lost packets, and would be twice as long if it had to wait.
 pub const LONG_LAPSE: Duration = Duration::from_millis(700);
-/// No host takes longer to reply.
-const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// An area whose hosts have answered for this long, and have reached no leader, is an island. It runs by what it has, as it would
+/// if it had never lapsed. That is several elections, and no reply is waited for by the clock.
+const ISLAND: Duration = Duration::from_secs(15);
+/// After each so many repeats of a question, they are further apart.
+const QUICK_REPEATS: u32 = 4;
 
-#[derive(Clone, Copy, Debug, Default)]
-pub enum Clearance {
-    #[default]
-    None,
-    /// For an answer of this host's.
-    Wanted(NodeId),
-    Asked {
-        first: Instant,
-        last: Instant,
-    },
-    Given(Instant),
+#[derive(Clone, Debug, Default)]
+pub struct Clearance {
+    questions: Questions,
+    /// Whom to ask first, and until when anything waits.
+    wanted: Option<(NodeId, Instant)>,
+    /// Since the last that was met.
+    repeats: u32,
+    asked: BTreeSet<NodeId>,
+    /// The latest question whose reply the assignment has met.
+    met: u64,
+    /// The first reply that it has yet to meet. It is kept beside later ones, or a stream of changes could keep the gateway out.
+    unmet: Option<(u64, SiteId, Revision)>,
+    /// When a host last said to wait.
+    put_off: Option<Instant>,
+}
+
+/// One output's wait. It is void if the answers stop again, since more may be missed.
+#[derive(Clone, Copy, Debug)]
+pub struct Return {
+    question: u64,
+    since: Instant,
+    until: Instant,
+    pub is_cleared: bool,
 }
 
 impl Clearance {
-    pub fn is_given(self, now: Instant) -> bool {
-        matches!(self, Clearance::Given(at) if now < at + LEASE)
+    /// The number of a question that is asked after now.
+    pub fn question(&mut self) -> u64 {
+        self.questions.fresh()
     }
 
-    pub fn want(&mut self, host: NodeId) {
-        if !matches!(self, Clearance::Asked { .. }) {
-            *self = Clearance::Wanted(host);
+    /// Whether the gateway has all that was saved before that question. If not, it goes on asking until then.
+    pub fn has_met(&mut self, question: u64, host: NodeId, until: Instant) -> bool {
+        if self.met < question {
+            self.wanted = Some((host, self.wanted.map_or(until, |(_, other)| other.max(until))));
         }
+        self.met >= question
     }
 
-    /// Returns true if it was being waited for.
-    pub fn give(&mut self, now: Instant) -> bool {
-        let was_asked = matches!(self, Clearance::Asked { .. });
-        if was_asked {
-            *self = Clearance::Given(now);
+    /// For an output that has long lapsed, and has this host's answer until it `expires`. Returns true if the wait has only now ended.
+    pub fn follow(&mut self, wait: &mut Option<Return>, host: NodeId, expires: Instant, now: Instant) -> bool {
+        let until = expires + LONG_LAPSE;
+        wait.take_if(|wait| wait.until < now);
+        let wait =
+            wait.get_or_insert_with(|| Return { question: self.question(), since: now, until, is_cleared: false });
+        wait.until = wait.until.max(until);
+        let is_an_island = self.unmet.is_none() && wait.since.max(self.put_off.unwrap_or(wait.since)) + ISLAND <= now;
+        let has_ended = !wait.is_cleared && (is_an_island || self.has_met(wait.question, host, until));
+        wait.is_cleared |= has_ended;
+        has_ended
+    }
+
+    /// Returns true if some wait may have ended.
+    pub fn hear(&mut self, from: NodeId, talk: CatchingUp, own: Option<&Assignment>, now: Instant) -> bool {
+        match talk {
+            _ if !self.asked.contains(&from) => {}
+            CatchingUp::Wait(_) => self.put_off = Some(now),
+            CatchingUp::Reply(question, saved) if self.met < question && self.questions.was_asked(question) => {
+                let Some((saved, own)) = saved.zip(own.filter(|own| !own.duties.is_empty())) else {
+                    return self.meet(question);
+                };
+                // A controller that no longer has the gateway's site cannot speak for it.
+                match saved.iter().find(|&&(site, _)| site == own.site) {
+                    Some(&(_, revision)) if revision <= own.revision => return self.meet(question),
+                    Some(&(site, revision)) => _ = self.unmet.get_or_insert((question, site, revision)),
+                    None => {}
+                }
+            }
+            CatchingUp::Reply(..) | CatchingUp::Question(_) => {}
         }
-        was_asked
+        false
+    }
+
+    /// The same. What was said of another site says nothing of this one.
+    pub fn note_assignment(&mut self, new: &Assignment) -> bool {
+        let is_over = |&mut (_, site, revision): &mut _| site != new.site || revision <= new.revision;
+        match self.unmet.take_if(is_over) {
+            Some((question, site, _)) if site == new.site => return self.meet(question),
+            Some(_) => _ = self.question(),
+            None => {}
+        }
+        false
+    }
+
+    fn meet(&mut self, question: u64) -> bool {
+        (self.met, self.repeats) = (question, 0);
+        self.unmet.take_if(|&mut (earlier, ..)| earlier <= question);
+        // Whatever still waits will say so again.
+        self.wanted = None;
+        true
     }
 
     /// A question that is repeated goes to every host.
     pub fn advance(&mut self, hosts: &[Contact], out: &mut Outside) {
-        let (first, asked) = match *self {
-            Clearance::Wanted(host) => (out.now, vec![host]),
-            Clearance::Asked { first, .. } if out.has_come(first + LONGEST_WAIT) => {
-                *self = Clearance::Given(out.now);
-                return;
-            }
-            Clearance::Asked { first, last } if out.has_come(last + ASKING_GAP) => {
-                (first, hosts.iter().map(Contact::id).collect())
-            }
-            _ => return,
+        self.wanted.take_if(|&mut (_, until)| until < out.now);
+        let Some((first, _)) = self.wanted else {
+            self.repeats = 0;
+            return self.asked.clear();
         };
-        for host in asked {
-            out.links.send(host, Message::Directives(DirectiveTalk::MayBeBehind));
+        let gap = |repeats: u32| (ASKING_GAP * (1 + repeats / QUICK_REPEATS)).min(LONGEST_ASKING_GAP);
+        if !out.has_come(self.questions.due(gap(self.repeats))) {
+            return;
         }
-        *self = Clearance::Asked { first, last: out.now };
-        out.wake_by(out.now + ASKING_GAP);
+        if self.unmet.is_some() {
+            // The keepers may have lost that revision since.
+            self.question();
+        }
+        let question = self.questions.ask(out.now);
+        let others = hosts.iter().map(Contact::id).filter(|&host| self.repeats > 0 && host != first);
+        for host in std::iter::once(first).chain(others) {
+            self.asked.insert(host);
+            out.links.send(host, CatchingUp::Question(question).into());
+        }
+        self.repeats += 1;
+        out.wake_by(self.questions.due(gap(self.repeats)));
     }
 }

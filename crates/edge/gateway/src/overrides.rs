@@ -1,7 +1,7 @@
 //! Keeps the gateway's overrides, on its disk too, and tells each output what they allow.
 //!
 //! Only a sealed lift ends one. The disk may be old, so a permit lists the pieces that are in force, and no output
-//! enters service until the gateway has them. A lift waits until the hosts have caught up, and its outputs have left each plan
+//! enters service until the gateway has them. A lift waits until the gateway has caught up, and its outputs have left each plan
 //! and schedule that was replaced before it.
 
 use std::collections::BTreeMap;
@@ -23,15 +23,15 @@ use crate::{Gateway, Instant};
 const SEALED_LIFTS_KEPT: usize = 16;
 /// A piece that a permit lists and that has not come after this long may have been lifted since, so another permit is asked for.
 pub const PATIENCE: Duration = Duration::from_secs(3);
-/// Nothing seals the revision that a lift waits for, so a host could otherwise keep an override in force.
-const LONGEST_WAIT_FOR_A_PLAN: Duration = Duration::from_secs(30);
 
 /// A lift that is not on the disk. If it is lost, its override is offered to the hosts, and they give it again.
 struct WaitingLift {
     held: Held,
     from: NodeId,
-    after: Revision,
-    since: Instant,
+    /// The gateway's first since it came.
+    question: u64,
+    /// That of the assignment which met the reply.
+    after: Option<Revision>,
 }
 
 pub struct Overrides {
@@ -117,11 +117,11 @@ impl Gateway {
     }
 
     pub(crate) fn hear_directives(&mut self, from: NodeId, talk: DirectiveTalk) {
-        if let DirectiveTalk::Newest(_) = talk
-            && self.hosts.may_ask(from)
-            && self.devices.outputs.clearance.give(self.out.now)
-        {
-            return self.leaves.iter_mut().for_each(|leaf| leaf.serve_again());
+        if let DirectiveTalk::CatchingUp(talk) = talk {
+            if self.devices.outputs.clearance.hear(from, talk, self.assignment.as_ref(), self.out.now) {
+                self.leaves.iter_mut().for_each(|leaf| leaf.serve_again());
+            }
+            return;
         }
         if let DirectiveTalk::Owed(id) = talk
             && !self.overrides.directives.knows(id)
@@ -129,10 +129,6 @@ impl Gateway {
         {
             return self.hear_directives(from, DirectiveTalk::Offer(vec![id]));
         }
-        let after = match &talk {
-            DirectiveTalk::GiveAfter(_, slices) => slices.iter().map(|&(_, revision)| revision).max(),
-            _ => None,
-        };
         let Gateway { overrides: Overrides { directives, waiting, .. }, out, signatures, revocations, .. } = self;
         let Some(sealed) = directives.hear(from, talk, out.now, &mut out.links) else { return };
         let held = Held::check(from, sealed, (&**signatures, revocations), &mut out.links);
@@ -143,9 +139,10 @@ impl Gateway {
         if held.sealed.directive.piece().is_some() {
             return self.take_directive(held, from);
         }
-        let (subject, after) = (held.sealed.directive.subject, after.unwrap_or_default());
-        let (after, since) = waiting.get(&subject).map_or((after, out.now), |it| (after.max(it.after), it.since));
-        waiting.insert(subject, WaitingLift { held, from, after, since });
+        let subject = held.sealed.directive.subject;
+        let earlier = waiting.get(&subject).map(|it| (it.question, it.after));
+        let (question, after) = earlier.unwrap_or_else(|| (self.devices.outputs.clearance.question(), None));
+        waiting.insert(subject, WaitingLift { held, from, question, after });
     }
 
     /// Takes each lift that has no more to wait for.
@@ -153,33 +150,31 @@ impl Gateway {
         let Gateway { overrides: Overrides { directives, waiting, owed, .. }, assignment, devices, out, .. } = self;
         // The override that is to take its place may be on its way.
         let is_owed_a_piece = owed.is_some_and(|(id, _)| !directives.knows(id) && !waiting.contains_key(&id.subject));
-        let (is_cleared, outputs) = (devices.outputs.clearance.is_given(out.now), &devices.outputs);
+        let (assigned, outputs) = (assignment.as_ref().map_or(Revision(0), |own| own.revision), &mut devices.outputs);
         let (lacks_rows, now) = (matches!(devices.timetables.currency, Currency::Behind), out.now);
         let is_due = |&subject: &Subject, lift: &mut WaitingLift| {
             let pieces = directives.pieces_of(subject).filter_map(|it| it.piece());
+            let is_bounded = |port: &Port| pieces.clone().any(|piece| piece.bounds(&port.device, &port.name));
+            if !outputs.ports().iter().any(is_bounded) {
+                return true;
+            }
+            if !outputs.clearance.has_met(lift.question, lift.from, now + LEASE) {
+                return false;
+            }
+            let after = *lift.after.get_or_insert(assigned);
             let is_behind = |port: &&Port| {
                 let may_rest_on_old_rows = port.obeyed.is_some()
                     && now < port.basis.expires
                     && Some(port.basis.expires) < outputs.earliest_first_lease;
-                !is_cleared
-                    || is_owed_a_piece
-                    || lacks_rows
-                    || may_rest_on_old_rows
-                    || assignment.as_ref().is_some_and(|own| own.revision < lift.after)
-                    || port.may_obey_a_plan_before(lift.after)
+                is_owed_a_piece || lacks_rows || may_rest_on_old_rows || port.may_obey_a_plan_before(after)
             };
-            let is_bounded = |port: &Port| pieces.clone().any(|piece| piece.bounds(&port.device, &port.name));
-            !devices.outputs.ports().iter().filter(is_behind).any(is_bounded)
-                || out.has_come(lift.since + LONGEST_WAIT_FOR_A_PLAN)
+            !outputs.ports().iter().filter(is_behind).any(is_bounded)
         };
         for (_, WaitingLift { held, from, .. }) in Vec::from_iter(waiting.extract_if(.., is_due)) {
             if !self.revocations.bars(held.sealer) {
                 self.take_directive(held, from);
                 self.out.wake_by(self.out.now);
             }
-        }
-        if let Some(lift) = self.overrides.waiting.values().next().filter(|_| !is_cleared) {
-            self.devices.outputs.clearance.want(lift.from);
         }
     }
 

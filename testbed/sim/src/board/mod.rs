@@ -51,6 +51,7 @@ pub enum KeeperInput {
     Submit(Ticket, Request),
     Read(Ticket),
     Found(Vec<poletop_plan::directive::Directive>),
+    Question(u64),
     Covered(poletop_keeper::Covered),
     PermitRequests(NodeId, PermitRequests),
 }

@@ -204,6 +204,9 @@ impl Board {
             Action::FromTheField(FromTheField::Found(found)) if self.settings.may_keep => {
                 self.tell_keeper(BETWEEN_THREADS, KeeperInput::Found(found), around);
             }
+            Action::FromTheField(FromTheField::Question(number)) if self.settings.may_keep => {
+                self.tell_keeper(BETWEEN_THREADS, KeeperInput::Question(number), around);
+            }
             Action::PermitRequests { .. } | Action::FromTheField(_) => {}
             Action::Trace(trace) if around.plant.is_some() => self.traces[self.me.start as usize].push(&trace),
             Action::Trace(_) => {}
@@ -251,6 +254,7 @@ fn hand_over(input: KeeperInput, keeper: &mut Keeper, disk: &mut Disk) {
         KeeperInput::Done(done) => keeper.handle_done(done),
         KeeperInput::Submit(ticket, request) => keeper.submit(ticket, request),
         KeeperInput::Found(found) => keeper.handle_found(found),
+        KeeperInput::Question(number) => keeper.handle_question(number),
         KeeperInput::Covered(covered) => keeper.handle_covered(covered),
         KeeperInput::Read(ticket) => keeper.read(ticket),
         KeeperInput::PermitRequests(relay, requests) => keeper.handle_permit_requests(relay, requests),

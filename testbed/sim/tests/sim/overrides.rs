@@ -19,11 +19,11 @@ impl Stage {
         stage
     }
 
-    fn impose(self, at: f64, terms: Override) -> Stage {
+    pub fn impose(self, at: f64, terms: Override) -> Stage {
         self.ask(at, Request::Overriding(Overriding::Override(terms)))
     }
 
-    fn lift(self, at: f64, name: &str) -> Stage {
+    pub fn lift(self, at: f64, name: &str) -> Stage {
         self.ask(at, Request::Overriding(Overriding::Lift { name: name.into() }))
     }
 }

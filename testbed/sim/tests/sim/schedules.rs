@@ -24,7 +24,7 @@ impl Stage {
     }
 
     /// For every inverter: from and until a second of the calendar's first minute, so many kW.
-    fn schedule(self, at: f64, rows: &[(u32, u32, &str)]) -> Stage {
+    pub fn schedule(self, at: f64, rows: &[(u32, u32, &str)]) -> Stage {
         let mut text = "inverter,from,until,kw\n".to_owned();
         for [id] in cells(&self.0.grid, "inverter", ["id"]) {
             for (from, until, kw) in rows {

@@ -18,12 +18,12 @@ mod restoring;
 mod retry;
 mod schedules;
 mod shadows;
+mod vouching;
 
 use std::time::Duration;
 
 use poletop_controller::{Canvass, Instant};
 use poletop_plan::Revision;
-use poletop_plan::permit::ForGateways;
 
 use self::canvassing::FirstDeploy;
 use self::deadlines::Held;
@@ -51,6 +51,7 @@ pub struct Desk {
     office: Option<u64>,
     requests: Requests,
     reads: Reads,
+    vouching: vouching::Vouching,
     job: Option<(Purpose, Instant)>,
     compiled: Option<Compiled>,
     first: Option<FirstDeploy>,
@@ -92,6 +93,7 @@ impl Desk {
             office,
             requests,
             reads,
+            vouching: Vec::new(),
             job,
             compiled,
             first: None,
@@ -166,6 +168,7 @@ impl Keeper {
         let is_holding = self.desk.first.is_some() || self.desk.held.is_some();
         let is_idle = self.desk.job.is_none() && !is_holding && self.desk.proposals.has_room();
         self.begin_read()
+            || self.vouch()
             || self.confirm()
             || self.begin_shadow()
             || (is_idle && (self.publish() || self.judge_next()))
@@ -181,7 +184,7 @@ impl Keeper {
             return;
         }
         (self.desk.publishing.is_pushed, self.desk.stood_by) = (false, Revision(0));
-        self.actions.push_back(Action::SendToGateways(ForGateways::Leads(office.is_some())));
+        self.desk.vouching.clear();
         self.desk.lifetimes = Lifetimes::default();
         self.desk.permits.leave_office();
         self.peers.values_mut().for_each(|peer| peer.applicant = None);

@@ -56,6 +56,11 @@ impl Publishing {
         changed.map_or_else(|| Publication::All(sealed.values().cloned().collect()), Publication::Changed)
     }
 
+    /// Whether this leader has given its controller the plan of that revision, or a later one, or has failed to make it.
+    pub fn has_pushed(&self, revision: Revision) -> bool {
+        self.is_pushed && self.planned >= revision && !self.is_of_another_build
+    }
+
     /// Has the plan made again, if nothing came of the last try.
     pub fn try_again(&mut self) {
         if self.sealed.is_empty() {

@@ -7,11 +7,16 @@ use poletop_plan::{Contact, NodeId, Revision};
 use crate::wire::Body;
 use crate::{Action, Keeper, Role, Ticket, Unavailable};
 
+/// The rest of the room is for operators.
+const MOST_FOR_THE_BOARD: usize = 16;
+
 #[derive(Clone, Copy)]
 enum Reader {
     Own(Ticket),
     /// With its number for the answer.
     Follower(NodeId, u64),
+    /// The controller on this board, with its number.
+    Board(u64),
 }
 
 #[derive(Default)]
@@ -56,6 +61,16 @@ impl Keeper {
         }
     }
 
+    /// The `Question` of the controller on this board. Only a leader replies, and the controller goes on asking.
+    pub fn handle_question(&mut self, number: u64) {
+        let Reads { waiting, begun, .. } = &mut self.desk.reads;
+        let is_its = |reader: &Reader| matches!(reader, Reader::Board(_));
+        if self.desk.office.is_some() && begun.values().filter(|it| is_its(it)).count() < MOST_FOR_THE_BOARD {
+            waiting.retain(|reader| !is_its(reader));
+            waiting.push(Reader::Board(number));
+        }
+    }
+
     pub(crate) fn finish_following_read(&mut self, from: NodeId, number: u64, saved: Revision) {
         let Some((ticket, ..)) = self.desk.reads.following.take_if(|it| (it.1, it.2) == (from, number)) else { return };
         let behind = || Unavailable { reason: format!("{} has yet to catch up", self.name), ..self.unavailable() };
@@ -79,6 +94,7 @@ impl Keeper {
             Some(Reader::Follower(to, number)) => {
                 self.send(to, Body::Saved { number, revision: self.ledger().revision })
             }
+            Some(Reader::Board(question)) => self.begin_vouching(question),
             None => {}
         }
     }

@@ -47,10 +47,6 @@ impl Roster {
         Some((site, self.sites.get(&site)?.0))
     }
 
-    pub fn revisions(&self) -> Vec<(SiteId, Revision)> {
-        self.sites.iter().map(|(&site, &(revision, _))| (site, revision)).collect()
-    }
-
     pub fn gateways(&self, among: impl RangeBounds<NodeId>) -> impl Iterator<Item = NodeId> {
         self.site_of.range(among).map(|(&gateway, _)| gateway)
     }

@@ -111,6 +111,12 @@ impl Keeper {
             && Arc::ptr_eq(&spreading.followed, &ledger.overrides)
     }
 
+    /// Whether the controller has been given each piece that the ledger has.
+    pub(crate) fn has_sealed_every_directive(&self) -> bool {
+        let spreading = &self.overrides.spreading;
+        spreading.unsealed.is_empty() && Arc::ptr_eq(&spreading.followed, &self.ledger().overrides)
+    }
+
     /// For its permit.
     pub(crate) fn directives_for(&self, gateway: NodeId) -> Vec<DirectiveId> {
         [None, Some(gateway)]
@@ -188,10 +194,6 @@ impl Keeper {
         }
         if count > 0 {
             let sealed = Vec::from_iter(spreading.unsealed.drain(..count).map(|it| it.seal(&*self.desk.seal)));
-            if sealed.iter().any(|it| it.directive.piece().is_none()) {
-                let saved = self.ledger().roster.revisions();
-                self.actions.push_back(Action::SendToGateways(ForGateways::SavedSlices(saved)));
-            }
             self.actions.push_back(Action::SendToGateways(ForGateways::Directives(sealed)));
         }
     }

@@ -126,6 +126,7 @@ impl Keeper for Service {
             FromTheField::Found(found) => _ = self.inputs.offer(Input::Found(found)),
             FromTheField::VoidLifts(subjects) => _ = self.inputs.offer(Input::VoidLifts(subjects)),
             FromTheField::Revocations(shown) => _ = self.inputs.offer(Input::Revocations(shown)),
+            FromTheField::Question(number) => _ = self.inputs.offer(Input::Question(number)),
             FromTheField::Save(save) => _ = self.inputs.offer(Input::SaveSeen(save)),
             FromTheField::Uptake(news) => self.headcounts.deliver_uptake(news),
             FromTheField::Confirmations(headcount, answers) => self.headcounts.deliver(headcount, answers),

@@ -4,10 +4,8 @@
 //! memory: after a restart it is offered them from both sides. `headcount` gathers the gateways' confirmations.
 
 mod headcount;
-mod precedence;
 mod returning;
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -15,9 +13,9 @@ use headcount::Headcounts;
 use poletop_plan::directive::{DirectiveId, FromTheField, Headcount, SealedDirective, Subject};
 use poletop_plan::{KeyId, Label, NodeId, SealedSlice, Signatures};
 use poletop_protocol::Message;
+use poletop_protocol::directives::catching_up::CatchingUp;
 use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, TURN, ask_for_lifts};
 use poletop_protocol::link::Sender;
-use precedence::Precedence;
 use returning::Returning;
 
 use crate::outside::Outside;
@@ -32,7 +30,6 @@ const PIECES_ALWAYS_TAKEN: usize = 256;
 pub struct Carrier {
     directives: Directives,
     headcounts: Headcounts,
-    pub precedence: Precedence,
     pub returning: Returning,
     /// Those that the keeper on this board may not know of.
     found: BTreeSet<DirectiveId>,
@@ -89,7 +86,6 @@ impl Default for Carrier {
         Carrier {
             directives,
             headcounts,
-            precedence: Precedence::default(),
             returning: Returning::default(),
             found: BTreeSet::new(),
             silent: BTreeSet::new(),
@@ -133,6 +129,7 @@ impl Carrier {
     /// A gateway that has lost its disk knows none of its hosts yet, so whichever controller it reaches offers what is for it.
     pub fn handle_connected(&mut self, peer: NodeId, is_gateway: bool, out: &Outside) {
         self.directives.handle_connected(peer, out.now);
+        self.returning.handle_connected(peer);
         self.has_new_peers |= !is_gateway;
         let its = self.directives.pieces().filter(|(_, piece)| is_gateway && piece.is_for(peer));
         for id in Vec::from_iter(its.map(|(id, _)| id)) {
@@ -148,20 +145,14 @@ impl Carrier {
         stock: &Stock,
         out: &mut Outside,
     ) {
-        match talk {
-            DirectiveTalk::GiveAfter(_, ref slices) => {
-                out.behind |= self.precedence.hear_from_a_peer(slices, stock, out.now)
-            }
-            DirectiveTalk::MayBeBehind => {
+        if let DirectiveTalk::CatchingUp(talk) = talk {
+            if let CatchingUp::Question(_) = talk {
                 self.directives.hurry(from, out.now);
-                return self.returning.hear_a_question(sender, out.now);
+                // It must be owed all that is for it before it has a reply.
+                self.has_new_pieces |=
+                    self.has_new_peers || !self.returning.is_asked_by(from) && stock.is_bypassing(from);
             }
-            DirectiveTalk::Newest(slices)
-                if stock.sources.upstream().contains(&from) || stock.sources.keepers().contains(&from) =>
-            {
-                return self.returning.hear_an_answer(from, slices, stock, out);
-            }
-            _ => {}
+            return self.returning.hear(sender, talk, stock, out);
         }
         let Some(sealed) = self.directives.hear(from, talk, out.now, &mut out.links) else { return };
         let id = sealed.directive.id();
@@ -204,12 +195,8 @@ impl Carrier {
 
     pub fn advance(&mut self, stock: &Stock, courier: &Courier, out: &mut Outside) {
         self.renew_lifts(stock, out);
-        self.returning.advance(stock, out);
-        self.returning.answer(stock, |it| self.directives.owed_piece(it).is_some() || courier.owes(it), out);
-        let now = out.now;
-        let slices = LazyCell::new(|| self.precedence.by_peer(stock, now));
-        let slices_for = |peer| slices.get(&peer).cloned().unwrap_or_default();
-        let due = self.directives.advance_with_slices(now, &mut out.links, slices_for);
+        self.returning.advance(stock, |it| self.directives.owed_piece(it).is_some() || courier.owes(it), out);
+        let due = self.directives.advance(out.now, &mut out.links);
         out.wake_by(due);
         self.headcounts.advance(&self.directives, out);
         if out.round.is_some() && !self.found.is_empty() {
@@ -254,6 +241,8 @@ impl Carrier {
         };
         for slice @ SealedSlice { label, gateways, .. } in stock.published() {
             let (ids, wait) = (addressed.to(gateways), if stock.is_pushing() { Duration::ZERO } else { TURN });
+            let askers = label.hosts.iter().copied().filter(|&host| self.returning.is_asked_by(host));
+            owe(&Vec::from_iter(askers), &ids, wait);
             let hosts = has_lost_its_depots(label, &self.silent).then_some((&label.hosts[..], Duration::ZERO));
             for (peers, wait) in [(first_stops(label), wait)].into_iter().chain(hosts).filter(|_| !ids.is_empty()) {
                 owe(peers, &ids, wait);

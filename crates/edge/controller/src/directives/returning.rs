@@ -1,123 +1,167 @@
 //! A gateway that returns to service asks whether it has missed an override, a slice or a schedule. So may its host have.
 //!
-//! The question is therefore passed upstream as far as the leader's board, and each controller answers once it has caught up.
-//! Control needs no keeper, so a gateway is soon answered in any case.
+//! A controller therefore replies only on the leader's word, and only once the asker has acknowledged all that it is owed.
+//! Nothing here is decided by a time-out. [`poletop_protocol::directives::catching_up`] has the messages.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_plan::NodeId;
+use poletop_plan::directive::FromTheField;
+use poletop_plan::permit::Handover;
 use poletop_protocol::Message;
-use poletop_protocol::directives::{ASKING_GAP, DirectiveTalk, SliceRevisions};
+use poletop_protocol::directives::catching_up::{
+    ASKING_GAP, CatchingUp, LONGEST_ASKING_GAP, Questions, SavedRevisions,
+};
 use poletop_protocol::link::Sender;
-use poletop_protocol::timing::LEASE;
 
-use super::precedence::last_changed;
-use crate::Instant;
 use crate::outside::Outside;
 use crate::stock::Stock;
+use crate::{Action, Instant};
 
-const LONGEST_CHECK: Duration = Duration::from_secs(1);
-/// Between two checks. No cut that began within it has yet ended a lease.
-const REST: Duration = Duration::from_millis(1_500);
-const ASKERS_PATIENCE: Duration = ASKING_GAP.saturating_mul(3);
+/// A peer that has said nothing for this long has gone, or needs no more.
+const SILENCE: Duration = LONGEST_ASKING_GAP.saturating_add(ASKING_GAP.saturating_mul(2));
 /// Once its depots have been silent through so many questions, each next one goes to a keeper even if that takes a handshake.
 const QUESTIONS_FOR_DEPOTS: usize = 3;
+/// Of one asker's. Beyond so many, its latest takes the place of the one before.
+const MOST_OPEN_QUESTIONS: usize = 4;
 
 #[derive(Default)]
 pub struct Returning {
-    /// Whether a keeper on this board does.
-    pub leads: bool,
-    check: Option<Check>,
-    /// When the last one ended, and whether it had been answered.
-    ended: Option<(Instant, bool)>,
-    /// When an answer last named a slice that was missed.
-    found_behind: Option<Instant>,
-    /// Those below that wait for this controller's answer, with whether each is a gateway and when it last asked.
-    askers: BTreeMap<NodeId, (bool, Instant)>,
+    questions: Questions,
+    /// How many have gone to its depots since they fell silent.
+    unanswered: usize,
+    /// The latest question that has had a reply, from upstream or from the keeper on this board.
+    reply: (u64, SavedRevisions),
+    /// The latest that this board's keeper has replied to as the leader, and whether it had a plan.
+    led: (u64, bool),
+    /// When it was last told to wait.
+    put_off: Option<Instant>,
+    askers: BTreeMap<NodeId, Asker>,
 }
 
-struct Check {
-    began: Instant,
-    questions: usize,
-    next_question: Instant,
-    until: Instant,
-    answer: Option<SliceRevisions>,
+struct Asker {
+    /// Whether it is a gateway, or a pole of this depot's. Only the leader's board can speak for any other.
+    is_below: bool,
+    heard: Instant,
+    /// Its numbers, in order, each with that of this controller's first question since.
+    open: Vec<(u64, u64)>,
+    /// The last that it was replied to.
+    settled: (u64, u64),
+    is_repeated: bool,
 }
 
 impl Returning {
-    pub fn hear_a_question(&mut self, from: Sender, now: Instant) {
-        self.askers.insert(from.id, (from.is_gateway, now));
-        // Keepers with no leader must not keep each other asking.
-        let rest = |is_current: bool| if from.is_gateway && !is_current { ASKERS_PATIENCE } else { REST };
-        if self.ended.is_none_or(|(at, is_current)| now - at >= rest(is_current)) {
-            let until = now + LONGEST_CHECK;
-            self.check.get_or_insert(Check { began: now, questions: 0, next_question: now, until, answer: None });
+    pub fn is_asked_by(&self, peer: NodeId) -> bool {
+        self.askers.contains_key(&peer)
+    }
+
+    /// It may have restarted, and number its questions afresh.
+    pub fn handle_connected(&mut self, peer: NodeId) {
+        self.askers.remove(&peer);
+    }
+
+    pub fn hear(&mut self, from: Sender, talk: CatchingUp, stock: &Stock, out: &mut Outside) {
+        let is_upstream = stock.sources.upstream().contains(&from.id) || stock.sources.keepers().contains(&from.id);
+        match talk {
+            CatchingUp::Question(theirs) => {
+                self.hear_a_question(from.id, from.is_gateway || stock.is_depot_of(from.id, out.me), theirs, out.now)
+            }
+            CatchingUp::Wait(_) if is_upstream => (self.put_off, self.unanswered) = (Some(out.now), 0),
+            CatchingUp::Reply(question, saved) if is_upstream && self.questions.was_asked(question) => {
+                if saved.iter().flatten().any(|&(site, revision)| stock.lacks(site, revision)) {
+                    stock.poll(from.id, out);
+                }
+                self.take_a_reply(question, saved);
+            }
+            CatchingUp::Wait(_) | CatchingUp::Reply(..) => {}
         }
     }
 
-    pub fn hear_an_answer(&mut self, from: NodeId, newest: SliceRevisions, stock: &Stock, out: &mut Outside) {
-        let Some(check) = self.check.as_mut().filter(|check| check.answer.is_none()) else { return };
-        if stock.is_behind_any_of(&newest) {
-            (check.until, self.found_behind) = (out.now + LEASE, Some(out.now));
-            stock.poll(from, out);
-        }
-        check.answer = Some(newest);
-    }
-
-    /// Its gateways have then missed the slice too, though it is new here.
-    pub fn was_just_behind(&self, now: Instant) -> bool {
-        self.found_behind.is_some_and(|at| now < at + 2 * LEASE)
-    }
-
-    pub fn advance(&mut self, stock: &Stock, out: &mut Outside) {
-        self.askers.retain(|_, &mut (_, asked)| out.now - asked < ASKERS_PATIENCE);
-        let Some(check) = &mut self.check else { return };
-        let has_caught_up = check.answer.as_ref().is_some_and(|newest| !stock.is_behind_any_of(newest));
-        let is_current = has_caught_up || self.leads && stock.is_pushing();
-        if is_current || check.until <= out.now {
-            (self.check, self.ended) = (None, Some((out.now, is_current)));
+    /// The keeper on this board has led since that question.
+    pub fn hear_the_leader(&mut self, question: u64, handover: Handover, stock: &Stock, out: &Outside) {
+        let Handover::Done { has_a_plan } = handover else {
+            self.put_off = Some(out.now);
             return;
-        }
-        if check.next_question <= out.now {
-            check.ask(stock, out);
-        }
-        out.wake_by(check.next_question.min(check.until));
+        };
+        self.led = self.led.max((question, has_a_plan));
+        self.take_a_reply(question, has_a_plan.then(|| stock.saved_for(out.me)));
     }
 
-    /// A controller that `is_owed` something is answered once it has that. A gateway is warned of it ahead of the answer.
-    pub fn answer(&mut self, stock: &Stock, is_owed: impl Fn(NodeId) -> bool, out: &mut Outside) {
-        let Some((_, is_current)) = self.ended.filter(|_| self.check.is_none()) else { return };
-        let is_due =
-            |&asker: &NodeId, &mut (is_gateway, _): &mut (bool, Instant)| is_gateway || is_current && !is_owed(asker);
-        for (asker, (is_gateway, _)) in self.askers.extract_if(.., is_due) {
-            let newest = if is_gateway { Vec::new() } else { last_changed(stock.newest_for(asker)) };
-            out.links.send(asker, Message::Directives(DirectiveTalk::Newest(newest)));
+    fn take_a_reply(&mut self, question: u64, saved: SavedRevisions) {
+        if question > self.reply.0 {
+            (self.reply, self.unanswered) = ((question, saved), 0);
         }
     }
-}
 
-impl Check {
-    fn ask(&mut self, stock: &Stock, out: &mut Outside) {
-        (self.questions, self.next_question) = (self.questions + 1, out.now + ASKING_GAP);
-        if self.answer.is_some() {
-            out.behind = true;
-            return;
+    fn hear_a_question(&mut self, from: NodeId, is_below: bool, theirs: u64, now: Instant) {
+        let stranger = Asker { is_below, heard: now, open: Vec::new(), settled: (0, 0), is_repeated: false };
+        let asker = self.askers.entry(from).or_insert(stranger);
+        (asker.is_below, asker.heard, asker.is_repeated) = (is_below, now, !asker.open.is_empty());
+        if theirs > asker.open.last().unwrap_or(&asker.settled).0 {
+            asker.open.truncate(MOST_OPEN_QUESTIONS - 1);
+            asker.open.push((theirs, self.questions.fresh()));
+        } else if asker.open.is_empty() {
+            // The reply was lost.
+            asker.open.push(asker.settled);
         }
+    }
+
+    /// An asker that `is_owed` an override or a schedule has its reply once it has acknowledged that.
+    pub fn advance(&mut self, stock: &Stock, is_owed: impl Fn(NodeId) -> bool, out: &mut Outside) {
+        self.askers.retain(|_, asker| out.now - asker.heard < SILENCE);
+        let is_put_off = self.put_off.is_some_and(|at| out.now - at < SILENCE);
+        let (mut must_ask, mut must_ask_upstream) = (false, false);
+        for (&id, asker) in self.askers.iter_mut().filter(|(_, asker)| !asker.open.is_empty()) {
+            let known = if asker.is_below { self.reply.0 } else { self.led.0 };
+            let due = asker.open.partition_point(|&(_, ours)| ours <= known);
+            must_ask |= due < asker.open.len();
+            must_ask_upstream |= due < asker.open.len() && asker.is_below;
+            if due > 0 && !is_owed(id) {
+                asker.settled = asker.open[due - 1];
+                asker.open.drain(..due);
+                let saved = match asker.is_below {
+                    true => self.reply.1.as_ref().map(|saved| stock.concerning(id, saved)),
+                    false => self.led.1.then(|| stock.saved_for(id)),
+                };
+                out.links.send(id, CatchingUp::Reply(asker.settled.0, saved).into());
+            } else if std::mem::take(&mut asker.is_repeated) && (due > 0 || is_put_off) {
+                out.links.send(id, CatchingUp::Wait(asker.open[0].0).into());
+            }
+        }
+        if !must_ask_upstream {
+            self.unanswered = 0;
+        }
+        if must_ask {
+            if self.questions.due(ASKING_GAP) <= out.now {
+                let question = self.questions.ask(out.now);
+                out.actions.push_back(Action::FromTheField(FromTheField::Question(question)));
+                if must_ask_upstream {
+                    self.ask_upstream(question, stock, out);
+                }
+            }
+            out.wake_by(self.questions.due(ASKING_GAP));
+        }
+    }
+
+    fn ask_upstream(&mut self, question: u64, stock: &Stock, out: &mut Outside) {
+        self.unanswered += 1;
         let (upstream, keepers) = (stock.sources.upstream(), stock.sources.keepers());
-        let is_heard = |&peer: &NodeId| out.links.heard(peer).is_some_and(|at| self.began - at < REST);
+        let is_heard = |&peer: &NodeId| out.links.heard(peer).is_some_and(|at| out.now - at < SILENCE);
         let has_lost_its_depots = !stock.sources.is_depot() && !upstream.iter().any(is_heard);
-        let turn = usize::from(out.me.0 as u8) + self.questions;
-        let keeper = keepers
-            .get(turn % keepers.len().max(1))
-            .filter(|_| has_lost_its_depots && self.questions > QUESTIONS_FOR_DEPOTS);
-        if keeper.is_some() {
-            self.until = self.began + 2 * LONGEST_CHECK;
+        let turn = usize::from(out.me.0 as u8) + self.unanswered;
+        let keeper = keepers.get(turn % keepers.len().max(1)).filter(|_| self.unanswered > QUESTIONS_FOR_DEPOTS);
+        let is_worth_asking = |&it: &&NodeId| Some(it) == keeper || out.links.heard(*it).is_some();
+        let keepers = keepers.iter().filter(|it| has_lost_its_depots && is_worth_asking(it));
+        for peer in Vec::from_iter(upstream.iter().chain(keepers).copied()) {
+            out.links.send(peer, CatchingUp::Question(question).into());
         }
-        let in_touch =
-            keepers.iter().filter(|&it| has_lost_its_depots && out.links.heard(*it).is_some() && Some(it) != keeper);
-        for peer in Vec::from_iter(upstream.iter().chain(keeper).chain(in_touch).copied()) {
-            out.links.send(peer, Message::Directives(DirectiveTalk::MayBeBehind));
+        // A depot that reaches no leader has no reply to give, and must not be taken for dead.
+        for &depot in upstream.iter().filter(|_| has_lost_its_depots) {
+            out.links.send(depot, Message::Ping);
+        }
+        if !has_lost_its_depots {
+            self.unanswered = 0;
         }
     }
 }

@@ -109,12 +109,23 @@ impl Handing {
             return ControlFlow::Continue(());
         }
         if known.dropped.is_none() {
-            (known.dropped, self.next_offer) = (Some(now), Some(now));
-            for errand in self.readers.get_mut(&gateway).into_iter().flatten().filter_map(|it| it.errand.as_mut()) {
-                *errand = Errand::at(now);
-            }
+            known.dropped = Some(now);
+            self.offer_now(gateway, now);
         }
         ControlFlow::Break(())
+    }
+
+    /// The gateway waits for any booklet that it is owed.
+    pub fn hurry(&mut self, gateway: NodeId, now: Instant) {
+        if !self.under_way.contains_key(&gateway) {
+            self.offer_now(gateway, now);
+        }
+    }
+
+    fn offer_now(&mut self, gateway: NodeId, now: Instant) {
+        for errand in self.readers.get_mut(&gateway).into_iter().flatten().filter_map(|it| it.errand.as_mut()) {
+            (*errand, self.next_offer) = (Errand::at(now), Some(now));
+        }
     }
 
     pub fn advance(&mut self, is_a_substation: bool, out: &mut Outside) {

@@ -204,11 +204,12 @@ impl Courier {
     }
 
     pub fn owes(&self, peer: NodeId) -> bool {
-        self.behind.contains_key(&peer)
+        self.behind.contains_key(&peer) || self.handing.owed_to(peer).is_some()
     }
 
     /// The peer waits for whatever it is owed, so its turn is now.
     pub fn hurry(&mut self, peer: NodeId, now: Instant) {
+        self.handing.hurry(peer, now);
         if self.behind.get(&peer).is_some_and(|errand| errand.sending_until <= now) {
             self.remind(peer, now);
         }

@@ -212,22 +212,35 @@ impl Stock {
         self.polled_with.keys().copied()
     }
 
-    fn lacks(&self, site: SiteId, revision: Revision) -> bool {
+    pub fn lacks(&self, site: SiteId, revision: Revision) -> bool {
         self.kept.get(&site).is_none_or(|kept| kept.label.revision < revision)
     }
 
-    /// Whether it keeps an older slice of one of these sites.
-    pub fn is_behind_any_of(&self, slices: &[(SiteId, Revision)]) -> bool {
-        slices.iter().any(|&(site, revision)| self.kept.contains_key(&site) && self.lacks(site, revision))
+    /// On the leader's board: the revision of each slice that the peer is to keep, even if that has yet to begin.
+    pub fn saved_for(&self, peer: NodeId) -> Vec<(SiteId, Revision)> {
+        self.published_to(peer).map(version).collect()
     }
 
-    /// Of each slice that the peer is to keep, even if it has yet to begin.
-    pub fn newest_for(&self, peer: NodeId) -> BTreeMap<SiteId, Revision> {
-        self.meant_for(peer)
-            .into_values()
-            .chain(self.published_to(peer).filter(|_| self.is_pushing))
-            .map(version)
+    /// Those of these slices that have this host or gateway, or that may have, since they are not here yet.
+    pub fn concerning(&self, peer: NodeId, slices: &[(SiteId, Revision)]) -> Vec<(SiteId, Revision)> {
+        let has_it = |slice: &SealedSlice| is_for(peer, slice) || slice.gateways.contains(&peer);
+        slices
+            .iter()
+            .copied()
+            .filter(|&(site, revision)| self.lacks(site, revision) || has_it(&self.kept[&site]))
             .collect()
+    }
+
+    pub fn is_depot_of(&self, pole: NodeId, me: NodeId) -> bool {
+        self.kept
+            .get(&pole.home_site())
+            .is_some_and(|own| own.label.depots.contains(&me) && !own.label.depots.contains(&pole))
+    }
+
+    /// On the leader's board: whether the peer usually has its news by way of a depot.
+    pub fn is_bypassing(&self, peer: NodeId) -> bool {
+        self.is_pushing
+            && self.published.get(&peer.home_site()).is_some_and(|own| !first_stops(&own.label).contains(&peer))
     }
 
     pub fn wants(&self, label: &Label, me: NodeId) -> bool {

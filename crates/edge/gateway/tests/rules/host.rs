@@ -11,6 +11,7 @@ use poletop_plan::{
     Assignments, Contact, DeviceName, Input, KeyGeneration, Label, Leaf, NodeId, Output, OutputKind, Part, PlanName,
     Revision, SealedAssignment, Shape, Signatures, SignedRevocation, Slice,
 };
+use poletop_protocol::directives::catching_up::CatchingUp;
 use poletop_protocol::directives::{DirectiveTalk, HeadcountTalk};
 use poletop_protocol::edge::Header;
 use poletop_protocol::link::{Event, Links, Unsecured};
@@ -223,7 +224,7 @@ pub struct Host {
     pub claim: Option<Claim>,
     pub last_stamp: Option<u64>,
     pub is_strained: bool,
-    pub is_catching_up: bool,
+    pub reply_to_a_question: fn(u64) -> Option<CatchingUp>,
     /// Whether its slice has the gateway.
     pub is_assigned: bool,
     /// The last that the gateway has said it has no duty for.
@@ -256,7 +257,7 @@ impl Host {
             check_ins: 0,
             claim: None,
             last_stamp: None,
-            is_catching_up: false,
+            reply_to_a_question: |number| Some(CatchingUp::Reply(number, None)),
             is_strained: false,
             is_assigned: true,
             lacked: None,
@@ -271,8 +272,10 @@ impl Host {
     pub fn reply(&mut self, keepers: &mut Keepers) {
         while let Some(event) = self.links.poll_event() {
             match event {
-                Event::Message(_, Message::Directives(DirectiveTalk::MayBeBehind)) if !self.is_catching_up => {
-                    self.links.send(id(GATEWAY), Message::Directives(DirectiveTalk::Newest(Vec::new())));
+                Event::Message(_, Message::Directives(DirectiveTalk::CatchingUp(CatchingUp::Question(number)))) => {
+                    if let Some(reply) = (self.reply_to_a_question)(number) {
+                        self.links.send(id(GATEWAY), reply.into());
+                    }
                 }
                 Event::Message(_, Message::CheckIn(check_in)) => {
                     self.check_ins += 1;

@@ -10,11 +10,12 @@ use poletop_plan::evidence::Evidence;
 use poletop_plan::overrides::{Allowed, Cover, Override, Piece, Reach};
 use poletop_plan::{Command, OutputKind, Revision};
 use poletop_protocol::Message;
+use poletop_protocol::directives::catching_up::CatchingUp;
 use poletop_protocol::directives::{DirectiveTalk, HeadcountTalk};
 use poletop_protocol::timing::LEASE;
 
 use crate::assignments::after_revoking;
-use crate::host::{GATEWAY, Plan, id, leased, output, retiring_the_first_key_of, seal_of};
+use crate::host::{GATEWAY, HOSTS, Plan, id, leased, output, retiring_the_first_key_of, seal_of};
 use crate::leases::{limited, long_limited_to};
 use crate::rig::{Answer, Rig, START, ms, set};
 
@@ -434,15 +435,74 @@ fn a_lift_reaches_an_output_that_was_dropped_under_its_override_though_the_gatew
     assert_eq!(rig.equipment(), [1.5, 1.5]);
 }
 
-#[test]
-fn an_output_that_has_long_lapsed_waits_for_its_hosts_to_catch_up_but_not_for_ever() {
+impl Rig {
+    fn hosts_reply(&mut self, reply: fn(u64) -> Option<CatchingUp>) {
+        self.hosts.iter_mut().for_each(|host| host.reply_to_a_question = reply);
+    }
+
+    /// What the equipment has after a host has answered with 5 for so many seconds.
+    fn after_answers_for(&mut self, seconds: u64) -> f64 {
+        for _ in 0..2 * seconds {
+            self.wait(ms(500));
+            self.answer(0, [set(5.0)]);
+        }
+        self.equipment()[0]
+    }
+}
+
+fn long_lapsed(reply: fn(u64) -> Option<CatchingUp>) -> Rig {
     let mut rig = long_limited_to(5.0);
     rig.wait(2 * LEASE);
-    rig.hosts.iter_mut().for_each(|host| host.is_catching_up = true);
-    let values = [(); 9].map(|()| {
-        rig.wait(ms(400));
-        rig.answer(0, [set(5.0)]);
-        rig.equipment()[0]
-    });
-    assert_eq!([values[0], values[6], values[8]], [1.5, 1.5, 5.0]);
+    rig.hosts_reply(reply);
+    rig
+}
+
+fn revision_2_is_saved(question: u64) -> Option<CatchingUp> {
+    Some(CatchingUp::Reply(question, Some(vec![(id(HOSTS[0]).home_site(), Revision(2))])))
+}
+
+#[test]
+fn an_output_that_has_long_lapsed_waits_for_its_hosts_to_catch_up_but_not_for_ever() {
+    let mut rig = long_lapsed(|_| None);
+    assert_eq!([15, 1].map(|seconds| rig.after_answers_for(seconds)), [1.5, 5.0]);
+}
+
+#[test]
+fn time_with_no_host_does_not_count_towards_that_wait() {
+    let mut rig = long_lapsed(|_| None);
+    rig.after_answers_for(1);
+    rig.wait(10 * LEASE);
+    assert_eq!(rig.after_answers_for(5), 1.5);
+}
+
+#[test]
+fn an_output_that_is_shown_to_be_behind_waits_for_as_long_as_it_is() {
+    for reply in [revision_2_is_saved, |question| Some(CatchingUp::Wait(question))] {
+        let mut rig = long_lapsed(reply);
+        assert_eq!(rig.after_answers_for(60), 1.5);
+        rig.hosts_reply(revision_2_is_saved);
+        rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+        assert_eq!(rig.after_answers_for(2), 5.0);
+    }
+}
+
+#[test]
+fn the_reply_to_an_earlier_question_clears_nothing() {
+    let mut rig = long_lapsed(|_| Some(CatchingUp::Reply(1, None)));
+    assert_eq!(rig.after_answers_for(1), 5.0);
+    rig.wait(2 * LEASE);
+    assert_eq!(rig.after_answers_for(5), 1.5);
+}
+
+#[test]
+fn a_lift_waits_for_the_leaders_word_and_for_the_plan_that_it_names_however_long() {
+    for reply in [revision_2_is_saved, |_| None] {
+        let mut rig = stopped();
+        rig.hosts_reply(reply);
+        rig.give(lift(1));
+        assert_eq!(rig.after_answers_for(60), 0.0);
+        rig.hosts_reply(revision_2_is_saved);
+        rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+        assert_eq!(rig.after_answers_for(2), 5.0);
+    }
 }

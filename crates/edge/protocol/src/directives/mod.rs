@@ -3,6 +3,7 @@
 //! A node says which peers it owes each directive, and goes on offering it until the peer has it. A new session makes it all
 //! owed again. A peer that has a piece is owed its lift. Nothing is sent while nothing is owed, or needs `renewing`.
 
+pub mod catching_up;
 mod ended;
 mod peer;
 mod renewing;
@@ -17,7 +18,7 @@ use std::time::Duration;
 use peer::Peer;
 use poletop_plan::directive::{Confirmation, Directive, DirectiveId, Headcount, SealedDirective, Subject};
 use poletop_plan::evidence::Standing;
-use poletop_plan::{KeyId, NodeId, Revision, Revocations, Signatures, SiteId};
+use poletop_plan::{KeyId, NodeId, Revocations, Signatures};
 use renewing::Renewal;
 pub use renewing::ask_for_lifts;
 use serde::{Deserialize, Serialize};
@@ -30,8 +31,6 @@ use crate::{Instant, Message};
 pub const TURN: Duration = Duration::from_millis(150);
 /// A directive is offered upstream only after this long. By then it has nearly always been offered from there.
 pub const LAST_TURN: Duration = Duration::from_millis(1_500);
-/// Between two of a node's [`DirectiveTalk::MayBeBehind`].
-pub const ASKING_GAP: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DirectiveTalk {
@@ -45,15 +44,8 @@ pub enum DirectiveTalk {
     },
     /// Goes ahead of all that a host sends a gateway which is owed this piece, so that no answer finds it behind unawares.
     Owed(DirectiveId),
-    /// Gives a lift, with the slices that may have been saved before it. No gateway obeys it under an older one.
-    GiveAfter(SealedDirective, SliceRevisions),
-    /// The sender may have been cut off. A controller first catches up itself, and then says `Newest`.
-    MayBeBehind,
-    Newest(SliceRevisions),
+    CatchingUp(catching_up::CatchingUp),
 }
-
-/// The newest revision that is known of each of some sites.
-pub type SliceRevisions = Vec<(SiteId, Revision)>;
 
 /// A keeper's board asks each area's depots, a depot asks the hosts, and a host asks the gateways.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -300,10 +292,10 @@ impl Directives {
         links: &mut Links,
     ) -> Option<SealedDirective> {
         match talk {
-            DirectiveTalk::Give(sealed) | DirectiveTalk::GiveAfter(sealed, _) if !self.knows(sealed.directive.id()) => {
+            DirectiveTalk::Give(sealed) if !self.knows(sealed.directive.id()) => {
                 return Some(sealed);
             }
-            DirectiveTalk::Give(sealed) | DirectiveTalk::GiveAfter(sealed, _) => {
+            DirectiveTalk::Give(sealed) => {
                 self.note_that_it_has(from, sealed.directive.id(), now);
                 acknowledge(from, sealed.directive.id(), links);
             }
@@ -312,7 +304,7 @@ impl Directives {
                 has.iter().for_each(|&id| self.note_that_it_has(from, id, now));
                 links.send(from, Message::Directives(DirectiveTalk::Stock { has, lacks }));
             }
-            DirectiveTalk::Owed(_) | DirectiveTalk::MayBeBehind | DirectiveTalk::Newest(_) => {}
+            DirectiveTalk::Owed(_) | DirectiveTalk::CatchingUp(_) => {}
             DirectiveTalk::Stock { has, lacks } => {
                 for &lift in lacks.iter().filter(|id| id.is_a_lift()) {
                     self.hear_wish_for(lift, from, now);
@@ -339,28 +331,12 @@ impl Directives {
 
     /// Sends what is due, and says when more will be.
     pub fn advance(&mut self, now: Instant, links: &mut Links) -> Instant {
-        self.advance_with_slices(now, links, |_| Vec::new())
-    }
-
-    /// The same, for a node that knows which slices concern each peer.
-    pub fn advance_with_slices(
-        &mut self,
-        now: Instant,
-        links: &mut Links,
-        slices_for: impl Fn(NodeId) -> SliceRevisions,
-    ) -> Instant {
         self.put_old_lifts_away(now);
         if self.due <= now {
             let urgent = self.urgent.in_order();
             for (&to, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.due <= now) {
                 let (given, offered) = peer.take_turn(now, links.heard(to).map(|_| links.round_trip(to)), &urgent);
-                let given = given.iter().map(|id| {
-                    let (sealed, slices) = (self.held[id].sealed.clone(), id.is_a_lift().then(|| slices_for(to)));
-                    match slices.filter(|slices| !slices.is_empty()) {
-                        Some(slices) => DirectiveTalk::GiveAfter(sealed, slices),
-                        None => DirectiveTalk::Give(sealed),
-                    }
-                });
+                let given = given.iter().map(|id| DirectiveTalk::Give(self.held[id].sealed.clone()));
                 for talk in given.chain((!offered.is_empty()).then_some(DirectiveTalk::Offer(offered))) {
                     links.send(to, Message::Directives(talk));
                 }

@@ -46,6 +46,12 @@ impl Keeper {
         true
     }
 
+    /// Whether the controller has been given bundles of that edition, or of a later one.
+    pub(super) fn has_cut(&self, edition: poletop_plan::schedule::Edition) -> bool {
+        !self.ledger().schedules.were_ever_saved()
+            || self.desk.cutter.cut.as_ref().is_some_and(|cut| cut.edition >= edition)
+    }
+
     /// For another thread to make, since it may have to read the grid model.
     fn basis(&self, ledger: &Ledger, plan: crate::Sealed) -> impl FnOnce() -> Basis + Send + use<> {
         let (schedules, directory) = (ledger.schedules.clone(), self.directory_for(&ledger.content));

@@ -1,0 +1,44 @@
+//! The leader tells the controller on its board when that has all that was saved, so that it can tell those who may have missed something.
+
+use poletop_plan::Revision;
+use poletop_plan::permit::{ForGateways, Handover};
+use poletop_plan::schedule::Edition;
+
+use crate::{Action, Keeper};
+
+/// Beyond so many, the latest question takes the place of the one before.
+const MOST_WAITING: usize = 8;
+
+/// The questions since which this keeper is known to have led, each with what had then been saved.
+pub type Vouching = Vec<(u64, Edition)>;
+
+impl Keeper {
+    pub(super) fn begin_vouching(&mut self, question: u64) {
+        let saved = self.ledger().edition();
+        self.desk.vouching.truncate(MOST_WAITING - 1);
+        self.desk.vouching.push((question, saved));
+        if !self.has_handed_over(saved) {
+            self.actions.push_back(Action::SendToGateways(ForGateways::Led(question, Handover::UnderWay)));
+        }
+    }
+
+    pub(super) fn vouch(&mut self) -> bool {
+        let Some(last) = self.desk.vouching.iter().rposition(|&(_, saved)| self.has_handed_over(saved)) else {
+            return false;
+        };
+        let question = self.desk.vouching.drain(..=last).map(|(question, _)| question).max().unwrap_or_default();
+        let has_a_plan = self.ledger().loss.is_none() && !self.desk.publishing.sealed.is_empty();
+        self.actions.push_back(Action::SendToGateways(ForGateways::Led(question, Handover::Done { has_a_plan })));
+        true
+    }
+
+    /// After a loss there are no slices or bundles to hand over.
+    fn has_handed_over(&self, saved: Edition) -> bool {
+        let has_none = self.ledger().loss.is_some() || saved.planned == Revision(0);
+        let has_all = || {
+            self.desk.publishing.has_pushed(saved.planned)
+                && (self.desk.publishing.sealed.is_empty() || self.overrides_are_current() && self.has_cut(saved))
+        };
+        self.has_sealed_every_directive() && (has_none || has_all())
+    }
+}

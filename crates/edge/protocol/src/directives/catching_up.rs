@@ -1,0 +1,67 @@
+//! How a node learns that it has missed nothing that was saved.
+//!
+//! A question goes from a gateway to a host, to a depot and to the leader. Each node numbers its own questions, and answers one
+//! only on the reply to a question that it has asked since. So a reply speaks of a time after its question, however late either is.
+
+use std::time::Duration;
+
+use poletop_plan::{Revision, SiteId};
+use serde::{Deserialize, Serialize};
+
+use super::DirectiveTalk;
+use crate::timing::REPEAT;
+use crate::{Instant, Message};
+
+/// The least and the greatest time between repeats of a question.
+pub const ASKING_GAP: Duration = Duration::from_millis(250);
+pub const LONGEST_ASKING_GAP: Duration = Duration::from_secs(1);
+
+/// The saved revision of each of some sites. `None` if the leader has no plan, as after a loss.
+pub type SavedRevisions = Option<Vec<(SiteId, Revision)>>;
+
+/// Each has the number of its question.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CatchingUp {
+    Question(u64),
+    /// The leader has been reached, and something that was saved is still on its way.
+    Wait(u64),
+    /// The asker has acknowledged each override and schedule that was saved before its question. Its slices must be as new as these.
+    Reply(u64, SavedRevisions),
+}
+
+impl From<CatchingUp> for Message {
+    fn from(talk: CatchingUp) -> Message {
+        Message::Directives(DirectiveTalk::CatchingUp(talk))
+    }
+}
+
+/// One node's own.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Questions {
+    last: u64,
+    /// The highest number that anything waits for.
+    needed: u64,
+    asked: Option<Instant>,
+}
+
+impl Questions {
+    /// The number of one that has yet to be asked.
+    pub fn fresh(&mut self) -> u64 {
+        self.needed = self.last + 1;
+        self.needed
+    }
+
+    pub fn was_asked(&self, question: u64) -> bool {
+        question <= self.last
+    }
+
+    /// When to ask next, if a repeat waits for this `gap`.
+    pub fn due(&self, gap: Duration) -> Instant {
+        self.asked.map_or(Instant::LONG_AGO, |at| at + if self.needed > self.last { REPEAT } else { gap })
+    }
+
+    pub fn ask(&mut self, now: Instant) -> u64 {
+        (self.last, self.asked) = (self.needed, Some(now));
+        self.last
+    }
+}

@@ -1,0 +1,110 @@
+//! An area returns from an outage, and has missed something that holds its inverters at 0.
+
+use poletop_language::Number;
+use poletop_record::Source;
+use poletop_scenario::{ConditionsChange, Disk, Fault, Override, Request, Who};
+
+use crate::field::with_fault;
+use crate::outcome::Outcome;
+use crate::stage::{CUT, KILL, Stage, named};
+
+const PROGRAM: &str = "table bus(id; controller) at controller.
+    table inverter(id; bus) at bus.
+    fact tag(inverter) at inverter.
+    schedule envelope(inverter; kw: 0..1000) at inverter.
+    input voltage(bus; pu: number) at bus.
+    output limit(inverter; kw: number) at inverter take min.
+    failsafe limit(I, 0) if inverter(I, _).
+    limit(I, Kw) if inverter(I, B), voltage(B, _), envelope(I, Kw).
+    limit(I, 0) if tag(I).";
+const AREA: [&str; 10] = ["s1a", "s1b", "p1", "p2", "p3", "p4", "p5", "p6", "p10", "p11"];
+/// The outage begins, the change is saved, and the first links are back.
+const TIMES: [f64; 3] = [2.0, 9.0, 12.0];
+
+/// It has each inverter at 9 kW.
+fn stage(length: f64) -> Stage {
+    let mut stage = Stage::village("exports", length);
+    stage.0.program.text = PROGRAM.into();
+    stage.schedule(0.2, &[(0, 59, "9")])
+}
+
+fn tag(stage: Stage) -> Stage {
+    stage.ask(TIMES[1], Request::Put { relation: "tag".into(), row: [("inverter".into(), "f1i1".into())].into() })
+}
+
+fn stop(stage: Stage) -> Stage {
+    stage.impose(TIMES[1], Override { name: "crew".into(), on: vec!["bus/f1b5".into()], ..Override::stop() })
+}
+
+fn envelope(stage: Stage) -> Stage {
+    stage.schedule(TIMES[1], &[(0, 59, "0")])
+}
+
+#[track_caller]
+fn assert_never_raised(outcome: &Outcome) {
+    let (seed, writes) = (outcome.record.run.seed, Vec::from_iter(outcome.writes("limit", "f1i1")));
+    let raised = writes.iter().find(|it| outcome.seconds(it.at) > TIMES[1] && it.value > Number::ZERO);
+    assert!(raised.is_none(), "seed {seed}: it was raised: {raised:?}");
+    let last = outcome.record.plant.writes["limit"]["f1i1"].last().unwrap();
+    assert_eq!(last.source, Source::Rule, "seed {seed}: it never returned");
+}
+
+/// Each draw has another fault, another order and spacing of the returns, and other delays.
+fn return_in_many_ways(change: impl Fn(Stage) -> Stage) {
+    let draws = std::env::var("POLETOP_TEST_DRAWS").map_or(4, |it| it.parse().unwrap());
+    let [began, _, first_return] = TIMES;
+    for stage in change(stage(24.0)).draws(draws) {
+        let mut random = fastrand::Rng::with_seed(stage.0.seed);
+        let faults = [CUT, KILL, Fault::Pause, Fault::Kill { disk: Disk::Old }, Fault::Kill { disk: Disk::Empty }];
+        let fault = faults[stage.0.seed as usize % faults.len()];
+        let [depots, poles, gateway] = [(); 3].map(|()| first_return - began + 6.0 * random.f64().powi(3));
+        let [extra_delay_ms, jitter_ms] = [400.0, 200.0].map(|most| Some(most * random.f64().powi(2)));
+        let slow = Fault::Links(ConditionsChange { extra_delay_ms, jitter_ms, ..Default::default() });
+        let stage = stage.fault(began, fault, named(&AREA[..2]), depots).fault(began, fault, named(&AREA[2..]), poles);
+        assert_never_raised(&with_fault(stage.fault(first_return, slow, Who::All, 8.0), began, CUT, gateway).play());
+    }
+}
+
+fn then_a_lift(change: fn(Stage) -> Stage) -> impl Fn(Stage) -> Stage {
+    move |stage| change(stage.impose(1.0, Override::stop())).lift(TIMES[1] + 2.0, "stop")
+}
+
+#[test]
+fn an_area_that_returns_raises_nothing_under_a_tag() {
+    return_in_many_ways(tag);
+}
+
+#[test]
+fn an_area_that_returns_raises_nothing_under_an_override() {
+    return_in_many_ways(stop);
+}
+
+#[test]
+fn an_area_that_returns_raises_nothing_under_a_new_envelope() {
+    return_in_many_ways(envelope);
+}
+
+#[test]
+fn a_lift_overtakes_nothing_in_an_area_that_returns() {
+    for change in [tag, stop, envelope] {
+        return_in_many_ways(then_a_lift(change));
+    }
+}
+
+/// The area's own links are back so many seconds before its way to the leader.
+fn with_a_late_uplink(late_by: f64) -> Outcome {
+    let [began, _, back] = TIMES;
+    let stage = tag(stage(back + late_by + 3.0)).fault(began, CUT, named(&AREA), back - began + late_by);
+    with_fault(stage, began, CUT, back - began).play()
+}
+
+#[test]
+fn an_area_that_returns_before_its_uplink_waits_for_that() {
+    assert_never_raised(&with_a_late_uplink(12.0));
+}
+
+#[test]
+#[should_panic(expected = "it was raised")]
+fn known_issue_an_island_obeys_a_tag_that_it_cannot_hear_of() {
+    assert_never_raised(&with_a_late_uplink(20.0));
+}
