@@ -19,4 +19,6 @@
 
 **What is left.** An area whose gateways return over that long before its way to the leader runs by what it has, since control must not need the keepers. So does one that was cut off for under about 2.5 s, until the news comes.
 
+[Evidence has since replaced these time-outs](catching-up-fails-on-busy-cores.md).
+
 **A tester of this fix** (a model) cut off an area whose rules need another's reading. Its hosts answered with the fail-safe, so nothing lapsed and nothing asked. A fail-safe that lacks some gateway now counts as a lapse. The story is `an_area_in_failsafe_returns_and_runs_under_a_stop`.

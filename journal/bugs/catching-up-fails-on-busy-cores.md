@@ -1,10 +1,33 @@
-# Catching up still fails on busy cores
+# Catching up failed by chance
 
-**Open.** **Found by** the project's own stories, played beside a build and the simulated tests.
+**Found by** the project's own stories, played on busy cores.
 
-**How it showed.** `an_area_that_returns_closes_tagged_switches` closed one tagged switch, and `a_lift_overtakes_the_schedule_that_was_saved_before_it` gave 8 kW for 0.05 s. Both had passed since their fixes.
+**How it showed.** In 18 plays of each, `a_lift_overtakes_the_schedule_that_was_saved_before_it` gave 8 kW for 0.06 s in 12.
+`an_area_that_returns_closes_tagged_switches` and `an_area_in_failsafe_returns_and_runs_under_a_stop` each closed a tagged switch once.
 
-**Cause.** It has not been traced. A gateway waits for its hosts to catch up for only a second or two, which a busy machine may use up.
+**Cause.** The first guess was that a busy machine used up the wait of a second or two. That was wrong: in every failure that was traced, the leader had replied within a third of a second.
+The host's reply said only "go ahead". What the gateway lacked was left to separate warnings, and to the order in which it looked at them.
 
-`an_area_in_failsafe_returns_and_runs_under_a_stop` then closed a tagged switch with only other stories beside it, so load may not be the whole cause.
-Three more stories that rest on the same wait are open again too, though they have not shown.
+- The switches were closed by the old plan. The reply came 4 ms and 140 ms before the new assignment, and named no revision.
+- The reply came together with the first word of the new booklet, and the gateway took its lifts before it looked at such word.
+
+Reading found more of the kind. A reply had no number, so an old one cleared a new question, and a host reused one for 1.5 s. A follower's board replied for other areas, having checked only its own.
+A deposed leader's board replied, and so did one whose keeper had yet to cut the bundles. A gateway's 3 s ran on while it heard nobody. And a host that knew it was behind replied after 2 s all the same.
+
+**Fix.** Evidence replaces those time-outs (`protocol/src/directives/catching_up.rs`).
+
+1. Questions are numbered. A node replies only on the reply to a question that it has asked since.
+2. The leader replies after a read through Raft, once its board has each slice, piece and bundle that was then saved.
+3. Nobody is replied to before it has acknowledged each piece and bundle that it is owed.
+4. The reply names the saved revision of the gateway's site. The gateway waits for that, however long, and a returning output then takes no older plan.
+
+A lift waits in the same way, so it no longer carries revisions of its own, nor ends its wait after 30 s.
+
+**What no design can cure.** An area that reaches no leader cannot tell dead keepers from a cut behind which something was saved. To wait for ever would end control in each island at its first lapse,
+while one that had not lapsed ran on by its old plan. So one duration is left: an output returns once hosts have answered for 15 s with no word of a leader. A lift never does.
+The test is `known_issue_an_island_obeys_a_tag_that_it_cannot_hear_of`.
+
+**Tests.** `sim/catching_up.rs` draws the fault, the order of the returns and the delays; `POLETOP_TEST_DRAWS` gives it more draws. The gateway has `an_output_that_is_shown_to_be_behind_waits_for_as_long_as_it_is` and its neighbours. There are seven stories.
+
+**Cost.** With no leader in reach, an output that has lapsed for over 0.7 s returns after 15 s and not 1 or 2, and a lift that has arrived is not obeyed. A fail-safe that lacks some gateway counts as such a lapse.
+The leader makes at most one read through Raft in 70 ms while any gateway waits.
