@@ -10,13 +10,16 @@ use poletop_plan::{Assignment, Contact, NodeId, Revision, SiteId};
 use poletop_protocol::directives::catching_up::{ASKING_GAP, CatchingUp, LONGEST_ASKING_GAP, Questions};
 
 use crate::Instant;
+use crate::outputs::Grant;
 use crate::outside::Outside;
 
 /// A shorter one comes of lost packets, and would be twice as long if it had to wait.
 pub const LONG_LAPSE: Duration = Duration::from_millis(700);
 /// An area whose hosts have answered for this long, and have reached no leader, is an island. It runs by what it has, as it would
-/// if it had never lapsed. That is several elections, and no reply is waited for by the clock.
+/// if it had never lapsed. That is time for several elections.
 const ISLAND: Duration = Duration::from_secs(15);
+/// The same, if they have reached no depot or keeper either. A `hold` command cannot be taken back, so it waits as above.
+const FORSAKEN: Duration = Duration::from_secs(3);
 /// After each so many repeats of a question, they are further apart.
 const QUICK_REPEATS: u32 = 4;
 
@@ -32,8 +35,9 @@ pub struct Clearance {
     met: u64,
     /// The first reply that it has yet to meet. It is kept beside later ones, or a stream of changes could keep the gateway out.
     unmet: Option<(u64, SiteId, Revision)>,
-    /// When a host last said to wait.
+    /// When it last heard [`CatchingUp::Wait`], and any word at all.
     put_off: Option<Instant>,
+    heard: Option<Instant>,
 }
 
 /// One output's wait. It is void if the answers stop again, since more may be missed.
@@ -59,14 +63,15 @@ impl Clearance {
         self.met >= question
     }
 
-    /// For an output that has long lapsed, and has this host's answer until it `expires`. Returns true if the wait has only now ended.
-    pub fn follow(&mut self, wait: &mut Option<Return>, host: NodeId, expires: Instant, now: Instant) -> bool {
-        let until = expires + LONG_LAPSE;
+    /// For an output that has long lapsed, and is offered this answer. Returns true if the wait has only now ended.
+    pub fn follow(&mut self, wait: &mut Option<Return>, grant: &Grant, is_hold: bool, now: Instant) -> bool {
+        let (host, until) = (NodeId::of(grant.host), grant.expires + LONG_LAPSE);
         wait.take_if(|wait| wait.until < now);
         let wait =
             wait.get_or_insert_with(|| Return { question: self.question(), since: now, until, is_cleared: false });
         wait.until = wait.until.max(until);
-        let is_an_island = self.unmet.is_none() && wait.since.max(self.put_off.unwrap_or(wait.since)) + ISLAND <= now;
+        let patience = if is_hold || self.heard >= Some(wait.since) { ISLAND } else { FORSAKEN };
+        let is_an_island = self.unmet.is_none() && wait.since.max(self.put_off.unwrap_or(wait.since)) + patience <= now;
         let has_ended = !wait.is_cleared && (is_an_island || self.has_met(wait.question, host, until));
         wait.is_cleared |= has_ended;
         has_ended
@@ -74,9 +79,12 @@ impl Clearance {
 
     /// Returns true if some wait may have ended.
     pub fn hear(&mut self, from: NodeId, talk: CatchingUp, own: Option<&Assignment>, now: Instant) -> bool {
+        if !self.asked.contains(&from) {
+            return false;
+        }
+        self.heard = Some(now);
         match talk {
-            _ if !self.asked.contains(&from) => {}
-            CatchingUp::Wait(_) => self.put_off = Some(now),
+            CatchingUp::Wait => self.put_off = Some(now),
             CatchingUp::Reply(question, saved) if self.met < question && self.questions.was_asked(question) => {
                 let Some((saved, own)) = saved.zip(own.filter(|own| !own.duties.is_empty())) else {
                     return self.meet(question);
@@ -88,7 +96,7 @@ impl Clearance {
                     None => {}
                 }
             }
-            CatchingUp::Reply(..) | CatchingUp::Question(_) => {}
+            CatchingUp::NoLeader | CatchingUp::Reply(..) | CatchingUp::Question(_) => {}
         }
         false
     }

@@ -35,8 +35,9 @@ pub struct Returning {
     reply: (u64, SavedRevisions),
     /// The latest that this board's keeper has replied to as the leader, and whether it had a plan.
     led: (u64, bool),
-    /// When it was last told to wait.
+    /// When it last heard [`CatchingUp::Wait`], and [`CatchingUp::NoLeader`].
     put_off: Option<Instant>,
+    leaderless: Option<Instant>,
     askers: BTreeMap<NodeId, Asker>,
 }
 
@@ -67,14 +68,15 @@ impl Returning {
             CatchingUp::Question(theirs) => {
                 self.hear_a_question(from.id, from.is_gateway || stock.is_depot_of(from.id, out.me), theirs, out.now)
             }
-            CatchingUp::Wait(_) if is_upstream => (self.put_off, self.unanswered) = (Some(out.now), 0),
+            CatchingUp::Wait if is_upstream => self.put_off = Some(out.now),
+            CatchingUp::NoLeader if is_upstream => self.leaderless = Some(out.now),
             CatchingUp::Reply(question, saved) if is_upstream && self.questions.was_asked(question) => {
                 if saved.iter().flatten().any(|&(site, revision)| stock.lacks(site, revision)) {
                     stock.poll(from.id, out);
                 }
                 self.take_a_reply(question, saved);
             }
-            CatchingUp::Wait(_) | CatchingUp::Reply(..) => {}
+            CatchingUp::Wait | CatchingUp::NoLeader | CatchingUp::Reply(..) => {}
         }
     }
 
@@ -90,7 +92,7 @@ impl Returning {
 
     fn take_a_reply(&mut self, question: u64, saved: SavedRevisions) {
         if question > self.reply.0 {
-            (self.reply, self.unanswered) = ((question, saved), 0);
+            self.reply = (question, saved);
         }
     }
 
@@ -110,7 +112,9 @@ impl Returning {
     /// An asker that `is_owed` an override or a schedule has its reply once it has acknowledged that.
     pub fn advance(&mut self, stock: &Stock, is_owed: impl Fn(NodeId) -> bool, out: &mut Outside) {
         self.askers.retain(|_, asker| out.now - asker.heard < SILENCE);
-        let is_put_off = self.put_off.is_some_and(|at| out.now - at < SILENCE);
+        let is_recent = |at: Option<Instant>| at.is_some_and(|at| out.now - at < SILENCE);
+        let (is_put_off, is_leaderless) =
+            (is_recent(self.put_off), is_recent(self.leaderless) || stock.sources.is_depot());
         let (mut must_ask, mut must_ask_upstream) = (false, false);
         for (&id, asker) in self.askers.iter_mut().filter(|(_, asker)| !asker.open.is_empty()) {
             let known = if asker.is_below { self.reply.0 } else { self.led.0 };
@@ -125,8 +129,12 @@ impl Returning {
                     false => self.led.1.then(|| stock.saved_for(id)),
                 };
                 out.links.send(id, CatchingUp::Reply(asker.settled.0, saved).into());
-            } else if std::mem::take(&mut asker.is_repeated) && (due > 0 || is_put_off) {
-                out.links.send(id, CatchingUp::Wait(asker.open[0].0).into());
+            } else if std::mem::take(&mut asker.is_repeated) {
+                if due > 0 || is_put_off {
+                    out.links.send(id, CatchingUp::Wait.into());
+                } else if is_leaderless || !asker.is_below {
+                    out.links.send(id, CatchingUp::NoLeader.into());
+                }
             }
         }
         if !must_ask_upstream {
@@ -145,6 +153,10 @@ impl Returning {
     }
 
     fn ask_upstream(&mut self, question: u64, stock: &Stock, out: &mut Outside) {
+        if stock.sources.has_no_keepers() {
+            self.take_a_reply(question, None);
+            return out.wake_by(out.now);
+        }
         self.unanswered += 1;
         let (upstream, keepers) = (stock.sources.upstream(), stock.sources.keepers());
         let is_heard = |&peer: &NodeId| out.links.heard(peer).is_some_and(|at| out.now - at < SILENCE);
@@ -155,10 +167,6 @@ impl Returning {
         let keepers = keepers.iter().filter(|it| has_lost_its_depots && is_worth_asking(it));
         for peer in Vec::from_iter(upstream.iter().chain(keepers).copied()) {
             out.links.send(peer, CatchingUp::Question(question).into());
-        }
-        // A depot that reaches no leader has no reply to give, and must not be taken for dead.
-        for &depot in upstream.iter().filter(|_| has_lost_its_depots) {
-            out.links.send(depot, Message::Ping);
         }
         if !has_lost_its_depots {
             self.unanswered = 0;

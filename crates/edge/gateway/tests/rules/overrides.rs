@@ -464,6 +464,17 @@ fn revision_2_is_saved(question: u64) -> Option<CatchingUp> {
 #[test]
 fn an_output_that_has_long_lapsed_waits_for_its_hosts_to_catch_up_but_not_for_ever() {
     let mut rig = long_lapsed(|_| None);
+    let values = [(); 9].map(|()| {
+        rig.wait(ms(400));
+        rig.answer(0, [set(5.0)]);
+        rig.equipment()[0]
+    });
+    assert_eq!([values[0], values[6], values[8]], [1.5, 1.5, 5.0]);
+}
+
+#[test]
+fn it_waits_longer_while_a_substation_looks_for_the_leader() {
+    let mut rig = long_lapsed(|_| Some(CatchingUp::NoLeader));
     assert_eq!([15, 1].map(|seconds| rig.after_answers_for(seconds)), [1.5, 5.0]);
 }
 
@@ -472,12 +483,12 @@ fn time_with_no_host_does_not_count_towards_that_wait() {
     let mut rig = long_lapsed(|_| None);
     rig.after_answers_for(1);
     rig.wait(10 * LEASE);
-    assert_eq!(rig.after_answers_for(5), 1.5);
+    assert_eq!(rig.after_answers_for(3), 1.5);
 }
 
 #[test]
 fn an_output_that_is_shown_to_be_behind_waits_for_as_long_as_it_is() {
-    for reply in [revision_2_is_saved, |question| Some(CatchingUp::Wait(question))] {
+    for reply in [revision_2_is_saved, |_| Some(CatchingUp::Wait)] {
         let mut rig = long_lapsed(reply);
         assert_eq!(rig.after_answers_for(60), 1.5);
         rig.hosts_reply(revision_2_is_saved);

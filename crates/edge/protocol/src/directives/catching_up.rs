@@ -19,13 +19,14 @@ pub const LONGEST_ASKING_GAP: Duration = Duration::from_secs(1);
 /// The saved revision of each of some sites. `None` if the leader has no plan, as after a loss.
 pub type SavedRevisions = Option<Vec<(SiteId, Revision)>>;
 
-/// Each has the number of its question.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CatchingUp {
     Question(u64),
     /// The leader has been reached, and something that was saved is still on its way.
-    Wait(u64),
-    /// The asker has acknowledged each override and schedule that was saved before its question. Its slices must be as new as these.
+    Wait,
+    /// A depot or a keeper has been reached, and has no word of the leader's yet.
+    NoLeader,
+    /// The asker has acknowledged each override and schedule that was saved before that question. Its slices must be as new as these.
     Reply(u64, SavedRevisions),
 }
 
