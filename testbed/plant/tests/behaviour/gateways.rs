@@ -4,7 +4,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use poletop_compiler::{Options, compile};
 use poletop_controller::{Action, Controller, Instant, Stored};
-use poletop_plan::permit::{ForGateways, SealedPermits, grant_as_planned};
+use poletop_plan::directive::FromTheField;
+use poletop_plan::permit::{ForGateways, Handover, SealedPermits, grant_as_planned};
 use poletop_plan::{Contact, NodeId, Revision, Signatures, Slice};
 use poletop_plant::{Outage, Plant};
 use poletop_protocol::link::{Datagram, Route, Unsecured};
@@ -109,6 +110,10 @@ impl Field {
                         let sealed =
                             SealedPermits::new(grant_as_planned(&self.slices, self.now.0, &requests), |_| vec![]);
                         self.controller.send_to_gateways(now, ForGateways::Permits { relay, sealed });
+                    }
+                    Action::FromTheField(FromTheField::Question(number)) => {
+                        self.controller
+                            .send_to_gateways(now, ForGateways::Led(number, Handover::Done { has_a_plan: false }));
                     }
                     _ => {}
                 }

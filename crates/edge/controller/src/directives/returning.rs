@@ -9,7 +9,6 @@ use std::time::Duration;
 use poletop_plan::NodeId;
 use poletop_plan::directive::FromTheField;
 use poletop_plan::permit::Handover;
-use poletop_protocol::Message;
 use poletop_protocol::directives::catching_up::{
     ASKING_GAP, CatchingUp, LONGEST_ASKING_GAP, Questions, SavedRevisions,
 };
@@ -153,10 +152,6 @@ impl Returning {
     }
 
     fn ask_upstream(&mut self, question: u64, stock: &Stock, out: &mut Outside) {
-        if stock.sources.has_no_keepers() {
-            self.take_a_reply(question, None);
-            return out.wake_by(out.now);
-        }
         self.unanswered += 1;
         let (upstream, keepers) = (stock.sources.upstream(), stock.sources.keepers());
         let is_heard = |&peer: &NodeId| out.links.heard(peer).is_some_and(|at| out.now - at < SILENCE);

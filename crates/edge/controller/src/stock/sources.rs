@@ -91,11 +91,6 @@ impl Sources {
         &self.keepers
     }
 
-    /// Whether its plan was made without any, so that nothing can be saved.
-    pub fn has_no_keepers(&self) -> bool {
-        self.has_own_slice && self.all_keepers.is_empty()
-    }
-
     pub fn all_keepers(&self) -> Keepers<'_> {
         Keepers(&self.all_keepers)
     }
