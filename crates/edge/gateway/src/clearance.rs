@@ -18,8 +18,9 @@ pub const LONG_LAPSE: Duration = Duration::from_millis(700);
 /// An area whose hosts have answered for this long, and have reached no leader, is an island. It runs by what it has, as it would
 /// if it had never lapsed. That is time for several elections.
 const ISLAND: Duration = Duration::from_secs(15);
-/// The same, if they have reached no depot or keeper either. A `hold` command cannot be taken back, so it waits as above.
-const FORSAKEN: Duration = Duration::from_secs(3);
+/// The same, if they have reached no depot or keeper either. That is time to call each.
+/// A `hold` command cannot be taken back, so it waits as above.
+const FORSAKEN: Duration = Duration::from_millis(2_500);
 /// After each so many repeats of a question, they are further apart.
 const QUICK_REPEATS: u32 = 4;
 

@@ -48,7 +48,8 @@ struct Asker {
     open: Vec<(u64, u64)>,
     /// The last that it was replied to.
     settled: (u64, u64),
-    is_repeated: bool,
+    /// Whether it is to be told why it has no reply yet.
+    needs_word: bool,
 }
 
 impl Returning {
@@ -68,7 +69,10 @@ impl Returning {
                 self.hear_a_question(from.id, from.is_gateway || stock.is_depot_of(from.id, out.me), theirs, out.now)
             }
             CatchingUp::Wait if is_upstream => self.put_off = Some(out.now),
-            CatchingUp::NoLeader if is_upstream => self.leaderless = Some(out.now),
+            CatchingUp::NoLeader if is_upstream => {
+                let is_news = self.leaderless.replace(out.now).is_none_or(|at| out.now - at >= SILENCE);
+                self.askers.values_mut().for_each(|asker| asker.needs_word |= is_news && asker.is_below);
+            }
             CatchingUp::Reply(question, saved) if is_upstream && self.questions.was_asked(question) => {
                 if saved.iter().flatten().any(|&(site, revision)| stock.lacks(site, revision)) {
                     stock.poll(from.id, out);
@@ -96,9 +100,10 @@ impl Returning {
     }
 
     fn hear_a_question(&mut self, from: NodeId, is_below: bool, theirs: u64, now: Instant) {
-        let stranger = Asker { is_below, heard: now, open: Vec::new(), settled: (0, 0), is_repeated: false };
+        let stranger = Asker { is_below, heard: now, open: Vec::new(), settled: (0, 0), needs_word: !is_below };
         let asker = self.askers.entry(from).or_insert(stranger);
-        (asker.is_below, asker.heard, asker.is_repeated) = (is_below, now, !asker.open.is_empty());
+        (asker.is_below, asker.heard) = (is_below, now);
+        asker.needs_word |= !asker.open.is_empty();
         if theirs > asker.open.last().unwrap_or(&asker.settled).0 {
             asker.open.truncate(MOST_OPEN_QUESTIONS - 1);
             asker.open.push((theirs, self.questions.fresh()));
@@ -121,14 +126,14 @@ impl Returning {
             must_ask |= due < asker.open.len();
             must_ask_upstream |= due < asker.open.len() && asker.is_below;
             if due > 0 && !is_owed(id) {
-                asker.settled = asker.open[due - 1];
+                (asker.settled, asker.needs_word) = (asker.open[due - 1], false);
                 asker.open.drain(..due);
                 let saved = match asker.is_below {
                     true => self.reply.1.as_ref().map(|saved| stock.concerning(id, saved)),
                     false => self.led.1.then(|| stock.saved_for(id)),
                 };
                 out.links.send(id, CatchingUp::Reply(asker.settled.0, saved).into());
-            } else if std::mem::take(&mut asker.is_repeated) {
+            } else if std::mem::take(&mut asker.needs_word) {
                 if due > 0 || is_put_off {
                     out.links.send(id, CatchingUp::Wait.into());
                 } else if is_leaderless || !asker.is_below {

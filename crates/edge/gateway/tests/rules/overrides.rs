@@ -483,7 +483,7 @@ fn time_with_no_host_does_not_count_towards_that_wait() {
     let mut rig = long_lapsed(|_| None);
     rig.after_answers_for(1);
     rig.wait(10 * LEASE);
-    assert_eq!(rig.after_answers_for(3), 1.5);
+    assert_eq!(rig.after_answers_for(2), 1.5);
 }
 
 #[test]
