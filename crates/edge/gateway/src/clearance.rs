@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use poletop_plan::{Assignment, Contact, NodeId, Revision, SiteId};
-use poletop_protocol::directives::catching_up::{ASKING_GAP, CatchingUp, LONGEST_ASKING_GAP, Questions};
+use poletop_protocol::directives::catching_up::{ASKING_GAP, CatchingUp, Questions};
 
 use crate::Instant;
 use crate::outputs::Grant;
@@ -128,8 +128,9 @@ impl Clearance {
             self.repeats = 0;
             return self.asked.clear();
         };
-        let gap = |repeats: u32| (ASKING_GAP * (1 + repeats / QUICK_REPEATS)).min(LONGEST_ASKING_GAP);
-        if !out.has_come(self.questions.due(gap(self.repeats))) {
+        let round_trip = out.links.round_trip(first);
+        let gap = |repeats: u32| round_trip + ASKING_GAP * (1 + repeats / QUICK_REPEATS);
+        if !out.has_come(self.questions.due(gap(self.repeats), &out.links)) {
             return;
         }
         if self.unmet.is_some() {
@@ -143,6 +144,6 @@ impl Clearance {
             out.links.send(host, CatchingUp::Question(question).into());
         }
         self.repeats += 1;
-        out.wake_by(self.questions.due(gap(self.repeats)));
+        out.wake_by(self.questions.due(gap(self.repeats), &out.links));
     }
 }

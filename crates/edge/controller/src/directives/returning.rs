@@ -145,14 +145,14 @@ impl Returning {
             self.unanswered = 0;
         }
         if must_ask {
-            if self.questions.due(ASKING_GAP) <= out.now {
+            if self.questions.due(ASKING_GAP, &out.links) <= out.now {
                 let question = self.questions.ask(out.now);
                 out.actions.push_back(Action::FromTheField(FromTheField::Question(question)));
                 if must_ask_upstream {
                     self.ask_upstream(question, stock, out);
                 }
             }
-            out.wake_by(self.questions.due(ASKING_GAP));
+            out.wake_by(self.questions.due(ASKING_GAP, &out.links));
         }
     }
 

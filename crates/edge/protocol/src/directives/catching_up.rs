@@ -9,6 +9,8 @@ use poletop_plan::{Revision, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::DirectiveTalk;
+use crate::edge::{Post, Queue};
+use crate::link::Links;
 use crate::timing::REPEAT;
 use crate::{Instant, Message};
 
@@ -56,9 +58,14 @@ impl Questions {
         question <= self.last
     }
 
-    /// When to ask next, if a repeat waits for this `gap`.
-    pub fn due(&self, gap: Duration) -> Instant {
-        self.asked.map_or(Instant::LONG_AGO, |at| at + if self.needed > self.last { REPEAT } else { gap })
+    /// When to ask next, if a repeat waits for this `gap`. Haste would keep a full queue full.
+    pub fn due(&self, gap: Duration, links: &Links) -> Instant {
+        let gap = match links.queue() {
+            Queue::None if self.needed > self.last => REPEAT,
+            Queue::None => gap,
+            _ => LONGEST_ASKING_GAP,
+        };
+        self.asked.map_or(Instant::LONG_AGO, |at| at + gap.max(links.queueing()).min(LONGEST_ASKING_GAP))
     }
 
     pub fn ask(&mut self, now: Instant) -> u64 {
