@@ -25,10 +25,10 @@ A lift waits in the same way, so it no longer carries revisions of its own, nor 
 
 **What no design can cure.** An area that reaches no leader cannot tell dead keepers from a cut behind which something was saved. To wait for ever would end control in each island at its first lapse,
 while one that had not lapsed ran on by its old plan. So an output returns once hosts have answered for 15 s with no word of a leader. A lift never does.
-That alone failed five tests of `sim/half_delivered.rs` and `sim/activation.rs`, which want control back within about 3 s with every keeper and depot dead. A leased output or a state therefore waits only 2.5 s if no substation answers at all.
+That alone failed five tests of `sim/half_delivered.rs` and `sim/activation.rs`, which want control back within about 3 s with every keeper and depot dead. A leased output or a state therefore waits only 2 s, as before, if no substation answers at all. With 2.5 s one of them still failed.
 The test is `known_issue_an_island_obeys_a_tag_that_it_cannot_hear_of`.
 
 **Tests.** `sim/catching_up.rs` draws the fault, the order of the returns and the delays; `POLETOP_TEST_DRAWS` gives it more draws. The gateway has `an_output_that_is_shown_to_be_behind_waits_for_as_long_as_it_is` and its neighbours. There are seven stories.
 
-**Cost.** With no leader in reach, an output that has lapsed for over 0.7 s returns after 2.5 or 15 s and not 1 or 2, and a lift that has arrived is not obeyed. A fail-safe that lacks some gateway counts as such a lapse.
+**Cost.** With no leader in reach, an output that has lapsed for over 0.7 s returns after 15 s and not 1, if its depot is up, and a lift that has arrived is not obeyed. A fail-safe that lacks some gateway counts as such a lapse.
 The leader makes at most one read through Raft in 70 ms while any gateway waits.

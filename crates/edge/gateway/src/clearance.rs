@@ -20,7 +20,7 @@ pub const LONG_LAPSE: Duration = Duration::from_millis(700);
 const ISLAND: Duration = Duration::from_secs(15);
 /// The same, if they have reached no depot or keeper either. That is time to call each.
 /// A `hold` command cannot be taken back, so it waits as above.
-const FORSAKEN: Duration = Duration::from_millis(2_500);
+const FORSAKEN: Duration = Duration::from_secs(2);
 /// After each so many repeats of a question, they are further apart.
 const QUICK_REPEATS: u32 = 4;
 

@@ -21,7 +21,7 @@ use crate::{Action, Instant};
 /// A peer that has said nothing for this long has gone, or needs no more.
 const SILENCE: Duration = LONGEST_ASKING_GAP.saturating_add(ASKING_GAP.saturating_mul(2));
 /// Once its depots have been silent through so many questions, each next one goes to a keeper even if that takes a handshake.
-const QUESTIONS_FOR_DEPOTS: usize = 3;
+const QUESTIONS_FOR_DEPOTS: usize = 2;
 /// Of one asker's. Beyond so many, its latest takes the place of the one before.
 const MOST_OPEN_QUESTIONS: usize = 4;
 

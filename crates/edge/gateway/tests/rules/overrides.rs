@@ -464,12 +464,12 @@ fn revision_2_is_saved(question: u64) -> Option<CatchingUp> {
 #[test]
 fn an_output_that_has_long_lapsed_waits_for_its_hosts_to_catch_up_but_not_for_ever() {
     let mut rig = long_lapsed(|_| None);
-    let values = [(); 9].map(|()| {
+    let values = [(); 6].map(|()| {
         rig.wait(ms(400));
         rig.answer(0, [set(5.0)]);
         rig.equipment()[0]
     });
-    assert_eq!([values[0], values[6], values[8]], [1.5, 1.5, 5.0]);
+    assert_eq!([values[0], values[4], values[5]], [1.5, 1.5, 5.0]);
 }
 
 #[test]
