@@ -4,14 +4,25 @@
 
 **Found by** a tester (a model) who wrote none of the code, on `42d31898`.
 
-**Cause.** A `kept` row is only on its gateway's disk.
+**Cause.** A `kept` row was only on its gateway's disk. A gateway also reported the rows of that disk before its first permit, against the manual.
 
-**Fix.** Not yet fixed. Three designs were weighed, and none has been built.
+**Fix.** The keepers have a copy of each row that has left its starts, and every permit has those (`gateway/src/copies.rs`). A `kept` state is missing until the first permit of a start.
+A released device now comes with its copy, and a holder with an old disk hands over the newer row.
 
-| design | what it needs |
+The hard part is to know which is newer, since a copy must never undo a jump at an ordinary restart.
+
+| design | |
 | --- | --- |
-| A state is missing if a gateway that has had a permit lacks its row | A way for an operator to give it one. It does nothing for an old disk. |
-| Hosts remember the rows, as they do a claim | A count of jumps on the gateway's disk, and so a new format. Without that, a host that missed the last jump would undo it at an ordinary restart. |
-| The keepers log each jump, as they do a command | The same count, a new kind of entry, and a limit for states that jump often. It alone also outlasts a blackout, so it is the one to build. |
+| A count of jumps beside each row | It changes the gateway's format, so a79917ef's gateways would not start after going back. |
+| The copy wins if it was logged after the disk's last permit | Wrong. If that word's answer is lost, the next jump is on a disk with the same old number, and a crash undoes it. |
+| **The word is of the rows as they were when a permit was taken** | The disk has that number beside its rows, so one comparison decides. It takes two permits for a change, and no stored type changes. |
+| Hosts remember the rows too | It would cover a jump that is made with no leader, until the hosts restart. Not built. |
 
-**Test.** The story `a_gateways_old_or_empty_disk_lifts_a_tripped_latch`.
+**What is left.** A jump waits for no keeper. So one is lost with its disk if no leader could be reached in between, which takes about half a second. A rate's row can be a minute old.
+A revoked gateway's rows are not believed, since a thief may have sent them.
+
+**Tests.** The story `a_gateways_old_or_empty_disk_lifts_a_tripped_latch`. In the gateway, `an_old_or_empty_disk_reports_no_kept_row_until_it_has_the_keepers_newer_one` and the two after it.
+In the keeper, `a_released_device_comes_with_the_copy_of_its_rows` and the one before it.
+
+**Cost.** A jump takes two permits and one more entry of the log. A gateway has 30 of those at once, and then one in 10 s. A running rate takes one a minute. The keepers hold each
+row in memory, which `memory_mb` does not count. A gateway that restarts with no leader fails safe whatever depends on its `kept` states, at other gateways too.

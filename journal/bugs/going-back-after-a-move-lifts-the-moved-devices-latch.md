@@ -6,8 +6,7 @@
 
 **Cause,** by reading. The earlier log has no record of the move, so nobody hands the state back. Each gateway drops the rows of a device that it neither has nor holds.
 
-**Fix.** The part of the state file that the earlier release reads keeps each state that the gateway had at the upgrade, with its last row there. A trip at the new gateway
-is still lost by going back, since that release cannot be told to fetch it.
+**Fix.** The part of the state file that the earlier release reads keeps each state that the gateway had at the upgrade, with its last row there. [A trip at the new gateway](going-back-loses-a-trip-at-the-new-gateway.md) is another bug.
 
 **Test.** `the_release_that_a_gateway_came_from_finds_its_states_though_their_device_has_left_since`, and the story `going_back_after_a_move_lifts_the_moved_devices_latch`.
 

@@ -29,8 +29,8 @@ pub struct Permit {
     pub standing: Standing,
     /// Those of its site, if it was searching for them.
     pub hosts: Vec<Contact>,
-    /// What the devices' last holders handed over, each with the number of the holder's word. A gateway takes the rows of
-    /// devices that it did not have, and any that are newer than its last permit. They come until it has said [`RowsTaken`].
+    /// The keepers' copies of the `kept` rows of the devices that it has, holds or follows. Each is as its gateway had it when
+    /// that took the permit with this number, so it is newer than any disk whose last permit is an earlier one.
     pub states: Vec<(u64, SavedState)>,
     /// All that the keepers have been told of the devices that it has or holds.
     pub commands: Vec<SentCommand>,
@@ -108,7 +108,7 @@ pub struct SentCommands {
 pub struct SavedState {
     pub device: DeviceName,
     pub name: Arc<str>,
-    /// There are none if a program has dropped the state since. That replaces any row from an earlier move.
+    /// There are none if a program has dropped the state since. That replaces any earlier row.
     pub columns: Vec<(Arc<str>, Number)>,
 }
 
@@ -132,7 +132,10 @@ pub struct PermitRequest {
     pub let_go: Option<LetGo>,
     /// Those that its last permit lacked.
     pub sent: Option<Box<SentCommands>>,
-    pub rows_taken: Option<Box<RowsTaken>>,
+    pub kept: Option<Box<KeptRows>>,
+    /// Devices that have left the gateway, and would be its own again if operators went back a release. Each has the number of
+    /// the newest rows of it that the gateway knows, and the leader answers if it has newer.
+    pub follows: Vec<(DeviceName, u64)>,
     pub search: Option<Search>,
     /// In answer to a summons.
     pub inventory: Option<Box<Inventory>>,
@@ -141,7 +144,7 @@ pub struct PermitRequest {
 impl PermitRequest {
     /// Whether it has anything that the gateway has signed.
     pub fn has_a_word(&self) -> bool {
-        self.let_go.is_some() || self.sent.is_some() || self.rows_taken.is_some() || self.inventory.is_some()
+        self.let_go.is_some() || self.sent.is_some() || self.kept.is_some() || self.inventory.is_some()
     }
 
     /// Whether it is from a gateway with nothing to do, which is to be told its hosts when a deploy gives it work.
@@ -175,13 +178,13 @@ pub struct LetGo {
     pub signature: Vec<u8>,
 }
 
-/// A gateway's word that its disk has the `kept` states that the permit with this number handed over. The keepers then forget
-/// them, or a later start would take them again, though the states have moved on.
+/// A gateway's word of its `kept` rows, as they were when it took the permit with this number.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RowsTaken {
+pub struct KeptRows {
     pub number: u64,
-    pub devices: Vec<DeviceName>,
-    /// Over [`RowsTaken::text`].
+    /// Those that the keepers' copies differ from.
+    pub rows: Vec<SavedState>,
+    /// Over [`KeptRows::text`].
     pub signature: Vec<u8>,
 }
 
@@ -281,7 +284,7 @@ pub fn grant_as_planned(slices: &[Slice], index: u64, requests: &PermitRequests)
             terms,
             standing: Standing::Assigned,
             hosts: Vec::new(),
-            states: Vec::new(),
+            states: request.kept.iter().flat_map(|it| it.rows.iter().map(|row| (it.number, row.clone()))).collect(),
             commands: Vec::new(),
         })
     };
@@ -321,10 +324,19 @@ impl Inventory {
     }
 }
 
-impl RowsTaken {
+impl KeptRows {
     /// What a gateway signs.
     pub fn text(&self) -> Vec<u8> {
-        encode(&("rows taken", self.number, &self.devices))
+        encode(&("kept rows", self.number, &self.rows))
+    }
+
+    /// Whether one permit has room for these devices and these rows.
+    pub fn fit<'a>(
+        devices: impl IntoIterator<Item = &'a DeviceName>,
+        rows: impl IntoIterator<Item = &'a SavedState>,
+    ) -> bool {
+        let bytes_of = |row| postcard::experimental::serialized_size(&(u32::MAX, row)).expect("a row always encodes");
+        devices.into_iter().map(Terms::bytes_of).chain(rows.into_iter().map(bytes_of)).sum::<usize>() <= Terms::LONGEST
     }
 }
 

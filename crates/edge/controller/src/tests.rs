@@ -661,7 +661,8 @@ fn a_gateway_is_sent_no_more_permits_than_it_has_asked_for() {
         terms: None,
         let_go: None,
         sent: None,
-        rows_taken: None,
+        kept: None,
+        follows: Vec::new(),
         inventory: None,
         search: None,
     };
@@ -682,7 +683,8 @@ fn a_pole_cannot_flood_a_keeper_with_requests_for_permits() {
             terms: None,
             let_go: None,
             sent: None,
-            rows_taken: None,
+            kept: None,
+            follows: Vec::new(),
             inventory: None,
             search: None,
         };
@@ -733,7 +735,8 @@ fn a_request_for_a_permit_is_passed_on_by_a_depot_or_for_a_gateway_that_hears_no
         terms: None,
         let_go: None,
         sent: None,
-        rows_taken: None,
+        kept: None,
+        follows: Vec::new(),
         inventory: None,
         search: None,
     });
@@ -767,7 +770,16 @@ fn a_holder_hands_over_thousands_of_kept_states() {
     let mut victim = Victim::new(false, 1);
     let (gateway, request) = (
         victim.gateway(),
-        PermitRequest { nonce: 1, terms: None, let_go, sent: None, rows_taken: None, inventory: None, search: None },
+        PermitRequest {
+            nonce: 1,
+            terms: None,
+            let_go,
+            sent: None,
+            kept: None,
+            follows: Vec::new(),
+            inventory: None,
+            search: None,
+        },
     );
     let check_in = CheckIn {
         site: None,

@@ -88,6 +88,7 @@ impl Gateway {
     }
 
     fn take_up(&mut self, assignment: Assignment, ages: &[(Revision, Age)]) {
+        self.note_if_unserved();
         let deadline = self.out.now + self.time_left(ages);
         let (now, out) = (self.out.now, &mut self.out);
         out.notice(format!("has its assignment of revision {}", assignment.revision));

@@ -87,7 +87,7 @@ impl Gateway {
         let Some(Rows { edition, booklet, provenance }) = self.saved_rows() else { return };
         let digest = booklet.digest(NodeId::of(&self.out.name));
         if digest != self.booklet.held.digest {
-            self.devices.timetables.replace(booklet.entries());
+            self.devices.timetables.replace(booklet.entries(), edition.save.div_ceil(1_000) as i64);
             self.booklet.since = self.out.now;
         }
         self.booklet.held = Mark { edition, digest };

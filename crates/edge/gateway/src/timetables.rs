@@ -43,6 +43,8 @@ struct Followed {
     rows: Vec<Row>,
     present: Option<Row>,
     recent: Recent,
+    /// If they have just come with their device: a second by which these rows had been saved.
+    saved_by: Option<i64>,
 }
 
 fn key(input: &Input) -> Key {
@@ -80,12 +82,12 @@ impl Timetables {
         self.assigned.get(&(device.clone(), name.clone())) == Some(&true)
     }
 
-    pub fn replace(&mut self, entries: Vec<Entry>) {
+    pub fn replace(&mut self, entries: Vec<Entry>, saved_by: i64) {
         // A device that has left keeps its rows while an old plan may read them. Timers need the last seconds of one that has none.
         self.all.retain(|key, followed| {
             !followed.rows.is_empty() && (self.listed.contains(&key.0) || self.assigned.contains_key(key))
         });
-        self.listed = entries.iter().map(|entry| entry.device.clone()).collect();
+        let known = std::mem::replace(&mut self.listed, entries.iter().map(|entry| entry.device.clone()).collect());
         for ((device, _), followed) in &mut self.all {
             if self.listed.contains(device) {
                 followed.rows = Vec::new();
@@ -93,7 +95,9 @@ impl Timetables {
         }
         for Entry { device, timetables } in entries {
             for (name, timetable) in timetables {
-                self.all.entry((device.clone(), name)).or_default().rows = timetable.rows().unwrap_or_default();
+                let followed = self.all.entry((device.clone(), name)).or_default();
+                followed.rows = timetable.rows().unwrap_or_default();
+                followed.saved_by = (!known.contains(&device)).then_some(saved_by);
             }
         }
         self.steady = Some(0..0);
@@ -107,18 +111,22 @@ impl Timetables {
             (steady, second) => steady.is_none() && second.is_none(),
         };
         if !is_steady {
-            self.turn_to(second, out.now);
+            self.turn_to(calendar, out.now);
         }
         if let Some((calendar, steady)) = calendar.zip(self.steady.as_ref()) {
             out.wake_by(calendar.instant_of(steady.end));
         }
     }
 
-    fn turn_to(&mut self, second: Option<i64>, now: Instant) {
+    fn turn_to(&mut self, calendar: Option<Calendar>, now: Instant) {
+        let second = calendar.map(|calendar| calendar.unix_s(now));
         for followed in self.all.values_mut() {
             followed.present = second.and_then(|second| Row::at(&followed.rows, second)).cloned();
             let (columns, values) = followed.present.clone().map(|row| (row.columns, row.values)).unzip();
-            followed.recent.note(now, &columns.unwrap_or_default(), values);
+            // Its last gateway has been giving that row, so its coming here is no dip in an atom that reads it.
+            let began = followed.saved_by.take().zip(followed.present.as_ref()).map(|(saved, row)| row.from.max(saved));
+            let since = calendar.zip(began).map_or(now, |(calendar, began)| calendar.instant_of(began).min(now));
+            followed.recent.note(since, &columns.unwrap_or_default(), values);
             self.edition += 1;
         }
         self.steady = second.map(|second| {

@@ -1,8 +1,8 @@
-//! Which cells are *partial*: they could depend on an optional reading of a gateway that has been given up. And in the same way,
-//! which could depend on a ramp that has started afresh, or on a timer that has yet to hear of a dip.
+//! Which cells are *partial*: they could depend on an optional reading of a gateway that has been given up, or on an optional state that its gateway
+//! withholds. And in the same way, which could depend on a ramp that has started afresh, or on a timer that has yet to hear of a dip.
 
 use poletop_engine::dependents;
-use poletop_plan::{Cell, CellId, Field, Lane};
+use poletop_plan::{Cell, CellId, Field, Input, Lane};
 use poletop_protocol::{Frame, Places};
 
 use crate::{Received, Rules, View};
@@ -69,8 +69,10 @@ fn below<'a>(rules: &Rules, view_of: impl Fn(Lane) -> &'a View) -> Vec<CellId> {
     for (place, child) in rules.circuit.children.iter().enumerate() {
         add_fields(&child.up, |lane| view_of(lane).frames[place].as_ref(), &mut sources);
     }
-    let inputs = (0..).zip(rules.inputs.iter());
-    sources.extend(inputs.filter(|(_, it)| it.is_optional && view_of(it.lane).frames[0].is_none()).map(|it| it.0));
+    let is_lacked = |&(at, input): &(usize, &Input)| {
+        input.is_optional && view_of(input.lane).frames[0].as_ref().is_none_or(|it| it.frame.partial.has(at))
+    };
+    sources.extend(rules.inputs.iter().enumerate().filter(is_lacked).map(|(at, _)| at as CellId));
     sources
 }
 

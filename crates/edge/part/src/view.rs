@@ -85,14 +85,16 @@ impl View {
             let is_child = kind == Kind::Site;
             let said = match heard.as_ref().map(|heard| Coverage::of(&heard.frame)) {
                 Some(said) if is_child => said,
-                Some(Coverage { missing, unreached, .. }) => Coverage { missing, unreached, ..Coverage::default() },
+                Some(said) => Coverage { lacks_the_living: said.lacks_the_living && said.missing > 0, ..said },
                 None => Coverage {
                     missing: gateways,
                     unreached: if is_child { gateways } else { 0 },
                     ..Coverage::default()
                 },
             };
-            let (missing, unreached) = (said.missing.min(gateways), said.unreached.min(gateways));
+            // A gateway that withholds a row counts itself.
+            let most = if kind == Kind::Devices { 1 } else { gateways };
+            let (missing, unreached) = (said.missing.min(most), said.unreached.min(gateways));
             let lacks = u32::from(missing > 0) << (place % 32);
             coverage = coverage.and(Coverage { missing, lacks, unreached, ..said });
         }

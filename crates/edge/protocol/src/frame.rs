@@ -18,7 +18,7 @@ pub struct Frame {
     /// No reading behind it was taken before this. That a reading is missing is dated in the same way. Clocks differ,
     /// so this travels as an age, in the note.
     pub oldest: Instant,
-    /// How many gateways it should cover and does not.
+    /// How many gateways it should cover and does not. One that withholds an optional state's row counts too.
     pub missing: u32,
     /// A bit for each child whose branch they are in. Children that are 32 places apart share one.
     pub lacks: u32,

@@ -90,7 +90,8 @@ mod tests {
             let_go: None,
             sent: None,
             search: None,
-            rows_taken: None,
+            kept: None,
+            follows: Vec::new(),
             inventory: None,
         };
         let batch = Vec::from_iter((0..50).map(|gateway| (NodeId(gateway), request.clone())));

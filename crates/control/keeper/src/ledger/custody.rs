@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use imbl::OrdSet;
+use imbl::{OrdMap, OrdSet};
 use poletop_language::Number;
-use poletop_plan::permit::{Later, LetGo, SavedState, SentCommand};
+use poletop_plan::permit::{KeptRows, Later, LetGo, SavedState, SentCommand};
 use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{DeviceName, NodeId};
 use serde::{Deserialize, Serialize};
@@ -22,15 +22,17 @@ const MOST_COMMANDS: usize = 256;
 pub const LONGEST_OUTPUT: usize = 1_024;
 /// Commands and states are kept for this many more devices than the grid model has, in case those are put back.
 const MOST_REMOVED: usize = 1_000;
+/// Of other gateways' devices, in one permit.
+const MOST_FOLLOWED: usize = 100;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Custody {
     /// The gateways that have ever been permitted a device. No other has written to one, so no other need let go.
     pub(super) writers: OrdSet<NodeId>,
     pub(super) holds: BTreeMap<DeviceName, Hold>,
-    /// The `kept` states that each device had when its last holder let go of it, until its new gateway has them.
-    pub(super) states: BTreeMap<DeviceName, Vec<(u64, SavedState)>>,
-    /// Those of these devices that no permit has named since. Whichever gateway loses one has nothing to let go of.
+    /// Each device's `kept` rows as its gateways last told of them, with the number of the word that did.
+    pub(super) states: OrdMap<DeviceName, Vec<(u64, SavedState)>>,
+    /// Those of these devices that no permit has named since their holder let go. Whichever gateway loses one has nothing to let go of.
     pub(super) unclaimed: BTreeSet<DeviceName>,
     /// What each device that cannot be read back was last sent, and the gateway that last spoke of it.
     pub(super) commands: BTreeMap<DeviceName, (NodeId, Vec<SentCommand>)>,
@@ -77,6 +79,13 @@ impl Custody {
         self.states.get(device).map_or(&[], Vec::as_slice)
     }
 
+    /// All the rows of the first few of these devices that have any with a higher number. Their gateway then asks for the rest.
+    pub fn states_newer_than(&self, known: &[(DeviceName, u64)]) -> Vec<&(u64, SavedState)> {
+        let each = known.iter().map(|(device, number)| (self.states_of(device), number));
+        let newer = each.filter(|(rows, number)| rows.iter().any(|(it, _)| it > number));
+        newer.take(MOST_FOLLOWED).flat_map(|(rows, _)| rows).collect()
+    }
+
     pub fn commands_of(&self, device: &DeviceName) -> &[SentCommand] {
         self.commands.get(device).map_or(&[], |(_, commands)| commands)
     }
@@ -92,6 +101,22 @@ impl Custody {
             *speaker = gateway;
             command.merge_into(known);
             known.drain(..known.len().saturating_sub(MOST_COMMANDS));
+        }
+    }
+
+    pub fn note_kept(&mut self, words: Vec<KeptRows>) {
+        for KeptRows { number, rows, .. } in words {
+            rows.into_iter().for_each(|row| self.note_row(number, row));
+        }
+    }
+
+    /// In place of any older one of its state.
+    pub(super) fn note_row(&mut self, number: u64, row: SavedState) {
+        let known = self.states.entry(row.device.clone()).or_default();
+        match known.iter_mut().find(|(_, it)| it.name == row.name) {
+            Some(known) if known.0 > number => {}
+            Some(known) => *known = (number, row),
+            None => known.push((number, row)),
         }
     }
 
@@ -179,7 +204,7 @@ impl Custody {
                 taken.iter().for_each(|(device, _)| self.note_removal(device));
             }
             Edit::Release(devices) => {
-                self.free_by_force(|device, _| devices.contains(&device.to_string()));
+                self.holds.retain(|device, _| !devices.contains(&device.to_string()));
                 self.roll_call.release(devices);
             }
             Edit::Settle { device, output, delivery } => self.settle(device, output, *delivery),
@@ -196,7 +221,10 @@ impl Custody {
         for command in said.flat_map(|(_, commands)| commands) {
             command.amend(|it| (it.in_force, it.later) = (None, Later::Lost));
         }
-        self.free_by_force(|_, hold| *hold.gateway == *gateway);
+        // Nor are its rows believed.
+        for (device, _) in self.holds.extract_if(.., |_, hold| *hold.gateway == *gateway) {
+            self.states.remove(&device);
+        }
     }
 
     fn hold(&mut self, taken: &[(DeviceName, Arc<str>)], number: u64, content: &Content) {
@@ -226,13 +254,6 @@ impl Custody {
             if let Some((value, sending, sender)) = command.in_force {
                 command.amend(|it| it.in_force = Some((value, Sending { delivery, ..sending }, sender)));
             }
-        }
-    }
-
-    /// Their states are lost with their holders, and any from an earlier move are out of date.
-    fn free_by_force(&mut self, is_freed: impl Fn(&DeviceName, &Hold) -> bool) {
-        for (device, _) in self.holds.extract_if(.., |device, hold| is_freed(device, hold)) {
-            self.states.remove(&device);
         }
     }
 }

@@ -34,7 +34,7 @@ use imbl::ordmap::DiffItem;
 pub use joining::joined;
 pub use model::{GridModel, ModelHash, ModelPatch};
 pub use overrides::{OverrideStep, Overrides, Pieces, SavedOverride, terms_of};
-use poletop_plan::permit::{LetGo, SentCommand};
+use poletop_plan::permit::{KeptRows, LetGo, SentCommand};
 use poletop_plan::{AnyRevocation, Contact, DeviceName, NodeId, OperatorRevocation, Revision};
 pub use recovery::{Past, Recovery, add_operator_revocations};
 pub use roll_call::{Account, RollCallNews};
@@ -142,12 +142,14 @@ pub enum Step {
     },
     /// Drops the commands and states of these devices, which are long gone.
     Forget(Vec<DeviceName>),
-    /// Drops the states that were handed over for these devices, whose gateways now have them.
+    /// Drops the copies of these devices' states. Only a79917ef logged it.
     RowsTaken(Vec<DeviceName>),
     RollCall(RollCallNews),
     Override(Box<OverrideStep>),
     /// Brings the roster up to the plan in force.
     Roster(RosterChange),
+    /// Their signatures have been checked, and each row is of its gateway's own device.
+    Kept(Vec<KeptRows>),
 }
 
 /// Changes that were compiled together. Being one step, they are only ever planned together.
@@ -297,6 +299,7 @@ impl Ledger {
             }
             Step::LetGo(words) => Arc::make_mut(&mut self.custody).let_go(&words),
             Step::Sent(sent) => Arc::make_mut(&mut self.custody).note_sent(sent),
+            Step::Kept(words) => Arc::make_mut(&mut self.custody).note_kept(words),
             Step::Forget(devices) => Arc::make_mut(&mut self.custody).forget(&devices),
             Step::RowsTaken(devices) => Arc::make_mut(&mut self.custody).note_rows_taken(&devices),
             Step::Roster(change) => self.roster.apply(change, self.content.planned),

@@ -115,7 +115,7 @@ impl Ledger {
             custody.unclaimed.clear();
             self.call_the_roll_afresh(recovery.known_to);
             if let Some(past) = &recovery.past {
-                Arc::make_mut(&mut self.custody).roll_call.carry_on(&past.custody.roll_call);
+                Arc::make_mut(&mut self.custody).roll_call.learn_from(&past.custody.roll_call, recovery.known_to);
             }
         }
     }
@@ -162,14 +162,14 @@ impl Custody {
     fn take_in(&mut self, Past { custody: theirs, is_ahead, .. }: &Past) {
         self.writers.extend(theirs.writers.iter().copied());
         if *is_ahead {
-            (self.holds, self.states) = (theirs.holds.clone(), theirs.states.clone());
+            self.holds = theirs.holds.clone();
         }
         // A deploy that was made with no knowledge of these moves has not completed them.
         for (device, hold) in &theirs.holds {
             self.holds.entry(device.clone()).or_insert_with(|| hold.clone());
         }
-        for (device, states) in &theirs.states {
-            self.states.entry(device.clone()).or_insert_with(|| states.clone());
+        for (number, row) in theirs.states.values().flatten() {
+            self.note_row(*number, row.clone());
         }
         let each = theirs.commands.values().flat_map(|(speaker, sent)| sent.iter().map(|it| (*speaker, it.clone())));
         self.note_sent(each.collect());

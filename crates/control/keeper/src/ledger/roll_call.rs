@@ -79,7 +79,13 @@ impl RollCall {
         self.is_calling() || !self.missing.is_empty()
     }
 
-    pub(super) fn carry_on(&mut self, earlier: &RollCall) {
+    /// Of a backup whose history the keepers lacked. It accounts for its permits, however little they knew before.
+    pub(super) fn learn_from(&mut self, theirs: &RollCall, known_to: u64) {
+        self.known_to = known_to;
+        self.carry_on(theirs);
+    }
+
+    fn carry_on(&mut self, earlier: &RollCall) {
         if earlier.is_open() {
             self.known_to = self.known_to.min(earlier.known_to);
             self.missing.extend(earlier.missing.clone().into_iter().filter(|(_, why)| *why == Missing::Taken));

@@ -125,7 +125,7 @@ fn custody(old: old::Custody) -> Option<Custody> {
         roll_call: Default::default(),
         writers: old.writers.into_iter().map(node).collect(),
         holds: old.holds.into_iter().map(hold).collect(),
-        states: all(old.states, |(name, states)| Some((device(name), all(states, handed_over)?)))?,
+        states: all(old.states, |(name, states)| Some((device(name), all::<_, _, Vec<_>>(states, handed_over)?)))?,
         unclaimed: old.unclaimed.into_iter().map(device).collect(),
         commands: all(old.commands, |(name, (speaker, sent))| {
             Some((device(name), (node(speaker), all(sent, command)?)))

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use poletop_keeper::{Change, Role};
 use poletop_language::Number;
 use poletop_plan::permit::{
-    ForGateways, Inventory, Later, LetGo, Permit, PermitRequest, RowsTaken, SavedState, Search, SentCommand,
+    ForGateways, Inventory, KeptRows, Later, LetGo, Permit, PermitRequest, SavedState, Search, SentCommand,
     SentCommands, VERSIONS_IN_A_PERMIT,
 };
 use poletop_plan::write::{Delivery, Sending};
@@ -84,7 +84,16 @@ impl Cluster {
 }
 
 pub fn at_a_start() -> PermitRequest {
-    PermitRequest { nonce: 0, terms: None, let_go: None, sent: None, rows_taken: None, inventory: None, search: None }
+    PermitRequest {
+        nonce: 0,
+        terms: None,
+        let_go: None,
+        sent: None,
+        kept: None,
+        follows: Vec::new(),
+        inventory: None,
+        search: None,
+    }
 }
 
 pub fn move_to(gateway: &str) -> Change {
@@ -294,20 +303,43 @@ fn kept_states_go_from_the_holder_to_the_next_gateway() {
 }
 
 #[test]
-fn kept_states_are_handed_over_until_the_next_gateway_has_said_that_it_has_them() {
+fn only_a_devices_own_gateway_changes_the_copy_of_its_rows_and_only_by_a_newer_word() {
     let (mut cluster, _) = moved();
     let handed_over = cluster.permit(OLD).number;
     let let_go = Some(LetGo { number: handed_over, states: vec![state("f1i1")], signature: OLD.into() });
     cluster.ask(OLD, PermitRequest { let_go, ..at_a_start() });
-    let number = cluster.permit(NEW).number;
-    for (gateway, signer, number, rows) in
-        [(OLD, OLD, number, 1), (NEW, OLD, number, 1), (NEW, NEW, handed_over, 1), (NEW, NEW, number, 0)]
+    let (number, reset) = (cluster.permit(NEW).number, SavedState { columns: Vec::new(), ..state("f1i1") });
+    for (gateway, signer, number) in
+        [(OLD, OLD, number), (NEW, OLD, number), (NEW, NEW, handed_over), (NEW, NEW, number * 2)]
     {
-        let rows_taken =
-            Some(RowsTaken { number, devices: vec![state("f1i1").device], signature: signer.into() }.into());
-        cluster.ask(gateway, PermitRequest { rows_taken, ..at_a_start() });
-        assert_eq!(cluster.permit(NEW).states.len(), rows, "after the word of {signer} for {gateway}");
+        cluster.ask(gateway, telling_of(reset.clone(), number, signer));
+        assert_eq!(
+            cluster.permit(NEW).states,
+            [(handed_over, state("f1i1"))],
+            "after the word of {signer} for {gateway}"
+        );
     }
+    cluster.ask(NEW, telling_of(reset.clone(), number, NEW));
+    assert_eq!(cluster.permit(NEW).states, [(number, reset.clone())]);
+
+    let terms = Some(cluster.permit(OLD).terms.digest());
+    let following = |known| PermitRequest { terms, follows: vec![(reset.device.clone(), known)], ..at_a_start() };
+    assert_eq!(cluster.ask(OLD, following(handed_over)).unwrap().states, [(number, reset.clone())]);
+    assert_eq!(cluster.ask(OLD, following(number)), None);
+}
+
+fn telling_of(row: SavedState, number: u64, signer: &str) -> PermitRequest {
+    PermitRequest { kept: Some(KeptRows { number, rows: vec![row], signature: signer.into() }.into()), ..at_a_start() }
+}
+
+#[test]
+fn a_released_device_comes_with_the_copy_of_its_rows() {
+    let mut cluster = Cluster::of(3);
+    let number = cluster.permit(OLD).number;
+    cluster.ask(OLD, telling_of(state("f1i1"), number, OLD));
+    cluster.save(move_to(NEW));
+    cluster.save(Change::Release { devices: vec!["inverter/f1i1".into()] });
+    assert_eq!(cluster.permit(NEW).states, [(number, state("f1i1"))]);
 }
 
 #[test]

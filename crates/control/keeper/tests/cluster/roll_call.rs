@@ -76,6 +76,20 @@ fn so_it_does_if_a_backup_that_was_taken_meanwhile_is_restored_too() {
 }
 
 #[test]
+fn a_device_that_its_gateway_had_yet_to_be_permitted_at_the_backup_needs_no_release() {
+    let mut cluster = Cluster::of(3);
+    cluster.permit(NEW);
+    cluster.save(move_to(NEW));
+    let backup = cluster.backup();
+    cluster.lose_every_disk(seconds(1));
+    cluster.unheard_until = cluster.now;
+    cluster.run_for(seconds(10));
+    cluster.save(restore(&backup));
+    cluster.answer_for_all_but(&[]);
+    assert!(cluster.may_write(NEW));
+}
+
+#[test]
 fn so_does_one_whose_move_was_lost_with_old_disks() {
     let mut cluster = Cluster::of(3);
     let disks = Vec::from_iter(cluster.boards.iter().map(|board| board.disk.clone()));

@@ -95,7 +95,8 @@ mod tests {
             terms: None,
             let_go: None,
             sent: None,
-            rows_taken: None,
+            kept: None,
+            follows: Vec::new(),
             inventory: None,
             search: None,
         };

@@ -64,6 +64,7 @@ impl StateFile {
         let silent = stored::read(&data.join(SILENT_FILE), SILENT_HEADING).unwrap_or_default();
         saved.silent.clone_from(&silent);
         let upgraded = upgraded(&path, secret).unwrap_or_default();
+        saved.departed = upgraded.departed();
         let writer = std::thread::Builder::new()
             .name("disk".into())
             .spawn(move || theirs.write_all(&path, upgraded, silent, &waker))?;
@@ -100,7 +101,7 @@ impl StateFile {
     }
 }
 
-/// A `kept` state may be a tripped latch, and nothing else has it. So a gateway does not start without one that is there.
+/// A `kept` state may be a tripped latch, and the keepers' copy may be older. So a gateway does not start without one that is there.
 fn read(path: &Path) -> Result<Option<Saved>> {
     let contents = stored::open(path, KIND).with_context(|| {
         format!(

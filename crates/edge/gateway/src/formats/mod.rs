@@ -15,7 +15,7 @@ use crate::driver::Owed;
 /// What a gateway had when it was upgraded. Operators may go back to that release, whose keepers know of nothing since.
 pub struct Upgraded {
     format: u32,
-    /// The `kept` states that it had then, each with its last row here.
+    /// The `kept` states that it had then, each with the last row that it knows.
     states: Vec<SavedState>,
     /// Format 1 believes only a number that is vouched for with this.
     secret: [u8; 32],
@@ -37,6 +37,11 @@ impl Upgraded {
         let first = format3::read(now.0, now.1).and_then(|(first, _)| upgrade(first));
         upgraded.with(&first.unwrap_or_default().states);
         upgraded
+    }
+
+    /// What [`Saved::departed`] begins as.
+    pub fn departed(&self) -> Vec<SavedState> {
+        self.states.iter().map(|row| SavedState { columns: Vec::new(), ..row.clone() }).collect()
     }
 
     /// Format 1's count of starts, which its versions begin with. Its revision and its nonce are zero.
@@ -77,6 +82,7 @@ impl Saved {
             Format1(One),
             Format3(Three),
         }
+        upgraded.with(&Vec::from_iter(self.departed.iter().filter(|row| !row.columns.is_empty()).cloned()));
         let (Saved { revocations, number, devices, dropped_states, owed, .. }, states) =
             (self, upgraded.with(&self.states));
         let of_names = revocations.iter().filter_map(|it| Some((it.revoked()?, &it.request, &it.signature)));
@@ -122,6 +128,7 @@ fn upgrade(
         directives: Vec::new(),
         booklet: None,
         silent: Default::default(),
+        departed: Vec::new(),
     })
 }
 

@@ -10,7 +10,7 @@ use poletop_protocol::leaf::{encode_readings, split_readings};
 use poletop_protocol::past::{Cut, Moment, Moments, Past, Since, line_up};
 use poletop_protocol::report::GatewayStep;
 use poletop_protocol::timing::{REMEMBERED, REPEAT, TICK};
-use poletop_protocol::{Absence, Frame, Reading, Remote, Stir};
+use poletop_protocol::{Absence, Frame, Places, Reading, Remote, Stir};
 use smallvec::{SmallVec, smallvec};
 
 use super::Charge;
@@ -104,7 +104,15 @@ impl Reader {
         let ramping = charge.duty.inputs.iter().map(|input| matches!(absence(input), Some(Absence::Ramp(_)))).collect();
         let past = self.past(charge, devices, oldest, now);
         let restarted = Some(devices.watching_since).filter(|&at| now - at < REMEMBERED && past != Past::Untimed);
+        let is_withheld = |(input, taken): (&Input, &Option<_>)| {
+            taken.is_none() && input.is_optional && devices.states.withholds(input, charge.as_of)
+        };
+        let partial: Places = charge.duty.inputs.iter().zip(&taken).map(is_withheld).collect();
+        let lacks_the_living = partial != Places::default();
         let frame = Frame {
+            missing: lacks_the_living.into(),
+            lacks_the_living,
+            partial,
             unread,
             ramping,
             made: devices.clock.stamp(now),

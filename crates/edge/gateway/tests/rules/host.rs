@@ -178,11 +178,13 @@ impl Keepers {
     fn answer(&mut self, request: PermitRequest) -> Option<SealedPermits> {
         let sent = request.sent.iter().flat_map(|word| word.commands.clone()).filter(|_| self.has_leader);
         sent.for_each(|command| command.merge_into(&mut self.commands));
-        if request.rows_taken.is_some() && self.has_leader {
-            self.states.clear();
+        for word in request.kept.iter().filter(|_| self.has_leader) {
+            self.states.retain(|(_, old)| word.rows.iter().all(|new| new.name != old.name));
+            self.states.extend(word.rows.iter().map(|row| (word.number, row.clone())));
         }
+        let has_newer = request.follows.iter().any(|(_, known)| self.states.iter().any(|(number, _)| number > known));
         let PermitRequest { nonce, terms, .. } = *self.request.insert(request);
-        if !self.has_leader || terms == Some(self.terms.digest_with(&self.commands)) {
+        if !self.has_leader || terms == Some(self.terms.digest_with(&self.commands)) && !has_newer {
             return None;
         }
         self.permits_left = self.permits_left.checked_sub(1)?;

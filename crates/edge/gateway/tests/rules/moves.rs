@@ -227,12 +227,12 @@ fn given_a_tripped_latch(is_disk_full: bool) -> Rig {
 }
 
 #[test]
-fn a_start_with_an_empty_disk_is_handed_a_row_again_only_if_no_disk_has_ever_had_it() {
-    for (is_disk_full, expected) in [(false, Number::ZERO), (true, Number::ONE)] {
+fn a_start_with_an_empty_disk_is_handed_its_row_again() {
+    for is_disk_full in [false, true] {
         let mut rig = given_a_tripped_latch(is_disk_full);
         rig.restart(Default::default());
         rig.wait(START);
-        assert_eq!(read_latch(&rig), Some(expected));
+        assert_eq!(read_latch(&rig), Some(Number::ONE));
     }
 }
 
@@ -257,6 +257,34 @@ fn with_a_tripped_latch() -> Rig {
     rig.answer(0, [Command::Next([Number::ONE].into_iter().collect())]);
     rig.wait(ms(200));
     rig
+}
+
+#[test]
+fn a_device_that_has_left_since_an_upgrade_is_followed_for_the_earlier_release() {
+    let mut rig = Rig::new(Plan::new(1, [leased("limit", 0.0)]));
+    rig.keepers.terms.devices.clear();
+    let mut disk = rig.disk.clone();
+    disk.departed = vec![SavedState { columns: Vec::new(), ..tripped() }];
+    rig.restart(disk);
+    rig.wait(START);
+    rig.keepers.states = vec![(number_at(rig.keepers.index), tripped())];
+    rig.wait(ms(4_000));
+    let index = rig.keepers.index;
+    rig.wait(ms(10_000));
+    assert_eq!((&rig.disk.departed[..], rig.keepers.index), (&[tripped()][..], index));
+}
+
+#[test]
+fn a_holder_with_an_old_disk_hands_over_the_keepers_newer_row() {
+    let mut rig = Rig::new(latch());
+    let old = rig.disk.clone();
+    rig.answer(0, [Command::Next([Number::ONE].into_iter().collect())]);
+    rig.wait(ms(500));
+    rig.keepers.has_leader = false;
+    rig.restart(old);
+    rig.keepers.has_leader = true;
+    take_the_device(&mut rig);
+    assert_eq!(handed_over(&mut rig), [tripped()]);
 }
 
 fn handed_over(rig: &mut Rig) -> Vec<SavedState> {

@@ -160,6 +160,61 @@ fn a_restart_is_a_jump_to_the_starts_or_to_the_row_that_was_kept() {
 }
 
 #[test]
+fn an_old_or_empty_disk_reports_no_kept_row_until_it_has_the_keepers_newer_one() {
+    for is_empty in [false, true] {
+        let mut rig = with_state(true);
+        command(&mut rig, 0, next(5.0));
+        rig.wait(ms(500));
+        let disk = if is_empty { Saved::default() } else { rig.disk.clone() };
+        command(&mut rig, 0, next(7.0));
+        rig.wait(ms(500));
+        rig.keepers.has_leader = false;
+        rig.restart(disk);
+        for _ in 0..30 {
+            rig.wait(ms(100));
+            assert_eq!(rig.gateway.read_own(&input("s", &["x"])), None);
+        }
+        rig.keepers.has_leader = true;
+        rig.wait(START);
+        assert_eq!(x(&rig), 7.0);
+    }
+}
+
+#[test]
+fn the_keepers_copy_never_undoes_a_jump_that_the_disk_has() {
+    for (permits, is_disk_full) in (0..6).flat_map(|permits| [(permits, false), (permits, true)]) {
+        let mut rig = with_state(true);
+        rig.keepers.permits_left = permits;
+        for row in [5.0, 7.0, 2.0] {
+            rig.wait(ms(500));
+            command(&mut rig, 0, next(row));
+        }
+        rig.is_disk_full = is_disk_full;
+        rig.wait(ms(500));
+        rig.keepers.permits_left = u32::MAX;
+        rig.restart(rig.disk.clone());
+        rig.wait(START);
+        assert_eq!(x(&rig), 2.0, "after {permits} permits");
+    }
+}
+
+#[test]
+fn the_keepers_hear_of_a_rate_each_minute_and_of_endless_jumps_within_a_budget() {
+    for (jumps, most_permits, least) in [(false, 12, 230.0), (true, 130, 280.0)] {
+        let mut rig = with_state(true);
+        for second in 0..300 {
+            rig.answer(0, if jumps { next(second.into()) } else { rate(1.0) });
+            rig.wait(ms(1_000));
+        }
+        let permits = rig.keepers.request.as_ref().unwrap().nonce as u32;
+        assert!(permits <= most_permits, "{permits} permits");
+        rig.restart(Saved::default());
+        rig.wait(START);
+        assert!(x(&rig) >= least, "{}", x(&rig));
+    }
+}
+
+#[test]
 fn a_kept_state_is_saved_before_its_jump_is_reported() {
     let mut rig = with_state(true);
     rig.is_disk_full = true;
@@ -216,6 +271,8 @@ fn a_new_program_keeps_a_state_of_the_same_name_and_columns_and_clamps_it() {
         rig.deploy(declaring(2, "s", second, high, kept));
         assert_eq!(x(&rig), expected);
         if kept {
+            // Until a new program has commanded the state, it copies the old one's.
+            command(&mut rig, 0, [Command::Hold]);
             rig.deploy(declaring(3, "s", second, 1_000.0, kept));
             rig.restart(rig.disk.clone());
             assert_eq!(x(&rig), expected, "what was reported was not saved");

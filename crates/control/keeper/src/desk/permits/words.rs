@@ -1,8 +1,8 @@
-//! Logs what gateways have signed for in their requests: commands sent, states taken, and devices let go of.
+//! Logs what gateways have signed for in their requests: commands sent, `kept` rows, and devices let go of.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use poletop_plan::permit::{LetGo, SentCommand};
+use poletop_plan::permit::{KeptRows, LetGo, SentCommand};
 use poletop_plan::{DeviceName, NodeId};
 
 use super::directory::Directory;
@@ -23,7 +23,7 @@ impl Keeper {
         // What a holder has sent must be logged before its device is freed.
         let sent = self.news_of_commands(batch, directory);
         if sent.is_empty() || self.propose_for(Vec::new(), Step::Sent(sent), None) {
-            self.log_rows_taken(batch, directory);
+            self.log_kept_rows(batch, directory);
             self.log_letting_go(batch);
         }
     }
@@ -54,23 +54,36 @@ impl Keeper {
         news
     }
 
-    /// A word counts only for the gateway's own devices, and for rows that were handed over before the permit that it names.
-    fn log_rows_taken(&mut self, batch: &[Taken], directory: &Directory) {
-        let (custody, mut devices) = (&self.ahead().custody, BTreeSet::new());
-        for &Taken { gateway, ref request, .. } in batch {
-            let Some(word) = &request.rows_taken else { continue };
-            let own = BTreeSet::from_iter(directory.devices_of(gateway));
-            let is_taken = |device: &&_| {
-                let was_given = custody.states_of(device).iter().any(|&(number, _)| number < word.number);
-                was_given && own.contains(*device) && !custody.is_held(device) && !custody.is_unclaimed(device)
+    /// As with commands. A word is left out if its gateway's next permit would have no room for the rows.
+    fn log_kept_rows(&mut self, batch: &[Taken], directory: &Directory) {
+        let (custody, mut words) = (&self.ahead().custody, BTreeMap::new());
+        let highest_number = self.ahead().permit_number(self.raft.raft.raft_log.last_index());
+        for &Taken { gateway, ref request, .. } in batch.iter().filter(|it| custody.is_a_writer(it.gateway)) {
+            let Some(word) = request.kept.as_ref().filter(|it| request.terms.is_none() && it.number <= highest_number)
+            else {
+                continue;
             };
-            let taken = Vec::from_iter(word.devices.iter().filter(is_taken));
-            if !taken.is_empty() && self.has_signed(gateway, &word.text(), &word.signature) {
-                devices.extend(taken.into_iter().cloned());
+            let own = BTreeSet::from_iter(directory.devices_of(gateway));
+            let copies = own.iter().flat_map(|device| custody.states_of(device));
+            let mut copies =
+                BTreeMap::from_iter(copies.map(|(number, row)| ((&row.device, &row.name), (*number, row))));
+            let is_its_own = |it: &DeviceName| own.contains(it) && !custody.withholds(it) && !custody.is_unclaimed(it);
+            let mut rows = Vec::new();
+            for row in word.rows.iter().filter(|row| is_its_own(&row.device)) {
+                if copies.get(&(&row.device, &row.name)).is_none_or(|&(number, _)| number < word.number) {
+                    copies.insert((&row.device, &row.name), (word.number, row));
+                    rows.push(row.clone());
+                }
+            }
+            if !rows.is_empty()
+                && KeptRows::fit(&own, copies.values().map(|&(_, row)| row))
+                && self.has_signed(gateway, &word.text(), &word.signature)
+            {
+                words.insert((gateway, word.number), KeptRows { number: word.number, rows, signature: Vec::new() });
             }
         }
-        if !devices.is_empty() {
-            self.propose_for(Vec::new(), Step::RowsTaken(Vec::from_iter(devices)), None);
+        if !words.is_empty() {
+            self.propose_for(Vec::new(), Step::Kept(words.into_values().collect()), None);
         }
     }
 

@@ -1,0 +1,35 @@
+"""Three buses with a gateway and an inverter each. Every gateway reaches every inverter, so that those can be moved."""
+
+from ..story import now
+from .network import Network
+
+TABLES = """table bus(id; controller) at controller.
+table inverter(id; bus) at bus.
+input voltage(bus; pu: number) at bus.
+"""
+
+
+class ThreeBuses(Network):
+    """`pu` has the voltage of each bus."""
+
+    def __init__(self, poletop: str, program: str, pu: list[float]) -> None:
+        nodes = {f"s{n}": "a,substation" for n in range(3)} | {"p0": "a,pole", "p1": "a,pole"}
+        super().__init__(poletop, nodes, "clean")
+        self.init(bus=["id,controller", "b0,p0", "b1,p0", "b2,p1"], inverter=["id,bus", "i0,b0", "i1,b1", "i2,b2"])
+        self.pu, self.moved_at = pu, now()
+        for place in range(3):
+            self._start_bus(place)
+        self.start(*nodes)
+        self.deploy(TABLES + program)
+
+    def _start_bus(self, place: int) -> None:
+        bus, inverters = f"bus/b{place}", [f"inverter/i{n}" for n in range(3)]
+        self.start(bus)
+        self.equip(bus, [bus, *inverters], lambda: {(bus, "voltage"): {"pu": self.pu[place]}})
+
+    def move(self, inverter: str, bus: str) -> None:
+        self.moved_at = now()
+        self.must(f"grid put inverter id={inverter} bus={bus}")
+
+    def values_since_the_move(self, device: str, output: str = "limit") -> list[float]:
+        return [it["value"] for it in self.record.of(device, output) if it["at"] > self.moved_at]
