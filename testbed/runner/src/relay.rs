@@ -189,7 +189,11 @@ mod tests {
         let network = Network::new(&roster, Conditions { delay_ms: 50.0, ..Conditions::default() }, 0);
         let relay = Relay::start(&placement, network, Instant::now(), true).unwrap();
         let [p, q] = [0, 1].map(|controller| UdpSocket::bind(placement.private(controller)).unwrap());
-        relay.network().change(&NetworkChange::Partition { event: 0, controllers: vec![1], one_way: true });
+        relay.network().change(&NetworkChange::Partition {
+            event: 0,
+            controllers: vec![1],
+            lost: poletop_scenario::Lost::Sent,
+        });
 
         q.send_to(b"lost", placement.public(0)).unwrap();
         let sent = Instant::now();

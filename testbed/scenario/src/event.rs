@@ -101,6 +101,8 @@ pub enum Fault {
         one_way: bool,
         devices: bool,
     },
+    /// What the others send them is lost.
+    Deafness,
     Links(ConditionsChange),
     /// Every write to the disk fails. In simulation only.
     FullDisk,

@@ -19,7 +19,7 @@ pub use agenda::Agenda;
 pub use conditions::{Conditions, ConditionsChange};
 pub use event::{CALENDAR_S, Disk, Event, Fault, Happening, PlantEvent, Quantity, Request, Who};
 pub use gateways::{GatewayLinks, Spells};
-pub use network::{Burst, HEADER_BYTES, Network, NetworkChange, Traffic};
+pub use network::{Burst, HEADER_BYTES, Lost, Network, NetworkChange, Traffic};
 pub use overriding::{Override, Overriding};
 pub use roster::{Member, Roster, cells};
 pub use scenario::{Curves, Devices, ProgramText, START_LIMIT, Scenario, WrongBands};

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use crate::network::Lost;
 use crate::{Disk, Event, Fault, Happening, NetworkChange, Request, Roster, Scenario, Who};
 
 pub struct Timeline {
@@ -171,8 +172,13 @@ impl Timeline {
 fn network_change(step: &Step, fault: Fault, controllers: &[usize]) -> Option<NetworkChange> {
     let (event, controllers) = (step.event, controllers.to_vec());
     match fault {
-        Fault::Partition { .. } | Fault::Links(_) if step.is_end => Some(NetworkChange::Undo { event }),
-        Fault::Partition { one_way, .. } => Some(NetworkChange::Partition { event, controllers, one_way }),
+        Fault::Partition { .. } | Fault::Deafness | Fault::Links(_) if step.is_end => {
+            Some(NetworkChange::Undo { event })
+        }
+        Fault::Partition { one_way, .. } => {
+            Some(NetworkChange::Partition { event, controllers, lost: if one_way { Lost::Sent } else { Lost::All } })
+        }
+        Fault::Deafness => Some(NetworkChange::Partition { event, controllers, lost: Lost::Received }),
         Fault::Links(change) => Some(NetworkChange::Conditions { event, controllers, change }),
         _ => None,
     }
@@ -201,6 +207,9 @@ impl State {
                 if devices && self.devices_cut.turns(step) {
                     actions.push(Action::DevicesCut(controller, !step.is_end));
                 }
+            }
+            Fault::Deafness => {
+                self.undergo(controller, step, Fault::Partition { one_way: true, devices: false }, actions)
             }
             Fault::Clock { offset_s } => {
                 actions

@@ -59,9 +59,9 @@ fn a_cap_queues_then_drops_at_poles_only() {
 fn a_cut_set_stays_connected_within_itself() {
     let mut network = network(Conditions::default());
     let reach = |network: &mut Network| [(0, 1), (1, 0), (1, 2)].map(|(from, to)| passes(network, from, to));
-    network.change(&NetworkChange::Partition { event: 0, controllers: vec![1, 2], one_way: true });
+    network.change(&NetworkChange::Partition { event: 0, controllers: vec![1, 2], lost: poletop_scenario::Lost::Sent });
     assert_eq!(reach(&mut network), [true, false, true]);
-    network.change(&NetworkChange::Partition { event: 1, controllers: vec![1, 2], one_way: false });
+    network.change(&NetworkChange::Partition { event: 1, controllers: vec![1, 2], lost: poletop_scenario::Lost::All });
     network.change(&NetworkChange::Undo { event: 0 });
     assert_eq!(reach(&mut network), [false, false, true]);
     network.change(&NetworkChange::Undo { event: 1 });

@@ -28,7 +28,9 @@ pub const WITH_SCHEDULES: std::ops::Range<u64> = 110_000_000..120_000_000;
 pub const WITH_SCHEDULED_FAILSAFES: std::ops::Range<u64> = 118_000_000..119_000_000;
 
 /// These are of another kind altogether.
-pub const STEADY: std::ops::Range<u64> = 130_000_000..140_000_000;
+pub const STEADY: std::ops::Range<u64> = 130_000_000..150_000_000;
+/// From here on they line up faults that chance hardly ever does.
+pub const FIRST_STEADY_WITH_RARE_FAULTS: u64 = 140_000_000;
 
 pub fn is_in_the_field(seed: u64) -> bool {
     seed >= FIRST_IN_THE_FIELD

@@ -7,12 +7,14 @@ use std::time::Duration;
 use poletop_language::{Grid, Number};
 use poletop_record::{Record, Source};
 use poletop_scenario::{
-    Conditions, Disk, Fault, Happening, Override, Overriding, PlantEvent, ProgramText, Request, Scenario, Who, cells,
+    Conditions, ConditionsChange, Disk, Fault, Happening, Override, Overriding, PlantEvent, ProgramText, Request,
+    Scenario, Who, cells,
 };
 
 use crate::draws::Draws;
 use crate::faults::Faults;
 use crate::overrides::deploy;
+use crate::ranges::FIRST_STEADY_WITH_RARE_FAULTS;
 use crate::remodel;
 use crate::subject::ids;
 
@@ -40,7 +42,12 @@ pub fn scenario(seed: u64, draws: &mut Draws) -> Scenario {
         drift_ppm: 400.0,
         ..Scenario::new(grid, program(draws.percent(50)), SECOND)
     };
-    let stories = [order_inverters, disturb_a_cut, change_beside_a_dark_area, stop_during_a_cut, exchange_headers];
+    let stories: &[fn(&mut Scenario, &mut Draws)] = match seed < FIRST_STEADY_WITH_RARE_FAULTS {
+        true => &[order_inverters, disturb_a_cut, change_beside_a_dark_area, stop_during_a_cut, exchange_headers],
+        false => {
+            &[change_beside_a_deaf_gateway, stop_the_clocks, lose_disks_under_a_stop, restore_disks_after_a_deploy]
+        }
+    };
     stories[seed as usize % stories.len()](&mut scenario, draws);
     scenario
 }
@@ -106,6 +113,52 @@ fn exchange_headers(scenario: &mut Scenario, draws: &mut Draws) {
     for grid in [exchanged, grid].into_iter().cycle().take(draws.0.usize(1..4)) {
         ask(scenario, deploy(&scenario.program, Some(grid)), draws.ms(100..8_000));
     }
+}
+
+/// The gateway of the bus that is too high can send and not receive, so it never gets the new plan.
+fn change_beside_a_deaf_gateway(scenario: &mut Scenario, draws: &mut Draws) {
+    let deaf = draws.pick(&ids(&scenario.grid, "bus"));
+    scenario.readings = Some(voltages(&scenario.grid, &deaf));
+    strike(scenario, vec![deaf], Fault::Deafness, SETTLING * 2);
+    scenario.length += draws.ms(0..4_000);
+    steepen(scenario);
+}
+
+/// Only one gateway is left to show the controllers that their clocks have stood still.
+fn stop_the_clocks(scenario: &mut Scenario, draws: &mut Draws) {
+    scenario.clocks_stop_in_pauses = true;
+    for _ in 0..draws.0.u32(1..4) {
+        let (mut others, lasting) = (ids(&scenario.grid, "bus"), draws.ms(500..3_000));
+        others.remove(draws.0.usize(..others.len()));
+        strike(scenario, others, KILL, lasting + SECOND * 2);
+        let pause = Happening::Fault { who: Who::All, fault: Fault::Pause, lasting: Some(lasting) };
+        scenario.add(scenario.length + draws.ms(50..200), pause);
+        scenario.length += lasting + SETTLING * 2;
+    }
+}
+
+fn lose_disks_under_a_stop(scenario: &mut Scenario, draws: &mut Draws) {
+    ask(scenario, Request::Overriding(Overriding::Override(Override::stop())), SETTLING);
+    restart_on_lossy_links(scenario, Disk::Empty, draws);
+}
+
+fn restore_disks_after_a_deploy(scenario: &mut Scenario, draws: &mut Draws) {
+    steepen(scenario);
+    restart_on_lossy_links(scenario, Disk::Old, draws);
+}
+
+/// Every gateway is cut off until it may write. Its permit, its assignment and its overrides may then come in any order.
+fn restart_on_lossy_links(scenario: &mut Scenario, disk: Disk, draws: &mut Draws) {
+    let lossy = ConditionsChange { loss: Some(0.4), jitter_ms: Some(300.0), ..Default::default() };
+    strike(scenario, Vec::new(), Fault::Kill { disk }, draws.ms(1..500));
+    strike(scenario, Vec::new(), CUT, draws.ms(2_500..4_000));
+    strike(scenario, Vec::new(), Fault::Links(lossy), SETTLING * 2);
+}
+
+/// A deploy that changes every plan.
+fn steepen(scenario: &mut Scenario) {
+    let text = scenario.program.text.replace("clamp(10 *", "clamp(20 *");
+    ask(scenario, deploy(&ProgramText { name: "steeper.rules".into(), text }, None), SETTLING);
 }
 
 /// The first computed limit that was not 0 where the readings or a request had cut it, and the first fail-safe beside a dark area.

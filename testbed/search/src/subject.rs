@@ -207,6 +207,8 @@ impl Subject {
     /// fro. Facts name only the first few, and only a random program's can name any.
     pub fn rewire(&mut self, draws: &mut Draws) -> Grid {
         let inverters = cells(&self.grid, "inverter", ["id", "bus"]);
+        // A new inverter may have been given the id of one that was removed.
+        self.removed.retain(|row| inverters.iter().all(|[id, _]| row[0] != *id));
         let may_remove = matches!(self.kind, Kind::Example(_)) && inverters.len() > 7;
         let [inverter, bus] = draws.pick(&inverters[inverters.len().saturating_sub(3)..]);
         self.grid = match draws.0.u32(..10) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use poletop_record::Time;
-use poletop_scenario::{Action, Event, Fault, Happening, NetworkChange, Who};
+use poletop_scenario::{Action, Event, Fault, Happening, Lost, NetworkChange, Who};
 
 use super::Field;
 use crate::Outage;
@@ -75,7 +75,7 @@ impl Field {
                 self.controllers[row].is_cut = is_cut;
                 // The timeline's own events count up from 0.
                 let event = usize::MAX - row;
-                let cut = NetworkChange::Partition { event, controllers: vec![row], one_way: false };
+                let cut = NetworkChange::Partition { event, controllers: vec![row], lost: Lost::All };
                 self.network.change(&if is_cut { cut } else { NetworkChange::Undo { event } });
             }
         }

@@ -122,7 +122,7 @@ fn a_wired_gateway_reaches_no_other_controller_while_its_pole_is_down_or_cut_off
     calls.run_to(1.25);
     calls.plant.handle_outage(at(1.25), Outage::Stopped(POLE, false));
     calls.run_to(1.35);
-    let cut = NetworkChange::Partition { event: 0, controllers: vec![POLE], one_way: false };
+    let cut = NetworkChange::Partition { event: 0, controllers: vec![POLE], lost: poletop_scenario::Lost::All };
     calls.plant.handle_network(at(1.35), &cut);
     calls.run_to(1.55);
     assert_eq!(calls.sent(HEAD), [at(1.0), at(1.3)]);

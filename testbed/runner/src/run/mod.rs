@@ -10,7 +10,7 @@ use anyhow::Result;
 use poletop_plant::Outage;
 use poletop_plant::process::Command;
 use poletop_record::{Record, Time};
-use poletop_scenario::Fault::{FullDisk, Links, Partition};
+use poletop_scenario::Fault::{Deafness, FullDisk, Links, Partition};
 use poletop_scenario::{Action, Network, START_LIMIT, Scenario, Timeline, Traffic};
 
 use crate::clock::Clock;
@@ -36,7 +36,7 @@ pub struct Interrupted;
 
 /// Fails with [`Interrupted`] once `interrupt` is set. However it returns, every process that it started has ended.
 pub fn run(scenario: &Scenario, options: &Options, interrupt: &AtomicBool) -> Result<Record> {
-    let needs_relay = !victims(scenario, |fault| matches!(fault, Partition { .. } | Links(_))).is_empty();
+    let needs_relay = !victims(scenario, |fault| matches!(fault, Partition { .. } | Deafness | Links(_))).is_empty();
     anyhow::ensure!(options.relay || !needs_relay, "this scenario has `cut` or `links` events, which need the relay");
     let fills = !victims(scenario, |fault| matches!(fault, FullDisk)).is_empty();
     anyhow::ensure!(!fills, "this scenario has `fill` events, which only `poletop sim` can carry out");

@@ -12,7 +12,7 @@ use crate::{Disk, Event, Fault, Happening, Override, Overriding, PlantEvent, Qua
 
 type Read = fn(&mut Reader, &mut Fields) -> Option<Happening>;
 
-const EVENTS: [(&str, Read); 23] = [
+const EVENTS: [(&str, Read); 24] = [
     ("sun", |reader, fields| reader.ramp(fields, "sun", Quantity::Sun, 0.0..=1.0)),
     ("load", |reader, fields| reader.ramp(fields, "load", Quantity::Load, 0.0..=100.0)),
     ("source", |reader, fields| reader.ramp(fields, "source", Quantity::Source, 0.1..=2.0)),
@@ -27,6 +27,7 @@ const EVENTS: [(&str, Read); 23] = [
     ("links", |reader, fields| reader.fault(fields, |fields| Some(Fault::Links(super::links(fields))))),
     ("device_links", |reader, fields| reader.device_links(fields)),
     ("leave_out", |reader, fields| Some(reader.leave_out(fields))),
+    ("deafen", |reader, fields| reader.fault(fields, |_| Some(Fault::Deafness))),
     ("fill", |reader, fields| reader.fault(fields, |_| Some(Fault::FullDisk))),
     ("clock", |reader, fields| reader.fault(fields, clock)),
     ("deploy", |reader, fields| reader.deploy(fields)),

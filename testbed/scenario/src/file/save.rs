@@ -232,6 +232,7 @@ fn fault_fields(fault: Fault) -> Fields {
         Fault::Pause => Fields::doing("pause"),
         Fault::Partition { one_way, devices } => Fields::doing("cut").with("one_way", one_way).with("devices", devices),
         Fault::Links(change) => Fields::doing("links").change(change),
+        Fault::Deafness => Fields::doing("deafen"),
         Fault::FullDisk => Fields::doing("fill"),
         Fault::Clock { offset_s } => Fields::doing("clock").with("offset", offset_s),
     }

@@ -9,7 +9,7 @@ use poletop_edge::noise::Noise;
 use poletop_edge::transport::{Message, Transport};
 use poletop_plan::{Contact, NodeId};
 use poletop_protocol::link::{self, Links, Route};
-use poletop_scenario::{Conditions, Member, Network, NetworkChange, Roster};
+use poletop_scenario::{Conditions, Lost, Member, Network, NetworkChange, Roster};
 use poletop_trust::{Authority, Credentials, Identity, Role};
 
 pub const fn ms(millis: u64) -> Duration {
@@ -174,7 +174,8 @@ impl Mesh {
     }
 
     pub fn cut(&mut self, end: usize, one_way: bool) {
-        self.network.change(&NetworkChange::Partition { event: 0, controllers: vec![end], one_way });
+        let lost = if one_way { Lost::Sent } else { Lost::All };
+        self.network.change(&NetworkChange::Partition { event: 0, controllers: vec![end], lost });
     }
 
     pub fn heal(&mut self) {
