@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use poletop_language::Sheet;
-use poletop_record::Record;
-use poletop_scenario::{Disk, Fault, Request, cells};
+use poletop_record::{Record, Time};
+use poletop_scenario::{Disk, Fault, ProgramText, Request, cells};
 
 use crate::field::with_fault;
 use crate::moves::{edited, remodel};
@@ -148,5 +148,20 @@ fn a_gateway_that_returns_gives_replaced_rows_neither_to_its_own_outputs_nor_to_
             assert!(later.all(|write| write.value.to_f64() != 2.0), "{fault:?}, {inverter}");
             assert_eq!(computed(&outcome, inverter), [2.0, 1.0], "{fault:?}, {inverter}");
         }
+    }
+}
+
+/// The limits of f1 have long been in fail-safe for want of f1b5, for which a new plan must wait afresh.
+#[test]
+fn a_failsafe_follows_its_rows_while_a_new_plan_has_yet_to_answer() {
+    for deployed in [7.3, 7.5, 7.7] {
+        let mut stage = Stage::with_envelopes(10.0).schedule(0.5, &[(0, 10, "1"), (10, 59, "0")]);
+        stage.0.program.text += "
+            input voltage(bus; pu: number) at bus.
+            limit(I, 5 * V) if inverter(I, _, _), voltage(\"f1b5\", V).";
+        let (name, text) = ("lower.rules".into(), stage.0.program.text.replace("5 * V", "4 * V"));
+        let outcome = with_fault(stage, 0.5, KILL, 9.5).deploy(deployed, ProgramText { name, text }).play();
+        let late = first_time_at(&outcome, "f1i0", 0.0) - outcome.seconds(Time(10_000_000));
+        assert!((-0.1..0.1).contains(&late), "deployed at {deployed}, the row came {late} s late");
     }
 }

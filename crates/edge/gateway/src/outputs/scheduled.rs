@@ -52,9 +52,13 @@ impl Port {
     pub(super) fn follow_schedules(&mut self, number: u64, out: &mut Outside) {
         if !self.awaits_its_rows(out)
             && std::mem::take(&mut self.scheduled.has_changed)
-            && let Some(&failsafe) = self.last.as_ref().and_then(|last| self.scheduled.failsafes.get(&last.revision))
+            && let Some(last) = &self.last
+            && let Some(&failsafe) = self.scheduled.failsafes.get(&last.revision)
         {
-            self.bounding.unbounded.1 = failsafe;
+            // It has left that plan, so the next one's fail-safe is due at once.
+            if std::mem::replace(&mut self.bounding.unbounded.1, failsafe) != failsafe && last.revision < self.floor {
+                self.basis.expires = self.basis.expires.min(out.now);
+            }
             self.write_within_bounds(number, out);
         }
     }
