@@ -10,6 +10,7 @@ use poletop_reference::Reference;
 use rayon::prelude::*;
 
 use crate::checks::MAX_AGE;
+use crate::starts::{Part, Reading};
 use crate::tally::{Finding, Tallies};
 
 /// Devices times reference runs. Lakeshore gets about 400 runs, and a grid of 50 devices more than it can use.
@@ -37,6 +38,19 @@ pub struct Prepared<'a> {
 }
 
 impl Prepared<'_> {
+    /// Adds a reading of a cut. The values of equipment come from the plant's record; the traces give only the times.
+    pub fn add(&self, readings: &mut Readings, part: &Part, Reading { input, at, own }: &Reading) {
+        let (input, series) = &part.inputs[*input];
+        if let Some(values) = own {
+            let devices = readings.inputs.entry(input.name.to_string()).or_default();
+            return drop(devices.insert(input.device.id.clone(), values.to_vec()));
+        }
+        let binding = self.inputs.iter().find(|binding| binding.name == &*input.name);
+        if let Some((binding, sample)) = binding.zip(series.and_then(|series| series.taken_at(*at))) {
+            binding.add(readings, &input.device.id, &sample);
+        }
+    }
+
     /// The latest of each device, unless that is too old.
     pub fn readings_at(&self, at: Time) -> Readings {
         let mut readings = Readings::default();
@@ -115,13 +129,13 @@ pub fn thinned<T: Clone>(items: Vec<T>, most: usize) -> Vec<T> {
     (0..most).map(|kept| items[kept * (items.len() - 1) / (most - 1).max(1)].clone()).collect()
 }
 
-fn prepare(
+pub fn prepare<T>(
     record: &Record,
     revision: Revision,
     saved: &Saved,
     runs: usize,
-    judge: &impl Fn(&Prepared) -> Tallies,
-) -> Result<Tallies, Diagnostics> {
+    judge: &impl Fn(&Prepared) -> T,
+) -> Result<T, Diagnostics> {
     let program = poletop_language::check(&saved.program.name, &saved.program.text)?;
     let model = Model::bind(&program, &saved.grid)?;
     let reference = Reference::prepare(&program, &model)?;

@@ -83,11 +83,14 @@ impl<'c, 'a> Changes<'c, 'a> {
     }
 
     /// An output that the program no longer leases stays at its last fail-safe, which an override or a lift has written again.
+    /// A change that leases it once more may still be on its way.
     fn is_an_overrides_doing(&self, history: &History, write: &Write) -> bool {
         let is_unleased = || {
-            let newest = self.saved.iter().rfind(|&(_, &saved)| saved <= write.at);
-            let writers = newest.and_then(|(&newest, _)| Writers::under(self.cuts.record, newest));
-            writers.is_some_and(|writers| !writers.leases(history.output, history.device))
+            let newest_by = |time| self.saved.iter().rfind(|&(_, &saved)| saved <= time).map(|(&it, _)| it);
+            let (due, newest) = (newest_by(write.at - WITHIN).max(Some(write.revision)), newest_by(write.at));
+            let possible = self.saved.keys().filter(|&&it| (due..=newest).contains(&Some(it)));
+            let mut writers = possible.filter_map(|&it| Writers::under(self.cuts.record, it));
+            writers.any(|writers| !writers.leases(history.output, history.device))
         };
         write.source == Source::Failsafe && self.cuts.overrides.of(history).were_changing(write.at) && is_unleased()
     }

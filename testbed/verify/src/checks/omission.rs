@@ -38,6 +38,8 @@ pub struct Causes<'a> {
     unrest: Vec<(Unrest, Cause)>,
     /// By gateway: when it may rightly be found missing.
     absences: FxHashMap<NodeId, Vec<Span>>,
+    /// By gateway: when it was paused, however briefly, and so was given no sample.
+    pauses: FxHashMap<NodeId, Vec<Span>>,
     /// By gateway: the only controller that it can reach, if so, and when that may rightly be found cut off.
     isolations: FxHashMap<NodeId, (NodeId, Vec<Span>)>,
     /// The controllers that have run each plan.
@@ -52,8 +54,10 @@ impl<'a> Causes<'a> {
         let faults = record.all_faults().into_iter();
         let faults: BTreeSet<_> = faults.map(|fault| (fault.controller.as_str(), fault.at, fault.kind)).collect();
         let (mut absences, mut isolations) = (FxHashMap::<_, Vec<_>>::default(), FxHashMap::default());
-        let mut outages = record.outages();
+        let (mut outages, mut pauses) = (record.outages(), FxHashMap::default());
         for (&name, spans) in &mut outages {
+            let paused = spans.iter().copied().filter(|&(from, _)| faults.contains(&(name, from, FaultKind::Pause)));
+            pauses.insert(NodeId::of(name), paused.collect());
             spans.retain(|&(from, until)| {
                 until - from >= SHORTEST_OUTAGE || faults.contains(&(name, from, FaultKind::Kill))
             });
@@ -79,6 +83,7 @@ impl<'a> Causes<'a> {
             record,
             unrest: unrest_with_causes(record),
             absences,
+            pauses,
             isolations,
             hosts: parts.map(|part| (part.plan, part.node)).collect(),
             changes: cuts.duties().map(|duty| (duty.node, duty.revision)).collect(),
@@ -115,11 +120,13 @@ impl<'a> Causes<'a> {
         let is_absent = |duty: &'p Part| {
             self.absences.get(&duty.node).is_some_and(overlaps) || !sides.contains(&side_of(&duty.node))
         };
-        for (input, series) in duties.iter().filter(|duty| !is_absent(duty)).flat_map(|duty| &duty.inputs) {
+        let present = duties.iter().filter(|duty| !is_absent(duty));
+        for (duty, (input, series)) in present.flat_map(|duty| duty.inputs.iter().map(move |it| (duty, it))) {
+            let pauses = self.pauses.get(&duty.node).map_or(&[][..], Vec::as_slice);
             if let Some(binding) = on.inputs.iter().find(|it| it.is_optional && it.name == &*input.name)
                 && !input.is_scheduled
                 && !cut.inputs.get(binding.name).is_some_and(|devices| devices.contains_key(&input.device.id))
-                && let Some(sample) = series.and_then(|series| steady_sample(series, dated, served))
+                && let Some(sample) = series.and_then(|series| steady_sample(series, pauses, dated, served))
             {
                 binding.add(cut, &input.device.id, &sample);
                 added.push(input);
@@ -133,9 +140,11 @@ fn span_of(silence: &Burst) -> Span {
     (Time::from(silence.lost[0]) + SHORTEST_SILENCE, silence.ended.map_or(Time::NEVER, |at| Time::from(at) + TRANSIT))
 }
 
-/// The latest at `dated`, if the device had a fresh one from a lease before that until `until`.
-fn steady_sample(series: &Series, dated: Time, until: Time) -> Option<Sample> {
+/// The latest at `dated`, if the device's gateway had a fresh one from a lease before that until `until`.
+fn steady_sample(series: &Series, pauses: &[Span], dated: Time, until: Time) -> Option<Sample> {
     let first = series.latest(dated - MAX_AGE)?.at;
-    let times = series.since(first).map(|sample| sample.at).take_while(|&at| at < until).chain([until]);
+    let times = series.since(first).map(|sample| sample.at).take_while(|&at| at < until);
+    let times =
+        times.filter(|at| *at == first || pauses.iter().all(|(from, to)| !(from..to).contains(&at))).chain([until]);
     series.latest(dated).filter(|_| times.tuple_windows().all(|(before, at)| at - before <= SURELY_FRESH))
 }

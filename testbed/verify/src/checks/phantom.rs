@@ -101,7 +101,9 @@ impl<'c, 'a> Served<'c, 'a> {
 
     fn judge(&self, batch: &[&Cut], prepared: &Prepared) -> Tallies {
         let mut readings = Readings::default();
-        batch.iter().for_each(|cut| self.read(cut.top, prepared, &mut readings));
+        for cut in batch {
+            self.cuts.visit(cut.top, &mut |part, reading| prepared.add(&mut readings, part, reading));
+        }
         let run = prepared.reference.evaluate(&readings);
         let mut tally = Tally::default();
         for cut in batch {
@@ -160,21 +162,6 @@ impl<'c, 'a> Served<'c, 'a> {
             }
         }
         tally
-    }
-
-    /// The values of equipment come from the plant's record; the traces give only the times.
-    fn read(&self, top: Remote, prepared: &Prepared, readings: &mut Readings) {
-        self.cuts.visit(top, &mut |part, Reading { input, at, own }| {
-            let (input, series) = &part.inputs[*input];
-            if let Some(values) = own {
-                let devices = readings.inputs.entry(input.name.to_string()).or_default();
-                return drop(devices.insert(input.device.id.clone(), values.to_vec()));
-            }
-            let binding = prepared.inputs.iter().find(|binding| binding.name == &*input.name);
-            if let Some((binding, sample)) = binding.zip(series.and_then(|series| series.taken_at(*at))) {
-                binding.add(readings, &input.device.id, &sample);
-            }
-        });
     }
 
     /// When a write landed that this serving made, and did not merely renew. An override, a lift or a new fail-safe makes a
