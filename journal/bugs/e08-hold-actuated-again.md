@@ -73,8 +73,7 @@ or until it rests: `a_command_is_not_given_again_when_a_kept_ramp_goes_back_to_i
 no such ramp could fill, depends on no ramp (`engine/src/dependents.rs`). An answer with no value ends the command if it lacks only ramps, and would have had none whatever their rows. The cost is one more walk of the circuit in each pass, while a ramp is in doubt.
 The test is `a_command_that_ends_while_its_ramp_is_in_doubt_is_given_anew`.
 
-**Open.** When in doubt, two commands are taken for one. That is so if the rules withdraw a command just as an unrelated optional reading goes, and give it again just as that
-returns (`known_issue_a_command_that_ends_and_begins_again_with_an_unrelated_reading_is_given_anew`). Frames could say which cells depend on a missing reading, as they do for a ramp, and that has not been tried. It is so too if they withdraw it and give it again while its own timer is counting afresh, or by a comparison with a ramp that has yet to rest after a fault. For a `kept` ramp whose gateway has crashed, that lasts a minute.
+**Open.** When in doubt, two commands are taken for one. [An unrelated reading](an-unrelated-reading-swallowed-a-command.md) no longer causes that. It is so if the rules withdraw one and give it again while its own timer is counting afresh, or by a comparison with a ramp that has yet to rest after a fault. For a `kept` ramp whose gateway has crashed, that lasts a minute.
 To tell the two cases apart, one would have to run the rules on the row that the state would have had, and the fault has destroyed just that. So one of promises 1 and 4 must give, and a second actuation is the worse.
 `known_issue_a_command_that_ends_by_a_comparison_with_a_ramp_in_doubt_is_given_anew` is expected to fail.
 

@@ -10,6 +10,7 @@ use poletop_protocol::budget::Budget;
 use poletop_protocol::message::{Age, CheckIn, Claim, Message, Receipt};
 
 use crate::Instant;
+use crate::atoms::Atoms;
 use crate::outside::Outside;
 use crate::stock::Stock;
 
@@ -53,6 +54,7 @@ impl Excerpts {
         gateway: NodeId,
         check_in: &CheckIn,
         ages: Vec<(Revision, Age)>,
+        narrowed: Option<Revision>,
         now: Instant,
     ) -> Option<Message> {
         self.used = now;
@@ -63,7 +65,7 @@ impl Excerpts {
             && check_in.revision.generation() < self.revision.generation();
         let known = if is_in_doubt { 0 } else { check_in.revocations as usize };
         let lacked = self.revocations.iter().skip(known).cloned().collect();
-        Some(Message::Assignment(Box::new(excerpt.assignment.clone()), lacked, ages))
+        Some(Message::Assignment(Box::new(excerpt.assignment.clone()), lacked, ages, narrowed))
     }
 }
 
@@ -78,6 +80,7 @@ pub struct Gateways {
     claims: BTreeMap<NodeId, Claim>,
     /// See [`Message::LastStamp`].
     stamps: BTreeMap<NodeId, u64>,
+    atoms: Atoms,
 }
 
 /// The ages of a slice's change, and of those before it. The gateway may have moved from the `former` site.
@@ -92,10 +95,12 @@ impl Gateways {
     pub fn announce(&mut self, slice: &Slice, sealed: &SealedSlice, stock: &Stock, out: &mut Outside) {
         let before = stock.current().find(|kept| kept.label.site == slice.label.site);
         let rank = slice.label.hosts.iter().position(|&host| host == out.me).unwrap_or_default();
+        self.atoms.follow(slice);
         if rank == 0 && slice.bytes_to_assign() <= out.memory.spare() {
             let ages = ages(&sealed.label, None, stock, out.now);
             for (gateway, excerpt) in Assignments::of(slice).excerpts(sealed) {
-                out.links.send(gateway, Message::Assignment(Box::new(excerpt), Vec::new(), ages.clone()));
+                let narrowed = self.atoms.narrowed_before(slice.label.revision, gateway);
+                out.links.send(gateway, Message::Assignment(Box::new(excerpt), Vec::new(), ages.clone(), narrowed));
             }
         }
         let at = out.now + REMINDER_GAP * (rank as u32 + 1);
@@ -132,7 +137,8 @@ impl Gateways {
             let cached = self.cache.entry((sealed.label.site, sealed.label.revision));
             let excerpts = cached.or_insert_with(|| Excerpts::of(sealed, out.now, out.memory));
             let ages = ages(&sealed.label, check_in.site, stock, out.now);
-            if let Some(assignment) = excerpts.answer(gateway, check_in, ages, out.now) {
+            let narrowed = self.atoms.narrowed_before(sealed.label.revision, gateway);
+            if let Some(assignment) = excerpts.answer(gateway, check_in, ages, narrowed, out.now) {
                 // The last one was probably lost. Packets are lost in runs, so it is their number that gets one through.
                 out.links.send_copies(gateway, assignment, has_asked_before && !out.links.is_strained());
             }

@@ -615,7 +615,7 @@ fn a_changes_age_counts_its_time_in_a_queue_and_reaches_gateways_and_twins_that_
 
     let tenths = |age: poletop_protocol::message::Age| (age.known().unwrap().as_millis() + 50) / 100;
     let told = victim.say(victim.gateway(), Message::CheckIn(check_in(0)));
-    let [Message::Assignment(_, _, ages), ..] = &told[..] else { panic!("{told:?}") };
+    let [Message::Assignment(_, _, ages, _), ..] = &told[..] else { panic!("{told:?}") };
     assert_eq!(Vec::from_iter(ages.iter().map(|&(revision, age)| (revision.0, tenths(age)))), [(2, 30), (3, 20)]);
 
     let told = victim.say(twin, Message::Slices(SliceTalk::Want(vec![site])));
@@ -638,7 +638,7 @@ fn a_gateway_is_sent_the_revocations_that_it_lacks_and_all_of_them_if_it_goes_on
     let mut victim = after_two_revocations();
     for (known, sent) in [(0, &["one", "two"][..]), (1, &["two"]), (2, &[]), (2, &["one", "two"])] {
         let told = victim.say(victim.gateway(), Message::CheckIn(check_in(known)));
-        let [Message::Assignment(assignment, revocations, _), ..] = &told[..] else { panic!("{told:?}") };
+        let [Message::Assignment(assignment, revocations, _, _), ..] = &told[..] else { panic!("{told:?}") };
         assert_eq!(NodeId::of(&assignment.open(&Seals).unwrap().0.gateway), victim.gateway());
         assert_eq!(Vec::from_iter(revocations.iter().map(|it| &it.name)), sent);
     }

@@ -5,9 +5,9 @@
 //!
 //! The rules may ask for nothing only because an optional reading is missing, or because a state has started afresh. So an
 //! answer with no value ends nothing if it lacks anything that the last one with a value did not. Another plan's rules may need
-//! what the last one's could do without, so until they have given the value, only an answer that lacks nothing ends it. If the value then returns
+//! what the last one's could do without, so until they have given the value, any lack counts, but for the ramps that it was given on. If the value then returns
 //! though nothing that was lacking has, it is a new command, unless it could depend on a ramp that is still on its way.
-//! A ramp explains nothing if the rules would have given no value whatever its row.
+//! Nothing that is lacking counts if the rules would have given no value whatever it was.
 //!
 //! Where a fault may still be why a command ended, the same value is next given as one that may be in force, and the device decides.
 
@@ -26,8 +26,9 @@ pub struct Asking {
     changed: Instant,
     /// That of the last answer.
     revision: Revision,
-    /// What the last answer that gave a value lacked, if that was under the same revision.
+    /// What the last answer that gave a value lacked, if that was under the same revision. Under another, only the ramps that it rested on.
     lacked: Lack,
+    rested_on_a_ramp: bool,
     /// Until when that answer is good, unless one has come since that could not say.
     sure_until: Instant,
     /// If answers since then have had no value but lacked more: what the last of them lacked, and when the first came.
@@ -93,6 +94,7 @@ impl Asking {
             changed: now,
             revision: Revision::default(),
             lacked: Lack::default(),
+            rested_on_a_ramp: false,
             sure_until: now,
             gap: None,
             leftover: Leftover::Any,
@@ -130,7 +132,9 @@ impl Asking {
     /// `reads_optional` if the output could depend on an optional input.
     pub fn hear(&mut self, command: &Command, grant: &Grant, reads_optional: bool, now: Instant) -> Option<Effect> {
         if self.revision != grant.revision {
-            (self.revision, self.lacked) = (grant.revision, Lack::default());
+            let ramps = self.lacked.unread.within(|_| self.rested_on_a_ramp);
+            let unread = ramps.filter(|(_, absence)| matches!(absence, Absence::Ramp(_))).collect();
+            (self.revision, self.lacked) = (grant.revision, Lack { gateways: 0, unread });
         }
         let (oldest, lack) = (grant.oldest, Lack::of(grant));
         let is_young = oldest > self.changed;
@@ -165,7 +169,7 @@ impl Asking {
                 self.note_value(value, grant);
                 Effect::Begins { value, may_be_in_force }
             }),
-            Command::Hold if !is_partial => {
+            Command::Hold if !(is_partial && grant.is_fallible) => {
                 let leftover = match self.asked.take_if(|_| is_young)? {
                     Asked::Value(value) => Leftover::Value(value),
                     Asked::Any => Leftover::Any,
@@ -191,6 +195,6 @@ impl Asking {
     fn note_value(&mut self, value: Number, grant: &Grant) {
         (self.asked, self.lacked, self.gap, self.leftover) =
             (Some(Asked::Value(value)), Lack::of(grant), None, Leftover::None);
-        self.sure_until = self.sure_until.max(grant.expires);
+        (self.sure_until, self.rested_on_a_ramp) = (self.sure_until.max(grant.expires), grant.rests_on_a_ramp);
     }
 }

@@ -10,12 +10,13 @@ use crate::leaf::Leaf;
 use crate::{Gateway, rollout};
 
 impl Gateway {
-    /// `ages` are those of its change and of some before it.
+    /// `ages` are those of its change and of some before it. One of those may have `narrowed` a timer's atom.
     pub(crate) fn hear_assignment(
         &mut self,
         sealed: SealedAssignment,
         revocations: &[SignedRevocation],
         ages: &[(Revision, Age)],
+        narrowed: Option<Revision>,
     ) {
         let Some((assignment, sealer)) = sealed.open(&*self.signatures).filter(|(it, _)| it.gateway == self.out.name)
         else {
@@ -32,6 +33,10 @@ impl Gateway {
         // If it follows a revocation that is not known here, the host's reminder will bring a check-in, and then both.
         if is_newer && self.revocations.admits(sealer, assignment.revision) {
             self.out.disk.change(|saved| saved.assignment = Some(sealed));
+            if self.assignment.as_ref().is_some_and(|own| Some(own.revision) < narrowed) {
+                let changed = assignment.duties.iter().filter(|duty| Some(duty.revision) >= narrowed);
+                self.devices.states.doubt_atoms(changed.flat_map(|duty| duty.outputs.iter()), self.out.now);
+            }
             self.take_up(assignment, ages);
         } else if is_newer && !self.revocations.bars(sealer) {
             // Leaving a host trusts nobody new. A standby can then renew the leases before the revocation ends them.

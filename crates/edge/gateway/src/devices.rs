@@ -14,6 +14,7 @@ use crate::recent::Stay;
 use crate::sensors::{SensorId, Sensors};
 use crate::states::States;
 use crate::timetables::Timetables;
+use crate::wiring::Wiring;
 
 /// How long a new plan waits for a state whose permit is on its way.
 const PERMIT_WAIT: Duration = Duration::from_secs(1);
@@ -28,6 +29,7 @@ pub struct Devices {
     pub watching_since: Instant,
     /// Stamps each frame of their readings.
     pub clock: LogicalClock,
+    pub wiring: Wiring,
 }
 
 impl Devices {
@@ -39,6 +41,7 @@ impl Devices {
             timetables: Timetables::default(),
             watching_since: now,
             clock: LogicalClock::new(now),
+            wiring: Wiring::default(),
         }
     }
 
@@ -47,6 +50,7 @@ impl Devices {
         let outputs = || assignment.duties.iter().flat_map(|duty| duty.outputs.iter().map(|it| (duty.revision, it)));
         self.outputs.follow(outputs(), out.now);
         self.states.follow(assignment.revision, outputs().map(|(_, output)| output), out);
+        self.wiring.follow(&assignment.duties, out.now);
         self.timetables.follow(assignment.duties.iter().flat_map(|duty| duty.inputs.iter()));
         self.sensors.follow(assignment.duties.iter().flat_map(|duty| duty.inputs.iter()), out.now);
     }

@@ -31,7 +31,7 @@ impl Gateway {
         if is_certain || out.has_come(*due) {
             let saved = out.disk.saved();
             if let Some(sealed) = saved.assignment.clone() {
-                let message = Message::Assignment(Box::new(sealed), saved.revocations.clone(), Vec::new());
+                let message = Message::Assignment(Box::new(sealed), saved.revocations.clone(), Vec::new(), None);
                 out.links.send(answering[*times as usize % answering.len()], message);
             }
             (*due, *times) = (out.now + FIRST_WAIT * 2_u32.pow(MOST_DOUBLINGS.min(*times)), *times + 1);

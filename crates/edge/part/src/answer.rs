@@ -44,6 +44,7 @@ pub struct Basis {
     /// The owner may add what it knows of a parent that gave no answer.
     pub coverage: Coverage,
     left_for: Revision,
+    rewired_after: Revision,
     unread: Unread,
     watched: Option<Instant>,
     restarted: Option<Instant>,
@@ -153,7 +154,9 @@ impl Computation {
             node.note_malformed();
         }
         let unread_above = above.iter().flat_map(|frame| frame.unread.within(|lane| lane < rules.depth));
-        let unread = unread_above.chain(own.unread.within(|lane| lane == rules.depth || parent.is_none())).collect();
+        let unread: Unread =
+            unread_above.chain(own.unread.within(|lane| lane == rules.depth || parent.is_none())).collect();
+        self.down.fallible.follow_lacks((rules, self.circuit.evaluator.cells()), &unread, view_of, parent);
         let views_up = || rules.circuit.to_parent.iter().map(|field| view_of(field.lane));
         if self.has_own_lane() || parent.is_none() {
             // The parent has counted what we told it that we lack. A gateway compares these counts from site to site.
@@ -190,12 +193,15 @@ impl Computation {
         let (watched, restarted) = (watched_until(views, above), restarted_at(views, above));
         let left_for =
             views.iter().map(|it| it.left_for()).chain(above.map(|it| it.left_for)).min().unwrap_or_default();
+        let rewired_after =
+            views.iter().map(|it| it.rewired_after()).chain(above.map(|it| it.rewired_after)).max().unwrap_or_default();
         Basis {
             id,
             joined,
             oldest,
             coverage,
             left_for,
+            rewired_after,
             unread,
             watched,
             restarted,
@@ -240,10 +246,12 @@ impl Computation {
             unread: basis.unread.clone(),
             partial: self.down.partial.of_cells(cells.clone()),
             premature: self.down.premature.of_cells(cells.clone()),
+            fallible: self.down.fallible.of_cells(cells.clone()),
             ramping: self.down.ramping.of_cells(cells),
             watched: basis.watched.map(|until| Since::new(until, basis.oldest)),
             restarted: basis.restarted.map(|at| Since::new(at, basis.oldest)),
             left_for: basis.left_for,
+            rewired_after: basis.rewired_after,
             news: basis.news,
             moves: basis.moves,
             route: basis.route,

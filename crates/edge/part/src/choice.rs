@@ -51,6 +51,7 @@ impl Computation {
         self.up.partial.follow_view(rules, view);
         let known = self.circuit.evaluator.cells_up();
         self.up.ramping.follow_places((|it| &it.ramping, Vec::new()), (rules, known), |_| view, None);
+        self.up.fallible.follow_lacks((rules, known), &view.unread, |_| view, None);
         let own = self.circuit.premature_steps(&vec![view.clone(); usize::from(rules.depth) + 1], None, true, now);
         self.up.premature.follow_places((|it| &it.premature, own), (rules, &[]), |_| view, None);
         // A gateway's choice is one frame of its readings, and none of those is older than in the one before.
@@ -69,10 +70,12 @@ impl Computation {
             unread: view.unread.within(|lane| lane < rules.depth).collect(),
             partial: self.up.partial.of_cells(cells()),
             ramping: self.up.ramping.of_cells(cells()),
+            fallible: self.up.fallible.of_cells(cells()),
             premature: self.up.premature.of_cells(cells()),
             watched: view.watched_until().map(|until| Since::new(until, view.oldest)),
             restarted: view.restarted_at().filter(|_| past != Past::Untimed).map(|at| Since::new(at, view.oldest)),
             left_for: view.left_for(),
+            rewired_after: view.rewired_after(),
             news: view.news,
             moves: view.moves,
             route,

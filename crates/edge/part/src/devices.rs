@@ -81,6 +81,14 @@ pub fn set_readings(evaluator: &mut Evaluator, inputs: &[Input], lane: Lane, row
     }
 }
 
+/// The cells of a lane's optional readings that the frame lacks, and that an output which is declared `hold` could depend on.
+pub fn unread_inputs(Rules { inputs, circuit, .. }: &Rules, lane: Lane, frame: Option<&Frame>) -> Vec<CellId> {
+    let silence = Rows::default();
+    let all = readings(inputs, frame.map_or(&silence, |frame| &frame.rows));
+    let held = all.filter(|&(place, _)| inputs[place].is_held && inputs[place].lane == lane);
+    held.filter(|&(place, words)| is_unread(circuit, place, words)).map(|(place, _)| place as CellId).collect()
+}
+
 /// The optional readings that the frame lacks, now or in a timer's past. Only what an output that is declared `hold` could
 /// depend on is named.
 pub fn find_unread(Rules { inputs, circuit, .. }: &Rules, frame: Option<&Frame>) -> Vec<(Lane, Absence)> {

@@ -108,6 +108,7 @@ pub struct Computation {
 struct Direction {
     partial: Partial,
     ramping: Partial,
+    fallible: Partial,
     premature: Partial,
     routes: Routes,
 }

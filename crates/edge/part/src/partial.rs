@@ -1,10 +1,11 @@
 //! Which cells are *partial*: they could depend on an optional reading of a gateway that has been given up, or on an optional state that its gateway
-//! withholds. And in the same way, which could depend on a ramp that has started afresh, or on a timer that has yet to hear of a dip.
+//! withholds. And in the same way, which could depend on a ramp that has started afresh, on a timer that has yet to hear of a dip, or on anything that a fault can take from a `hold` output.
 
 use poletop_engine::dependents;
 use poletop_plan::{Cell, CellId, Field, Input, Lane};
-use poletop_protocol::{Frame, Places};
+use poletop_protocol::{Frame, Places, Unread};
 
+use crate::devices::unread_inputs;
 use crate::{Received, Rules, View};
 
 /// What is given up seldom changes, so this is kept from one pass to the next.
@@ -48,6 +49,25 @@ impl Partial {
         let from_parent = rules.circuit.from_parent.iter().enumerate();
         sources.extend(from_parent.filter(|&(at, _)| has(parent, at)).map(|(_, field)| field.cell));
         self.follow(rules, sources, known);
+    }
+
+    /// For [`Frame::fallible`], in either pass. While nothing is `unread` no rule is left out, so that the last pass's result stands.
+    pub fn follow_lacks<'a>(
+        &mut self,
+        (rules, known): (&Rules, &[Cell]),
+        unread: &Unread,
+        view_of: impl Fn(Lane) -> &'a View,
+        parent: Option<&Received>,
+    ) {
+        let (mut sources, known) = (Vec::new(), if unread.size() > 0 { known } else { &[] });
+        for lane in (0..=rules.depth).filter(|&lane| view_of(lane).unread.size() > 0) {
+            let frames = &view_of(lane).frames;
+            let silent = rules.circuit.children.iter().zip(frames).filter(|(_, heard)| heard.is_none());
+            let fields = silent.flat_map(|(child, _)| &child.up).filter(|field| field.lane == lane);
+            sources.extend(fields.map(|field| field.cell));
+            sources.extend(unread_inputs(rules, lane, frames.first().and_then(Option::as_ref).map(|it| &*it.frame)));
+        }
+        self.follow_places((|it| &it.fallible, sources), (rules, known), view_of, parent);
     }
 
     fn follow(&mut self, rules: &Rules, sources: Vec<CellId>, known: &[Cell]) {

@@ -146,6 +146,11 @@ impl View {
         self.frames.iter().flatten().filter_map(|heard| heard.frame.restarted_at()).max()
     }
 
+    /// The greatest [`Frame::rewired_after`] of its frames.
+    pub(crate) fn rewired_after(&self) -> Revision {
+        self.frames.iter().flatten().map(|heard| heard.frame.rewired_after).max().unwrap_or_default()
+    }
+
     /// The least [`Frame::left_for`] of its frames.
     pub(crate) fn left_for(&self) -> Revision {
         self.frames.iter().flatten().map(|heard| heard.frame.left_for).fold(Revision(u64::MAX), Revision::min)

@@ -29,12 +29,16 @@ pub struct Frame {
     /// Each gateway that it covers has an assignment of at least this revision, and is heard under the plans that have
     /// replaced this one. It is 0 while any is not.
     pub left_for: Revision,
+    /// Under plans up to this revision, some of its devices may have been read by other gateways. It is 0 once those plans are long over.
+    pub rewired_after: Revision,
     /// What it lacks that could make a `hold` output seem to have no value.
     pub unread: Unread,
     /// Its fields that could depend on an optional reading of a gateway that it lacks.
     pub partial: Places,
     /// Its fields that could depend on an [`Absence::Ramp`](crate::Absence::Ramp).
     pub ramping: Places,
+    /// Its fields that could depend on a missing optional reading or on a state, of those that a `hold` output reads.
+    pub fallible: Places,
     /// Its fields that could depend on a timer which shows its end though its atom has dipped since.
     pub premature: Places,
     /// If any timers behind it show their end: each has been told of every dip until this.
@@ -82,9 +86,11 @@ impl Frame {
             unreached: 0,
             lacks_the_living: false,
             left_for: Revision(0),
+            rewired_after: Revision(0),
             unread: Unread::default(),
             partial: Places::default(),
             ramping: Places::default(),
+            fallible: Places::default(),
             premature: Places::default(),
             watched: None,
             restarted: None,
@@ -122,6 +128,7 @@ impl Frame {
             + self.rows.shape.len()
             + self.partial.bytes()
             + self.ramping.bytes()
+            + self.fallible.bytes()
             + self.premature.bytes()
             + self.stirs.len()
             + self.answers.len()

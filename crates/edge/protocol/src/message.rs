@@ -29,7 +29,8 @@ pub enum Message {
     CheckIn(CheckIn),
     Receipt(Receipt),
     /// With the revocations that the gateway lacks, and the ages of its change and of those just before, which it may have missed.
-    Assignment(Box<SealedAssignment>, Vec<SignedRevocation>, Vec<(Revision, Age)>),
+    /// Last comes the latest earlier revision that could have made an atom of the gateway's timers false.
+    Assignment(Box<SealedAssignment>, Vec<SignedRevocation>, Vec<(Revision, Age)>, Option<Revision>),
 
     /// For an operator who is looking. See [`report`](crate::report). Neither is ever on the control path.
     Question(Vec<u8>),

@@ -115,10 +115,9 @@ fn a_command_is_not_given_again_when_one_optional_reading_goes_as_another_return
     }
 }
 
-/// The command is withdrawn for f1b5's voltage. The gateway cannot tell that the power of f1i1 was not the reason.
+/// The command is withdrawn for f1b5's voltage. The power of f1i1 could not have kept it.
 #[test]
-#[should_panic(expected = "two commands were taken for one")]
-fn known_issue_a_command_that_ends_and_begins_again_with_an_unrelated_reading_is_given_anew() {
+fn a_command_that_ends_and_begins_again_with_an_unrelated_reading_is_given_anew() {
     let rules = "
         input power(inverter; kw: number) at inverter optional.
         metered(F, count) if power(I, _), inverter(I, B), bus(B, F, _).
@@ -582,6 +581,21 @@ fn a_command_that_ends_while_its_ramp_is_in_doubt_is_given_anew() {
     assert!(commands_while_a_ramp_is_in_doubt(rule) == 2, "two commands were taken for one");
 }
 
+#[test]
+fn a_command_that_facts_end_and_give_again_is_given_anew_though_its_ramp_has_never_rested() {
+    let rules = "
+        fact ceiling(feeder; pu: number) at feeder.
+        state heat(inverter; x: 0..1000 starts 0) at inverter.
+        rate heat(I, V) if inverter(I, B), voltage(B, V).
+        limit(I, 0) if heat(I, X), inverter(I, B), bus(B, F, _), ceiling(F, Top), X > Top.
+    ";
+    let mut stage = holding("", rules, 9.0);
+    stage.0.events.clear();
+    stage.0.devices.read_back = false;
+    let outcome = stage.put_ceiling(0.5, 0.5).put_ceiling(3.0, 500.0).put_ceiling(6.0, 0.5).play();
+    assert!(cuts(&outcome, "f1i0").iter().any(|&at| at > 6.0), "two commands were taken for one");
+}
+
 /// Nothing can say what row the ramp would have had. See the journal.
 #[test]
 #[should_panic(expected = "two commands were taken for one")]
@@ -645,6 +659,22 @@ fn a_timer_runs_on_when_a_gateway_dies_just_after_another_reading_has_taken_over
             .any(|it| (at..at + 4.0).contains(&outcome.seconds(it.at)) && it.value.to_f64() == 5.0);
         assert!(!is_lifted, "the timer started again");
     }
+}
+
+#[test]
+fn a_timer_counts_from_a_dip_that_facts_made_while_its_gateway_was_cut_off() {
+    let rules = "
+        fact ceiling(feeder; pu: number) at feeder.
+        over(I) if inverter(I, B), bus(B, F, _), peak(F, V), ceiling(F, Top), V > Top.
+        limit(I, 5) if inverter(I, _).
+        limit(I, 0) if over(I) for 6 s.
+    ";
+    let ends = |meanwhile: f64, last: f64| {
+        let stage = village(rules, 13.0).put_ceiling(0.5, 0.5).put_ceiling(4.0, meanwhile).put_ceiling(5.1, last);
+        cuts(&cut_off_f1b5(stage, 4.0, 1.4).play(), "f1i1")[0]
+    };
+    assert!(ends(2.0, 0.5) > 11.1, "it counted through the dip");
+    assert!(ends(0.4, 0.3) < 8.0, "it started again for no dip");
 }
 
 /// Voltages are optional, and a timer of 3 s on their peak has ended. f1b9 is high from `rise`, and f1b5 throughout.

@@ -211,6 +211,8 @@ impl Running {
                 came: answer.came,
                 earliest_own: own_frames().min().unwrap_or(u64::MAX),
                 added: own_frames().max().filter(|_| cut == own),
+                oldest: commands.cut.oldest,
+                rewired_after: commands.cut.rewired_after,
             },
             is_local: parent.is_none(),
             host: answer.host,

@@ -129,6 +129,7 @@ impl Model for Answers {
                     missing: 0,
                     unread: &Default::default(),
                     rests_on_a_ramp: false,
+                    is_fallible: false,
                     oldest: expires - LEASE,
                     expires,
                 };

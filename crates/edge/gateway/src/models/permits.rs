@@ -200,6 +200,7 @@ impl Story {
                 let (revision, Output { kind, .. }) = (Revision(revision as u64), output());
                 let grant = Grant {
                     rests_on_a_ramp: false,
+                    is_fallible: false,
                     revision,
                     host: &"host".into(),
                     missing: 0,

@@ -136,7 +136,7 @@ fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mu
     writer.field(&frame.unreached);
     writer.flag(frame.lacks_the_living);
     let mut added = Bytes::new();
-    append(&mut added, &frame.left_for);
+    append(&mut added, &(frame.left_for, frame.rewired_after, &frame.fallible));
     added.extend_from_slice(later.unwrap_or_default());
     writer.option(Some(&added[..]).filter(|added| added.iter().any(|&byte| byte != 0)));
     writer.finish(bytes);
@@ -146,9 +146,7 @@ fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mu
 fn read_frame(bytes: &[u8]) -> Option<Dated> {
     let mut reader = Reader::new(bytes)?;
     let (age_ms, id) = reader.always()?;
-    let frame = Frame {
-        id,
-        oldest: Instant::LONG_AGO,
+    let mut frame = Frame {
         news: reader.field()?,
         moves: u16::from_le_bytes(reader.field()?),
         made: reader.option()?,
@@ -170,9 +168,10 @@ fn read_frame(bytes: &[u8]) -> Option<Dated> {
         premature: reader.field()?,
         unreached: reader.field()?,
         lacks_the_living: reader.flag(),
-        left_for: reader.first_of_later()?,
-        rows: Rows::read(reader.bytes)?,
+        ..Frame::empty(id, Instant::LONG_AGO)
     };
+    (frame.left_for, frame.rewired_after, frame.fallible) = reader.first_of_later()?;
+    frame.rows = Rows::read(reader.bytes)?;
     Some(Dated { age_ms, frame: Arc::new(frame) })
 }
 
@@ -317,9 +316,11 @@ mod tests {
             unreached: 4,
             lacks_the_living: true,
             left_for: poletop_plan::Revision(14),
+            rewired_after: poletop_plan::Revision(19),
             unread: [(0, Absence::Timer(5))].into_iter().collect(),
             partial: only(1),
             ramping: only(2),
+            fallible: only(4),
             premature: only(3),
             watched: since(6_000),
             restarted: since(7_000),
