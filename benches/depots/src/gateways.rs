@@ -46,7 +46,7 @@ impl Gateways {
     /// Gives the gateway's next request, if it has one to make.
     pub fn take(&self, permit: &Permit) -> Option<PermitRequest> {
         self.permits.lock().expect("no thread panics").push(permit.clone());
-        permit.terms.holder_since?;
+        permit.terms.holding.since()?;
         let key =
             self.authority.issue(&Identity::gateway(&self.names[&permit.gateway])).expect("it is a gateway's name");
         let word = LetGo { number: permit.number, states: Vec::new(), signature: Vec::new() };

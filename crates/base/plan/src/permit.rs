@@ -117,10 +117,26 @@ pub struct SavedState {
 pub struct Terms {
     /// The gateway's in the grid model, less any that are held.
     pub devices: Vec<DeviceName>,
-    /// Those that it is the holder of.
+    /// Those that it is the holder of, in order.
     pub held: Vec<DeviceName>,
-    /// If there are any, the number at the last deploy that made it a holder.
-    pub holder_since: Option<u64>,
+    pub holding: Holding,
+}
+
+/// A holder's has the number at the last deploy that made it one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Holding {
+    #[default]
+    Nothing,
+    /// Some gateway is waiting for one of its devices.
+    Wanted(u64),
+    /// They have all left the grid model, so it lets go only when they have their fail-safes.
+    Removed(u64),
+}
+
+impl Holding {
+    pub fn since(self) -> Option<u64> {
+        if let Holding::Wanted(since) | Holding::Removed(since) = self { Some(since) } else { None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! The drivers' thread. It takes the gateway's commands, and starts and stops a task for each piece of equipment.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,13 +10,14 @@ use poletop_plan::overrides::Allowed;
 use poletop_plan::write::Sending;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::{AbortHandle, spawn_local};
+use tokio::time::timeout;
 
 use crate::config::{Kind, Unit};
 use crate::interface::OutputName;
 use crate::ledger::{LONGEST_FAREWELL, Ledger, Spared};
 use crate::map::MappedDevice;
 use crate::modbus::{Lines, Seat, Session, SharedLine};
-use crate::removed::Removals;
+use crate::removed::{LONGEST_SILENCE, Removals};
 use crate::roster::Roster;
 use crate::socket::Server;
 use crate::sunspec::Inverter;
@@ -37,6 +39,7 @@ pub enum Command {
     Recorded(OutputName, u64, Sending),
     LeaveAlone(OutputName),
     LetGo(DeviceName),
+    WaitForFailsafes(bool),
     Units(Vec<Unit>),
     Listen(Option<socket2::Socket>),
     /// Answered once every write has arrived or failed.
@@ -79,6 +82,7 @@ pub struct Hub {
     lines: Rc<Lines>,
     server: Rc<Server>,
     listener: Option<Task>,
+    waits_for_failsafes: Rc<Cell<bool>>,
 }
 
 impl Hub {
@@ -86,7 +90,8 @@ impl Hub {
         let (ledger, lines) = (Rc::new(ledger), Rc::<Lines>::default());
         let removals = Rc::new(Removals::new(roster, ledger.clone(), lines.clone()));
         let server = Rc::new(Server::new(ledger.clone()));
-        Hub { server, ledger, units: BTreeMap::new(), leaving: Vec::new(), removals, lines, listener: None }
+        let (units, leaving, listener, waits_for_failsafes) = Default::default();
+        Hub { server, ledger, units, leaving, removals, lines, listener, waits_for_failsafes }
     }
 
     pub async fn run(mut self, mut inbox: UnboundedReceiver<Command>) {
@@ -113,6 +118,7 @@ impl Hub {
                     self.announce(&name);
                 }
                 Command::LetGo(device) => self.let_go(device),
+                Command::WaitForFailsafes(may_wait) => self.waits_for_failsafes.set(may_wait),
                 Command::Units(units) => self.set_units(units),
                 Command::Listen(socket) => {
                     self.server.disconnect_all();
@@ -169,10 +175,13 @@ impl Hub {
     fn let_go(&self, device: DeviceName) {
         let is_modbus = self.units.values().chain(&self.leaving).any(|running| running.seat.unit.device == device);
         let (ledger, is_polled) = (self.ledger.clone(), self.units.contains_key(&device));
-        let removals = self.removals.clone();
+        let (removals, may_wait) = (self.removals.clone(), self.waits_for_failsafes.clone());
         spawn_local(async move {
             let is_settled = || ledger.is_settled_for(&device, is_polled) && !removals.owes_a_failsafe(&device);
-            let _ = tokio::time::timeout(LONGEST_FAREWELL, until(is_settled)).await;
+            let _ = timeout(LONGEST_FAREWELL, until(is_settled)).await;
+            // Only equipment that has ever answered can have a setpoint.
+            let is_awaited = || may_wait.get() && removals.roster.has_device(&device) && !ledger.has_refused(&device);
+            let _ = timeout(LONGEST_SILENCE, until(|| is_settled() || !is_awaited())).await;
             let is_modbus = is_modbus || removals.has(&device);
             ledger.forget(&device);
             removals.give_up(|unit| unit.device == device);

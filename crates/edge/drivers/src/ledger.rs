@@ -210,9 +210,16 @@ impl Ledger {
 
     /// Whether a write with a lease is still owed to the device, which has not refused it.
     pub fn is_out_of_reach(&self, device: &DeviceName) -> bool {
-        let is_missed =
-            |entry: &Entry| entry.is_owed() && !matches!(entry.findings.status, Some(Status::Unsupported(_)));
-        self.outputs_of(device).iter().any(|name| is_missed(&self.outputs.borrow()[name]))
+        self.has_any(device, |it| it.is_owed() && !matches!(it.findings.status, Some(Status::Unsupported(_))))
+    }
+
+    /// Whether some are owed, and it has refused each.
+    pub fn has_refused(&self, device: &DeviceName) -> bool {
+        self.has_any(device, Entry::is_owed) && !self.is_out_of_reach(device)
+    }
+
+    fn has_any(&self, device: &DeviceName, is_picked: impl Fn(&Entry) -> bool) -> bool {
+        self.outputs_of(device).iter().any(|name| is_picked(&self.outputs.borrow()[name]))
     }
 
     /// No driver will send the device anything more, until it is given a new write.

@@ -177,6 +177,11 @@ impl Drivers {
         self.send(Command::LetGo(device));
     }
 
+    /// While this is set, a Modbus device that is out of reach is not let go until it has its fail-safes, for up to a day.
+    pub fn wait_for_failsafes(&self, may_wait: bool) {
+        self.send(Command::WaitForFailsafes(may_wait));
+    }
+
     /// The gateway has written every output that its last start may have left a setpoint at. So equipment that has been
     /// removed meanwhile is forgotten, once it has taken the fail-safes of those writes.
     pub fn note_start_is_over(&self) {

@@ -22,7 +22,7 @@ use crate::roster::Roster;
 use crate::{Write, now};
 
 /// Other equipment may be given the address in time, so a device that does not answer is not tried for ever.
-const LONGEST_SILENCE: Duration = Duration::from_secs(24 * 60 * 60);
+pub const LONGEST_SILENCE: Duration = Duration::from_secs(24 * 60 * 60);
 /// A device may refuse its fail-safe while it starts.
 const LONGEST_REFUSAL: Duration = Duration::from_secs(60);
 const GLANCE: Duration = Duration::from_millis(50);

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use poletop_plan::DeviceName;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
@@ -57,6 +58,10 @@ impl Roster {
 
     pub fn has(&self, unit: &Unit) -> bool {
         self.units.borrow().iter().any(|listed| listed.succeeds(unit))
+    }
+
+    pub fn has_device(&self, device: &DeviceName) -> bool {
+        self.units.borrow().iter().any(|listed| listed.device == *device)
     }
 
     /// It takes the place of any entry that it succeeds.

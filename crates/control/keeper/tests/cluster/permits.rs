@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use poletop_keeper::{Change, Role};
 use poletop_language::Number;
 use poletop_plan::permit::{
-    ForGateways, Inventory, KeptRows, Later, LetGo, Permit, PermitRequest, SavedState, Search, SentCommand,
+    ForGateways, Holding, Inventory, KeptRows, Later, LetGo, Permit, PermitRequest, SavedState, Search, SentCommand,
     SentCommands, VERSIONS_IN_A_PERMIT,
 };
 use poletop_plan::write::{Delivery, Sending};
@@ -189,7 +189,7 @@ fn a_moved_device_is_held_until_its_holder_has_obeyed_a_later_permit_and_signed_
     cluster.settle(5);
 
     let after = cluster.permit(OLD);
-    assert!(after.terms.holder_since.is_some() && !cluster.may_write(OLD));
+    assert!(matches!(after.terms.holding, Holding::Wanted(_)) && !cluster.may_write(OLD));
     for (gateway, signer, number) in [(OLD, OLD, before.number), (OLD, NEW, after.number), (NEW, NEW, after.number)] {
         cluster.say_let_go(gateway, signer, number);
         assert!(!cluster.may_write(NEW));
@@ -221,6 +221,18 @@ fn a_removal_and_a_rollback_make_holders_too() {
     assert!(cluster.may_write(OLD));
     cluster.save(grid_with("inverter", |text| text.replace("f1i1,f1b5,5\n", "")));
     assert_eq!(cluster.holders(), ["bus/f1b5 inverter/f1i1"]);
+}
+
+#[test]
+fn the_holder_of_a_removed_device_is_told_when_a_gateway_wants_it_again() {
+    let mut cluster = Cluster::of(3);
+    cluster.permit(OLD);
+    cluster.save(grid_with("inverter", |text| text.replace("f1i1,f1b5,5\n", "")));
+    let terms = cluster.permit(OLD).terms;
+    assert!(matches!(terms.holding, Holding::Removed(_)));
+    cluster.save(move_to(NEW));
+    let next = cluster.ask(OLD, PermitRequest { terms: Some(terms.digest()), ..at_a_start() }).unwrap();
+    assert!(matches!(next.terms.holding, Holding::Wanted(_)) && !cluster.may_write(NEW));
 }
 
 #[test]

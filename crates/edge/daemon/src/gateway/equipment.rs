@@ -156,6 +156,10 @@ impl Equipment {
         self.drivers.let_go(device);
     }
 
+    pub fn wait_for_failsafes(&self, may_wait: bool) {
+        self.drivers.wait_for_failsafes(may_wait);
+    }
+
     pub fn note_start_is_over(&self) {
         self.drivers.note_start_is_over();
     }

@@ -137,3 +137,21 @@ fn an_output_that_is_taken_out_of_a_map_gets_its_failsafe_and_one_that_stays_doe
     device.await_value(CLOSE, 4);
     assert_eq!(device.written(CLOSE), [4]);
 }
+
+#[test]
+fn a_silent_device_that_nobody_wants_is_waited_for_until_it_has_its_failsafe_or_is_wanted() {
+    for is_wanted in [false, true] {
+        let (device, mut gateway, (register, failsafe)) = listed(KINDS[0]);
+        device.state().hang_ups = u32::MAX;
+        gateway.drivers.write(lapse("a"));
+        gateway.drivers.wait_for_failsafes(true);
+        gateway.drivers.let_go(name("a"));
+        std::thread::sleep(std::time::Duration::from_secs(6));
+        match is_wanted {
+            true => gateway.drivers.wait_for_failsafes(false),
+            false => device.state().hang_ups = 0,
+        }
+        until(|| !gateway.drain().let_go.is_empty());
+        assert_eq!(device.get(register) == failsafe, !is_wanted);
+    }
+}

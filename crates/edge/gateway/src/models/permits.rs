@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use poletop_number::Number;
-use poletop_plan::permit::{Permit, Terms, number_at};
+use poletop_plan::permit::{Holding, Permit, Terms, number_at};
 use poletop_plan::{Assignment, Command, DeviceName, Duty, NodeId, Output, OutputKind, Revision};
 use poletop_protocol::timing::LEASE;
 use stateright::{Model, Property};
@@ -157,7 +157,7 @@ impl Story {
         let terms = Terms {
             devices: Vec::from_iter((self.owner(state.saved) == at && state.hold.is_none()).then(|| output().device)),
             held: Vec::from_iter(state.hold.filter(|&(holder, _)| holder == at).map(|_| output().device)),
-            holder_since: state.hold.filter(|&(holder, _)| holder == at).map(|(_, since)| since),
+            holding: state.hold.filter(|&(holder, _)| holder == at).map_or(Holding::Nothing, |it| Holding::Wanted(it.1)),
         };
         if request.terms != Some(terms.digest()) {
             state.permits += 1;
@@ -185,7 +185,7 @@ impl Story {
             Step::Deploy => self.deploy(state),
             Step::Ask(_) => self.ask(state, at, out)?,
             Step::TakePermit(_) => {
-                let is_taken = |it: &Permit| gateway.permits.awaits(it) || self.has(Flaw::TakesAPermitWithAnyNonce);
+                let is_taken = |it: &Permit| takes(&gateway.permits, it) || self.has(Flaw::TakesAPermitWithAnyNonce);
                 let permit = gateway.coming.clone().filter(is_taken)?;
                 gateway.permits.take(&permit, poletop_plan::KeyId::first_of(NodeId(0)), out);
                 gateway.coming.take_if(|_| !self.has(Flaw::TakesAPermitWithAnyNonce));
@@ -299,7 +299,7 @@ impl Model for Story {
         steps.extend((state.saved < self.revisions.len()).then_some(Step::Deploy));
         for (at, gateway) in state.gateways.iter().enumerate() {
             // A second permit for one request shows nothing that the loss of the first would not.
-            let is_answered = gateway.coming.as_ref().is_some_and(|permit| gateway.permits.awaits(permit));
+            let is_answered = gateway.coming.as_ref().is_some_and(|permit| takes(&gateway.permits, permit));
             steps.extend((!is_answered).then_some(Step::Ask(at)));
             steps.extend(gateway.coming.is_some().then_some(Step::TakePermit(at)));
             steps.extend(gateway.is_letting_go.then_some(Step::DriverLetsGo(at)));
@@ -344,6 +344,10 @@ impl Model for Story {
 
 const MOVED: Story = Story { revisions: &[Some(0), Some(1)], most_permits: 4, most_restarts: 1, flaw: None };
 const RESTORED: Story = Story { revisions: &[Some(0), Some(0), None, Some(0)], most_permits: 2, ..MOVED };
+
+fn takes(permits: &Permits, permit: &Permit) -> bool {
+    permits.awaits(permit) && !permits.must_let_go_before(&permit.terms)
+}
 
 #[test]
 fn a_device_that_moves_has_one_writer_and_rising_versions_whatever_disk_a_gateway_restarts_with() {

@@ -2,7 +2,7 @@
 
 use poletop_gateway::Saved;
 use poletop_gateway::Source::{Lapse, Rule};
-use poletop_plan::permit::{SentCommand, Terms, VERSIONS_IN_A_PERMIT, number_at};
+use poletop_plan::permit::{Holding, SentCommand, Terms, VERSIONS_IN_A_PERMIT, number_at};
 use poletop_plan::write::Delivery;
 use poletop_plan::{Command, OutputKind, Revision};
 use poletop_protocol::Absence::{self, Optional};
@@ -372,7 +372,7 @@ fn no_stamp_of_a_stolen_keeper_makes_a_command_lose_after_its_revocation() {
 fn a_holder_says_what_it_has_sent_as_it_lets_go() {
     let mut rig = asked_blindly(Delivery::Acknowledged, false);
     (rig.keepers.has_leader, rig.keepers.permits_left) = (true, 1);
-    rig.keepers.terms = Terms { devices: Vec::new(), held: vec![device()], holder_since: Some(1) };
+    rig.keepers.terms = Terms { devices: Vec::new(), held: vec![device()], holding: Holding::Wanted(1) };
     rig.deploy(Plan::new(2, []));
     rig.wait(LEASE);
     rig.gateway.handle_let_go(&device());

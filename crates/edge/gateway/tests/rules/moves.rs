@@ -2,7 +2,7 @@
 
 use poletop_gateway::Source::{Failsafe, Lapse, Rule};
 use poletop_number::Number;
-use poletop_plan::permit::{SavedState, Terms, number_at};
+use poletop_plan::permit::{Holding, SavedState, Terms, number_at};
 use poletop_plan::{Command, OutputKind, StateColumn, StateKind, StateSpec};
 use poletop_protocol::message::Message;
 
@@ -13,9 +13,13 @@ use crate::rig::{Answer, Rig, START, ms, set};
 
 /// The gateway is given no new assignment, as when it has no other device.
 pub fn take_the_device(rig: &mut Rig) {
+    hold_the_device(rig, Holding::Wanted);
+}
+
+fn hold_the_device(rig: &mut Rig, holding: fn(u64) -> Holding) {
     (rig.keepers.index, rig.keepers.revision) = (rig.keepers.index + 1, rig.keepers.revision + 1);
     rig.keepers.terms =
-        Terms { devices: Vec::new(), held: vec![device()], holder_since: Some(number_at(rig.keepers.index)) };
+        Terms { devices: Vec::new(), held: vec![device()], holding: holding(number_at(rig.keepers.index)) };
     summon(rig);
 }
 
@@ -26,7 +30,7 @@ fn summon(rig: &mut Rig) {
 
 fn has_let_go(rig: &Rig) -> bool {
     let let_go = rig.keepers.request.as_ref().and_then(|request| request.let_go.as_ref());
-    let_go.is_some_and(|let_go| Some(let_go.number) > rig.keepers.terms.holder_since)
+    let_go.is_some_and(|let_go| Some(let_go.number) > rig.keepers.terms.holding.since())
 }
 
 #[test]
@@ -41,6 +45,42 @@ fn a_holder_ends_the_lease_and_says_that_it_has_let_go_only_once_its_driver_has(
     rig.gateway.handle_let_go(&device());
     rig.wait(ms(200));
     assert!(has_let_go(&rig));
+}
+
+#[test]
+fn the_driver_may_wait_for_a_removed_device_until_it_is_wanted_or_released() {
+    let wanted = Terms { devices: Vec::new(), held: vec![device()], holding: Holding::Wanted(1) };
+    for next in [wanted, Terms::default(), Terms { devices: vec![device()], ..Terms::default() }] {
+        let mut rig = limited();
+        control(&mut rig);
+        hold_the_device(&mut rig, Holding::Removed);
+        rig.wait(ms(60_000));
+        assert_eq!((rig.written(), rig.driver_may_wait, has_let_go(&rig)), (vec![(1.5, Lapse)], true, false));
+        rig.keepers.terms = next;
+        rig.wait(ms(3_000));
+        rig.deploy(Plan::new(3, [leased("limit", 1.5)]));
+        rig.answer(0, [set(7.0)]);
+        assert_eq!((rig.written(), rig.driver_may_wait, has_let_go(&rig)), (vec![], false, false));
+    }
+}
+
+#[test]
+fn a_removed_device_is_still_owed_its_failsafe_after_a_restart_until_the_driver_has_let_go() {
+    for is_owed in [true, false] {
+        let mut rig = limited();
+        control(&mut rig);
+        rig.deploy(Plan::new(2, []));
+        hold_the_device(&mut rig, Holding::Removed);
+        rig.wait(ms(10_000));
+        if !is_owed {
+            rig.gateway.handle_let_go(&device());
+            rig.wait(ms(1_000));
+        }
+        rig.written();
+        rig.restart(rig.disk.clone());
+        rig.wait(ms(5_000));
+        assert_eq!(rig.written(), Vec::from_iter(is_owed.then_some((1.5, Lapse))));
+    }
 }
 
 #[test]

@@ -92,6 +92,7 @@ pub struct Rig {
     pub takes_writes: bool,
     /// Whether the driver has been told to let go, and has yet to say that it has.
     pub is_letting_go: bool,
+    pub driver_may_wait: bool,
     /// How far the hosts' clocks are ahead, because the gateway's has stood still.
     lost: Duration,
     /// Whether the first host has lost that time too.
@@ -138,6 +139,7 @@ impl Rig {
             bytes_sent: 0,
             writes,
             is_letting_go,
+            driver_may_wait: false,
             lost: Duration::ZERO,
             shares_a_board: false,
             if_vacant: None,
@@ -263,6 +265,7 @@ impl Rig {
             Action::Contact(contact) => self.contacts.push(contact),
             Action::WriteIfVacant(write) => self.if_vacant = Some(write.value.to_f64()),
             Action::LeaveAlone { .. } => (self.is_driven, self.if_vacant) = (false, None),
+            Action::WaitForFailsafes(may_wait) => self.driver_may_wait = may_wait,
             Action::LetGo(_) => (self.is_letting_go, self.if_vacant) = (true, None),
             Action::Save { edition, saved } if !self.is_disk_full => {
                 self.disk = *saved;

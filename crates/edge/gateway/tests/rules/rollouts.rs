@@ -1,5 +1,6 @@
 //! A change is in force within 5 s of its save, however late or indirectly the gateway hears of it.
 
+use poletop_plan::permit::Holding;
 use poletop_gateway::Source;
 use poletop_plan::{Command, OutputKind, Revision};
 use poletop_protocol::message::Message;
@@ -105,7 +106,7 @@ fn a_gateway_that_restarts_just_after_it_is_dropped_takes_no_plan_older_than_its
     for wait in [0, 4_000] {
         let mut rig = Rig::new(Plan::new(3, [leased("limit", 1.5)]));
         rig.answer(0, under(3, 9.0, 0));
-        (rig.keepers.revision, rig.keepers.is_assigned, rig.keepers.terms.holder_since) = (4, false, Some(0));
+        (rig.keepers.revision, rig.keepers.is_assigned, rig.keepers.terms.holding) = (4, false, Holding::Wanted(0));
         rig.hosts.iter_mut().for_each(|host| (host.plan.revision, host.is_assigned) = (4, false));
         rig.say(0, Message::Reminder(Revision(4)));
         rig.wait(ms(600));

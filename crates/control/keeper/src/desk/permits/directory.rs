@@ -112,9 +112,13 @@ impl Directory {
         changed.into_iter().flatten().cloned().chain(unchanged)
     }
 
+    pub fn has(&self, device: &DeviceName) -> bool {
+        self.grid.find(&device.table, "id", &device.id).is_some()
+    }
+
     /// Those of the devices that the model does not have.
     pub fn lacking(&self, mut devices: BTreeSet<DeviceName>) -> BTreeSet<DeviceName> {
-        devices.retain(|device| self.grid.find(&device.table, "id", &device.id).is_none());
+        devices.retain(|device| !self.has(device));
         devices
     }
 

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_controller::Instant;
-use poletop_plan::permit::{ForGateways, Permit, PermitRequests, SealedPermits, Standing, Terms, in_batches};
+use poletop_plan::permit::{ForGateways, Holding, Permit, PermitRequests, SealedPermits, Standing, Terms, in_batches};
 use poletop_plan::{DeviceName, NodeId};
 use rustc_hash::FxHashSet;
 
@@ -239,8 +239,12 @@ impl Keeper {
     ) -> Option<Permit> {
         let (ledger, &Taken { gateway, ref request, .. }) = (self.ahead(), taken);
         let devices = directory.devices_of(gateway).filter(|device| !ledger.custody.withholds(device));
-        let (holder_since, held) = holds.cloned().unzip();
-        let terms = Terms { devices: devices.collect(), held: held.unwrap_or_default(), holder_since };
+        let (holding, held) = match holds.cloned() {
+            None => (Holding::Nothing, Vec::new()),
+            Some((since, held)) if held.iter().any(|device| directory.has(device)) => (Holding::Wanted(since), held),
+            Some((since, held)) => (Holding::Removed(since), held),
+        };
+        let terms = Terms { devices: devices.collect(), held, holding };
         let (post, planned) = (ledger.roster.post_of(gateway), ledger.content.planned);
         let sought = post.filter(|&(_, revision)| request.search.is_some_and(|it| it.known < revision));
         let found = sought.and_then(|(site, _)| self.newest_plan()?.get(&site));
