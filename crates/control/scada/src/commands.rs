@@ -18,6 +18,8 @@ use crate::word_order::WordOrders;
 
 pub const TOO_LATE: &str = "its time ran out, or a later command overtook it";
 const ANOTHERS: &str = "a row that this point did not put says otherwise, and only `poletop delete` ends that";
+const REPEATED: &str =
+    "it repeats its last value, over which an operator has put another: send a new one, or delete that row";
 const UNREADABLE: &str = "the facts cannot be read";
 
 /// Who sent a command, and when.
@@ -131,8 +133,41 @@ impl Commands {
                 Verdict::Saved
             }
             _ if point.kind == Kind::Toggle => self.set_toggle(point, change, &mut last, master, deadline),
-            _ => self.put((point, change, None), &mut last, master, deadline),
+            _ => match self.basis_of(point, &change, &last, arrived + points.save_within / 2) {
+                Ok(newest) => self.put((point, change, newest), &mut last, master, deadline),
+                Err(why) => refuse(master, &change, why),
+            },
         }
+    }
+
+    /// A new number replaces any row. One that is repeated may be only a scan, and must replace none that an operator has put since.
+    /// For that, this gives the newest revision that it may replace.
+    fn basis_of(
+        &self,
+        point: &Point,
+        put: &Change,
+        last: &Last,
+        deadline: Instant,
+    ) -> Result<Option<u64>, &'static str> {
+        let is_repeated = last.saved.as_ref() == Some(put);
+        if !is_repeated && last.own.is_some() {
+            return Ok(None);
+        }
+        let top = self.layers(put, deadline).and_then(|layers| layers.into_iter().next());
+        let newest = top.as_ref().and_then(|it| it.fact.revision);
+        if let Some(other) = newest.filter(|_| newest > last.own && top.is_some_and(|it| !it.agrees))
+            && self.keepers.mark_of(other, deadline).is_none()
+        {
+            let is_to_the_point = |it: &Change| {
+                let Change::Put { relation, row, .. } = it else { return false };
+                *relation == point.relation && point.row.iter().all(|(column, cell)| row.get(column) == Some(cell))
+            };
+            let before_a_restart = || self.keepers.puts_before(other, deadline).into_iter().rfind(is_to_the_point);
+            if is_repeated || before_a_restart().as_ref() == Some(put) {
+                return Err(REPEATED);
+            }
+        }
+        Ok(newest.max(last.own).filter(|_| is_repeated))
     }
 
     /// Whether the point is on though its off has been carried out, as it is by someone else's stop.
@@ -205,7 +240,8 @@ impl Commands {
         master: SocketAddr,
         deadline: Instant,
     ) -> Verdict {
-        let is_repeated = last.saved.take().as_ref() == Some(&change);
+        let is_repeated = last.saved.as_ref() == Some(&change);
+        last.saved.take_if(|_| point.kind == Kind::Toggle || !is_repeated);
         let mut request = change.clone();
         if let Change::Put { based_on, .. } = &mut request {
             *based_on = newest;
@@ -303,7 +339,7 @@ fn are_equal(column: &Column, (one, other): (&String, &String)) -> bool {
 /// The number of six places that a master meant, or `None` if none is near enough.
 ///
 /// An integer, or a float with its words swapped, usually reads as something like 2.3e-41. To round that would save a zero.
-fn as_saved(value: f32) -> Option<f64> {
+pub fn as_saved(value: f32) -> Option<f64> {
     /// Of the value. A master that computes a third may send more places than can be kept.
     const MOST_LOST: f64 = 1e-4;
     // A float cannot hold 1.05. Its shortest decimal form is what the master's operator typed.

@@ -11,6 +11,7 @@ use crate::commands::Verdict;
 
 /// The id of each of an outstation's puts begins so. Then come its mark, and a dash.
 const PREFIX: &str = "scada-";
+const RECORDS_READ: usize = 500;
 
 /// Tests of the protocols put a record in the cluster's place.
 pub trait Keepers: Send + Sync {
@@ -37,6 +38,10 @@ pub trait Keepers: Send + Sync {
     /// `None` unless the history shows that an outstation asked for this revision.
     fn mark_of(&self, _revision: u64, _deadline: Instant) -> Option<String> {
         None
+    }
+    /// Outstations' puts among the last changes before this revision, oldest first, and without their `based_on`.
+    fn puts_before(&self, _revision: u64, _deadline: Instant) -> Vec<Change> {
+        Vec::new()
     }
     /// Whose name the outstation's changes bear.
     fn operator(&self) -> &str {
@@ -79,6 +84,17 @@ impl Keepers for Client {
         let history = self.until(deadline).history_before(revision.saturating_add(1), Some(1)).ok()?;
         let id = history.records.iter().find(|it| it.revision == revision)?.request_id()?;
         Some(id.strip_prefix(PREFIX)?.split_once('-')?.0.to_owned())
+    }
+
+    fn puts_before(&self, revision: u64, deadline: Instant) -> Vec<Change> {
+        let history = self.until(deadline).history_before(revision, Some(RECORDS_READ));
+        let put = |statement: &str| match serde_json::from_str::<(String, Change)>(statement).ok()? {
+            (id, Change::Put { relation, row, for_s, .. }) if id.starts_with(PREFIX) => {
+                Some(Change::Put { relation, row, for_s, based_on: None })
+            }
+            _ => None,
+        };
+        history.iter().flat_map(|it| &it.records).filter_map(|record| put(&record.statement)).collect()
     }
 
     fn operator(&self) -> &str {

@@ -156,7 +156,7 @@ fn write(station: &Station, origin: Origin, bank: Bank, address: u16, value: f32
     let Some(&(point, 0)) = station.points.by_modbus.get(&(bank, address)) else {
         return Err(Exception::IllegalAddress);
     };
-    if !station.commands.word_orders.admit(origin.master.ip(), &station.points.all[point], value) {
+    if bank == Bank::HoldingRegisters && !station.commands.word_orders.admit(origin.master.ip(), value) {
         let (master, name, meant) = (origin.master, &station.points.all[point].name, swapped(value));
         tracing::warn!(
             "{master} set `{name}` to {value:?}, which is {meant:?} with its words swapped. Send the high word first"

@@ -89,13 +89,39 @@ fn a_value_that_cannot_be_saved_as_it_was_sent_is_refused() {
     );
 }
 
-#[test]
-fn a_swapped_float_that_spells_a_number_in_range_is_refused_unless_its_master_has_shown_its_order() {
-    let changes = Arc::default();
+/// One of five digits has the very bytes of a number that was typed.
+fn is_long(value: &f32) -> bool {
+    format!("{value:.4e}").parse() != Ok(*value)
+}
+
+/// Whether a new outstation takes each of one master's values, for a point whose range is 0 to 10.
+fn cap_is_taken() -> impl Fn(&f32) -> bool {
     let points = "modbus = { listen = '127.0.0.1:0' }\n[[command]]\nname = 'cap'\nfact = 'cap'\nrow = {}\n\
                   column = 'kw'\nrange = [0, 10]\nmodbus = 0";
-    let station = station_with(points, Record(Arc::clone(&changes), saved()));
-    let is_taken = |value: &f32| modbus::answer(&station, just_now(), &write_ceiling(*value))[0] == 16;
+    let station = station_with(points, Record(Arc::default(), saved()));
+    move |value| modbus::answer(&station, just_now(), &write_ceiling(*value))[0] == 16
+}
+
+#[test]
+fn a_swapped_float_is_refused_though_it_was_typed_beyond_the_range() {
+    let sent = (1_001..=60_000_u16).map(|hundredths| crate::word_order::swapped(f32::from(hundredths) / 100.0));
+    let long = Vec::from_iter(sent.filter(|it| (1.0..10.0).contains(it) && is_long(it)));
+    assert!(long.len() > 100);
+    assert_eq!(long.into_iter().step_by(10).find(|it| cap_is_taken()(it)), None);
+}
+
+#[test]
+fn a_master_that_has_shown_that_it_swaps_words_has_no_computed_value_saved() {
+    let is_taken = cap_is_taken();
+    let computed = (1..30_000_u16).map(|it| crate::word_order::swapped(f32::from(it) / 3_001.0));
+    assert!(!is_taken(&crate::word_order::swapped(5.0)));
+    assert_eq!(computed.filter(is_long).find(&is_taken), None);
+    assert!(is_taken(&5.0));
+}
+
+#[test]
+fn a_swapped_float_that_spells_a_number_in_range_is_refused_unless_its_master_has_shown_its_order() {
+    let is_taken = &cap_is_taken();
     let typed = (1..=1_000_u16).map(|hundredths| f32::from(hundredths) / 100.0);
     let in_range =
         Vec::from_iter(typed.clone().map(crate::word_order::swapped).filter(|it| (0.005..10.0).contains(it)));
@@ -116,6 +142,25 @@ fn modbus_units_0_and_255_mean_this_station() {
         [reply[6], reply[7]]
     };
     assert_eq!([0, 1, 2, 255].map(function_in_reply), [[0, 4], [1, 4], [2, 0x84], [255, 4]]);
+}
+
+#[test]
+fn a_modbus_connection_is_closed_beyond_1024_requests_that_wait_and_those_are_answered() {
+    for (behind, is_served) in [(1_023, true), (1_025, false)] {
+        let changes = Arc::default();
+        let station = station_with(&POINTS.replace("0.5", "2"), Stuck(Record(Arc::clone(&changes), saved())));
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (mut master, mut replies) = (TcpStream::connect(listener.local_addr().unwrap()).unwrap(), Vec::new());
+        // The command holds up the rest, whose function is unknown.
+        let command = [&[0, 1, 0, 0, 0, 11, 1], &write_ceiling(1.04)[..]].concat();
+        let others = [0, 1, 0, 0, 0, 2, 1, 99].repeat(behind);
+        master.write_all(&[command, others].concat()).unwrap();
+        master.shutdown(std::net::Shutdown::Write).unwrap();
+        let outcome = modbus::serve(&station, 1, listener.accept().unwrap().0, Instant::now());
+        master.read_to_end(&mut replies).unwrap();
+        assert_eq!((outcome.is_ok(), changes.lock().unwrap().len()), (is_served, 1));
+        assert!(replies.len() >= 12 + 1_023 * 9, "{}", replies.len());
+    }
 }
 
 #[test]
@@ -342,4 +387,14 @@ fn a_toggle_leaves_the_row_of_another_toggle_with_the_same_key() {
     assert_eq!(one.execute(TOGGLE, 1.0, just_now()), Verdict::Saved);
     assert_eq!([1.0, 0.0].map(|value| other.execute(TOGGLE, value, just_now())), [Verdict::Refused, Verdict::Saved]);
     assert_eq!(keepers.revisions(), [1]);
+}
+
+#[test]
+fn a_repeated_number_leaves_a_crews_later_row_in_force_and_a_new_one_replaces_it() {
+    let keepers = Layered::with("1.01").by("ann");
+    let station = station_with(&POINTS.replace("0.5", "60"), keepers.clone());
+    assert_eq!(station.execute(0, 1.05, just_now()), Verdict::Saved);
+    keepers.save(crate::commands::change_for(&station.points.all[0], 1.0).unwrap(), Instant::now());
+    let verdicts = [1.05, 1.05, 1.04].map(|value| station.execute(0, value, just_now()));
+    assert_eq!(verdicts, [Verdict::Refused, Verdict::Refused, Verdict::Saved]);
 }

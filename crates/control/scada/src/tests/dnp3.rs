@@ -210,6 +210,20 @@ fn a_report_is_repeated_until_it_is_confirmed_and_a_read_waits_for_that() {
 }
 
 #[test]
+fn ten_thousand_events_are_all_kept() {
+    let (station, outstation) = (with_points(EXAMPLE), Outstation::new(1, None));
+    let mut master = Master::of(&outstation, &station);
+    (1..=10_000).for_each(|value| _ = master.measure(0, value.into()));
+    let (mut responses, mut values) = (master.say(0xc1, &READ_EVENTS), Vec::new());
+    while let Some(response) = responses.pop() {
+        assert_eq!(response[3], 0);
+        values.extend(events(&response).into_iter().map(|(_, value)| value as u32));
+        responses = master.say(0xc0 | response[0] & 15, &[0]);
+    }
+    assert_eq!(values, Vec::from_iter(1..=10_000));
+}
+
+#[test]
 fn an_overflow_is_flagged_and_keeps_each_points_last_event() {
     let (station, outstation) = (with_points(EXAMPLE), Outstation::new(1, None));
     let mut master = Master::of(&outstation, &station);
