@@ -9,3 +9,8 @@ pub const POSSIBLE_PU: Range<f64> = 0.7..1.5;
 pub fn is_blank(words: &[u16]) -> bool {
     [0, 0xffff].iter().any(|blank| words.iter().all(|word| word == blank))
 }
+
+/// Whether these registers of one value are among the usual signs for "not measured", in either order.
+pub fn means_none(words: &[u16]) -> bool {
+    words.iter().all(|word| matches!(word, 0 | 0x7fff | 0x8000 | 0xffff))
+}

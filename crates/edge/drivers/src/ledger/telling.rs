@@ -10,7 +10,7 @@ use poletop_plan::overrides::{Allowed, LIMIT};
 use super::{Entry, Ledger};
 use crate::interface::OutputName;
 use crate::witness::{Sight, Witness};
-use crate::{Event, Sample, Status, now};
+use crate::{Event, Status, now};
 
 /// What is known of an output, which outlasts each write.
 #[derive(Default)]
@@ -83,20 +83,18 @@ impl Ledger {
         self.learn(name, |entry| entry.findings.witness.sight = (sight, at));
     }
 
-    /// Any of these samples may show that its device does not obey its limit. Nothing is told yet, since the new
+    /// This power may show that its device does not obey its limit. Nothing is told yet, since the new
     /// power must not be judged with an old sight.
-    pub fn note_power(&self, samples: &[Sample], rated_kw: Option<Number>) {
-        for (sample, kw) in samples.iter().filter_map(|sample| Some((sample, sample.power("kw")?))) {
-            let (mut outputs, mut unwritten) = (self.outputs.borrow_mut(), self.unwritten.borrow_mut());
-            let name = (sample.device.clone(), LIMIT.into());
-            let (findings, limit) = match outputs.get_mut(&name) {
-                Some(Entry { findings, write, is_resting, .. }) => {
-                    (findings, (write.lease.is_some() && !*is_resting).then(|| write.value_at(now())))
-                }
-                None => (unwritten.entry(name).or_default(), None),
-            };
-            findings.witness.note_power(kw, rated_kw, limit, now());
-        }
+    pub fn note_power(&self, device: &DeviceName, kw: Number, rated_kw: Option<Number>) {
+        let (mut outputs, mut unwritten) = (self.outputs.borrow_mut(), self.unwritten.borrow_mut());
+        let name = (device.clone(), LIMIT.into());
+        let (findings, limit) = match outputs.get_mut(&name) {
+            Some(Entry { findings, write, is_resting, .. }) => {
+                (findings, (write.lease.is_some() && !*is_resting).then(|| write.value_at(now())))
+            }
+            None => (unwritten.entry(name).or_default(), None),
+        };
+        findings.witness.note_power(kw, rated_kw, limit, now());
     }
 
     /// The device answers, and has nothing to measure.

@@ -16,7 +16,7 @@ use serde::Deserialize;
 
 use tokio_modbus::ExceptionCode;
 
-use crate::grid::{POSSIBLE_PU, is_blank};
+use crate::grid::{POSSIBLE_PU, is_blank, means_none};
 use crate::ledger::Ledger;
 use crate::modbus::{
     Equipment, Poll, READ_BACK_PERIOD, ROUNDING, Signs, Table, Turn, as_one_number, has_hung_up, if_given,
@@ -376,6 +376,11 @@ impl Equipment for MappedDevice {
             });
         }
         Ok(Poll { signs_of_life: (!signs.words.is_empty()).then_some(signs), ..poll })
+    }
+
+    fn claimed_kw(&self) -> Option<Number> {
+        let point = self.map.input.get("power")?.get("kw")?;
+        point.meaning(point.words(&self.registers).filter(|words| !means_none(words))?, self.map.word_order)
     }
 
     fn unchecked_for(&self) -> Duration {

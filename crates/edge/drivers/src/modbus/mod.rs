@@ -78,6 +78,9 @@ pub trait Equipment {
     /// What the output would hold if it were sent this value, after rounding and clamping.
     fn would_hold(&self, output: &str, value: Number) -> Option<Number>;
 
+    /// The power that the last poll read, even if no rule may believe that. It is still no reason to call a limit obeyed.
+    fn claimed_kw(&self) -> Option<Number>;
+
     /// The most that it can produce.
     fn rated_kw(&self) -> Option<Number> {
         None

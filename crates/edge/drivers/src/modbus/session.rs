@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
+use poletop_number::Number;
 use tokio::time::{sleep, timeout};
 
 use super::cadence::Cadence;
@@ -184,11 +185,11 @@ impl<E: Equipment> Session<E> {
         if self.seat.is_leaving.get() {
             return Ok(());
         }
-        self.seat.ledger.note_power(&poll.samples, self.equipment.rated_kw());
-        if let Some(kw) = poll.samples.iter().find_map(|sample| sample.power("kw")) {
+        let claimed_kw = || self.equipment.claimed_kw().filter(|&kw| kw > Number::ZERO);
+        if let Some(kw) = poll.samples.iter().find_map(|sample| sample.power("kw")).or_else(claimed_kw) {
+            self.seat.ledger.note_power(&self.seat.unit.device, kw, self.equipment.rated_kw());
             self.writer.is_idle = kw.to_f64() <= LEAST_POWER_ERROR_KW;
-        }
-        if poll.samples.is_empty() && poll.withheld.is_some() {
+        } else if poll.samples.is_empty() && poll.withheld.is_some() {
             self.seat.ledger.note_idle(&self.seat.unit.device);
         }
         if poll.has_read_back {

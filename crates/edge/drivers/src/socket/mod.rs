@@ -163,7 +163,9 @@ impl Server {
                     reading.into_sample(device, taken)
                 });
                 let samples = samples.collect::<Result<Vec<_>>>()?;
-                self.ledger.note_power(&samples, None);
+                for (device, kw) in samples.iter().filter_map(|it| Some((&it.device, it.power("kw")?))) {
+                    self.ledger.note_power(device, kw, None);
+                }
                 for sample in samples.iter().filter(|it| it.power("kw").or(it.power("limit_kw")).is_some()) {
                     let limit = (sample.device.clone(), LIMIT.into());
                     match sample.power("limit_kw") {

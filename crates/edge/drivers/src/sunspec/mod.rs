@@ -66,6 +66,7 @@ pub struct Inverter {
     /// The last measurements, and since when it has given them.
     standing: (Vec<u16>, Duration),
     phases: KnownPhases,
+    claimed_kw: Option<Number>,
     logged: Quirks,
 }
 
@@ -82,6 +83,7 @@ impl Inverter {
             available_refused_since: None,
             standing: Default::default(),
             phases: KnownPhases::default(),
+            claimed_kw: None,
             logged: Quirks::new(),
             options,
         }
@@ -135,6 +137,7 @@ impl Inverter {
         turn.begin_measurement();
         let asked = turn.measurement_began();
         let frame = self.sensor.measure(&mut self.reader, turn).await?;
+        self.claimed_kw = frame.kw().ok().flatten();
         // The gap keeps a device that is on the border from gaining and losing the column by turns.
         self.is_pressed = !turn.can_afford(frame.block.pieces.len() as u32 + if self.is_pressed { 2 } else { 1 });
         if let Some(why) = frame.why_void() {
@@ -222,6 +225,7 @@ impl Equipment for Inverter {
 
     /// The controls come first, so that they are known even if the measurements fail.
     async fn poll(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, is_watching: bool) -> Result<Poll> {
+        self.claimed_kw = None;
         let checked = if is_watching && self.unchecked_for() < READ_BACK_PERIOD {
             Ok(false)
         } else {
@@ -234,6 +238,10 @@ impl Equipment for Inverter {
         self.log_quirks();
         // The device may be restarting, with other settings.
         poll.inspect_err(|_| self.ratings_due = Duration::ZERO)
+    }
+
+    fn claimed_kw(&self) -> Option<Number> {
+        self.claimed_kw
     }
 
     fn unchecked_for(&self) -> Duration {

@@ -88,6 +88,28 @@ fn a_device_that_ignores_refuses_clamps_or_disobeys_the_stop_is_never_seen_to_ha
 }
 
 #[test]
+fn a_power_that_is_withheld_from_the_rules_still_contradicts_the_stop() {
+    let [mapped, sunspec] = KINDS;
+    for ((entry, ..), flaw) in [
+        (mapped, (VOLTS, 0xffff)),
+        (mapped, (POWER, 9)),
+        (sunspec, (OPERATING_STATE, 7)),
+        (sunspec, (MOST_WATTS, 1_000)),
+    ] {
+        let device = Device::over_tcp();
+        device.set_map(
+            "input.power = { kw = { address = 2, max = 8 }, available_kw = { address = 0, max = 999 } }
+            output.limit = { address = 10, scale = 0.1 }",
+        );
+        device.state().registers.extend([(LIMIT, 40), (PERCENT, 80), (POWER, 3), (WATTS, 3_000), flaw]);
+        let mut gateway = Gateway::start(&entry(&device, "a", "timeout_ms = 600000"));
+        gateway.give_the_stop();
+        until(|| gateway.has_been(Contradicted) || gateway.has_been(Seen));
+        assert!(!gateway.has_been(Seen), "{flaw:?}");
+    }
+}
+
+#[test]
 fn a_limit_that_always_reads_zero_is_sent_the_stop_and_proves_nothing() {
     for (entry, register, kw) in KINDS {
         let device = Device::over_tcp();
@@ -205,4 +227,17 @@ fn a_limit_that_is_held_and_not_obeyed_is_still_written() {
     device.set(POWER, 5);
     gateway.await_more("a", 2 * 75);
     gateway.await_status("a limit", "written, but it goes on producing more");
+}
+
+#[test]
+fn an_inverter_that_refuses_a_timer_of_zero_has_its_timer_kept_going_under_a_stop() {
+    let (device, mut gateway, _) = limited(KINDS[1], "timeout_ms = 600000");
+    device.state().refuses_zero.insert(TIMER);
+    device.set(WATTS, 0);
+    gateway.give_the_stop();
+    until(|| gateway.has_been(Seen) || gateway.has_been(Contradicted));
+    assert!(!gateway.has_been(Contradicted));
+    let starts = device.written(TIMER).len();
+    until(|| device.written(TIMER).len() > starts + 1);
+    assert_eq!(device.get(PERCENT), 0);
 }

@@ -55,6 +55,8 @@ pub struct State {
     pub writes: Vec<(u16, u16)>,
     /// The unit of each request.
     pub asked: Vec<u8>,
+    /// Writing 0 to these is refused.
+    pub refuses_zero: BTreeSet<u16>,
     /// Reading these is refused.
     pub broken: BTreeSet<u16>,
     /// Reading these gets no answer.
@@ -181,7 +183,9 @@ impl State {
         self.busy_writes.1 = self.busy_writes.0;
         let values = if function == 6 { vec![count] } else { words(&request[7..]) };
         let is_read_only = self.read_only.range(first..first + values.len() as u16).count() > 0;
-        if Some(values[0]) == self.refused || is_read_only || self.takes_single_registers && values.len() > 1 {
+        let is_zero = (first..).zip(&values).any(|(at, &value)| value == 0 && self.refuses_zero.contains(&at));
+        if Some(values[0]) == self.refused || is_zero || is_read_only || self.takes_single_registers && values.len() > 1
+        {
             return exception(3);
         }
         if Some(values[0]) != self.ignored {

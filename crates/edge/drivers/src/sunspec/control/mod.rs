@@ -31,6 +31,9 @@ const RESEND: Duration = Duration::from_secs(2);
 const MOST_CLEARINGS: u8 = 2;
 /// A device that is still off after this many requests will not take its fail-safe, and is tried with a computed value.
 const MOST_STOPGAPS: u8 = 6;
+/// A device that has refused a timer of 0 this often, and nothing else meanwhile, is not asked for that again for a while.
+const MOST_TIMER_REFUSALS: u8 = 2;
+const TIMER_REFUSAL_LASTS: Duration = Duration::from_secs(10);
 /// For so many polls after a write, a point that has not moved may only be slow to show it.
 const MOST_POLLS_TO_SHOW: u8 = 10;
 
@@ -132,6 +135,10 @@ struct Memory {
     clearings: [u8; 2],
     /// How many requests have gone towards that fail-safe since the control was last switched on.
     stopgaps: u8,
+    /// How often it has refused a timer of 0 since it last took one or refused anything else, and when it last did.
+    timer_refusals: (u8, Duration),
+    /// Whether it has refused a reversion setting for a value that may stay, since the value last changed.
+    refuses_reversion: bool,
 }
 
 /// The last number that a point acknowledged. A device may round it, or bring it within limits of its own.
@@ -414,7 +421,11 @@ impl Control {
         if includes(Step::StartTimer) || includes(Step::StopTimer) {
             memory.timer_started = request.target.lease.map(|_| (sent, request.target.timer_s));
         }
+        if request.step.is_some() && includes(Step::StopTimer) {
+            memory.timer_refusals.0 = 0;
+        }
         if includes(Step::Value) {
+            memory.refuses_reversion &= memory.last_written.is_some_and(|last| last.value == request.target.value);
             (memory.last_written, self.is_unsure) = (Some(request.target), false);
         }
         memory.stopgaps += u8::from(request.is_stopgap);
@@ -435,14 +446,17 @@ impl Control {
                 return true;
             }
             Some(_) => {
-                if let Some(Step::ClearDelay(delay)) = request.step.map(|at| STEPS[at]) {
-                    self.memory.clearings[delay] = MOST_CLEARINGS;
-                    return true;
+                let timer_refusals = std::mem::take(&mut self.memory.timer_refusals.0);
+                match request.step.map(|at| STEPS[at]) {
+                    Some(Step::ClearDelay(delay)) => self.memory.clearings[delay] = MOST_CLEARINGS,
+                    _ if request.is_stopgap => self.memory.stopgaps = MOST_STOPGAPS,
+                    Some(Step::StopTimer) => self.memory.timer_refusals = (timer_refusals.saturating_add(1), now),
+                    Some(Step::ReversionValue | Step::ReversionSwitch) if request.target.lease.is_none() => {
+                        self.memory.refuses_reversion = true;
+                    }
+                    _ => return false,
                 }
-                if request.is_stopgap {
-                    self.memory.stopgaps = MOST_STOPGAPS;
-                    return true;
-                }
+                return true;
             }
             None => {
                 (self.is_unsure, self.memory.is_committed, self.memory.timer_started) = (true, false, None);
@@ -452,11 +466,24 @@ impl Control {
         false
     }
 
+    fn insists_on_a_timer(&self, now: Duration) -> bool {
+        let (refusals, last) = self.memory.timer_refusals;
+        refusals >= MOST_TIMER_REFUSALS && now < last + TIMER_REFUSAL_LASTS
+    }
+
+    /// Whether it has been asked to stop its timer, and has not.
+    fn keeps_its_timer(&self, now: Duration) -> bool {
+        let taken = self.layout.timer.and_then(|timer| self.memory.taken.get(&timer.offset));
+        self.insists_on_a_timer(now) || taken.is_some_and(|it| it.value == 0 && it.read_as.is_some_and(|it| it != 0))
+    }
+
     fn target(&self, write: &Write, slowest_answer: Duration, now: Duration) -> Target {
         let (asked, scale) = (write.value_at(now), &self.layout.scale);
         let value = scale.to_steps(asked);
         let failsafe = write.failsafe().map_or(value, |failsafe| scale.to_steps(failsafe));
-        let lease = write.deadline().filter(|_| value != failsafe);
+        // A timer that cannot be stopped, and that would end a value which is to stay, is kept going.
+        let would_end_it = self.insists_on_a_timer(now) && !self.stays_on() && value != self.when_off();
+        let lease = write.deadline().filter(|_| value != failsafe).or(would_end_it.then_some(now + RESEND));
         let left = lease.unwrap_or_default().saturating_sub(now);
         let leads_to_failsafe = self.stays_on() || failsafe == self.when_off();
         let pace = Pace { slowest_answer, is_busy: self.memory.busy.needs_a_longer_timer(leads_to_failsafe, now) };
@@ -595,11 +622,14 @@ impl Control {
         let short = self.short_of(target.value);
         // A timer that leads to the fail-safe is left to run, in case the device has ignored that.
         let is_at_its_limit = short.is_some_and(|it| it.is_repeat) && !self.stays_on();
-        let must_stop_timer = needs(Step::StopTimer) && self.is_surely_on(now) && !is_uncommitted;
+        let must_stop_timer =
+            needs(Step::StopTimer) && self.is_surely_on(now) && !is_uncommitted && !self.insists_on_a_timer(now);
         match step {
             Step::ClearDelay(_) => true,
-            // A value that may stay needs neither, so a device that refuses them still gets its fail-safe.
-            Step::ReversionValue | Step::ReversionSwitch => needs(step) && target.lease.is_some(),
+            // A value that may stay needs neither, unless its timer runs on. So a device that refuses them still gets its fail-safe.
+            Step::ReversionValue | Step::ReversionSwitch => {
+                needs(step) && (target.lease.is_some() || self.keeps_its_timer(now) && !self.memory.refuses_reversion)
+            }
             // The device must know where to revert to before its timer can end.
             Step::StartTimer => is_set(Step::ReversionValue) && is_set(Step::ReversionSwitch) && !is_timer_within(3),
             Step::Mode => !is_set(step) && is_guarded,

@@ -24,6 +24,7 @@ struct Device {
     /// What it does to its registers between a write and a read.
     quirk: fn(&mut [u16]),
     writes: usize,
+    failsafe_kw: f64,
 }
 
 impl Device {
@@ -31,10 +32,9 @@ impl Device {
         let mut block = Block { model: 704, address: 0, words: vec![0; 65], ..Block::default() };
         (block.words[VALUE], block.words[REVERSION]) = (100, 100);
         quirk(&mut block.words);
-        Device { block, control: None, now: Duration::ZERO, quirk, writes: 0 }
+        Device { block, control: None, now: Duration::ZERO, quirk, writes: 0, failsafe_kw: 1.3 }
     }
 
-    /// Its fail-safe is 1.3 kW.
     fn bring_to(&mut self, kw: f64, rounds: usize) {
         for _ in 0..rounds {
             let layout = layout::limit(&self.block, Some(Number::from_f64(10.0))).unwrap();
@@ -61,7 +61,10 @@ impl Device {
             revision: Revision(1),
             version: 1,
             host: "p1".into(),
-            lease: Some(Lease { failsafe: Number::from_f64(1.3), expires: self.now + Duration::from_secs(2) }),
+            lease: Some(Lease {
+                failsafe: Number::from_f64(self.failsafe_kw),
+                expires: self.now + Duration::from_secs(2),
+            }),
             hold: None,
         }
     }
@@ -99,6 +102,16 @@ fn a_device_whose_timer_cannot_be_read_back_is_not_left_at_full_power() {
     let mut device = Device::with(|words| words[TIMER] = 0);
     device.bring_to(4.1, 8);
     assert_eq!(device.state(), (true, 41, false));
+}
+
+#[test]
+fn a_device_whose_timer_cannot_be_stopped_reverts_to_the_value_that_is_to_stay() {
+    let mut device = Device::with(|words| words[TIMER] = words[TIMER].max(4));
+    device.bring_to(4.1, 12);
+    assert_eq!((device.state(), device.block.words[REVERSION]), ((true, 41, true), 13));
+    device.failsafe_kw = 0.0;
+    device.bring_to(0.0, 6);
+    assert_eq!((device.state(), device.block.words[REVERSION]), ((true, 0, true), 0));
 }
 
 #[test]
