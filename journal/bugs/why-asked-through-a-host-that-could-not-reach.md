@@ -6,6 +6,7 @@
 
 **Cause.** A gateway's readings were asked for through the host that had used them. That host had them only from a twin's mirror.
 
-**Fix.** The setpoint's own gateway is asked through the host that has just reached it. Any other gateway in the cut is still asked in the old way, so a neighbour's setpoint can stay untraced.
+**Fix.** The setpoint's own gateway is asked through the host that has just reached it. At first any other gateway in the cut was still asked in the old way, so a neighbour's setpoint was traced only by luck (row K65).
+Now each is asked through a host that a survey has shown to reach it. Another site is surveyed only once one of its gateways has failed to answer, so a wide scope costs no more while all is well.
 
-**Tests.** `a_gateway_that_only_a_standby_hears_is_not_silent`, which hung in 12 runs of 64 without the fix, and in none of 64 with it. **Cost.** None.
+**Tests.** `a_gateway_that_only_a_standby_hears_is_not_silent`, which hung in 12 runs of 64 without the fix, and in none of 64 with it. `a_setpoint_is_traced_to_a_gateway_that_its_host_cannot_reach` fails without the second part. The share that is traced on harsh links was not measured again. **Cost.** None.

@@ -18,7 +18,8 @@ use crate::api::{Missing, Reading, Variable};
 use crate::post::PATIENCE;
 use crate::readings::Live;
 use crate::scope::{Lanes, Position, Scope};
-use crate::world::{Output, World};
+use crate::survey::Picture;
+use crate::world::{Output, SiteIndex, World};
 
 #[derive(Default)]
 pub struct Cut {
@@ -68,21 +69,22 @@ impl Inspector {
         hosts.into_iter().for_each(|&host| _ = self.post.ask(host, Question::Recall(plan, Vec::new()), PATIENCE));
     }
 
-    /// The cut of the `answer` that an output has obeyed, whose gateway can be asked through this host.
+    /// The cut of the `answer` that an output has obeyed, whose gateway can be asked through this host. The picture shows
+    /// which hosts reach the other gateways, if it has their sites.
     ///
-    /// `None` if some step was made before the capture began, or its node does not reply. The plan says where each step must come
-    /// from, so a node can make up nothing but the readings below it.
+    /// It fails if some step was made before the capture began, or its node does not reply, and gives the sites of any such gateways.
+    /// The plan says where each step must come from, so a node can make up nothing but the readings below it.
     pub(crate) fn follow(
         &self,
-        world: &World,
+        (world, picture): (&World, &Picture),
         output: &Output,
         (gateway, host): (NodeId, NodeId),
         answer: Remote,
-    ) -> Option<Cut> {
+    ) -> Result<Cut, Vec<SiteIndex>> {
         let (plan, position) = (output.plan, output.position);
         let (scope, mut cut, mut answer) = (world.scope(plan), Cut::default(), Some(answer));
         if let Some(own) = answer.filter(|answer| answer.controller == gateway) {
-            let step = self.recall_readings(world, [(host, own)]).remove(&own)?;
+            let step = self.recall_readings(world, [(host, own)]).remove(&own).ok_or(Vec::new())?;
             (answer, cut.is_local) = (step.parent, step.parent.is_none());
             let lanes = if cut.is_local { Lanes::MAX } else { 2 << scope.nodes[&position].depth };
             cut.frames.insert((position, gateway), vec![(lanes, (step.age_ms, step.readings))]);
@@ -92,22 +94,30 @@ impl Inspector {
         while !wanted.is_empty() {
             let is_a_host =
                 |it: &Wanted| world.sites[scope.nodes[&it.position].site].label.hosts.contains(&it.remote.controller);
-            wanted.iter().all(is_a_host).then_some(())?;
+            wanted.iter().all(is_a_host).then_some(()).ok_or(Vec::new())?;
             let recalled = self.recall(world, plan, &wanted);
             for next in std::mem::take(&mut wanted) {
-                let step = recalled.get(&next.remote).filter(|step| step.position == next.position)?;
+                let step = recalled.get(&next.remote).filter(|step| step.position == next.position).ok_or(Vec::new())?;
                 choices.extend(choices_in(scope, &next, step));
                 wanted.extend(cut.add(scope, &next, step.clone()));
             }
         }
         // The host that took a choice may have had it only from a twin.
-        let through = |it: &WantedChoice| if it.remote.controller == gateway { host } else { it.host };
+        let through = |it: &WantedChoice| {
+            let told = picture.report(scope.nodes[&it.position].site, it.remote.controller);
+            told.map_or(it.host, |told| told.through)
+        };
         let recalled = self.recall_readings(world, choices.iter().map(|it| (through(it), it.remote)));
+        let unanswered = choices.iter().filter(|it| !recalled.contains_key(&it.remote));
+        let sites = Vec::from_iter(unanswered.map(|it| scope.nodes[&it.position].site));
+        if !sites.is_empty() {
+            return Err(sites);
+        }
         for WantedChoice { remote, position, lanes, age_ms, .. } in choices {
-            let readings = recalled.get(&remote)?.readings.clone();
+            let readings = recalled[&remote].readings.clone();
             cut.frames.entry((position, remote.controller)).or_default().push((lanes, (age_ms, readings)));
         }
-        Some(cut)
+        Ok(cut)
     }
 
     /// Each of these steps of gateways comes with the host to ask.

@@ -13,6 +13,7 @@ mod doubts;
 mod drafts;
 mod excerpts;
 mod feeders;
+mod idle;
 mod keys;
 mod outgrown;
 mod periods;

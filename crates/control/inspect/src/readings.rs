@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_controller::inspect::Question;
 use poletop_language::{Program, Readings, Relation, RelationId, Role};
 use poletop_plan::NodeId;
 use poletop_protocol::report::{Reading, Report};
@@ -79,24 +78,19 @@ impl Inspector {
     pub(crate) fn read(&self, picture: &Picture, program: &Program, devices: &[Device]) -> Live {
         let (world, relations) = (picture.world, &program.relations);
         let inputs = || devices.iter().filter(|device| relations[device.relation].kind.is_input());
-        let mut idle: BTreeMap<NodeId, BTreeSet<NodeId>> = BTreeMap::new();
-        for device in inputs().filter(|device| world.sites[device.site].gateway(device.gateway).is_none()) {
-            let mut hosts = world.sites[device.site].label.hosts.iter();
-            if let Some(&host) = hosts.find(|&&host| picture.surveys_by(host).is_some()) {
-                idle.entry(host).or_default().insert(device.gateway);
-            }
-        }
-        let questions = idle.into_iter().map(|(host, all)| (host, Question::Gateways(all.into_iter().collect())));
-        let asked = BTreeMap::from_iter(self.post.ask_all(world, questions).into_iter().map(|it| (it.controller, it)));
+        let idle = inputs().filter(|device| world.sites[device.site].gateway(device.gateway).is_none());
+        let idle = self.ask_the_idle(picture, idle.map(|it| (it.gateway, it.site, world.home_of(program, it))));
 
         let mut live = Live::default();
         for &Device { relation, id, site, gateway } in inputs() {
-            let of_idle = || world.sites[site].label.hosts.iter().find_map(|host| asked.get(host)?.report(gateway));
-            let Some(Told { report, asked, .. }) = picture.report(site, gateway).or_else(of_idle) else {
-                let of_idle = world.sites[site].label.hosts.iter().filter_map(|host| asked.get(host)?.survey());
-                let surveys = picture.surveys_at(site).chain(of_idle).filter(|it| it.reports.contains_key(&gateway));
+            let Some(Told { report, asked, .. }) = picture.report(site, gateway).or_else(|| idle.report(gateway))
+            else {
+                let surveys = picture.surveys_at(site).filter(|it| it.reports.contains_key(&gateway));
                 // Nobody has asked it, or some host that has still hears it.
-                let is_unknown = surveys.map(|survey| survey.living.contains(&gateway)).max().unwrap_or(true);
+                let is_unknown = surveys
+                    .map(|survey| survey.living.contains(&gateway))
+                    .max()
+                    .unwrap_or_else(|| !idle.is_silent(gateway));
                 live.unknown.extend(is_unknown.then_some(gateway));
                 continue;
             };

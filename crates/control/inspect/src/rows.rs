@@ -52,9 +52,9 @@ impl Inspector {
             let wanted: Vec<_> = key.unwrap_or_default().lines().map(|key| key.trim_matches('"')).collect();
             let is_wanted = |device: &str| wanted.is_empty() || wanted.iter().any(|&it| it == device || it == "_");
             let sites = world.sites_that_dropped(|(output, device)| **output == *name && is_wanted(device));
-            let table = dropped_table(&self.survey(&world, sites), output, is_wanted);
+            let (table, doubtful) = dropped_table(&self.survey(&world, sites), output, true, is_wanted);
             let freshness = Freshness { refresh_ms: 2_000, ..Freshness::default() };
-            return Ok(Rows { revision: world.revision.0, table, freshness, ..Rows::default() });
+            return Ok(Rows { revision: world.revision.0, table, doubtful, freshness, ..Rows::default() });
         }
         let names = program.relations.iter().map(|relation| relation.name.as_str());
         let id = program.relation_named(name).ok_or_else(|| Error::unknown("relation", name, names))?;

@@ -17,8 +17,10 @@ use crate::world::{Atlas, Gateway, Output, Port, SiteIndex};
 pub struct Standing {
     pub value: Option<f64>,
     pub source: Source,
-    version: u64,
+    pub version: u64,
     pub revision: u64,
+    /// Whether its gateway has spoken of it.
+    pub is_reported: bool,
 }
 
 impl Standing {
@@ -29,7 +31,7 @@ impl Standing {
 
 impl From<Setpoint> for Standing {
     fn from(Setpoint { value, source, version, revision }: Setpoint) -> Standing {
-        Standing { value: Some(value), source, version, revision }
+        Standing { value: Some(value), source, version, revision, is_reported: false }
     }
 }
 
@@ -73,8 +75,8 @@ impl Output {
         // Only its gateway knows a fail-safe that a schedule bounds.
         let known = self.kind.failsafe().filter(|_| !world.scheduled_outputs.contains(&*self.port.0));
         let failsafe = known.map(|failsafe| bounds.bound(failsafe).to_f64());
-        let mut standing =
-            Standing { value: failsafe, source: Source::Presumed, version: 0, revision: self.revision.0 };
+        let (revision, is_reported) = (self.revision.0, reported.is_some());
+        let mut standing = Standing { value: failsafe, source: Source::Presumed, version: 0, revision, is_reported };
         let Some(OutputReport { written, obeyed, failure, .. }) = reported else {
             return (!self.is_state()).then_some(standing);
         };
@@ -86,7 +88,7 @@ impl Output {
                 report::Source::Lapse => Source::Lapsed,
             };
             let (value, version, revision) = (Some(written.value.to_f64()), written.version, written.revision.0);
-            standing = Standing { value, source, version, revision };
+            standing = Standing { value, source, version, revision, is_reported };
         }
         // Such an output keeps its last value whatever happens, so only the last command tells how it is doing.
         if matches!(self.kind, OutputKind::Hold { .. }) {
@@ -152,7 +154,11 @@ impl Picture<'_> {
             let allowed = self.overrides.allowed(&DeviceName { table, id: id.clone() }, name);
             allowed.includes(Number::from_f64(failsafe)).then_some(failsafe)
         };
-        let standing = |port, setpoint: Setpoint| Standing { value: value(port, setpoint.value), ..setpoint.into() };
+        let standing = |port: &Port, setpoint: Setpoint| Standing {
+            value: value(port, setpoint.value),
+            is_reported: reported.contains_key(&(&port.0, &port.1)),
+            ..setpoint.into()
+        };
         site.dropped.iter().map(|(port, setpoint)| (port, standing(port, *setpoint))).collect()
     }
 

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use poletop_controller::inspect::Question;
 use poletop_keeper::{ProgramText, Snapshot};
 use poletop_language::{CONTROLLER, Column, Gateways, Number, Readings, RelationId, Role};
 use poletop_plan::NodeId;
@@ -91,17 +90,14 @@ impl Inspector {
             );
             moved.retain(|device| !heard.contains(&device.gateway));
         }
-        // One with no work is in no survey. It calls the home of the site that it is to be at.
-        let mut idle: BTreeMap<NodeId, BTreeSet<NodeId>> = BTreeMap::new();
-        for device in moved.iter().filter_map(|&device| at_its_future_site(world, other, device)) {
-            if let Some(&home) = world.sites[device.site].label.hosts.first() {
-                idle.entry(home).or_default().insert(device.gateway);
-            }
-        }
-        let asked = self
-            .post
-            .ask_all(world, idle.into_iter().map(|(home, all)| (home, Question::Gateways(Vec::from_iter(all)))));
-        moved.retain(|device| asked.iter().all(|inquiry| inquiry.report(device.gateway).is_none()));
+        let home_of = |device: &Device| {
+            let (program, model) = (other.program(), other.model());
+            let row = model.controller_row(program, program.relations[device.relation].device_table()?, device.id)?;
+            Some(NodeId::of(model.rows[CONTROLLER][row][0].as_text()?)).filter(|&home| world.site_of(home).is_some())
+        };
+        let placed = moved.iter().filter_map(|&device| at_its_future_site(world, other, device));
+        let idle = self.ask_the_idle(picture, placed.map(|it| (it.gateway, it.site, home_of(&it))));
+        moved.retain(|device| idle.report(device.gateway).is_none());
         moved
     }
 }

@@ -113,13 +113,23 @@ pub fn setpoints_table(program: &Program, id: RelationId, picture: &Picture, dev
     Table { name: output.name.clone(), columns: column_names(output, Some("source")), rows }
 }
 
-/// Of the devices that are wanted, by id.
-pub fn dropped_table(picture: &Picture, output: &DroppedOutput, is_wanted: impl Fn(&str) -> bool) -> Table {
+/// Of the devices that are wanted, by id. A value is in doubt unless its gateway says that it was written, and is then left out
+/// unless the caller `shows_doubts`.
+pub fn dropped_table(
+    picture: &Picture,
+    output: &DroppedOutput,
+    shows_doubts: bool,
+    is_wanted: impl Fn(&str) -> bool,
+) -> (Table, Doubtful) {
     let is_wanted = |(name, device): &Port| **name == output.name && is_wanted(device);
     let all = picture.world.sites_that_dropped(is_wanted).flat_map(|site| picture.dropped(site));
-    let wanted = all.filter(|(port, _)| is_wanted(port));
-    let rows = wanted.map(|((_, device), standing)| setpoint_row(device, standing)).collect();
-    Table { name: output.name.clone(), columns: [&output.columns[..], &["source".to_owned()]].concat(), rows }
+    let wanted = Vec::from_iter(all.filter(|(port, _)| is_wanted(port)));
+    let unsure = wanted.iter().filter(|(_, standing)| !standing.is_reported || standing.value.is_none());
+    let doubtful = unsure.map(|((_, device), _)| vec![Some(Cell::Text(device.to_string()))]).collect();
+    let shown = |it: Standing| Standing { value: it.value.filter(|_| it.is_reported || shows_doubts), ..it };
+    let rows = wanted.into_iter().map(|((_, device), standing)| setpoint_row(device, shown(standing))).collect();
+    let columns = [&output.columns[..], &["source".to_owned()]].concat();
+    (Table { name: output.name.clone(), columns, rows }, doubtful)
 }
 
 /// A value that is not known is an empty text.

@@ -85,8 +85,9 @@ impl Inspector {
 
     /// Only an answer that was made wholly since the capture began can be followed, so it may take several attempts.
     fn account(&self, subject: &Subject, deadline: Instant) -> Account {
+        let mut sites = BTreeSet::from([subject.site]);
         loop {
-            let account = self.attempt(subject);
+            let account = self.attempt(subject, &mut sites);
             let may_be_traced = matches!(account.reason, Reason::Untraced { .. }) && subject.why_unknown().is_none();
             if !may_be_traced || Instant::now() > deadline {
                 return account;
@@ -96,12 +97,13 @@ impl Inspector {
         }
     }
 
-    fn attempt(&self, subject: &Subject) -> Account {
+    /// It surveys these sites, and adds any that the next attempt must.
+    fn attempt(&self, subject: &Subject, sites: &mut BTreeSet<SiteIndex>) -> Account {
         let &Subject { world, overrides, site, gateway, output } = subject;
         if world.is_unwritable(&output.port) {
             return Account { setpoint: None, ..subject.account(None, Reason::Unwritable) };
         }
-        let picture = self.survey(world, [site]);
+        let picture = self.survey(world, sites.iter().copied());
         let holder = picture.holder(site).and_then(|holder| world.name_of(holder.controller));
         let question =
             picture.report(site, gateway.id).map(|told| (told.through, Question::Gateways(vec![gateway.id])));
@@ -145,12 +147,13 @@ impl Inspector {
         if let Some(why) = subject.why_unknown() {
             return untraced(&why);
         }
-        match self.follow(world, output, (gateway.id, asked[0].controller), *answer) {
-            Some(cut) => Account {
+        match self.follow((world, &picture), output, (gateway.id, asked[0].controller), *answer) {
+            Ok(cut) => Account {
                 holder: world.name_of(answer.controller).or(holder.clone()),
                 ..subject.explain(report, command, &cut)
             },
-            None => {
+            Err(unanswered) => {
+                sites.extend(unanswered);
                 untraced("a controller or gateway that had a part in it does not reply, or is being asked by too many")
             }
         }
@@ -164,7 +167,8 @@ fn dropped_accounts(picture: &Picture, device: &str) -> Vec<Account> {
         let (output, site, reason) =
             (port.0.to_string(), picture.world.name(site), Reason::Dropped { revision: standing.revision });
         let (holder, gateway, holds, state, command, readings, missing, disagreement) = Default::default();
-        let setpoint = standing.setpoint();
+        let source = if standing.is_reported { standing.source } else { Source::Presumed };
+        let setpoint = standing.setpoint().map(|it| api::Setpoint { source, ..it });
         Account {
             output,
             site,

@@ -5,7 +5,15 @@ use serde_json::json;
 use super::*;
 
 fn devices(readings: Vec<Table>, setpoints: Vec<Table>) -> Devices {
-    Devices { feeders: None, not_current: None, revision: 1, readings, setpoints, freshness: <_>::default() }
+    Devices {
+        device_tables: <_>::default(),
+        feeders: None,
+        not_current: None,
+        revision: 1,
+        readings,
+        setpoints,
+        freshness: <_>::default(),
+    }
 }
 
 fn findings_of(deployed: &Deployed, devices: &Devices) -> Findings {

@@ -17,6 +17,7 @@ fn alarms_after(looks: &[&[&str]]) -> Vec<(String, bool, bool)> {
     for (voltages, now_ms) in looks.iter().flat_map(|look| [look; 3]).zip((0..).step_by(1_000)) {
         let readings = vec![table("voltage", "bus,pu", voltages)];
         let devices = Devices {
+            device_tables: <_>::default(),
             feeders: None,
             not_current: None,
             revision: 1,
@@ -156,6 +157,7 @@ fn a_damaged_file_is_a_gap_and_never_another_figure() {
 fn an_inverter_whose_limit_cannot_be_written_is_not_known_to_obey_it() {
     let setpoints = vec![table("limit", "inverter,kw,source", &["f1i0,,unwritten"])];
     let devices = Devices {
+        device_tables: <_>::default(),
         feeders: None,
         not_current: None,
         revision: 1,
@@ -219,6 +221,7 @@ fn a_gateway_that_answers_and_is_never_collected_is_found() {
 fn a_voltage_that_is_out_of_the_programs_range_is_still_the_feeders_lowest() {
     let readings = vec![table("voltage", "bus,pu", &["f1b1,1"]), table("voltage", "bus,pu", &["f1b1,1", "f1b2,0.7"])];
     let devices = Devices {
+        device_tables: <_>::default(),
         feeders: None,
         not_current: None,
         revision: 1,
@@ -234,6 +237,7 @@ fn one_low_phase_is_the_feeders_lowest() {
     let readings =
         vec![table("voltage", "bus,pu", &["f1b1,1", "f1b2,0.99"]), table("voltage", "bus,lowest_pu", &["f1b1,0.88"])];
     let devices = Devices {
+        device_tables: <_>::default(),
         feeders: None,
         not_current: None,
         revision: 1,

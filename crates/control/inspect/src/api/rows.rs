@@ -125,6 +125,9 @@ pub struct Devices {
     /// fail-safes `failsafe`, `lapsed`, `presumed` and `dropped`). A value that is not known is an empty
     /// text. Outputs that were dropped come last.
     pub setpoints: Vec<Table>,
+    /// By output, the table of its devices. An id is unique only within its table.
+    #[serde(default)]
+    pub device_tables: BTreeMap<String, String>,
     pub freshness: Freshness,
     /// With `summed`. The tables then have rows only for the devices that these list as itemized.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -149,6 +149,21 @@ fn a_gateway_that_only_a_standby_hears_is_not_silent() {
 }
 
 #[test]
+fn a_setpoint_is_traced_to_a_gateway_that_its_host_cannot_reach() {
+    let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
+    village.network().broken_link = Some(["p2", "bus/f1b5"]);
+    village.why("limit", "f1i11", |it| by_rule(it) && it.holder.as_deref() != Some("p2"));
+    for neighbour in ["f1i14", "f1i16"] {
+        let is_traced = |_| {
+            let accounts = village.inspector.why(&village.snapshot, neighbour).unwrap().outputs;
+            by_rule(&accounts[0]) && accounts[0].readings.iter().any(|reading| reading.device == "f1b5")
+        };
+        // Now and then the standby's own answer is the one in force.
+        until(|| (0..4).all(is_traced), |&each_time| each_time);
+    }
+}
+
+#[test]
 fn a_controller_is_silent_by_its_own_silence_though_its_site_runs_first_on_another() {
     for (dead, answers) in [(1, false), (0, true)] {
         let village = Village::start_with(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"), |slice| {
