@@ -458,11 +458,11 @@ test("a refusal stays until it is dismissed, whatever is saved after it", async 
   assert.equal(await page.getByText("not this time").count(), 1);
 });
 
-test("a stop does not wait behind reads that hang on all of the browser's connections", async (t) => {
+test("a stop does not wait behind calls that hang on all of the browser's connections", async (t) => {
   let hung;
   const { host, port, hostname } = new URL(demo.origin);
   const proxy = createServer(({ method, url: path, headers }, response) => {
-    if (method === "POST") return proxy.emit("change");
+    if (method === "POST" && path === "/local/changes") return proxy.emit("change");
     if (hung) return hung.push(path);
     const pass = (answer) => answer.pipe(response.writeHead(answer.statusCode, answer.headers));
     request({ hostname, port, path, headers: { ...headers, host, origin: demo.origin } }, pass).end();
@@ -476,6 +476,8 @@ test("a stop does not wait behind reads that hang on all of the browser's connec
   await press("Stop", other);
   await press("Cancel", other);
   hung = [];
+  // As another window's or another change's would, these hang whatever the page gives up.
+  await other.evaluate(() => [...Array(6)].forEach(() => void fetch("/v1/check", { method: "POST" }).catch(() => {})));
   for (let turn = 0; hung.length < 6; turn++) {
     assert.ok(turn < 100, `only ${hung.length} reads hang`);
     await other.evaluate((view) => (location.hash = view), turn % 2 ? "#/overrides" : "#/facts");
@@ -485,6 +487,17 @@ test("a stop does not wait behind reads that hang on all of the browser's connec
   const sent = once(proxy, "change", { signal: AbortSignal.timeout(20_000) });
   await press("Stop", other);
   await Promise.all([press("Sign and save", other), sent]);
+});
+
+test("the stop can be given though the keepers know of no program", async (t) => {
+  await page.route("**/v1/status*", async (route) => {
+    await route.fulfill({ json: { ...(await (await route.fetch()).json()), program: null } });
+  });
+  t.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await page.goto(`${demo.origin}/#/facts`);
+  await see("Nothing is deployed yet");
+  await page.goto(`${demo.origin}/#/overrides`);
+  await see("Stop every inverter");
 });
 
 test("the history has a stop that waits for its revision", async (t) => {
@@ -774,6 +787,29 @@ test("inverters that are not heard are not counted as in fail-safe", async (t) =
   for (const name of ["In fail-safe", "Curtailed"]) await see(/^–$/, page.getByRole("group", { name }));
   assert.doesNotMatch(await row("f1").innerText(), /fail-safe|\b70\b/);
   await photograph(page, "unheard");
+});
+
+test("an inverter is not given the state of a capacitor that has its id", async (t) => {
+  const table = (name, columns, ...rows) => ({ name, columns, rows });
+  const tables = [
+    table("feeder", ["id", "controller"], ["f1", "s1a"]),
+    table("bus", ["id", "feeder", "controller"], ["b0", "f1", "p1"]),
+    table("inverter", ["id", "bus", "rated_kw"], ["1", "b0", "5"]),
+  ];
+  const readings = [table("voltage", ["bus", "pu"], ["b0", 1])];
+  const setpoints = [
+    table("limit", ["inverter", "kw", "source"], ["1", 5, "rule"]),
+    table("steps", ["capacitor", "n", "source"], ["1", 0, "failsafe"]),
+  ];
+  const freshness = { oldest_ms: 0, unheard: [], refresh_ms: 2000 };
+  await pretend(
+    t,
+    { tables },
+    { readings, setpoints, device_tables: { limit: "inverter", steps: "capacitor" }, freshness },
+  );
+  await follow("Grid");
+  await page.reload();
+  await see(/^normal$/, row("f1"));
 });
 
 test("inverters that are not heard are not counted as free", async (t) => {

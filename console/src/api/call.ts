@@ -5,26 +5,15 @@ const TOKEN = "poletop session";
 /** Fires `loggedout` when a call is refused for want of a session. */
 export const session = new EventTarget();
 
-/** A browser keeps six connections to one server, and reads that hang may have them all. A stop takes them back. */
-let reads = new AbortController();
-
 async function send(method: string, path: string, body?: unknown): Promise<Response> {
-  if ((body as { change?: { do?: string } } | undefined)?.change?.do === "stop") {
-    reads.abort();
-    reads = new AbortController();
-  }
+  // A browser keeps six connections to one server, for all its windows, and calls that hang may have them all. But it keeps
+  // another six for calls without cookies. We have no cookies, so those can be left to the stop.
+  const credentials = (body as { change?: { do?: string } } | undefined)?.change?.do === "stop" ? "omit" : undefined;
   const headers = { authorization: `Bearer ${localStorage.getItem(TOKEN)}`, "content-type": "application/json" };
-  // An answer that has begun to come is left to end.
-  const [own, all] = [new AbortController(), reads.signal];
-  const giveWay = () => method === "GET" && own.abort();
-  all.addEventListener("abort", giveWay);
   try {
-    return await fetch(path, { method, headers, body: JSON.stringify(body), signal: own.signal });
+    return await fetch(path, { method, headers, body: JSON.stringify(body), credentials });
   } catch {
-    if (own.signal.aborted) return send(method, path, body);
     throw new Error("poletop is no longer running on this machine.");
-  } finally {
-    all.removeEventListener("abort", giveWay);
   }
 }
 

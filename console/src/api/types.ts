@@ -66,7 +66,13 @@ export type Programs = { revision: number; in_force: ProgramText | null; shadow:
 export type Relation = { name: string; kind: string; columns: { name: string; type: string }[]; key_len: number };
 
 export type Freshness = { oldest_ms: number | null; unheard: string[]; refresh_ms: number };
-export type Devices = { readings: Table[]; setpoints: Table[]; freshness: Freshness };
+export type Devices = {
+  readings: Table[];
+  setpoints: Table[];
+  /** By output. */
+  device_tables?: Record<string, string>;
+  freshness: Freshness;
+};
 /** Its tables have rows only for the devices that its feeders itemize. */
 export type SummedDevices = Devices & { feeders: SummedFeeder[] };
 export type SummedFeeder = {

@@ -45,7 +45,7 @@ export type Summary = {
   unheard: number;
 };
 
-export function liveOf({ readings, setpoints, freshness }: Devices): Live {
+export function liveOf({ readings, setpoints, device_tables, freshness }: Devices): Live {
   const known = (tables: Table[], name: string, column: string) => {
     const named = tables.filter((table) => table.name === name && table.columns.includes(column));
     // The program may have an input of this name at other devices.
@@ -57,7 +57,8 @@ export function liveOf({ readings, setpoints, freshness }: Devices): Live {
     const source = table.columns.indexOf("source");
     return { ...table, rows: table.rows.filter((row) => row[source] !== "presumed") };
   };
-  const outputs = setpoints.map((table) => {
+  const ofInverters = setpoints.filter(({ name }) => (device_tables?.[name] ?? "inverter") === "inverter");
+  const outputs = ofInverters.map((table) => {
     const unit = table.columns[1];
     return {
       name: table.name,
@@ -70,7 +71,7 @@ export function liveOf({ readings, setpoints, freshness }: Devices): Live {
     pu: known(readings, "voltage", "pu"),
     lowestPu: known(readings, "voltage", "lowest_pu"),
     kw: known(readings, "power", "kw"),
-    limitKw: known(setpoints.map(heard), "limit", "kw"),
+    limitKw: known(ofInverters.map(heard), "limit", "kw"),
     outputs,
     freshness,
   };

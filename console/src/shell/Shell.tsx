@@ -86,6 +86,8 @@ export function Shell({ operator }: { operator: Operator }) {
 }
 
 function View({ view, path, isDeployed }: { view: string; path: string[]; isDeployed: boolean }) {
+  // Keepers that have lost their disks know of no program, and can still stop the one that runs.
+  if (view === "overrides") return <OverridesView />;
   if (!isDeployed) {
     return (
       <Notice>
@@ -96,7 +98,6 @@ function View({ view, path, isDeployed }: { view: string; path: string[]; isDepl
   if (view === "controllers") return <ControllersView />;
   if (view === "program") return <ProgramView />;
   if (view === "facts") return <FactsView />;
-  if (view === "overrides") return <OverridesView />;
   const parts = view === "grid" ? decoded(path) : undefined;
   if (!parts || (parts[2] && !Date.parse(parts[2]))) {
     return (
