@@ -35,6 +35,8 @@ pub struct Publishing {
     published: Option<(Sealed, bool)>,
     /// That plan is not the one that was saved.
     is_of_another_build: bool,
+    /// The first revision of those in a row that could not be compiled.
+    failing_since: Option<Revision>,
     rests_until: Option<Instant>,
     /// Since when there has been a newer revision than that of the plan.
     outdated_at: Option<Instant>,
@@ -145,9 +147,11 @@ impl Keeper {
 
     pub(super) fn finish_plan(&mut self, revision: Revision, result: Result<Product, String>) {
         self.desk.publishing.hears_until.get_or_insert(self.now + HEARING);
+        let since = self.desk.publishing.failing_since.take().unwrap_or(revision);
         if let Err(reason) = &result {
-            // With its number, each put would raise another alarm.
-            self.alarm(format!("it cannot compile the saved revision:\n{reason}"));
+            // Each put must not raise another alarm, and a new spell must, since the last may have been acknowledged.
+            self.desk.publishing.failing_since = Some(since);
+            self.alarm(format!("it cannot compile the saved revision, from {since} on:\n{reason}"));
         }
         let is_of_another_build = result.as_ref().is_ok_and(|product| !product.lineage.is_empty());
         let slices = result.ok().filter(|_| !is_of_another_build).and_then(|product| product.slices);

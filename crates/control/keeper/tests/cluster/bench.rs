@@ -64,6 +64,8 @@ pub struct Board {
     pub compiles: usize,
     /// How many of its next compiles are cut short, as by a deadline.
     pub stalls: usize,
+    /// Its compiles run to their end and fail, as those of another build may.
+    pub cannot_compile: bool,
     /// The keepers, by the slice that its controller has.
     pub slice_keepers: Vec<NodeId>,
     /// The keepers that its configuration lists, if those are not the first.
@@ -228,6 +230,11 @@ impl Cluster {
             Event::Compile(job) if board.stalls > 0 => {
                 board.stalls -= 1;
                 keeper.handle_compiled(job.failed("the compiler stalled".to_owned()));
+            }
+            Event::Compile(job) if board.cannot_compile => {
+                let mut failed = serde_json::to_value(job.failed("it is too large".to_owned())).unwrap();
+                failed["was_cut_short"] = false.into();
+                keeper.handle_compiled(serde_json::from_value(failed).unwrap());
             }
             Event::Compile(job) => {
                 let [near, far] = &mut self.pipe;

@@ -265,6 +265,18 @@ fn what_is_saved_is_published_though_the_compilers_stall_after_a_power_cut() {
 }
 
 #[test]
+fn each_spell_in_which_a_keeper_cannot_compile_has_one_alarm_of_its_own() {
+    let mut cluster = Cluster::of(3);
+    let follower = (cluster.settle(3) + 1) % 3;
+    for (nth, cannot_compile) in [true, true, false, true].into_iter().enumerate() {
+        cluster.boards[follower].cannot_compile = cannot_compile;
+        cluster.save(put(&format!("ceiling feeder=f1 pu=1.0{nth}")));
+        cluster.run_for(seconds(20));
+    }
+    assert_eq!(std::collections::BTreeSet::from_iter(&cluster.alarms).len(), 2, "{:?}", cluster.alarms);
+}
+
+#[test]
 fn a_lost_revocation_can_be_repeated_though_its_board_has_been_retired() {
     let revoke = || Change::Revoke { controller: "p99".into() };
     let deploy_grid = || Change::deploy(Some(program("curtail.rules", CURTAIL)), Some(&grid()));
