@@ -11,8 +11,6 @@ Testers left these at the end of the last round. None has been shown to be a bug
 | An output lapsed for 43 ms on standard links, as another gateway was given up. | Once. |
 | Controllers logged "answers come too late" on loopback, 8 to 16 times in a minute, while control was steady. | In one log that was read. |
 | A `lapse` is often followed by the same fail-safe under a new version. The outside check judges only computed values as repeats. | Often. |
-| A second alarm that a keeper cannot compile may hide behind a first that has been acknowledged. | By reading only. |
-| The historian may lose a period if its calendar is set back between two pages of a round, and it then crashes. | By reading only. |
 
 ## A controller that stopped by itself in a test
 

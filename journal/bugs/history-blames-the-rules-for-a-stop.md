@@ -12,7 +12,10 @@ ended left no trace.
 names no rule or voltage. A period of an earlier build reads as having none, and its last source still shows an override. An earlier historian ignores
 the added bytes.
 
-**Cost.** One byte in each period, and about four for each overridden output. The sentence does not name the override or its owner, and points to
-`poletop history` for those.
+**Cost.** One byte in each period, and about four for each overridden output.
+
+**Naming it.** At first the sentence only pointed to `poletop history`. Now a period also has the name, owner and reason of up to eight overrides that held an output, and the files have those as `overridden_by`.
+The historian's own looks would have missed a brief one, and the keepers' records do not say which devices one covered. It costs another byte in each period, and the length of those words for each override.
+The tests are `a_period_names_only_the_overrides_that_held_an_output_though_they_have_been_lifted`, and the story `history_blames_the_rules_for_a_stop`, which now asks for the reason.
 
 **Test.** `an_override_is_not_put_down_to_the_rules_even_if_it_was_brief_or_an_earlier_build_summed_it_up`.

@@ -17,7 +17,7 @@ writes is left to that, and a silent device is given up after a day.
 
 **Measured,** on real processes: twelve cases, with the map deleted, the device away, a second crash, a new address, a new register, a serial line, no keeper, and the device gone from the grid. Each got its fail-safe once, and the one that was released got none.
 
-**What is left.** An empty disk has no entries. A device that leaves the grid is tried for only 5 s, since it must then be let go.
+**What is left.** An empty disk has no entries.
 
 **Tests.** `known_issue_e16_...` is now plain. It drove only the drivers, so it has been given a disk. The four after it are new, as is one of the same name on real processes.
 
@@ -25,7 +25,7 @@ writes is left to that, and a silent device is given up after a day.
 
 An empty disk, with the entry gone from `gateway.toml` too, leaves the address nowhere, so nothing can cure that. Nor can a moved device be waited for: its old gateway may never reach it again, and its new one must not write until the old has stopped trying.
 
-A device that leaves the grid model altogether could be waited for. The story `silent_inverter_that_leaves_the_grid_keeps_its_setpoint` shows that it is not. Neither of these has been built:
+A device that leaves the grid model altogether could be waited for. The second of these [has since been built](a-silent-device-that-left-the-grid-kept-its-setpoint.md):
 
 | option | on paper |
 | --- | --- |

@@ -14,7 +14,7 @@ use poletop_operator::Role;
 use poletop_protocol::history::{PERIODS_KEPT, Page, Period, USUAL_PERIOD};
 use poletop_protocol::message::encode;
 use rayon::prelude::*;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::deployed::Deployed;
 use crate::minute::{self, Collected, Metered};
@@ -192,6 +192,10 @@ pub fn fetch(
             deployed.note_assignments(&periods);
             Ok(Answer::open(&query, periods, began_ms))
         })?;
+        // A cursor passes over all earlier periods, so those must be stored first.
+        if is_set_back(&fetched, &answers) {
+            std::mem::take(&mut fetched).into_iter().try_for_each(|(time, collected)| keep(time, collected))?;
+        }
         for answer in answers {
             (rest_ms, whole_before) = (rest_ms.max(answer.rest_ms), whole_before.min(answer.whole_before));
             wanted.extend(answer.unfinished);
@@ -205,6 +209,13 @@ pub fn fetch(
         }
     }
     fetched.into_iter().try_for_each(|(time, collected)| keep(time, collected))
+}
+
+/// Whether some gateway has been told another time since its last page, so that its next period is of an earlier minute.
+fn is_set_back(fetched: &Fetched, answers: &[Answer]) -> bool {
+    let waiting = fetched.iter().flat_map(|(time, all)| all.iter().map(move |it| (&it.gateway, time)));
+    let latest = FxHashMap::from_iter(waiting);
+    answers.iter().flat_map(|it| &it.periods).any(|(time, it)| latest.get(&it.gateway).is_some_and(|&last| last > time))
 }
 
 /// What one question has brought.

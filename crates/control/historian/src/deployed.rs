@@ -24,6 +24,7 @@ pub const FLOOR_PU: f64 = 0.95;
 const USUAL_CEILING_PU: f64 = 1.05;
 /// Of the keepers' history, when looking for the times of changes.
 const RECORDS_READ: usize = 100;
+const MOST_RECORDS_READ: usize = 5_000;
 /// For the slices of a saved revision to take effect.
 const ROLLOUT_MS: i64 = 1_000;
 /// Enough for a change at every look in a minute.
@@ -215,12 +216,17 @@ impl Deployments {
             Some(known) => known.with_facts(model.revision, grid(model)?)?,
             None => {
                 let all = client.deploys()?;
-                let deploys =
-                    Vec::from_iter(all.deploys.iter().map(|it| it.revision).filter(|&it| it <= model.revision));
+                // The keepers list only the last of several patches in a row.
+                let since = all.revision - all.deploys.iter().nth_back(1).map_or(0, |it| it.revision);
+                let records = client.history(Some((since as usize).clamp(RECORDS_READ, MOST_RECORDS_READ)))?.records;
+                let patches = || records.iter().filter(|it| is_of_a_patch(it)).map(|it| it.revision);
+                let deploys = BTreeSet::from_iter(all.deploys.iter().map(|it| it.revision).chain(patches()));
+                let deploys = Vec::from_iter(deploys.into_iter().filter(|&it| it <= model.revision));
+                let new_grids = BTreeSet::from_iter(all.new_grids.into_iter().chain(patches()));
                 let oldest = deploys.first().filter(|&&revision| revision > 1);
                 let oldest = oldest.map(|&revision| NewGrid { may_follow_others: true, ..date(revision, &records) });
                 let grids =
-                    Vec::from_iter(oldest.into_iter().chain(all.new_grids.iter().map(|&it| date(it, &records))));
+                    Vec::from_iter(oldest.into_iter().chain(new_grids.into_iter().map(|it| date(it, &records))));
                 fetch(client, model)?.following(store, &deploys, Time(now)).after(store, &grids, Time(now))
             }
         });
@@ -268,6 +274,10 @@ fn begin_term(terms: &mut Vec<Term>, deployed: Arc<Deployed>, records: &[Record]
         terms.remove(0);
     }
     terms.push(Term { deployed, from_ms: saved_by + ROLLOUT_MS, until_ms: now, is_saved: true });
+}
+
+fn is_of_a_patch(record: &Record) -> bool {
+    serde_json::from_str::<serde_json::Value>(&record.statement).is_ok_and(|it| it[1]["do"] == "patch_grid")
 }
 
 /// The records may not reach back to that revision, and their times are in whole seconds.

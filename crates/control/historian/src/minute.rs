@@ -60,6 +60,13 @@ impl<'c> Opened<'c> {
         Some(seconds(all[all.binary_search_by_key(&summary.output, |it| it.0).ok()?].1))
     }
 
+    /// Operators' own words are quoted, so that they cannot pass for the rest of a sentence.
+    fn overridden_by(&self, summary: &OutputSummary) -> Option<String> {
+        let its = self.period.overrides.iter().filter(|it| it.outputs.contains(&summary.output));
+        let each = its.map(|it| format!("{:?}, by {}, because {:?}", it.name, it.owner.escape_debug(), it.reason));
+        each.reduce(|all, next| format!("{all}, and {next}"))
+    }
+
     /// The table and id of each of its devices, some of them twice.
     fn device_names(&self) -> impl Iterator<Item = (&str, &str)> {
         let read = self.inputs().map(|(name, _)| (&*name.device.table, &*name.device.id));
@@ -293,9 +300,13 @@ fn add_rows(
         let is_last = !metered.as_mut().is_some_and(|metered| metered.trim(&mut row)) && is_last;
         let mut limit_kw = None;
         for &(output, summary) in &device.outputs {
-            let override_s = opened.overridden_s(summary);
-            let mut setpoint =
-                SetpointRow { override_s, rated_kw: place.rated_kw, ..setpoint_row(&row, output, summary) };
+            let (override_s, overridden_by) = (opened.overridden_s(summary), opened.overridden_by(summary));
+            let mut setpoint = SetpointRow {
+                override_s,
+                overridden_by,
+                rated_kw: place.rated_kw,
+                ..setpoint_row(&row, output, summary)
+            };
             explain::add_reasons(&mut setpoint, summary, replay);
             limit_kw = limit_kw.or(setpoint.mean.filter(|_| output == "limit"));
             batch.setpoints.push(setpoint);

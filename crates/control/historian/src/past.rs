@@ -101,9 +101,9 @@ pub fn sentence(row: &SetpointRow) -> String {
         .map(|cause| format!("{device} was in fail-safe for {} s, because {cause}.", tenths(*failsafe_s)));
     let at_the_end = || (row.source == "override").then(|| "as the period ended".to_owned());
     let overridden = row.override_s.map(|seconds| format!("for {} s", tenths(seconds))).or_else(at_the_end);
-    let overridden = overridden.map(|when| {
-        format!("A stop or an override held {output} of {device} {when}. `poletop history` says whose it was.")
-    });
+    let whose = row.overridden_by.as_ref().map(|by| format!("That was {by}"));
+    let whose = whose.as_deref().unwrap_or("`poletop history` says whose it was");
+    let overridden = overridden.map(|when| format!("A stop or an override held {output} of {device} {when}. {whose}."));
     let unwritten = row.unwritten_s.map(tenths).map(|seconds| {
         format!("What {output} {device} had is not known for {seconds} s, because its gateway's driver could not write to it.")
     });

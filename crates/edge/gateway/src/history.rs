@@ -3,14 +3,16 @@
 //! It sets no timer, sends nothing unasked and never touches the disk, so it cannot change what the gateway does.
 //! Collecting a period does not remove it: the historian may crash before it has saved it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_number::Number;
+use poletop_plan::overrides::Override;
 use poletop_plan::{DeviceName, Ranges, Revision};
 use poletop_protocol::history::{
-    Control, Cursor, InputName, InputSummary, OutputSummary, PERIODS_KEPT, Pace, Page, Period, Spread, USUAL_PERIOD,
+    Control, Cursor, InputName, InputSummary, OutputSummary, OverrideSummary, PERIODS_KEPT, Pace, Page, Period, Spread,
+    USUAL_PERIOD,
 };
 use poletop_protocol::leaf::Values;
 use poletop_protocol::message::encode;
@@ -32,6 +34,8 @@ const DRIFT_MS: i64 = 20;
 const LONGEST_STAND: Duration = Duration::from_secs(5);
 /// Of one input in one period. Time with any further set of columns is a gap.
 const MOST_SETS_OF_COLUMNS: usize = 6;
+/// Of those that one period names. Each can take 300 bytes.
+const MOST_OVERRIDES: usize = 8;
 
 pub struct History {
     boot: u32,
@@ -47,6 +51,8 @@ pub struct History {
     was_cut_off: bool,
     /// By port.
     outputs: Vec<OutputTally>,
+    /// Each that has held any port at a bound in the open period, with those ports.
+    overrides: Vec<(Arc<Override>, BTreeSet<u32>)>,
     inputs: Vec<InputName>,
     /// Each encoded, oldest first. The last has the number `count`.
     closed: VecDeque<Vec<u8>>,
@@ -164,6 +170,7 @@ impl History {
             tallied: now,
             was_cut_off: false,
             outputs: Vec::new(),
+            overrides: Vec::new(),
             inputs: Vec::new(),
             closed: VecDeque::new(),
             count: 0,
@@ -175,7 +182,7 @@ impl History {
         // A gateway that was paused for longer cannot say what its equipment did.
         let watched = (now - self.tallied).min(LEASE);
         self.outputs.resize(devices.outputs.ports().len(), OutputTally::default());
-        for (tally, port) in self.outputs.iter_mut().zip(devices.outputs.ports()) {
+        for ((tally, port), place) in self.outputs.iter_mut().zip(devices.outputs.ports()).zip(0..) {
             let Some((value, control)) = port.control(self.tallied) else { continue };
             let control = if inspection.failure(port).is_some() { Control::Unwritten } else { control };
             if control != Control::Unwritten {
@@ -184,6 +191,15 @@ impl History {
             tally.times[control.place()] += watched;
             if control == Control::Override {
                 tally.overridden += watched;
+            }
+            for held in
+                port.overrides.iter().filter(|it| control == Control::Override && it.allowed.is_bounded_at(value))
+            {
+                if let Some((_, places)) = self.overrides.iter_mut().find(|(known, _)| known == held) {
+                    places.insert(place);
+                } else if self.overrides.len() < MOST_OVERRIDES {
+                    self.overrides.push((held.clone(), [place].into()));
+                }
             }
             tally.last = Some((value, control));
         }
@@ -225,6 +241,10 @@ impl History {
             Some(OutputSummary { output, values, last, ms: tally.times.map(rounded_ms) })
         });
         let is_between_plans = devices.outputs.ports().iter().any(|port| port.obeys_another_plan(now));
+        let overrides = self.overrides.drain(..).map(|(held, outputs)| {
+            let Override { name, owner, reason, .. } = Arc::unwrap_or_clone(held);
+            OverrideSummary { name, owner, reason, outputs }
+        });
         self.count += 1;
         let period = Period {
             number: self.count,
@@ -236,6 +256,7 @@ impl History {
             was_cut_off: std::mem::take(&mut self.was_cut_off),
             revision: if is_between_plans { Revision(0) } else { assigned },
             overridden_ms,
+            overrides: overrides.collect(),
         };
         if self.closed.len() == PERIODS_KEPT {
             self.closed.pop_front();

@@ -5,6 +5,7 @@
 //! and schedule that was replaced before it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_plan::directive::{Confirmation, DirectiveId, Subject};
@@ -78,13 +79,13 @@ impl Overrides {
 
     pub fn reported_for(&self, port: &Port, in_full: bool) -> Vec<Override> {
         let brief = |it: Override| Override { owner: String::new(), reason: String::new(), ..it };
-        self.of(port).into_iter().cloned().map(|it| if in_full { it } else { brief(it) }).collect()
+        self.of(port).into_iter().map(|it| Override::clone(it)).map(|it| if in_full { it } else { brief(it) }).collect()
     }
 
     /// Those that bound one output, each once.
-    fn of(&self, port: &Port) -> Vec<&Override> {
+    fn of(&self, port: &Port) -> Vec<&Arc<Override>> {
         let its = self.pieces().filter(|(_, piece)| piece.bounds(&port.device, &port.name));
-        let mut found = Vec::from_iter(its.map(|(subject, piece)| (subject, &*piece.of)));
+        let mut found = Vec::from_iter(its.map(|(subject, piece)| (subject, &piece.of)));
         found.dedup_by_key(|(subject, _)| *subject);
         found.into_iter().map(|(_, terms)| terms).collect()
     }
@@ -106,7 +107,7 @@ impl Gateway {
         let is_seen = move |port: &&Port| is_on_disk && port.evidence().at_best == Standing::Seen;
         self.devices.outputs.ports().iter().filter(is_seen).flat_map(|port| {
             let its = self.overrides.of(port).into_iter();
-            its.filter(|terms| self.standing(port, terms) == Standing::Seen).map(|terms| (terms, &port.device))
+            its.filter(|terms| self.standing(port, terms) == Standing::Seen).map(|terms| (&**terms, &port.device))
         })
     }
 
@@ -229,7 +230,7 @@ impl Gateway {
         self.discard_void_directives();
         let Gateway { overrides, devices, assignment, out, .. } = self;
         overrides.has_news = false;
-        devices.outputs.bound(|port| overrides.of(port).into_iter().map(|it| it.allowed).collect(), out);
+        devices.outputs.bound(|port| overrides.of(port).into_iter().cloned().collect(), out);
         let pieces = Vec::from_iter(overrides.directives.pieces().map(|(id, _)| id));
         for host in assignment.iter().flat_map(|it| &it.hosts).map(Contact::id) {
             pieces.iter().for_each(|&id| overrides.directives.owe(host, id, LAST_TURN, out.now));

@@ -56,7 +56,6 @@ fn setpoint(row: &SetpointRow) -> Vec<String> {
                 row.variables.as_ref().and_then(|it| serde_json::from_str(it).ok()).unwrap_or_default();
             lines.extend((!variables.is_empty()).then(|| format!("    where {}", values(&variables))));
         }
-        _ if source == "override" => lines.push("`poletop history` shows who gave the override, and why.".to_owned()),
         _ if source == "rule" => lines
             .push("Which rule is not known: the historian lacks the facts or some readings of that time.".to_owned()),
         _ => {}

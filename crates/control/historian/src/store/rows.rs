@@ -42,6 +42,8 @@ row! {
         watched_s: Option<f64>,
         /// For how long an override held it at a bound, if one did.
         override_s: Option<f64>,
+        /// The name, owner and reason of each, in words, if its gateway said.
+        overridden_by: Option<String>,
         /// For how long its driver could not write it, if it could not. That time is not watched.
         unwritten_s: Option<f64>,
         device: String,

@@ -68,7 +68,7 @@ fn an_override_is_not_put_down_to_the_rules_even_if_it_was_brief_or_an_earlier_b
     assert!(account([vec![brief]]).summary.starts_with("A stop or an override held limit of f1i0 for 3 s."));
 
     let mut earlier = minute_of("f1b1", |_, period| period.outputs[0].last.1 = Control::Override);
-    assert_eq!(earlier.bytes.pop(), Some(0));
+    assert_eq!([earlier.bytes.pop(), earlier.bytes.pop()], [Some(0); 2]);
     assert!(account([vec![earlier]]).summary.starts_with("A stop or an override held limit of f1i0 as the period"));
 }
 
@@ -370,4 +370,12 @@ fn the_pages_that_a79917ef_stored_are_read_whole() {
     for Collected { bytes, .. } in pages {
         assert_eq!(encode(&Period::decode(&bytes).unwrap()), [&bytes[..], &[0]].concat());
     }
+}
+
+#[test]
+fn an_override_is_named_with_its_owner_and_a_reason_that_can_forge_no_line() {
+    let [name, owner, reason] = ["wo-1", "ann", "crew\nSaved"].map(String::from);
+    let named = poletop_protocol::history::OverrideSummary { name, owner, reason, outputs: [0].into() };
+    let held = minute_of("f1b1", |_, it| (it.overridden_ms, it.overrides) = (vec![(0, 3_000)], vec![named.clone()]));
+    assert!(account([vec![held]]).summary.ends_with(r#"3 s. That was "wo-1", by ann, because "crew\nSaved"."#));
 }

@@ -157,7 +157,10 @@ impl Story {
         let terms = Terms {
             devices: Vec::from_iter((self.owner(state.saved) == at && state.hold.is_none()).then(|| output().device)),
             held: Vec::from_iter(state.hold.filter(|&(holder, _)| holder == at).map(|_| output().device)),
-            holding: state.hold.filter(|&(holder, _)| holder == at).map_or(Holding::Nothing, |it| Holding::Wanted(it.1)),
+            holding: state
+                .hold
+                .filter(|&(holder, _)| holder == at)
+                .map_or(Holding::Nothing, |it| Holding::Wanted(it.1)),
         };
         if request.terms != Some(terms.digest()) {
             state.permits += 1;

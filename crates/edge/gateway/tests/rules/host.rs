@@ -232,7 +232,7 @@ pub struct Host {
     /// The last that the gateway has said it has no duty for.
     pub lacked: Option<Channel>,
     /// How many of its questions have been answered.
-    pub replies: usize,
+    pub replies: Vec<Vec<u8>>,
     pub confirmation: Option<Confirmation>,
     pub directive_talk: Vec<DirectiveTalk>,
     /// The digest of the rows that the gateway last said it has.
@@ -263,7 +263,7 @@ impl Host {
             is_strained: false,
             is_assigned: true,
             lacked: None,
-            replies: 0,
+            replies: Vec::new(),
             confirmation: None,
             directive_talk: Vec::new(),
             booklet: 0,
@@ -310,7 +310,7 @@ impl Host {
                 }
                 Event::Message(_, Message::Assignment(..)) => self.showings += 1,
                 Event::Message(_, Message::NoSuchDuty(channel)) => self.lacked = Some(channel),
-                Event::Message(_, Message::Reply(_)) => self.replies += 1,
+                Event::Message(_, Message::Reply(bytes)) => self.replies.push(bytes),
                 Event::Message(_, Message::Note(note)) => {
                     self.readings = note.frame.clone().map(|dated| dated.frame).or(self.readings.take());
                     if note.frame.is_some() && note.channel.plan != PlanName(self.plan.revision) {

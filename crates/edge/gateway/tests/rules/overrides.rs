@@ -12,6 +12,9 @@ use poletop_plan::{Command, OutputKind, Revision};
 use poletop_protocol::Message;
 use poletop_protocol::directives::catching_up::CatchingUp;
 use poletop_protocol::directives::{DirectiveTalk, HeadcountTalk};
+use poletop_protocol::history::{Cursor, Pace, Period};
+use poletop_protocol::message::encode;
+use poletop_protocol::report::{Query, Report};
 use poletop_protocol::timing::LEASE;
 
 use crate::assignments::after_revoking;
@@ -516,4 +519,18 @@ fn a_lift_waits_for_the_leaders_word_and_for_the_plan_that_it_names_however_long
         rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
         assert_eq!(rig.after_answers_for(2), 5.0);
     }
+}
+
+#[test]
+fn a_period_names_only_the_overrides_that_held_an_output_though_they_have_been_lifted() {
+    let mut rig = stopped();
+    rig.give(piece(2, (None, Some(9.0)), "i"));
+    rig.compute(5.0);
+    rig.give(lift(1));
+    (0..100).for_each(|_| rig.compute(5.0));
+    let history = Some((Pace { unix_ms: 0, period_s: 60 }, Cursor::default()));
+    rig.say(0, Message::Question(encode(&Query { number: 1, wants_answers: false, steps: Vec::new(), history })));
+    let (_, report): (u64, Report) = postcard::from_bytes(&rig.hosts[0].replies[0]).unwrap();
+    let named = report.history.unwrap().periods.into_iter().flat_map(|it| Period::decode(&it).unwrap().overrides);
+    assert_eq!(Vec::from_iter(named.map(|it| [it.name, it.owner, it.reason])), [["wo-12", "ann", "a crew is at work"]]);
 }

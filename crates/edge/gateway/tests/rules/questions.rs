@@ -27,7 +27,7 @@ fn a_long_reply_is_not_followed_by_another_while_it_may_still_be_on_the_link() {
                 history: None,
             })),
         );
-        rig.hosts[0].replies
+        rig.hosts[0].replies.len()
     });
     assert_eq!(replies, [1, 1, 1, 2]);
 }

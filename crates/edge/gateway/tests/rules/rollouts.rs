@@ -1,7 +1,7 @@
 //! A change is in force within 5 s of its save, however late or indirectly the gateway hears of it.
 
-use poletop_plan::permit::Holding;
 use poletop_gateway::Source;
+use poletop_plan::permit::Holding;
 use poletop_plan::{Command, OutputKind, Revision};
 use poletop_protocol::message::Message;
 

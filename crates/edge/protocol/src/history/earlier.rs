@@ -6,9 +6,9 @@ type Input = (u32, u32, bool, Vec<Spread>, Option<Vec<i64>>);
 type Output = (u32, Spread, (i64, u32), [u32; 5]);
 type Spread = [i64; 3];
 
-/// Gives it no times of overrides, and the revision 0 if it has none.
+/// Gives it no overrides, and the revision 0 if it has none.
 pub fn migrate(bytes: &[u8]) -> Option<Vec<u8>> {
     let (period, rest) = postcard::take_from_bytes::<Period>(bytes).ok()?;
     let revision: u64 = if rest.is_empty() { 0 } else { postcard::from_bytes(rest).ok()? };
-    postcard::to_stdvec(&(period, revision, Vec::<(u32, u32)>::new())).ok()
+    postcard::to_stdvec(&(period, revision, Vec::<()>::new(), Vec::<()>::new())).ok()
 }

@@ -4,6 +4,7 @@
 
 mod earlier;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,6 +83,17 @@ pub struct Period {
     pub revision: Revision,
     /// For each output that an override held at a bound, its place in [`Page::outputs`] and for how long.
     pub overridden_ms: Vec<(u32, u32)>,
+    /// The first few that held any.
+    pub overrides: Vec<OverrideSummary>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OverrideSummary {
+    pub name: String,
+    pub owner: String,
+    pub reason: String,
+    /// Those that it held at a bound, by their places in [`Page::outputs`].
+    pub outputs: BTreeSet<u32>,
 }
 
 impl Period {

@@ -466,6 +466,24 @@ fn heard_of_a_flood(a: &mut Links, b: &mut Links, message: &Message, at_once: us
 }
 
 #[test]
+fn each_ration_is_given_in_full_and_little_more() {
+    // Of so many a second for a minute, each in a datagram of its own.
+    let is_each_heard = |message: &Message, per_s: u32| {
+        let (mut a, mut b) = connected();
+        (0..60 * per_s).all(|_| {
+            pass(Duration::from_secs(1) / per_s, [&mut a, &mut b]);
+            a.send(B, message.clone());
+            exchange(&mut a, &mut b);
+            count_events(&mut b) == 1
+        })
+    };
+    for (message, under, over) in [(Message::Question(Vec::new()), 40, 42), (Message::Reply(Vec::new()), 1_700, 1_900)]
+    {
+        assert_eq!([under, over].map(|per_s| is_each_heard(&message, per_s)), [true, false], "{under}");
+    }
+}
+
+#[test]
 fn a_peer_is_heard_only_as_often_as_its_edges_need() {
     let (mut a, mut b) = connected();
     assert!(heard_of_a_flood(&mut a, &mut b, &note([1]), 500) < 200_000);

@@ -57,6 +57,8 @@ def story(poletop):
             and ("by the rule" in first or "while bus" in first)
         ):
             wrong.append(f"{what} by a stop: {first}")
+        elif not WITHOUT and 'because "order"' not in first:
+            wrong.append(f"{what}, and the stop is not named: {first}")
     return wrong
 
 
