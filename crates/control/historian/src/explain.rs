@@ -3,8 +3,8 @@
 //! The gateway says what was in force, and the run only adds a reason. A reading is blamed only on its own gateway's word.
 //! If that gateway's page is not at hand, the reading is *unrecorded*: no rule or cause that could rest on it is named.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
 
 use poletop_inspect::Prepared;
 use poletop_inspect::api::Variable;
@@ -83,6 +83,8 @@ pub struct Replay<'d> {
     at_the_worst: Reasons,
     /// By rule, where it is, and its text.
     quotes: Vec<(String, String)>,
+    /// By rule, as in [`SetpointRow::rule_inputs`].
+    inputs: Vec<OnceLock<String>>,
 }
 
 impl From<Explanation> for Reason {
@@ -240,7 +242,8 @@ impl<'d> Replay<'d> {
         let at_the_worst =
             if opened.par_iter().any(had_failsafe) { evidence.reasons(Moment::Worst) } else { Reasons::new() };
         let quotes = (0..deployed.program.rules.len()).map(|rule| quote(&deployed.program, rule)).collect();
-        Replay { deployed, at_the_end: evidence.reasons(Moment::End), at_the_worst, quotes }
+        let inputs = vec![OnceLock::new(); deployed.program.rules.len()];
+        Replay { deployed, at_the_end: evidence.reasons(Moment::End), at_the_worst, quotes, inputs }
     }
 
     /// Why the rules gave this setpoint no value, in words.
@@ -293,6 +296,18 @@ fn quote(program: &Program, rule: RuleId) -> (String, String) {
     (format!("{}:{line}", program.used_file(rule).unwrap_or_else(|| program.source.name.clone())), text)
 }
 
+fn inputs_of(program: &Program, rule: RuleId) -> String {
+    let (mut read, mut rules) = (BTreeSet::new(), vec![&program.rules[rule]]);
+    while let Some(rule) = rules.pop() {
+        for relation in rule.reads().map(|atom| atom.relation).filter(|&it| read.insert(it)) {
+            let head = program.commands_of(relation).unwrap_or(relation);
+            rules.extend(program.rules.iter().filter(|rule| rule.head == head));
+        }
+    }
+    let inputs = read.into_iter().map(|id| &program.relations[id]).filter(|it| it.kind.is_input());
+    Vec::from_iter(inputs.map(|it| &*it.name)).join(" ")
+}
+
 fn find<'r>(all: &'r Reasons, row: &SetpointRow) -> Option<&'r Reason> {
     all.get(&row.output)?.get(&row.device)
 }
@@ -305,6 +320,7 @@ pub fn add_reasons(row: &mut SetpointRow, summary: &OutputSummary, replay: Optio
     {
         let (place, text) = replay.quotes[*rule].clone();
         row.variables.clone_from(variables);
+        row.rule_inputs = Some(replay.inputs[*rule].get_or_init(|| inputs_of(&replay.deployed.program, *rule)).clone());
         (row.rule, row.rule_text, row.rule_value) = (Some(place), Some(text), Some(value.to_f64()));
     }
     let troubles = [Control::Failsafe, Control::Lapsed].map(|it| (summary.ms[it as usize], it));

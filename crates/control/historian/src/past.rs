@@ -126,8 +126,9 @@ pub fn sentence(row: &SetpointRow) -> String {
     // The rule is that of the period's end, so it explains only a limit that was still in force then.
     let agrees = |gives: f64| is_a_limit(gives) && (gives - value).abs() <= NEAR_SHARE * rated;
     let rule = row.rule.as_ref().filter(|_| is_a_limit(*value) && row.rule_value.is_some_and(agrees));
+    let ignores_voltage = rule.and(row.rule_inputs.as_ref()).is_some_and(|all| !all.split(' ').contains(&"voltage"));
     let why = match (&row.peak_bus, row.peak_pu.zip(row.ceiling_pu), rule) {
-        (Some(bus), Some((pu, ceiling)), _) if pu > ceiling - NEAR_PU => {
+        (Some(bus), Some((pu, ceiling)), _) if pu > ceiling - NEAR_PU && !ignores_voltage => {
             let how = if pu > ceiling { "over" } else { "close to" };
             format!(", while bus {bus} reached {pu:.3} pu, {how} its limit of {ceiling}")
         }

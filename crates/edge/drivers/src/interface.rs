@@ -42,6 +42,8 @@ pub enum Event {
     LateRenewal { device: DeviceName, output: Arc<str>, version: u64 },
     /// The answer to [`Drivers::let_go`](crate::Drivers::let_go).
     LetGo(DeviceName),
+    /// The `hold` command with this version has ended, and the output has since been read back with this value.
+    Moved { device: DeviceName, output: Arc<str>, version: u64, value: Number },
 }
 
 /// One reading of one input, such as `power(kw, limit_kw)`.

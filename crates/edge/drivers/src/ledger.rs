@@ -59,6 +59,8 @@ struct Entry {
     /// The device may be another gateway's, so what it holds is no fault.
     is_only_if_vacant: bool,
     spared: Option<Spared>,
+    /// The last value that the gateway was told the output has in place of this write's.
+    moved_to: Option<Number>,
 }
 
 /// The values that an unnumbered fail-safe does not replace, if the device is read to have one.
@@ -116,6 +118,7 @@ impl Ledger {
                 is_resting: false,
                 is_only_if_vacant: false,
                 spared: None,
+                moved_to: None,
             },
         );
     }

@@ -18,6 +18,7 @@
 //!         Event::WriteOnly(outputs) => println!("{outputs:?} cannot be read back"),
 //!         Event::Evidence { device, output, evidence } => println!("{device} {output}: {evidence:?}"),
 //!         Event::LateRenewal { device, output, .. } => println!("{device} {output} has lapsed"),
+//!         Event::Moved { device, output, value, .. } => println!("{device} {output} is now at {value}"),
 //!         Event::LetGo(device) => println!("{device} is written no more"),
 //!     }
 //! }

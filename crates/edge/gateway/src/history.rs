@@ -184,6 +184,7 @@ impl History {
         self.outputs.resize(devices.outputs.ports().len(), OutputTally::default());
         for ((tally, port), place) in self.outputs.iter_mut().zip(devices.outputs.ports()).zip(0..) {
             let Some((value, control)) = port.control(self.tallied) else { continue };
+            let value = inspection.moved_to(port).unwrap_or(value);
             let control = if inspection.failure(port).is_some() { Control::Unwritten } else { control };
             if control != Control::Unwritten {
                 tally.values.add(value, watched);
@@ -223,9 +224,11 @@ impl History {
     fn close(&mut self, now: Instant, assigned: Revision, devices: &mut Devices) {
         let mut inputs = devices.sensors.sum_up(now);
         inputs.retain(|(input, _)| !devices.timetables.hides(&input.device, &input.name));
+        let gaps = devices.timetables.take_gaps();
         for (device, name, row) in devices.timetables.present_rows() {
+            let has_gap = gaps.contains(&(device.clone(), name.clone()));
             let name = InputName { device: device.clone(), name: name.clone(), columns: row.columns.clone() };
-            inputs.push((name, InputSummary { last: Some(row.values.clone()), ..InputSummary::default() }));
+            inputs.push((name, InputSummary { last: Some(row.values.clone()), has_gap, ..InputSummary::default() }));
         }
         for (device, name, spec, values) in devices.states.rows() {
             let columns = spec.columns.iter().map(|column| column.name.clone()).collect();

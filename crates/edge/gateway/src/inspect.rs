@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use poletop_number::Number;
 use poletop_plan::{DEEPEST, DeviceName, NodeId};
 use poletop_protocol::Remote;
 use poletop_protocol::link::MAX_DATAGRAM;
@@ -28,12 +29,21 @@ pub struct Inspection {
     failures: BTreeMap<(DeviceName, Arc<str>), String>,
     /// The limits that are written and not obeyed.
     exceeded: BTreeSet<(DeviceName, Arc<str>)>,
+    /// The `hold` outputs that have moved since their last commands: the version of that, and where each is now.
+    moved: BTreeMap<(DeviceName, Arc<str>), (u64, Number)>,
     /// By device, why the driver cannot read it.
     troubles: BTreeMap<DeviceName, Trouble>,
     is_disk_failing: bool,
 }
 
 impl Inspection {
+    /// Its value, if it has been read back with another than it was last written.
+    pub fn moved_to(&self, port: &Port) -> Option<Number> {
+        let last = port.last.as_ref().filter(|last| last.hold.is_some())?;
+        let &(version, value) = self.moved.get(&(port.device.clone(), port.name.clone()))?;
+        (version == last.version).then_some(value)
+    }
+
     /// Why the driver cannot write this output, if it cannot.
     pub fn failure(&self, port: &Port) -> Option<&String> {
         if self.failures.is_empty() { None } else { self.failures.get(&(port.device.clone(), port.name.clone())) }
@@ -62,6 +72,11 @@ impl Gateway {
     pub fn handle_excess(&mut self, device: &DeviceName, output: &Arc<str>) {
         self.handle_status(device, output, Ok(()));
         self.inspection.exceeded.insert((device.clone(), output.clone()));
+    }
+
+    /// The `hold` command with this version has ended, and the output now has this value. This too is only for operators.
+    pub fn handle_move(&mut self, device: DeviceName, output: Arc<str>, version: u64, value: Number) {
+        self.inspection.moved.insert((device, output), (version, value));
     }
 
     /// Why the driver cannot read a device, if it cannot. This too is only for operators.
@@ -175,8 +190,12 @@ impl Gateway {
             report.add_reading(&device.table, name, &row.columns, reading);
         }
         for port in devices.outputs.ports() {
-            let written =
-                |&Write { value, source, revision, version, .. }: &Write| Written { value, source, revision, version };
+            let written = |&Write { value, source, revision, version, .. }: &Write| Written {
+                value: self.inspection.moved_to(port).unwrap_or(value),
+                source,
+                revision,
+                version,
+            };
             let obeyed = port.obeyed.clone().filter(|_| now < port.basis.expires);
             let output = OutputReport {
                 device: port.device.id.clone(),

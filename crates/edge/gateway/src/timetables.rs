@@ -42,6 +42,8 @@ pub enum Currency {
 struct Followed {
     rows: Vec<Row>,
     present: Option<Row>,
+    /// Whether there has been one ever since [`Timetables::take_gaps`].
+    is_unbroken: bool,
     recent: Recent,
     /// If they have just come with their device: a second by which these rows had been saved.
     saved_by: Option<i64>,
@@ -122,6 +124,7 @@ impl Timetables {
         let second = calendar.map(|calendar| calendar.unix_s(now));
         for followed in self.all.values_mut() {
             followed.present = second.and_then(|second| Row::at(&followed.rows, second)).cloned();
+            followed.is_unbroken &= followed.present.is_some();
             let (columns, values) = followed.present.clone().map(|row| (row.columns, row.values)).unzip();
             // Its last gateway has been giving that row, so its coming here is no dip in an atom that reads it.
             let began = followed.saved_by.take().zip(followed.present.as_ref()).map(|(saved, row)| row.from.max(saved));
@@ -136,6 +139,14 @@ impl Timetables {
             };
             second..self.all.values().filter_map(next_change).min().unwrap_or(i64::MAX)
         });
+    }
+
+    /// Those that have lacked a row at any time since the last call.
+    pub fn take_gaps(&mut self) -> BTreeSet<Key> {
+        let take = |(key, it): (&Key, &mut Followed)| {
+            (!std::mem::replace(&mut it.is_unbroken, it.present.is_some())).then(|| key.clone())
+        };
+        self.all.iter_mut().filter_map(take).collect()
     }
 
     pub fn read(&self, input: &Input) -> Option<Values> {

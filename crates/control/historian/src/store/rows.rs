@@ -63,6 +63,8 @@ row! {
         /// The rule that wins on the readings at the end of the period, as `FILE:LINE`, and its text.
         rule: Option<String>,
         rule_text: Option<String>,
+        /// The inputs, schedules and states that the rule can depend on, with spaces between them.
+        rule_inputs: Option<String>,
         /// What that rule gives on those readings. `value` came from readings a moment older, so it may differ a little.
         rule_value: Option<f64>,
         /// The rule's variables, as a JSON list of names and values.

@@ -21,6 +21,8 @@ impl Client {
             let Some(place) = self.find_any_keeper(self.give_up_at(), &mut error).await else { break };
             match self.exchange(place, call.clone()).await {
                 Ok((code, body)) if code.is_server_error() => error.note_answer(code, &body),
+                // The connection may be from before the profile had a new key.
+                Ok((code @ StatusCode::UNAUTHORIZED, body)) if is_first => error.note_answer(code, &body),
                 Ok((_, body)) if is_first && self.moves_on(place, &body, self.give_up_at()).await => continue,
                 Ok(answer) => return Ok(answer),
                 Err(reason) => error.note(reason, false),

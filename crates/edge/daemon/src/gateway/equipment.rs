@@ -92,6 +92,7 @@ impl Equipment {
                 Event::WriteOnly(outputs) => gateway.set_write_only(move |device, output| {
                     outputs.get(device).is_some_and(|outputs| outputs.iter().any(|it| **it == *output))
                 }),
+                Event::Moved { device, output, version, value } => gateway.handle_move(device, output, version, value),
                 Event::LetGo(device) => {
                     self.failing.retain(|(failing, _)| *failing != device);
                     gateway.handle_let_go(&device);

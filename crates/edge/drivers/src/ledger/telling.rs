@@ -39,6 +39,12 @@ impl Entry {
         (told.replace(status.clone()).as_ref() != Some(&status)).then_some(status)
     }
 
+    fn take_new_move(&mut self) -> Option<Number> {
+        let (Sight::Holds(value), at) = self.findings.witness.sight else { return None };
+        let is_over = self.write.is_left_alone(now()) && self.arrived.is_some_and(|arrived| arrived <= at);
+        (is_over && value != self.moved_to.unwrap_or(self.write.value)).then(|| *self.moved_to.insert(value))
+    }
+
     fn take_new_evidence(&mut self) -> Option<Evidence> {
         let Findings { status, witness, watch, .. } = &mut self.findings;
         let Watch { arrival, told } = watch.as_mut()?;
@@ -112,6 +118,10 @@ impl Ledger {
             change(entry);
             if let Some(status) = entry.take_new_status() {
                 self.report(Event::Status { device: name.0.clone(), output: name.1.clone(), status });
+            }
+            if let Some(value) = entry.take_new_move() {
+                let ((device, output), version) = (name.clone(), entry.write.version);
+                self.report(Event::Moved { device, output, version, value });
             }
             if let Some(evidence) = entry.take_new_evidence() {
                 self.report(Event::Evidence { device: name.0.clone(), output: name.1.clone(), evidence });
