@@ -227,7 +227,7 @@ impl Ledger {
 
     /// No driver will send the device anything more, until it is given a new write.
     pub fn forget(&self, device: &DeviceName) {
-        self.outputs.borrow_mut().retain(|name, _| name.0 != *device);
+        self.outputs_of(device).iter().for_each(|name| self.forget_output(name));
     }
 
     pub fn forget_output(&self, name: &OutputName) {

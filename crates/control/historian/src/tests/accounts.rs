@@ -284,7 +284,7 @@ fn no_rule_is_named_from_a_revision_that_had_not_reached_the_gateway() {
 #[test]
 fn a_period_from_a_build_that_gave_no_revision_is_read() {
     let bytes = healthy("f1b1").bytes;
-    assert_eq!(Period::decode(&bytes[..bytes.len() - 2]).unwrap().revision, Revision(0));
+    assert_eq!(Period::decode(&bytes[..bytes.len() - 3]).unwrap().revision, Revision(0));
 }
 
 #[test]
@@ -368,7 +368,7 @@ fn the_pages_that_a79917ef_stored_are_read_whole() {
     let pages: Vec<Collected> = store(&folder).pages(name).unwrap();
     assert_eq!(pages.len(), 4);
     for Collected { bytes, .. } in pages {
-        assert_eq!(encode(&Period::decode(&bytes).unwrap()), [&bytes[..], &[0]].concat());
+        assert_eq!(encode(&Period::decode(&bytes).unwrap()), [&bytes[..], &[0, 0]].concat());
     }
 }
 

@@ -94,7 +94,10 @@ impl Equipment {
                 }),
                 Event::Moved { device, output, version, value } => gateway.handle_move(device, output, version, value),
                 Event::LetGo(device) => {
-                    self.failing.retain(|(failing, _)| *failing != device);
+                    let first = (device.clone(), Arc::from(""));
+                    while let Some(its) = self.failing.range(&first..).next().filter(|it| it.0 == device).cloned() {
+                        self.failing.remove(&its);
+                    }
                     gateway.handle_let_go(&device);
                 }
                 Event::Status { device, output, status } => self.hand_status_to(gateway, (device, output), &status),
