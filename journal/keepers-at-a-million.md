@@ -81,8 +81,8 @@ At a million, both blackouts and the deploy saw one more change of leader than t
 We had suspected the new leader's publication, and then the disk. But no thread was late, and the keeper's was idle. The first reserved socket stopped sharing its port, so the other three could not bind, which was logged only for debugging.
 Its test had one peer, and now has four. In the one run since, on quieter cores, no leader stepped down. Nor did one in a run there without the fix.
 
-**A second cause is open.** In the run with the fix, two keepers won elections 54 ms apart after the kill, and the first gave way 0.6 s later. Every fact was kept. Our guess is that `hasten_election` has the favourite stand though another has just won,
-and that voters who have yet to hear the winner let it. That was not tested.
+**A second cause.** In the run with the fix, two keepers won elections 54 ms apart after the kill, and the first gave way 0.6 s later. Every fact was kept. Our guess is that `hasten_election` has the favourite stand though another has just won,
+and that voters who have yet to hear the winner let it. That has since been [tested and fixed](bugs/two-keepers-won-elections-in-quick-succession.md).
 
 **The slow fact was the benchmark's.** A change begins once two hosts have confirmed it, or at its deadline, which was then 2 s and is now 1.5. The benchmark had no poles, and 4 of Lakeshore's 521 sites with gateways have only one depot as a host.
 A fact on each of those took 1.54 to 1.56 s, and with a pole that confirms, 0.05 to 0.09. We did not check that the fact in the table was on such a site.

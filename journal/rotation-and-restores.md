@@ -46,6 +46,6 @@ addresses could have a false one signed. To use that, the thief would still need
   That is `known_issue_a_revocation_comes_back_though_its_key_was_first_retired_while_it_was_lost`.
 
 Two things are merely not done. A gateway keeps 16 lifts, with or without a rotation, so a backup from before the seventeenth last can bring that override back. And a backup that has a revocation
-under its old signature puts that signature back. If the floor comes back only after the restore has ended, the revocation is in force, but is signed again only by the next of those three commands.
+under its old signature puts that signature back. If the floor comes back only after the restore has ended, the revocation is in force, but kept the old signature until [that was fixed](bugs/a-restore-put-a-void-signature-back.md).
 
 `cargo test --workspace --test sunspec keys::` repeats both cases on real processes.

@@ -75,8 +75,8 @@ pub enum FromTheField {
     Question(u64),
     /// The latest save of a schedule that some controller has, by its own word.
     Save(u64),
-    /// Those of a gateway's assignment that is newer than any slice.
-    Revocations(Vec<crate::SignedRevocation>),
+    /// A gateway has shown these, in case the keepers have lost them.
+    Revocations(Vec<crate::AnyRevocation>),
     /// Each replaces any earlier one of its gateway.
     Confirmations(Headcount, Vec<(NodeId, Confirmation)>),
     /// Which gateways have their schedules. Each replaces any earlier word of its site.

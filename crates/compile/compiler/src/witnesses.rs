@@ -60,7 +60,14 @@ impl Plan {
                 drawn.sort_by_cached_key(|slice| (is_only_on_keepers(slice), hash(&(lot, slice.label.site))));
                 let firsts = in_different_areas(drawn.iter().copied());
                 drawn.retain(|slice| firsts.iter().all(|first| first.label.site != slice.label.site));
-                firsts.into_iter().chain(drawn).take(WITNESSES).collect()
+                let mut rest = firsts.into_iter().chain(drawn);
+                let mut chosen = Vec::from_iter(rest.by_ref().take(WITNESSES));
+                // Only a gateway can then have it when every keeper is lost.
+                let has_a_gateway = |slice: &&Slice| slice.parts.iter().any(|part| !part.gateways.is_empty());
+                if chosen.iter().all(|slice| is_only_on_keepers(slice) && !has_a_gateway(slice)) {
+                    chosen.extend(rest.find(has_a_gateway));
+                }
+                chosen
             }
         };
         chosen.into_iter().map(|slice| self.entries[&slice.label.site]).collect()

@@ -1,7 +1,7 @@
 //! Why devices are not read, as their gateways and hosts tell it.
 
 use itertools::Itertools;
-use poletop_protocol::report::{FAILING_DISK, Report, TroubleKind};
+use poletop_protocol::report::{FAILING_DISK, LOST_SAVE, Report, TroubleKind};
 
 use crate::api::Trouble;
 use crate::readings::is_missing;
@@ -36,7 +36,7 @@ fn at_gateway<'a>(world: &'a Atlas, gateway: &'a Gateway, report: &'a Report) ->
         let mut inputs = gateway.inputs.iter().map(|(input, _)| input).filter(|input| input.device == *device);
         let [too_slow, over_its_limit] = [TroubleKind::TooSlow, TroubleKind::OverItsLimit].map(|it| it == trouble.kind);
         let matters = over_its_limit
-            || *trouble.why == *FAILING_DISK
+            || [FAILING_DISK, LOST_SAVE].contains(&&*trouble.why)
             || inputs.any(|input| too_slow || is_missing(&world.program, report, input));
         matters.then(|| Trouble {
             table: device.table.to_string(),

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use poletop_language::belonging::ids_of;
 use poletop_plan::permit::in_batches;
 use poletop_schedule::Upload;
+use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
@@ -168,6 +169,11 @@ impl Backup {
             let found = disk::load(&migrated.unwrap_or(records), Vec::new(), poletop_plan::NodeId(0));
             Some(BackupDraft(found.remnant, found.mark?)).filter(|_| found.unreadable == 0)
         };
-        open().ok_or_else(|| "has a ledger of a later release, which these keepers cannot read".to_owned())
+        let draft = open().ok_or("has a ledger of a later release, which these keepers cannot read")?;
+        let timetables = Vec::from_iter(draft.0.schedules.all.values().flat_map(|it| it.timetables.values()));
+        match timetables.par_iter().any(|it| it.is_malformed()) {
+            true => Err("has malformed rows of a schedule".to_owned()),
+            false => Ok(draft),
+        }
     }
 }

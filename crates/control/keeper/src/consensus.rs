@@ -110,6 +110,9 @@ impl Keeper {
     /// Once enough members are heard to have no leader, the one with the best log stands at once, and the others give it
     /// a whole timeout. After a partition their timers are in no order, and would often split the vote.
     fn hasten_election(&mut self) {
+        if self.awaits_a_winner() {
+            return;
+        }
         let (favourite, state) = (self.favourite(), self.raft.raft.state);
         let is_new = std::mem::replace(&mut self.favourite, favourite) != favourite && state != StateRole::Candidate;
         // A member may have heard the old leader a little later than it said, and so have ignored the first request.
@@ -120,6 +123,13 @@ impl Keeper {
         } else if favourite.is_some() && is_new {
             self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
         }
+    }
+
+    /// Whether it has just voted for another. That one may have won, though the last reports still say that nobody leads.
+    fn awaits_a_winner(&self) -> bool {
+        let raft = &self.raft.raft;
+        let has_voted = raft.state == StateRole::Follower && ![raft::INVALID_ID, raft.id].contains(&raft.vote);
+        has_voted && raft.term > raft.raft_log.last_term() && raft.election_elapsed < ELECTION_TICKS.start
     }
 
     /// Of the members that have no leader, the one with the best log, if they are enough to elect it.
@@ -306,9 +316,9 @@ impl Keeper {
     }
 
     /// False if the entry leaves this incarnation without a seat.
-    fn follow(&mut self, Applied { change, is_loss, is_a_restore }: Applied) -> bool {
+    fn follow(&mut self, Applied { change, is_loss, has_a_new_meaning }: Applied) -> bool {
         // If operators go back to a79917ef, that would replay the entry with another meaning.
-        if is_a_restore {
+        if has_a_new_meaning {
             self.disk.compact_next();
         }
         self.note_applied(self.ledger().tip.index);
@@ -327,7 +337,7 @@ impl Keeper {
 struct Applied {
     change: Option<ConfChangeV2>,
     is_loss: bool,
-    is_a_restore: bool,
+    has_a_new_meaning: bool,
 }
 
 fn apply(ledger: &mut Ledger, entry: &Entry) -> Applied {
@@ -335,7 +345,7 @@ fn apply(ledger: &mut Ledger, entry: &Entry) -> Applied {
     let applied = Applied {
         change: conf_change(&ledger.seats, &step),
         is_loss: matches!(step, Step::Lose { .. }),
-        is_a_restore: step.is_a_restore(),
+        has_a_new_meaning: step.is_a_restore() || matches!(step, Step::Recall { .. }),
     };
     ledger.apply(entry.term, entry.index, step);
     applied

@@ -25,6 +25,10 @@ pub struct Unlisted {
 }
 
 impl Unlisted {
+    pub fn add(&mut self, lines: Vec<String>) {
+        self.lines.extend(lines);
+    }
+
     /// There are none unless its log ends in them.
     pub fn of(disk: &Ledger) -> Unlisted {
         let mut lines = Vec::from_iter(disk.lines().rev().take_while(|it| it.is_set_aside()).map(|it| it.what.clone()));

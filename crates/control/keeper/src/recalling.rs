@@ -5,7 +5,7 @@
 //! it judges any change. After a restore, a controller that comes back shows its slice even if that is an older one.
 //! Nothing undoes a revocation, so one is taken back whenever it is shown, however long ago the loss was.
 
-use poletop_plan::{AnyRevocation, Revision, SealedSlice, SignedRevocation, SiteId};
+use poletop_plan::{AnyRevocation, Revision, SealedSlice, SiteId};
 
 use crate::Keeper;
 use crate::driver::Administrator;
@@ -60,9 +60,9 @@ impl Keeper {
         }
     }
 
-    /// Those of an assignment that only a gateway still has.
-    pub fn handle_shown_revocations(&mut self, shown: Vec<SignedRevocation>) {
-        self.recall(shown.into_iter().map(AnyRevocation::Node).collect());
+    /// Those that perhaps only a gateway still has.
+    pub fn handle_shown_revocations(&mut self, shown: Vec<AnyRevocation>) {
+        self.recall(shown);
     }
 
     /// A stolen keeper could say anything, and a revoked administrator could sign anything.
@@ -70,8 +70,11 @@ impl Keeper {
         if heard.is_empty() {
             return;
         }
-        let (mut known, ledger) = (Vec::from_iter(self.lost_revocations().cloned()), self.ledger());
-        for revocation in heard.into_iter().filter(|it| ledger.should_take_back(it)) {
+        // Another signature is needed only once the floor that voids the ledger's has been logged too.
+        let ledger = self.ledger();
+        let may_be_needed = |it: &AnyRevocation| ledger.should_take_back(it) || ledger.has_signed_otherwise(it);
+        let mut known = Vec::from_iter(self.recalled.revocations.iter().filter(|it| may_be_needed(it)).cloned());
+        for revocation in heard.into_iter().filter(may_be_needed) {
             if known.iter().any(|it| it.is_of_the_same_as(&revocation)) {
                 continue;
             }
@@ -89,7 +92,16 @@ impl Keeper {
 
     /// Those that it has heard of and its ledger lacks.
     pub(crate) fn lost_revocations(&self) -> impl Iterator<Item = &AnyRevocation> {
-        self.recalled.revocations.iter().filter(|it| self.ledger().should_take_back(it))
+        self.recalled.revocations.iter().filter(|it| self.is_lost_to(self.ledger(), it))
+    }
+
+    /// Whether the ledger lacks it, or has it only under a signature that no longer counts.
+    pub(crate) fn is_lost_to(&self, ledger: &Ledger, revocation: &AnyRevocation) -> bool {
+        let is_better = || {
+            let (statement, signature) = revocation.signed();
+            self.to_sign_again(ledger).contains(&statement) && self.counts(&statement, signature, ledger)
+        };
+        ledger.should_take_back(revocation) || ledger.has_signed_otherwise(revocation) && is_better()
     }
 
     /// For each message to another keeper.

@@ -91,6 +91,7 @@ impl Keeper {
         self.promised = self.promised.max(ledger.tip.era);
         let Some(Outside { remnant, .. }) = self.outside.take() else { return };
         self.desk.forget_plan();
+        self.unlisted.add(ledger.lines_for_those_of(&remnant));
         // An era that was founded with this log in view has a higher number.
         if remnant.tip.era >= ledger.tip.era && remnant.founder != ledger.founder {
             let (had, has) = (remnant.revision, ledger.revision);

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use poletop_plan::{Floors, NodeId, OperatorRevocation, Revision, SignedRevocation};
+use poletop_plan::{AnyRevocation, Floors, NodeId, OperatorRevocation, Revision, SignedRevocation};
 
 use crate::Keeper;
 use crate::ledger::Ledger;
@@ -34,12 +34,25 @@ impl Ledger {
         let of_operators = self.operator_revocations.iter().map(|(_, it)| (it.statement(), &*it.signature));
         self.content.revoked.iter().map(|it| (it.statement(), &*it.signature)).chain(of_operators)
     }
+
+    /// Whether it has this very order, under another signature.
+    pub(crate) fn has_signed_otherwise(&self, revocation: &AnyRevocation) -> bool {
+        match revocation {
+            AnyRevocation::Operator(new) => self.operator_revocations.iter().any(|(_, it)| {
+                (&it.operator, &it.request) == (&new.operator, &new.request) && it.signature != new.signature
+            }),
+            AnyRevocation::Node(new) => self
+                .content
+                .revoked
+                .iter()
+                .any(|it| it.is_of_the_same_as(new) && it.request == new.request && it.signature != new.signature),
+        }
+    }
 }
 
 impl Keeper {
     /// The statements of the first few revocations whose signers no longer count.
-    pub(crate) fn to_sign_again(&self) -> Vec<String> {
-        let ledger = self.ledger();
+    pub(crate) fn to_sign_again(&self, ledger: &Ledger) -> Vec<String> {
         let floors = Floors::from_iter(ledger.content.revoked.iter().filter_map(SignedRevocation::floor));
         let revoked = BTreeSet::from_iter(ledger.content.revoked_operators.iter().map(|name| NodeId::of(name)));
         let void = ledger.signed_revocations().filter(|(_, signature)| {
@@ -48,14 +61,16 @@ impl Keeper {
         void.map(|(statement, _)| statement).take(MOST_AT_ONCE).collect()
     }
 
+    pub(crate) fn counts(&self, statement: &str, signature: &[u8], ledger: &Ledger) -> bool {
+        self.administrator_who_signed(statement, signature).is_some_and(|it| ledger.content.bars(&it).is_none())
+            && !self.is_by_a_retired_key(signature, &ledger.content)
+    }
+
     /// One bad signature would keep controllers from learning any revocation that comes after it.
     pub(crate) fn objection_to_signatures(&self, signatures: &NewSignatures) -> Option<String> {
         let ahead = self.ahead();
         let saved = BTreeSet::from_iter(ahead.signed_revocations().map(|(statement, _)| statement));
-        let counts = |(statement, signature): (&String, &Vec<u8>)| {
-            self.administrator_who_signed(statement, signature).is_some_and(|it| ahead.content.bars(&it).is_none())
-                && !self.is_by_a_retired_key(signature, &ahead.content)
-        };
+        let counts = |(statement, signature): (&String, &Vec<u8>)| self.counts(statement, signature, ahead);
         if signatures.is_empty() || !signatures.keys().all(|statement| saved.contains(statement)) {
             Some("only a revocation that is saved can be signed again".to_owned())
         } else if !signatures.iter().all(counts) {

@@ -196,7 +196,7 @@ impl Keeper {
             override_count: self.overrides_in_force().len(),
             revoked: content.revoked_names().map(str::to_owned).collect(),
             retired_keys: content.revoked.iter().filter_map(RetiredKeys::by).collect(),
-            to_sign_again: self.to_sign_again(),
+            to_sign_again: self.to_sign_again(ledger),
             revoked_operators: content.revoked_operators.clone(),
             alarms: self.all_alarms(),
         }

@@ -133,6 +133,9 @@ fn a_day_is_as_long_as_its_zone_makes_it() {
         ("2027-11-07T00:00-05:00", "1d", 25),
         ("2027-11-07T05:00Z", "1d", 24),
         ("2027-11-07", "24h", 24),
+        ("2027-03-28T00:00+01:00[Europe/Berlin]", "1d", 23),
+        ("2027-03-14T00:00+01:00[Europe/Berlin]", "2d", 48),
+        ("2027-03-27T23:00Z[Europe/Berlin]", "1d", 23),
     ] {
         let mut times = Times::new(chicago(), None);
         let length = times.after(from, each.parse().unwrap()).unwrap() - times.read(from).unwrap();

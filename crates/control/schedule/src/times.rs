@@ -60,15 +60,20 @@ impl Times {
         Ok(time.as_second())
     }
 
-    /// The end of a row that begins then. Days are those of the zone, unless the cell has an offset that is not the zone's.
+    /// The end of a row that begins then. Days are those of the zone in its brackets, or else of the file's, unless the cell has an offset that is not the zone's.
     pub fn after(&mut self, cell: &str, span: Span) -> Reading<i64> {
         let from = Timestamp::from_second(self.read(cell)?).map_err(|_| not_a_time(cell))?;
-        let until = from.checked_add(span).or_else(|_| {
-            let own = offset_zone(split(cell.trim()).2);
+        let mut until = from.checked_add(span);
+        if until.is_err() {
+            let (plain, notes) = cell.trim().split_once('[').unwrap_or((cell.trim(), ""));
+            let own = offset_zone(split(plain).2);
+            let named = zone_in_brackets(notes, cell)?;
+            // Before brackets, `Z` says nothing of the local offset.
+            let own = own.filter(|_| named.is_none() || !plain.ends_with('Z'));
             let agrees = |zone: &TimeZone| own.as_ref().is_none_or(|own| own.to_offset(from) == zone.to_offset(from));
-            let zone = self.zone.clone().filter(agrees).or(own).unwrap_or(TimeZone::UTC);
-            from.to_zoned_datetime(zone).checked_add(span).map(|until| until.timestamp())
-        });
+            let zone = named.or(self.zone.clone()).filter(agrees).or(own).unwrap_or(TimeZone::UTC);
+            until = from.to_zoned_datetime(zone).checked_add(span).map(|until| until.timestamp());
+        }
         Ok(until.map_or(Row::LATEST, |until| until.as_second().min(Row::LATEST)))
     }
 
@@ -160,6 +165,13 @@ fn at(date: Date, time_of_day: &str) -> Option<DateTime> {
             Some(date.to_datetime(TIMES_OF_DAY.iter().find_map(|form| Time::strptime(form, &spaced).ok())?))
         }
     }
+}
+
+/// `notes` is what follows the cell's first bracket, as in `America/Chicago]`.
+fn zone_in_brackets(notes: &str, cell: &str) -> Reading<Option<TimeZone>> {
+    let name = notes.split_once(']').map(|(name, _)| name.trim_start_matches('!')).filter(|name| !name.contains('='));
+    let unknown = || Box::new(Diagnostic::error(format!("this system does not know the time zone of `{cell}`")));
+    name.map(|name| offset_zone(name).or(TimeZone::get(name).ok()).ok_or_else(unknown)).transpose()
 }
 
 fn offset_zone(offset: &str) -> Option<TimeZone> {

@@ -11,6 +11,7 @@ use poletop_protocol::message::{Age, CheckIn, Claim, Message, Receipt};
 
 use crate::Instant;
 use crate::atoms::Atoms;
+use crate::deposits::Deposits;
 use crate::outside::Outside;
 use crate::stock::Stock;
 
@@ -81,6 +82,7 @@ pub struct Gateways {
     /// See [`Message::LastStamp`].
     stamps: BTreeMap<NodeId, u64>,
     atoms: Atoms,
+    pub deposits: Deposits,
 }
 
 /// The ages of a slice's change, and of those before it. The gateway may have moved from the `former` site.
@@ -112,6 +114,7 @@ impl Gateways {
     }
 
     pub fn handle_connected(&mut self, peer: NodeId, now: Instant) {
+        self.deposits.handle_connected(peer);
         if let Some((_, due, _)) = self.reminders.get_mut(&peer).filter(|(_, due, _)| *due == Instant::NEVER) {
             *due = now;
         }
@@ -159,6 +162,7 @@ impl Gateways {
         let claim = self.claims.get(&gateway).copied();
         let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot, is_strained, claim };
         out.links.send(gateway, Message::Receipt(receipt));
+        self.deposits.offer(gateway, stock, out);
     }
 
     pub fn advance(&mut self, out: &mut Outside) {

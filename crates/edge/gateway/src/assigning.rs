@@ -114,6 +114,11 @@ impl Gateway {
         self.order_leaves();
         self.permits.note_assignment(self.assignment.as_ref(), &assignment, now);
         self.overrides.note_assignment();
+        // Within a generation, revisions leap only after a loss or a restore.
+        let leap_of = |it: Revision| it.max(Revision::first_of(assignment.revision.generation())).last_before_a_leap();
+        if self.assignment.as_ref().is_some_and(|old| leap_of(old.revision) < assignment.revision) {
+            self.showings.begin();
+        }
         if self.devices.outputs.clearance.note_assignment(&assignment) {
             self.leaves.iter_mut().for_each(Leaf::serve_again);
         }

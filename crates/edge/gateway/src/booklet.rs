@@ -20,11 +20,16 @@ use crate::{Gateway, Instant};
 
 /// It asks one host at a time, and another only after this long.
 const TURN: Duration = Duration::from_secs(2);
+/// Between words of a lost save. The keepers remember it only until they restart.
+const WORD_GAP: Duration = Duration::from_secs(5);
 
 pub struct Fetching {
     held: Mark,
     /// It differs from that digest while the gateway keeps rows that the keepers have lost.
     sealed_digest: u64,
+    /// The save that its rows are from, and when its hosts are next to be told if that is lost.
+    save: u64,
+    next_word: Instant,
     /// When the timetables last changed.
     since: Instant,
     asked: Option<(NodeId, Instant)>,
@@ -42,6 +47,8 @@ impl Default for Fetching {
         Fetching {
             held: Mark::default(),
             sealed_digest: 0,
+            save: 0,
+            next_word: Instant::LONG_AGO,
             since: Instant::LONG_AGO,
             asked: None,
             named: None,
@@ -59,6 +66,19 @@ impl Fetching {
     /// No booklet is cut for a gateway that has no work.
     pub fn note_idleness(&mut self) {
         (self.named, self.owed) = (None, None);
+    }
+
+    /// Whether its rows are from a later save than the keepers' last, and differ from those.
+    pub fn is_of_a_lost_save(&self) -> bool {
+        let keepers_have_none = self.named.is_some_and(|(named, at)| named.is_none() && at > self.since);
+        self.save > 0 && keepers_have_none || ![0, self.held.digest].contains(&self.sealed_digest)
+    }
+
+    /// A controller keeps bundles only in memory, so the keepers may have no other witness.
+    pub fn handle_connected(&self, peer: NodeId, out: &mut Outside) {
+        if self.save > 0 {
+            out.links.send(peer, Message::Schedules(ScheduleTalk::Follows { save: self.save, is_lost: false }));
+        }
     }
 
     fn lacks(&self, mark: Mark) -> bool {
@@ -91,7 +111,7 @@ impl Gateway {
             self.booklet.since = self.out.now;
         }
         self.booklet.held = Mark { edition, digest };
-        self.booklet.sealed_digest = provenance.sealed_digest;
+        (self.booklet.sealed_digest, self.booklet.save) = (provenance.sealed_digest, provenance.save);
     }
 
     fn saved_rows(&self) -> Option<Rows> {
@@ -133,6 +153,11 @@ impl Gateway {
             // It may only follow a revocation that the gateway has yet to hear of. The host offers it again.
             return self.out.links.note_forgery(from);
         };
+        if booklet.entries().iter().flat_map(|entry| &entry.timetables).any(|(_, it)| it.is_malformed()) {
+            // It keeps the rows that it has, and is listed as lacking these.
+            self.out.counters.malformed += 1;
+            return self.out.links.note_forgery(from);
+        }
         let digest = booklet.digest(me);
         let mut rows = Rows::as_sealed(edition, booklet, Some(sealer), digest);
         if let Some(own) = own {
@@ -152,7 +177,12 @@ impl Gateway {
 
     /// Call it before anything is read.
     pub(crate) fn advance_schedules(&mut self) {
-        let Gateway { booklet, devices, leaves, out, .. } = self;
+        let Gateway { booklet, devices, leaves, hosts, out, .. } = self;
+        if booklet.is_of_a_lost_save() && out.has_come(booklet.next_word) {
+            booklet.next_word = out.now + WORD_GAP;
+            let word = || Message::Schedules(ScheduleTalk::Follows { save: booklet.save, is_lost: true });
+            hosts.ids().for_each(|host| out.links.send(host, word()));
+        }
         devices.timetables.advance(devices.sensors.calendar, out);
         let lacks_rows = booklet.lacks_what_is_named() || booklet.lacks_what_is_owed(out);
         devices.timetables.currency = match (booklet.named, booklet.owed) {

@@ -56,6 +56,11 @@ impl Clearance {
         self.questions.fresh()
     }
 
+    /// It changes whenever a leader has been heard from.
+    pub fn last_met(&self) -> u64 {
+        self.met
+    }
+
     /// Whether the gateway has all that was saved before that question. If not, it goes on asking until then.
     pub fn has_met(&mut self, question: u64, host: NodeId, until: Instant) -> bool {
         if self.met < question {

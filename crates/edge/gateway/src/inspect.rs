@@ -10,8 +10,8 @@ use poletop_protocol::Remote;
 use poletop_protocol::link::MAX_DATAGRAM;
 use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{
-    DISTRUSTED_CLOCK, FAILING_DISK, GatewayStep, LONGEST_REST, Obeyed, OutputReport, Query, REPLY_BYTES_PER_S, Reading,
-    Report, Trouble, TroubleKind, Written,
+    DISTRUSTED_CLOCK, FAILING_DISK, GatewayStep, LONGEST_REST, LOST_SAVE, Obeyed, OutputReport, Query,
+    REPLY_BYTES_PER_S, Reading, Report, Trouble, TroubleKind, Written,
 };
 use poletop_protocol::timing::SLOW_READING_LIFE;
 
@@ -101,6 +101,9 @@ impl Gateway {
                 "it is too slow: a reading is {age:.1} s old before the next comes, and counts for {life} s at most"
             );
             troubles.insert(device.clone(), Trouble { why: why.into(), kind: TroubleKind::TooSlow });
+        }
+        for device in self.devices.timetables.devices().take_while(|_| self.booklet.is_of_a_lost_save()) {
+            troubles.entry(device.clone()).or_insert(Trouble { why: LOST_SAVE.into(), kind: TroubleKind::Unread });
         }
         let need_the_time = self.devices.timetables.devices().chain(self.devices.sensors.readers_of_the_clock());
         for device in need_the_time.take_while(|_| self.devices.sensors.calendar.is_none()) {

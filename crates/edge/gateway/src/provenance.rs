@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 /// Where a gateway's rows are from. On the disk it follows them, so that a79917ef can still read that.
 #[derive(Serialize, Deserialize)]
 pub struct Provenance {
-    save: u64,
+    pub save: u64,
     /// `None` if an earlier release took them.
     sealer: Option<KeyId>,
     /// The devices whose rows are from an earlier save, since they came later.

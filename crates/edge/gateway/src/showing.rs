@@ -20,7 +20,7 @@ pub struct Showing {
 
 impl Gateway {
     pub(crate) fn show_a_lost_assignment(&mut self) {
-        let Gateway { assignment, hosts, showing, out, .. } = self;
+        let Gateway { assignment, hosts, showing, showings, out, .. } = self;
         let Some(answering) = assignment.as_ref().and_then(|own| hosts.all_lacking(own.revision)) else {
             *showing = None;
             return;
@@ -29,6 +29,7 @@ impl Gateway {
         // Keepers with empty disks may be about to take a deploy for the cluster's first.
         let is_certain = *times == 0 && hosts.ids().all(|host| answering.contains(&host));
         if is_certain || out.has_come(*due) {
+            showings.begin();
             let saved = out.disk.saved();
             if let Some(sealed) = saved.assignment.clone() {
                 let message = Message::Assignment(Box::new(sealed), saved.revocations.clone(), Vec::new(), None);

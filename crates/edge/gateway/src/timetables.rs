@@ -98,7 +98,7 @@ impl Timetables {
         for Entry { device, timetables } in entries {
             for (name, timetable) in timetables {
                 let followed = self.all.entry((device.clone(), name)).or_default();
-                followed.rows = timetable.rows().unwrap_or_default();
+                followed.rows = timetable.each_row().collect();
                 followed.saved_by = (!known.contains(&device)).then_some(saved_by);
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use poletop_plan::permit::{PermitRequest, PermitRequests, SealedPermits};
 use poletop_plan::schedule::ScheduleTalk;
-use poletop_plan::{NodeId, Revision, SealedAssignment, SignedRevocation, SiteId};
+use poletop_plan::{NodeId, OperatorRevocation, Revision, SealedAssignment, SignedRevocation, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::directives::{DirectiveTalk, HeadcountTalk};
@@ -69,6 +69,10 @@ pub enum Message {
     /// Whether they are in force.
     Headcount(HeadcountTalk),
     Schedules(ScheduleTalk),
+
+    /// From a site's first host to its first gateway, which answers with an empty one. After a loss, from there to any
+    /// controller, and on to the keepers' boards.
+    RevokedOperators(Vec<OperatorRevocation>),
 
     /// What a later build has added: fields of the message that follows, or a message of a new kind. This build skips it.
     Later(Vec<u8>),

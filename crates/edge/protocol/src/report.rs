@@ -19,8 +19,10 @@ use crate::link::MAX_DATAGRAM;
 pub const REPLY_BYTES_PER_S: f64 = 10_000.0;
 /// However long its last reply was, a gateway answers again after this. A keeper would not wait for much longer.
 pub const LONGEST_REST: Duration = Duration::from_millis(1_500);
-/// The reasons in two [`Trouble`]s of the gateway itself, by which the control room knows them.
+/// The reasons in the [`Trouble`]s of the gateway itself, by which the control room knows them.
 pub const DISTRUSTED_CLOCK: &str = "its gateway does not trust its clock, and so follows no schedule";
+pub const LOST_SAVE: &str = "its gateway follows a save of a schedule that the keepers have lost, until the next save or `--clear`. \
+    `poletop watch` shows the present rows";
 pub const FAILING_DISK: &str = "its gateway cannot write to its disk, which has its `kept` states and its overrides";
 
 /// The content of [`Message::Question`](crate::Message::Question). The reply is `number` and then a [`Report`].

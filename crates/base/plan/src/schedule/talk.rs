@@ -34,6 +34,12 @@ pub enum ScheduleTalk {
     Booklet(Box<SealedBooklet>),
     /// Goes ahead of all that a host sends a gateway which has yet to show that it has this booklet.
     Owed(Mark),
+    /// From a gateway: the save that its rows are from. It tells each controller that it meets, and its hosts for as long as that
+    /// `is_lost`, who then tell the keepers.
+    Follows {
+        save: u64,
+        is_lost: bool,
+    },
 }
 
 /// Which of a site's gateways have their booklets from the bundle with this digest.

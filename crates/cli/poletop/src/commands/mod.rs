@@ -24,6 +24,7 @@ mod history;
 mod import;
 mod init;
 mod keeper;
+mod lacking;
 mod merge;
 mod node;
 mod overrides;

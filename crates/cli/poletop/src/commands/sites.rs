@@ -111,6 +111,7 @@ pub fn unread_devices<'a>(troubles: impl IntoIterator<Item = &'a Trouble>) -> Ve
             (_, true) => "DISOBEYS",
             (true, _) => "TOO SLOW",
             _ if trouble.is_of_a_disk() => "DISK",
+            _ if trouble.is_of_a_lost_save() => "LOST",
             _ => "unread",
         };
         by_reason.entry((label, why)).or_default().push(format!("{table}/{device}"));

@@ -5,6 +5,7 @@ use poletop_inspect::api::Trouble;
 use poletop_operator::Role;
 use poletop_operator::api::{self, Deployed, Held, SeatStatus};
 
+use super::lacking::lacking;
 use super::sites;
 use crate::cluster::Cluster;
 
@@ -24,6 +25,8 @@ struct Shown<'a> {
     outdated_devices: Option<usize>,
     #[serde(skip)]
     outdated: Option<String>,
+    /// Which devices lack a saved schedule or override, and why.
+    lacking: Vec<String>,
     /// The devices that are too slow, or that are not read for a reason that their gateways know.
     troubles: Vec<Trouble>,
 }
@@ -39,7 +42,12 @@ impl Status {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let client = self.cluster.client()?;
         let status = client.status()?;
-        let sites = status.program.is_some().then(|| client.with_patience(SITES_PATIENCE).troubled_sites());
+        let (has_a_program, surveyor) = (status.program.is_some(), client.another().with_patience(SITES_PATIENCE));
+        let (lacking, sites) = std::thread::scope(|scope| {
+            let sites = scope.spawn(move || has_a_program.then(|| surveyor.troubled_sites()));
+            let lacking = (has_a_program && status.role == Role::Leader).then(|| lacking(&client, &status));
+            (lacking.unwrap_or_default(), sites.join().expect("it does not panic"))
+        });
         let overdue = sites.iter().flatten().flat_map(sites::overdue).collect();
         let known = sites.iter().flatten().next();
         let outdated_devices = known.map(|it| it.sites.iter().map(|site| site.outdated_devices).sum());
@@ -48,13 +56,15 @@ impl Status {
         let outdated = known.and_then(sites::outdated_devices);
         let sites =
             sites.map(|sites| sites.map_or_else(|error| format!("not known: {error}"), |it| sites::summary(&it)));
-        self.cluster
-            .print(&Shown { status: &status, sites, builds, overdue, outdated_devices, outdated, troubles }, lines)?;
+        self.cluster.print(
+            &Shown { status: &status, sites, builds, overdue, outdated_devices, outdated, lacking, troubles },
+            lines,
+        )?;
         Ok(if status.role == Role::Leader { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 
-fn lines(Shown { status, sites, builds, overdue, outdated, troubles, .. }: &Shown) -> Vec<String> {
+fn lines(Shown { status, sites, builds, overdue, outdated, lacking, troubles, .. }: &Shown) -> Vec<String> {
     let deployed = |program: &Deployed| format!("{}, since revision {}", program.name, program.revision);
     let mut lines = Vec::new();
     if status.role != Role::Leader {
@@ -73,6 +83,7 @@ fn lines(Shown { status, sites, builds, overdue, outdated, troubles, .. }: &Show
     lines.extend(builds.iter().map(|build| format!("build     {build}")));
     lines.extend(outdated.iter().map(|outdated| format!("BEHIND    {outdated}")));
     lines.extend(overdue.iter().map(|overdue| format!("OVERDUE   {overdue}")));
+    lines.extend(lacking.iter().map(|lacking| format!("LACKING   {lacking}")));
     lines.extend(sites::unread_devices(troubles));
     lines.extend(status.held.iter().map(|Held { device, holder }| match holder.as_str() {
         Held::UNKNOWN => format!("held      {device}, until some gateway accounts for it"),

@@ -125,6 +125,10 @@ impl Trouble {
     pub fn is_of_a_disk(&self) -> bool {
         self.why == poletop_protocol::report::FAILING_DISK
     }
+
+    pub fn is_of_a_lost_save(&self) -> bool {
+        self.why == poletop_protocol::report::LOST_SAVE
+    }
 }
 
 /// The first that applies.

@@ -24,7 +24,7 @@ impl Keeper {
             let step = Step::Lose { seen: self.seen, unix_s: self.clock.wall.as_secs() };
             return self.desk.proposals.is_empty() && self.propose_for(Vec::new(), step, None);
         }
-        let lost = self.lost_revocations().find(|it| self.ahead().should_take_back(it)).cloned();
+        let lost = self.lost_revocations().find(|it| self.is_lost_to(self.ahead(), it)).cloned();
         if let Some(revocation) = lost {
             let step = Step::Recall { revocation, unix_s: self.clock.wall.as_secs() };
             return self.propose_for(Vec::new(), step, None);

@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_language::{Diagnostic, Diagnostics, Sheet, closest};
+use poletop_language::{Diagnostic, Diagnostics, NamedRow, Relation, Sheet, closest};
 use poletop_plan::Revision;
 
 use super::undoing::{marks, stored_relation};
-use crate::ledger::{Content, Edit};
+use crate::ledger::facts::{Stack, declared_facts, key_of, puts, stacks_over};
+use crate::ledger::{Content, Edit, Facts};
+use crate::spell;
 
 /// Both are the text of CSV files, by table.
 pub(super) fn patch(
@@ -38,5 +40,47 @@ pub(super) fn patch(
     }
     let patch = Arc::new(model.patch_of(splices));
     let patched = model.patched_once(&patch).expect("it was made for this model").grid()?;
+    for fact in declared_facts(&program).filter(|it| put.contains_key(&it.name) || delete.contains_key(&it.name)) {
+        check_that_it_counts(
+            fact,
+            [&grid, &patched].map(|it| &*it.sheets[&fact.name]),
+            put.get(&fact.name),
+            &content.facts,
+        )?;
+    }
     Ok(Edit::Patch { patch, rows: marks(&program, &grid, &patched, revision) })
+}
+
+/// An operator's delete, or lasting put, hides the row that any grid model has with its key, for good.
+fn check_that_it_counts(
+    fact: &Relation,
+    [old, new]: [&Sheet; 2],
+    put: Option<&String>,
+    facts: &Facts,
+) -> Result<(), Diagnostics> {
+    let keys_in = |sheet: &Sheet| {
+        let rows = stacks_over(fact, Some((sheet, (0..sheet.row_count()).collect())), &[]);
+        BTreeSet::from_iter(rows.iter().map(|it| key_of(fact, &it.top.row)))
+    };
+    let is_replaced = |key: &NamedRow| {
+        let stacks = puts(Some(fact), &facts.near(&fact.name, key));
+        let mut layers = stacks.iter().filter(|it| key_of(fact, &it.top.row) == *key).flat_map(Stack::layers);
+        layers.any(|layer| layer.put.is_some_and(|put| !put.is_timed()))
+    };
+    let refusal = |key: &NamedRow, why: &str, verb: &str| {
+        let row = spell(&fact.name, key);
+        let error = Diagnostic::error(format!("this would have no effect on `{row}`, since an operator has {why}"));
+        Err(error.help(format!("use `poletop {verb}` for that row")).into())
+    };
+    if let Some(key) = keys_in(old).difference(&keys_in(new)).find(|key| is_replaced(key)) {
+        return refusal(key, "put a row in place of the grid model's", "delete");
+    }
+    let Some(put) = put else { return Ok(()) };
+    let all = stacks_over(fact, Some((new, (0..new.row_count()).collect())), &facts.of(&fact.name));
+    let own = all.iter().flat_map(Stack::layers).filter(|layer| layer.put.is_none());
+    let counting = BTreeSet::from_iter(own.map(|layer| key_of(fact, &layer.row)));
+    match keys_in(&Sheet::parse(fact.name.clone(), put.clone())?).difference(&counting).next() {
+        Some(key) => refusal(key, "deleted or replaced the grid model's row", "put"),
+        None => Ok(()),
+    }
 }

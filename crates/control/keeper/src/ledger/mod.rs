@@ -381,13 +381,16 @@ impl Ledger {
                 (RetiredKeys::by(it).map_or(it.name.clone(), |keys| keys.to_string()), Edit::Revoke(it.clone()))
             }
         };
+        let is_known = self.has_signed_otherwise(&revocation);
+        let (statement, signature) = revocation.signed();
+        let edit = if is_known { Edit::SignAgain([(statement, signature.to_vec())].into()) } else { edit };
         let what = format!("revoke {whom} again, as the controllers' slices show");
         let (previous, next) = (self.revision.0, self.content.revision_for(&edit, self.next_revision()));
         self.revision = next;
         self.edit(edit);
         // With no lineage, the next plan takes it to every site.
         Arc::make_mut(&mut self.content).lineage = Arc::default();
-        if let AnyRevocation::Operator(revocation) = revocation {
+        if !is_known && let AnyRevocation::Operator(revocation) = revocation {
             self.operator_revocations.push((next, revocation));
         }
         self.record(Record { previous, ..Record::by_keepers(next, unix_s, what) });

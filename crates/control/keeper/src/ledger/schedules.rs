@@ -168,7 +168,7 @@ impl Schedules {
         let of_schedule = |(key, schedule): (&Key, &mut Schedule)| {
             let mut later = Vec::new();
             for (device, timetable) in schedule.timetables.clone() {
-                let rows = timetable.rows().unwrap_or_default();
+                let rows = Vec::from_iter(timetable.each_row());
                 let (kept, rest) = rows.split_at(rows.partition_point(|row| row.from < time));
                 later.extend(Timetable::of(rest).map(|timetable| Uploaded {
                     device: device.clone(),

@@ -8,7 +8,7 @@ use poletop_plan::Revision;
 use super::{Ledger, Record};
 
 const HEADING: &str = "going on from what an earlier release has saved, with the revocations of both";
-const SET_ASIDE: &str = "SET ASIDE, by going back a release";
+const SET_ASIDE: &str = "SET ASIDE, ";
 /// Each keeper joins its own two logs. Adding the same to all their eras keeps them in order, and puts them ahead of a keeper
 /// that missed what the earlier release saved.
 const ERAS_AHEAD: u64 = 1 << 20;
@@ -17,6 +17,10 @@ impl Record {
     /// Whether the revisions that it leaps over were those of a log that has been set aside.
     pub fn sets_a_log_aside(&self) -> bool {
         self.operator.is_empty() && self.what == HEADING
+    }
+
+    fn cited(&self) -> String {
+        format!("revision {}, by {}: {}", self.revision, self.operator, self.what)
     }
 
     /// Whether it lists one change of that log.
@@ -35,15 +39,27 @@ impl Ledger {
         let mut known = BTreeSet::from_iter(older.iter().chain(self.lines()).map(|it| &it.statement));
         let lacked =
             theirs.iter().chain(other.lines()).filter(|it| !it.operator.is_empty() && known.insert(&it.statement));
-        let told = lacked.map(|Record { revision, operator, what, .. }| {
-            format!("{SET_ASIDE}: revision {revision}, by {operator}: {what}")
-        });
+        let told = lacked.map(|it| format!("{SET_ASIDE}by going back a release: {}", it.cited()));
         let lines = [HEADING.to_owned()].into_iter().chain(told).collect();
         self.go_on_above(other, lines);
         self.tip.era = self.tip.era.saturating_add(ERAS_AHEAD);
         Arc::make_mut(&mut self.content).add_what_lasts_of(&other.content);
         super::recovery::add_operator_revocations(&mut self.operator_revocations, &other.operator_revocations);
         self.call_the_roll_afresh(0);
+    }
+
+    /// A line for each saved change of a log that this one takes the place of, unless this has it or lists it. What this one may
+    /// have archived is left out.
+    pub(crate) fn lines_for_those_of(&self, other: &Ledger) -> Vec<String> {
+        let known = BTreeSet::from_iter(self.lines().map(|it| &it.statement));
+        let is_listed = |cited: &String| self.lines().any(|it| it.is_set_aside() && it.what.ends_with(cited));
+        let is_lacked = |it: &&Record| {
+            (self.history_begins().0..=other.confirmed.0).contains(&it.revision)
+                && !known.contains(&it.statement)
+                && it.request_id().is_some_and(|id| self.unnumbered_line(&id).is_none())
+        };
+        let lacked = other.lines().filter(is_lacked).map(Record::cited).filter(|it| !is_listed(it));
+        lacked.map(|cited| format!("{SET_ASIDE}with a log that the keepers went on without: {cited}")).collect()
     }
 
     /// Records these lines above the revisions of both, so that its next plan and permits replace any of the other's.

@@ -99,6 +99,8 @@ fn an_old_disk_and_a_former_keeper_do_not_undo_a_restore_that_heard_no_controlle
     cluster.boards[0].disk = old;
     cluster.cut_the_power(&[0, 1, 3], &[3]);
     assert!(cluster.has(SINCE), "the old log has won");
+    let lines = Vec::from_iter(cluster.read().history().map(|it| it.what).filter(|it| it.starts_with("SET ASIDE")));
+    assert!(lines.iter().any(|it| it.ends_with("put ceiling feeder=f1 pu=1.01")), "{lines:?}");
 }
 
 #[test]
@@ -122,17 +124,18 @@ fn trial(seed: u64) -> Duration {
     let mut cluster = Cluster::running(count, STANDARD, seed);
     cluster.save(deploy_instead("small.rules", SMALL));
     let (mut keepers, mut backups) = (Vec::from_iter(0..count), vec![cluster.backup()]);
-    let mut old_disks = vec![vec![Vec::new()]; NAMES.len()];
+    let mut old_disks = vec![vec![(Vec::new(), None)]; NAMES.len()];
     let mut permit = (0, Revision(0));
     for step in 0..16 {
-        cluster.save(put(&format!("ceiling feeder=f1 pu=1.{step}1")));
+        let row = format!("ceiling feeder=f1 pu=1.{step}1");
+        cluster.save(put(&row));
         cluster.settle(count);
         // A device's versions begin with its permit's number. No revision can be kept from falling where no slice is heard.
         let next = cluster.permit(OLD);
         let last = std::mem::replace(&mut permit, (next.number, next.revision));
         assert!(last.0 < permit.0 && (is_blind || last.1 <= permit.1), "{permit:?} after {last:?}");
         let (history, place) = (cluster.history(), cluster.random.usize(..count));
-        keepers.iter().for_each(|&at| old_disks[at].push(cluster.boards[at].disk.clone()));
+        keepers.iter().for_each(|&at| old_disks[at].push((cluster.boards[at].disk.clone(), Some(row.clone()))));
         match cluster.random.u8(..8) {
             0 => backups.push(cluster.backup()),
             1 => {
@@ -154,13 +157,20 @@ fn trial(seed: u64) -> Duration {
             }
             _ => {
                 cluster.crash(0..NAMES.len());
+                let mut last_on_the_old_disk = None;
                 if cluster.random.bool() {
-                    cluster.boards[keepers[place]].disk =
+                    (cluster.boards[keepers[place]].disk, last_on_the_old_disk) =
                         cluster.random.choice(&old_disks[keepers[place]]).unwrap().clone();
                 }
                 let late = Vec::from_iter((0..NAMES.len()).filter(|_| cluster.random.u8(..4) == 0));
                 cluster.cut_the_power(&keepers, &late);
-                assert_eq!(cluster.history(), history, "at step {step}");
+                let mut now = cluster.history();
+                let added = now.split_off(history.len().min(now.len()));
+                assert_eq!(now, history, "at step {step}");
+                assert!(added.iter().all(|it| it.starts_with("SET ASIDE")), "at step {step}: {added:?}");
+                // The old disk had at least the change that was saved just before it was copied.
+                let is_told = |what: &String| history.iter().chain(&added).any(|it| it.ends_with(what));
+                assert!(last_on_the_old_disk.iter().all(is_told), "at step {step}: {last_on_the_old_disk:?}");
             }
         }
     }

@@ -187,3 +187,18 @@ fn an_added_rows_cells_are_guarded_and_a_rollback_takes_only_later_patches_along
     cluster.save(Change::rollback(None).shelving_all());
     assert!(text_of(&mut cluster, "inverter").ends_with("new1,f1b1,2\n"));
 }
+
+#[test]
+fn a_patch_of_a_facts_row_is_refused_if_an_operators_delete_or_put_would_hide_it() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(grid_with("ceiling", |_| "feeder,pu\nf1,1.04\nf2,1.04\n".into()).shelving_all());
+    let put = |feeder: &str| patch(&[("ceiling", &format!("PU;Feeder\n1.02;{feeder}\n"))], &[]);
+    cluster.save(put_for("ceiling feeder=f2 pu=1.03", Some(3_600)));
+    cluster.save(put("f2"));
+    cluster.save(delete("ceiling feeder=f1"));
+    cluster.save(put_for("ceiling feeder=f2 pu=1.01", None));
+    cluster.assert_refuses(put("f1"), "no effect on `ceiling feeder=f1`");
+    cluster.assert_refuses(put("f2"), "no effect on `ceiling feeder=f2`");
+    cluster.assert_refuses(patch(&[], &[("ceiling", "feeder\nf2\n")]).shelving_all(), "use `poletop delete`");
+    cluster.save(patch(&[], &[("ceiling", "feeder\nf1\n")]));
+}

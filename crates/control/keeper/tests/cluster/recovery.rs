@@ -491,3 +491,18 @@ fn a_first_deploy_waits_only_so_long_for_controllers_that_do_not_answer() {
         assert!(cluster.now - began < seconds(most_s), "{canvass:?}");
     }
 }
+
+#[test]
+fn whoever_first_follows_a_dead_leader_stays() {
+    let changes_twice = |&seed: &u64| {
+        let links = crate::bench::Links { delay_ms: [1, 20, 150][seed as usize % 3], loss: 0.0, ..STANDARD };
+        let mut cluster = Cluster::boot(5, links, seed);
+        let leader = cluster.settle(5);
+        cluster.run_for(seconds(seed) / 97);
+        cluster.crash([leader]);
+        assert!(cluster.run_until(seconds(10), |it| !it.with_role(Role::Leader).is_empty()));
+        let first = cluster.with_role(Role::Leader);
+        cluster.run_until(seconds(5), |it| it.with_role(Role::Leader) != first)
+    };
+    assert_eq!(Vec::from_iter((0..150).filter(changes_twice)), [0; 0]);
+}

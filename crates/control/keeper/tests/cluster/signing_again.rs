@@ -65,6 +65,24 @@ fn revocations_that_were_signed_again_come_back_to_keepers_that_have_already_shu
 }
 
 #[test]
+fn a_newer_signature_comes_back_with_the_floor_that_voids_the_backups() {
+    let (mut cluster, _) = after_anns_revocations();
+    let backup = cluster.backup();
+    cluster.save_signed(b"cy", "<4>", retire("ann"));
+    let statements = cluster.leaders_status().to_sign_again;
+    cluster.save_signed(b"cy", "<5>", sign_again(&statements, b"cy"));
+    cluster.lose_every_disk(seconds(1));
+    let (revision, in_the_field) = std::mem::take(&mut cluster.plans).pop_last().unwrap();
+    cluster.save(restore(&backup));
+    cluster.plans.insert(revision, in_the_field);
+    cluster.unheard_until = cluster.now;
+    cluster.run_for(seconds(5));
+    let status = cluster.leaders_status();
+    assert_eq!((status.retired_keys.len(), status.revoked.len(), status.revoked_operators.len()), (2, 1, 1));
+    assert_eq!(status.to_sign_again, [""; 0]);
+}
+
+#[test]
 fn nothing_is_signed_again_but_a_saved_revocation_and_only_by_a_key_that_counts() {
     let (mut cluster, _) = after_anns_revocations();
     cluster.save_signed(b"cy", "<4>", retire("ann"));

@@ -1,5 +1,7 @@
 //! Overrides, and the way that a stop is sent.
 
+use std::time::Duration;
+
 use hyper::StatusCode;
 use poletop_keeper::Request;
 use tokio::task::JoinSet;
@@ -17,6 +19,12 @@ impl Client {
     /// Of the override with this id. It waits for any devices that are slow to confirm.
     pub fn confirmations(&self, id: &str) -> Result<Confirmations, Error> {
         self.look(&Call::get(format!("/v1/overrides/{}/confirmations", escape(id))))
+    }
+
+    /// The same, as it stands after this long at most. It names only so many devices.
+    pub fn confirmations_within(&self, id: &str, wait: Duration, most: usize) -> Result<Confirmations, Error> {
+        let (id, wait_ms) = (escape(id), wait.as_millis());
+        self.look(&Call::get(format!("/v1/overrides/{id}/confirmations?wait_ms={wait_ms}&most={most}")))
     }
 
     /// That of the override which this operator makes by sending the change under this request id.

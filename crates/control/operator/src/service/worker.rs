@@ -82,7 +82,7 @@ pub enum Input {
     Covered(Covered),
     Found(Vec<Directive>),
     VoidLifts(Vec<poletop_plan::directive::Subject>),
-    Revocations(Vec<poletop_plan::SignedRevocation>),
+    Revocations(Vec<poletop_plan::AnyRevocation>),
     SaveSeen(u64),
     Question(u64),
     Overrides(oneshot::Sender<Vec<OverrideInForce>>),

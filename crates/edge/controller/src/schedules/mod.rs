@@ -60,6 +60,9 @@ pub struct Courier {
     next_reminder: Option<Instant>,
     next_sweep: Option<Instant>,
     handing: Handing,
+    /// The latest save that a gateway has said it follows, and when the keepers were last told of a lost one.
+    followed: u64,
+    told_of_a_loss: Option<Instant>,
 }
 
 struct Held {
@@ -169,6 +172,10 @@ impl Courier {
                     self.add_uptake(site, &uptake);
                 }
             }
+            (ScheduleTalk::Follows { save, .. }, _) => {
+                self.followed = self.followed.max(save);
+                out.actions.push_back(Action::FromTheField(FromTheField::Save(save)));
+            }
             (ScheduleTalk::News, false) => {
                 self.report_to(from, out.me);
                 self.ask(from, out);
@@ -217,9 +224,17 @@ impl Courier {
 
     /// For a keeper that is about to save a restore.
     pub fn tell_of_the_latest_save(&self, keeper: NodeId, out: &mut Outside) {
-        let marks = self.held.iter().map(|(&site, held)| (site, held.sealed.mark()));
-        if let Some(latest) = marks.max_by_key(|(_, mark)| mark.edition.save) {
-            tell(keeper, ScheduleTalk::Have { bundles: vec![latest], wanted_from: None }, out);
+        let save = self.held.values().map(|held| held.sealed.edition.save).fold(self.followed, u64::max);
+        if save > 0 {
+            tell(keeper, ScheduleTalk::Follows { save, is_lost: false }, out);
+        }
+    }
+
+    /// Every gateway may have one to tell of.
+    pub fn tell_of_a_lost_save(&mut self, keepers: &[NodeId], out: &mut Outside) {
+        if self.told_of_a_loss.is_none_or(|at| out.now - at >= SILENCE) {
+            self.told_of_a_loss = Some(out.now);
+            keepers.iter().for_each(|&keeper| self.tell_of_the_latest_save(keeper, out));
         }
     }
 

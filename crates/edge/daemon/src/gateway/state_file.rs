@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex};
 use std::thread::JoinHandle;
@@ -11,16 +11,37 @@ use std::thread::JoinHandle;
 use anyhow::{Context, Result};
 use mio::Waker;
 use poletop_gateway::{Saved, Upgraded};
-use poletop_plan::NodeId;
+use poletop_plan::{NodeId, OperatorRevocation};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::stored::{self, Contents};
 
 const KIND: &str = "poletop gateway";
 const MEETINGS_FILE: &str = "addresses";
 const MEETINGS_HEADING: &[u8] = b"poletop addresses 1\n";
-const SILENT_FILE: &str = "silent";
-const SILENT_HEADING: &[u8] = b"poletop silent 1\n";
+
+/// A part of the state that has a file of its own, so that earlier releases can read the rest. It may be lost.
+struct Apart<T> {
+    path: PathBuf,
+    heading: &'static [u8],
+    on_disk: T,
+}
+
+impl<T: Clone + Default + PartialEq + Serialize + DeserializeOwned> Apart<T> {
+    fn read_into(part: &mut T, path: PathBuf, heading: &'static [u8]) -> Apart<T> {
+        *part = stored::read(&path, heading).unwrap_or_default();
+        Apart { path, heading, on_disk: part.clone() }
+    }
+
+    fn write(&mut self, part: T) {
+        if part != self.on_disk && stored::replace(&self.path, self.heading, &part).is_ok() {
+            self.on_disk = part;
+        }
+    }
+}
+
+type Parts = (Apart<BTreeSet<u32>>, Apart<Vec<OperatorRevocation>>);
 
 /// Where each controller was last met.
 pub type Meetings = BTreeMap<NodeId, SocketAddr>;
@@ -61,13 +82,15 @@ impl StateFile {
     pub fn open(data: &Path, secret: [u8; 32], waker: Arc<Waker>) -> Result<(StateFile, Saved)> {
         let (lock, path, shared) = (stored::lock(data, "gateway")?, data.join("state"), Arc::<Shared>::default());
         let (mut saved, theirs) = (read(&path)?.unwrap_or_default(), shared.clone());
-        let silent = stored::read(&data.join(SILENT_FILE), SILENT_HEADING).unwrap_or_default();
-        saved.silent.clone_from(&silent);
+        let parts = (
+            Apart::read_into(&mut saved.silent, data.join("silent"), b"poletop silent 1\n"),
+            Apart::read_into(&mut saved.revoked_operators, data.join("revoked"), b"poletop revoked 1\n"),
+        );
         let upgraded = upgraded(&path, secret).unwrap_or_default();
         saved.departed = upgraded.departed();
         let writer = std::thread::Builder::new()
             .name("disk".into())
-            .spawn(move || theirs.write_all(&path, upgraded, silent, &waker))?;
+            .spawn(move || theirs.write_all(&path, upgraded, parts, &waker))?;
         let meetings = stored::read(&data.join(MEETINGS_FILE), MEETINGS_HEADING).unwrap_or_default();
         Ok((StateFile { shared, meetings, writer: Some(writer), _lock: lock }, saved))
     }
@@ -162,15 +185,13 @@ impl Shared {
         state.or_else(|| work.meetings.take().map(Job::Meetings))
     }
 
-    fn write_all(&self, path: &Path, mut upgraded: Upgraded, mut silent: BTreeSet<u32>, waker: &Waker) {
+    fn write_all(&self, path: &Path, mut upgraded: Upgraded, (mut silent, mut revoked): Parts, waker: &Waker) {
         while let Some(job) = self.next() {
             match job {
                 Job::State(edition, saved) => {
                     self.write_state(path, edition, saved.stored(&mut upgraded), waker);
-                    let save = || stored::replace(&path.with_file_name(SILENT_FILE), SILENT_HEADING, &saved.silent);
-                    if saved.silent != silent && save().is_ok() {
-                        silent = saved.silent;
-                    }
+                    silent.write(saved.silent);
+                    revoked.write(saved.revoked_operators);
                 }
                 Job::Meetings(all) => {
                     if let Err(error) = stored::replace(&path.with_file_name(MEETINGS_FILE), MEETINGS_HEADING, &all) {

@@ -127,8 +127,7 @@ fn upgrade(
         commands: all(commands, command)?,
         directives: Vec::new(),
         booklet: None,
-        silent: Default::default(),
-        departed: Vec::new(),
+        ..Saved::default()
     })
 }
 

@@ -23,8 +23,12 @@ fn booklet(envelopes: Envelopes) -> Booklet {
 
 impl Rig {
     fn hand(&mut self, sealer: &str, planned: u64, save: u64, envelopes: Envelopes) {
+        self.hand_over(sealer, planned, save, booklet(envelopes));
+    }
+
+    fn hand_over(&mut self, sealer: &str, planned: u64, save: u64, booklet: Booklet) {
         let edition = Edition { generation: Revision(planned).generation(), save, planned: Revision(planned) };
-        let (site, gateways, booklets) = (id(HOSTS[0]).home_site(), [id(GATEWAY)].into(), vec![booklet(envelopes)]);
+        let (site, gateways, booklets) = (id(HOSTS[0]).home_site(), [id(GATEWAY)].into(), vec![booklet]);
         let bundle = Bundle { site, hosts: Vec::new(), depots: Vec::new(), gateways, booklets };
         let sealed = bundle.seal(edition, seal_of(sealer)).excerpt(0, self.hosts[0].booklet);
         self.say(0, Message::Schedules(ScheduleTalk::Booklet(Box::new(sealed))));
@@ -60,4 +64,14 @@ fn a_revocation_ends_a_later_save_only_if_it_is_of_that_saves_sealer() {
         rig.hand("keeper", revision, 10, &[("i", 9.0)]);
         assert!(rig.follows(&[("i", kw)]), "{revoked}");
     }
+}
+
+#[test]
+fn a_malformed_timetable_is_not_taken_for_an_empty_one() {
+    let mut rig = limited();
+    rig.hand("keeper", 1, 20, &[("i", 2.0)]);
+    let mut entries = booklet(&[("i", 9.0)]).entries();
+    entries[0].timetables[0].1 = postcard::from_bytes(&[3, 0, 2, 1]).unwrap();
+    rig.hand_over("keeper", 1, 21, Booklet::of(&entries));
+    assert!(rig.follows(&[("i", 2.0)]));
 }

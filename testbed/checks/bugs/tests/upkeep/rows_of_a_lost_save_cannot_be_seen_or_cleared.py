@@ -30,7 +30,8 @@ def story(poletop):
         cluster.must("backup night.backup")
     cluster.lose_every_keeper()
     cluster.must("restore night.backup --yes")
-    cluster.show("schedule")
+    if not WITHOUT and not until(lambda: "LOST      inverter/i1" in cluster.must("status"), 15, 0.5):
+        yield "`status` does not name the inverter that follows the lost rows"
     cluster.show("schedule envelope --clear")
     if not until(lambda: a.computed("inverter/i1") == 100, 12):
         yield "the inverter follows a row that `--clear` does not withdraw"

@@ -125,17 +125,19 @@ fn decide(
     saved: &Schedules,
     memory: Memory,
 ) -> Result<(ScheduleEdit, String), String> {
-    let Change::Schedule { relation, name: file, text, packed, beneath, unix_s } = change else {
-        let Change::ClearSchedule { relation } = change else { unreachable!("it is of a schedule") };
-        let name = saved.all.keys().map(|(name, _)| name.clone()).find(|name| **name == relation);
-        let name = name.ok_or_else(|| {
-            format!("no schedule `{relation}` has any rows. `poletop schedule` lists those that have")
-        })?;
-        return Ok((ScheduleEdit { name, ..blank }, String::new()));
-    };
     let (program, grid) = content.open().map_err(|errors| errors.to_string())?;
     let shadow = content.shadow.as_ref().and_then(|(_, it)| poletop_language::check(&it.name, &it.text).ok());
     let programs = Vec::from_iter([program].into_iter().chain(shadow));
+    let Change::Schedule { relation, name: file, text, packed, beneath, unix_s } = change else {
+        let Change::ClearSchedule { relation } = change else { unreachable!("it is of a schedule") };
+        let mut warnings = String::new();
+        // Gateways may follow rows that the keepers have lost.
+        if saved.all.keys().all(|(name, _)| **name != relation) {
+            Declared::find(&programs, &relation)?;
+            warnings = format!("warning: the keepers had no rows of `{relation}`\n");
+        }
+        return Ok((ScheduleEdit { name: relation.into(), ..blank }, warnings));
+    };
     let declared = Declared::find(&programs, &relation)?;
     let upload = match packed {
         true => Upload::unpack(&text, memory).map_err(|why| match why {
