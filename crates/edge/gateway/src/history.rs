@@ -1,15 +1,15 @@
 //! Sums up each minute, and keeps an hour of those summaries in memory for the historian to collect.
 //!
-//! It sets no timer, sends nothing unasked and never touches the disk, so it cannot change what the gateway does.
+//! It sets no timer, sends nothing unasked and never waits for the disk, so it cannot change what the gateway does.
 //! Collecting a period does not remove it: the historian may crash before it has saved it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque, vec_deque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_number::Number;
 use poletop_plan::overrides::Override;
-use poletop_plan::{DeviceName, Ranges, Revision};
+use poletop_plan::{Ranges, Revision};
 use poletop_protocol::history::{
     Control, Cursor, InputName, InputSummary, OutputSummary, OverrideSummary, PERIODS_KEPT, Pace, Page, Period, Spread,
     USUAL_PERIOD,
@@ -19,11 +19,13 @@ use poletop_protocol::message::encode;
 use poletop_protocol::timing::LEASE;
 
 use crate::Instant;
+use crate::backlog::{Backlog, first_few};
 use crate::devices::Devices;
 use crate::inspect::Inspection;
 use crate::sensors::Columns;
 
-const PAGE_BYTES: usize = 1_000;
+/// A question shows only that the period before was collected. So more than this many mean that a round has been missed.
+const USUALLY_UNCOLLECTED: usize = 2;
 /// The time in a question is late by however long the question took. Later than this, a clock may have been set back.
 const LONGEST_DELAY_MS: i64 = 3_000;
 /// That is believed once every question has been so late for this long. Some are held up while a host restarts.
@@ -57,6 +59,10 @@ pub struct History {
     /// Each encoded, oldest first. The last has the number `count`.
     closed: VecDeque<Vec<u8>>,
     count: u32,
+    /// That of the last question.
+    asked_after: Cursor,
+    must_be_saved: bool,
+    pub backlog: Backlog,
 }
 
 /// One value over time.
@@ -174,6 +180,9 @@ impl History {
             inputs: Vec::new(),
             closed: VecDeque::new(),
             count: 0,
+            asked_after: Cursor::default(),
+            must_be_saved: false,
+            backlog: Backlog::default(),
         }
     }
 
@@ -208,6 +217,15 @@ impl History {
         if self.is_over(now) {
             self.close(now, assigned, devices);
         }
+    }
+
+    /// Ends the open period early.
+    pub fn stop(&mut self, now: Instant, assigned: Revision, devices: &mut Devices, inspection: &Inspection) {
+        self.advance(now, assigned, devices, inspection);
+        if self.began < now {
+            self.close(now, assigned, devices);
+        }
+        self.must_be_saved = true;
     }
 
     /// Notes that no host serves the gateway just now.
@@ -266,6 +284,7 @@ impl History {
         }
         self.closed.push_back(encode(&period).as_slice().into());
         self.began = now;
+        self.must_be_saved |= self.after(self.asked_after).len() > USUALLY_UNCOLLECTED;
     }
 
     fn place_of(&mut self, name: InputName) -> u32 {
@@ -287,22 +306,37 @@ impl History {
         self.period_ms = i64::from(pace.period_s.max(1)) * 1_000;
     }
 
-    pub fn page(&self, after: Cursor, outputs: Vec<(DeviceName, Arc<str>)>) -> Page {
+    /// The answer to a question of the historian's.
+    pub fn answer(&mut self, now: Instant, (pace, after): (Pace, Cursor), devices: &Devices) -> Page {
+        self.follow(now, pace);
+        self.asked_after = after;
+        self.backlog.page(pace, after, self.boot).unwrap_or_else(|| self.page(after, devices))
+    }
+
+    fn after(&self, after: Cursor) -> vec_deque::Iter<'_, Vec<u8>> {
         let collected = if after.boot == self.boot { after.number } else { 0 };
         let wanted = (self.count.saturating_sub(collected) as usize).min(self.closed.len());
-        let (mut periods, mut bytes) = (Vec::new(), 0);
-        for period in self.closed.range(self.closed.len() - wanted..) {
-            bytes += period.len();
-            if bytes > PAGE_BYTES && !periods.is_empty() {
-                break;
-            }
-            periods.push(period.clone());
-        }
+        self.closed.range(self.closed.len() - wanted..)
+    }
+
+    fn page(&self, after: Cursor, devices: &Devices) -> Page {
+        let periods = first_few(self.after(after));
         if periods.is_empty() {
             return Page::default();
         }
-        let (to_unix_ms, has_more) = (self.to_unix_ms.unwrap_or(0), periods.len() < wanted);
-        Page { boot: self.boot, to_unix_ms, inputs: self.inputs.clone(), outputs, periods, has_more }
+        Page { has_more: periods.len() < self.after(after).len(), ..self.page_of(periods, devices) }
+    }
+
+    fn page_of(&self, periods: Vec<Vec<u8>>, devices: &Devices) -> Page {
+        let outputs = devices.outputs.ports().iter().map(|it| (it.device.clone(), it.name.clone())).collect();
+        let (to_unix_ms, inputs) = (self.to_unix_ms.unwrap_or(0), self.inputs.clone());
+        Page { boot: self.boot, to_unix_ms, inputs, outputs, periods, has_more: false }
+    }
+
+    /// All that may be uncollected, if that is due to be saved. No later start could date it if the historian has never called.
+    pub fn take_unsaved(&mut self, devices: &Devices) -> Option<Page> {
+        let is_due = std::mem::take(&mut self.must_be_saved) && self.to_unix_ms.is_some();
+        is_due.then(|| self.page_of(self.after(self.asked_after).cloned().collect(), devices))
     }
 }
 
@@ -316,7 +350,10 @@ fn rounded_ms(time: Duration) -> u32 {
 
 #[cfg(test)]
 mod tests {
+    use poletop_plan::DeviceName;
+
     use super::*;
+    use crate::backlog::PAGE_BYTES;
 
     const BOOT: u32 = 7;
 
@@ -357,7 +394,7 @@ mod tests {
         fn collect(&self, mut after: Cursor) -> Vec<Period> {
             let mut periods: Vec<Period> = Vec::new();
             loop {
-                let page = self.history.page(after, Vec::new());
+                let page = self.history.page(after, &self.devices);
                 assert!(page.periods.concat().len() <= PAGE_BYTES);
                 periods.extend(page.periods.iter().map(|bytes| postcard::from_bytes::<Period>(bytes).unwrap()));
                 if !page.has_more {

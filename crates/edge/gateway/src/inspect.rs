@@ -142,11 +142,7 @@ impl Gateway {
                 continue;
             }
             let report = match query.history {
-                Some((pace, after)) => {
-                    self.history.follow(self.out.now, pace);
-                    let outputs = self.devices.outputs.ports().iter().map(|it| (it.device.clone(), it.name.clone()));
-                    Report::of_the_past(self.history.page(after, outputs.collect()))
-                }
+                Some(question) => Report::of_the_past(self.history.answer(self.out.now, question, &self.devices)),
                 None => Report { steps: self.recall(&query.steps), ..self.report(query.wants_answers) }.packed(),
             };
             let reply = encode(&(query.number, report));

@@ -12,12 +12,15 @@ use anyhow::{Context, Result};
 use mio::Waker;
 use poletop_gateway::{Saved, Upgraded};
 use poletop_plan::{NodeId, OperatorRevocation};
+use poletop_protocol::history::Page;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::stored::{self, Contents};
 
 const KIND: &str = "poletop gateway";
+const HISTORY_FILE: &str = "history";
+const HISTORY_HEADING: &[u8] = b"poletop history 1\n";
 const MEETINGS_FILE: &str = "addresses";
 const MEETINGS_HEADING: &[u8] = b"poletop addresses 1\n";
 
@@ -68,12 +71,14 @@ struct Work {
     /// Only the newest edition, which bounds it however slow the disk is.
     pending: Option<(u64, Box<Saved>)>,
     meetings: Option<Meetings>,
+    history: Option<Vec<Page>>,
     is_stopping: bool,
 }
 
 enum Job {
     State(u64, Box<Saved>),
     Meetings(Meetings),
+    History(Vec<Page>),
 }
 
 impl StateFile {
@@ -97,6 +102,15 @@ impl StateFile {
 
     pub fn save(&self, edition: u64, saved: Box<Saved>) {
         self.shared.change(|work| work.pending = Some((edition, saved)));
+    }
+
+    /// What an earlier start left for the historian.
+    pub fn read_history(data: &Path) -> Vec<Page> {
+        stored::read(&data.join(HISTORY_FILE), HISTORY_HEADING).unwrap_or_default()
+    }
+
+    pub fn save_history(&self, pages: Vec<Page>) {
+        self.shared.change(|work| work.history = Some(pages));
     }
 
     pub fn meetings(&self) -> &Meetings {
@@ -177,12 +191,12 @@ impl Shared {
 
     fn next(&self) -> Option<Job> {
         let work = self.work.lock().expect("no holder panics");
-        let work = self
-            .changed
-            .wait_while(work, |work| work.pending.is_none() && work.meetings.is_none() && !work.is_stopping);
+        let work = self.changed.wait_while(work, |work| {
+            work.pending.is_none() && work.meetings.is_none() && work.history.is_none() && !work.is_stopping
+        });
         let mut work = work.expect("no holder panics");
         let state = work.pending.take().map(|(edition, saved)| Job::State(edition, saved));
-        state.or_else(|| work.meetings.take().map(Job::Meetings))
+        state.or_else(|| work.meetings.take().map(Job::Meetings)).or_else(|| work.history.take().map(Job::History))
     }
 
     fn write_all(&self, path: &Path, mut upgraded: Upgraded, (mut silent, mut revoked): Parts, waker: &Waker) {
@@ -192,6 +206,11 @@ impl Shared {
                     self.write_state(path, edition, saved.stored(&mut upgraded), waker);
                     silent.write(saved.silent);
                     revoked.write(saved.revoked_operators);
+                }
+                Job::History(pages) => {
+                    if let Err(error) = stored::replace(&path.with_file_name(HISTORY_FILE), HISTORY_HEADING, &pages) {
+                        tracing::warn!(%error, "cannot save the history that has yet to be collected");
+                    }
                 }
                 Job::Meetings(all) => {
                     if let Err(error) = stored::replace(&path.with_file_name(MEETINGS_FILE), MEETINGS_HEADING, &all) {
