@@ -33,6 +33,11 @@ enum Kind {
     Afresh,
     /// It was put in its row, or kept there, by an answer that lacked something new. That was so many steps from a cause.
     Follows(u8),
+    /// It is a timer that such an answer set running, and what that lacked has yet to return.
+    RunsWithout {
+        distance: u8,
+        has_ended: bool,
+    },
 }
 
 /// What a command does to a state.
@@ -57,7 +62,9 @@ impl Doubt {
             Kind::None => None,
             Kind::Afresh if self.is_timer => Some(Absence::Timer(self.name)),
             Kind::Afresh => Some(Absence::Ramp(self.name)),
-            Kind::Follows(distance) => Some(Absence::Follower(self.name, distance)),
+            Kind::Follows(distance) | Kind::RunsWithout { distance, .. } => {
+                Some(Absence::Follower(self.name, distance))
+            }
         }
     }
 
@@ -78,6 +85,16 @@ impl Doubt {
         self.kind = Kind::None;
     }
 
+    /// A timer shows its end. One that may have run only for a fault takes a new name, since its end is what moves other states.
+    pub fn reach_the_end(&mut self) {
+        match &mut self.kind {
+            Kind::RunsWithout { has_ended, .. } => {
+                self.name = self.name.wrapping_add((!std::mem::replace(has_ended, true)).into());
+            }
+            _ => self.end(),
+        }
+    }
+
     /// The state obeys an answer that lacks these. It `rests_on_a_ramp` if the command could depend on an [`Absence::Ramp`].
     pub fn follow(&mut self, motion: Motion, unread: &Unread, rests_on_a_ramp: bool) {
         let name = self.name;
@@ -90,6 +107,18 @@ impl Doubt {
             (Kind::None, Motion::Jumps | Motion::Resets) => (follower, true),
             (Kind::None, Motion::Runs) if self.was_at_rest && nearest.is_some() && !self.is_timer => {
                 (Kind::Afresh, true)
+            }
+            (Kind::None, Motion::Runs)
+                if self.was_at_rest
+                    && let Kind::Follows(distance) = follower =>
+            {
+                (Kind::RunsWithout { distance, has_ended: false }, true)
+            }
+            (Kind::RunsWithout { has_ended, .. }, Motion::Runs | Motion::Rests)
+                if (has_ended || motion == Motion::Runs)
+                    && let Kind::Follows(distance) = follower =>
+            {
+                (Kind::RunsWithout { distance, has_ended }, false)
             }
             (Kind::Afresh, Motion::Runs | Motion::Jumps) => (Kind::Afresh, false),
             (Kind::Follows(_), Motion::Runs | Motion::Jumps) if is_released() => (Kind::Afresh, true),

@@ -135,6 +135,31 @@ fn a_command_that_ends_and_begins_again_with_an_unrelated_reading_is_given_anew(
     assert!(cuts(&stage.play(), "f1i0").len() == 2, "two commands were taken for one");
 }
 
+#[test]
+fn a_command_is_not_given_again_when_a_timer_has_ended_only_for_a_missing_reading() {
+    let rules = "
+        state on(inverter; x: 0..1 starts 0) at inverter.
+        cold(I) if inverter(I, _), not hot(I).
+        next on(I, 1) if hot(I).
+        next on(I, 0) if cold(I) for 2 s.
+        limit(I, 0) if on(I, 1).
+    ";
+    let mut stage = holding("optional", rules, 15.0);
+    assert_eq!(commands(&cut_off_f1b5(Stage(stage.0.clone()), 5.0, 7.0).play(), "f1i0"), 1);
+    stage.0.events.clear();
+    [(1.0, 4.0), (12.0, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
+    assert_eq!(commands(&stage.play(), "f1i0"), 2);
+}
+
+/// Each value is the reference's, on a timer that has started again.
+#[test]
+#[should_panic(expected = "it was operated twice more")]
+fn known_issue_a_timer_that_starts_afresh_gives_a_hold_output_no_other_value() {
+    let rules = format!("{TIMED_AT_F1B5} limit(I, 5) if inverter(I, B), bus(B, F, _), not tripped(F).");
+    let outcome = kill_f1b5(holding("", &rules, 16.0), 8.0, 0.1).play();
+    assert!(cuts(&outcome, "f1i0").len() == 1, "it was operated twice more");
+}
+
 /// f1b5 has the timer, and all the feeder's inverters are cut by it.
 const TIMED_AT_F1B5: &str = "
     high(B) if voltage(B, V), V > 1.2.
@@ -722,6 +747,34 @@ fn a_timer_runs_on_when_a_gateway_restarts_whose_optional_reading_it_does_not_ne
 fn a_timer_runs_on_when_a_gateway_restarts_just_after_another_reading_has_taken_over() {
     for outage in [0.3, 1.0, 2.0] {
         assert_the_cut_stays(kill_f1b5(with_two_high_voltages(5.6), 6.0, outage));
+    }
+}
+
+/// The hosts of the new plan never had its last frame.
+#[test]
+fn a_timer_runs_on_when_a_gateway_is_back_from_a_restart_just_after_a_fact() {
+    for (outage, fact) in [(1.0, 6.3), (1.4, 6.2), (1.8, 6.5)] {
+        assert_the_cut_stays(kill_f1b5(with_two_high_voltages(5.1), 6.0, outage).put_ceiling(fact, 1.04));
+    }
+}
+
+/// f1b9 is calm, so its rise is heard of only after the moment in which f1b5 had no reading.
+#[test]
+#[should_panic(expected = "the timer started again")]
+fn known_issue_a_timer_runs_on_when_a_gateway_restarts_before_the_reading_that_took_over_is_heard() {
+    for outage in [0.1, 0.15, 0.2, 0.25] {
+        kill_f1b5(with_two_high_voltages(5.75), 6.0, outage).draws(6).for_each(assert_the_cut_stays);
+    }
+}
+
+/// The standby cannot know that the gateway is not merely looking for it, and so waits 1.1 s.
+#[test]
+#[should_panic(expected = "a bystander failed safe")]
+fn known_issue_a_local_gateway_that_dies_as_its_pole_is_paused_costs_the_others_no_failsafe() {
+    let mut stage = village("limit(I, 5 * V) if inverter(I, B), bus(B, F, _), peak(F, V).", 8.0);
+    stage.0.program.text = stage.0.program.text.replace("number) at bus.", "number) at bus optional.");
+    for stage in kill_f1b5(stage, 2.2, 4.0).fault(2.4, Fault::Pause, named(&["p2"]), 3.0).draws(24) {
+        assert!(stage.play().writes("limit", "f1i0").all(|it| it.source == Source::Rule), "a bystander failed safe");
     }
 }
 
