@@ -758,13 +758,14 @@ fn a_timer_runs_on_when_a_gateway_is_back_from_a_restart_just_after_a_fact() {
     }
 }
 
-/// f1b9 is calm, so its rise is heard of only after the moment in which f1b5 had no reading.
+/// The rise of f1b9 is heard of only after the moment in which f1b5 had no reading.
 #[test]
 #[should_panic(expected = "the timer started again")]
 fn known_issue_a_timer_runs_on_when_a_gateway_restarts_before_the_reading_that_took_over_is_heard() {
-    for outage in [0.1, 0.15, 0.2, 0.25] {
-        kill_f1b5(with_two_high_voltages(5.75), 6.0, outage).draws(6).for_each(assert_the_cut_stays);
-    }
+    let mut stage = kill_f1b5(with_two_high_voltages(5.75), 6.0, 0.1);
+    let (buses, lasting) = (vec!["f1b9".into()], Some(seconds(0.8)));
+    stage.0.add(seconds(5.7), Happening::Plant(PlantEvent::Field { buses, controllers: vec![], fault: CUT, lasting }));
+    stage.draws(8).for_each(assert_the_cut_stays);
 }
 
 /// The standby cannot know that the gateway is not merely looking for it, and so waits 1.1 s.
