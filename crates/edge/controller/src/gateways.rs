@@ -1,5 +1,6 @@
 //! What a controller does for gateways besides control: it hands each its assignment.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -7,12 +8,14 @@ use poletop_plan::{
     Assignments, Label, Memory, NodeId, Revision, SealedAssignment, SealedSlice, SignedRevocation, SiteId, Slice,
 };
 use poletop_protocol::budget::Budget;
+use poletop_protocol::edge::Post;
 use poletop_protocol::message::{Age, CheckIn, Claim, Message, Receipt};
 
 use crate::Instant;
 use crate::atoms::Atoms;
 use crate::deposits::Deposits;
 use crate::outside::Outside;
+use crate::parts::Parts;
 use crate::stock::Stock;
 
 /// The first host sends new assignments at once. In case that fails, each host in turn mentions them, this far apart.
@@ -165,11 +168,15 @@ impl Gateways {
         self.deposits.offer(gateway, stock, out);
     }
 
-    pub fn advance(&mut self, out: &mut Outside) {
+    pub fn advance(&mut self, parts: &Parts, out: &mut Outside) {
         self.cache.retain(|_, excerpts| out.now - excerpts.used < CACHE_LIFE);
+        let plans = LazyCell::new(|| parts.plans_of_gateways());
         self.reminders.retain(|&gateway, (revision, due, _)| {
             if *due <= out.now {
-                if self.reported.get(&gateway) >= Some(revision) {
+                let reported = self.reported.get(&gateway);
+                // A twin may have carried the frame, and must not be able to hide its own revocation.
+                let is_believed = reported.is_some_and(|it| it.generation() == revision.generation());
+                if reported >= Some(revision) || is_believed && plans.get(&gateway) >= Some(revision) {
                     return false;
                 }
                 if out.links.heard(gateway).is_none() {
@@ -178,7 +185,10 @@ impl Gateways {
                     *due = Instant::NEVER;
                     return self.reported.contains_key(&gateway);
                 }
-                out.links.send(gateway, Message::Reminder(*revision));
+                // In a queue its assignment is probably on the way. Once it is overdue, any note brings it a warning.
+                if !out.links.is_full() {
+                    out.links.send(gateway, Message::Reminder(*revision));
+                }
                 *due = out.now + REMINDER_PERIOD;
             }
             out.wake_by(*due);

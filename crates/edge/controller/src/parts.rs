@@ -113,6 +113,18 @@ impl Parts {
         slots.filter_map(move |slot| Some((slot.in_use(now)?, slot.superseded.is_none())))
     }
 
+    /// For each gateway, the revision of the newest plan under which a frame of its own is here.
+    pub fn plans_of_gateways(&self) -> FxHashMap<NodeId, Revision> {
+        let mut plans = FxHashMap::<_, Revision>::default();
+        for Slot { part, running, .. } in self.slots.values() {
+            for gateway in running.iter().flat_map(|running| running.gateways_heard()) {
+                let newest = plans.entry(gateway).or_default();
+                *newest = part.revision.max(*newest);
+            }
+        }
+        plans
+    }
+
     /// Takes a site's newest slice, or `None` if this controller may no longer host the site.
     pub fn follow(&mut self, out: &Outside, site: SiteId, slice: Option<&Arc<Slice>>) {
         let now = out.now;

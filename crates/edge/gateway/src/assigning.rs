@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use poletop_plan::{Assignment, NodeId, Revision, RevokedDigest, SealedAssignment, SignedRevocation};
+use poletop_plan::{Assignment, NodeId, Output, Revision, RevokedDigest, SealedAssignment, SignedRevocation};
 use poletop_protocol::message::Age;
 
 use crate::leaf::Leaf;
 use crate::{Gateway, rollout};
+
+fn outputs_of(assignment: &Assignment) -> impl Iterator<Item = &Output> {
+    assignment.duties.iter().flat_map(|duty| duty.outputs.iter())
+}
 
 impl Gateway {
     /// `ages` are those of its change and of some before it. One of those may have `narrowed` a timer's atom.
@@ -18,6 +22,10 @@ impl Gateway {
         ages: &[(Revision, Age)],
         narrowed: Option<Revision>,
     ) {
+        // Each host that was asked sends a copy, and a seal is dear to check.
+        if revocations.is_empty() && self.out.disk.saved().assignment.as_ref() == Some(&sealed) {
+            return;
+        }
         let Some((assignment, sealer)) = sealed.open(&*self.signatures).filter(|(it, _)| it.gateway == self.out.name)
         else {
             return self.out.counters.forged += 1;
@@ -98,6 +106,9 @@ impl Gateway {
         let (now, out) = (self.out.now, &mut self.out);
         out.notice(format!("has its assignment of revision {}", assignment.revision));
         self.hosts.follow(&assignment.hosts, out);
+        if !self.assignment.as_ref().is_some_and(|old| outputs_of(old).eq(outputs_of(&assignment))) {
+            self.hosts.outputs_since = assignment.revision;
+        }
         self.devices.follow(&assignment, out);
         for leaf in &mut self.leaves {
             let is_current = assignment.duties.iter().any(|duty| leaf.is_for(duty));

@@ -25,14 +25,21 @@ const MARKED: &str = "
     fleet(count) if power(_, _).
     limit(I, V + Count + N) if peak(F, V), fleet(Count), marked(N), bus(B, F, _), inverter(I, B).";
 
-/// Three facts a second are saved, from second 1 to second 13.
-fn amid_saves() -> Stage {
+fn marked(length: f64) -> Stage {
     let size = Size { controllers: 14, inverters: Some(80), feeders: Some(4), largest: Some(24) };
     let program = ProgramText { name: "marked.rules".into(), text: MARKED.into() };
-    let mut stage = Stage::on(generate(size, 7).unwrap(), program, 16.0).attached(Attachment::Standard);
+    let mut stage = Stage::on(generate(size, 7).unwrap(), program, length).attached(Attachment::Standard);
     stage.0.trace = false;
-    let put = |mark: u32| Request::Put { relation: "mark".into(), row: [("n".into(), mark.to_string())].into() };
-    (0..36).fold(stage, |stage, mark| stage.ask(1.0 + f64::from(mark) / 3.0, put(mark)))
+    stage
+}
+
+fn put(mark: u32) -> Request {
+    Request::Put { relation: "mark".into(), row: [("n".into(), mark.to_string())].into() }
+}
+
+/// Three facts a second are saved, from second 1 to second 13.
+fn amid_saves() -> Stage {
+    (0..36).fold(marked(16.0), |stage, mark| stage.ask(1.0 + f64::from(mark) / 3.0, put(mark)))
 }
 
 fn play(stage: Stage) -> Outcome {
@@ -50,6 +57,30 @@ fn three_saves_a_second_take_under_nine_times_the_usual_packets() {
     let [usual, busy] =
         [without, amid_saves()].map(|it| it.draws(3).map(|stage| packets(&play(stage), 5..11)).sum::<u32>());
     assert!(busy < usual * 9, "{busy} packets, against {usual}");
+}
+
+/// Each order is put and then deleted, in the midst of other saves for its site.
+#[test]
+fn a_brief_fact_amid_saves_comes_into_force() {
+    let mut stage = amid_saves();
+    let rules = "fact order(inverter) at inverter.
+        output bell(inverter; n: number) at inverter.
+        failsafe bell(I, 0) if inverter(I, _).
+        bell(I, 1) if order(I), power(I, _).
+        bell(I, 2) if not order(I), power(I, _).";
+    stage.0.program.text = format!("{MARKED}\n{rules}");
+    let orders = [("f1i1", 2.1, 0.3), ("f1i2", 4.4, 0.4), ("f2i1", 6.7, 0.6), ("f1i1", 9.0, 0.3), ("f2i2", 11.2, 0.3)];
+    for (inverter, at, lasting) in orders {
+        let (relation, row) = (|| "order".into(), || [("inverter".into(), inverter.into())].into());
+        stage = stage.ask(at, Request::Put { relation: relation(), row: row() });
+        stage = stage.ask(at + lasting, Request::Delete { relation: relation(), row: row() });
+    }
+    for outcome in stage.draws(3).map(play) {
+        for (inverter, at, _) in orders {
+            let mut rings = outcome.writes("bell", inverter).filter(|write| write.value.to_f64() == 1.0);
+            assert!(rings.any(|write| (at..at + 5.0).contains(&outcome.seconds(write.at))), "{inverter}, at {at} s");
+        }
+    }
 }
 
 #[test]

@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-use poletop_controller::{Instant, Publication};
+use poletop_controller::{Instant, Publication, Touched};
 use poletop_plan::Revision;
 
 use super::Purpose;
 use crate::job::{Product, Task};
-use crate::ledger::changed_keys;
+use crate::ledger::{Content, Facts, changed_keys};
 use crate::{Action, Keeper, Sealed};
 
 /// After making a plan, a follower rests this many times as long as that took. A stream of changes then leaves its board
@@ -33,6 +33,9 @@ pub struct Publishing {
     pub is_pushed: bool,
     /// What the controller was last given, and whether to push.
     published: Option<(Sealed, bool)>,
+    /// What has been saved since then, up to this deploy and these facts.
+    touched: Touched,
+    compared: (Option<Revision>, Facts),
     /// That plan is not the one that was saved.
     is_of_another_build: bool,
     /// The first revision of those in a row that could not be compiled.
@@ -55,7 +58,19 @@ impl Publishing {
         let earlier = earlier.filter(|&(_, pushed)| pushed == push && self.is_pushed == push);
         let changed =
             earlier.and_then(|(old, _)| changed_keys(&old, sealed).map(|it| sealed.get(&it).cloned()).collect());
-        changed.map_or_else(|| Publication::All(sealed.values().cloned().collect()), Publication::Changed)
+        match (changed, std::mem::take(&mut self.touched)) {
+            (Some(changed), touched) => Publication::Changed(changed, touched),
+            (None, _) => Publication::All(sealed.values().cloned().collect()),
+        }
+    }
+
+    /// Call it whenever a step has been applied.
+    pub fn note_saves(&mut self, content: &Content) {
+        let deploy = content.deploys.last().map(|deploy| deploy.revision);
+        let (last_deploy, last_facts) = std::mem::replace(&mut self.compared, (deploy, content.facts.clone()));
+        let rows =
+            content.facts.keys_changed_since(&last_facts).into_iter().chain((deploy != last_deploy).then_some(0));
+        self.touched.add(Touched { rows: rows.collect(), hides_a_save: false });
     }
 
     /// Whether this leader has given its controller the plan of that revision, or a later one, or has failed to make it.

@@ -5,7 +5,7 @@
 //! store share their buckets.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -238,6 +238,13 @@ impl Facts {
         };
         let names = BTreeSet::from_iter(self.relations().chain(new.relations()));
         FactsChange { relations: names.into_iter().map(of_relation).collect(), last_place: new.last_place }
+    }
+
+    /// A hash for each bucket that differs. Those of two relations are told apart.
+    pub fn keys_changed_since(&self, earlier: &Facts) -> Vec<u64> {
+        let (relations, hasher) = (earlier.change_to(self).relations, BuildHasherDefault::<DefaultHasher>::new());
+        let keys = relations.iter().flat_map(|it| it.buckets.iter().map(|(hash, _)| (&it.name, hash)));
+        keys.map(|key| hasher.hash_one(key)).collect()
     }
 
     pub fn apply(&mut self, change: FactsChange) {

@@ -11,6 +11,7 @@ use poletop_protocol::message::Offer;
 
 use super::copies::Keepers;
 use super::courier::Pending;
+use super::queue::{Batch, Queue, Touched};
 use super::{Parcel, Stock, first_stops, is_for};
 use crate::Instant;
 use crate::outside::Outside;
@@ -22,7 +23,7 @@ const ASKING_GAP: Duration = Duration::from_millis(250);
 const GAP_FOR_EACH_SLICE: Duration = Duration::from_micros(20);
 /// Areas may share a network or a machine, so they are told one after another that a change has begun, this long for each gateway.
 /// That uses only what is left of [`DELIVERY`], and [`LAST_TURNS`] more.
-const TURN_FOR_EACH_GATEWAY: Duration = Duration::from_micros(700);
+const TURN_FOR_EACH_GATEWAY: Duration = Duration::from_micros(1_400);
 /// Delivery is slowest when turns are most needed. A change that begins this much later still has the whole of its rollout.
 const LAST_TURNS: Duration = Duration::from_millis(500);
 /// A new plan runs beside the last for a second or two, and costs as much. So a site's next change is not sent until this long
@@ -33,9 +34,7 @@ const REST: Duration = DELIVERY.saturating_sub(ASKING_GAP.saturating_mul(2));
 pub struct Changes {
     /// No two that are being delivered have a site in common.
     under_way: Vec<Change>,
-    /// The sites of all that has had to wait for one of those, and when the first and the last of it were published.
-    queued: BTreeSet<SiteId>,
-    queued_at: Option<(Instant, Instant)>,
+    queue: Queue,
     /// The sites of each change that has lately begun, and the end of their [`REST`].
     resting: Vec<(BTreeSet<SiteId>, Instant)>,
     /// For each site whose newest slice has not begun: the last that has, if this board has seen it.
@@ -102,8 +101,8 @@ impl Changes {
         self.under_way.iter().filter(|change| !change.has_begun)
     }
 
-    fn must_wait(&self, sites: &BTreeSet<SiteId>) -> bool {
-        self.being_delivered().any(|change| sites.iter().any(|site| change.parcels.contains_key(site)))
+    fn must_wait(&self, batch: &Batch) -> bool {
+        self.being_delivered().any(|change| batch.slices.keys().any(|site| change.parcels.contains_key(site)))
     }
 
     /// A change of these sites has just begun.
@@ -111,8 +110,8 @@ impl Changes {
         self.resting.push((sites, now + REST));
     }
 
-    fn rests_until(&self, sites: &BTreeSet<SiteId>) -> Instant {
-        let last = self.resting.iter().rfind(|(resting, _)| !resting.is_disjoint(sites));
+    fn rests_until(&self, batch: &Batch) -> Instant {
+        let last = self.resting.iter().rfind(|(resting, _)| batch.slices.keys().any(|site| resting.contains(site)));
         last.map_or(Instant::LONG_AGO, |&(_, until)| until)
     }
 
@@ -145,21 +144,24 @@ impl Changes {
 }
 
 impl Stock {
-    /// The published slices of these sites are new. They are one change, or part of the next if any of the sites is in another.
-    pub(super) fn add_change(&mut self, mut sites: BTreeSet<SiteId>, out: &Outside) {
-        let is_resting = out.now < self.changes.rests_until(&sites);
-        if is_resting || self.changes.must_wait(&sites) || !self.changes.queued.is_disjoint(&sites) {
-            self.changes.queued.append(&mut sites);
-            self.changes.queued_at.get_or_insert((out.now, out.now)).1 = out.now;
-        } else if !sites.is_empty() {
-            self.deliver(sites, out.now, out.now, out);
+    /// These slices are new. They are one change, or part of the next if any of the sites is in another.
+    pub(super) fn add_change(&mut self, slices: BTreeMap<SiteId, SealedSlice>, touched: Touched, out: &Outside) {
+        if slices.is_empty() {
+            return;
+        }
+        let batch = Batch { slices, touched, first: out.now, last: out.now };
+        let is_behind = self.changes.must_wait(&batch) || batch.slices.keys().any(|site| self.changes.queue.has(site));
+        if is_behind || batch.touched.hides_a_save || out.now < self.changes.rests_until(&batch) {
+            self.changes.queue.add(batch);
+        } else {
+            self.deliver(batch, out.now, out);
         }
     }
 
     /// Nobody is asked about it before `from`.
-    fn deliver(&mut self, sites: BTreeSet<SiteId>, published: Instant, from: Instant, out: &Outside) {
+    fn deliver(&mut self, Batch { slices, first: published, .. }: Batch, from: Instant, out: &Outside) {
         let in_force = |site| self.changes.in_force.get(site).and_then(Option::as_ref);
-        let slices = sites.iter().filter_map(|site| Some((self.published.get(site)?, in_force(site))));
+        let slices = slices.iter().map(|(site, slice)| (slice, in_force(site)));
         let parcel = |(new, old): (&SealedSlice, Option<&SealedSlice>)| {
             let replaces = old.map_or(Revision(new.label.revision.0.saturating_sub(1)), |old| old.label.revision);
             (new.label.site, Parcel { pending: Some(Pending { replaces }), ..new.clone().into() })
@@ -231,17 +233,15 @@ impl Stock {
     }
 
     fn advance_the_queue(&mut self, out: &mut Outside) {
-        let Changes { queued, queued_at, .. } = &self.changes;
-        let Some((published, last)) = queued_at.filter(|_| !self.changes.must_wait(queued)) else { return };
-        let due = self.changes.rests_until(queued).min(published + REST);
-        if out.now < due {
-            return out.wake_by(due);
-        }
-        self.changes.queued_at = None;
-        let sites = std::mem::take(&mut self.changes.queued);
+        let Some(next) = self.changes.queue.batches.front().filter(|it| !self.changes.must_wait(it)) else { return };
+        // One that the next will undo shares its rest with that, so as to have time to come into force.
+        let haste = if self.changes.queue.batches.len() > 1 { REST / 2 } else { Duration::ZERO };
+        let due = self.changes.rests_until(next).min(next.first + REST) - haste;
+        let Some(batch) = self.changes.queue.batches.pop_front_if(|_| due <= out.now) else { return out.wake_by(due) };
         // Each keeper merges other saves, and would begin a plan of its own. By then the leader's has overtaken a follower's.
-        let from = if self.is_pushing { out.now } else { out.now.max(last + DELIVERY) };
-        self.deliver(sites, published, from, out);
+        let from = if self.is_pushing { out.now } else { out.now.max(batch.last + DELIVERY) };
+        self.deliver(batch, from, out);
+        self.advance_the_queue(out);
     }
 
     fn begin_change(&mut self, change: &mut Change, out: &Outside) {
@@ -253,7 +253,7 @@ impl Stock {
         change.revisions.iter().for_each(|&revision| self.shelf.begin(revision, out.now));
         for (site, parcel) in &mut change.parcels {
             parcel.pending = None;
-            if self.changes.queued.contains(site) {
+            if self.changes.queue.has(site) {
                 self.changes.in_force.insert(*site, Some(parcel.slice.clone()));
             } else {
                 self.changes.in_force.remove(site);

@@ -15,6 +15,7 @@ mod copies;
 mod courier;
 mod forgotten;
 mod forks;
+mod queue;
 mod shelf;
 mod sources;
 mod spares;
@@ -36,6 +37,7 @@ use forgotten::Evidence;
 use forks::Forks;
 use poletop_plan::{Label, NodeId, Revision, Revocations, SealedSlice, SiteId, Slice};
 use poletop_protocol::message::{Age, Offer, SliceTalk, encode};
+pub use queue::Touched;
 use shelf::Shelf;
 use sources::Poll;
 pub use sources::Sources;
@@ -57,12 +59,12 @@ const MOST_STRANGERS: usize = 128;
 pub enum Publication {
     All(Vec<SealedSlice>),
     /// The others are as they were.
-    Changed(Vec<SealedSlice>),
+    Changed(Vec<SealedSlice>, Touched),
 }
 
 impl Publication {
     pub fn slices(&self) -> &[SealedSlice] {
-        let (Publication::All(slices) | Publication::Changed(slices)) = self;
+        let (Publication::All(slices) | Publication::Changed(slices, _)) = self;
         slices
     }
 }
@@ -305,19 +307,19 @@ impl Stock {
         let was_pushing = std::mem::replace(&mut self.is_pushing, push);
         self.sources.note_keeper_here(out.me);
         self.witnesses = None;
-        let (mut before, slices) = match publication {
+        let (mut before, slices, touched) = match publication {
             Publication::All(slices) => {
                 self.published_for.clear();
                 self.spares = Spares::default();
                 self.forks.plan = Revision(0);
-                (std::mem::take(&mut self.published), slices)
+                (std::mem::take(&mut self.published), slices, Touched::default())
             }
-            Publication::Changed(slices) => {
-                (slices.iter().filter_map(|it| self.withdraw(it.label.site)).collect(), slices)
+            Publication::Changed(slices, touched) => {
+                (slices.iter().filter_map(|it| self.withdraw(it.label.site)).collect(), slices, touched)
             }
         };
         self.spares.choose(&slices, &self.sources.all_keepers());
-        let (mut changed, mut begun) = (BTreeSet::new(), BTreeSet::new());
+        let (mut changed, mut begun) = (BTreeMap::new(), BTreeSet::new());
         for slice in slices {
             let label = &slice.label;
             self.highest_revision = self.highest_revision.max(label.revision);
@@ -332,7 +334,7 @@ impl Stock {
             let is_waiting = self.changes.in_force.contains_key(&label.site);
             let is_new = old.as_ref().is_none_or(|old| old.label.revision < label.revision);
             if is_new && (is_waiting || !has_begun) {
-                changed.insert(label.site);
+                changed.insert(label.site, slice.clone());
                 self.changes.in_force.entry(label.site).or_insert(old);
             } else if !is_waiting {
                 begun.extend((is_new && !is_first).then_some(label.site));
@@ -346,7 +348,7 @@ impl Stock {
             }
             self.published.insert(label.site, slice);
         }
-        self.add_change(changed, out);
+        self.add_change(changed, touched, out);
         self.changes.rest(begun, out.now);
         self.mention_spares(|_| is_first || push && !was_pushing, out);
         self.look_for_forks_here(out.now);

@@ -17,7 +17,7 @@ impl Host {
     pub fn offer(&mut self, answers: impl Iterator<Item = Option<Arc<Frame>>>, has_news: bool, now: Instant) {
         let mut is_telling = false;
         let hosts = 1 + self.twins.len();
-        let is_best = self.twins_heard.iter().take(self.rank).all(|&heard| now - heard > SOONEST);
+        let is_best = now - self.better_twin_heard() > SOONEST;
         for (at, (place, answer)) in self.places.iter_mut().zip(answers).enumerate() {
             let held = self.table.held(at);
             place.answer = answer;
@@ -44,6 +44,10 @@ impl Host {
             (self.has_told, self.outbox.due) = (true, now);
         }
         self.arm(0..self.callers.len(), now);
+    }
+
+    fn better_twin_heard(&self) -> Instant {
+        self.twins_heard.iter().take(self.rank).copied().fold(Instant::LONG_AGO, Instant::max)
     }
 
     fn repeat_news(&mut self, now: Instant) {
@@ -105,7 +109,14 @@ impl Host {
 
     pub(super) fn arm(&mut self, callers: Range<usize>, now: Instant) {
         for at in callers {
-            let service = service(&self.table, &self.places, self.callers[at].place, &self.rhythm, self.is_needed(now));
+            let service = service(
+                &self.table,
+                &self.places,
+                self.callers[at].place,
+                &self.rhythm,
+                self.is_needed(now),
+                self.better_twin_heard(),
+            );
             self.timers.set(at, self.callers[at].next_timer(service, now));
         }
     }
@@ -123,7 +134,14 @@ impl Host {
         }
         while let Some(at) = self.timers.by(now) {
             let place = self.callers[at].place;
-            let service = service(&self.table, &self.places, place, &self.rhythm, now < self.needed_until);
+            let service = service(
+                &self.table,
+                &self.places,
+                place,
+                &self.rhythm,
+                now < self.needed_until,
+                self.better_twin_heard(),
+            );
             let is_a_move = self.callers[at].is_owed_a_move();
             let is_answered = self.callers[at].send(service, 1 + self.twins.len(), post);
             if is_answered {
@@ -181,9 +199,11 @@ fn service<'a>(
     place: usize,
     rhythm: &'a Rhythm,
     is_needed: bool,
+    better_twin_heard: Instant,
 ) -> Service<'a> {
     let Place { answer, due, carrier, is_gateway, .. } = &places[place];
     Service {
+        is_gateway: *is_gateway,
         held: table.held(place),
         hoped_for_until: table.hoped_for_until(place, rhythm).filter(|_| *is_gateway),
         answer: answer.as_ref(),
@@ -191,5 +211,6 @@ fn service<'a>(
         is_mirrored: carrier.is_some(),
         rhythm,
         is_needed,
+        better_twin_heard,
     }
 }

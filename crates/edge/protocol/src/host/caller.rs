@@ -69,6 +69,7 @@ pub struct Caller {
 /// What the host has for one child.
 #[derive(Clone, Copy)]
 pub struct Service<'a> {
+    pub is_gateway: bool,
     /// The child's frame in its table.
     pub held: Option<&'a Heard>,
     /// If the child is a gateway that has been given up: until when outputs will put off doing without it.
@@ -81,6 +82,8 @@ pub struct Service<'a> {
     pub rhythm: &'a Rhythm,
     /// Whether anybody needs what it computes. If not, it calls no child.
     pub is_needed: bool,
+    /// When a twin before it was last known to be at work.
+    pub better_twin_heard: Instant,
 }
 
 /// What a host knows that bears on whether to tell one child some news.
@@ -213,7 +216,7 @@ impl Caller {
 
     /// How much further apart than usual its calls are.
     pub fn delay_of_calls(&self) -> Duration {
-        self.schedule.retry() - Schedule { queue: Queue::None, ..self.schedule }.retry()
+        self.schedule.retry() - Schedule { queue: Queue::None, lag: Duration::ZERO, ..self.schedule }.retry()
     }
 
     pub fn has_chosen_us(&self, now: Instant) -> bool {
@@ -324,11 +327,8 @@ impl Caller {
                 let sent = self.sent.as_ref()?;
                 let waits_from = if self.owed < Instant::NEVER { Duration::ZERO } else { self.schedule.renewal };
                 let age = self.schedule.worth_from(answer?.oldest - sent.oldest)?.max(waits_from);
-                let (gap, until) = if self.schedule.is_overloaded() {
-                    (2 * TICK, self.chosen_until)
-                } else {
-                    (TICK / 4, listens_until)
-                };
+                let (gap, until) =
+                    if self.schedule.is_full() { (2 * TICK, self.chosen_until) } else { (TICK / 4, listens_until) };
                 ((sent.oldest + age - self.schedule.trip).max(self.sent_at + gap), until)
             }
             Timer::Awaited => {
@@ -341,7 +341,11 @@ impl Caller {
                 ((self.awaiting.ours(held.frame.oldest, now)? + TICK).max(affordable), self.chosen_until)
             }
             Timer::Call => {
-                let next = service.is_needed.then(|| self.overdue_from(service, now).max(affordable))?;
+                // In a queue every twin has been asked for an echo, and each would call every gateway.
+                let is_left_to_a_twin = service.is_gateway && self.schedule.is_full() && !self.is_first;
+                let left_until = if is_left_to_a_twin { service.better_twin_heard + LEASE } else { Instant::LONG_AGO };
+                let next =
+                    service.is_needed.then(|| self.overdue_from(service, now).max(affordable).max(left_until))?;
                 (next.min(self.last_call(service, now)), Instant::NEVER)
             }
         };
@@ -372,7 +376,7 @@ impl Caller {
         let after_its_maker = if is_its_twin { self.schedule.trip * 2 } else { Duration::ZERO };
         // A call holds for a lease. It is renewed while the child's frames come by no other way.
         let renewed = (self.is_out_of_touch && self.heard > self.called).then_some(self.called + CALL_LIFE - TICK);
-        (service.due + by_way_of_a_twin + after_its_maker).min(renewed.unwrap_or(Instant::NEVER))
+        (service.due + self.schedule.lag + by_way_of_a_twin + after_its_maker).min(renewed.unwrap_or(Instant::NEVER))
     }
 
     pub fn next_timer(&self, service: Service, now: Instant) -> Instant {
@@ -406,7 +410,7 @@ impl Caller {
     /// Sends a note, if one is due. The part has this many `hosts`. Says whether an answer went.
     pub fn send(&mut self, service: Service, hosts: usize, post: &mut impl Post) -> bool {
         let now = post.now();
-        self.schedule.queue = post.queue();
+        (self.schedule.queue, self.schedule.lag) = post.congestion(service.is_gateway.then_some(Duration::MAX));
         if self.next_timer(service, now) > now {
             return false;
         }

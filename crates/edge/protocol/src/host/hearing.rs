@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::NodeId;
+use poletop_plan::{NodeId, Revision};
 
 use super::caller::Caller;
 use super::{Host, Life, Post};
@@ -34,11 +34,12 @@ impl Host {
             return Ok(());
         }
         let is_urgent_again = up.kind == Kind::Urgent && self.callers[at].has_just_been_answered(post.now());
-        let was_ours =
-            self.callers[at].has_chosen_us(post.now()) && self.callers[at].due >= self.places[place].uncalled_due;
+        let had_chosen_us = self.callers[at].has_chosen_us(post.now());
+        let was_ours = had_chosen_us && self.callers[at].due >= self.places[place].uncalled_due;
         let (now, until) = (post.now(), self.callers[at].hear(sender, &note, up, &self.rhythm, post));
         self.awaited = self.awaited.max(self.callers[at].awaiting.theirs());
         let was_called_for = up.kind == Kind::Reply && !up.counts_on_us();
+        let has_left = was_called_for && note.frame.as_ref().is_some_and(|it| it.frame.left_for > Revision(0));
         let author = self.table.held(place).and_then(|held| self.caller(place, held.host)).filter(|&it| it != at);
         let is_at_work =
             up.counts_on_us() && author.is_some_and(|it| is_urgent_again || !self.callers[it].has_chosen_us(now));
@@ -69,6 +70,10 @@ impl Host {
         if !was_called_for {
             self.places[place].uncalled_due = self.callers[at].due;
             self.places[place].carrier.take_if(|_| up.counts_on_us());
+        } else if has_left {
+            if had_chosen_us {
+                self.recount_users();
+            }
         } else if was_ours || now > self.places[place].uncalled_due + TICK / 2 {
             // A part's own host may have died with the last answer.
             if !self.places[place].is_gateway && !was_ours {

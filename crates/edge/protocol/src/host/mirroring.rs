@@ -170,7 +170,7 @@ impl Host {
         let (nearest, farthest) = (hops.clone().min().unwrap_or_default(), hops.max().unwrap_or_default());
         let schedule = self.rhythm.of_child(self.rhythm.depth.clamp(nearest, farthest), Duration::ZERO);
         self.mirror_from =
-            post.now() + if post.queue() == Queue::Long { TICK } else { schedule.hold_off() * self.twins.len() as u32 };
+            post.now() + if post.is_full() { TICK } else { schedule.hold_off() * self.twins.len() as u32 };
         let (now, mut is_telling) = (post.now(), std::mem::take(&mut self.has_told));
         self.mirrors.take(now);
         let mut terms = self.is_used(now).then(|| self.rhythm.terms(now));

@@ -54,6 +54,8 @@ pub struct Load {
     queued: [[Run; 2]; 2],
     /// The latest round trips to gateways: with which, and by how much each was longer than usual.
     excess: [(NodeId, Duration); 4],
+    /// The last round trips on quick links, newest first: when each ended, and how long it had waited in queues.
+    waits: [(Instant, Duration); 4],
 }
 
 /// An unbroken run of signs of a queue.
@@ -95,6 +97,7 @@ impl Load {
         slow: [Run::NONE; 2],
         queued: [[Run::NONE; 2]; 2],
         excess: [(NodeId(0), Duration::ZERO); 4],
+        waits: [(Instant::LONG_AGO, Duration::ZERO); 4],
     };
 
     /// `due` is when the node had asked to be woken.
@@ -131,6 +134,10 @@ impl Load {
         }
         self.quickest_ever = self.quickest_ever.min(sample.took);
         self.note_wait(now, from, is_gateway, sample);
+        if sample.quickest < SHORT_QUEUE {
+            self.waits.rotate_right(1);
+            self.waits[0] = (now, sample.took.saturating_sub(sample.quickest * 2));
+        }
         // A site writes to all its gateways at once. If each reply in turn is late, the rest are in the same queue.
         // Those of one gateway say nothing of the rest. It may have been paused, and be answering all that has waited.
         if is_gateway {
@@ -168,6 +175,17 @@ impl Load {
     /// How much longer than usual a reply may take. It is twice the worst recent delay, and runs down with the clock.
     pub fn queueing(&self, now: Instant) -> Duration {
         self.drained - now
+    }
+
+    /// How much longer than usual to wait for a reply. One packet may merely have been held back, so it goes by the least
+    /// wait of the last few round trips, or of as many of those as ended `within` this of the last.
+    pub fn lag(&self, now: Instant, within: Duration) -> Duration {
+        let (latest, _) = self.waits[0];
+        let recent = self.waits.iter().filter(|&&(at, _)| latest - at <= within && now - latest < STRAIN);
+        // A lease on a slow link hangs on its copies.
+        let own =
+            if self.quickest_ever < SHORT_QUEUE && now - latest < LEASE { self.queueing(now) } else { Duration::ZERO };
+        (recent.map(|&(_, wait)| wait).min().unwrap_or_default() * 2).max(own).min(RESERVE)
     }
 
     pub fn queue(&self, now: Instant) -> Queue {

@@ -100,7 +100,8 @@ impl Child {
     /// Pays for those that are not free. A link that is filling grows longer, and so has room for fewer copies.
     pub(super) fn choose_hosts(&mut self, kind: Kind, schedule: &Schedule, post: &impl Post) -> Ranks {
         let now = post.now();
-        let (all, second_try) = (self.hosts.len(), now + schedule.patience + schedule.retry());
+        // The lag is in both of those times, and is no reason for a copy.
+        let (all, second_try) = (self.hosts.len(), now + schedule.patience + schedule.retry() - schedule.lag * 2);
         let last = self.sent.as_ref().filter(|_| self.role == Role::Gateway);
         let has_no_second_try = last.is_some_and(|last| second_try > last.oldest + schedule.deadline);
         let reach = match kind {
@@ -109,7 +110,7 @@ impl Child {
         };
         let window = schedule.window();
         let room = match kind {
-            Kind::Plain | Kind::Urgent if schedule.is_overloaded() => 0,
+            Kind::Plain | Kind::Urgent if schedule.is_full() => 0,
             Kind::Plain => window,
             _ => 2 * window,
         };

@@ -96,6 +96,8 @@ pub struct Child {
     answered: Instant,
     /// When a host last said that it does not have the plan.
     lacked_plan: Instant,
+    /// Whether its host has sent anything since it last tried, if only under another plan.
+    is_its_host_alive: bool,
     is_retiring: bool,
     /// See [`Child::set_passing_news_on`].
     is_passing_news_on: bool,
@@ -165,6 +167,7 @@ impl Child {
             returned: (Instant::LONG_AGO, 0),
             answered: Instant::NEVER,
             lacked_plan: Instant::LONG_AGO,
+            is_its_host_alive: false,
             is_retiring: false,
             is_passing_news_on: false,
             offered: None,

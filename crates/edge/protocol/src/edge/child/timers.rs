@@ -57,7 +57,10 @@ impl Child {
 
     pub fn schedule(&self, post: &impl Post) -> Schedule {
         let (hop, descent) = self.way(post);
-        let schedule = Schedule { queue: post.queue(), ..self.rhythm(post).of_child(hop, descent) };
+        // A calm gateway has under two round trips a second, and cannot wait for several.
+        let (queue, lag) = post.congestion((self.role == Role::Gateway).then_some(TICK / 2));
+        let usual = self.rhythm(post).of_child(hop, descent);
+        let schedule = Schedule { queue, lag, patience: usual.patience + lag, ..usual };
         self.host().map_or(schedule, |host| Schedule { full_from: post.full_from(host), ..schedule })
     }
 
@@ -89,6 +92,8 @@ impl Child {
             Timer::Renewal => self.renewal(frame, self.sent.as_ref()?, schedule),
             // News that has no token is left to the first host.
             Timer::Move if self.is_passing_news_on && !self.is_retiring && self.sent.is_none() => None,
+            // Until it has bands every sample seems to have moved.
+            Timer::Move if self.has_just_begun() && self.sent.is_some() && schedule.is_full() => None,
             Timer::Move if self.change != Change::None => Some(free),
             Timer::Move => Some(self.owed().max(free).max(self.moved + SOONEST)),
             Timer::Awaited => {
@@ -116,12 +121,16 @@ impl Child {
         Some(if matches!(timer, Timer::Echo | Timer::Alarm) { time.max(self.may_try_from(schedule)) } else { time })
     }
 
+    fn has_just_begun(&self) -> bool {
+        self.role == Role::Gateway && self.answer.is_none()
+    }
+
     /// A gateway that has only begun a plan has no lease to save, and its host is waiting for the slowest of its siblings.
     fn may_try_from(&self, schedule: &Schedule) -> Instant {
-        let has_just_begun = self.role == Role::Gateway && self.answer.is_none() && schedule.repeat_gap().is_none();
+        let has_just_begun = self.has_just_begun() && schedule.repeat_gap().is_none();
         // Each echo that comes late shows a later frame to be unechoed too.
         let gap = if schedule.queue == Queue::None { Duration::ZERO } else { schedule.retry() };
-        self.tried + if has_just_begun { gap.max(RETRY) } else { gap }
+        self.tried + if has_just_begun { gap.max(RETRY * (1 + u32::from(self.is_its_host_alive))) } else { gap }
     }
 
     /// Whether it has gone unanswered for so long that there is no lease left to save. It then asks every host, but seldom, unless it has news.
