@@ -38,6 +38,7 @@ pub struct Plant {
 
 impl Plant {
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        crate::allocator::prefer_speed();
         match &self.scenario {
             Some(scenario) => self.serve_alone(scenario).map(|()| ExitCode::SUCCESS),
             None => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use poletop_plan::{NodeId, Rows};
 
 use super::{Choice, Host, Lineup, Mirror, Mirrored, MirroredBands, Place, Post, Relayed};
-use crate::edge::{Bands, Change, Dated, Favour, Heard, Queue, Rhythm, Span, Stranger};
+use crate::edge::{Bands, Change, Dated, Favour, Heard, Rhythm, Span, Stranger};
 use crate::link::Sender;
 use crate::timing::{LEASE, TICK};
 use crate::{Course, Instant, Remote};
