@@ -36,6 +36,8 @@ pub struct Options {
     pub keepers_work_for_free: bool,
     /// If a region's boards and gateways share one machine, as under `poletop run`: how many datagrams that can carry in a second.
     pub datagrams_per_s: Option<u32>,
+    /// For how long after the boards are switched on it has no such limit.
+    pub unlimited_for: std::time::Duration,
     /// Is told why a request of the scenario was refused. The record has only that it was.
     pub complain: Option<fn(&str)>,
 }

@@ -103,8 +103,12 @@ impl Gateway {
     fn take_up(&mut self, assignment: Assignment, ages: &[(Revision, Age)]) {
         self.note_if_unserved();
         let deadline = self.out.now + self.time_left(ages);
+        let served_by = self.served_by();
         let (now, out) = (self.out.now, &mut self.out);
         out.notice(format!("has its assignment of revision {}", assignment.revision));
+        if served_by.is_some() {
+            out.links.note_change_of_plan();
+        }
         self.hosts.follow(&assignment.hosts, out);
         if !self.assignment.as_ref().is_some_and(|old| outputs_of(old).eq(outputs_of(&assignment))) {
             self.hosts.outputs_since = assignment.revision;
@@ -116,7 +120,11 @@ impl Gateway {
         }
         for duty in &assignment.duties {
             if !self.leaves.iter().any(|leaf| leaf.is_for(duty)) {
-                self.leaves.push(Leaf::new(duty.clone(), &assignment, deadline, &mut self.devices, out));
+                let mut leaf = Leaf::new(duty.clone(), &assignment, deadline, &mut self.devices, out);
+                if let Some(host) = served_by {
+                    leaf.begin_quietly(host);
+                }
+                self.leaves.push(leaf);
             }
         }
         for (input, ranges) in self.leaves.iter().flat_map(Leaf::inputs_with_ranges) {

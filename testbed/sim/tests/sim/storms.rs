@@ -49,9 +49,10 @@ fn a_deploy_on_a_machine_that_is_short_of_time_costs_no_failsafe() {
 
 /// The grid has 600 gateways, and sends about 3,500 datagrams a second.
 #[test]
-fn a_deploy_on_a_machine_with_room_for_four_times_the_calm_traffic_costs_no_failsafe() {
+fn a_deploy_on_a_machine_with_room_for_under_four_times_the_calm_traffic_costs_no_failsafe() {
     for Stage(scenario) in calm(60, 16.0).deploy(8.0, next()).draws(2) {
-        let outcome = Outcome::with(&scenario, Options { datagrams_per_s: Some(14_000), ..Options::default() });
+        let machine = Options { datagrams_per_s: Some(12_000), unlimited_for: seconds(6.0), ..Options::default() };
+        let outcome = Outcome::with(&scenario, machine);
         outcome.assert_all_saved();
         assert_eq!(failsafes_after(&outcome, 7.0), 0, "seed {}", scenario.seed);
     }

@@ -106,6 +106,10 @@ impl Leaf {
         }
     }
 
+    pub fn begin_quietly(&mut self, host: NodeId) {
+        self.edge.begin_quietly(host);
+    }
+
     /// There are none once it is superseded.
     pub fn inputs_with_ranges(&self) -> impl Iterator<Item = (&poletop_plan::Input, &poletop_plan::Ranges)> {
         let ranges = self.running.iter().filter(|_| self.superseded.is_none()).flat_map(Running::reading_ranges);

@@ -361,7 +361,9 @@ impl Caller {
 
     fn overdue_from(&self, service: Service, now: Instant) -> Instant {
         let Some(held) = service.held else { return self.first_call };
-        if self.schedule.is_overloaded() {
+        // The overload outlasts its queue, and a large site loses some gateway's frame on nearly every beat.
+        let has_drained = service.is_gateway && self.is_first && self.hop < TICK / 2;
+        if self.schedule.is_overloaded() && !has_drained {
             return service.due + RETRY;
         }
         // Its frame may be on its way in a mirror, or another of its hosts may be about to reply.

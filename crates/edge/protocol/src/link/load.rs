@@ -12,7 +12,7 @@ use super::clock::Sample;
 use crate::Instant;
 use crate::budget::Budget;
 use crate::edge::Queue;
-use crate::timing::{LATE, LEASE, OVERLOADED, RESERVE, STRAIN};
+use crate::timing::{CALL_LIFE, LATE, LEASE, OVERLOADED, RESERVE, STRAIN};
 
 /// Links that merely hold a few packets back seldom give so many late ones in a row.
 const LATE_IN_A_ROW: u8 = 3;
@@ -33,6 +33,8 @@ pub struct Load {
     /// Until when its queue counts as short, and as long.
     queued_until: Instant,
     overloaded_until: Instant,
+    /// Until when a change of plan may be the cause of any delay.
+    pub changing_until: Instant,
     /// The round trip, when it is empty, of the link that last showed a long one.
     pub quickest: Duration,
     /// The least of all since its start. No queue that has come since can make that look long.
@@ -88,6 +90,7 @@ impl Load {
         quickest_ever: Duration::MAX,
         queued_until: Instant::LONG_AGO,
         overloaded_until: Instant::LONG_AGO,
+        changing_until: Instant::LONG_AGO,
         missed: Instant::LONG_AGO,
         hiccups: Budget::FULL,
         resumed: Instant::LONG_AGO,
@@ -134,10 +137,6 @@ impl Load {
         }
         self.quickest_ever = self.quickest_ever.min(sample.took);
         self.note_wait(now, from, is_gateway, sample);
-        if sample.quickest < SHORT_QUEUE {
-            self.waits.rotate_right(1);
-            self.waits[0] = (now, sample.took.saturating_sub(sample.quickest * 2));
-        }
         // A site writes to all its gateways at once. If each reply in turn is late, the rest are in the same queue.
         // Those of one gateway say nothing of the rest. It may have been paused, and be answering all that has waited.
         if is_gateway {
@@ -146,6 +145,15 @@ impl Load {
             if self.excess.iter().any(|&(gateway, _)| gateway != from) {
                 self.note_delay(now, self.excess.iter().map(|&(_, excess)| excess).min().unwrap_or_default());
             }
+        }
+    }
+
+    /// A link that was quick when it was last `watched` has a queue. One that has been idle since may just have become long.
+    pub fn note_lag(&mut self, now: Instant, Sample { took, quickest, .. }: Sample, watched: &mut Instant) {
+        let wait = if quickest < SHORT_QUEUE { took.saturating_sub(quickest * 2) } else { Duration::ZERO };
+        if wait.is_zero() || now - *watched < CALL_LIFE {
+            self.waits.rotate_right(1);
+            (self.waits[0], *watched) = ((now, wait), now);
         }
     }
 

@@ -96,7 +96,7 @@ pub struct Child {
     answered: Instant,
     /// When a host last said that it does not have the plan.
     lacked_plan: Instant,
-    /// Whether its host has sent anything since it last tried, if only under another plan.
+    /// See [`Child::begin_quietly`].
     is_its_host_alive: bool,
     is_retiring: bool,
     /// See [`Child::set_passing_news_on`].
@@ -193,6 +193,11 @@ impl Child {
             flying: Vec::new(),
             turn: 0,
         }
+    }
+
+    /// This host has just answered under the plan before. If it gives no echo at first, it is waiting for the rest of the scope.
+    pub fn begin_quietly(&mut self, host: NodeId) {
+        self.is_its_host_alive = self.host() == Some(host);
     }
 
     /// This host is alive, and does not have the plan.

@@ -16,8 +16,6 @@ impl Child {
         if self.sent.is_none() {
             self.leave_a_slow_host(0..self.hosts.len(), post);
         }
-        self.is_its_host_alive =
-            self.answer.is_none() && self.host().and_then(|host| post.heard_from(host)) > Some(self.tried);
         let (now, schedule) = (post.now(), self.schedule(post));
         let Some(frame) = self.sendable(now).cloned() else {
             // A caller is shown that it is alive, and so will soon have a frame.
