@@ -8,8 +8,10 @@ use poletop_plan::{
     Assignments, Label, Memory, NodeId, Revision, SealedAssignment, SealedSlice, SignedRevocation, SiteId, Slice,
 };
 use poletop_protocol::budget::Budget;
-use poletop_protocol::edge::Post;
+use poletop_protocol::edge::{Post, Queue};
+use poletop_protocol::link::Sender;
 use poletop_protocol::message::{Age, CheckIn, Claim, Message, Receipt};
+use poletop_protocol::timing::LATE;
 
 use crate::Instant;
 use crate::atoms::Atoms;
@@ -39,6 +41,7 @@ struct Excerpts {
 struct Excerpt {
     assignment: SealedAssignment,
     tries: u32,
+    sent: Instant,
     /// An assignment is far longer than the check-in that asks for it. So a gateway that goes on asking gets one a second.
     budget: Budget<64, 1_000>,
 }
@@ -46,7 +49,9 @@ struct Excerpt {
 impl Excerpts {
     /// There are none if the slice cannot be opened.
     fn of(sealed: &SealedSlice, now: Instant, memory: Memory) -> Excerpts {
-        let unsent = |(gateway, assignment)| (gateway, Excerpt { assignment, tries: 0, budget: Budget::FULL });
+        let unsent = |(gateway, assignment)| {
+            (gateway, Excerpt { assignment, tries: 0, sent: Instant::LONG_AGO, budget: Budget::FULL })
+        };
         let cut_up = |slice: Slice| (Assignments::of(&slice).excerpts(sealed).map(unsent).collect(), slice.revocations);
         let (by_gateway, revocations) = sealed.open_within(memory).map(cut_up).unwrap_or_default();
         Excerpts { by_gateway, revocations, revision: sealed.label.revision, used: now }
@@ -64,6 +69,7 @@ impl Excerpts {
         self.used = now;
         let excerpt = self.by_gateway.get_mut(&gateway)?;
         excerpt.tries += excerpt.budget.take(now).then_some(1)?;
+        excerpt.sent = now;
         // Those that it knows are the first, unless a thief has chosen which to show it.
         let is_in_doubt = excerpt.tries.is_multiple_of(TRIES_FOR_ALL_REVOCATIONS)
             && check_in.revision.generation() < self.revision.generation();
@@ -135,7 +141,8 @@ impl Gateways {
         }
     }
 
-    pub fn hear_check_in(&mut self, gateway: NodeId, check_in: &CheckIn, stock: &Stock, out: &mut Outside) {
+    pub fn hear_check_in(&mut self, sender: Sender, check_in: &CheckIn, stock: &Stock, out: &mut Outside) {
+        let gateway = sender.id;
         let has_asked_before = self.reported.insert(gateway, check_in.revision) == Some(check_in.revision);
         let slices = stock.shelf.spares().chain(stock.current());
         let current = slices.filter(|sealed| sealed.gateways.contains(&gateway)).max_by_key(|it| it.label.revision);
@@ -144,7 +151,13 @@ impl Gateways {
             let excerpts = cached.or_insert_with(|| Excerpts::of(sealed, out.now, out.memory));
             let ages = ages(&sealed.label, check_in.site, stock, out.now);
             let narrowed = self.atoms.narrowed_before(sealed.label.revision, gateway);
-            if let Some(assignment) = excerpts.answer(gateway, check_in, ages, narrowed, out.now) {
+            // In a queue it has asked many times before the first answer can reach it.
+            let is_queued =
+                !out.links.is_lossy() && (out.links.queue() != Queue::None || !out.links.queueing().is_zero());
+            let arrival = |it: &Excerpt| it.sent + (out.now - sender.sent).min(LATE);
+            let has_crossed =
+                is_queued && excerpts.by_gateway.get(&gateway).is_some_and(|it| sender.sent < arrival(it));
+            if !has_crossed && let Some(assignment) = excerpts.answer(gateway, check_in, ages, narrowed, out.now) {
                 // The last one was probably lost. Packets are lost in runs, so it is their number that gets one through.
                 out.links.send_copies(gateway, assignment, has_asked_before && !out.links.is_strained());
             }

@@ -27,7 +27,7 @@ const TURN_FOR_EACH_GATEWAY: Duration = Duration::from_micros(1_400);
 /// Delivery is slowest when turns are most needed. A change that begins this much later still has the whole of its rollout.
 const LAST_TURNS: Duration = Duration::from_millis(500);
 /// A new plan runs beside the last for a second or two, and costs as much. So a site's next change is not sent until this long
-/// after the last began, and all that is saved meanwhile becomes one plan. No change waits longer, which leaves it time for its delivery.
+/// after the last began, and all that is saved meanwhile becomes one plan. Only one that undoes the last waits longer, which leaves it time for its delivery.
 const REST: Duration = DELIVERY.saturating_sub(ASKING_GAP.saturating_mul(2));
 
 #[derive(Default)]
@@ -149,7 +149,7 @@ impl Stock {
         if slices.is_empty() {
             return;
         }
-        let batch = Batch { slices, touched, first: out.now, last: out.now };
+        let batch = Batch { slices, touched, undoes_the_last: false, first: out.now, last: out.now };
         let is_behind = self.changes.must_wait(&batch) || batch.slices.keys().any(|site| self.changes.queue.has(site));
         if is_behind || batch.touched.hides_a_save || out.now < self.changes.rests_until(&batch) {
             self.changes.queue.add(batch);
@@ -234,9 +234,8 @@ impl Stock {
 
     fn advance_the_queue(&mut self, out: &mut Outside) {
         let Some(next) = self.changes.queue.batches.front().filter(|it| !self.changes.must_wait(it)) else { return };
-        // One that the next will undo shares its rest with that, so as to have time to come into force.
-        let haste = if self.changes.queue.batches.len() > 1 { REST / 2 } else { Duration::ZERO };
-        let due = self.changes.rests_until(next).min(next.first + REST) - haste;
+        // One that undoes the last gives that its whole rest in which to come into force, though it had to wait too.
+        let due = self.changes.rests_until(next).min(next.first + REST * (1 + u32::from(next.undoes_the_last)));
         let Some(batch) = self.changes.queue.batches.pop_front_if(|_| due <= out.now) else { return out.wake_by(due) };
         // Each keeper merges other saves, and would begin a plan of its own. By then the leader's has overtaken a follower's.
         let from = if self.is_pushing { out.now } else { out.now.max(batch.last + DELIVERY) };

@@ -1,9 +1,9 @@
 //! The saves that are waiting for their sites' last change. They become one plan, unless that would hide one of them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use poletop_plan::{SealedSlice, SiteId};
-use poletop_protocol::budget::Budget;
 
 use crate::Instant;
 
@@ -11,6 +11,8 @@ use crate::Instant;
 const MOST_BATCHES: usize = 3;
 /// A row that keeps changing is sampled, like a reading. Only so many of its values in a burst get a plan of their own.
 const BURST: u32 = 3;
+/// So long a pause ends a burst.
+const QUIET: Duration = Duration::from_millis(1_500);
 
 /// What some saves have changed.
 #[derive(Clone, Debug, Default)]
@@ -32,6 +34,8 @@ impl Touched {
 pub struct Batch {
     pub slices: BTreeMap<SiteId, SealedSlice>,
     pub touched: Touched,
+    /// Whether it replaces a row of the batch before it.
+    pub undoes_the_last: bool,
     /// When the first and the last of them were published.
     pub first: Instant,
     pub last: Instant,
@@ -41,8 +45,8 @@ pub struct Batch {
 pub struct Queue {
     /// Oldest first.
     pub batches: VecDeque<Batch>,
-    /// By row. Each token is a batch that it may end.
-    budgets: BTreeMap<u64, Budget<BURST, 3_000>>,
+    /// By row: how many of its values in this burst were replaced as they waited, and when the last was.
+    bursts: BTreeMap<u64, (u32, Instant)>,
 }
 
 impl Queue {
@@ -52,15 +56,17 @@ impl Queue {
 
     pub fn add(&mut self, new: Batch) {
         let now = new.last;
-        self.budgets.retain(|_, budget| now < budget.ready_for(BURST));
+        self.bursts.retain(|_, &mut (_, last)| now - last < QUIET);
         let has_room = self.batches.len() < MOST_BATCHES;
         let Some(open) = self.batches.back_mut() else { return self.batches.push_back(new) };
         let mut must_end = false;
         for &row in open.touched.rows.intersection(&new.touched.rows).filter(|_| has_room) {
-            must_end |= self.budgets.entry(row).or_insert(Budget::FULL).take(now);
+            let (count, last) = self.bursts.entry(row).or_insert((0, now));
+            (*count, *last) = (count.saturating_add(1), now);
+            must_end |= *count <= BURST;
         }
         if must_end {
-            return self.batches.push_back(new);
+            return self.batches.push_back(Batch { undoes_the_last: true, ..new });
         }
         open.slices.extend(new.slices);
         open.touched.add(new.touched);

@@ -8,8 +8,8 @@ use poletop_plan::{Band, NodeId};
 use super::wants::Wants;
 use crate::budget::Budget;
 use crate::edge::{
-    Awaiting, Banding, CallTokens, Change, Channel, Dated, Down, Header, Heard, Kind, NewsTokens, Note, Post, Queue,
-    RepeatTokens, Rhythm, Schedule, Up,
+    Awaiting, Banding, CallTokens, Change, Channel, Dated, Down, Header, Heard, Kind, NewsTokens, Note, Peers, Post,
+    Queue, RepeatTokens, Rhythm, Schedule, Up,
 };
 use crate::link::Sender;
 use crate::timing::{CALL_LIFE, LEASE, PACE, RETRY, TICK};
@@ -412,7 +412,7 @@ impl Caller {
     /// Sends a note, if one is due. The part has this many `hosts`. Says whether an answer went.
     pub fn send(&mut self, service: Service, hosts: usize, post: &mut impl Post) -> bool {
         let now = post.now();
-        (self.schedule.queue, self.schedule.lag) = post.congestion(service.is_gateway.then_some(Duration::MAX));
+        (self.schedule.queue, self.schedule.lag) = post.congestion(service.is_gateway.then_some(Peers::Gateways));
         if self.next_timer(service, now) > now {
             return false;
         }

@@ -11,7 +11,7 @@ use poletop_plan::NodeId;
 use super::clock::Sample;
 use crate::Instant;
 use crate::budget::Budget;
-use crate::edge::Queue;
+use crate::edge::{Peers, Queue};
 use crate::timing::{CALL_LIFE, LATE, LEASE, OVERLOADED, RESERVE, STRAIN};
 
 /// Links that merely hold a few packets back seldom give so many late ones in a row.
@@ -56,8 +56,10 @@ pub struct Load {
     queued: [[Run; 2]; 2],
     /// The latest round trips to gateways: with which, and by how much each was longer than usual.
     excess: [(NodeId, Duration); 4],
-    /// The last round trips on quick links, newest first: when each ended, and how long it had waited in queues.
-    waits: [(Instant, Duration); 4],
+    /// The last round trips to controllers and to gateways, newest first: when each ended, and how long it had waited in queues.
+    waits: [[(Instant, Duration); 4]; 2],
+    /// As `drained`, of its own lateness alone.
+    caught_up: Instant,
 }
 
 /// An unbroken run of signs of a queue.
@@ -100,13 +102,15 @@ impl Load {
         slow: [Run::NONE; 2],
         queued: [[Run::NONE; 2]; 2],
         excess: [(NodeId(0), Duration::ZERO); 4],
-        waits: [(Instant::LONG_AGO, Duration::ZERO); 4],
+        waits: [[(Instant::LONG_AGO, Duration::ZERO); 4]; 2],
+        caught_up: Instant::LONG_AGO,
     };
 
     /// `due` is when the node had asked to be woken.
     pub fn note_turn(&mut self, now: Instant, due: Instant) {
         if now - due > OVERLOADED && std::mem::replace(&mut self.missed, due) != due {
             self.note_delay(now, now - due);
+            self.caught_up = self.caught_up.max(now + ((now - due) * 2).min(STRAIN));
             if now - due >= LATE && due - self.resumed > PAUSES_APART {
                 (self.resumed, self.strained_until) = (now, self.strained_until.max(now + BACKLOG));
             }
@@ -149,11 +153,18 @@ impl Load {
     }
 
     /// A link that was quick when it was last `watched` has a queue. One that has been idle since may just have become long.
-    pub fn note_lag(&mut self, now: Instant, Sample { took, quickest, .. }: Sample, watched: &mut Instant) {
+    pub fn note_lag(
+        &mut self,
+        now: Instant,
+        is_gateway: bool,
+        Sample { took, quickest, .. }: Sample,
+        watched: &mut Instant,
+    ) {
         let wait = if quickest < SHORT_QUEUE { took.saturating_sub(quickest * 2) } else { Duration::ZERO };
         if wait.is_zero() || now - *watched < CALL_LIFE {
-            self.waits.rotate_right(1);
-            (self.waits[0], *watched) = ((now, wait), now);
+            let waits = &mut self.waits[usize::from(is_gateway)];
+            waits.rotate_right(1);
+            (waits[0], *watched) = ((now, wait), now);
         }
     }
 
@@ -186,13 +197,16 @@ impl Load {
     }
 
     /// How much longer than usual to wait for a reply. One packet may merely have been held back, so it goes by the least
-    /// wait of the last few round trips, or of as many of those as ended `within` this of the last.
-    pub fn lag(&self, now: Instant, within: Duration) -> Duration {
-        let (latest, _) = self.waits[0];
-        let recent = self.waits.iter().filter(|&&(at, _)| latest - at <= within && now - latest < STRAIN);
-        // A lease on a slow link hangs on its copies.
-        let own =
-            if self.quickest_ever < SHORT_QUEUE && now - latest < LEASE { self.queueing(now) } else { Duration::ZERO };
+    /// wait of the last few round trips. A calm gateway has under two a second, and cannot wait for several.
+    pub fn lag(&self, now: Instant, peers: Peers) -> Duration {
+        let (waits, within) = match peers {
+            Peers::Hosts => (&self.waits[0], SHORT_QUEUE),
+            Peers::Gateways => (&self.waits[1], Duration::MAX),
+        };
+        let (latest, _) = waits[0];
+        let recent = waits.iter().filter(|&&(at, _)| latest - at <= within && now - latest < STRAIN);
+        // A lease on a slow link has no time to give.
+        let own = if self.quickest_ever < SHORT_QUEUE { self.caught_up - now } else { Duration::ZERO };
         (recent.map(|&(_, wait)| wait).min().unwrap_or_default() * 2).max(own).min(RESERVE)
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Change, Child, Role};
-use crate::edge::{Awaiting, Post, Queue, Rhythm, Schedule};
+use crate::edge::{Awaiting, Peers, Post, Queue, Rhythm, Schedule};
 use crate::timing::{LEASE, PACE, RETRY, SECOND_OPINION, SOONEST, TICK};
 use crate::{Frame, Instant, Places};
 
@@ -57,8 +57,7 @@ impl Child {
 
     pub fn schedule(&self, post: &impl Post) -> Schedule {
         let (hop, descent) = self.way(post);
-        // A calm gateway has under two round trips a second, and cannot wait for several.
-        let (queue, lag) = post.congestion((self.role == Role::Gateway).then_some(TICK / 2));
+        let (queue, lag) = post.congestion((self.role == Role::Gateway).then_some(Peers::Hosts));
         let usual = self.rhythm(post).of_child(hop, descent);
         let schedule = Schedule { queue, lag, patience: usual.patience + lag, ..usual };
         self.host().map_or(schedule, |host| Schedule { full_from: post.full_from(host), ..schedule })
