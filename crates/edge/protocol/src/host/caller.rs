@@ -342,7 +342,7 @@ impl Caller {
             }
             Timer::Call => {
                 // In a queue every twin has been asked for an echo, and each would call every gateway.
-                let is_left_to_a_twin = service.is_gateway && self.schedule.is_full() && !self.is_first;
+                let is_left_to_a_twin = self.schedule.lag >= TICK && self.schedule.is_full() && !self.is_first;
                 let left_until = if is_left_to_a_twin { service.better_twin_heard + LEASE } else { Instant::LONG_AGO };
                 let next =
                     service.is_needed.then(|| self.overdue_from(service, now).max(affordable).max(left_until))?;
@@ -361,9 +361,7 @@ impl Caller {
 
     fn overdue_from(&self, service: Service, now: Instant) -> Instant {
         let Some(held) = service.held else { return self.first_call };
-        // The overload outlasts its queue, and a large site loses some gateway's frame on nearly every beat.
-        let has_drained = service.is_gateway && self.is_first && self.hop < TICK / 2;
-        if self.schedule.is_overloaded() && !has_drained {
+        if self.schedule.is_overloaded() {
             return service.due + RETRY;
         }
         // Its frame may be on its way in a mirror, or another of its hosts may be about to reply.

@@ -33,6 +33,7 @@ pub struct Load {
     /// Until when its queue counts as short, and as long.
     queued_until: Instant,
     overloaded_until: Instant,
+    long_queue_at: Instant,
     /// Until when a change of plan may be the cause of any delay.
     pub changing_until: Instant,
     /// The round trip, when it is empty, of the link that last showed a long one.
@@ -93,6 +94,7 @@ impl Load {
         queued_until: Instant::LONG_AGO,
         overloaded_until: Instant::LONG_AGO,
         changing_until: Instant::LONG_AGO,
+        long_queue_at: Instant::LONG_AGO,
         missed: Instant::LONG_AGO,
         hiccups: Budget::FULL,
         resumed: Instant::LONG_AGO,
@@ -178,7 +180,9 @@ impl Load {
             self.queued_until = now + STRAIN;
         }
         if long.is_telling(QUEUED_IN_A_ROW, false) || queue == Queue::Long && any.is_telling(LATE_IN_A_ROW, true) {
-            (self.overloaded_until, self.quickest) = (now + LEASE, quickest);
+            (self.overloaded_until, self.long_queue_at, self.quickest) = (now + LEASE, now, quickest);
+        } else if took < SHORT_QUEUE {
+            self.long_queue_at = Instant::LONG_AGO;
         }
     }
 
@@ -218,6 +222,11 @@ impl Load {
         } else {
             Queue::None
         }
+    }
+
+    /// Whether round trips have lately shown a long queue.
+    pub fn was_overloaded(&self, now: Instant) -> bool {
+        now - self.long_queue_at < LEASE * 2
     }
 
     pub fn is_strained(&self, now: Instant) -> bool {
