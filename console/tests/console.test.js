@@ -341,6 +341,16 @@ test("a draft is refused if another deploy has come since it was begun, in this 
   await seeInForce("mine.rules");
 });
 
+test("a draft is not overtaken by a change of the grid model alone", async () => {
+  await draft("mine.rules", `${example("curtail.rules")}// Mine again.\n`);
+  const shown = page.waitForResponse("**/v1/programs");
+  await command("grid", "put", "inverter", "id=f1i0", "rated_kw=6.5");
+  await shown;
+  await page.getByRole("button", { name: "Run as shadow" }).click({ trial: true });
+  assert.doesNotMatch(await panel("Draft").innerText(), /after this draft was begun/);
+  await press("Discard draft");
+});
+
 test("undo does not bring back a program that another deploy has replaced", async () => {
   const editor = page.getByRole("textbox", { name: "Program" });
   await deployElsewhere("later.rules", `// Later.\n${example("curtail.rules")}`);

@@ -26,13 +26,16 @@ export function ProgramView() {
 function Workbench({ inForce, revision }: { inForce: ProgramText; revision: number }) {
   const { operator, status } = useCluster();
   const [draft, setDraft] = useDraft(inForce, status.program?.revision ?? 0);
-  const { program, basedOn } = draft ?? { program: inForce, basedOn: revision };
-  const edit = (program: ProgramText) => setDraft({ program, basedOn });
+  const present = { basedOn: revision, baseText: inForce.text };
+  // A draft has no grid model, so it can undo no change that has left the program as it was.
+  const base = draft && draft.baseText !== inForce.text ? draft : present;
+  const [program, basedOn] = [draft?.program ?? inForce, base.basedOn];
+  const edit = (program: ProgramText) => setDraft({ ...base, program });
   const begin = (program: ProgramText) => {
     const isWanted = !draft || confirm(`Discard your draft of ${draft.program.name}?`);
-    if (isWanted) setDraft({ program, basedOn: revision });
+    if (isWanted) setDraft({ ...present, program });
   };
-  const overtaker = draft && status.program && status.program.revision > basedOn ? status.program : undefined;
+  const overtaker = base === draft && status.program && status.program.revision > basedOn ? status.program : undefined;
   const mayEdit = may(operator, "operate");
   const onEdit = (text: string) => edit({ ...program, text });
   const { frame, editor } = useEditor("Program", program.text, mayEdit ? onEdit : undefined);

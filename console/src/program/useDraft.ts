@@ -5,8 +5,8 @@ const KEY = "poletop draft and its base";
 /** How the rules begin that the keepers add to a program for the outputs that it leaves. */
 const LEFT_OUTPUTS = "\n// Added by `--leave ";
 
-/** `basedOn` is the revision whose program was on the screen when it was begun. */
-export type Draft = { program: ProgramText; basedOn: number };
+/** `basedOn` is the revision whose program was on the screen when it was begun, and `baseText` is that program. */
+export type Draft = { program: ProgramText; basedOn: number; baseText?: string };
 
 /** Each tab keeps its own through a reload, and a new tab begins with the last that was edited. It is over once it is in force. */
 export function useDraft(inForce: ProgramText, deployedAs: number) {
