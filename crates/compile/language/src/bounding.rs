@@ -17,7 +17,15 @@ impl Program {
         self.self_sufficient_rules().into_iter().filter(is_one).collect()
     }
 
-    /// The names of their outputs, some perhaps twice.
+    /// The [unfoldings](Program::unfoldings) by which a fact or a schedule does so.
+    pub(crate) fn unfolded_bounds(&self) -> Vec<Rule> {
+        let (columns, mut all) = (self.device_columns(), self.unfoldings());
+        let has_an_order = |rule: &Rule| rule.atoms.iter().any(|atom| self.order_behind(atom.relation).is_some());
+        all.retain(|rule| self.is_under_a_take(rule) && self.keeps_to(rule, 0, &columns) && has_an_order(rule));
+        all
+    }
+
+    /// The names of the outputs that schedules bound, some perhaps twice.
     pub fn scheduled_outputs(&self) -> impl Iterator<Item = &str> {
         self.scheduled_bounds().into_iter().map(|rule| &*self.relations[self.rules[rule].head].name)
     }
@@ -74,7 +82,7 @@ impl Program {
     }
 
     /// By relation: any column that names the one device whose schedules are all the readings behind a row. A recursion has none.
-    fn device_columns(&self) -> Vec<Option<usize>> {
+    pub(crate) fn device_columns(&self) -> Vec<Option<usize>> {
         let mut columns = Vec::from_iter(self.relations.iter().map(|it| (it.role == Role::Schedule).then_some(0)));
         for stratum in self.strata.iter().filter(|stratum| !stratum.recursive) {
             let view: RelationId = stratum.relations[0];

@@ -15,6 +15,7 @@ pub mod leave;
 mod program;
 mod source;
 mod syntax;
+mod unfolding;
 
 pub use diagnostic::words::{closest, counted};
 pub use diagnostic::{Diagnostic, Diagnostics, Fix, Location, Report};

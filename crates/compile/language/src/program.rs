@@ -27,7 +27,7 @@ pub struct Program {
     pub source: Arc<Source>,
     /// Always includes the table `controller`.
     pub relations: Vec<Relation>,
-    /// In source order, `failsafe` rules included; then those that `for` implies.
+    /// In source order, `failsafe` rules included; then those that `for` implies, and the unfolded bounds.
     pub rules: Vec<Rule>,
     /// Every view and output, each after all that its rules read. `failsafe` rules are in no stratum.
     pub strata: Vec<Stratum>,
@@ -280,7 +280,7 @@ pub struct Rule {
     pub comparisons: Vec<Comparison>,
     pub variables: Vec<Variable>,
     pub span: Span,
-    /// The text of a rule that nobody wrote: one of the two that `for` stands for.
+    /// The text of a rule that nobody wrote: one of the two that `for` stands for, or an unfolding.
     pub implied: Option<String>,
 }
 

@@ -35,6 +35,12 @@ pub fn restraints(program: &Program, mut model: Model, output: RelationId) -> Ve
             rules.push(id);
         }
     }
+    for rule in program.unfoldings().iter().filter(|rule| rule.head == output) {
+        if let Some(rule) = without_readings(program, rule) {
+            rules.push(cut_down.rules.len());
+            cut_down.rules.push(rule);
+        }
+    }
     let behind = relations_behind(&cut_down, &rules);
     let facts = Vec::from_iter(behind.iter().copied().filter(|&it| program.relations[it].kind == Kind::Fact));
     let mut with = |is_kept: &dyn Fn(RelationId) -> bool| {

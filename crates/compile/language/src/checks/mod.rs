@@ -82,6 +82,7 @@ pub fn check(source: &Arc<Source>) -> Result<Program, Diagnostics> {
     if checker.errors.is_empty() {
         checker.lint();
         checker.enforce_ranges();
+        checker.add_unfolded_bounds();
         checker.outline_static_sweeps();
     }
     let Checker { mut program, errors, .. } = checker;
@@ -90,6 +91,18 @@ pub fn check(source: &Arc<Source>) -> Result<Program, Diagnostics> {
 }
 
 impl Checker<'_> {
+    /// They change no computed setpoint, and each evaluator bounds fail-safes by them as by any other rule.
+    fn add_unfolded_bounds(&mut self) {
+        for mut rule in self.program.unfolded_bounds() {
+            rule.implied = Some(format!("{}.  // as far as it reads no sensor", self.text(rule.span)));
+            let Program { relations, rules, strata, .. } = &mut self.program;
+            rule.variables = measured::mark_variables(&rule, |it, column| relations[it].columns[column].measured);
+            let stratum = strata.iter_mut().find(|it| it.relations.contains(&rule.head));
+            stratum.expect("an output has a stratum").rules.push(rules.len());
+            rules.push(rule);
+        }
+    }
+
     fn error(&self, title: impl Into<String>, span: Span, label: impl Into<String>) -> Diagnostic {
         Diagnostic::error(title).at(&self.program.source, span, label)
     }

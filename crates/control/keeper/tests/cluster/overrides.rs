@@ -404,6 +404,9 @@ fn an_at_least_overrules_a_fact_only_with_leave() {
         "limit(I, 0) if tag(I).",
         "limit(I, 0) if tag(I). limit(I, 0) if power(I, P, _), P > 50.",
         "limit(I, 0) if tag(I), power(I, P, _), P >= 0.",
+        "out(I) if tag(I). out(I) if power(I, P, _), P > 50. limit(I, 0) if out(I).",
+        "out(I) if tag(I), power(I, _, _). off(I) if out(I). limit(I, 0) if off(I).",
+        "cap(I, min 0) if tag(I). cap(I, min P) if power(I, P, _). limit(I, Kw) if cap(I, Kw).",
         "out(B) if tag(I), inverter(I, B, _). limit(I, 0 * R) if out(B), inverter(I, B, R).",
     ] {
         let mut cluster = Cluster::of(3);
