@@ -9,6 +9,7 @@ mod allocator;
 mod cluster;
 mod columns;
 mod commands;
+mod first_tries;
 mod grid_folder;
 mod guard;
 mod hosts;

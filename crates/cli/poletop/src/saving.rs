@@ -7,10 +7,11 @@ use anstream::eprintln;
 use anyhow::bail;
 use poletop_inspect::api::Preview;
 use poletop_language::{NamedRow, counted};
-use poletop_operator::{Change, Client, Outcome, printable};
+use poletop_operator::{Change, Client, Outcome, age_of, printable};
 use serde::Serialize;
 
 use crate::cluster::Cluster;
+use crate::first_tries;
 use crate::guard::{Guard, HEADING, Review};
 
 /// Apart from 1, which is a refusal, and 2, which is a mistake on the command line.
@@ -136,6 +137,10 @@ impl Saving {
         let has_a_revision = !change.is_of_an_override();
         let Review { preview, objection } = self.review;
         let outcome = match (self.id, objection) {
+            (Some(id), None) if matches!(change, Change::Lift { .. }) && age_of(&id).is_none() => {
+                let age = first_tries::age_of(&client.id_of_override(&id, &change))?;
+                client.submit_aged(id, change, true, age)
+            }
             (Some(id), None) => client.change_as(id, change),
             (None, None) => client.change(change),
             // Under a given id it may have been sent before, and may yet be saved.

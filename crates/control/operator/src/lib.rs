@@ -4,7 +4,7 @@ pub mod api;
 mod client;
 mod service;
 
-pub use client::{Client, Error, Outcome, USUAL_HISTORIAN, default_profile, escape, new_request_id};
+pub use client::{Client, Error, Outcome, USUAL_HISTORIAN, age_of, default_profile, escape, new_request_id};
 pub use poletop_keeper::{
     Backup, Change, HISTORY_RECORDS, HOW_TO_OVERRULE, ProgramText, RetiredKeys, Role, Status, check_central_run,
     printable, spell,

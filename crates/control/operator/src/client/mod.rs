@@ -26,8 +26,7 @@ use tokio::time::{Instant, sleep};
 pub use self::historian::USUAL_HISTORIAN;
 use self::http::{Call, Connection};
 pub use self::inspect::escape;
-use self::request_id::age_of;
-pub use self::request_id::new_request_id;
+pub use self::request_id::{age_of, new_request_id};
 use self::search::Search;
 use crate::api::{
     Answer, Change, Facts, History, MAX_BODY_BYTES, Programs, Schedules, SignedChange, Status, Timetable,
@@ -148,6 +147,12 @@ impl Client {
 
     /// `maybe_sent` unless the id is new.
     pub fn submit(&self, id: String, change: Change, maybe_sent: bool) -> Outcome {
+        let age = age_of(&id).unwrap_or_default();
+        self.submit_aged(id, change, maybe_sent, age)
+    }
+
+    /// The same, for a request that was first sent this long ago.
+    pub fn submit_aged(&self, id: String, change: Change, maybe_sent: bool, age: Duration) -> Outcome {
         let signed = SignedChange::new(id, change, &self.profile.credentials);
         let body = serde_json::to_vec(&signed).expect("a change always encodes");
         let is_a_restore = matches!(signed.change, Change::Restore { .. });
@@ -156,7 +161,7 @@ impl Client {
             let reason = format!("a request may have {MAX_BODY_BYTES} bytes, and this has {}", body.len());
             return Outcome::Refused { reason };
         }
-        let began = age_of(&signed.id).and_then(|age| Instant::now().checked_sub(age)).unwrap_or_else(Instant::now);
+        let began = Instant::now().checked_sub(age.min(request_id::OLDEST)).unwrap_or_else(Instant::now);
         let call = Call { deadline: self.deadline, began, ..Call::new(Method::POST, "/v1/changes", body.into()) };
         let is_bulky = (is_a_restore || matches!(signed.change, Change::Schedule { .. })) && self.deadline.is_none();
         let deadline = self.give_up_at() + if is_bulky { COPYING_A_MIB * call.mib() } else { Duration::ZERO };

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 /// An id that seems older was chosen by its sender.
-const OLDEST: Duration = Duration::from_secs(40 * 24 * 60 * 60);
+pub const OLDEST: Duration = Duration::from_secs(40 * 24 * 60 * 60);
 
 fn calendar() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
