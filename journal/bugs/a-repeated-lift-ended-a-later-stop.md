@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**What is left.** An id that the operator chose has no time. If the leader never saw its first try, nothing tells its repeat from a new lift.
+**An id that the operator chose** has no time. So the command line notes the first try of each such lift in a file, and dates a repeat by that. The story is `lift_repeated_under_a_chosen_id_ends_a_later_stop`.
+A repeat from another machine, whose first try no leader saw, cannot be told from a new lift.

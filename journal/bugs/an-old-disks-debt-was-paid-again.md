@@ -12,6 +12,6 @@
 
 **Cost.** Up to five bytes in a check-in.
 
-**What is left.** If the hosts have restarted too, equipment that shows no timer still gets that fail-safe.
+**What is left.** If the hosts have restarted too, equipment that shows no timer still got that fail-safe, until [hosts stored their claims](an-old-disks-failsafe-outlived-later-plans.md).
 
 **A tester of this fix** (a model) found that it trusted the timer too far. A stop missed a dropped limit, and an inverter whose timer always reads 0 kept its computed value. The timer now has no say under an override, at full power, or if a host remembers the lease. Such an inverter still keeps its value if the hosts have restarted too. The story is `stop_misses_an_inverter_whose_limit_was_dropped`.

@@ -29,6 +29,7 @@ pub fn at_a_start() -> PermitRequest {
         search: None,
         kept: None,
         follows: Vec::new(),
+        overrides: Vec::new(),
         inventory: None,
     }
 }

@@ -41,7 +41,7 @@ fn controller(at: usize) -> Controller {
         security: Box::new(Unsecured { me: IDS[at], is_gateway: false }),
     };
     let slices = if at == 4 { Vec::new() } else { SLICES.clone() };
-    Controller::new(Instant(0), config, Stored { slices, shelf: Vec::new() })
+    Controller::new(Instant(0), config, Stored { slices, ..Default::default() })
 }
 
 fn gateway(at: usize) -> Gateway {

@@ -146,6 +146,8 @@ pub struct PermitRequest {
     /// The digest of the terms that the gateway has. The leader does not answer while it would give the same again.
     pub terms: Option<u64>,
     pub let_go: Option<LetGo>,
+    /// Some of those that bound the devices which it has let go. The keepers may have lost them.
+    pub overrides: Vec<Subject>,
     /// Those that its last permit lacked.
     pub sent: Option<Box<SentCommands>>,
     pub kept: Option<Box<KeptRows>>,

@@ -81,7 +81,7 @@ fn start(id: NodeId, stored: SealedSlice) -> Controller {
     let (check_seal, security) = (Box::new(Seals), Box::new(Unsecured { me: id, is_gateway: false }));
     let config =
         Config { id, boot: 7, contacts, keepers, trace, check_seal, security, memory: poletop_plan::Memory::UNLIMITED };
-    Controller::new(Instant(0), config, Stored { slices: vec![stored], shelf: Vec::new() })
+    Controller::new(Instant(0), config, Stored { slices: vec![stored], ..Default::default() })
 }
 
 impl Victim {
@@ -663,6 +663,7 @@ fn a_gateway_is_sent_no_more_permits_than_it_has_asked_for() {
         sent: None,
         kept: None,
         follows: Vec::new(),
+        overrides: Vec::new(),
         inventory: None,
         search: None,
     };
@@ -685,6 +686,7 @@ fn a_pole_cannot_flood_a_keeper_with_requests_for_permits() {
             sent: None,
             kept: None,
             follows: Vec::new(),
+            overrides: Vec::new(),
             inventory: None,
             search: None,
         };
@@ -737,6 +739,7 @@ fn a_request_for_a_permit_is_passed_on_by_a_depot_or_for_a_gateway_that_hears_no
         sent: None,
         kept: None,
         follows: Vec::new(),
+        overrides: Vec::new(),
         inventory: None,
         search: None,
     });
@@ -777,6 +780,7 @@ fn a_holder_hands_over_thousands_of_kept_states() {
             sent: None,
             kept: None,
             follows: Vec::new(),
+            overrides: Vec::new(),
             inventory: None,
             search: None,
         },

@@ -86,9 +86,10 @@ pub struct Hub {
 }
 
 impl Hub {
-    pub fn new(ledger: Ledger, roster: Roster) -> Hub {
+    pub fn new(mut ledger: Ledger, roster: Roster) -> Hub {
+        ledger.roster = Rc::new(roster);
         let (ledger, lines) = (Rc::new(ledger), Rc::<Lines>::default());
-        let removals = Rc::new(Removals::new(roster, ledger.clone(), lines.clone()));
+        let removals = Rc::new(Removals::new(ledger.roster.clone(), ledger.clone(), lines.clone()));
         let server = Rc::new(Server::new(ledger.clone()));
         let (units, leaving, listener, waits_for_failsafes) = Default::default();
         Hub { server, ledger, units, leaving, removals, lines, listener, waits_for_failsafes }

@@ -4,6 +4,7 @@ mod telling;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use poletop_number::Number;
@@ -14,6 +15,7 @@ use telling::Findings;
 use tokio::sync::mpsc::{Sender, UnboundedSender, channel, unbounded_channel};
 
 use crate::interface::OutputName;
+use crate::roster::Roster;
 use crate::{Event, Sample, Source, Status, Write, now};
 
 /// A write has failed once this many attempts at it have. It is still tried, but nobody waits for it.
@@ -25,6 +27,7 @@ const CONFIRMATION: Duration = Duration::from_millis(500);
 
 /// Drivers read a write from here just before they send it, and keep no queue. That is why none can go back.
 pub struct Ledger {
+    pub roster: Rc<Roster>,
     outputs: RefCell<BTreeMap<OutputName, Entry>>,
     /// What overrides allow each output.
     bounds: RefCell<BTreeMap<OutputName, Allowed>>,
@@ -88,8 +91,8 @@ impl Entry {
 
 impl Ledger {
     pub fn new(samples: Sender<Vec<Sample>>, statuses: UnboundedSender<Event>, wake: Box<dyn Fn()>) -> Ledger {
-        let (outputs, bounds, unwritten) = Default::default();
-        Ledger { outputs, bounds, unwritten, samples, statuses, wake }
+        let (roster, outputs, bounds, unwritten) = Default::default();
+        Ledger { roster, outputs, bounds, unwritten, samples, statuses, wake }
     }
 
     /// One whose samples and statuses go nowhere.

@@ -28,7 +28,7 @@ const LONGEST_REFUSAL: Duration = Duration::from_secs(60);
 const GLANCE: Duration = Duration::from_millis(50);
 
 pub struct Removals {
-    pub roster: Roster,
+    pub roster: Rc<Roster>,
     /// The gateway's writes.
     ledger: Rc<Ledger>,
     lines: Rc<Lines>,
@@ -54,7 +54,7 @@ struct Removed {
 
 impl Removals {
     /// Every unit of the roster counts as removed, until [`Removals::follow`] finds it in the configuration.
-    pub fn new(roster: Roster, ledger: Rc<Ledger>, lines: Rc<Lines>) -> Removals {
+    pub fn new(roster: Rc<Roster>, ledger: Rc<Ledger>, lines: Rc<Lines>) -> Removals {
         let removed = RefCell::new(roster.units().into_iter().map(Removed::new).collect());
         Removals {
             roster,

@@ -1,9 +1,10 @@
 //! The entries of the equipment that may have a setpoint, kept on disk with their register maps.
 //!
 //! Only its entry says where a device is. So if that is taken out of the configuration while the gateway is down, the next
-//! start needs this copy to write the fail-safe.
+//! start needs this copy to write the fail-safe. It also needs to know whose timers cannot show whether a lease was left running.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -23,6 +24,8 @@ const SAVE_AGAIN: Duration = Duration::from_secs(2);
 #[derive(Serialize, Deserialize)]
 struct Stored {
     format: u32,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    shows_its_timer: BTreeMap<String, bool>,
     #[serde(default)]
     equipment: Vec<Entry>,
 }
@@ -32,6 +35,8 @@ pub struct Roster {
     /// `None` if the file there cannot be read. It is then left as it is.
     path: Option<PathBuf>,
     units: RefCell<Vec<Unit>>,
+    /// For each device that has been sent a computed value: whether it has been read to have that with a timer.
+    shows_its_timer: RefCell<BTreeMap<String, bool>>,
     /// Whether the file lacks a change, and has not yet been tried with it.
     is_behind: Cell<bool>,
     changed: Notify,
@@ -42,7 +47,7 @@ impl Roster {
     pub fn open(data: &Path, folder: &Path) -> Roster {
         let path = data.join(FILE);
         match read(&path, folder) {
-            Ok(units) => Roster { path: Some(path), units: units.into(), ..Roster::default() },
+            Ok(roster) => Roster { path: Some(path), ..roster },
             Err(error) => {
                 let outcome =
                     "so equipment that is removed while the gateway is down gets no fail-safe until it is deleted";
@@ -79,6 +84,19 @@ impl Roster {
         }
     }
 
+    pub fn hides_its_timer(&self, device: &DeviceName) -> bool {
+        self.shows_its_timer.borrow().get(&device.to_string()) == Some(&false)
+    }
+
+    /// `is_shown` is `None` until the device has been read with its computed value.
+    pub fn note_a_timer(&self, device: &DeviceName, is_shown: Option<bool>) {
+        let known = self.shows_its_timer.borrow().get(&device.to_string()).copied();
+        let is_shown = is_shown.or(known).unwrap_or(false);
+        if self.shows_its_timer.borrow_mut().insert(device.to_string(), is_shown) != Some(is_shown) {
+            self.note_change();
+        }
+    }
+
     fn note_change(&self) {
         self.is_behind.set(self.path.is_some());
         self.changed.notify_one();
@@ -94,7 +112,12 @@ impl Roster {
         loop {
             self.changed.notified().await;
             let (units, theirs) = (self.units(), path.clone());
-            let stored = Stored { format: FORMAT, equipment: units.iter().map(|unit| unit.entry.clone()).collect() };
+            let shows_its_timer = self.shows_its_timer.borrow().clone();
+            let stored = Stored {
+                format: FORMAT,
+                shows_its_timer,
+                equipment: units.iter().map(|unit| unit.entry.clone()).collect(),
+            };
             let outcome =
                 tokio::task::spawn_blocking(move || write(&theirs, &stored)).await.expect("it does not panic");
             self.is_behind.set(units != *self.units.borrow());
@@ -110,13 +133,14 @@ impl Roster {
     }
 }
 
-fn read(path: &Path, folder: &Path) -> Result<Vec<Unit>> {
+fn read(path: &Path, folder: &Path) -> Result<Roster> {
     let stored: Stored = match fs::read_to_string(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Roster::default()),
         text => toml::from_str(&text?)?,
     };
     ensure!(stored.format == FORMAT, "it is of format {}, which this build does not know", stored.format);
-    stored.equipment.iter().map(|entry| entry.unit(folder)).collect()
+    let units: Vec<_> = stored.equipment.iter().map(|entry| entry.unit(folder)).collect::<Result<_>>()?;
+    Ok(Roster { units: units.into(), shows_its_timer: stored.shows_its_timer.into(), ..Roster::default() })
 }
 
 /// After a power cut the file is the old one or the new one.

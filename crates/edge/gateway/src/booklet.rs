@@ -188,6 +188,7 @@ impl Gateway {
         devices.timetables.currency = match (booklet.named, booklet.owed) {
             _ if lacks_rows => Currency::Behind,
             (None, None) => Currency::Unknown,
+            (Some((None, _)), None) => Currency::NoneSaved,
             _ => Currency::Current,
         };
         leaves.iter_mut().for_each(|leaf| leaf.follow_schedules(devices, out));

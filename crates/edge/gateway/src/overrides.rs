@@ -4,7 +4,7 @@
 //! enters service until the gateway has them. A lift waits until the gateway has caught up, and its outputs have left each plan
 //! and schedule that was replaced before it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ use crate::{Gateway, Instant};
 
 /// Each takes about 500 bytes of the disk, and each older one about 100.
 const SEALED_LIFTS_KEPT: usize = 16;
+/// In one request.
+const MOST_NAMED: usize = 256;
 /// A piece that a permit lists and that has not come after this long may have been lifted since, so another permit is asked for.
 pub const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -75,6 +77,23 @@ impl Overrides {
 
     fn pieces(&self) -> impl Iterator<Item = (Subject, &Piece)> {
         self.directives.pieces().filter_map(|(id, directive)| Some((id.subject, &**directive.piece()?)))
+    }
+
+    /// For each output of these devices, the overrides with its least `at_most` and its greatest `at_least`.
+    pub fn tightest_on(&self, devices: &[DeviceName]) -> Vec<Subject> {
+        let mut tightest = BTreeMap::new();
+        for (subject, piece) in self.pieces() {
+            let Override { output, allowed, .. } = &*piece.of;
+            let sides = [allowed.at_most, allowed.at_least.map(|it| it.negated())];
+            for device in devices.iter().filter(|device| piece.bounds(device, output)) {
+                for (side, bound) in (0..).zip(sides).filter_map(|(side, bound)| Some((side, bound?))) {
+                    let known = tightest.entry((device, output, side)).or_insert((bound, subject));
+                    *known = (bound, subject).min(*known);
+                }
+            }
+        }
+        let subjects = BTreeSet::from_iter(tightest.into_values().map(|(_, subject)| subject));
+        subjects.into_iter().take(MOST_NAMED).collect()
     }
 
     pub fn reported_for(&self, port: &Port, in_full: bool) -> Vec<Override> {

@@ -36,6 +36,8 @@ pub enum Currency {
     Unknown,
     Behind,
     Current,
+    /// The grid has had none saved.
+    NoneSaved,
 }
 
 #[derive(Default)]
@@ -69,6 +71,7 @@ impl Timetables {
         match self.currency {
             _ if devices.peek().is_none() => started,
             Currency::Behind => Instant::NEVER,
+            Currency::NoneSaved => started,
             Currency::Current if devices.all(|device| self.listed.contains(device) || permitted(device)) => started,
             Currency::Current | Currency::Unknown => started + PATIENCE,
         }

@@ -63,6 +63,8 @@ pub enum Message {
     NoSuchDuty(Channel),
     /// With the receipt to a gateway that has no permit: the newest stamp in the last word of its commands that the sender has seen.
     LastStamp(u64),
+    /// The same: its last claim, by the sender's disk. That may be old, so it shows which leases have ended, and vouches for no device.
+    StoredClaim(Claim),
 
     /// Overrides, between any two nodes.
     Directives(DirectiveTalk),

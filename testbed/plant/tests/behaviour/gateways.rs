@@ -56,7 +56,7 @@ impl Field {
         let (id, program) = (NodeId::of("head"), poletop_language::check("", PROGRAM).unwrap());
         let options = Options { revision: Revision(1), keepers: vec!["head".into()], ..Options::default() };
         let plan = compile(&program, &scenario.grid, &options).unwrap();
-        let stored = Stored { slices: vec![plan.slices[0].seal(|_| Vec::new())], shelf: Vec::new() };
+        let stored = Stored { slices: vec![plan.slices[0].seal(|_| Vec::new())], ..Default::default() };
         let (contacts, keepers, trace) = Default::default();
         let (check_seal, security) = (Box::new(AnySeal), Box::new(Unsecured { me: id, is_gateway: false }));
         let config = poletop_controller::Config {

@@ -221,7 +221,8 @@ impl Node {
             security: Box::new(Unsecured { me: id, is_gateway: false }),
         };
         let kept = all.iter().filter(|slice| own.keeps.contains(&slice.label.site));
-        let stored = controller::Stored { slices: kept.map(|it| it.seal(|_| Vec::new())).collect(), shelf: Vec::new() };
+        let stored =
+            controller::Stored { slices: kept.map(|it| it.seal(|_| Vec::new())).collect(), ..Default::default() };
         let machine = Machine::Controller(Box::new(Controller::new(Instant(0), config, stored).with_build("new")));
         Node { name: own.name(), id, due: Instant(0), machine }
     }

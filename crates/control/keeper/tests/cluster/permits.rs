@@ -91,6 +91,7 @@ pub fn at_a_start() -> PermitRequest {
         sent: None,
         kept: None,
         follows: Vec::new(),
+        overrides: Vec::new(),
         inventory: None,
         search: None,
     }

@@ -28,7 +28,7 @@ fn controller() -> Controller {
         security,
         memory: poletop_plan::Memory::UNLIMITED,
     };
-    Controller::new(Instant(0), config, Stored { slices: vec![slice.seal(|_| "keeper".into())], shelf: Vec::new() })
+    Controller::new(Instant(0), config, Stored { slices: vec![slice.seal(|_| "keeper".into())], ..Default::default() })
 }
 
 /// Whom it sends anything to within a batch's time. What it gives its own keeper counts as to itself.

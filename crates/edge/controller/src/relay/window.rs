@@ -97,6 +97,7 @@ mod tests {
             sent: None,
             kept: None,
             follows: Vec::new(),
+            overrides: Vec::new(),
             inventory: None,
             search: None,
         };

@@ -16,8 +16,8 @@ use crate::outside::Outside;
 
 /// No booklet is sent while so much is on its way, from a pole and from a substation. The first is 60 ms of a poor link.
 const WINDOW_BYTES: [usize; 2] = [2 << 10, 16 << 10];
-/// A gateway that cannot be given its booklet costs its neighbours its readings for no longer than this.
-const LONGEST_CATCHING_UP: Duration = Duration::from_secs(5);
+/// A gateway that has ignored its offers for this long cannot hear them, and so cannot know that its rows have been replaced.
+const DEAF: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Handing {
@@ -31,12 +31,13 @@ pub struct Handing {
     acquaintances: BTreeMap<NodeId, Acquaintance>,
 }
 
-/// A gateway that has said which booklet it has.
 struct Acquaintance {
+    /// Of the booklet that it has said it has, or 0.
     digest: u64,
-    /// When a note of its was last taken, and when one was first dropped after that.
+    /// When a note of its was last taken.
     taken: Instant,
-    dropped: Option<Instant>,
+    /// When one first came with replaced rows, since it last spoke of its booklet.
+    doubted: Option<Instant>,
 }
 
 /// A gateway, as one bundle has it.
@@ -80,8 +81,8 @@ impl Handing {
     /// If the gateway has the booklet of a bundle here, gives that bundle's site and the gateway's place in it.
     pub fn hear(&mut self, gateway: NodeId, booklet: Mark, wants: bool, now: Instant) -> Option<(SiteId, usize)> {
         let readers = self.readers.get_mut(&gateway)?;
-        let stranger = Acquaintance { digest: booklet.digest, taken: now, dropped: None };
-        self.acquaintances.entry(gateway).or_insert(stranger).digest = booklet.digest;
+        let taken = self.acquaintances.get(&gateway).map_or(now, |known| known.taken);
+        self.acquaintances.insert(gateway, Acquaintance { digest: booklet.digest, taken, doubted: None });
         readers.iter_mut().filter(|it| it.sealed.edition <= booklet.edition).for_each(|it| it.errand = None);
         if readers.iter().all(|reader| reader.errand.is_none()) {
             self.under_way.remove(&gateway);
@@ -102,15 +103,22 @@ impl Handing {
     /// A gateway that is in service goes on with its rows while new ones travel. One that returns must first have them.
     pub fn screen_a_note(&mut self, gateway: NodeId, now: Instant) -> ControlFlow<()> {
         let owed = self.owed_to(gateway);
+        if owed.is_some() {
+            self.acquaintances.entry(gateway).or_insert(Acquaintance { digest: 0, taken: now, doubted: None });
+        }
         let Some(known) = self.acquaintances.get_mut(&gateway) else { return ControlFlow::Continue(()) };
-        let is_behind = owed.is_some_and(|owed| owed.digest != known.digest) && known.taken + LEASE < now;
-        if !is_behind || known.dropped.is_some_and(|since| since + LONGEST_CATCHING_UP < now) {
-            (known.taken, known.dropped) = (now, None);
+        if owed.is_none_or(|owed| owed.digest == known.digest) {
+            (known.taken, known.doubted) = (now, None);
             return ControlFlow::Continue(());
         }
-        if known.dropped.is_none() {
-            known.dropped = Some(now);
-            self.offer_now(gateway, now);
+        let (is_news, since) = (known.doubted.is_none(), *known.doubted.get_or_insert(now));
+        let was_away = known.digest != 0 && known.taken + LEASE < now;
+        if !was_away && (now < since + DEAF || self.under_way.contains_key(&gateway)) {
+            known.taken = now;
+            return ControlFlow::Continue(());
+        }
+        if is_news {
+            self.hurry(gateway, now);
         }
         ControlFlow::Break(())
     }

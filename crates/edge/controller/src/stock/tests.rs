@@ -83,7 +83,7 @@ fn security(name: &str) -> Box<Unsecured> {
 
 impl Board {
     fn start(name: &str, slices: Vec<SealedSlice>) -> Board {
-        Board::with_disk(name, Stored { slices, shelf: Vec::new() })
+        Board::with_disk(name, Stored { slices, ..Default::default() })
     }
 
     fn with_disk(name: &str, stored: Stored) -> Board {

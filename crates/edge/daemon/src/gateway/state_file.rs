@@ -10,7 +10,7 @@ use std::thread::JoinHandle;
 
 use anyhow::{Context, Result};
 use mio::Waker;
-use poletop_gateway::{Saved, Upgraded};
+use poletop_gateway::{Owed, Saved, Upgraded};
 use poletop_plan::{NodeId, OperatorRevocation};
 use poletop_protocol::history::Page;
 use serde::Serialize;
@@ -44,7 +44,7 @@ impl<T: Clone + Default + PartialEq + Serialize + DeserializeOwned> Apart<T> {
     }
 }
 
-type Parts = (Apart<BTreeSet<u32>>, Apart<Vec<OperatorRevocation>>);
+type Parts = (Apart<BTreeSet<u32>>, Apart<Vec<OperatorRevocation>>, Apart<Vec<Owed>>);
 
 /// Where each controller was last met.
 pub type Meetings = BTreeMap<NodeId, SocketAddr>;
@@ -90,6 +90,7 @@ impl StateFile {
         let parts = (
             Apart::read_into(&mut saved.silent, data.join("silent"), b"poletop silent 1\n"),
             Apart::read_into(&mut saved.revoked_operators, data.join("revoked"), b"poletop revoked 1\n"),
+            Apart::read_into(&mut saved.left, data.join("dropped"), b"poletop dropped 1\n"),
         );
         let upgraded = upgraded(&path, secret).unwrap_or_default();
         saved.departed = upgraded.departed();
@@ -199,11 +200,13 @@ impl Shared {
         state.or_else(|| work.meetings.take().map(Job::Meetings)).or_else(|| work.history.take().map(Job::History))
     }
 
-    fn write_all(&self, path: &Path, mut upgraded: Upgraded, (mut silent, mut revoked): Parts, waker: &Waker) {
+    fn write_all(&self, path: &Path, mut upgraded: Upgraded, parts: Parts, waker: &Waker) {
+        let (mut silent, mut revoked, mut left) = parts;
         while let Some(job) = self.next() {
             match job {
                 Job::State(edition, saved) => {
                     self.write_state(path, edition, saved.stored(&mut upgraded), waker);
+                    left.write(saved.left);
                     silent.write(saved.silent);
                     revoked.write(saved.revoked_operators);
                 }

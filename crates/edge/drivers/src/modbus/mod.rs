@@ -108,6 +108,10 @@ pub trait Equipment {
         false
     }
 
+    fn shows_a_timer(&self, _output: &str) -> bool {
+        false
+    }
+
     /// Whether the output is one that can be read back.
     fn reads_back(&self, _output: &str) -> bool {
         true

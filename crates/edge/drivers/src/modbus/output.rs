@@ -34,6 +34,8 @@ pub struct Output {
     /// Since when it has been read back with no setpoint at all.
     vacant_since: Option<Duration>,
     register: Register,
+    /// What the roster was last told of its timer.
+    pub timer: Option<Option<bool>>,
 }
 
 /// Whether the polls have shown that an output's registers follow what is written.

@@ -208,6 +208,19 @@ impl Writer {
         Some(if allowed == Allowed::ANYTHING { write } else { gate::pass(write, allowed, equipment) })
     }
 
+    fn look_at_the_timer(&mut self, equipment: &impl Equipment, name @ (device, output): &OutputName) {
+        if self.output(name).timer == Some(Some(true)) {
+            return;
+        }
+        let needs_one = |write: &Write| write.deadline() > Some(now()) && write.failsafe() != Some(write.value);
+        let Some(Write { value, .. }) = self.newest(equipment, name).filter(needs_one) else { return };
+        let is_read = matches!(equipment.sight(output), Sight::Holds(_)) && equipment.last_sent(output) == Some(value);
+        let is_shown = is_read.then(|| equipment.shows_a_timer(output));
+        if self.output(name).timer.replace(is_shown) != Some(is_shown) {
+            self.seat.ledger.roster.note_a_timer(device, is_shown);
+        }
+    }
+
     fn wanted(&mut self, equipment: &impl Equipment, name: &OutputName) -> Option<Write> {
         if !self.seat.is_leaving.get() {
             self.seat.ledger.note_place(name, || self.seat.unit.place_of(&name.1));
@@ -219,8 +232,12 @@ impl Writer {
             self.give_up(name, Status::Unsupported(reason));
             return None;
         }
+        self.look_at_the_timer(equipment, name);
         if let Some((spared, value)) = self.seat.ledger.spared(name) {
-            if spared.unleased && equipment.last_sent(&name.1).is_none() && equipment.has_no_lease(&name.1) {
+            let is_allowed =
+                matches!(equipment.sight(&name.1), Sight::Holds(it) if self.seat.ledger.allowed(name).includes(it));
+            let may_stay = equipment.last_sent(&name.1).is_none() && equipment.has_no_lease(&name.1) && is_allowed;
+            if spared.unleased && may_stay && !self.seat.ledger.roster.hides_its_timer(&name.0) {
                 self.seat.ledger.set_status(name, Status::Written);
                 self.seat.ledger.forget_output(name);
                 return None;

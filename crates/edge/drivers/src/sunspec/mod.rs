@@ -292,6 +292,10 @@ impl Equipment for Inverter {
         self.read_back(output).is_some_and(|control| control.stays_below(value))
     }
 
+    fn shows_a_timer(&self, output: &str) -> bool {
+        self.read_back(output).is_some_and(Control::shows_a_timer)
+    }
+
     fn has_no_lease(&self, output: &str) -> bool {
         self.read_back(output).is_some_and(Control::has_no_lease)
     }

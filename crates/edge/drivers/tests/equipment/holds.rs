@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use poletop_drivers::{Write, now};
+use poletop_plan::overrides::Allowed;
 use poletop_plan::write::{Delivery, Earlier, Sending};
 
 use crate::rig::{Gateway, LONG, command, lapse, name, until};
@@ -359,10 +360,12 @@ fn a_command_that_the_device_rounds_is_written_and_is_sent_again_only_if_it_is_m
 
 #[test]
 fn the_end_of_an_earlier_starts_lease_replaces_only_a_value_that_has_a_timer() {
-    for (timer, percent) in [(0, 20), (2, 30), (NOT_IMPLEMENTED, 30)] {
+    for (timer, at_least, percent) in [(0, 0.0, 20), (0, 1.5, 30), (2, 0.0, 30), (NOT_IMPLEMENTED, 0.0, 30)] {
         let device = Device::over_tcp();
         device.state().registers.extend([(PERCENT, 20), (SWITCH, 1), (TIMER, timer)]);
         let mut gateway = Gateway::start(&device.sunspec("a", "timeout_ms = 600000"));
+        let allowed = Allowed { at_least: Some(poletop_number::Number::from_f64(at_least)), at_most: None };
+        gateway.drivers.bound(crate::rig::name("a"), "limit".into(), allowed);
         gateway.drivers.end_lease(crate::rig::unnumbered("a"), true);
         gateway.flush();
         gateway.await_more("a", 3);

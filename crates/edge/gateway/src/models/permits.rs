@@ -148,7 +148,8 @@ impl Story {
     fn ask(&self, state: &mut State, at: usize, out: &Outside) -> Option<()> {
         let mut permits = state.gateways[at].permits.clone();
         permits.hear_summons(out);
-        let request = permits.request(None, false, &|_| Vec::new(), out)?;
+        let request =
+            permits.request(None, false, &crate::overrides::Overrides::new(&[], Instant(0)), &|_| Vec::new(), out)?;
         let has_let_go =
             |&(holder, since): &(usize, u64)| holder == at && request.let_go.is_some_and(|it| it.number > since);
         if state.hold.as_ref().is_some_and(has_let_go) || self.has(Flaw::FreesWithoutTheHoldersWord) {

@@ -438,6 +438,20 @@ fn a_lift_reaches_an_output_that_was_dropped_under_its_override_though_the_gatew
     assert_eq!(rig.equipment(), [1.5, 1.5]);
 }
 
+#[test]
+fn no_override_or_lift_brings_back_the_failsafe_of_a_disk_that_a_host_has_shown_to_be_old() {
+    let mut rig = limited();
+    let old = rig.disk.clone();
+    rig.deploy(Plan::new(2, [leased("limit", 0.5)]));
+    rig.deploy(Plan::new(3, []));
+    rig.restart(old);
+    rig.wait(2 * START);
+    rig.written();
+    rig.give(at_most(0.0));
+    rig.give(lift(1));
+    assert_eq!(rig.written(), []);
+}
+
 impl Rig {
     fn hosts_reply(&mut self, reply: fn(u64) -> Option<CatchingUp>) {
         self.hosts.iter_mut().for_each(|host| host.reply_to_a_question = reply);

@@ -95,7 +95,11 @@ impl Keeper {
     fn log_letting_go(&mut self, batch: &[Taken]) {
         let holders = self.ahead().custody.holders();
         let is_its_own = |gateway, let_go: &LetGo| self.has_signed(gateway, &let_go.text(), &let_go.signature);
-        let said = batch.iter().filter_map(|it| Some((it.gateway, it.request.let_go.as_ref()?)));
+        let saved = &self.ledger().overrides;
+        let is_known = |subject| saved.in_force.contains_key(subject) || saved.lifted.contains(subject);
+        // The next gateway's permit must list each override of the device.
+        let said = batch.iter().filter(|it| it.request.overrides.iter().all(is_known));
+        let said = said.filter_map(|it| Some((it.gateway, it.request.let_go.as_ref()?)));
         let obeyed: BTreeMap<_, _> = said
             .filter(|(gateway, let_go)| holders.get(gateway).is_some_and(|&(since, _)| since < let_go.number))
             .filter(|&(gateway, let_go)| is_its_own(gateway, let_go))

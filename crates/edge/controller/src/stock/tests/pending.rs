@@ -30,7 +30,7 @@ fn it_is_not_run_until_it_has_begun_even_after_a_restart_with_no_other_slice() {
     let (mut pole, new) = (Board::start("pole", Vec::new()), pending(sealed("keeper", 41, &[])));
     pole.deliver(&new);
     assert_eq!(pole.revision(), 0);
-    let mut pole = Board::with_disk("pole", Stored { slices: Vec::new(), shelf: pole.shelf.1 });
+    let mut pole = Board::with_disk("pole", Stored { shelf: pole.shelf.1, ..Default::default() });
     pole.hear("depot", &SliceTalk::Offers(vec![new.offer(false)]));
     pole.hear("depot", &SliceTalk::Begun(Revision(42)));
     assert_eq!(pole.revision(), 0);

@@ -299,8 +299,12 @@ impl Control {
         if !self.layout.write_only.is_empty() || self.in_force(None).is_none() {
             return Some("it does not show what limit it has");
         }
-        let has_a_timer = self.layout.timer.is_some_and(|timer| !self.holds(timer, 0));
-        (has_a_timer && self.holds(self.layout.switch, ON)).then_some("its limit has a timer that may be running")
+        (self.shows_a_timer() && self.holds(self.layout.switch, ON))
+            .then_some("its limit has a timer that may be running")
+    }
+
+    pub fn shows_a_timer(&self) -> bool {
+        self.layout.timer.is_some_and(|timer| !self.holds(timer, 0))
     }
 
     pub fn sight(&self) -> Sight {
