@@ -32,3 +32,18 @@ The test is `known_issue_an_island_obeys_a_tag_that_it_cannot_hear_of`.
 
 **Cost.** With no leader in reach, an output that has lapsed for over 0.7 s returns after 15 s and not 1, if its depot is up, and a lift that has arrived is not obeyed. A fail-safe that lacks some gateway counts as such a lapse.
 The leader makes at most one read through Raft in 70 ms while any gateway waits.
+
+## A tester of this fix
+
+A model who wrote none of the code found that it waited too much, in five ways.
+
+| how it showed | what changed | story |
+| --- | --- | --- |
+| With no leader, a latch missed a trip during its 15 s. | A state waits 2 s at most. | `latch_misses_a_trip_while_it_waits_for_a_leader` |
+| A neighbour's large schedule kept a gateway in fail-safe for 45 s. | A reply says whether it covers schedules, and only a gateway that reads one waits for that. It still waits for its whole area's. | `a_neighbours_schedule_keeps_a_gateway_in_failsafe` |
+| An area that reached only followers never obeyed a lift. | It does after 8 s in their reach. That is a duration; a follower that read through its leader could give evidence. | `a_lift_is_never_obeyed_by_way_of_followers` |
+| Poles that could reach the leader asked only their depot, which could not. | They ask the keepers after 2 s. | `poles_that_reach_the_leader_miss_a_tag_behind_a_cut_depot` |
+| A gateway waited for ever for a revision whose keepers had died. | The 15 s run from the leader's last word. | None |
+
+Two older holes are **open**, with no fix tried. A fail-safe for want of a reading does not count as a lapse (`failsafe_for_want_of_a_reading_skips_catching_up`).
+And frames do not name their booklets, so another gateway's old rows can be in an answer (`another_gateways_replaced_schedule_is_followed`).

@@ -1,13 +1,14 @@
 //! After a long lapse, the hosts that answer again may have missed a change too. So before an output or a state returns to
 //! service, or a lift is obeyed, the gateway asks what has been saved, and waits until it has that.
 //!
-//! Only the leader can say. Control must outlast the keepers, so an output that can get no word at all returns in the end. A lift never does.
+//! Only the leader can say. Control must outlast the keepers, so an output that can get no word at all returns in the end. A lift waits while no keeper is in reach.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use poletop_plan::{Assignment, Contact, NodeId, Revision, SiteId};
 use poletop_protocol::directives::catching_up::{ASKING_GAP, CatchingUp, Questions};
+use poletop_protocol::timing::LEASE;
 
 use crate::Instant;
 use crate::outputs::Grant;
@@ -21,6 +22,10 @@ const ISLAND: Duration = Duration::from_secs(15);
 /// The same, if they have reached no depot or keeper either. That is time to call each.
 /// A `hold` command cannot be taken back, so it waits as above.
 const FORSAKEN: Duration = Duration::from_secs(2);
+/// A state misses whatever happens while it waits, such as a trip. So it waits no longer, whatever is said.
+const FOR_A_STATE: Duration = Duration::from_secs(2);
+/// Followers pass on all that the leader does, and cannot say when they have. A lift gives them this long.
+const BY_WAY_OF_FOLLOWERS: Duration = Duration::from_secs(8);
 /// After each so many repeats of a question, they are further apart.
 const QUICK_REPEATS: u32 = 4;
 
@@ -39,6 +44,17 @@ pub struct Clearance {
     /// When it last heard [`CatchingUp::Wait`], and any word at all.
     put_off: Option<Instant>,
     heard: Option<Instant>,
+    /// When the present run of [`CatchingUp::OnlyFollowers`] began, and its latest.
+    followers: Option<(Instant, Instant)>,
+    /// Whether the last question has had a reply that would not do.
+    is_spent: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Returner {
+    Leased,
+    Hold,
+    State,
 }
 
 /// One output's wait. It is void if the answers stop again, since more may be missed.
@@ -70,17 +86,25 @@ impl Clearance {
     }
 
     /// For an output that has long lapsed, and is offered this answer. Returns true if the wait has only now ended.
-    pub fn follow(&mut self, wait: &mut Option<Return>, grant: &Grant, is_hold: bool, now: Instant) -> bool {
+    pub fn follow(&mut self, wait: &mut Option<Return>, grant: &Grant, kind: Returner, now: Instant) -> bool {
         let (host, until) = (NodeId::of(grant.host), grant.expires + LONG_LAPSE);
         wait.take_if(|wait| wait.until < now);
         let wait =
             wait.get_or_insert_with(|| Return { question: self.question(), since: now, until, is_cleared: false });
         wait.until = wait.until.max(until);
-        let patience = if is_hold || self.heard >= Some(wait.since) { ISLAND } else { FORSAKEN };
-        let is_an_island = self.unmet.is_none() && wait.since.max(self.put_off.unwrap_or(wait.since)) + patience <= now;
+        let patience = if kind == Returner::Hold || self.heard >= Some(wait.since) { ISLAND } else { FORSAKEN };
+        let is_an_island = match kind {
+            Returner::State => wait.since + FOR_A_STATE <= now,
+            _ => wait.since.max(self.put_off.unwrap_or(wait.since)) + patience <= now,
+        };
         let has_ended = !wait.is_cleared && (is_an_island || self.has_met(wait.question, host, until));
         wait.is_cleared |= has_ended;
         has_ended
+    }
+
+    /// Whether keepers that do not lead have been in reach for long, of the time since then.
+    pub fn has_long_had_followers(&self, since: Instant) -> bool {
+        self.followers.is_some_and(|(first, last)| first.max(since) + BY_WAY_OF_FOLLOWERS <= last)
     }
 
     /// Returns true if some wait may have ended.
@@ -89,20 +113,35 @@ impl Clearance {
             return false;
         }
         self.heard = Some(now);
+        let reads_a_schedule =
+            || own.iter().flat_map(|own| &own.duties).any(|duty| duty.inputs.iter().any(|it| it.is_scheduled));
+        let lacks_rows = matches!(talk, CatchingUp::ReplyButForSchedules(..)) && reads_a_schedule();
         match talk {
-            CatchingUp::Wait => self.put_off = Some(now),
-            CatchingUp::Reply(question, saved) if self.met < question && self.questions.was_asked(question) => {
+            CatchingUp::Wait => (self.put_off, self.followers) = (Some(now), None),
+            CatchingUp::OnlyFollowers => {
+                let run = self.followers.filter(|&(_, last)| now < last + LEASE + LONG_LAPSE);
+                self.followers = Some((run.map_or(now, |(first, _)| first), now));
+            }
+            CatchingUp::Reply(question, saved) | CatchingUp::ReplyButForSchedules(question, saved)
+                if self.met < question && self.questions.was_asked(question) =>
+            {
+                if lacks_rows {
+                    return self.fall_short(now);
+                }
                 let Some((saved, own)) = saved.zip(own.filter(|own| !own.duties.is_empty())) else {
                     return self.meet(question);
                 };
                 // A controller that no longer has the gateway's site cannot speak for it.
                 match saved.iter().find(|&&(site, _)| site == own.site) {
                     Some(&(_, revision)) if revision <= own.revision => return self.meet(question),
-                    Some(&(site, revision)) => _ = self.unmet.get_or_insert((question, site, revision)),
+                    Some(&(site, revision)) => {
+                        self.unmet.get_or_insert((question, site, revision));
+                        return self.fall_short(now);
+                    }
                     None => {}
                 }
             }
-            CatchingUp::NoLeader | CatchingUp::Reply(..) | CatchingUp::Question(_) => {}
+            _ => {}
         }
         false
     }
@@ -115,6 +154,11 @@ impl Clearance {
             Some(_) => _ = self.question(),
             None => {}
         }
+        false
+    }
+
+    fn fall_short(&mut self, now: Instant) -> bool {
+        (self.is_spent, self.put_off, self.followers) = (true, Some(now), None);
         false
     }
 
@@ -138,8 +182,7 @@ impl Clearance {
         if !out.has_come(self.questions.due(gap(self.repeats), &out.links)) {
             return;
         }
-        if self.unmet.is_some() {
-            // The keepers may have lost that revision since.
+        if std::mem::take(&mut self.is_spent) {
             self.question();
         }
         let question = self.questions.ask(out.now);

@@ -33,6 +33,7 @@ struct WaitingLift {
     from: NodeId,
     /// The gateway's first since it came.
     question: u64,
+    since: Instant,
     /// That of the assignment which met the reply.
     after: Option<Revision>,
 }
@@ -160,9 +161,10 @@ impl Gateway {
             return self.take_directive(held, from);
         }
         let subject = held.sealed.directive.subject;
-        let earlier = waiting.get(&subject).map(|it| (it.question, it.after));
-        let (question, after) = earlier.unwrap_or_else(|| (self.devices.outputs.clearance.question(), None));
-        waiting.insert(subject, WaitingLift { held, from, question, after });
+        let earlier = waiting.get(&subject).map(|it| (it.question, it.since, it.after));
+        let (question, since, after) =
+            earlier.unwrap_or_else(|| (self.devices.outputs.clearance.question(), out.now, None));
+        waiting.insert(subject, WaitingLift { held, from, question, since, after });
     }
 
     /// Takes each lift that has no more to wait for.
@@ -178,7 +180,9 @@ impl Gateway {
             if !outputs.ports().iter().any(is_bounded) {
                 return true;
             }
-            if !outputs.clearance.has_met(lift.question, lift.from, now + LEASE) {
+            if !outputs.clearance.has_met(lift.question, lift.from, now + LEASE)
+                && !outputs.clearance.has_long_had_followers(lift.since)
+            {
                 return false;
             }
             let after = *lift.after.get_or_insert(assigned);

@@ -15,6 +15,7 @@ use poletop_protocol::directives::catching_up::{
 use poletop_protocol::link::Sender;
 
 use crate::outside::Outside;
+use crate::schedules::Courier;
 use crate::stock::Stock;
 use crate::{Action, Instant};
 
@@ -22,21 +23,26 @@ use crate::{Action, Instant};
 const SILENCE: Duration = LONGEST_ASKING_GAP.saturating_add(ASKING_GAP.saturating_mul(2));
 /// Once its depots have been silent through so many questions, each next one goes to a keeper even if that takes a handshake.
 const QUESTIONS_FOR_DEPOTS: usize = 2;
+/// So it does after this many, if they answer and reach no leader.
+const QUESTIONS_FOR_LEADERLESS_DEPOTS: usize = 8;
 /// Of one asker's. Beyond so many, its latest takes the place of the one before.
 const MOST_OPEN_QUESTIONS: usize = 4;
 
 #[derive(Default)]
 pub struct Returning {
     questions: Questions,
-    /// How many have gone to its depots since they fell silent.
+    /// How many have gone to its depots with no word of the leader's.
     unanswered: usize,
     /// The latest question that has had a reply, from upstream or from the keeper on this board.
     reply: (u64, SavedRevisions),
+    /// The latest whose reply covered schedules too.
+    whole: u64,
     /// The latest that this board's keeper has replied to as the leader, and whether it had a plan.
     led: (u64, bool),
-    /// When it last heard [`CatchingUp::Wait`], and [`CatchingUp::NoLeader`].
+    /// When it last heard [`CatchingUp::Wait`], any word of no leader, and [`CatchingUp::OnlyFollowers`].
     put_off: Option<Instant>,
     leaderless: Option<Instant>,
+    followers: Option<Instant>,
     askers: BTreeMap<NodeId, Asker>,
 }
 
@@ -64,22 +70,26 @@ impl Returning {
 
     pub fn hear(&mut self, from: Sender, talk: CatchingUp, stock: &Stock, out: &mut Outside) {
         let is_upstream = stock.sources.upstream().contains(&from.id) || stock.sources.keepers().contains(&from.id);
+        let is_whole = matches!(talk, CatchingUp::Reply(..));
         match talk {
             CatchingUp::Question(theirs) => {
                 self.hear_a_question(from.id, from.is_gateway || stock.is_depot_of(from.id, out.me), theirs, out.now)
             }
-            CatchingUp::Wait if is_upstream => self.put_off = Some(out.now),
-            CatchingUp::NoLeader if is_upstream => {
+            CatchingUp::Wait if is_upstream => (self.put_off, self.unanswered) = (Some(out.now), 0),
+            CatchingUp::NoLeader | CatchingUp::OnlyFollowers if is_upstream => {
+                self.followers = matches!(talk, CatchingUp::OnlyFollowers).then_some(out.now).or(self.followers);
                 let is_news = self.leaderless.replace(out.now).is_none_or(|at| out.now - at >= SILENCE);
                 self.askers.values_mut().for_each(|asker| asker.needs_word |= is_news && asker.is_below);
             }
-            CatchingUp::Reply(question, saved) if is_upstream && self.questions.was_asked(question) => {
+            CatchingUp::Reply(question, saved) | CatchingUp::ReplyButForSchedules(question, saved)
+                if is_upstream && self.questions.was_asked(question) =>
+            {
                 if saved.iter().flatten().any(|&(site, revision)| stock.lacks(site, revision)) {
                     stock.poll(from.id, out);
                 }
-                self.take_a_reply(question, saved);
+                self.take_a_reply(question, saved, is_whole);
             }
-            CatchingUp::Wait | CatchingUp::NoLeader | CatchingUp::Reply(..) => {}
+            _ => {}
         }
     }
 
@@ -90,12 +100,13 @@ impl Returning {
             return;
         };
         self.led = self.led.max((question, has_a_plan));
-        self.take_a_reply(question, has_a_plan.then(|| stock.saved_for(out.me)));
+        self.take_a_reply(question, has_a_plan.then(|| stock.saved_for(out.me)), true);
     }
 
-    fn take_a_reply(&mut self, question: u64, saved: SavedRevisions) {
+    fn take_a_reply(&mut self, question: u64, saved: SavedRevisions, is_whole: bool) {
+        self.whole = self.whole.max(if is_whole { question } else { 0 });
         if question > self.reply.0 {
-            self.reply = (question, saved);
+            (self.reply, self.unanswered) = ((question, saved), 0);
         }
     }
 
@@ -113,8 +124,8 @@ impl Returning {
         }
     }
 
-    /// An asker that `is_owed` an override or a schedule has its reply once it has acknowledged that.
-    pub fn advance(&mut self, stock: &Stock, is_owed: impl Fn(NodeId) -> bool, out: &mut Outside) {
+    /// An asker that `is_owed` an override has its reply once it has acknowledged that.
+    pub fn advance(&mut self, stock: &Stock, courier: &Courier, is_owed: impl Fn(NodeId) -> bool, out: &mut Outside) {
         self.askers.retain(|_, asker| out.now - asker.heard < SILENCE);
         let is_recent = |at: Option<Instant>| at.is_some_and(|at| out.now - at < SILENCE);
         let (is_put_off, is_leaderless) =
@@ -132,11 +143,15 @@ impl Returning {
                     true => self.reply.1.as_ref().map(|saved| stock.concerning(id, saved)),
                     false => self.led.1.then(|| stock.saved_for(id)),
                 };
-                out.links.send(id, CatchingUp::Reply(asker.settled.0, saved).into());
+                let is_whole = asker.settled.1 <= self.whole && !courier.owes(id);
+                let reply = if is_whole { CatchingUp::Reply } else { CatchingUp::ReplyButForSchedules };
+                out.links.send(id, reply(asker.settled.0, saved).into());
             } else if std::mem::take(&mut asker.needs_word) {
                 if due > 0 || is_put_off {
                     out.links.send(id, CatchingUp::Wait.into());
-                } else if is_leaderless || !asker.is_below {
+                } else if is_recent(self.followers) || !asker.is_below {
+                    out.links.send(id, CatchingUp::OnlyFollowers.into());
+                } else if is_leaderless {
                     out.links.send(id, CatchingUp::NoLeader.into());
                 }
             }
@@ -160,16 +175,14 @@ impl Returning {
         self.unanswered += 1;
         let (upstream, keepers) = (stock.sources.upstream(), stock.sources.keepers());
         let is_heard = |&peer: &NodeId| out.links.heard(peer).is_some_and(|at| out.now - at < SILENCE);
-        let has_lost_its_depots = !stock.sources.is_depot() && !upstream.iter().any(is_heard);
+        let has_lost_its_depots = !stock.sources.is_depot()
+            && (!upstream.iter().any(is_heard) || self.unanswered > QUESTIONS_FOR_LEADERLESS_DEPOTS);
         let turn = usize::from(out.me.0 as u8) + self.unanswered;
         let keeper = keepers.get(turn % keepers.len().max(1)).filter(|_| self.unanswered > QUESTIONS_FOR_DEPOTS);
         let is_worth_asking = |&it: &&NodeId| Some(it) == keeper || out.links.heard(*it).is_some();
         let keepers = keepers.iter().filter(|it| has_lost_its_depots && is_worth_asking(it));
         for peer in Vec::from_iter(upstream.iter().chain(keepers).copied()) {
             out.links.send(peer, CatchingUp::Question(question).into());
-        }
-        if !has_lost_its_depots {
-            self.unanswered = 0;
         }
     }
 }

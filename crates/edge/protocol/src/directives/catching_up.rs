@@ -26,10 +26,14 @@ pub enum CatchingUp {
     Question(u64),
     /// The leader has been reached, and something that was saved is still on its way.
     Wait,
-    /// A depot or a keeper has been reached, and has no word of the leader's yet.
+    /// A depot has been reached, and has no word of the leader's yet.
     NoLeader,
+    /// The same, and some keeper has been reached too.
+    OnlyFollowers,
     /// The asker has acknowledged each override and schedule that was saved before that question. Its slices must be as new as these.
     Reply(u64, SavedRevisions),
+    /// The same, but schedules may still be on their way.
+    ReplyButForSchedules(u64, SavedRevisions),
 }
 
 impl From<CatchingUp> for Message {

@@ -4,6 +4,7 @@ Each fact on its new feeder then takes 3 s, and one that is slow on its way fail
 `--without` first saves one row, for next week.
 """
 
+from itertools import pairwise
 from time import sleep
 
 from rig.cluster import Cluster
@@ -55,7 +56,7 @@ def story(poletop):
         took = time_until(lambda: record.computed("inverter/ia") == caps[-1], 10) or 10
         sleep(0.5)
         writes = [it for it in record.of("inverter/ib") if it["at"] > began]
-        return took, sum(b["at"] - a["at"] for a, b in zip(writes, writes[1:]) if a["source"] != "rule")
+        return took, sum(b["at"] - a["at"] for a, b in pairwise(writes) if a["source"] != "rule")
 
     trials = {"one fact": put(90), "three in a row": put(89, 88, 87)}
     cluster.kill("p1", "p2")
