@@ -9,6 +9,3 @@
 **Fix.** With its word that it has let go, a holder names the overrides that it has for those devices. The leader frees them only once it has saved each, or its lift.
 
 **Test.** The story `restore_that_moves_a_device_lifts_its_override`. **Cost.** Such a device stays in fail-safe for a few seconds more.
-
-**Open.** If the keys that sealed such an override are retired before its gateway returns, the gateway drops it, since it looks just like a thief's. To keep it would leave a thief's stop with no lift.
-The story is `retiring_lost_keepers_keys_lifts_a_dark_gateways_override`. No fix was tried.

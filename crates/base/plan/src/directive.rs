@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::evidence::Standing;
 use crate::hash_tree::short;
-use crate::overrides::{Piece, Reach};
+use crate::overrides::{Override, Piece, Reach};
 use crate::schedule::Uptake;
 use crate::{KeyGeneration, KeyId, NodeId, Signatures, SiteId};
 
@@ -86,6 +86,11 @@ pub enum FromTheField {
 impl Subject {
     pub fn of(operator: &str, statement: &str) -> Subject {
         Subject(short(hash("poletop 1 subject", &(operator, statement))))
+    }
+
+    /// Another, for an override that is only said to have had this subject and these terms.
+    pub fn with_terms(self, terms: &Override) -> Subject {
+        Subject(short(hash("poletop 1 reclaimed subject", &(self, terms))))
     }
 
     pub fn lift(self) -> DirectiveId {

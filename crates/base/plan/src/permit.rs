@@ -11,7 +11,7 @@ use std::sync::Arc;
 use poletop_number::Number;
 use serde::{Deserialize, Serialize};
 
-use crate::directive::{DirectiveId, Headcount, SealedDirective, Subject};
+use crate::directive::{Directive, DirectiveId, Headcount, SealedDirective, Subject};
 use crate::schedule::{Mark, SealedBundle};
 use crate::write::{Delivery, Sending};
 use crate::{Assignment, Contact, DeviceName, KeyId, NodeId, Revision, Signatures, SiteId, Slice};
@@ -216,6 +216,8 @@ pub struct Inventory {
     pub devices: Vec<DeviceName>,
     /// It has restarted since that permit, so all this rests on a disk that may be old.
     pub is_from_disk: bool,
+    /// The pieces that it obeys though their seals no longer count. It drops any that its next permit does not replace.
+    pub overrides: Vec<Directive>,
     /// Over [`Inventory::text`].
     pub signature: Vec<u8>,
 }
@@ -336,9 +338,11 @@ impl LetGo {
 }
 
 impl Inventory {
+    pub const MOST_OVERRIDES: usize = 256;
+
     /// What a gateway signs.
     pub fn text(&self) -> Vec<u8> {
-        encode(&("inventory", self.number, &self.devices, self.is_from_disk))
+        encode(&("inventory", self.number, &self.devices, self.is_from_disk, &self.overrides))
     }
 }
 

@@ -278,12 +278,23 @@ impl Gateway {
         if self.overrides.directives.all().any(|held| is_a_barred_piece(held, &self.revocations)) {
             self.overrides.listed = None;
         }
+        self.ask_about_barred_pieces();
         self.discard_void_directives();
         self.overrides.has_news = true;
     }
 
+    fn ask_about_barred_pieces(&mut self) {
+        let Gateway { overrides: Overrides { directives, listed, .. }, revocations, permits, out, .. } = self;
+        let mut barred = directives.all().filter(|held| is_a_barred_piece(held, revocations)).peekable();
+        if listed.is_none() && barred.peek().is_some() {
+            permits.tell_of_barred_pieces(barred.map(|held| &held.sealed.directive), out);
+            out.awaits_the_leader = true;
+        }
+    }
+
     pub(crate) fn advance_overrides(&mut self) {
-        let Gateway { overrides, out, revocations, assignment, devices, leaves, .. } = self;
+        self.ask_about_barred_pieces();
+        let Gateway { overrides, out, assignment, devices, leaves, .. } = self;
         if overrides.owed.take_if(|&mut (id, at)| overrides.directives.knows(id) || out.has_come(at + LEASE)).is_some()
         {
             leaves.iter_mut().for_each(|leaf| leaf.serve_again());
@@ -297,9 +308,7 @@ impl Gateway {
         }
         let due = overrides.directives.advance(out.now, &mut out.links);
         out.wake_by(due);
-        out.awaits_the_leader |= match &overrides.listed {
-            Some((_, since)) => overrides.lacks_a_listed_piece() && out.has_come(*since + PATIENCE),
-            None => overrides.directives.all().any(|held| is_a_barred_piece(held, revocations)),
-        };
+        out.awaits_the_leader |= overrides.lacks_a_listed_piece()
+            && overrides.listed.as_ref().is_some_and(|(_, since)| out.has_come(*since + PATIENCE));
     }
 }

@@ -71,6 +71,10 @@ pub struct RollCallNews {
 }
 
 impl RollCall {
+    pub fn was_ever_called(&self) -> bool {
+        self.era.is_some()
+    }
+
     pub fn is_calling(&self) -> bool {
         self.stage == Stage::Calling
     }

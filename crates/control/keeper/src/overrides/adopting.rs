@@ -52,7 +52,7 @@ impl Keeper {
         true
     }
 
-    fn adopt(&mut self, subject: Subject, pieces: Pieces) {
+    pub(super) fn adopt(&mut self, subject: Subject, pieces: Pieces) {
         if !self.ahead().overrides.in_force.contains_key(&subject) {
             self.overrides.first_sent.note(subject, self.now);
         }

@@ -176,9 +176,13 @@ impl<'a> Finder<'a> {
             table: table.into(),
             ids,
         };
-        let batches = in_batches(groups.into_iter().map(cover), PIECE_BYTES);
-        batches.into_iter().map(|covers| Arc::new(Piece { of: terms.clone(), reach: Reach::Devices(covers) })).collect()
+        in_pieces(terms, groups.into_iter().map(cover))
     }
+}
+
+pub(super) fn in_pieces(terms: &Arc<Override>, covers: impl Iterator<Item = Cover>) -> Pieces {
+    let batches = in_batches(covers, PIECE_BYTES);
+    batches.into_iter().map(|covers| Arc::new(Piece { of: terms.clone(), reach: Reach::Devices(covers) })).collect()
 }
 
 impl CensusJob {

@@ -1,8 +1,9 @@
 //! Overrides, stops and lifts. They have a queue of their own, and need no compile.
 //!
 //! `requests` judges and logs them, `lifting` says which a lift ends, `covering` finds their devices on another thread, and
-//! `spreading` seals what is saved for the controller on this board. `adopting` saves what only the field knows of, and
-//! `listing` is for operators. `growing` weighs what a deploy adds to them, and `overruling` finds the facts that they defeat.
+//! `spreading` seals what is saved for the controller on this board. `adopting` saves what only the field knows of,
+//! `reclaiming` does so where the seal no longer counts, and `listing` is for operators.
+//! `growing` weighs what a deploy adds to them, and `overruling` finds the facts that they defeat.
 
 mod adopting;
 mod covering;
@@ -10,6 +11,7 @@ mod growing;
 mod lifting;
 mod listing;
 mod overruling;
+mod reclaiming;
 mod requests;
 mod spreading;
 mod terms;

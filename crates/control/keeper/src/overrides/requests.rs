@@ -12,7 +12,7 @@ use crate::ledger::{OverrideStep, Pieces, SavedOverride, terms_of};
 use crate::{Action, Answer, Change, Keeper, Record, Request, Ticket};
 
 /// A stop is taken even beyond these.
-const MOST_IN_FORCE: usize = 10_000;
+pub(super) const MOST_IN_FORCE: usize = 10_000;
 const UNREADABLE: &str =
     "it cannot read the last deploy to find the devices that overrides cover, so it gives no permits. Deploy again";
 const LIFTED_SINCE: &str =

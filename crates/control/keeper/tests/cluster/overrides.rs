@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use poletop_keeper::{Answer, Change, Request, Role, Ticket};
 use poletop_plan::directive::Directive;
-use poletop_plan::permit::ForGateways;
+use poletop_plan::permit::{ForGateways, PermitRequest};
 use poletop_plan::{DeviceName, NodeId};
 
 use crate::bench::{Cluster, seconds};
 use crate::operator::{CURTAIL, deploy, grid_with, put};
-use crate::restoring::restore;
+use crate::permits::{NEW, OLD, at_a_start};
+use crate::restoring::{backed_up, restore};
 
 fn tag(name: &str, on: &str) -> Change {
     bound(name, "limit", "0", on, None)
@@ -436,4 +437,42 @@ fn a_stop_that_was_given_with_no_leader_keeps_its_time_and_its_operator_whoever_
     cluster.show_them(&passed_on);
     let line = cluster.read().history().next_back().unwrap();
     assert_eq!((&*line.what, &*line.operator, line.unix_s), ("stop (an order)", "ann", given));
+}
+
+impl Cluster {
+    /// As a gateway whose pieces have seals that no longer count. Says how many pieces its permit lists.
+    fn tell_of(&mut self, pieces: &[Directive], gateway: &str, signer: &str) -> usize {
+        self.permit(gateway);
+        let mut inventory = self.inventory(gateway, signer);
+        inventory.as_mut().unwrap().overrides = pieces.to_vec();
+        self.ask_once(gateway, PermitRequest { inventory, ..at_a_start() }).unwrap().directives().len()
+    }
+}
+
+#[test]
+fn a_lost_override_whose_seal_no_longer_counts_is_saved_for_its_gateways_own_devices_until_it_is_lifted() {
+    for (change, name) in [(tag("crew", "feeder/f1"), "crew"), (stop(), "lost-stop")] {
+        let (mut cluster, backup) = backed_up();
+        cluster.permit(OLD);
+        cluster.save(change);
+        let pieces = cluster.directives();
+        cluster.lose_every_disk(seconds(1));
+        cluster.save(restore(&backup));
+        assert_eq!(cluster.tell_of(&pieces, OLD, "p1"), 0);
+        assert_eq!(cluster.tell_of(&pieces, OLD, OLD), 1);
+        assert_eq!(cluster.tell_of(&pieces, OLD, OLD), 1);
+        assert_eq!(cluster.overrides(), [name]);
+        assert!(cluster.permit(NEW).directives().is_empty());
+        cluster.save(lift(name));
+        assert_eq!(cluster.tell_of(&pieces, OLD, OLD), 0);
+    }
+}
+
+#[test]
+fn keepers_that_have_lost_nothing_take_no_override_on_a_gateways_word() {
+    let (mut cluster, _) = backed_up();
+    cluster.save(stop());
+    let thiefs = Directive { subject: poletop_plan::directive::Subject(7), ..cluster.directives().remove(0) };
+    cluster.save(lift("stop"));
+    assert_eq!(cluster.tell_of(&[thiefs], OLD, OLD), 0);
 }

@@ -39,6 +39,7 @@ impl Cluster {
             number,
             devices,
             is_from_disk: false,
+            overrides: Vec::new(),
             signature: signer.into(),
         }))
     }

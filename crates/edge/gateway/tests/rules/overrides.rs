@@ -217,6 +217,27 @@ fn a_thiefs_override_ends_after_its_revocation_and_a_genuine_one_that_it_sealed_
 }
 
 #[test]
+fn the_keepers_are_told_of_an_override_whose_seal_no_longer_counts_before_it_is_dropped() {
+    for restarts in [false, true] {
+        let mut rig = long_limited_to(5.0);
+        rig.give_as("keeper-lost", at_most(2.0));
+        rig.keepers.has_leader = !restarts;
+        rig.deploy(after_revoking(&["keeper-lost"]));
+        if restarts {
+            rig.compute(5.0);
+            rig.restart(rig.disk.clone());
+            (rig.keepers.has_leader, rig.keepers.request) = (true, None);
+        }
+        let mut told = None;
+        for _ in 0..1_000 {
+            told = told.or(rig.keepers.request.take().and_then(|it| it.inventory));
+            rig.wait(ms(5));
+        }
+        assert_eq!(told.map(|it| it.overrides), Some(vec![at_most(2.0)]));
+    }
+}
+
+#[test]
 fn a_retired_keys_override_stands_until_it_is_sealed_afresh_and_a_thiefs_seals_end() {
     let mut rig = long_limited_to(5.0);
     rig.give(at_most(2.0));

@@ -1,8 +1,8 @@
-//! Logs what gateways have signed for in their requests: commands sent, `kept` rows, and devices let go of.
+//! Logs what gateways have signed for in their requests: commands sent, `kept` rows, overrides, and devices let go of.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use poletop_plan::permit::{KeptRows, LetGo, SentCommand};
+use poletop_plan::permit::{Inventory, KeptRows, LetGo, SentCommand};
 use poletop_plan::{DeviceName, NodeId};
 
 use super::directory::Directory;
@@ -20,11 +20,31 @@ impl Keeper {
         if !batch.iter().any(|it| it.request.has_a_word()) {
             return;
         }
+        self.log_lost_overrides(batch, directory);
         // What a holder has sent must be logged before its device is freed.
         let sent = self.news_of_commands(batch, directory);
         if sent.is_empty() || self.propose_for(Vec::new(), Step::Sent(sent), None) {
             self.log_kept_rows(batch, directory);
             self.log_letting_go(batch);
+        }
+    }
+
+    /// Keepers that have never lost anything know every genuine override, so any other is a thief's.
+    fn log_lost_overrides(&mut self, batch: &[Taken], directory: &Directory) {
+        if !self.ahead().custody.roll_call.was_ever_called() {
+            return;
+        }
+        for &Taken { gateway, ref request, .. } in batch {
+            if let Some(word) = request.inventory.as_ref().filter(|it| !it.overrides.is_empty())
+                && self.ahead().content.revoked_names().all(|name| NodeId::of(name) != gateway)
+                && self.has_signed(gateway, &word.text(), &word.signature)
+            {
+                let (_, held) = self.ahead().custody.holders().remove(&gateway).unwrap_or_default();
+                let own = BTreeSet::from_iter(directory.devices_of(gateway).chain(held));
+                for directive in word.overrides.iter().take(Inventory::MOST_OVERRIDES) {
+                    self.reclaim(directive, gateway, &own);
+                }
+            }
         }
     }
 
