@@ -87,6 +87,7 @@ impl Devices {
         *sensor = sensor.or_else(|| self.sensors.find(input));
         match sensor.filter(|&sensor| self.counts(sensor, input, as_of)) {
             Some(sensor) => self.sensors.read(sensor, input, now).map(|(taken, it)| (Reading { taken, own: None }, it)),
+            None if self.states.is_untended(input, as_of) => None,
             None => self.read_own(input, as_of, now).map(|it| (Reading { taken: now, own: Some(it.clone()) }, it)),
         }
     }

@@ -245,9 +245,26 @@ fn a_kept_state_that_cannot_be_saved_is_missing_and_then_makes_the_last_jump_tha
         }
         rig.is_disk_full = false;
         rig.wait(LEASE * 2);
+        tend(&mut rig);
         assert_eq!(reported(&rig, 2).unwrap()[0], (last * 1e6) as i64);
         rig.restart(rig.disk.clone());
         assert_eq!(x(&rig), last);
+    }
+}
+
+fn tend(rig: &mut Rig) {
+    command(rig, 0, [Command::Failsafe]);
+    rig.wait(TICK * 3);
+}
+
+#[test]
+fn a_required_state_is_missing_while_no_command_reaches_it() {
+    let mut rig = with_state(false);
+    for _ in 0..2 {
+        tend(&mut rig);
+        assert_eq!(reported(&rig, 2).unwrap(), [2_000_000, 0]);
+        rig.wait(LEASE * 2);
+        assert_eq!(reported(&rig, 2), None);
     }
 }
 
@@ -581,6 +598,7 @@ fn a_plan_that_is_still_serving_does_not_read_a_row_that_a_deploy_has_clamped() 
 fn an_input_of_the_equipment_does_not_hide_a_state_of_its_name() {
     let mut rig = with_state(false);
     let sensor = rig.gateway.sensor(&device(), &"s".into(), &input("s", &["x", "y"]).columns).unwrap();
+    tend(&mut rig);
     for _ in 0..10 {
         rig.gateway.handle_sample(sensor, rig.now, &numbers::<Vec<_>>(&[9.0, 1.0]));
         rig.wait(TICK);

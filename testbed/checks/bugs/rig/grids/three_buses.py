@@ -7,12 +7,13 @@ TABLES = """table bus(id; controller) at controller.
 table inverter(id; bus) at bus.
 input voltage(bus; pu: number) at bus.
 """
+TOLERANT_TABLES = TABLES.replace("pu: number) at bus.", "pu: number) at bus optional.")
 
 
 class ThreeBuses(Network):
-    """`pu` has the voltage of each bus."""
+    """`pu` has the voltage of each bus, or 0 while its meter is silent."""
 
-    def __init__(self, poletop: str, program: str, pu: list[float]) -> None:
+    def __init__(self, poletop: str, program: str, pu: list[float], tables: str = TABLES) -> None:
         nodes = {f"s{n}": "a,substation" for n in range(3)} | {"p0": "a,pole", "p1": "a,pole"}
         super().__init__(poletop, nodes, "clean")
         self.init(bus=["id,controller", "b0,p0", "b1,p0", "b2,p1"], inverter=["id,bus", "i0,b0", "i1,b1", "i2,b2"])
@@ -20,12 +21,12 @@ class ThreeBuses(Network):
         for place in range(3):
             self._start_bus(place)
         self.start(*nodes)
-        self.deploy(TABLES + program)
+        self.deploy(tables + program)
 
     def _start_bus(self, place: int) -> None:
         bus, inverters = f"bus/b{place}", [f"inverter/i{n}" for n in range(3)]
         self.start(bus)
-        self.equip(bus, [bus, *inverters], lambda: {(bus, "voltage"): {"pu": self.pu[place]}})
+        self.equip(bus, [bus, *inverters], lambda: {(bus, "voltage"): {"pu": self.pu[place]}} if self.pu[place] else {})
 
     def move(self, inverter: str, bus: str) -> None:
         self.moved_at = now()
