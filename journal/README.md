@@ -3,7 +3,7 @@
 There is one file for each key decision: the problem, what was tried, the numbers, and the wrong guesses. An entry describes the code as it was
 that day, and [docs/](../docs) says what is true now. A *record* has measurements or checks of its day's code, and decides nothing.
 
-[The bugs](bugs/README.md) have an index of their own, and [these leads](leads.md) have not been followed.
+[The bugs](bugs/README.md) have an index of their own, and so do [the leads](leads.md), of which [these were tried](leads-and-limits-tried.md).
 
 ## Where rules run
 
