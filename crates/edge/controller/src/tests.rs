@@ -33,7 +33,7 @@ const PROGRAM: &str = "table bus(id; controller) at controller.
 
 /// A child's ask, and a parent's call.
 const UP: fn() -> Header =
-    || Header::Up(Up { number: 1, kind: Kind::Urgent, is_chosen: true, due_in: (TICK * 5).into() });
+    || Header::Up(Up { number: 1, kind: Kind::Urgent, is_chosen: true, is_unserved: false, due_in: (TICK * 5).into() });
 const DOWN: fn() -> Header = || Header::Down(Down { is_call: true, ..Down::default() });
 /// A part that has heard only some of its neighbours waits for the rest, but not for this many ticks.
 const TRIES: u64 = 12;

@@ -9,9 +9,9 @@ use crate::outcome::simulate;
 use crate::stage::{Stage, example, seconds};
 
 /// With the benchmark's links. Spells come `scale` times as often, so that there are as many as on a grid that much larger.
-fn capped_by_a_fact(controllers: usize, scale: f64, length: f64) -> Stage {
+fn ordinary_day(program: &str, controllers: usize, scale: f64, length: f64) -> Stage {
     let grid = generate(Size::of(controllers), 5).unwrap();
-    let Stage(mut day) = Stage::on(grid, example("backstop"), length).attached(Attachment::Standard);
+    let Stage(mut day) = Stage::on(grid, example(program), length).attached(Attachment::Standard);
     let Conditions { delay_ms, jitter_ms, loss, burst, .. } = Conditions::HARSH;
     let [delay_ms, jitter_ms, loss, burst] = [delay_ms, jitter_ms, loss, burst].map(Some);
     let spells = |times: [f64; 3]| {
@@ -30,6 +30,10 @@ fn capped_by_a_fact(controllers: usize, scale: f64, length: f64) -> Stage {
     let brightening = PlantEvent::Ramp { quantity: Quantity::Sun, feeders: None, to: 0.9, over: seconds(length) };
     day.add(seconds(0.0), Happening::Plant(brightening));
     Stage(day)
+}
+
+fn capped_by_a_fact(controllers: usize, scale: f64, length: f64) -> Stage {
+    ordinary_day("backstop", controllers, scale, length)
         .ask(1.0, Request::Put { relation: "cap".into(), row: [("kw".into(), (40 * controllers).to_string())].into() })
 }
 
@@ -50,6 +54,25 @@ fn inverters_that_could_be_served_are_in_failsafe_for_under_a_thousandth_of_the_
     {
         assert!(share < 0.001, "{share} of the time");
     }
+}
+
+/// A gateway refuses a change that it cannot prove to rest on no older reading. Each refusal leaves a lease unrenewed.
+#[test]
+fn under_a_cap_on_three_levels_an_inverter_takes_over_three_new_values_a_second() {
+    let record = simulate(&capped_by_a_fact(140, 5.0, 10.0).0, Default::default()).unwrap();
+    let limits = &record.plant.writes["limit"];
+    let late = limits.values().flatten().filter(|write| write.at.seconds() - record.run.zero.seconds() > 5.0);
+    let rate = late.count() as f64 / limits.len() as f64 / 5.0;
+    assert!(rate > 3.0, "{rate} a second");
+}
+
+#[test]
+fn a_calm_gateway_on_a_cellular_link_does_not_send_each_sample_twice() {
+    let Stage(mut day) = ordinary_day("curtail-tolerant", 20, 1.0, 10.0);
+    (day.sun, day.events) = (0.2, Vec::new());
+    let record = simulate(&day, Default::default()).unwrap();
+    let bytes = Report::new(&record, Default::default(), Default::default()).gateway_bytes_per_s.mean.unwrap();
+    assert!(bytes < 1_400.0, "{bytes} bytes a second");
 }
 
 #[test]

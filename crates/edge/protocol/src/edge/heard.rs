@@ -9,7 +9,7 @@ use std::sync::Arc;
 use poletop_plan::NodeId;
 
 use crate::timing::{SOONEST, TICK};
-use crate::{Frame, Instant, Remote};
+use crate::{Frame, Instant, Remote, Waypoint};
 
 /// A frame, and the start of the host that made it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +29,8 @@ pub enum Favour {
     None,
     /// Its maker wants this host's answers, and can use one to another's frame only if no mirror was lost.
     AtWork,
+    /// Its maker has said that it cannot use them.
+    Unserved,
     /// It has come directly, and the other by a twin, which could claim any id or count.
     FirstHand,
 }
@@ -37,11 +39,19 @@ impl Heard {
     /// Whether `new` should be held in its place. A frame is *late* if it has a reading from before `late`.
     pub fn yields_to(&self, new: &Heard, favour: Favour, late: Instant) -> bool {
         let (held, frame) = (&*self.frame, &*new.frame);
+        if new.host != self.host && favour != Favour::Unserved && self.is_slow_to_prove() {
+            if new.rank < self.rank && new.has_reached(self) && frame.fullness_beside(held).is_ge() {
+                return true;
+            }
+            if self.is_worth_keeping_to(new) {
+                return false;
+            }
+        }
         let is_level =
             frame.oldest + TICK / 2 >= held.oldest && frame.news >= held.news && frame.moves_beside(held).is_ge();
         let is_favoured = match favour {
             Favour::None => false,
-            Favour::AtWork => is_level,
+            Favour::AtWork | Favour::Unserved => is_level,
             Favour::FirstHand => is_level && !new.is_from_same_start(self) || frame.oldest >= held.oldest,
         };
         if is_favoured && frame.fullness_beside(held).is_ge() {
@@ -72,11 +82,66 @@ impl Heard {
         frame.fullness_beside(held).then(changes).then(date(new).cmp(&date(self))).is_gt()
     }
 
+    /// Whether it covers a weak gateway, or lacks several. Its dates then take a second to prove that another frame has no older reading.
+    fn is_slow_to_prove(&self) -> bool {
+        self.frame.descent() > TICK || self.frame.missing.saturating_sub(self.frame.unreached) > 1
+    }
+
+    /// Whether its host is still sending, and another's `new` frame has nothing that cannot wait for that.
+    ///
+    /// After each change of host, every level above must prove anew that its cut has no older reading. No value changes until they have.
+    fn is_worth_keeping_to(&self, new: &Heard) -> bool {
+        let (held, frame) = (&*self.frame, &*new.frame);
+        let is_much_younger = frame.oldest - held.oldest >= TICK * 3 / 2;
+        let has_more = frame.news > held.news || frame.fullness_beside(held).is_gt();
+        new.came - self.came < SOONEST && !is_much_younger && !has_more
+    }
+
+    fn has_reached(&self, earlier: &Heard) -> bool {
+        let [earlier, own] = [earlier, self].map(|it| Waypoint::of(it.remote(), &it.frame));
+        earlier.is_reached_by(own, &self.frame.passed)
+    }
+
     pub fn remote(&self) -> Remote {
         Remote { controller: self.host, boot: self.boot, number: self.frame.id }
     }
 
     pub fn is_from_same_start(&self, other: &Heard) -> bool {
         (self.host, self.boot) == (other.host, other.boot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    fn heard(rank: usize, oldest_ms: u64, came_ms: u64, change: impl FnOnce(&mut Frame)) -> Heard {
+        let [oldest, came] = [oldest_ms, came_ms].map(|millis| Instant(0) + Duration::from_millis(millis));
+        let mut frame = Frame { missing: 2, lacks: 1, ..Frame::empty(1, oldest) };
+        change(&mut frame);
+        Heard { host: NodeId(rank as u64), rank, boot: 1, frame: Arc::new(frame), came }
+    }
+
+    #[test]
+    fn a_node_keeps_to_a_host_that_is_still_sending_unless_another_has_what_cannot_wait() {
+        let yields = |new, favour| heard(0, 0, 700, |_| {}).yields_to(&new, favour, Instant::LONG_AGO);
+        for favour in [Favour::None, Favour::AtWork, Favour::FirstHand] {
+            assert!(!yields(heard(1, 200, 900, |_| {}), favour));
+            assert!(yields(heard(1, 200, 950, |_| {}), favour), "its host has fallen silent");
+            assert!(yields(heard(1, 300, 900, |_| {}), favour), "it is much younger");
+            assert!(yields(heard(1, 0, 900, |it| it.news = 1), favour));
+            assert!(yields(heard(1, 0, 900, |it| (it.missing, it.lacks) = (0, 0)), favour));
+        }
+        assert!(yields(heard(1, 0, 900, |_| {}), Favour::Unserved));
+    }
+
+    #[test]
+    fn a_node_goes_back_to_a_better_host_once_that_has_passed_what_it_holds() {
+        let held = heard(1, 0, 700, |_| {});
+        let yields = |new| held.yields_to(&new, Favour::None, Instant::LONG_AGO);
+        assert!(!yields(heard(0, 100, 900, |_| {})));
+        assert!(yields(heard(0, 100, 900, |it| it.passed.push(Waypoint::of(held.remote(), &held.frame)))));
     }
 }

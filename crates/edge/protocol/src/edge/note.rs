@@ -70,6 +70,8 @@ pub struct Up {
     pub kind: Kind,
     /// Whether this is the best host that echoes the child.
     pub is_chosen: bool,
+    /// The last few answers were to a twin's frames, and it could not use them.
+    pub is_unserved: bool,
     /// The child will send again by then.
     pub due_in: Span,
 }

@@ -185,6 +185,7 @@ fn write_note(note: &Note, later: Option<&[u8]>) -> Bytes {
             writer.always(&up.due_in);
             writer.field(&up.kind);
             writer.flag(up.is_chosen);
+            writer.flag(up.is_unserved);
         }
         Header::Down(down) => {
             writer.option(down.echo.as_ref());
@@ -211,6 +212,7 @@ fn read_note(bytes: &[u8]) -> Option<Note> {
             due_in: reader.always()?,
             kind: reader.field()?,
             is_chosen: reader.flag(),
+            is_unserved: reader.flag(),
         }),
         false => Header::Down(Down { echo: reader.option()?, is_call: reader.flag(), terms: reader.option()? }),
     };
@@ -299,7 +301,7 @@ mod tests {
         rows.push([23_456_789, 1_051_234]);
         let made = crate::LogicalClock::new(Instant(0)).stamp(Instant(3_600_000_000));
         let frame = Arc::new(Frame { news: 3, made, stirs, rows, ..Frame::empty(16_000, Instant::LONG_AGO) });
-        let up = Up { number: 200, kind: Kind::Plain, is_chosen: true, due_in: TICK.into() };
+        let up = Up { number: 200, kind: Kind::Plain, is_chosen: true, is_unserved: false, due_in: TICK.into() };
         let channel = Channel { plan: PlanName(u64::MAX), child: 150 };
         Note { banded: 9, ..Note::new(channel, Header::Up(up), Some(Dated { age_ms: 5, frame })) }
     }
@@ -349,7 +351,7 @@ mod tests {
 
     fn samples() -> [Note; 4] {
         let terms = Some(Rhythm::at_root([].into_iter(), None, Instant(0)).terms(Instant(0)));
-        let up = Up { number: 1, kind: Kind::News, is_chosen: false, due_in: TICK.into() };
+        let up = Up { number: 1, kind: Kind::News, is_chosen: false, is_unserved: true, due_in: TICK.into() };
         let down = Header::Down(Down { echo: Some(0), is_call: true, terms });
         [busy(), full(Header::Up(up)), full(down), Note::new(busy().channel, Header::Down(Down::default()), None)]
     }

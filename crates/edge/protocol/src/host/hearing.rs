@@ -41,9 +41,11 @@ impl Host {
         let was_called_for = up.kind == Kind::Reply && !up.counts_on_us();
         let has_left = was_called_for && note.frame.as_ref().is_some_and(|it| it.frame.left_for > Revision(0));
         let author = self.table.held(place).and_then(|held| self.caller(place, held.host)).filter(|&it| it != at);
-        let is_at_work =
-            up.counts_on_us() && author.is_some_and(|it| is_urgent_again || !self.callers[it].has_chosen_us(now));
-        let favour = if is_at_work { Favour::AtWork } else { Favour::None };
+        let favour = match author.filter(|_| up.counts_on_us()) {
+            Some(_) if up.is_unserved => Favour::Unserved,
+            Some(author) if is_urgent_again || !self.callers[author].has_chosen_us(now) => Favour::AtWork,
+            _ => Favour::None,
+        };
         // A child that sends to several hosts needs only one of them to pass that on, unless its frames have been getting lost.
         let before = self.oldest_of(place);
         let last = self.table.held(place).filter(|held| held.host == sender.id).map(|held| held.frame.clone());

@@ -182,8 +182,8 @@ impl Table {
         let (row, own) = (&mut self.rows[place], usize::from(self.lane));
         if let Some(held) = &row.held {
             let (old, frame) = (&*held.frame, &*new.frame);
-            let favour = if row.carrier.is_some() && carrier.is_none() { Favour::FirstHand } else { favour };
-            if !held.yields_to(&new, favour, late) {
+            let is_first_hand = row.carrier.is_some() && carrier.is_none();
+            if !(held.yields_to(&new, favour, late) || is_first_hand && held.yields_to(&new, Favour::FirstHand, late)) {
                 return false;
             }
             if !new.is_from_same_start(held) {

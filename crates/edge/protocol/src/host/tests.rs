@@ -76,7 +76,8 @@ impl Rig {
     }
 
     fn hear(&mut self, place: usize, id: u64) {
-        let up = Up { number: id as u8, kind: Kind::Plain, is_chosen: true, due_in: (TICK * 5).into() };
+        let up =
+            Up { number: id as u8, kind: Kind::Plain, is_chosen: true, is_unserved: false, due_in: (TICK * 5).into() };
         let note = Note::new(PART, Header::Up(up), Some(self.frame(id)));
         self.host.hear(place, self.sender(GATEWAYS[place]), note, &self.out).unwrap();
     }
@@ -181,7 +182,7 @@ fn a_child_that_replies_to_no_call_is_given_up_at_the_limit() {
 fn a_gateway_that_misses_a_beat_is_given_up_at_the_limit_with_no_gap_in_the_answers() {
     let mut rig = Rig::new();
     let Rhythm { beat, limit, .. } = rig.host.rhythm();
-    let up = Header::Up(Up { number: 1, kind: Kind::Plain, is_chosen: true, due_in: beat.into() });
+    let up = Header::Up(Up { number: 1, kind: Kind::Plain, is_chosen: true, is_unserved: false, due_in: beat.into() });
     rig.host.hear(1, rig.sender(GATEWAYS[1]), Note::new(PART, up, Some(rig.frame(1))), &rig.out).unwrap();
     for id in 1..=200 {
         rig.hear(0, id.into());
@@ -195,7 +196,7 @@ fn a_gateway_that_misses_a_beat_is_given_up_at_the_limit_with_no_gap_in_the_answ
 fn a_gateway_on_a_long_link_has_time_to_reply_to_a_second_call() {
     let mut rig = Rig::new();
     rig.out.hop = Duration::from_millis(350);
-    let up = Header::Up(Up { number: 1, kind: Kind::Plain, is_chosen: true, due_in: TICK.into() });
+    let up = Header::Up(Up { number: 1, kind: Kind::Plain, is_chosen: true, is_unserved: false, due_in: TICK.into() });
     let note = Note::new(PART, up, Some(Dated { age_ms: 1_300, ..rig.frame(1) }));
     rig.host.hear(1, rig.sender(GATEWAYS[1]), note, &rig.out).unwrap();
     rig.hear(0, 1);
@@ -244,7 +245,7 @@ fn a_host_asks_its_twins_for_a_child_that_it_calls_in_vain_and_one_that_hears_it
 #[test]
 fn a_child_that_is_heard_is_not_given_up_for_the_age_of_its_readings() {
     let mut rig = Rig::new();
-    let up = Header::Up(Up { number: 1, kind: Kind::Plain, is_chosen: true, due_in: TICK.into() });
+    let up = Header::Up(Up { number: 1, kind: Kind::Plain, is_chosen: true, is_unserved: false, due_in: TICK.into() });
     for id in 1..=30 {
         rig.hear(0, id);
         let note = Note::new(PART, up, Some(Dated { age_ms: 1_700, ..rig.frame(id) }));
@@ -339,7 +340,7 @@ fn an_overtaken_frame_is_dropped_unless_its_sender_has_restarted_and_none_looks_
     let mut rig = Rig::new();
     rig.hear(0, 5);
     rig.wait(TICK * 3);
-    let up = Header::Up(Up { number: 1, kind: Kind::Plain, is_chosen: true, due_in: TICK.into() });
+    let up = Header::Up(Up { number: 1, kind: Kind::Plain, is_chosen: true, is_unserved: false, due_in: TICK.into() });
     for (boot, held) in [(1, 5), (2, 4)] {
         let sender = Sender { boot, sent: rig.out.now - TICK / 2, ..rig.sender(GATEWAYS[0]) };
         let note = Note::new(PART, up, Some(Dated { age_ms: 100, ..rig.frame(4) }));
@@ -370,7 +371,8 @@ fn a_restarted_gateway_with_no_frame_is_given_up_in_time_but_as_one_that_lives()
     let mut rig = Rig::new();
     rig.hear(1, 6);
     let said = rig.lacks_the_living(9, |rig| {
-        let up = Header::Up(Up { number: 0, kind: Kind::Reply, is_chosen: false, due_in: TICK.into() });
+        let up =
+            Header::Up(Up { number: 0, kind: Kind::Reply, is_chosen: false, is_unserved: false, due_in: TICK.into() });
         rig.host.hear(1, Sender { boot: 2, ..rig.sender(GATEWAYS[1]) }, Note::new(PART, up, None), &rig.out).unwrap();
     });
     assert_eq!((rig.missing(), said[8]), (Some(1), true));

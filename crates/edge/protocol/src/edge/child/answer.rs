@@ -52,7 +52,7 @@ impl Child {
         }
         let held = self.answer.take().map(|held| held.frame).filter(|held| held.missing < answer.frame.missing);
         self.fuller = held.or(self.fuller.take().filter(|fuller| fuller.missing < answer.frame.missing));
-        self.answer = Some(answer);
+        (self.answer, self.refusals) = (Some(answer), 0);
     }
 
     /// A site is given up on the word of two hosts, or a lease after the last answer that reached it.
@@ -89,12 +89,18 @@ impl Child {
         self.widest.as_ref().is_some_and(is_wider) && !is_parent_given_up
     }
 
-    /// It cannot use this answer, which is to a twin's frame. Its host answers its own if that is sent urgently.
+    /// It cannot use this answer, which is to a twin's frame. Its host answers its own once it [is unserved](Child::is_unserved).
     pub fn refuse(&mut self, answer: &Heard) {
         if answer.rank == self.chosen && self.sent.is_some() && !self.is_retiring {
             let since = self.sent_at();
             self.unechoed.get_or_insert(Unechoed { since, next_try: since + TICK });
+            self.refusals = self.refusals.saturating_add(1);
         }
+    }
+
+    /// A few refusals show only that a mirror was lost.
+    pub(super) fn is_unserved(&self) -> bool {
+        self.refusals > 3
     }
 
     /// The answer that is held, however old it is.

@@ -81,6 +81,8 @@ pub struct Child {
     /// As that host last told it.
     rhythm: Option<Rhythm>,
     answer: Option<Heard>,
+    /// How many that it could not use have come from its host since.
+    refusals: u8,
     /// An earlier answer that lacked fewer gateways. Another host may still have such, and is asked until that lapses.
     fuller: Option<Arc<Frame>>,
     /// The last answer that reached every site which has not been given up, and the hosts that have reached fewer since.
@@ -159,6 +161,7 @@ impl Child {
             tried_better: Instant::LONG_AGO,
             rhythm: None,
             answer: None,
+            refusals: 0,
             fuller: None,
             widest: None,
             narrower: Ranks::new(),

@@ -19,8 +19,13 @@ impl Child {
         let (now, schedule) = (post.now(), self.schedule(post));
         let Some(frame) = self.sendable(now).cloned() else {
             // A caller is shown that it is alive, and so will soon have a frame.
-            let up =
-                Header::Up(Up { number: self.number, kind: Kind::Reply, is_chosen: false, due_in: Span::default() });
+            let up = Header::Up(Up {
+                number: self.number,
+                kind: Kind::Reply,
+                is_chosen: false,
+                is_unserved: false,
+                due_in: Span::default(),
+            });
             for rank in std::mem::take(&mut self.callers) {
                 post.post(self.hosts[rank], Note::new(self.channel, up, None));
             }
@@ -167,7 +172,7 @@ impl Child {
         let kind = if frame.is_some() { kind } else { Kind::Reply };
         let (is_chosen, due_in) =
             (rank == self.chosen && !self.is_retiring && !self.is_passing_news_on, (self.due - now).into());
-        let up = Up { number: self.number, kind, is_chosen, due_in };
+        let up = Up { number: self.number, kind, is_chosen, is_unserved: self.is_unserved(), due_in };
         let mut note = Note::new(self.channel, Header::Up(up), frame);
         self.banding.write(&mut note);
         let asks = u8::from(self.role == Role::Gateway && self.awaiting.is_untold());

@@ -145,7 +145,7 @@ impl Model for Choosing {
                 }
             }
         }
-        for favour in [Favour::None, Favour::AtWork, Favour::FirstHand] {
+        for favour in [Favour::None, Favour::AtWork, Favour::Unserved, Favour::FirstHand] {
             steps.extend(state.made.iter().map(|&made| Step::Hear(made, favour)));
         }
     }
