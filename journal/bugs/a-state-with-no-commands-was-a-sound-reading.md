@@ -11,7 +11,7 @@ A latch that cannot be tripped is the same case.
 **Fix.** A state is *tended* by each command that it is free to follow, and by a withheld one that would not have moved it. After 3 s with none it is missing, so what requires it fails safe, as when its gateway is dead.
 It comes back with the first command that is not withheld.
 
-**Tests.** The stories `a_deaf_timer_gateway_lifts_the_feeders_cut` and `a_crash_looping_gateway_stops_the_others_timers`.
+**Tests.** The stories `a_deaf_timer_gateway_lifts_the_feeders_cut`, `a_crash_looping_gateway_stops_the_others_timers` and `a_deaf_gateway_and_a_save_stop_the_others_latches`, and `a_required_state_is_missing_while_no_command_reaches_it`.
 
 **Cost.** After an outage of over 3 s, outputs that require a state wait one more round of their scope.
 
@@ -21,3 +21,6 @@ And letting any command that would not move it bring a state back: a missing tim
 A second tester (a model) broke the first form, which counted a command as it was computed. An old plan's commands then tended a state that discarded them, and so did the fail-safes of a site that had lost its parent.
 
 **What is left.** A gateway in a crash loop counts as alive, so outputs that could depend on its `optional` readings fail safe when they would change. Dead, it would cost them nothing.
+
+**Still open.** If the timer's whole area can send but not receive, the cut is still lifted: `a_deaf_area_lifts_the_cut_of_its_timer`. Discounting the fail-safes of a site with no parent did not cure it.
+Probably a twin of the root is in that area, and its fail-safe looks like that of a dead sensor. To discount every fail-safe would leave a missing timer no way back.

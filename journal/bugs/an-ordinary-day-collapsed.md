@@ -1,11 +1,16 @@
-# An ordinary day collapsed in one run of three
+# An ordinary day sent four times the bytes, and once collapsed
 
-**Open.** **Found by** the benchmark that [sets the fixes beside `a79917ef`](../../docs/performance.md#what-the-fixes-since-a79917ef-cost).
+**Found by** the benchmark that [sets the fixes beside `a79917ef`](../../docs/performance.md#what-the-fixes-since-a79917ef-cost).
 
-**How it showed.** In one of three runs of `ordinary-day` on `b66a5aa5`, with the same seed, only 43% of inverters were answered within a second, and 10% of the time was spent in fail-safe.
-The other two were as good as those of `a79917ef`. The run's record was not kept.
+**How it showed.** In one of three runs of `ordinary-day` on `b66a5aa5`, only 43% of inverters were answered within a second, and 10% of the time was spent in fail-safe. The run's record was not kept.
 
-**Cause.** It has not been traced. The scenario sends four times the bytes that it did, and the four scenarios together took 29% more CPU. The reserve in the lease and the proofs of order are the likely sources.
-The plant shares the machine and runs the gateways, so the collapse may be partly the rig's, as in row F2.
+**Cause.** The reserve in the lease left a cellular gateway no time for a second try. So each sent every sample to two hosts, and was answered by both: 2,385 B/s in simulation, for 983.
+The plant runs the gateways, so that load is the likely cause of the collapse, which is not shown.
 
-**What to try.** Find each change's share of the traffic in simulation, and then repeat the run with `--records`.
+**Fix.** Where the median gateway's round trip is over 100 ms, the reserve is halved. A gateway then has 1,381 B/s.
+
+**Test.** `a_calm_gateway_on_a_cellular_link_does_not_send_each_sample_twice`: 1,917 B/s without the fix.
+
+**Cost.** The neighbours of a dark gateway have 250 ms of their leases left, for about 400. That day's share in fail-safe was under 0.005% with either.
+
+**What is left.** Traffic between controllers is still three times that of `a79917ef`. Three fifths of the mirrors' bytes are courses, which have 8 bytes for each gateway, and go twice to each twin.

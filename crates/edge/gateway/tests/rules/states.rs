@@ -228,6 +228,7 @@ fn a_kept_state_is_saved_before_its_jump_is_reported() {
     }
     rig.is_disk_full = false;
     rig.wait(LEASE * 2);
+    tend(&mut rig);
     assert_eq!((x(&rig), reported(&rig, 2).unwrap()[0]), (7.0, 7_000_000));
 }
 
