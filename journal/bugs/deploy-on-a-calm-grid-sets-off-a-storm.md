@@ -63,4 +63,4 @@ In two others, lapses came in runs of neighbouring feeders, 2.5 to 4 s after the
 
 Row F10 was thought to be the same bug, and had causes of its own. The outside check's `queues` with seed 968 and `absent` with 972 now keep every promise on five cores. `slow` with 962 still broke P12, in `slow_gateways` alone.
 
-**Left to try.** Each change makes every gateway check in with all four hosts, only to raise the revision of its claim. That is about a quarter of a deploy's messages, and is paid again for each save of a stream.
+[A later entry](the-first-delay-of-a-deploy-multiplied-its-traffic.md) goes on from here.
