@@ -150,6 +150,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [The fault search, and what it found](fault-search.md) | Yes |
 | [Searching the new core](searching-the-new-core.md) | A record |
 | [The last searches](last-search.md) | A record |
+| [The long search](the-long-search.md) | A record |
 | [Testing and model-checking the gateway and the edge](model-checks.md) | In part: see [twins](twins.md) |
 | [A model of site ownership and the device link](site-model.md) | No: see [model-checks](model-checks.md) |
 | [Planted bugs](planted-bugs.md) | A record |

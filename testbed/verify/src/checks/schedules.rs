@@ -85,7 +85,7 @@ pub fn check(record: &Record, tally: &mut Tally) {
         return;
     };
     let calendar = Vec::from_iter(record.plant.obedience.rows.calendar.iter().map(|(&second, &at)| (at, second)));
-    let reach = Reach::new(record);
+    let reach = Reach::by_way_of_hosts(record);
     for watch in watches {
         let its = saves.iter().filter(|save| *save.relation == *watch.schedule);
         check_watch(watch, &Vec::from_iter(its.map(|save| (save, save.due(record, &reach, watch)))), &calendar, tally);
