@@ -10,6 +10,6 @@ Seeds 118000145 and 50000222 then showed a second cause. If the permit took the 
 
 **Fix.** It forgets the debt afterwards, and writes the assignment's fail-safe if there is one.
 
-**Left.** In seed 70000180 an override comes to such a gateway before its permit. It writes the bound, which the device had already, under the disk's revision. That has [since been fixed](an-old-disks-failsafe-outlived-later-plans.md). Seed 118000126 once failed `order` after a full disk, and was not traced before timing moved.
+**Left.** In seed 70000180 an override comes to such a gateway before its permit. It writes the bound, which the device had already, under the disk's revision. That is [a known issue](an-old-disks-failsafe-outlived-later-plans.md). Seed 118000126 once failed `order` after a full disk, and was not traced before timing moved.
 
 **Test.** `an_old_disks_failsafe_does_not_follow_a_later_one_at_a_device_that_is_leaving`. **Cost.** None.

@@ -7,7 +7,7 @@
 | cause | fix | test |
 | --- | --- | --- |
 | A debt kept the disk's fail-safe, though the gateway had since seen a later plan that leased the output. | A debt follows each such plan. | `an_old_disks_debt_is_the_failsafe_of_the_last_plan_that_is_seen_to_lease_the_output` |
-| An override or a lift took the dropped output up again, with the disk's fail-safe. | If a host's claim is later than the disk, that fail-safe replaces only a value that may have a lease, or is out of bounds. The output is then forgotten, as with an empty disk. | `no_override_or_lift_brings_back_the_failsafe_of_a_disk_that_a_host_has_shown_to_be_old`, `an_override_has_no_old_disks_failsafe_written_under_its_old_revision` |
+| An override or a lift took the dropped output up again, with the disk's fail-safe. | If a host's claim is later than the disk, that fail-safe replaces only a value that may have a lease, or is out of bounds. The output is then forgotten, as with an empty disk. | `no_override_or_lift_brings_back_the_failsafe_of_a_disk_that_a_host_has_shown_to_be_old` |
 | Hosts that restarted forgot that the debt was paid. | They store claims. That a lease has ended stays true however old their disk is. A stored claim vouches for no device. | The story `old_failsafe_reaches_equipment_with_no_timer_after_a_blackout` |
 | A timer that always reads 0 was believed, unless a host remembered the lease. | The drivers note on disk whether each device has been read with a timer beside its computed value. | The story `inverter_whose_timer_reads_zero_keeps_its_value_after_a_blackout` |
 
@@ -17,3 +17,4 @@ Writing the bound under today's revision was rejected: a client of the socket wo
 **Cost.** A controller writes one small file at most twice a second while claims change. After an old disk, a lift does not free a dropped output.
 
 **What is left.** If no host has a later claim, nothing shows that the disk is old. Of 66 seeds that had failed, 7 still did, such as 77500177. In 77600488 a second restart forgot that the disk had been old.
+That count is from before claims were sent less often. Seed 70000180 passed then, and has failed again since, untraced.

@@ -45,5 +45,8 @@ A model who wrote none of the code found that it waited too much, in five ways.
 | Poles that could reach the leader asked only their depot, which could not. | They ask the keepers after 2 s. | `poles_that_reach_the_leader_miss_a_tag_behind_a_cut_depot` |
 | A gateway waited for ever for a revision whose keepers had died. | The 15 s run from the leader's last word. | None |
 
+**Open, and new with this fix.** A lift waits over 40 s behind overrides that are sealed afresh, where its wait once ended after 30 s. That voids `the_stop_waits_behind_overrides_that_are_sealed_afresh`.
+Not waiting for a piece that the asker has under an earlier seal was tried, and did not cure it.
+
 Two older holes are **open**, with no fix tried. A fail-safe for want of a reading does not count as a lapse (`failsafe_for_want_of_a_reading_skips_catching_up`).
 And frames do not name their booklets, so another gateway's old rows can be in an answer (`another_gateways_replaced_schedule_is_followed`).

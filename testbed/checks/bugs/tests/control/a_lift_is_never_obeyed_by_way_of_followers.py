@@ -4,12 +4,8 @@ for as long as the cut lasts, and `lift` exits with 0.
 --without: no cut.
 """
 
-import sys
-import time
-
 from rig.grids.network import Network
-from rig.links import heal
-from rig.story import WITHOUT, main, needs, now, time_until
+from rig.story import WITHOUT, main, needs, time_until
 
 PROGRAM = """table bus(id; controller) at controller.
 fact tag(bus) at bus.

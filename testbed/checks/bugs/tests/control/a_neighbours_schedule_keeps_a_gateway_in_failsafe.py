@@ -11,7 +11,7 @@ import time
 from rig.grids.network import Network
 from rig.limits import ENVELOPES, write_envelopes
 from rig.links import heal
-from rig.story import WITHOUT, main, needs, now, time_until
+from rig.story import WITHOUT, main, needs, time_until
 
 PROGRAM = """table bus(id; controller) at controller.
 fact tag(bus) at bus.

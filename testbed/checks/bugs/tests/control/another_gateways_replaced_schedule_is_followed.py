@@ -68,7 +68,7 @@ def story(poletop):
         time.sleep(6)
         for it in inverters:
             later = [write for write in record.of(it) if write["at"] > saved]
-            for first, then in zip(later, [*later[1:], {"at": now()}]):
+            for first, then in zip(later, [*later[1:], {"at": now()}], strict=False):
                 if first["value"] > 0:
                     wrong.append(f"turn {turn}: {it} had {first['value']} kW for {then['at'] - first['at']:.2f} s")
     return wrong

@@ -4,12 +4,11 @@ Uplink and sensors return together. Nothing asks the leader, so inverters get fu
 --without: the gateways are cut off from their hosts too.
 """
 
-import sys
 import time
 
 from rig.grids.network import Network
 from rig.links import heal
-from rig.story import WITHOUT, main, needs, now, time_until
+from rig.story import WITHOUT, main, needs, now
 
 PROGRAM = """table bus(id; controller) at controller.
 fact tag(bus) at bus.
