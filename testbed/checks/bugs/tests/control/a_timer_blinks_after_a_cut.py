@@ -4,9 +4,11 @@ power by `rule` for 0.1 s, and then 0: the timer has neither run on nor started 
 --without: no cut.
 """
 
+from itertools import pairwise
 from time import sleep
 
 from rig.grids.three_buses import ThreeBuses
+from rig.links import heal
 from rig.story import WITHOUT, main, needs
 
 PROGRAM = """output limit(inverter; kw: number) at inverter take min.
@@ -29,10 +31,10 @@ def story(poletop):
     if not WITHOUT:
         cluster.isolate(["bus/b0"])
     sleep(6)
-    from rig.links import heal; heal()
+    heal()
     sleep(6)
     late = record.of("inverter/i2")[before:]
-    for up, down in zip(late, late[1:]):
+    for up, down in pairwise(late):
         if up["value"] == 5 and down["value"] == 0 and down["at"] - up["at"] < 1:
             yield f"i2 had 5 kW by rule for {down['at'] - up['at']:.2f} s"
 

@@ -43,7 +43,7 @@ def story(poletop):
         head=["id,bus", "h,b0"],
     )
     cluster.start(*cluster.controllers, *buses)
-    for bus, device in zip(buses, ["head/h", *inverters]):
+    for bus, device in zip(buses, ["head/h", *inverters], strict=False):
         cluster.equip(bus, [device], dict)
     cluster.deploy(PROGRAM)
     for turn in range(4):

@@ -4,6 +4,9 @@ costs further saves, for its permits, so the next jump is overdue and the invert
 --without: the disk is fast.
 """
 
+import os
+import subprocess
+import sys
 from time import sleep
 
 from rig.grids.three_buses import ThreeBuses
@@ -23,8 +26,6 @@ def story(poletop):
     record = cluster.record
     needs(lambda: record.computed("inverter/i0") == 5, "control")
     sleep(2)
-    import os, subprocess, sys
-
     ms = 0 if WITHOUT else int(sys.argv[-1]) if sys.argv[-1].isdigit() else 300
     calls = "".join(f"int {it}(int fd) {{ usleep({ms}000); return syscall(SYS_{it}, fd); }}\n" for it in ("fsync", "fdatasync"))
     source = "#include <unistd.h>\n#include <sys/syscall.h>\n" + calls
