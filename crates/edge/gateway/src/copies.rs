@@ -31,6 +31,8 @@ pub struct Copies {
     word: Option<KeptRows>,
     /// Bounds what a state that jumps all the time can cost the keepers.
     budget: Budget<30, 10_000>,
+    /// A holder is summoned until it lets go, which it cannot do while permits keep its disk busy.
+    summonses: Budget<1, 10_000>,
     /// The number of the newest copy that this start has seen of each departed device.
     followed: BTreeMap<DeviceName, u64>,
 }
@@ -61,8 +63,14 @@ pub fn rows_to_take(permit: &Permit, disk: &Saved) -> Vec<SavedState> {
 }
 
 impl Copies {
-    pub const NEW: Copies =
-        Copies { theirs: None, is_asking: false, word: None, budget: Budget::FULL, followed: BTreeMap::new() };
+    pub const NEW: Copies = Copies {
+        theirs: None,
+        is_asking: false,
+        word: None,
+        budget: Budget::FULL,
+        summonses: Budget::FULL,
+        followed: BTreeMap::new(),
+    };
 
     /// The states and the disk have taken this permit.
     pub fn follow(&mut self, permit: &Permit, states: &mut States, out: &mut Outside) {
@@ -104,7 +112,7 @@ impl Copies {
 
     /// The keepers may have lost their newest copies.
     pub fn hear_summons(&mut self, out: &Outside) {
-        self.is_asking |= !out.disk.saved().states.is_empty();
+        self.is_asking |= !out.disk.saved().states.is_empty() && self.summonses.take(out.now);
     }
 
     /// The rows that differ from their copies, with an empty one for each copy of a state that is gone.
