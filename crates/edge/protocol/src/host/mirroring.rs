@@ -171,6 +171,10 @@ impl Host {
         let schedule = self.rhythm.of_child(self.rhythm.depth.clamp(nearest, farthest), Duration::ZERO);
         self.mirror_from =
             post.now() + if post.is_full() { TICK } else { schedule.hold_off() * self.twins.len() as u32 };
+        if post.is_narrow() {
+            self.mirror_from = self.mirror_from.max(post.now() + TICK);
+            self.courses.clear();
+        }
         let (now, mut is_telling) = (post.now(), std::mem::take(&mut self.has_told));
         self.mirrors.take(now);
         let mut terms = self.is_used(now).then(|| self.rhythm.terms(now));

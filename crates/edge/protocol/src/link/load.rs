@@ -34,6 +34,8 @@ pub struct Load {
     queued_until: Instant,
     overloaded_until: Instant,
     long_queue_at: Instant,
+    /// See [`Post::is_narrow`](crate::edge::Post::is_narrow).
+    pub narrow_until: Instant,
     /// Until when a change of plan may be the cause of any delay.
     pub changing_until: Instant,
     /// The round trip, when it is empty, of the link that last showed a long one.
@@ -95,6 +97,7 @@ impl Load {
         overloaded_until: Instant::LONG_AGO,
         changing_until: Instant::LONG_AGO,
         long_queue_at: Instant::LONG_AGO,
+        narrow_until: Instant::LONG_AGO,
         missed: Instant::LONG_AGO,
         hiccups: Budget::FULL,
         resumed: Instant::LONG_AGO,
@@ -178,6 +181,10 @@ impl Load {
         long.note(from, took > (quickest + LONG_QUEUE).min(LEASE / 2));
         if any.is_telling(QUEUED_IN_A_ROW, queue != Queue::None) {
             self.queued_until = now + STRAIN;
+            // It drains as soon as less is sent, and would fill again at once. A lease on a long link hangs on its copies.
+            if !is_gateway && quickest < SHORT_QUEUE {
+                self.narrow_until = now + LEASE * 2;
+            }
         }
         if long.is_telling(QUEUED_IN_A_ROW, false) || queue == Queue::Long && any.is_telling(LATE_IN_A_ROW, true) {
             (self.overloaded_until, self.long_queue_at, self.quickest) = (now + LEASE, now, quickest);

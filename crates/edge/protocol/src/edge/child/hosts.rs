@@ -110,7 +110,7 @@ impl Child {
         };
         let window = schedule.window();
         let room = match kind {
-            Kind::Plain | Kind::Urgent if schedule.is_full() => 0,
+            Kind::Plain | Kind::Urgent if schedule.is_full() || self.role == Role::Aggregator && post.is_narrow() => 0,
             Kind::Plain => window,
             _ => 2 * window,
         };
