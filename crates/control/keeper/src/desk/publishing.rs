@@ -33,9 +33,9 @@ pub struct Publishing {
     pub is_pushed: bool,
     /// What the controller was last given, and whether to push.
     published: Option<(Sealed, bool)>,
-    /// What has been saved since then, up to this deploy and these facts.
+    /// What has been saved since then, up to these facts. A deploy that another replaces need never come into force.
     touched: Touched,
-    compared: (Option<Revision>, Facts),
+    compared: Facts,
     /// That plan is not the one that was saved.
     is_of_another_build: bool,
     /// The first revision of those in a row that could not be compiled.
@@ -66,10 +66,8 @@ impl Publishing {
 
     /// Call it whenever a step has been applied.
     pub fn note_saves(&mut self, content: &Content) {
-        let deploy = content.deploys.last().map(|deploy| deploy.revision);
-        let (last_deploy, last_facts) = std::mem::replace(&mut self.compared, (deploy, content.facts.clone()));
-        let rows =
-            content.facts.keys_changed_since(&last_facts).into_iter().chain((deploy != last_deploy).then_some(0));
+        let last = std::mem::replace(&mut self.compared, content.facts.clone());
+        let rows = content.facts.keys_changed_since(&last).into_iter();
         self.touched.add(Touched { rows: rows.collect(), hides_a_save: false });
     }
 

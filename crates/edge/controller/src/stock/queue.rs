@@ -17,7 +17,7 @@ const QUIET: Duration = Duration::from_millis(1_500);
 /// What some saves have changed.
 #[derive(Clone, Debug, Default)]
 pub struct Touched {
-    /// A hash of the key of each row of a fact, and one for the deploy.
+    /// A hash of the key of each row of a fact.
     pub rows: BTreeSet<u64>,
     /// Whether one of them has replaced what another saved.
     pub hides_a_save: bool,
