@@ -304,17 +304,24 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A backup through a symbolic link replaced the link](a-backup-replaced-its-link.md)
 - [After a loss and one deploy, the nightly backup replaced the only whole one](a-backup-replaced-the-only-whole-one.md)
 - [A backup could not be restored once half the keepers had new addresses](a-backup-was-refused-once-keepers-had-moved.md)
+- [A brief fact was never in force](a-brief-fact-was-never-in-force.md)
+- [A busy kept state delays a latch's copy](a-busy-kept-state-delays-a-latchs-copy.md)
 - [Under a cap on the whole grid, weak and dark gateways fail healthy inverters safe](a-cap-on-an-ordinary-day-fails-healthy-inverters-safe.md)
 - [A capital M meant months](a-capital-m-meant-months.md)
 - [A case passed with a misspelt file](a-case-passed-with-a-misspelt-file.md)
+- [A clean stop gives the keepers no copy](a-clean-stop-gives-the-keepers-no-copy.md)
 - [A crowded root called every standby at its start](a-crowded-root-calls-every-standby-at-its-start.md)
 - [A day always had 24 hours](a-day-always-had-24-hours.md)
+- [A gateway that could not hear fed its replaced rows to the others](a-deaf-gateway-fed-a-replaced-schedule.md)
 - [A delete of no row said only that it was saved](a-delete-of-no-row-said-only-saved.md)
 - [A deploy stranded a covered row](a-deploy-stranded-a-covered-row.md)
 - [A deploy that changed only a header was saved, and took no effect](a-deploy-that-changed-only-a-header-took-no-effect.md)
 - [A deploy voided a schedule's rows to come](a-deploy-voided-rows-to-come.md)
+- [A dropped state comes back at a gateway that was down](a-dropped-state-comes-back-at-a-gateway-that-was-down.md)
+- [A dropped state's copy comes back on an empty disk](a-dropped-states-copy-comes-back-on-an-empty-disk.md)
 - [Each fact stalled a large gateway until its leases lapsed](a-fact-stalls-a-large-gateway.md)
 - [An `init` that stopped at a mistake lost a moved device's settings](a-failed-init-lost-settings.md)
+- [A fail-safe lagged its schedule during a deploy](a-failsafe-lagged-its-rows-during-a-deploy.md)
 - [A fail-safe raised an inverter above its envelope](a-failsafe-raised-an-inverter-above-its-envelope.md)
 - [A fail-safe was written before its rows came](a-failsafe-was-written-before-its-rows-came.md)
 - [A few packets of an absent gateway fail its feeder safe](a-few-packets-of-an-absent-gateway-fail-its-feeder-safe.md)
@@ -323,7 +330,11 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A living gateway that is moved to a dark area is dropped, and its cut lifts](a-gateway-moved-to-a-dark-area-is-dropped-and-its-cut-lifts.md)
 - [A large gateway with long ids never got its permit](a-gateway-with-long-ids-gets-no-permit.md)
 - [A gateway's old or empty disk lifts a tripped latch](a-gateways-old-or-empty-disk-lifts-a-tripped-latch.md)
+- [A gateway's restart lost the history that had not been fetched](a-gateways-restart-lost-unfetched-history.md)
+- [A `grid put` of a fact's row that had been deleted did nothing](a-grid-put-of-a-deleted-row-did-nothing.md)
+- [A device that waited for its release stopped the others' latches](a-held-device-stopped-the-others-latches.md)
 - [An answer that was held up ended the wait for a missing gateway](a-held-up-answer-ends-the-wait-for-a-gateway.md)
+- [A holder with a slow disk did not let go](a-holder-with-a-slow-disk-did-not-let-go.md)
 - [A host's old word that it was strained slowed its gateways' check-ins](a-hosts-old-strain-slows-its-gateways.md)
 - [A host's restart lifts the cut of a gateway that is still heard](a-hosts-restart-lifts-the-cut-of-a-gateway-that-is-still-heard.md)
 - [A large backup could not be restored](a-large-backup-could-not-be-restored.md)
@@ -333,20 +344,30 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A lift that a link held back ended a stop that was given meanwhile](a-lift-that-was-held-back-ended-a-later-stop.md)
 - [A limit was shown as in force, though its socket client read back another](a-limit-that-its-client-read-back-otherwise.md)
 - [A long chain of views took minutes to place](a-long-chain-of-views-took-minutes-to-place.md)
+- [A lost schedule went unnoticed once the controllers had restarted](a-lost-schedule-goes-unnoticed-once-controllers-restart.md)
+- [A malformed timetable was read as empty](a-malformed-timetable-was-read-as-empty.md)
+- [A view that merged an order with a sensor hid that order](a-merged-view-bounded-no-failsafe.md)
 - [A move overfilled a gateway's schedules](a-move-overfilled-a-gateways-schedules.md)
+- [A move restarted other devices' ended timers](a-move-restarts-other-devices-ended-timers.md)
 - [A moved device stepped back on an older reading](a-moved-device-steps-back-on-an-older-reading.md)
 - [A moved device was read before its rows came](a-moved-device-was-read-before-its-rows-came.md)
+- [A sensor that changed gateway took other outputs back](a-moved-sensor-took-outputs-back.md)
 - [A named device's envelope did not bound its fail-safe](a-named-devices-envelope-did-not-bound-its-failsafe.md)
 - [A narrow link between controllers stayed full](a-narrow-link-between-controllers-stays-full.md)
 - [A new field shut out the last release's state](a-new-field-shut-out-the-last-releases-state.md)
+- [A new state waited for ever for a gateway that could not get the plan](a-new-state-waited-for-a-deaf-gateway.md)
 - [A patch was known only by its whole row](a-patch-was-known-only-by-its-whole-row.md)
+- [A patch of the grid model was said to overtake the console's draft](a-patch-was-said-to-overtake-a-draft.md)
 - [A paused gateway drops a reading that it has, and lifts the cut](a-paused-gateway-drops-its-reading-and-lifts-the-cut.md)
+- [The historian lost a period if its calendar was set back in a round, and it then crashed](a-period-was-lost-after-the-calendar-was-set-back.md)
 - [A phase that was lost before its gateway started was ignored](a-phase-lost-before-the-start-was-ignored.md)
+- [A pole that had lost time never answered a gateway](a-pole-that-lost-time-never-answered.md)
 - [A product of two zeros had no band](a-product-at-zero-had-no-band.md)
 - [A put hid doubtful thousands](a-put-hid-doubtful-thousands.md)
 - [A question hid a voided schedule](a-question-hid-a-voided-schedule.md)
 - [Model 702's rating hid model 121's maximum power](a-rating-hid-the-older-models-maximum.md)
 - [A stop's reason forged a line in another operator's terminal](a-reason-forged-a-line.md)
+- [A released device that was moved back lost its latch](a-released-device-that-is-moved-back-loses-its-latch.md)
 - [A reminder went ahead of every reply](a-reminder-went-ahead-of-every-reply.md)
 - [On busy cores a renewal came after its lease, and a fail-safe came late](a-renewal-comes-after-its-lease.md)
 - [A lift that was repeated with its id ended a later stop](a-repeated-lift-ended-a-later-stop.md)
@@ -354,26 +375,42 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A restart beside a silent inverter failed the feeder safe](a-restart-beside-a-silent-inverter-fails-the-feeder-safe.md)
 - [A restarted gateway is given up while it talks, and its cut lifts](a-restarted-gateway-is-given-up-while-it-talks-and-its-cut-lifts.md)
 - [A restore took the keepers' own records out of the history](a-restore-dropped-the-keepers-own-records.md)
+- [A restore held a device that no lost change had touched](a-restore-held-a-device-that-no-lost-change-touched.md)
 - [A restore lifted a tag without asking, though the keepers knew of later revisions](a-restore-lifted-a-lost-tag-unasked.md)
+- [A restore put a revocation's void signature back](a-restore-put-a-void-signature-back.md)
+- [A restore that moved a device lifted its override](a-restore-that-moved-a-device-lifted-its-override.md)
 - [A restore undid what others saved while it waited for its answer](a-restore-undid-what-was-saved-while-it-asked.md)
+- [A restored output did not wait for its override](a-restored-output-did-not-wait-for-its-override.md)
 - [A gateway that returns from a cut closes a tagged switch by the old plan](a-returning-gateway-closes-a-tagged-switch-by-the-old-plan.md)
+- [A gateway that was back from a restart took a timer's end back](a-returning-gateway-took-a-timers-end-back.md)
 - [A rollback kept a cell that was once put](a-rollback-kept-a-cell-that-was-once-put.md)
 - [A rollback lost a later patch](a-rollback-lost-a-later-patch.md)
 - [A rollback moved a device unasked](a-rollback-moved-a-device-unasked.md)
+- [A row at its start has no copy](a-row-at-its-start-has-no-copy.md)
 - [A row could not end as the clocks went forward](a-row-could-not-end-as-the-clocks-went-forward.md)
+- [A state that never rested swallowed each `hold` command after a fact](a-running-state-swallowed-commands-after-a-fact.md)
 - [A save that freed room elsewhere skipped the limit](a-save-that-freed-room-skipped-the-limit.md)
+- [A schedule with no save yet stalled each change beside a held device](a-schedule-with-no-save-stalled-every-change.md)
+- [A keeper's second failure to compile hid behind its first](a-second-failure-to-compile-raised-no-new-alarm.md)
 - [The manual's install command, given twice, ran two copies of a gateway](a-second-install-ran-two-copies-of-a-gateway.md)
 - [A second restore left a false gap in the history](a-second-restore-left-a-false-gap.md)
+- [A silent device that left the grid model kept its setpoint](a-silent-device-that-left-the-grid-kept-its-setpoint.md)
 - [A site that its home was computing was shown as unheld](a-site-at-home-is-shown-as-unheld.md)
 - [A slow gateway came and went, and each time the others' leases ran out](a-slow-gateway-comes-and-goes.md)
 - [A slow pole kept its gateways from every new plan](a-slow-pole-keeps-its-gateways-from-a-new-plan.md)
+- [A state that got no commands was reported as a sound reading](a-state-with-no-commands-was-a-sound-reading.md)
 - [A stop that was given with no leader was dated by the next](a-stop-with-no-leader-was-misdated.md)
 - [A restore after a stopgap deploy dropped the backup's `kept` states and earlier programs](a-stopgap-deploy-cost-the-backups-states.md)
 - [A swapped float that spelt a number in range was saved](a-swapped-float-in-range-was-saved.md)
 - [A tagged inverter was said not to exist](a-tagged-inverter-was-said-not-to-exist.md)
 - [A timed override ended early under a new leader](a-timed-override-ended-early.md)
+- [A timer blinks after a cut](a-timer-blinks-after-a-cut.md)
+- [A timer missed a dip that two facts made](a-timer-missed-a-dip-that-facts-made.md)
+- [An inverter's timer that could not be switched off undid a stop](a-timer-that-cannot-be-stopped-undid-a-stop.md)
+- [A timer that ran only for a fault repeated a `hold` command](a-timer-that-ran-for-a-fault-repeated-a-command.md)
 - [A tripped inverter gets full power from its new gateway](a-tripped-inverter-gets-full-power-from-its-new-gateway.md)
 - [A viewer that read no answers filled the leader's memory](a-viewer-that-did-not-read-filled-the-leader.md)
+- [A stop was confirmed while the gateway read full power](a-withheld-power-confirmed-a-stop.md)
 - [A gateway that had just started sent no copies on harsh links, and was given up](a-young-gateway-drops-its-copies-on-harsh-links.md)
 - [Once one inverter's fail-safe is acknowledged, the rest of its feeder can fail safe with no new alarm](acknowledged-failsafe-hides-the-rest-of-its-feeder.md)
 - [An adapter's echo was taken for the device's answer](adapters-echo-taken-for-an-answer.md)
@@ -381,23 +418,30 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [The alarm that no keeper leads took 34 s](alarm-that-no-keeper-leads-is-late.md)
 - [Alarms were lost at a restart on a full disk](alarms-are-lost-at-a-restart-on-a-full-disk.md)
 - [The alert `KeeperAlarm` missed an alarm at a start](alert-misses-alarm-at-start.md)
+- [An abandoned log's changes were not listed](an-abandoned-logs-changes-were-not-listed.md)
 - [An added row's cells were not guarded](an-added-rows-cells-were-not-guarded.md)
 - [An area that returned from an outage ran under a stop, and closed tagged switches](an-area-that-returned-ran-by-what-it-had.md)
 - [`--at-least` started a tagged inverter unasked](an-at-least-started-a-tagged-inverter.md)
 - [An ended timer forgave a real dip](an-ended-timer-forgave-a-real-dip.md)
 - [An id became a formula in `report --csv`](an-id-became-a-formula.md)
+- [An old disk beats a copy with the same number](an-old-disk-beats-a-copy-with-the-same-number.md)
 - [An old disk's fail-safe was written over a later program's value](an-old-disks-debt-was-paid-again.md)
 - [An old disk's fail-safe followed a later one, at a device that was leaving](an-old-disks-failsafe-at-a-device-that-is-leaving.md)
+- [An old disk's fail-safe was written after later plans](an-old-disks-failsafe-outlived-later-plans.md)
+- [An old disk's program wipes the copy of a held device](an-old-disks-program-wipes-the-copy-of-a-held-device.md)
 - [An old disk's permit let a gateway write to another's device](an-old-permit-wrote-over-another-gateway.md)
 - [A returning gateway set a latch by a plan that it knew to be old](an-old-plan-set-a-latch.md)
 - [An old plan's last write left the new one no time](an-old-plans-last-write-fails-the-new-one-safe.md)
 - [An old shadow was promoted unasked](an-old-shadow-was-promoted-unasked.md)
 - [An open quote swallowed a schedule's rows](an-open-quote-swallowed-a-schedules-rows.md)
-- [An ordinary day collapsed in one run of three](an-ordinary-day-collapsed.md)
+- [A switch that had opened by itself was shown as closed](an-open-switch-was-shown-as-closed.md)
+- [An operator's revocation did not come back through the gateways](an-operators-revocation-did-not-come-back-through-gateways.md)
+- [An ordinary day sent four times the bytes, and once collapsed](an-ordinary-day-collapsed.md)
 - [An outage well within the lease lifts a cut, if readings move](an-outage-well-within-the-lease-lifts-a-cut.md)
 - [An override actuated a value again](an-override-actuated-a-value-again.md)
 - [The judge took an override's write for the time of an answer](an-overrides-write-misdated-an-answer.md)
 - [A gateway wrote over a state file that it could not read, and lifted a latch](an-unreadable-state-was-overwritten.md)
+- [An unrelated reading swallowed a `hold` command](an-unrelated-reading-swallowed-a-command.md)
 - [After an upgrade the keepers could not read their grid, and nothing could replace it](an-upgrade-could-not-read-a-stored-grid.md)
 - [The upgrade from 88f3375 took a saved row out of force](an-upgrade-took-a-saved-row-out-of-force.md)
 - [Any alarm excused a withheld command](any-alarm-excused-a-withheld-command.md)
@@ -406,7 +450,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Bands went only once round a recursion](bands-went-once-round-a-recursion.md)
 - [If `voltage` is declared for inverters, a bus over its ceiling raises no alarm](bus-meter-raises-no-alarm-if-voltage-is-an-inverters.md)
 - [A model 704 that was always busy kept a working model 123 from being used](busy-model-704-blocks-model-123.md)
-- [Catching up still fails on busy cores](catching-up-fails-on-busy-cores.md)
+- [Catching up failed by chance](catching-up-fails-on-busy-cores.md)
 - [A space before a number makes the historian ignore a ceiling](ceiling-with-a-space-raises-no-alarm.md)
 - [A change during an outage failed the healthy areas safe](change-during-an-outage-fails-healthy-areas-safe.md)
 - [A lost change that is saved again after a restore is called saved, and does nothing](change-saved-again-after-a-restore-is-called-saved-and-does-nothing.md)
@@ -420,6 +464,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [The console hid a refusal](console-hides-a-refusal.md)
 - [The console showed 0 inverters on each feeder](console-shows-no-inverters.md)
 - [The console gave the rules' values as those in force](console-shows-the-rules-values-as-in-force.md)
+- [Copies make a slow disk miss its second](copies-make-a-slow-disk-miss-its-second.md)
 - [Counts of news went right round](counts-of-news-went-right-round.md)
 - [A cut was lifted just after a short outage of the links](cut-is-lifted-just-after-a-short-outage.md)
 - [A dead pole was shown nowhere, and an alarm named a living one](dead-pole-is-shown-nowhere.md)
@@ -430,6 +475,9 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [DNP3 events were lost when a link broke with no close](dnp3-events-are-lost-when-a-link-breaks.md)
 - [A DNP3 master got no more reports after it reconnected](dnp3-reports-stop-after-a-reconnection.md)
 - [Dates with dots ignored `--dates`](dotted-dates-ignored-their-order.md)
+- [A dead gateway's dropped output was shown at its fail-safe, as sound](dropped-limit-of-a-dead-gateway-was-shown-as-sound.md)
+- [Each change of host broke the routes above it](each-change-of-host-broke-the-routes-above-it.md)
+- [`--each 1d` ignored a zone in brackets](each-day-ignored-a-zone-in-brackets.md)
 - [An earlier lift ended a later stop, and the lift of one row ended others](earlier-lift-ends-a-later-stop.md)
 - [`explain` ignored the loss](explain-ignored-the-loss.md)
 - [A fact made the rules drop a gateway that was still heard](fact-drops-a-gateway-that-is-still-heard.md)
@@ -438,11 +486,13 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A gateway aborts when an inverter with two models of measurements wakes](gateway-dies-when-an-inverter-with-two-models-wakes.md)
 - [A gateway took a value that lacked its own reading](gateway-does-without-its-own-reading.md)
 - [Going back a release after a move lifts the moved device's latch](going-back-after-a-move-lifts-the-moved-devices-latch.md)
+- [Going back a release lost a trip at a moved device's new gateway](going-back-loses-a-trip-at-the-new-gateway.md)
 - [Going back to 88f3375 lifted every `kept` latch](going-back-to-88f3375-lifts-every-kept-latch.md)
 - [`grid get --replace` leaves a removed file, and the next deploy brings it back](grid-get-leaves-a-removed-file-and-the-next-deploy-brings-it-back.md)
 - [A historian that was upgraded first raised no alarm about the grid](historian-upgraded-first-is-blind.md)
 - [`why --at` blamed the rules for a stop](history-blames-the-rules-for-a-stop.md)
 - [`why --at` blamed a sensor that was well at the time](history-blames-the-wrong-sensor.md)
+- [`why --at` blamed a controller for a schedule's gap, and a voltage for a cap](history-named-the-wrong-cause.md)
 - [A new inverter's history was lost while no keeper led](history-of-a-new-inverter-is-lost-with-no-leader.md)
 - [The history had an unreachable inverter at 0](history-says-an-unreachable-inverter-was-at-zero.md)
 - [A `hold` output stayed unwritten after its client had reconnected](hold-output-stays-unwritten-after-its-client-restarts.md)
@@ -457,10 +507,13 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A fail-safe that was left in model 123 holds an inverter at 0](limit-left-in-model-123-holds-the-inverter-at-zero.md)
 - [A limit that always reads 0 was not sent the stop](limit-that-reads-zero-is-not-sent-the-stop.md)
 - [Listing a long schedule aborted one leader after another](listing-a-long-schedule-aborted-the-leader.md)
+- [Living meters whose gateways had no work were left out of totals and previews](living-meters-with-no-work-were-left-out.md)
 - [The console's login link was in the browser's arguments](login-link-is-in-the-browsers-arguments.md)
+- [Two losses that the keepers cannot see](losses-that-the-keepers-cannot-see.md)
 - [A meter that no rule reads raises a lasting alarm that its history is not fetched](meter-that-no-rule-reads-raises-a-lasting-alarm.md)
 - [A Modbus master that called seldom always read NaN](modbus-master-that-calls-seldom-reads-nothing.md)
 - [A moved gateway waited up to 20 s for its assignment](moved-gateway-waits-for-its-routine-check-in.md)
+- [Moving a latched device lifted the others' cut](moving-a-latched-device-lifts-the-others-cut.md)
 - [Adding a state or an inverter took back a timer that had ended](new-state-or-inverter-takes-back-an-ended-timer.md)
 - [If `power` is declared for meters, an inverter over its limit raises no alarm](no-alarm-for-a-disobedient-inverter-if-power-is-a-meters.md)
 - [No alarm about the grid was raised while no keeper led](no-alarm-is-raised-while-no-keeper-leads.md)
@@ -502,6 +555,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A removed entry's fail-safe landed on the new inverter at its address](removed-entrys-failsafe-lands-on-a-new-inverter.md)
 - [A removed inverter's last energy was under no feeder](removed-inverter-loses-its-feeder-in-the-report.md)
 - [A removed inverter was raised during a stop](removed-inverter-raised-during-a-stop.md)
+- [Removing tens of thousands of devices ended their gateway](removing-many-devices-ended-their-gateway.md)
 - [`report` counts the energy of a power that is outside its declared range](report-counts-a-power-that-is-out-of-range.md)
 - [A restart of the outstation lifts a confirmed stop](restart-of-the-outstation-lifts-a-confirmed-stop.md)
 - [Restarting one gateway failed its whole feeder safe](restarting-a-gateway-fails-its-feeder-safe.md)
@@ -516,6 +570,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A restore's question hid the tag that it would lift](restores-question-hides-the-tag-that-it-lifts.md)
 - [`rotate retire --operator` cuts a keeper off with no check](retire-with-operator-cuts-a-keeper-off-unchecked.md)
 - [After a restore, a retired controller was listed as held](retired-controller-is-listed-as-held-for-good.md)
+- [Retiring keys dropped an override that the keepers had lost](retiring-keys-dropped-a-lost-override.md)
 - [A DNP3 master was taken for a broken link, and lost events in silence](returning-dnp3-master-loses-events-to-its-twin.md)
 - [A gateway that returned gave the rules the replaced rows of a schedule](returning-gateway-gives-replaced-rows.md)
 - [A gateway that returns from a cut goes below a saved `--at-least`](returning-gateway-goes-below-an-at-least.md)
@@ -523,7 +578,9 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A revocation after a restore puts a schedule's replaced rows back](revocation-after-a-restore-puts-back-replaced-schedule-rows.md)
 - [A revoked operator could pose as the historian](revoked-operator-poses-as-the-historian.md)
 - [A rollback or restore to before new addresses strands an area's gateways](rollback-or-restore-past-new-addresses-strands-an-areas-gateways.md)
+- [Rotating keys logged every open console out](rotating-keys-logged-the-console-out.md)
 - [Rows that were saved for a shadow lost the column that it added](rows-for-a-shadow-lost-its-column.md)
+- [Rows of a lost save could not be seen or cleared](rows-of-a-lost-save-could-not-be-seen-or-cleared.md)
 - [Rows that ended at :59 left gaps](rows-that-ended-at-59-left-gaps.md)
 - [Timed rows that ended under the earlier release left gateways in fail-safe](rows-that-ended-while-gone-back-left-gateways-in-failsafe.md)
 - [A stream of saves kept twenty plans at work](saves-keep-twenty-plans-at-work.md)
@@ -532,6 +589,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A SCADA off lifted the stop that followed it](scada-off-lifts-the-stop-that-followed-it.md)
 - [A toggle's on and off erases a crew's row with another value](scada-on-and-off-erases-a-crews-cap.md)
 - [A scanning master erases a crew's tag, if its toggle has a `column`](scada-scan-of-a-column-erases-a-crews-tag.md)
+- [A master that repeated a number on each scan erased a crew's cap](scada-scan-of-a-number-erased-a-crews-cap.md)
 - [SCADA showed a lifted stop as on, and confirmed a new one that it never sent](scada-shows-a-lifted-stop-as-on.md)
 - [The SCADA stop waited behind another command](scada-stop-waits-behind-another-command.md)
 - [A master that wrote off on each scan could never read the stop point](scanned-off-keeps-the-stop-point-invalid.md)
@@ -541,7 +599,9 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Signing an old request revives a retired key](signing-an-old-request-revives-a-retired-key.md)
 - [Silence cleared the alarm of an inverter that could not be written](silence-clears-the-alarm-of-an-unwritten-inverter.md)
 - [A simulation's profile took the place of the real grid's](simulation-takes-the-real-stop.md)
+- [What no driver can do for slow, frozen or disobedient equipment](slow-frozen-and-disobedient-equipment.md)
 - [With no leader, a socket client that reconnects gets no fail-safe](socket-client-that-reconnects-gets-no-failsafe-without-a-leader.md)
+- [`status` did not count the devices that lacked a schedule or a stop](status-did-not-count-a-lacking-schedule-or-stop.md)
 - [The stop was confirmed by devices that had ignored it](stop-confirmed-by-devices-that-ignored-it.md)
 - [A stop was called saved because another operator had used its id](stop-is-called-saved-for-another-operators-id.md)
 - [The stop was confirmed between two readings of full power](stop-is-confirmed-between-two-readings.md)
@@ -550,13 +610,17 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [The stop waited behind overrides that were sealed afresh](stop-waits-behind-overrides-that-are-sealed-afresh.md)
 - [Some simulated tests pass only by their seeds](tests-that-pass-by-their-seeds.md)
 - [Six tests were loosened when twins came](tests-were-loosened-with-twins.md)
+- [The console had no stop once the keepers had lost their disks](the-console-had-no-stop-once-the-keepers-were-empty.md)
+- [The console gave an inverter the state of another device with its id](the-console-took-a-capacitor-for-an-inverter.md)
 - [The console's stop waited behind reads that hung](the-consoles-stop-waited-behind-reads.md)
 - [The excuses for an old disk lasted a whole start](the-excuses-for-an-old-disk-lasted-a-whole-start.md)
+- [The first delay of a deploy multiplied its traffic](the-first-delay-of-a-deploy-multiplied-its-traffic.md)
 - [The historian took UTC in silence](the-historian-took-utc-in-silence.md)
 - [The history lacked a saved stop while a deploy compiled](the-history-lacked-a-saved-stop.md)
 - [The judge saw only exact returns to a value](the-judge-saw-only-exact-returns.md)
 - [The right backup's schedules were left out after a wrong one was restored](the-right-backups-schedules-were-left-out.md)
 - [The search could not see most of the worst bugs](the-search-could-not-see-a-lifted-cut.md)
+- [The stop missed a dropped `limit` once its gateway had restarted](the-stop-missed-a-dropped-limit-after-a-restart.md)
 - [Most tests forced a topology that is not the default](the-tests-forced-local-gateways.md)
 - [Three limits were not where the manual has them](three-limits-were-not-where-the-manual-has-them.md)
 - [A scanned off covered a tag that was saved at that very moment](timed-scan-covers-a-crews-tag.md)
@@ -564,8 +628,11 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A toggle took another toggle's row](toggle-takes-another-toggles-row.md)
 - [Two DNP3 masters take each other's events](two-dnp3-masters-take-each-others-events.md)
 - [Two `[[modbus]]` entries with one address write its register in turn](two-entries-write-one-register-in-turn.md)
+- [Two cases in which a `hold` output cannot be both right and spared](two-hold-commands-that-promises-disagree-on.md)
+- [Two keepers won elections in quick succession](two-keepers-won-elections-in-quick-succession.md)
 - [Two lost disks lost a save of a schedule unnoticed](two-lost-disks-lose-a-schedule-unnoticed.md)
 - [An old disk and a former keeper undid a restore that had heard no controller](two-old-disks-undid-a-blind-restore.md)
+- [Two patches of the grid model hid each other from the historian](two-patches-hid-each-other-from-the-historian.md)
 - [Two sensors of one bus take turns as its reading](two-sensors-of-one-bus-take-turns.md)
 - [A stop that was not confirmed exited with 0](unconfirmed-stop-exits-with-0.md)
 - [An under-voltage alarm clears when its meter stops giving `lowest_pu`](under-voltage-clears-when-its-phase-is-no-longer-read.md)

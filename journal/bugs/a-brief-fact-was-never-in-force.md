@@ -6,7 +6,7 @@ A tester (a model) who wrote none of the code found it. [The rest between a site
 
 **Cause.** The put and the delete waited out the site's rest together, and became one plan. Saves that waited for a slow delivery had always been merged in the same way.
 
-**Fix.** Saves are merged only if none replaces what another saved. The keeper tells its board which rows each publication has changed, and the deploy counts as one row.
+**Fix.** Saves are merged only if none replaces what another saved. The keeper tells its board which rows each publication has changed. At first the deploy counted as a row too. The last of a run of deploys was then over 5 s late, so deploys are merged as before.
 A save of a row that is already waiting starts another batch (`stock/queue.rs`), which gives the first a whole rest. A follower whose plan skips such a save leaves it to the leader for 1.5 s.
 
 **Tests.** `a_brief_fact_amid_saves_comes_into_force`, which fails without the rule, and the story `a_brief_fact_after_another_save_is_never_in_force`.

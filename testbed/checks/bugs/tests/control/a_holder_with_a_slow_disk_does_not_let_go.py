@@ -23,13 +23,15 @@ def story(poletop):
     record = cluster.record
     needs(lambda: record.computed("inverter/i0") == 5, "control")
     sleep(2)
-    import os, subprocess, sys
+    import os
+    import subprocess
+    import sys
 
     cluster.must("grid put inverter id=i3 bus=b0")
     ms = 0 if WITHOUT else int(sys.argv[-1]) if sys.argv[-1].isdigit() else 300
     calls = "".join(f"int {it}(int fd) {{ usleep({ms}000); return syscall(SYS_{it}, fd); }}\n" for it in ("fsync", "fdatasync"))
     source = "#include <unistd.h>\n#include <sys/syscall.h>\n" + calls
-    subprocess.run("cc -shared -fPIC -o slow.so -x c -".split(), input=source, text=True, check=True)
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", "slow.so", "-x", "c", "-"], input=source, text=True, check=True)
     cluster.stop("bus/b0")
     os.environ["LD_PRELOAD"] = os.path.abspath("slow.so")
     cluster.start("bus/b0")
