@@ -28,3 +28,5 @@ and in 3 of 4 with that form and proofs. As it stands it did in none of 4.
 **Tests.** `known_issue_poles_on_narrow_links_fail_nothing_safe_while_all_is_well`. That still shows the bug. The test above fails without the fix.
 
 **Cost.** For 4 s after such a queue, twins' tables are up to 100 ms older, and a change of host waits for younger readings.
+
+A pause of every controller is taken for a full link: `known_issue_controllers_that_are_all_held_up_together_go_on_as_before`. Discounting round trips that span a node's own pause cured that, but the swamped pole then failed safe again.

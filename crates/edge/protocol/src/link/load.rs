@@ -182,8 +182,7 @@ impl Load {
         if any.is_telling(QUEUED_IN_A_ROW, queue != Queue::None) {
             self.queued_until = now + STRAIN;
             // It drains as soon as less is sent, and would fill again at once. A lease on a long link hangs on its copies.
-            // A node that was held up itself has learnt nothing of its link.
-            if !is_gateway && quickest < SHORT_QUEUE && now - took > self.caught_up {
+            if !is_gateway && quickest < SHORT_QUEUE {
                 self.narrow_until = now + LEASE * 2;
             }
         }

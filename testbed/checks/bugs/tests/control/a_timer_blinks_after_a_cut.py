@@ -4,7 +4,7 @@ power by `rule` for 0.1 s, and then 0: the timer has neither run on nor started 
 --without: no cut.
 """
 
-import itertools
+from itertools import pairwise
 from time import sleep
 
 from rig.grids.three_buses import ThreeBuses
@@ -34,7 +34,7 @@ def story(poletop):
     heal()
     sleep(6)
     late = record.of("inverter/i2")[before:]
-    for up, down in itertools.pairwise(late):
+    for up, down in pairwise(late):
         if up["value"] == 5 and down["value"] == 0 and down["at"] - up["at"] < 1:
             yield f"i2 had 5 kW by rule for {down['at'] - up['at']:.2f} s"
 

@@ -26,10 +26,6 @@ def story(poletop):
     record = cluster.record
     needs(lambda: record.computed("inverter/i0") == 5, "control")
     sleep(2)
-    import os
-    import subprocess
-    import sys
-
     ms = 0 if WITHOUT else int(sys.argv[-1]) if sys.argv[-1].isdigit() else 300
     calls = "".join(f"int {it}(int fd) {{ usleep({ms}000); return syscall(SYS_{it}, fd); }}\n" for it in ("fsync", "fdatasync"))
     source = "#include <unistd.h>\n#include <sys/syscall.h>\n" + calls
