@@ -37,7 +37,7 @@ class OldDisks(Street):
         self.deploy(f"{LIMIT}.\nfailsafe limit(I, 3) if inverter(I, _).\n{gives(4)}")
         self.all_at(80)
         for it in self.gateways:
-            shutil.copytree(self.folder(it) / "data", f"copies/{it}", ignore=shutil.ignore_patterns("*.sock"))
+            shutil.copytree(self.folder(it) / "data", f"copies/{it}", ignore=shutil.ignore_patterns("*.sock", "*.draft"))
 
     def all_at(self, percent: int) -> None:
         needs(lambda: all(it.percent() == percent for it in self.inverters.values()), f"{percent}%")

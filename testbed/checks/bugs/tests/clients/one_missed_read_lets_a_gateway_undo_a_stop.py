@@ -51,7 +51,7 @@ def story(poletop):
     needs(lambda: set(limits().values()) == {2}, "control")
     sleep(3)
     for gateway in gateways:
-        shutil.copytree(c.folder(gateway) / "data", f"copies/{gateway}", ignore=shutil.ignore_patterns("*.sock"))
+        shutil.copytree(c.folder(gateway) / "data", f"copies/{gateway}", ignore=shutil.ignore_patterns("*.sock", "*.draft"))
     if c.ask("stop --reason test")["confirmations"]["confirmed"] != 3:
         raise Void("the stop was not confirmed")
     sleep(2)

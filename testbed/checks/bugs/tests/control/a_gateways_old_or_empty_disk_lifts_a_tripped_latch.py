@@ -32,7 +32,7 @@ def story(poletop):
     needs(lambda: all(record.computed(it) == 10 for it in buses), "control")
     time.sleep(2)
     data = cluster.folder("bus/old") / "data"
-    shutil.copytree(data, "copy", ignore=shutil.ignore_patterns("*.sock"))
+    shutil.copytree(data, "copy", ignore=shutil.ignore_patterns("*.sock", "*.draft"))
     pu[0] = 1.2
     needs(lambda: all(record.computed(it) == 0 for it in buses), "the trips")
     pu[0] = 1.0

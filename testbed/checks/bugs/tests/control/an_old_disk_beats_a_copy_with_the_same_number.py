@@ -37,7 +37,7 @@ def story(poletop):
     sleep(2)
     drive(0.8, 5)
     data = cluster.folder("bus/b0") / "data"
-    shutil.copytree(data, "image", ignore=shutil.ignore_patterns("*.sock"))
+    shutil.copytree(data, "image", ignore=shutil.ignore_patterns("*.sock", "*.draft"))
     drive(1.2, 0)
     if not WITHOUT:
         cluster.start("s0", "s1")

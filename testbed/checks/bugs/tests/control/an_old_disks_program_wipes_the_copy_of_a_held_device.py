@@ -34,7 +34,7 @@ def story(poletop):
     cluster.must("put watched inverter=i0")
     sleep(5)
     data = cluster.folder("bus/b0") / "data"
-    shutil.copytree(data, "image", ignore=shutil.ignore_patterns("*.sock"))
+    shutil.copytree(data, "image", ignore=shutil.ignore_patterns("*.sock", "*.draft"))
     cluster.deploy(TABLES + PROGRAM.replace("x: 0..1", "tripped: 0..1"))
     sleep(5)
     cluster.pu[0] = 1.2

@@ -36,7 +36,7 @@ def upset(c: Cluster, node: str, how: str) -> None:
         return c.send(signal.SIGCONT, node)
     c.kill(node)
     if how == "copy":
-        shutil.copytree(data, old, ignore=shutil.ignore_patterns("*.sock"), dirs_exist_ok=True)
+        shutil.copytree(data, old, ignore=shutil.ignore_patterns("*.sock", "*.draft"), dirs_exist_ok=True)
     else:
         c.wipe(node)
     if how == "old":

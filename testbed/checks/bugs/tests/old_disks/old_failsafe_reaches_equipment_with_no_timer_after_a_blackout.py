@@ -25,7 +25,7 @@ def story(poletop):
     yard = Yard(poletop, {"pv1": mapped("pv1", device.place, MAP)}, LEASED)
     disk = yard.folder("bus/pv1") / "data"
     needs(lambda: device.registers.get(10) == 4000, "control")
-    shutil.copytree(disk, "copy", ignore=shutil.ignore_patterns("*.sock"))
+    shutil.copytree(disk, "copy", ignore=shutil.ignore_patterns("*.sock", "*.draft"))
     yard.deploy(HELD, "")
     yard.must("put cap inverter=pv1 kw=1")
     needs(lambda: device.registers[10] == 1000, "the held value")
