@@ -1,0 +1,11 @@
+# A gateway with an empty disk cannot find the hosts that remember it
+
+A tester (a model) who wrote none of the code found it with the outside check, in the schedule `known` on seed 966.
+
+**How it showed.** With every keeper down, seven gateways restarted with empty disks. Six wrote their fail-safes after 2 s. One left its computed values in the equipment until the keepers were back, though two of its hosts had run on.
+
+**Cause.** A gateway with no assignment asks only its contacts, which are its bus's pole and the area's substations. In a flat tree that pole is often no host of the feeder's site, and does not say who is. Only a permit does.
+
+**Fix.** Not fixed.
+
+**Test.** The story `an_empty_disk_cannot_find_the_hosts_that_remember_it`.
