@@ -1,0 +1,35 @@
+"""While its area is cut off, a device's only row is withdrawn with `none`. Neither that command nor `poletop schedule`
+names the device, which goes on at the withdrawn value. With --without the row is replaced instead.
+"""
+
+import time
+from time import sleep
+
+from rig.grids.town import HEAD, Town
+from rig.links import drop
+from rig.story import WITHOUT, main, needs, stamp, write
+
+PROGRAM = HEAD + "schedule envelope(inverter; kw: number) at inverter.\nlimit(I, Kw) if envelope(I, Kw).\n"
+CUT_OFF = "{ 7403, 7404, 7405, 17500 }"
+
+
+def story(poletop):
+    c = Town(poletop, PROGRAM)
+    c.configure("bus/b1", listen="127.0.0.1:17500")
+    c.up(wait=False)
+
+    def save(kw):
+        write("rows.csv", "inverter,from,until,kw", f"i1,{stamp(began - 60)},{stamp(began + 3600)},{kw}")
+        return c.show("schedule envelope --from rows.csv").said
+
+    began = time.time()
+    save(5)
+    needs(lambda: c.record.computed("inverter/i1") == 5, "the envelope")
+    drop(f"udp sport {CUT_OFF} udp dport != {CUT_OFF}", f"udp dport {CUT_OFF} udp sport != {CUT_OFF}")
+    said = save(1 if WITHOUT else "none") + c.show("schedule").said
+    sleep(5)
+    c.show("status")
+    return c.record.computed("inverter/i1") == 5 and "i1" not in said and "i1 follows its withdrawn row, and is not named"
+
+
+main(story)
