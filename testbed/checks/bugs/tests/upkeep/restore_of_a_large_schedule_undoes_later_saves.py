@@ -4,49 +4,14 @@ First a device's rows are withdrawn after the backup, and the running keepers ar
 row is lowered, every keeper is lost, and the empty keepers are restored. `--without` uses a schedule of under 8 MB.
 """
 
-import random
-import time
-
-from rig.cluster import Cluster
-from rig.equipment import Equipment
+from rig.grids.large_schedule import COLUMNS, HEADER, large_schedule
 from rig.story import WITHOUT, main, needs, stamp, until, write
-
-COLUMNS = [f"c{n}" for n in range(12)]
-PROGRAM = f"""table bus(id; controller) at controller.
-table inverter(id; bus) at bus.
-schedule envelope(inverter; kw: number, {", ".join(f"{it}: number" for it in COLUMNS)}) at inverter.
-output limit(inverter; kw: number) at inverter take min.
-failsafe limit(I, 1) if inverter(I, _).
-limit(I, Kw) if envelope(I, Kw{", _" * len(COLUMNS)}).
-"""
-BUSES = 24
-HEADER = ",".join(["inverter", "from", "until", "kw", *COLUMNS])
 
 
 def story(poletop):
-    cluster = Cluster(poletop, poles=[f"p{n}" for n in range(8)])
-    cluster.areas = {f"p{n}": f"area{n % 4}" for n in range(8)}
-    cluster.init(
-        bus=["id,controller", *(f"b{n},p{n % 8}" for n in range(BUSES))],
-        inverter=["id,bus", *(f"i{n},b{n}" for n in range(BUSES))],
-    )
-    config = cluster.folder("bus/b1") / "gateway.toml"
-    config.write_text("trust_clock = true\n" + config.read_text())
-    cluster.start(*cluster.controllers, *(f"bus/b{n}" for n in range(BUSES)))
-    equipment = Equipment(cluster, "bus/b1", ["inverter/i1"], dict)
-    cluster.deploy(PROGRAM)
-
-    # The wide rows of noise stand in for a large grid's many devices.
-    start, count = int(time.time()) // 3600 * 3600, 1500 if WITHOUT else 5000
+    count = 1500 if WITHOUT else 5000
+    cluster, equipment, start = large_schedule(poletop, count)
     end = start + 3600 * count
-
-    def row(n, hour):
-        noise = ",".join(f"{random.random() * 1e9:.6f}" for _ in COLUMNS)
-        return f"i{n},{stamp(start + 3600 * hour)},{stamp(start + 3600 * (hour + 1))},9,{noise}"
-
-    write("rows.csv", HEADER, *(row(n, hour) for n in range(BUSES) for hour in range(count)))
-    print(cluster.must("schedule envelope --from rows.csv --timeout 60s").splitlines()[0])
-    needs(lambda: equipment.computed("inverter/i1") == 9, "the schedule in force")
     print(cluster.must("backup night.backup --timeout 60s").strip())
 
     def rows_of(device):
