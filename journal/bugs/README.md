@@ -321,10 +321,12 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A dropped state's copy comes back on an empty disk](a-dropped-states-copy-comes-back-on-an-empty-disk.md)
 - [Each fact stalled a large gateway until its leases lapsed](a-fact-stalls-a-large-gateway.md)
 - [An `init` that stopped at a mistake lost a moved device's settings](a-failed-init-lost-settings.md)
+- [A fail-safe for want of a reading skipped catching up](a-failsafe-for-want-of-a-reading-skipped-catching-up.md)
 - [A fail-safe lagged its schedule during a deploy](a-failsafe-lagged-its-rows-during-a-deploy.md)
 - [A fail-safe raised an inverter above its envelope](a-failsafe-raised-an-inverter-above-its-envelope.md)
 - [A fail-safe was written before its rows came](a-failsafe-was-written-before-its-rows-came.md)
 - [A few packets of an absent gateway fail its feeder safe](a-few-packets-of-an-absent-gateway-fail-its-feeder-safe.md)
+- [With no leader, a link that flapped kept its outputs in fail-safe for ever](a-flapping-link-kept-an-island-in-failsafe.md)
 - [A former keeper's old log replaced all that was saved since a restore](a-former-keepers-log-replaced-all-since-a-restore.md)
 - [A full disk forgot a trip](a-full-disk-forgot-a-trip.md)
 - [A living gateway that is moved to a dark area is dropped, and its cut lifts](a-gateway-moved-to-a-dark-area-is-dropped-and-its-cut-lifts.md)
@@ -342,6 +344,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A restore of a large schedule took later rows from the gateways](a-large-restore-took-later-rows-from-the-gateways.md)
 - [A lift overtakes a tag that was saved before it](a-lift-overtakes-the-tag-that-was-saved-before-it.md)
 - [A lift that a link held back ended a stop that was given meanwhile](a-lift-that-was-held-back-ended-a-later-stop.md)
+- [A lifted `--at-least` raised an inverter as the stop ended](a-lifted-at-least-raised-an-inverter.md)
 - [A limit was shown as in force, though its socket client read back another](a-limit-that-its-client-read-back-otherwise.md)
 - [A long chain of views took minutes to place](a-long-chain-of-views-took-minutes-to-place.md)
 - [A lost schedule went unnoticed once the controllers had restarted](a-lost-schedule-goes-unnoticed-once-controllers-restart.md)
@@ -421,6 +424,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [An abandoned log's changes were not listed](an-abandoned-logs-changes-were-not-listed.md)
 - [An added row's cells were not guarded](an-added-rows-cells-were-not-guarded.md)
 - [An area that returned from an outage ran under a stop, and closed tagged switches](an-area-that-returned-ran-by-what-it-had.md)
+- [An `--at-least` overtook an earlier `--at-most`](an-at-least-overtook-an-earlier-at-most.md)
 - [`--at-least` started a tagged inverter unasked](an-at-least-started-a-tagged-inverter.md)
 - [An ended timer forgave a real dip](an-ended-timer-forgave-a-real-dip.md)
 - [An id became a formula in `report --csv`](an-id-became-a-formula.md)
@@ -444,6 +448,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [An unrelated reading swallowed a `hold` command](an-unrelated-reading-swallowed-a-command.md)
 - [After an upgrade the keepers could not read their grid, and nothing could replace it](an-upgrade-could-not-read-a-stored-grid.md)
 - [The upgrade from 88f3375 took a saved row out of force](an-upgrade-took-a-saved-row-out-of-force.md)
+- [Another gateway's replaced schedule was followed](another-gateways-replaced-schedule-was-followed.md)
 - [Any alarm excused a withheld command](any-alarm-excused-a-withheld-command.md)
 - [Any new model forgot the patches](any-new-model-forgot-the-patches.md)
 - [After going back a release, archived changes had no line, and were later called saved](archived-changes-were-not-set-aside.md)
@@ -510,6 +515,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Living meters whose gateways had no work were left out of totals and previews](living-meters-with-no-work-were-left-out.md)
 - [The console's login link was in the browser's arguments](login-link-is-in-the-browsers-arguments.md)
 - [Two losses that the keepers cannot see](losses-that-the-keepers-cannot-see.md)
+- [A gateway dropped lost overrides beyond the first 256 in silence](lost-overrides-beyond-256-were-dropped.md)
 - [A meter that no rule reads raises a lasting alarm that its history is not fetched](meter-that-no-rule-reads-raises-a-lasting-alarm.md)
 - [A Modbus master that called seldom always read NaN](modbus-master-that-calls-seldom-reads-nothing.md)
 - [A moved gateway waited up to 20 s for its assignment](moved-gateway-waits-for-its-routine-check-in.md)

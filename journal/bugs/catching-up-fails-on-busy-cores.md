@@ -48,5 +48,4 @@ A model who wrote none of the code found that it waited too much, in five ways.
 **Open, and new with this fix.** A lift waits over 40 s behind overrides that are sealed afresh, where its wait once ended after 30 s. That voids `the_stop_waits_behind_overrides_that_are_sealed_afresh`.
 Not waiting for a piece that the asker has under an earlier seal was tried, and did not cure it.
 
-Two older holes are **open**, with no fix tried. A fail-safe for want of a reading does not count as a lapse (`failsafe_for_want_of_a_reading_skips_catching_up`).
-And frames do not name their booklets, so another gateway's old rows can be in an answer (`another_gateways_replaced_schedule_is_followed`).
+The same tester found two older holes, since fixed: [a fail-safe for want of a reading](a-failsafe-for-want-of-a-reading-skipped-catching-up.md), and [another gateway's old rows](another-gateways-replaced-schedule-was-followed.md).

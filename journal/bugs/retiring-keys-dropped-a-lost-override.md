@@ -19,7 +19,7 @@ and `a_lost_override_whose_seal_no_longer_counts_is_saved_for_its_gateways_own_d
 **Cost.** Such keepers cannot tell a thief's override from a lost one, so a thief's stands too, until an administrator lifts it.
 After a keeper's key is retired, each gateway with an override that it sealed sends its inventory and those pieces until it has a permit.
 
-**Limits.** A gateway tells of 256 pieces at most, and drops the rest if they were lost too. Keepers with no room raise an alarm, and let the override end.
+**Limits.** A gateway [told of 256 pieces at most](lost-overrides-beyond-256-were-dropped.md). Keepers with no room raise an alarm, and let the override end.
 
 **Rejected, untried.** Keeping the piece at the gateway alone would leave a bound that nobody could list or lift. Refusing to retire during a roll call would delay
 the answer to a theft. Adopting only during the roll call would fail after `release --absent`, which is just what a dark gateway calls for.

@@ -41,6 +41,8 @@ pub struct Clearance {
     met: u64,
     /// The first reply that it has yet to meet. It is kept beside later ones, or a stream of changes could keep the gateway out.
     unmet: Option<(u64, SiteId, Revision)>,
+    /// The latest question whose reply said when other gateways' rows had [settled](CatchingUp::rows_settled), with that time.
+    rows_settled: Option<(u64, Instant)>,
     /// When it last heard [`CatchingUp::Wait`], and any word at all.
     put_off: Option<Instant>,
     heard: Option<Instant>,
@@ -57,13 +59,24 @@ pub enum Returner {
     State,
 }
 
-/// One output's wait. It is void if the answers stop again, since more may be missed.
+/// One output's wait. If the answers stop again, more may be missed, so another takes its place.
 #[derive(Clone, Copy, Debug)]
 pub struct Return {
     question: u64,
+    /// Its first answer and its latest.
     since: Instant,
+    latest: Instant,
     until: Instant,
+    /// How long those before it went on with no word of a leader. Without that, a link that flaps would keep an island out for ever.
+    earlier: Duration,
     pub is_cleared: bool,
+}
+
+impl Return {
+    /// The output is in service. It then asks nothing, so what it has learned of the leader soon counts no more.
+    pub fn ended(self, now: Instant) -> Option<Return> {
+        (now < self.latest + ISLAND).then_some(Return { until: Instant::LONG_AGO, ..self })
+    }
 }
 
 impl Clearance {
@@ -80,26 +93,62 @@ impl Clearance {
     /// Whether the gateway has all that was saved before that question. If not, it goes on asking until then.
     pub fn has_met(&mut self, question: u64, host: NodeId, until: Instant) -> bool {
         if self.met < question {
-            self.wanted = Some((host, self.wanted.map_or(until, |(_, other)| other.max(until))));
+            self.go_on_asking(host, until);
         }
         self.met >= question
+    }
+
+    /// The same for the other gateways' rows in an answer that `expires` then. It is a lease after they were read.
+    pub fn has_their_rows(&mut self, question: u64, expires: Instant, host: NodeId, until: Instant) -> bool {
+        let settled = self.rows_settled.filter(|&(latest, _)| question <= latest);
+        if settled.is_none() {
+            self.go_on_asking(host, until);
+        }
+        settled.is_some_and(|(_, at)| at + LEASE <= expires)
+    }
+
+    fn go_on_asking(&mut self, host: NodeId, until: Instant) {
+        self.wanted = Some((host, self.wanted.map_or(until, |(_, other)| other.max(until))));
+    }
+
+    /// Nothing waits longer for other gateways' rows, or a stream of saves beside a dark gateway could keep it out.
+    pub fn has_long_waited(&self, since: Instant, now: Instant) -> bool {
+        since.max(self.put_off.unwrap_or(since)) + ISLAND <= now
     }
 
     /// For an output that has long lapsed, and is offered this answer. Returns true if the wait has only now ended.
     pub fn follow(&mut self, wait: &mut Option<Return>, grant: &Grant, kind: Returner, now: Instant) -> bool {
         let (host, until) = (NodeId::of(grant.host), grant.expires + LONG_LAPSE);
-        wait.take_if(|wait| wait.until < now);
-        let wait =
-            wait.get_or_insert_with(|| Return { question: self.question(), since: now, until, is_cleared: false });
-        wait.until = wait.until.max(until);
+        let in_vain = wait.take_if(|wait| wait.until < now).filter(|wait| self.met < wait.question);
+        let earlier = in_vain.map_or(Duration::ZERO, |wait| self.time_with_no_leader(&wait));
+        let wait = wait.get_or_insert_with(|| Return {
+            question: self.question(),
+            since: now,
+            latest: now,
+            until,
+            earlier,
+            is_cleared: false,
+        });
+        (wait.latest, wait.until) = (now, wait.until.max(until));
         let patience = if kind == Returner::Hold || self.heard >= Some(wait.since) { ISLAND } else { FORSAKEN };
         let is_an_island = match kind {
             Returner::State => wait.since + FOR_A_STATE <= now,
-            _ => wait.since.max(self.put_off.unwrap_or(wait.since)) + patience <= now,
+            _ => wait.since + FORSAKEN <= now && self.time_with_no_leader(wait) >= patience,
         };
-        let has_ended = !wait.is_cleared && (is_an_island || self.has_met(wait.question, host, until));
+        let needs_their_rows = grant.shares_rows && kind != Returner::State;
+        let has_ended = !wait.is_cleared
+            && (is_an_island
+                || self.has_met(wait.question, host, until)
+                    && (!needs_their_rows || self.has_their_rows(wait.question, grant.expires, host, until)));
         wait.is_cleared |= has_ended;
         has_ended
+    }
+
+    fn time_with_no_leader(&self, wait: &Return) -> Duration {
+        match self.put_off.filter(|&at| at >= wait.since) {
+            Some(put_off) => wait.latest - put_off,
+            None => wait.earlier + (wait.latest - wait.since),
+        }
     }
 
     /// Whether keepers that do not lead have been in reach for long, of the time since then.
@@ -115,17 +164,22 @@ impl Clearance {
         self.heard = Some(now);
         let reads_a_schedule =
             || own.iter().flat_map(|own| &own.duties).any(|duty| duty.inputs.iter().any(|it| it.is_scheduled));
-        let lacks_rows = matches!(talk, CatchingUp::ReplyButForSchedules(..)) && reads_a_schedule();
+        let (is_on_its_way, settled) = (matches!(talk, CatchingUp::ReplyButForSchedules(..)), talk.rows_settled(now));
         match talk {
             CatchingUp::Wait => (self.put_off, self.followers) = (Some(now), None),
             CatchingUp::OnlyFollowers => {
                 let run = self.followers.filter(|&(_, last)| now < last + LEASE + LONG_LAPSE);
                 self.followers = Some((run.map_or(now, |(first, _)| first), now));
             }
-            CatchingUp::Reply(question, saved) | CatchingUp::ReplyButForSchedules(question, saved)
+            CatchingUp::Reply(question, saved)
+            | CatchingUp::ReplyButForSchedules(question, saved)
+            | CatchingUp::ReplyAsRowsSpread(question, saved, _)
                 if self.met < question && self.questions.was_asked(question) =>
             {
-                if lacks_rows {
+                self.rows_settled = self.rows_settled.max(settled.map(|at| (question, at)));
+                (self.is_spent, self.put_off) =
+                    (self.is_spent || settled.is_none(), is_on_its_way.then_some(now).or(self.put_off));
+                if is_on_its_way && reads_a_schedule() {
                     return self.fall_short(now);
                 }
                 let Some((saved, own)) = saved.zip(own.filter(|own| !own.duties.is_empty())) else {

@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::directive::{Confirmation, DirectiveId, Subject};
+use poletop_plan::directive::{Confirmation, Directive, DirectiveId, Subject};
 use poletop_plan::evidence::{Evidence, Standing};
-use poletop_plan::overrides::{Override, Piece};
+use poletop_plan::overrides::{Allowed, Override, Piece};
+use poletop_plan::permit::Inventory;
 use poletop_plan::{Contact, DeviceName, NodeId, Revision, Revocations};
 use poletop_protocol::Message;
 use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, ask_for_lifts};
@@ -45,6 +46,9 @@ pub struct Overrides {
     edition: u64,
     /// Those that the latest permit lists, and when it came.
     listed: Option<(Vec<DirectiveId>, Instant)>,
+    /// The pieces with barred seals that the keepers are being told of, and those that a permit has weighed since the last revocation.
+    told: Vec<DirectiveId>,
+    weighed: BTreeSet<DirectiveId>,
     /// A piece that a host has said it lacks, and when. That word has no seal, so it counts only while it is repeated.
     owed: Option<(DirectiveId, Instant)>,
     /// Whether the outputs or the hosts may not have been told of them all.
@@ -56,7 +60,8 @@ impl Overrides {
     pub fn new(saved: &[Held], now: Instant) -> Overrides {
         let mut directives = Directives::new(SEALED_LIFTS_KEPT);
         directives.restore(saved, now);
-        Overrides { directives, waiting: BTreeMap::new(), edition: 0, listed: None, owed: None, has_news: true }
+        let (waiting, told, weighed) = Default::default();
+        Overrides { directives, waiting, edition: 0, listed: None, told, weighed, owed: None, has_news: true }
     }
 
     /// There may be new outputs or hosts, or a sealer may have been revoked.
@@ -66,6 +71,7 @@ impl Overrides {
 
     pub fn note_permit(&mut self, listed: &[DirectiveId], now: Instant) {
         (self.listed, self.has_news) = (Some((listed.to_vec(), now)), true);
+        self.weighed.extend(self.told.drain(..));
     }
 
     pub fn handle_connected(&mut self, peer: NodeId, now: Instant) {
@@ -180,9 +186,15 @@ impl Gateway {
             if !outputs.ports().iter().any(is_bounded) {
                 return true;
             }
-            if !outputs.clearance.has_met(lift.question, lift.from, now + LEASE)
-                && !outputs.clearance.has_long_had_followers(lift.since)
-            {
+            let sharing = outputs.ports().iter().filter(|port| port.shares_rows && now < port.basis.expires);
+            let shared_until = sharing.filter(|port| is_bounded(port)).map(|port| port.basis.expires).min();
+            let (clearance, until) = (&mut outputs.clearance, now + LEASE);
+            let has_caught_up = clearance.has_met(lift.question, lift.from, until)
+                && shared_until.is_none_or(|expires| {
+                    clearance.has_their_rows(lift.question, expires, lift.from, until)
+                        || clearance.has_long_waited(lift.since, now)
+                });
+            if !has_caught_up && !clearance.has_long_had_followers(lift.since) {
                 return false;
             }
             let after = *lift.after.get_or_insert(assigned);
@@ -194,7 +206,16 @@ impl Gateway {
             };
             !outputs.ports().iter().filter(is_behind).any(is_bounded)
         };
-        for (_, WaitingLift { held, from, .. }) in Vec::from_iter(waiting.extract_if(.., is_due)) {
+        let mut due = Vec::from_iter(waiting.extract_if(.., is_due));
+        // An upper bound may be all that holds down a lower one, whose lift may be the earlier.
+        let allowed_by =
+            |subject| Allowed::from_iter(directives.pieces_of(subject).filter_map(|it| Some(it.piece()?.of.allowed)));
+        let yet_to_end =
+            waiting.keys().filter(|_| !due.is_empty()).map(|&subject| allowed_by(subject).at_least).max().flatten();
+        waiting.extend(
+            due.extract_if(.., |(subject, _)| allowed_by(*subject).at_most.is_some_and(|most| Some(most) < yet_to_end)),
+        );
+        for (_, WaitingLift { held, from, .. }) in due {
             if !self.revocations.bars(held.sealer) {
                 self.take_directive(held, from);
                 self.out.wake_by(self.out.now);
@@ -260,14 +281,14 @@ impl Gateway {
         }
     }
 
-    /// A revoked sealer's lift ends nothing more. Its pieces may be genuine, so they stay until a permit from after the
-    /// revocation has said which are in force, and those have come.
+    /// A revoked sealer's lift ends nothing more. Its pieces may be genuine, so they stay until a permit has weighed
+    /// them and said which are in force, and those have come.
     fn discard_void_directives(&mut self) {
         let is_current = self.overrides.listed.is_some() && !self.overrides.lacks_a_listed_piece();
         // A permit that was on its way may be from before the revocation, and list the very pieces that it voids.
         let is_listed = |id| self.overrides.listed.as_ref().is_some_and(|(listed, _)| listed.contains(&id));
-        let is_void =
-            |id: DirectiveId, sealer| self.revocations.bars(sealer) && (id.is_a_lift() || is_current && !is_listed(id));
+        let has_ended = |id| is_current && self.overrides.weighed.contains(&id) && !is_listed(id);
+        let is_void = |id: DirectiveId, sealer| self.revocations.bars(sealer) && (id.is_a_lift() || has_ended(id));
         if self.overrides.directives.discard(is_void, self.out.now) > 0 {
             self.save_overrides();
         }
@@ -277,6 +298,7 @@ impl Gateway {
     pub(crate) fn distrust_barred_directives(&mut self) {
         if self.overrides.directives.all().any(|held| is_a_barred_piece(held, &self.revocations)) {
             self.overrides.listed = None;
+            self.overrides.weighed.clear();
         }
         self.ask_about_barred_pieces();
         self.discard_void_directives();
@@ -284,10 +306,13 @@ impl Gateway {
     }
 
     fn ask_about_barred_pieces(&mut self) {
-        let Gateway { overrides: Overrides { directives, listed, .. }, revocations, permits, out, .. } = self;
-        let mut barred = directives.all().filter(|held| is_a_barred_piece(held, revocations)).peekable();
-        if listed.is_none() && barred.peek().is_some() {
-            permits.tell_of_barred_pieces(barred.map(|held| &held.sealed.directive), out);
+        let Gateway { overrides: Overrides { directives, told, weighed, .. }, revocations, permits, out, .. } = self;
+        let barred = directives.all().filter(|held| is_a_barred_piece(held, revocations));
+        let unweighed = barred.map(|held| &held.sealed.directive).filter(|it| !weighed.contains(&it.id()));
+        let pieces = Vec::from_iter(unweighed.take(Inventory::MOST_OVERRIDES).cloned());
+        *told = pieces.iter().map(Directive::id).collect();
+        if !pieces.is_empty() {
+            permits.tell_of_barred_pieces(pieces, out);
             out.awaits_the_leader = true;
         }
     }

@@ -45,6 +45,7 @@ pub struct Basis {
     pub coverage: Coverage,
     left_for: Revision,
     rewired_after: Revision,
+    shares_rows: bool,
     unread: Unread,
     watched: Option<Instant>,
     restarted: Option<Instant>,
@@ -195,6 +196,7 @@ impl Computation {
             views.iter().map(|it| it.left_for()).chain(above.map(|it| it.left_for)).min().unwrap_or_default();
         let rewired_after =
             views.iter().map(|it| it.rewired_after()).chain(above.map(|it| it.rewired_after)).max().unwrap_or_default();
+        let shares_rows = views.iter().any(|it| it.shares_rows()) || above.is_some_and(|it| it.shares_rows);
         Basis {
             id,
             joined,
@@ -202,6 +204,7 @@ impl Computation {
             coverage,
             left_for,
             rewired_after,
+            shares_rows,
             unread,
             watched,
             restarted,
@@ -252,6 +255,7 @@ impl Computation {
             restarted: basis.restarted.map(|at| Since::new(at, basis.oldest)),
             left_for: basis.left_for,
             rewired_after: basis.rewired_after,
+            shares_rows: basis.shares_rows,
             news: basis.news,
             moves: basis.moves,
             route: basis.route,

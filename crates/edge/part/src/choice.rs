@@ -76,6 +76,7 @@ impl Computation {
             restarted: view.restarted_at().filter(|_| past != Past::Untimed).map(|at| Since::new(at, view.oldest)),
             left_for: view.left_for(),
             rewired_after: view.rewired_after(),
+            shares_rows: view.shares_rows(),
             news: view.news,
             moves: view.moves,
             route,

@@ -23,6 +23,8 @@ pub struct Order {
     /// Its place in the duty.
     pub output: usize,
     pub command: Command,
+    /// Whether the rules cannot be trusted for it, as for want of a reading.
+    pub is_marked: bool,
     /// For a timer: since when its atom has held, if it does.
     pub spell: Option<Spell>,
 }
@@ -61,6 +63,7 @@ impl Computation {
         let order = |output: usize| Order {
             output,
             command: evaluator.command(output, &rules.outputs[output].kind),
+            is_marked: evaluator.cells()[rules.circuit.setpoints[output] as usize].marked,
             spell: basis.pasts.spells.get(output).copied().flatten(),
         };
         let orders = (0..rules.outputs.len()).filter(is_meant).map(order).collect();

@@ -146,6 +146,10 @@ impl View {
         self.frames.iter().flatten().filter_map(|heard| heard.frame.restarted_at()).max()
     }
 
+    pub(crate) fn shares_rows(&self) -> bool {
+        self.frames.iter().flatten().any(|heard| heard.frame.shares_rows)
+    }
+
     /// The greatest [`Frame::rewired_after`] of its frames.
     pub(crate) fn rewired_after(&self) -> Revision {
         self.frames.iter().flatten().map(|heard| heard.frame.rewired_after).max().unwrap_or_default()

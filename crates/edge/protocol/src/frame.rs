@@ -31,6 +31,8 @@ pub struct Frame {
     pub left_for: Revision,
     /// Under plans up to this revision, some of its devices may have been read by other gateways. It is 0 once those plans are long over.
     pub rewired_after: Revision,
+    /// Whether it rests on rows of a schedule that some gateway sends up for others.
+    pub shares_rows: bool,
     /// What it lacks that could make a `hold` output seem to have no value.
     pub unread: Unread,
     /// Its fields that could depend on an optional reading of a gateway that it lacks.
@@ -87,6 +89,7 @@ impl Frame {
             lacks_the_living: false,
             left_for: Revision(0),
             rewired_after: Revision(0),
+            shares_rows: false,
             unread: Unread::default(),
             partial: Places::default(),
             ramping: Places::default(),

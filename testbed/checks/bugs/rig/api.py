@@ -68,5 +68,5 @@ class Api:
             return 0, repr(error)
 
 
-def override(name: str, at_most: float, on: Sequence[str]) -> Change:
-    return {"do": "override", "name": name, "output": "limit", "at_most": str(at_most), "on": on, "reason": "work"}
+def override(name: str, bound: float, on: Sequence[str], side: str = "at_most") -> Change:
+    return {"do": "override", "name": name, "output": "limit", side: str(bound), "on": on, "reason": "work"}

@@ -4,7 +4,7 @@ use poletop_language::Number;
 use poletop_record::Source;
 use poletop_scenario::{ConditionsChange, Disk, Fault, Override, Request, Who};
 
-use crate::field::with_fault;
+use crate::field::{with_fault, with_fault_at};
 use crate::outcome::Outcome;
 use crate::stage::{CUT, KILL, Stage, named};
 
@@ -82,6 +82,32 @@ fn an_area_that_returns_raises_nothing_under_an_override() {
 #[test]
 fn an_area_that_returns_raises_nothing_under_a_new_envelope() {
     return_in_many_ways(envelope);
+}
+
+/// Any one inverter of the feeder that has its old envelope raises them all.
+fn shared_envelope(mut stage: Stage) -> Stage {
+    let shared = "limit(I, Kw) if on(I, F), most(F, Kw).
+        on(I, F) if inverter(I, B), bus(B, F, _).
+        most(F, max Kw) if on(I, F), envelope(I, Kw).";
+    let own = PROGRAM.lines().find(|line| line.contains("envelope(I")).unwrap();
+    stage.0.program.text = PROGRAM.replace(own, shared).replace("bus(id; ", "bus(id; feeder: text, ");
+    envelope(stage)
+}
+
+/// One of those cannot hear for 3 s, just as its new envelope is saved.
+fn with_a_late_envelope() -> Stage {
+    with_fault_at("f1b6", shared_envelope(stage(18.0)), TIMES[1], Fault::Deafness, 3.0)
+}
+
+#[test]
+fn an_area_that_returns_raises_nothing_under_another_gateways_new_envelope() {
+    assert_never_raised(&with_fault(with_a_late_envelope(), TIMES[0], CUT, TIMES[1] - TIMES[0] + 0.5).play());
+    return_in_many_ways(shared_envelope);
+}
+
+#[test]
+fn a_lift_does_not_overtake_another_gateways_new_envelope() {
+    assert_never_raised(&with_a_late_envelope().impose(1.0, Override::stop()).lift(TIMES[1] + 0.5, "stop").play());
 }
 
 #[test]

@@ -6,8 +6,12 @@ use poletop_scenario::{Conditions, ConditionsChange, Disk, Fault, Happening, Pla
 use crate::stage::{CUT, KILL, Stage, named, second_probe, seconds};
 
 /// It befalls the gateway of the inverter f1i1.
-pub fn with_fault(mut stage: Stage, at: f64, fault: Fault, lasting: f64) -> Stage {
-    let (buses, lasting) = (vec!["f1b5".to_owned()], Some(seconds(lasting)));
+pub fn with_fault(stage: Stage, at: f64, fault: Fault, lasting: f64) -> Stage {
+    with_fault_at("f1b5", stage, at, fault, lasting)
+}
+
+pub fn with_fault_at(bus: &str, mut stage: Stage, at: f64, fault: Fault, lasting: f64) -> Stage {
+    let (buses, lasting) = (vec![bus.to_owned()], Some(seconds(lasting)));
     stage.0.add(seconds(at), Happening::Plant(PlantEvent::Field { buses, controllers: Vec::new(), fault, lasting }));
     stage
 }

@@ -195,7 +195,7 @@ impl Carrier {
 
     pub fn advance(&mut self, stock: &Stock, courier: &Courier, out: &mut Outside) {
         self.renew_lifts(stock, out);
-        self.returning.advance(stock, courier, |it| self.directives.owed_piece(it).is_some(), out);
+        self.returning.advance(stock, courier, |it| self.directives.owed(it).is_some(), out);
         let due = self.directives.advance(out.now, &mut out.links);
         out.wake_by(due);
         self.headcounts.advance(&self.directives, out);

@@ -37,6 +37,8 @@ pub struct Returning {
     reply: (u64, SavedRevisions),
     /// The latest whose reply covered schedules too.
     whole: u64,
+    /// The latest whose reply said when the rows of those had [settled](CatchingUp::rows_settled), with that time.
+    rows_settled: Option<(u64, Instant)>,
     /// The latest that this board's keeper has replied to as the leader, and whether it had a plan.
     led: (u64, bool),
     /// When it last heard [`CatchingUp::Wait`], any word of no leader, and [`CatchingUp::OnlyFollowers`].
@@ -70,7 +72,7 @@ impl Returning {
 
     pub fn hear(&mut self, from: Sender, talk: CatchingUp, stock: &Stock, out: &mut Outside) {
         let is_upstream = stock.sources.upstream().contains(&from.id) || stock.sources.keepers().contains(&from.id);
-        let is_whole = matches!(talk, CatchingUp::Reply(..));
+        let (is_whole, settled) = (!matches!(talk, CatchingUp::ReplyButForSchedules(..)), talk.rows_settled(out.now));
         match talk {
             CatchingUp::Question(theirs) => {
                 self.hear_a_question(from.id, from.is_gateway || stock.is_depot_of(from.id, out.me), theirs, out.now)
@@ -81,13 +83,15 @@ impl Returning {
                 let is_news = self.leaderless.replace(out.now).is_none_or(|at| out.now - at >= SILENCE);
                 self.askers.values_mut().for_each(|asker| asker.needs_word |= is_news && asker.is_below);
             }
-            CatchingUp::Reply(question, saved) | CatchingUp::ReplyButForSchedules(question, saved)
+            CatchingUp::Reply(question, saved)
+            | CatchingUp::ReplyButForSchedules(question, saved)
+            | CatchingUp::ReplyAsRowsSpread(question, saved, _)
                 if is_upstream && self.questions.was_asked(question) =>
             {
                 if saved.iter().flatten().any(|&(site, revision)| stock.lacks(site, revision)) {
                     stock.poll(from.id, out);
                 }
-                self.take_a_reply(question, saved, is_whole);
+                self.take_a_reply(question, saved, is_whole, settled);
             }
             _ => {}
         }
@@ -100,10 +104,11 @@ impl Returning {
             return;
         };
         self.led = self.led.max((question, has_a_plan));
-        self.take_a_reply(question, has_a_plan.then(|| stock.saved_for(out.me)), true);
+        self.take_a_reply(question, has_a_plan.then(|| stock.saved_for(out.me)), true, Some(Instant::LONG_AGO));
     }
 
-    fn take_a_reply(&mut self, question: u64, saved: SavedRevisions, is_whole: bool) {
+    fn take_a_reply(&mut self, question: u64, saved: SavedRevisions, is_whole: bool, settled: Option<Instant>) {
+        self.rows_settled = self.rows_settled.max(settled.map(|at| (question, at)));
         self.whole = self.whole.max(if is_whole { question } else { 0 });
         if question > self.reply.0 {
             (self.reply, self.unanswered) = ((question, saved), 0);
@@ -124,7 +129,7 @@ impl Returning {
         }
     }
 
-    /// An asker that `is_owed` an override has its reply once it has acknowledged that.
+    /// An asker that `is_owed` an override or a lift has its reply once it has acknowledged that.
     pub fn advance(&mut self, stock: &Stock, courier: &Courier, is_owed: impl Fn(NodeId) -> bool, out: &mut Outside) {
         self.askers.retain(|_, asker| out.now - asker.heard < SILENCE);
         let is_recent = |at: Option<Instant>| at.is_some_and(|at| out.now - at < SILENCE);
@@ -143,9 +148,15 @@ impl Returning {
                     true => self.reply.1.as_ref().map(|saved| stock.concerning(id, saved)),
                     false => self.led.1.then(|| stock.saved_for(id)),
                 };
-                let is_whole = asker.settled.1 <= self.whole && !courier.owes(id);
-                let reply = if is_whole { CatchingUp::Reply } else { CatchingUp::ReplyButForSchedules };
-                out.links.send(id, reply(asker.settled.0, saved).into());
+                let (theirs, ours) = asker.settled;
+                let reply = if ours <= self.whole && !courier.owes(id) {
+                    let above = self.rows_settled.filter(|&(question, _)| ours <= question);
+                    let settled = above.map_or(Instant::NEVER, |(_, at)| at.max(courier.rows_settled(stock, out.me)));
+                    CatchingUp::whole_reply(theirs, saved, settled, out.now)
+                } else {
+                    CatchingUp::ReplyButForSchedules(theirs, saved)
+                };
+                out.links.send(id, reply.into());
             } else if std::mem::take(&mut asker.needs_word) {
                 if due > 0 || is_put_off {
                     out.links.send(id, CatchingUp::Wait.into());

@@ -17,7 +17,7 @@ use crate::outside::Outside;
 /// No booklet is sent while so much is on its way, from a pole and from a substation. The first is 60 ms of a poor link.
 const WINDOW_BYTES: [usize; 2] = [2 << 10, 16 << 10];
 /// A gateway that has ignored its offers for this long cannot hear them, and so cannot know that its rows have been replaced.
-const DEAF: Duration = Duration::from_secs(5);
+pub const DEAF: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Handing {
@@ -91,6 +91,10 @@ impl Handing {
         }
         let taken = readers.iter().filter(|reader| reader.sealed.digest_at(reader.place) == booklet.digest);
         taken.max_by_key(|reader| reader.sealed.edition).map(|reader| (reader.sealed.bundle.site, reader.place))
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.under_way.is_empty()
     }
 
     /// The newest booklet that the gateway has yet to show.

@@ -13,7 +13,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use handing::Handing;
+use handing::{DEAF, Handing};
 use pieces::{Incoming, Outgoing, Progress};
 use poletop_plan::directive::FromTheField;
 use poletop_plan::permit::in_batches;
@@ -73,6 +73,8 @@ struct Held {
     /// The digest of the one before, with those of its booklets. A peer that has that is sent only what differs.
     before: Option<(u64, Vec<u64>)>,
     uptake: Uptake,
+    /// When it last came a step nearer to any of its gateways that lacked it.
+    moved: Instant,
 }
 
 /// Something that a peer is told until it shows that there is no need.
@@ -110,6 +112,10 @@ fn digests(sealed: &SealedBundle) -> (u64, Vec<u64>) {
 }
 
 impl Held {
+    fn is_taken_by_all(&self) -> bool {
+        (0..self.sealed.bundle.gateways.len()).all(|place| self.uptake.has(place))
+    }
+
     /// Encoded, for a peer that has this.
     fn to_send(&self, theirs: Option<&Mark>) -> Vec<u8> {
         let own = digests(&self.sealed);
@@ -169,7 +175,7 @@ impl Courier {
                 if let Some((site, place)) = self.handing.hear(from, booklet, wants, out.now) {
                     let mut uptake = self.held[&site].uptake.clone();
                     uptake.add(place);
-                    self.add_uptake(site, &uptake);
+                    self.add_uptake(site, &uptake, out.now);
                 }
             }
             (ScheduleTalk::Follows { save, .. }, _) => {
@@ -193,7 +199,7 @@ impl Courier {
             (ScheduleTalk::Taken(all), false) => {
                 for (site, uptake) in &all {
                     if self.sites_of.get(&from).is_some_and(|theirs| theirs.contains(site)) {
-                        self.add_uptake(*site, uptake);
+                        self.add_uptake(*site, uptake, out.now);
                     }
                 }
                 tell(from, ScheduleTalk::Noted(all), out);
@@ -212,6 +218,16 @@ impl Courier {
 
     pub fn owes(&self, peer: NodeId) -> bool {
         self.behind.contains_key(&peer) || self.handing.owed_to(peer).is_some()
+    }
+
+    /// From when no frame rests on rows that these bundles replace. Each gateway then has its booklet, or its hosts drop its notes.
+    ///
+    /// Only a site's depots and the leader's board are soon told which gateways have theirs.
+    pub fn rows_settled(&self, stock: &Stock, me: NodeId) -> Instant {
+        let is_told = |it: &&Held| it.is_published && stock.is_pushing() || it.sealed.bundle.depots.contains(&me);
+        let each =
+            self.held.values().filter(is_told).map(|it| if it.is_taken_by_all() { it.moved } else { it.moved + DEAF });
+        if self.handing.is_busy() { Instant::NEVER } else { each.max().unwrap_or(Instant::LONG_AGO) }
     }
 
     /// The peer waits for whatever it is owed, so its turn is now.
@@ -322,6 +338,7 @@ impl Courier {
             is_published: old.as_ref().is_some_and(|old| old.is_published),
             before: old.map(|old| digests(&old.sealed)),
             since: out.now,
+            moved: out.now,
             sealed,
         };
         self.held.insert(site, held);
@@ -426,6 +443,11 @@ impl Courier {
         let bytes = outgoing.take_piece();
         self.behind.insert(to, Errand::sending(bytes.len(), out.now));
         self.remind(to, out.now + FIRST_RETRY);
+        for site in self.sites_of.get(&to).into_iter().flatten() {
+            if let Some(held) = self.held.get_mut(site).filter(|held| !held.is_taken_by_all()) {
+                held.moved = out.now;
+            }
+        }
         out.actions.push_back(Action::Bulk { to, bytes });
     }
 
@@ -433,11 +455,11 @@ impl Courier {
         self.untold.entry(source).or_insert_with(|| self.sites_of.get(&me).cloned().unwrap_or_default());
     }
 
-    fn add_uptake(&mut self, site: SiteId, more: &Uptake) {
+    fn add_uptake(&mut self, site: SiteId, more: &Uptake, now: Instant) {
         let Some(held) = self.held.get_mut(&site) else { return };
         let both = held.uptake.with(more);
         if both != held.uptake {
-            held.uptake = both;
+            (held.uptake, held.moved) = (both, now);
             self.untold.values_mut().for_each(|sites| _ = sites.insert(site));
         }
     }

@@ -121,6 +121,7 @@ impl Reader {
             restarted: restarted.map(|at| Since::new(at, oldest)),
             left_for: charge.left_for,
             rewired_after: devices.wiring.changed_after(now),
+            shares_rows: charge.duty.inputs.iter().any(|it| it.is_scheduled && it.lane < charge.duty.depth),
             news,
             moves,
             stirs,

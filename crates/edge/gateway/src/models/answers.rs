@@ -130,6 +130,8 @@ impl Model for Answers {
                     unread: &Default::default(),
                     rests_on_a_ramp: false,
                     is_fallible: false,
+                    is_marked: false,
+                    shares_rows: false,
                     oldest: expires - LEASE,
                     expires,
                 };

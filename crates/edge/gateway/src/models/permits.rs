@@ -205,6 +205,8 @@ impl Story {
                 let grant = Grant {
                     rests_on_a_ramp: false,
                     is_fallible: false,
+                    is_marked: false,
+                    shares_rows: false,
                     revision,
                     host: &"host".into(),
                     missing: 0,

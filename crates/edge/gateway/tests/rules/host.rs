@@ -1,6 +1,6 @@
 //! A stub host, and a stub keeper's plans and seals.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_number::Number;
@@ -150,6 +150,8 @@ pub struct Keepers {
     pub states: Vec<(u64, SavedState)>,
     pub commands: Vec<SentCommand>,
     pub directives: Vec<DirectiveId>,
+    /// The pieces that they have been told of in any request that drew a permit.
+    pub weighed: BTreeSet<DirectiveId>,
     /// The last request that reached them.
     pub request: Option<PermitRequest>,
     pub last_granted: Option<SealedPermits>,
@@ -170,6 +172,7 @@ impl Keepers {
             states: Vec::new(),
             commands: Vec::new(),
             directives: Vec::new(),
+            weighed: BTreeSet::new(),
             request: None,
             last_granted: None,
         }
@@ -189,6 +192,8 @@ impl Keepers {
         }
         self.permits_left = self.permits_left.checked_sub(1)?;
         self.index += 1;
+        let inventory = self.request.iter().flat_map(|request| &request.inventory);
+        self.weighed.extend(inventory.flat_map(|it| &it.overrides).map(|piece| piece.id()));
         let (number, revision, terms) = (number_at(self.index), Revision(self.revision), self.terms.clone());
         let permit = Permit {
             gateway: id(GATEWAY),

@@ -238,6 +238,18 @@ fn the_keepers_are_told_of_an_override_whose_seal_no_longer_counts_before_it_is_
 }
 
 #[test]
+fn they_are_told_of_each_however_many_there_are() {
+    let mut rig = long_limited_to(5.0);
+    for subject in 0..600 {
+        rig.give_as("keeper-lost", piece(subject, (None, Some(2.0)), "i"));
+        rig.wait(ms(50));
+    }
+    rig.deploy(after_revoking(&["keeper-lost"]));
+    (0..20).for_each(|_| rig.compute(5.0));
+    assert_eq!((rig.keepers.weighed.len(), rig.equipment()[0]), (600, 5.0));
+}
+
+#[test]
 fn a_retired_keys_override_stands_until_it_is_sealed_afresh_and_a_thiefs_seals_end() {
     let mut rig = long_limited_to(5.0);
     rig.give(at_most(2.0));
@@ -525,6 +537,54 @@ fn time_with_no_host_does_not_count_towards_that_wait() {
 }
 
 #[test]
+fn an_output_returns_with_no_leader_though_its_link_flaps() {
+    let mut rig = long_lapsed(|_| Some(CatchingUp::NoLeader));
+    let values = [(); 6].map(|()| {
+        rig.wait(2 * LEASE);
+        [1, 4].map(|seconds| rig.after_answers_for(seconds))
+    });
+    assert_eq!(values.map(|[at_first, _]| at_first), [1.5; 6]);
+    assert_eq!(values.map(|[_, later]| later), [1.5, 1.5, 1.5, 5.0, 5.0, 5.0]);
+    rig.after_answers_for(20);
+    rig.wait(2 * LEASE);
+    assert_eq!(rig.after_answers_for(14), 1.5);
+}
+
+impl Rig {
+    fn answer_for_two_seconds(&mut self, command: Command) {
+        for _ in 0..4 {
+            self.wait(ms(500));
+            self.answer(0, [command.clone()]);
+        }
+    }
+}
+
+#[test]
+fn an_output_that_has_lacked_a_reading_catches_up_first_and_one_that_had_no_candidate_need_not() {
+    // The first is marked, and the second has no row.
+    for (command, value) in [(Command::Failsafe, 1.5), (Command::Hold, 5.0)] {
+        let mut rig = long_limited_to(5.0);
+        rig.hosts_reply(|_| Some(CatchingUp::Wait));
+        rig.answer_for_two_seconds(command);
+        assert_eq!(rig.after_answers_for(3), value);
+        rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None)));
+        assert_eq!(rig.after_answers_for(2), 5.0);
+    }
+}
+
+#[test]
+fn a_hold_command_that_ends_and_comes_again_during_that_wait_is_sent_after_it() {
+    let mut rig = Rig::new(Plan::new(1, [output("close", OutputKind::Hold { reads_optional: false })]));
+    rig.answer_for_two_seconds(set(1.0));
+    rig.hosts_reply(|_| Some(CatchingUp::Wait));
+    [Command::Failsafe, Command::Hold, set(1.0)].into_iter().for_each(|it| rig.answer_for_two_seconds(it));
+    assert_eq!(rig.written(), [(1.0, Rule)]);
+    rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None)));
+    rig.answer_for_two_seconds(set(1.0));
+    assert_eq!(rig.written(), [(1.0, Rule)]);
+}
+
+#[test]
 fn an_output_that_is_shown_to_be_behind_waits_for_as_long_as_it_is() {
     for reply in [revision_2_is_saved, |_| Some(CatchingUp::Wait)] {
         let mut rig = long_lapsed(reply);
@@ -532,6 +592,25 @@ fn an_output_that_is_shown_to_be_behind_waits_for_as_long_as_it_is() {
         rig.hosts_reply(revision_2_is_saved);
         rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
         assert_eq!(rig.after_answers_for(2), 5.0);
+    }
+}
+
+#[test]
+fn a_return_and_a_lift_wait_for_other_gateways_rows_only_if_the_answer_rests_on_such() {
+    for (is_a_lift, shares_rows) in [(false, false), (false, true), (true, false), (true, true)] {
+        let after_an_answer = |rig: &mut Rig| {
+            rig.answer(0, Answer { shares_rows, ..[set(5.0)].into() });
+            rig.wait(ms(400));
+            rig.equipment()[0]
+        };
+        let mut rig = if is_a_lift { stopped() } else { long_lapsed(|_| None) };
+        rig.hosts_reply(|question| Some(CatchingUp::ReplyAsRowsSpread(question, None, None)));
+        after_an_answer(&mut rig);
+        rig.give(lift(1));
+        assert!((0..20).all(|_| (after_an_answer(&mut rig) < 5.0) == shares_rows));
+        rig.hosts_reply(|question| Some(CatchingUp::ReplyAsRowsSpread(question, None, Some(0))));
+        assert_eq!(after_an_answer(&mut rig) < 5.0, shares_rows, "that answer was made before they settled");
+        assert_eq!(after_an_answer(&mut rig), 5.0);
     }
 }
 
@@ -554,6 +633,21 @@ fn a_lift_waits_for_the_leaders_word_and_for_the_plan_that_it_names_however_long
         rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
         assert_eq!(rig.after_answers_for(2), 5.0);
     }
+}
+
+#[test]
+fn the_lift_of_a_stop_does_not_overtake_that_of_an_at_least() {
+    let mut rig = stopped();
+    rig.give(piece(2, (Some(9.0), None), "i"));
+    rig.hosts_reply(|_| None);
+    rig.give(lift(1));
+    rig.give(lift(2));
+    rig.say(0, CatchingUp::Reply(1, None).into());
+    assert_eq!(rig.after_answers_for(1), 0.0);
+    rig.written();
+    rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None)));
+    rig.after_answers_for(2);
+    assert_eq!(rig.written(), [(5.0, Rule)]);
 }
 
 #[test]

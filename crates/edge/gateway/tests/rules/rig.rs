@@ -52,6 +52,7 @@ pub struct Answer {
     pub is_partial: bool,
     /// Whether each could depend on a timer that shows its end though its atom has dipped since.
     pub is_premature: bool,
+    pub shares_rows: bool,
     /// By default there is more than in any answer before, so that it is believed.
     pub news: Option<u32>,
     /// By default each host has only one, and all give it the same number.
@@ -306,6 +307,7 @@ impl Rig {
                 absences,
                 is_partial,
                 is_premature,
+                shares_rows,
                 news,
                 route,
                 passed,
@@ -342,6 +344,7 @@ impl Rig {
             lacks_the_living,
             left_for: Default::default(),
             rewired_after: Default::default(),
+            shares_rows,
             unreached,
             descent_ms: 0,
             stirs: Default::default(),

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::DirectiveTalk;
 use crate::edge::{Post, Queue};
 use crate::link::Links;
-use crate::timing::REPEAT;
+use crate::timing::{LEASE, REPEAT};
 use crate::{Instant, Message};
 
 /// The least and the greatest time between repeats of a question.
@@ -30,10 +30,31 @@ pub enum CatchingUp {
     NoLeader,
     /// The same, and some keeper has been reached too.
     OnlyFollowers,
-    /// The asker has acknowledged each override and schedule that was saved before that question. Its slices must be as new as these.
+    /// The asker has acknowledged each override, lift and schedule that was saved before that question. Its slices must be as new as these.
     Reply(u64, SavedRevisions),
     /// The same, but schedules may still be on their way.
     ReplyButForSchedules(u64, SavedRevisions),
+    /// As `Reply`, but frames that rest on other gateways' replaced rows may still be made. Or else they were, until so many milliseconds ago.
+    ReplyAsRowsSpread(u64, SavedRevisions, Option<u16>),
+}
+
+impl CatchingUp {
+    /// For an asker that has its own schedules. Frames rest on replaced rows only if they are from before `settled`.
+    pub fn whole_reply(question: u64, saved: SavedRevisions, settled: Instant, now: Instant) -> CatchingUp {
+        match now - settled {
+            ago if ago >= LEASE => CatchingUp::Reply(question, saved),
+            ago => CatchingUp::ReplyAsRowsSpread(question, saved, (settled <= now).then_some(ago.as_millis() as u16)),
+        }
+    }
+
+    /// What a reply says of that time, if it has passed.
+    pub fn rows_settled(&self, now: Instant) -> Option<Instant> {
+        match *self {
+            CatchingUp::Reply(..) => Some(Instant::LONG_AGO),
+            CatchingUp::ReplyAsRowsSpread(.., ago_ms) => Some(now - Duration::from_millis(ago_ms?.into())),
+            _ => None,
+        }
+    }
 }
 
 impl From<CatchingUp> for Message {

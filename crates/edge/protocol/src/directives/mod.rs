@@ -204,9 +204,14 @@ impl Directives {
         Some(self.urgent.newest_first().find(|&id| !id.is_a_lift() && peer.is_owed_this(id)).unwrap_or(first))
     }
 
+    /// The same, or else a lift.
+    pub fn owed(&self, peer: NodeId) -> Option<DirectiveId> {
+        self.owed_piece(peer).or_else(|| self.peers.get(&peer)?.owed_lifts().next())
+    }
+
     /// The peer waits for what it is owed, so its turn is now.
     pub fn hurry(&mut self, peer: NodeId, now: Instant) {
-        if let Some((id, peer)) = self.owed_piece(peer).zip(self.peers.get_mut(&peer)) {
+        if let Some((id, peer)) = self.owed(peer).zip(self.peers.get_mut(&peer)) {
             peer.hear_stock(&[], &[id], now);
             self.due = self.due.min(peer.due);
         }
@@ -334,8 +339,11 @@ impl Directives {
         self.put_old_lifts_away(now);
         if self.due <= now {
             let urgent = self.urgent.in_order();
+            let piece = |id| self.held.get(&id)?.sealed.directive.piece();
+            let allowed_by = |id| piece(id).map(|it| it.of.allowed).unwrap_or_default();
             for (&to, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.due <= now) {
-                let (given, offered) = peer.take_turn(now, links.heard(to).map(|_| links.round_trip(to)), &urgent);
+                let round_trip = links.heard(to).map(|_| links.round_trip(to));
+                let (given, offered) = peer.take_turn(now, round_trip, &urgent, allowed_by);
                 let given = given.iter().map(|id| DirectiveTalk::Give(self.held[id].sealed.clone()));
                 for talk in given.chain((!offered.is_empty()).then_some(DirectiveTalk::Offer(offered))) {
                     links.send(to, Message::Directives(talk));

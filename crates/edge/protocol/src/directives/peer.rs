@@ -1,9 +1,11 @@
 //! What one peer is owed, and when it is next told.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use poletop_plan::directive::{DirectiveId, Subject};
+use poletop_plan::overrides::Allowed;
 
 use super::LAST_TURN;
 use crate::Instant;
@@ -136,19 +138,28 @@ impl Peer {
     }
 
     /// What to give now, and what to offer. The `urgent` go first, in their order. There is no `round_trip` if there is no session.
+    ///
+    /// A lower bound yields to an upper one, so it waits until the peer has each that it would have to yield to.
     pub fn take_turn(
         &mut self,
         now: Instant,
         round_trip: Option<Duration>,
         urgent: &[DirectiveId],
+        allowed_by: impl Fn(DirectiveId) -> Allowed,
     ) -> (Vec<DirectiveId>, Vec<DirectiveId>) {
+        let all_owed = LazyCell::new(|| Allowed::from_iter(self.owed.iter().map(|&id| allowed_by(id))));
+        let may_go = |id: &DirectiveId| {
+            let own = allowed_by(*id);
+            own.at_least.is_none_or(|least| all_owed.at_most.is_none_or(|most| own.bound(least) <= most))
+        };
+        let urgent = Vec::from_iter(urgent.iter().copied().filter(|id| self.owed.contains(id) && may_go(id)));
         let most = if round_trip.is_some() { MOST_GIVEN } else { 0 };
         let mut given = Vec::from_iter(urgent.iter().copied().filter(|id| self.wanted.contains(id)).take(most));
         given.iter().for_each(|id| _ = self.wanted.remove(id));
-        given.extend(std::iter::from_fn(|| self.wanted.pop_first()).take(most - given.len()));
+        given.extend(std::iter::from_fn(|| self.wanted.pop_first()).filter(may_go).take(most - given.len()));
         let is_untold = |id| given.is_empty() || !self.wanted.contains(id) && !given.contains(id);
-        let first = urgent.iter().filter(|&id| self.owed.contains(id) && is_untold(id));
-        let others = self.owed.iter().filter(|id| !urgent.contains(id)).take_while(|_| given.is_empty());
+        let first = urgent.iter().filter(|&id| is_untold(id));
+        let others = self.owed.iter().take_while(|_| given.is_empty()).filter(|id| !urgent.contains(id) && may_go(id));
         let offered = first.chain(others).copied().take(MOST_OFFERED).collect();
         let retry = (FIRST_RETRY * 2_u32.pow(self.unanswered.min(MOST_CALLS))).min(LONGEST_RETRY);
         self.unanswered = self.unanswered.saturating_add(1);

@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
+use poletop_number::Number;
 use poletop_plan::directive::Content;
 use poletop_plan::overrides::{Allowed, Override, Piece, Reach};
 
@@ -36,8 +37,12 @@ fn sealed(subject: u64, content: Content, seal: &[u8]) -> Held {
 }
 
 fn stop(subject: u64, seal: &[u8]) -> Held {
-    let [name, owner, reason, output] = ["stop", "ann", "a test", "limit"].map(String::from);
-    let of = Arc::new(Override { name, owner, reason, output, allowed: Allowed::NO_POWER, until_unix_s: None });
+    piece(subject, "stop", Allowed::NO_POWER, seal)
+}
+
+fn piece(subject: u64, name: &str, allowed: Allowed, seal: &[u8]) -> Held {
+    let [name, owner, reason, output] = [name, "ann", "a test", "limit"].map(String::from);
+    let of = Arc::new(Override { name, owner, reason, output, allowed, until_unix_s: None });
     sealed(subject, Content::Override(Arc::new(Piece { of, reach: Reach::Everywhere })), seal)
 }
 
@@ -131,6 +136,29 @@ fn every_piece_arrives_and_comes_back_after_a_restart_and_then_nothing_is_sent()
 }
 
 #[test]
+fn no_lower_bound_arrives_before_an_upper_one_that_it_must_yield_to() {
+    let between = |least: f64, most: Option<f64>| Allowed {
+        at_least: Some(Number::from_f64(least)),
+        at_most: most.map(Number::from_f64),
+    };
+    for (seed, name) in (0..10).zip(["stop", "crew"].into_iter().cycle()) {
+        let (mut chain, upper) = (Chain::new(seed), piece(1_000, name, between(0.0, Some(0.0)), b"sound"));
+        let id = upper.sealed.directive.id();
+        chain.add(0, upper);
+        for subject in 0..100 {
+            chain.add(0, piece(subject, "floor", between(5.0, (subject % 2 == 0).then_some(9.0)), b"sound"));
+        }
+        for step in 0..9_000 {
+            chain.now = chain.now + Duration::from_millis(20);
+            chain.turn(step % 3, step % 25 == 0);
+            let directives = &chain.nodes[step % 3].1;
+            assert!(directives.knows(id) || directives.pieces().next().is_none(), "seed {seed}: it was overtaken");
+        }
+        assert_eq!(chain.pieces(), [101; 3]);
+    }
+}
+
+#[test]
 fn a_lift_wins_over_a_piece_that_an_old_disk_brings_back() {
     let mut chain = Chain::new(2);
     chain.add(0, stop(7, b"sound"));
@@ -163,9 +191,9 @@ fn a_stop_is_offered_and_given_before_thousands_that_were_owed_first() {
     let (mut peer, stop) = (Peer::default(), id(9_000));
     (0..5_000).for_each(|subject| peer.owe(id(subject), Duration::ZERO, now));
     peer.owe(stop, TURN, now);
-    assert_eq!(peer.take_turn(now, Some(TURN), &[stop]).1, [stop]);
+    assert_eq!(peer.take_turn(now, Some(TURN), &[stop], |_| Allowed::NO_POWER).1, [stop]);
     peer.hear_stock(&[], &[stop], now);
-    assert_eq!(peer.take_turn(now, Some(TURN), &[stop]).0[0], stop);
+    assert_eq!(peer.take_turn(now, Some(TURN), &[stop], |_| Allowed::NO_POWER).0[0], stop);
 }
 
 #[test]

@@ -139,6 +139,7 @@ fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mu
     append(&mut added, &(frame.left_for, frame.rewired_after, &frame.fallible));
     added.extend_from_slice(later.unwrap_or_default());
     writer.option(Some(&added[..]).filter(|added| added.iter().any(|&byte| byte != 0)));
+    writer.flag(frame.shares_rows);
     writer.finish(bytes);
     frame.rows.write(bytes);
 }
@@ -171,6 +172,7 @@ fn read_frame(bytes: &[u8]) -> Option<Dated> {
         ..Frame::empty(id, Instant::LONG_AGO)
     };
     (frame.left_for, frame.rewired_after, frame.fallible) = reader.first_of_later()?;
+    frame.shares_rows = reader.flag();
     frame.rows = Rows::read(reader.bytes)?;
     Some(Dated { age_ms, frame: Arc::new(frame) })
 }
@@ -319,6 +321,7 @@ mod tests {
             lacks_the_living: true,
             left_for: poletop_plan::Revision(14),
             rewired_after: poletop_plan::Revision(19),
+            shares_rows: true,
             unread: [(0, Absence::Timer(5))].into_iter().collect(),
             partial: only(1),
             ramping: only(2),

@@ -5,20 +5,8 @@ for as long as the cut lasts, and `lift` exits with 0.
 """
 
 from rig.grids.network import Network
+from rig.grids.tagged import AREA, PROGRAM
 from rig.story import WITHOUT, main, needs, time_until
-
-PROGRAM = """table bus(id; controller) at controller.
-fact tag(bus) at bus.
-input voltage(bus; pu: number) at bus.
-output limit(bus; kw: number) at bus take min.
-output close(bus; on: 0..1) at bus hold.
-failsafe limit(B, 0) if bus(B, _).
-limit(B, 10) if voltage(B, V), V < 1.05.
-limit(B, 0) if tag(B).
-close(B, 0) if voltage(B, V), V > 0.99, not tag(B).
-close(B, 1) if voltage(B, V), V < 0.97, not tag(B).
-"""
-AREA = {"s3": "b,substation", "p0": "b,pole", "p1": "b,pole"}
 
 
 def story(poletop):
