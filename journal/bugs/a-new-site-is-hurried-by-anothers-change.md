@@ -1,0 +1,11 @@
+# A feeder that changes its site is hurried by another's change
+
+A tester (a model) who wrote none of the code found it with the outside check, in the schedule `timers` on seed 967.
+
+**How it showed.** Nothing had failed. A deploy gave a feeder to another pole, and four of its gateways failed safe for 0.24 s, while their old plan still answered.
+
+**Cause.** An assignment carries the ages of its site's earlier changes, and a gateway must have each that it missed in force within 5 s. Those of a site that it has only now joined count too, though it had no part in them. One that is 4.5 s old leaves the new plan no time to answer.
+
+**Fix.** Not fixed.
+
+**Test.** The story `a_feeder_that_changes_its_pole_is_hurried_by_anothers_fact`.
