@@ -1368,6 +1368,64 @@ def upgrade(s):
     s.deploy_grid(s.first_model, must=["P91", "saved"])
 
 
+# ---- One node fails, in a way that is not a clean death
+
+def _one_at_a_time(s, names, harms):
+    """Each harm is done to one controller, whose twins are well, and is then ended."""
+    for harm in harms:
+        victim = [s.rng.choice(names)]
+        with s.serving(fast="P5", steady="P19"):
+            harm(victim)
+            sleep(s.rng.choice([0.7, 1.5, 4]))
+            s.network.heal()
+            s.cluster.resume(victim)
+            s.cluster.start(victim)
+            sleep(3)
+
+
+def _half_deaths(s):
+    def crash_loop(victim):
+        for _ in range(5):
+            _restart(s, victim, ("same", "empty") if victim[0] in s.poles else ("same",), down=0.1)
+            sleep(s.rng.uniform(0.2, 0.9))
+
+    everyone = s.controllers + s.gateways
+    return [s.cluster.pause, crash_loop,
+            lambda victim: s.network.cut(victim, everyone, both_ways=False),
+            lambda victim: s.network.cut(everyone, victim, both_ways=False),
+            lambda victim: s.network.cut(victim, s.controllers),
+            lambda victim: s.network.cut(victim, s.controllers, both_ways=False),
+            lambda victim: s.network.cut(s.controllers, victim, both_ways=False),
+            lambda victim: s.network.cut(victim, s.gateways, both_ways=False),
+            lambda victim: s.network.cut(s.gateways, victim, both_ways=False),
+            lambda victim: s.network.cut(victim, s.some(everyone, 0.5)),
+            lambda victim: s.network.cut(victim, everyone, percent=50)]
+
+
+def one_pole_half_dies(s):
+    _one_at_a_time(s, s.poles, _half_deaths(s))
+
+
+def one_substation_half_dies(s):
+    _one_at_a_time(s, [name for name in s.controllers if name not in s.poles], _half_deaths(s))
+
+
+def one_gateway_fails(s):
+    """Only its own feeder may suffer."""
+    everyone = s.controllers
+    for harm in (s.cluster.pause, s.crash, lambda it: s.crash(it, ("empty",)), lambda it: s.cluster.kill(it, signal.SIGTERM),
+                 lambda it: s.network.cut(it, everyone, both_ways=False), lambda it: s.network.cut(everyone, it, both_ways=False),
+                 lambda it: s.network.cut(it, everyone, percent=60)):
+        victim = [s.rng.choice(s.gateways)]
+        with s.serving(fast="P5", steady="P12", spared=_feeders_of(s, victim)):
+            harm(victim)
+            sleep(s.rng.choice([0.7, 1.5, 4]))
+            s.network.heal()
+            s.cluster.resume(victim)
+            s.cluster.start(victim)
+            sleep(5)
+
+
 # ---- The benchmark's bad day
 
 def _cellular(s, weak, slowed=()):
@@ -1442,6 +1500,7 @@ SCHEDULES |= {
              keys_rotate_in_chaos, keys_rotate_amid_moves],
     "upgraded": [a_past, upgrade, healthy, storm, leaders_crash, keys_rotate, boards_enrol, gateways_restart],
     "day": [bad_day],
+    "halves": [one_pole_half_dies, one_substation_half_dies, one_gateway_fails],
     "seats": [keepers_die_amid_saves, keeper_revoked],
     "three": [leaders_crash, leaders_cut_off, quorums_of_three, keepers_die_amid_saves, lifetimes, keeper_revoked],
 }
