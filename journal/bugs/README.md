@@ -411,6 +411,9 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A timer missed a dip that two facts made](a-timer-missed-a-dip-that-facts-made.md)
 - [An inverter's timer that could not be switched off undid a stop](a-timer-that-cannot-be-stopped-undid-a-stop.md)
 - [A timer that ran only for a fault repeated a `hold` command](a-timer-that-ran-for-a-fault-repeated-a-command.md)
+- [A dead sensor swallowed the next `hold` command](a-dead-sensor-swallowed-the-next-command.md)
+- [An unrelated integrator had a `hold` command repeated](an-unrelated-integrator-had-a-command-repeated.md)
+- [A ramp that a missing reading ran down repeated a `hold` command](a-ramp-that-a-fault-ran-down-repeated-a-command.md)
 - [A tripped inverter gets full power from its new gateway](a-tripped-inverter-gets-full-power-from-its-new-gateway.md)
 - [A viewer that read no answers filled the leader's memory](a-viewer-that-did-not-read-filled-the-leader.md)
 - [A stop was confirmed while the gateway read full power](a-withheld-power-confirmed-a-stop.md)

@@ -10,4 +10,4 @@
 
 **Test.** `a_command_is_not_given_again_when_a_timer_has_ended_only_for_a_missing_reading`.
 
-**Cost.** As with any follower, if that reading is lost for good, the next equal command is taken for the old one.
+**Later.** If that reading was lost for good, this swallowed the next command. [A general rule](a-dead-sensor-swallowed-the-next-command.md) has replaced it.

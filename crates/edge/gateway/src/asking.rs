@@ -4,7 +4,7 @@
 //! revision end nothing, so none of them can actuate a device twice.
 //!
 //! The rules may ask for nothing only because an optional reading is missing, or because a state has started afresh. So an
-//! answer with no value ends nothing if it lacks anything that the last one with a value did not. Another plan's rules may need
+//! answer with no value ends nothing if it lacks anything that the last one with a value did not, or a state that a fault was still moving then. Another plan's rules may need
 //! what the last one's could do without, so until they have given the value, any lack counts, but for the ramps that it was given on. If the value then returns
 //! though nothing that was lacking has, it is a new command, unless it could depend on a ramp that is still on its way.
 //! Nothing that is lacking counts if the rules would have given no value whatever it was.
@@ -62,7 +62,7 @@ impl Lack {
     }
 
     fn has_more_states_unsure_than(&self, other: &Lack) -> bool {
-        self.unread.beyond(&other.unread).any(|absence| absence.is_state())
+        self.unread.back_in(&other.unread).any(|absence| absence.is_state())
     }
 }
 
@@ -193,8 +193,8 @@ impl Asking {
 
     /// This answer gives the value.
     fn note_value(&mut self, value: Number, grant: &Grant) {
-        (self.asked, self.lacked, self.gap, self.leftover) =
-            (Some(Asked::Value(value)), Lack::of(grant), None, Leftover::None);
+        (self.asked, self.gap, self.leftover) = (Some(Asked::Value(value)), None, Leftover::None);
+        self.lacked = Lack { gateways: grant.missing, unread: grant.unread.settled() };
         (self.sure_until, self.rested_on_a_ramp) = (self.sure_until.max(grant.expires), grant.rests_on_a_ramp);
     }
 }

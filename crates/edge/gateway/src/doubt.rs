@@ -1,13 +1,20 @@
 //! Whether a state might have another row but for a fault or a deploy. Frames name such a state, so that a `hold` output which
-//! loses its value for that does not take it for the end of a command.
+//! loses its value for that does not take it for the end of a command. If the value returns just as a name goes, it is the same command.
 //!
-//! Take three timers in a chain. The first starts *afresh*, and the others are reset by answers that name it, and so *follow*.
+//! A state *turns* when it jumps, or sets off in another direction. One rule holds for timers, ramps and latches alike:
+//!
+//! - If it turns on an answer that lacks something new, it *follows* that lack. It keeps that name for as long as the lack lasts, whatever else moves it.
+//! - If a follower turns just as something returns, it is *afresh* under a new name until it rests, like one that has restarted.
+//!
+//! Take three timers in a chain. The first starts afresh, and the others are reset by answers that name it, and so follow.
 //! When the first ends, the second begins to count just as that name goes, and so is afresh in its turn. And so on, for any depth.
 //!
 //! A follower may see only other followers, and two of them could keep each other in doubt for ever. So each says how far it is
 //! from a cause, which is one more than the nearest that it sees. With no cause left those counts rise with each answer, until they give up.
 
-use poletop_protocol::{Absence, Unread};
+use std::cmp::Ordering;
+
+use poletop_protocol::{Absence, Following, Unread};
 
 /// A name is seen in all the tree below the highest part that needs it, so a follower of a real cause is no further than a tree is deep.
 /// Counting this far takes longer than a lease, in which the next state of a chain has had an answer.
@@ -15,29 +22,24 @@ const FURTHEST: u8 = 16;
 
 #[derive(Clone)]
 pub struct Doubt {
-    kind: Kind,
-    /// Frames call the state this. It is new for each fault, since the last one's may still be about.
+    /// Frames call the state this. It is new each time that it starts afresh, and the earlier ones may still be about.
     name: u32,
+    first_name: u32,
     is_timer: bool,
-    /// What the last answer lacked that it obeyed with no doubt.
-    lacked: Unread,
-    /// What the last answer lacked, and whether it left the state at rest.
-    last: Unread,
-    was_at_rest: bool,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Kind {
-    None,
     /// It is on its way from where a fault or a deploy put it, or has had no command since.
-    Afresh,
-    /// It was put in its row, or kept there, by an answer that lacked something new. That was so many steps from a cause.
-    Follows(u8),
-    /// It is a timer that such an answer set running, and what that lacked has yet to return.
-    RunsWithout {
-        distance: u8,
-        has_ended: bool,
-    },
+    is_afresh: bool,
+    /// While it follows: how many steps it is from a cause.
+    distance: Option<u8>,
+    /// As in [`Following`].
+    faults: u8,
+    drifts: bool,
+    /// The lacks that it has been seen not to need.
+    lacked: Unread,
+    /// What the last answer lacked, and what it did.
+    last: Unread,
+    motion: Option<Motion>,
+    /// Which way a ramp that was afresh has last turned it, and what that answer lacked.
+    raised: Option<(Heading, Unread)>,
 }
 
 /// What a command does to a state.
@@ -45,94 +47,120 @@ enum Kind {
 pub enum Motion {
     /// Nothing, even if it is a rate.
     Rests,
-    Runs,
-    Jumps,
+    Runs(Heading),
+    Jumps(Heading),
     /// It jumps to its starts.
-    Resets,
+    Resets(Heading),
+}
+
+/// Which columns rise, and which fall.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Heading(u64);
+
+impl Heading {
+    pub const NONE: Heading = Heading(0);
+}
+
+impl FromIterator<Ordering> for Heading {
+    fn from_iter<Columns: IntoIterator<Item = Ordering>>(columns: Columns) -> Heading {
+        let add = |bits: u64, way: Ordering| bits.rotate_left(2) | u64::from(way.is_gt()) << 1 | u64::from(way.is_lt());
+        Heading(columns.into_iter().fold(0, add))
+    }
 }
 
 impl Doubt {
     pub fn new(name: u32, is_timer: bool, is_afresh: bool) -> Doubt {
-        let kind = if is_afresh { Kind::Afresh } else { Kind::None };
-        Doubt { kind, name, is_timer, lacked: Unread::default(), last: Unread::default(), was_at_rest: false }
+        Doubt {
+            name,
+            first_name: name,
+            is_timer,
+            is_afresh,
+            distance: None,
+            faults: 0,
+            drifts: false,
+            lacked: Unread::default(),
+            last: Unread::default(),
+            motion: None,
+            raised: None,
+        }
     }
 
-    pub fn absence(&self) -> Option<Absence> {
-        match self.kind {
-            Kind::None => None,
-            Kind::Afresh if self.is_timer => Some(Absence::Timer(self.name)),
-            Kind::Afresh => Some(Absence::Ramp(self.name)),
-            Kind::Follows(distance) | Kind::RunsWithout { distance, .. } => {
-                Some(Absence::Follower(self.name, distance))
-            }
-        }
+    /// A state that has never rested since it started afresh may follow too.
+    pub fn absences(&self) -> [Option<Absence>; 2] {
+        let Doubt { name, faults, drifts, .. } = *self;
+        [self.afresh(), self.distance.map(|distance| Absence::Follower(name, Following { distance, faults, drifts }))]
+    }
+
+    pub fn afresh(&self) -> Option<Absence> {
+        self.is_afresh.then_some(if self.is_timer { Absence::Timer(self.name) } else { Absence::Ramp(self.name) })
     }
 
     /// Whether this lacks anything that the last answer did not.
     pub fn is_disturbed_by(&self, unread: &Unread) -> bool {
-        unread.beyond(&self.last).any(|absence| self.is_other(absence))
+        unread.beyond(&self.last).any(|absence| !self.is_own(absence))
     }
 
-    fn is_other(&self, absence: Absence) -> bool {
-        !absence.is_state() || absence.name() != self.name
+    fn is_own(&self, absence: Absence) -> bool {
+        absence.is_state() && absence.name().wrapping_sub(self.first_name) <= self.name.wrapping_sub(self.first_name)
     }
 
     pub fn start_afresh(&mut self) {
-        (self.kind, self.name) = (Kind::Afresh, self.name.wrapping_add(1));
+        (self.is_afresh, self.name, self.distance, self.drifts) = (true, self.name.wrapping_add(1), None, false);
     }
 
+    /// It has made good whatever it had lost.
     pub fn end(&mut self) {
-        self.kind = Kind::None;
-    }
-
-    /// A timer shows its end. One that may have run only for a fault takes a new name, since its end is what moves other states.
-    pub fn reach_the_end(&mut self) {
-        match &mut self.kind {
-            Kind::RunsWithout { has_ended, .. } => {
-                self.name = self.name.wrapping_add((!std::mem::replace(has_ended, true)).into());
-            }
-            _ => self.end(),
-        }
+        self.is_afresh = false;
     }
 
     /// The state obeys an answer that lacks these. It `rests_on_a_ramp` if the command could depend on an [`Absence::Ramp`].
     pub fn follow(&mut self, motion: Motion, unread: &Unread, rests_on_a_ramp: bool) {
-        let name = self.name;
-        let is_other = |absence| self.is_other(absence);
-        let nearest = unread.beyond(&self.lacked).filter(|&it| is_other(it)).map(Absence::distance).min();
-        let follower = nearest.filter(|&it| it < FURTHEST).map_or(Kind::None, |it| Kind::Follows(it + 1));
-        let is_released =
-            || self.last.beyond(unread).any(is_other) || rests_on_a_ramp && unread.has_a_ramp_beyond(&self.lacked);
-        let (kind, is_new) = match (self.kind, motion) {
-            (Kind::None, Motion::Jumps | Motion::Resets) => (follower, true),
-            (Kind::None, Motion::Runs) if self.was_at_rest && nearest.is_some() && !self.is_timer => {
-                (Kind::Afresh, true)
-            }
-            (Kind::None, Motion::Runs)
-                if self.was_at_rest
-                    && let Kind::Follows(distance) = follower =>
-            {
-                (Kind::RunsWithout { distance, has_ended: false }, true)
-            }
-            (Kind::RunsWithout { has_ended, .. }, Motion::Runs | Motion::Rests)
-                if (has_ended || motion == Motion::Runs)
-                    && let Kind::Follows(distance) = follower =>
-            {
-                (Kind::RunsWithout { distance, has_ended }, false)
-            }
-            (Kind::Afresh, Motion::Runs | Motion::Jumps) => (Kind::Afresh, false),
-            (Kind::Follows(_), Motion::Runs | Motion::Jumps) if is_released() => (Kind::Afresh, true),
-            (_, Motion::Jumps | Motion::Resets) if self.is_disturbed_by(unread) => (follower, true),
-            (Kind::Follows(_), Motion::Jumps | Motion::Resets) | (Kind::Afresh | Kind::Follows(_), Motion::Rests) => {
-                (follower, false)
-            }
-            _ => (Kind::None, false),
+        let unread = unread.without(|absence| self.is_own(absence));
+        let turn = match motion {
+            Motion::Runs(heading) if self.motion.is_some_and(|last| last != motion) => Some(heading),
+            Motion::Jumps(heading) | Motion::Resets(heading) if self.motion.is_some() => Some(heading),
+            _ => None,
         };
-        self.last.clone_from(unread);
-        if kind == Kind::None {
-            self.lacked.clone_from(unread);
+        let mut follows = self.distance.is_some();
+        if let Some(heading) = turn {
+            let is_released = follows && self.is_released(heading, &unread, rests_on_a_ramp);
+            // Or two that drift would keep each other at it.
+            let known = if is_released || self.drifts { self.last.clone() } else { self.last.settled() };
+            let is_displaced = unread.beyond(&known).next().is_some();
+            if is_released {
+                self.start_afresh();
+            } else if !follows && is_displaced {
+                self.lacked = known;
+            }
+            follows = is_displaced || follows && !is_released;
+            self.faults = self.faults.wrapping_add(is_displaced.into());
+            self.drifts = is_displaced || self.drifts && self.motion == Some(motion);
+            self.is_afresh &= is_released || !matches!(motion, Motion::Resets(_));
+        } else if motion == Motion::Rests {
+            // It may have been stopped short by whatever has gone since it was last in no doubt.
+            follows |= self.is_afresh;
+            (self.is_afresh, self.drifts) = (false, false);
         }
-        (self.kind, self.name, self.was_at_rest) = (kind, name.wrapping_add(is_new.into()), motion == Motion::Rests);
+        let nearest = unread.beyond(&self.lacked).map(Absence::distance).min();
+        self.distance = nearest.filter(|&it| follows && it < FURTHEST).map(|it| it + 1);
+        if self.drifts && self.distance.is_none() {
+            self.start_afresh();
+        }
+        if self.absences() == [None; 2] {
+            self.lacked = unread.settled();
+        }
+        (self.last, self.motion) = (unread, Some(motion));
+    }
+
+    /// Whether a follower may be turning only because something has returned. A ramp keeps its name while it makes good its loss, and
+    /// that can raise the state one way only.
+    fn is_released(&mut self, heading: Heading, unread: &Unread, rests_on_a_ramp: bool) -> bool {
+        let goes_back = self.raised.as_ref().is_some_and(|(way, on)| *way != heading && !unread.has_a_ramp_beyond(on));
+        let is_raised = rests_on_a_ramp && unread.has_a_ramp_beyond(&self.lacked) && !goes_back;
+        if is_raised {
+            self.raised = Some((heading, unread.clone()));
+        }
+        is_raised || self.last.back_in(unread).next().is_some()
     }
 }
 
@@ -144,16 +172,20 @@ mod tests {
         absences.into_iter().flatten().map(|absence| (0, absence)).collect()
     }
 
+    fn absence(doubt: &Doubt) -> Option<Absence> {
+        doubt.absences().into_iter().flatten().next()
+    }
+
     #[test]
     fn followers_stay_in_doubt_while_any_sees_a_cause_and_then_let_each_other_go() {
         let mut chain = [100, 200, 300].map(|name| Doubt::new(name, true, true));
         let round = |chain: &mut [Doubt; 3], cause: Option<Absence>| {
-            let [first, second, third] = chain.each_ref().map(Doubt::absence);
+            let [first, second, third] = chain.each_ref().map(absence);
             // Each sees only its neighbours.
             for (doubt, seen) in chain.iter_mut().zip([[cause, second], [first, third], [second, third]]) {
                 doubt.follow(Motion::Rests, &lacking(seen), false);
             }
-            chain.iter().flat_map(Doubt::absence).count()
+            chain.iter().flat_map(absence).count()
         };
         assert!((0..100).all(|_| round(&mut chain, Some(Absence::Timer(0))) == 3));
         assert!((0..=FURTHEST + 1).any(|_| round(&mut chain, None) == 0));

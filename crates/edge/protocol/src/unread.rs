@@ -19,8 +19,18 @@ pub enum Absence {
     Timer(u32),
     /// The same for any other state, which may matter at any point of its way.
     Ramp(u32),
-    /// A state that may have its row only because of another absence. With how many steps it is from one that is no follower.
-    Follower(u32, u8),
+    /// A state that may have its row only because of another absence. It keeps its name until something that it lacked returns.
+    Follower(u32, Following),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Following {
+    /// How many steps it is from an absence that is no follower.
+    pub distance: u8,
+    /// Counts the faults that have moved it.
+    pub faults: u8,
+    /// The last of them is moving it still, and so may yet take away a value that it has left alone so far.
+    pub drifts: bool,
 }
 
 impl Absence {
@@ -47,7 +57,11 @@ impl Absence {
     }
 
     pub fn distance(self) -> u8 {
-        if let Absence::Follower(_, distance) = self { distance } else { 0 }
+        self.following().map_or(0, |it| it.distance)
+    }
+
+    fn following(self) -> Option<Following> {
+        if let Absence::Follower(_, following) = self { Some(following) } else { None }
     }
 
     fn is(self, other: Absence) -> bool {
@@ -61,7 +75,11 @@ impl Absence {
             Absence::Optional(_) => Absence::Optional(name),
             Absence::Timer(_) => Absence::Timer(name),
             Absence::Ramp(_) => Absence::Ramp(name),
-            Absence::Follower(_, distance) => Absence::Follower(name, distance.min(other.distance())),
+            Absence::Follower(_, own) => {
+                let Following { distance, faults, drifts } = other.following().unwrap_or(own);
+                let (distance, faults) = (distance.min(own.distance), faults.wrapping_add(own.faults));
+                Absence::Follower(name, Following { distance, faults, drifts: drifts || own.drifts })
+            }
         }
     }
 }
@@ -76,9 +94,25 @@ impl Unread {
         self.0.iter().copied().filter(move |&(lane, _)| is_wanted(lane))
     }
 
-    /// What this lacks and the other does not.
-    pub fn beyond(&self, other: &Unread) -> impl Iterator<Item = Absence> {
-        self.0.iter().map(|it| it.1).filter(|&absence| other.0.iter().all(|it| !it.1.is(absence)))
+    pub fn without(&self, is_unwanted: impl Fn(Absence) -> bool) -> Unread {
+        Unread(self.0.iter().copied().filter(|it| !is_unwanted(it.1)).collect())
+    }
+
+    /// Those that have done all that they will. What an answer gives in spite of them does not need them.
+    pub fn settled(&self) -> Unread {
+        self.without(|absence| absence.following().is_some_and(|it| it.drifts))
+    }
+
+    /// What this lacks and an `earlier` one did not, or did only for an earlier fault.
+    pub fn beyond(&self, earlier: &Unread) -> impl Iterator<Item = Absence> {
+        let faults = |absence: Absence| absence.following().map(|it| it.faults);
+        let is_old = move |new: Absence| earlier.0.iter().any(|it| it.1.is(new) && faults(it.1) == faults(new));
+        self.0.iter().map(|it| it.1).filter(move |&absence| !is_old(absence))
+    }
+
+    /// What this lacks and a `later` one has back.
+    pub fn back_in(&self, later: &Unread) -> impl Iterator<Item = Absence> {
+        self.0.iter().map(|it| it.1).filter(|&absence| later.0.iter().all(|it| !it.1.is(absence)))
     }
 
     pub fn has_a_ramp_beyond(&self, other: &Unread) -> bool {

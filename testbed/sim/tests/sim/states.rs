@@ -29,7 +29,7 @@ fn village(rules: &str, length: f64) -> Stage {
 }
 
 /// The bus f1b5, which has the inverter f1i1, is far over its limit for a while.
-fn swell(stage: &mut Stage, at: f64, lasting: f64) {
+pub fn swell(stage: &mut Stage, at: f64, lasting: f64) {
     let (buses, period, lasting) = (vec!["f1b5".into()], seconds(1.0), Some(seconds(lasting)));
     let swell = PlantEvent::Oscillate { buses, centre_pu: 1.3, amplitude_pu: 0.0, period, lasting };
     stage.0.add(seconds(at), Happening::Plant(swell));
@@ -91,7 +91,7 @@ fn assert_one_command(outcome: &Outcome) {
 }
 
 /// `limit` is declared `hold`, and `voltage` is followed by `clause`.
-fn holding(clause: &str, rules: &str, length: f64) -> Stage {
+pub fn holding(clause: &str, rules: &str, length: f64) -> Stage {
     let held = HEAD.replace("take min.", "hold.").replace("failsafe limit(I, 1) if inverter(I, _).", "");
     let mut stage = village("", length);
     stage.0.program.text = held.replace("number) at bus.", &format!("number) at bus {clause}.")) + rules;
@@ -99,7 +99,7 @@ fn holding(clause: &str, rules: &str, length: f64) -> Stage {
     stage
 }
 
-fn mute(stage: &mut Stage, bus: &str, at: f64, lasting: f64) {
+pub fn mute(stage: &mut Stage, bus: &str, at: f64, lasting: f64) {
     let (buses, lasting) = (vec![bus.to_owned()], Some(seconds(lasting)));
     stage.0.add(seconds(at), Happening::Plant(PlantEvent::Mute { buses, inverters: Vec::new(), lasting }));
 }
@@ -327,7 +327,7 @@ fn a_command_is_given_again_when_its_timer_has_been_reset_by_a_dip() {
 }
 
 /// How many its gateway has given, including any that the device was found to have already.
-fn commands(outcome: &Outcome, inverter: &str) -> usize {
+pub fn commands(outcome: &Outcome, inverter: &str) -> usize {
     let mut versions = BTreeSet::new();
     for traces in outcome.record.all_traces() {
         let mut places = BTreeMap::new();
@@ -498,7 +498,7 @@ fn timing(atom: &str, length: f64) -> Stage {
     village(&format!("{atom} limit(I, 5) if inverter(I, _). limit(I, 0) if over(I) for 3 s."), length)
 }
 
-fn cut_off_f1b5(mut stage: Stage, at: f64, lasting: f64) -> Stage {
+pub fn cut_off_f1b5(mut stage: Stage, at: f64, lasting: f64) -> Stage {
     let (buses, lasting) = (vec!["f1b5".into()], Some(seconds(lasting)));
     stage.0.add(seconds(at), Happening::Plant(PlantEvent::Field { buses, controllers: vec![], fault: CUT, lasting }));
     stage

@@ -97,11 +97,15 @@ impl Reader {
                 last.news.wrapping_add(count_stirs(&charge.duty.inputs, &last.rows, &rows, bands, &mut stirs).into());
             moves = last.moves.wrapping_add((stirs != last.stirs).into());
         }
-        let absence = |input: &Input| input.is_held.then(|| devices.states.absence(input, charge.as_of)).flatten();
-        let unread = charge.duty.inputs.iter().filter_map(|input| Some((input.lane, absence(input)?))).collect();
+        let absences = |input: &Input| {
+            let (lane, all) = (input.lane, input.is_held.then(|| devices.states.absences(input, charge.as_of)));
+            all.into_iter().flatten().flatten().map(move |absence| (lane, absence))
+        };
+        let unread = charge.duty.inputs.iter().flat_map(absences).collect();
         let ended = |input| devices.states.ended_as_of(input, charge.as_of, charge.started);
         let watched = charge.duty.inputs.iter().filter_map(ended).min();
-        let ramping = charge.duty.inputs.iter().map(|input| matches!(absence(input), Some(Absence::Ramp(_)))).collect();
+        let is_a_ramp = |input| absences(input).any(|(_, absence)| matches!(absence, Absence::Ramp(_)));
+        let ramping = charge.duty.inputs.iter().map(is_a_ramp).collect();
         let past = self.past(charge, devices, oldest, now);
         let restarted = Some(devices.watching_since).filter(|&at| now - at < REMEMBERED && past != Past::Untimed);
         let is_withheld = |(input, taken): (&Input, &Option<_>)| {

@@ -1,0 +1,114 @@
+//! When a `hold` command that waits behind timers, ramps and latches has ended and begun again, and when a fault has only hidden it.
+
+use poletop_language::Sheet;
+use poletop_scenario::{Happening, PlantEvent};
+
+use crate::stage::{Stage, seconds};
+use crate::states::{commands, cut_off_f1b5, holding, mute, swell};
+
+/// Each has `limit` give its value from soon after a voltage is high, and withdraw it some seconds after none is.
+const DELAYS: [&str; 9] = [
+    "state on(inverter; x: 0..1 starts 0) at inverter.
+     next on(I, 1) if hot(I). next on(I, 0) if cold(I) for 2 s. limit(I, 0) if on(I, 1).",
+    "state off(inverter; x: 0..1 starts 0) at inverter kept.
+     next off(I, 0) if hot(I). next off(I, 1) if cold(I) for 2 s. limit(I, 0) if off(I, 0).",
+    "off(I) if cold(I) for 2 s. limit(I, 0) if inverter(I, _), not off(I).",
+    "state level(inverter; x: 0..3 starts 0) at inverter.
+     rate level(I, 1) if hot(I). rate level(I, -0.4) if cold(I). limit(I, 0) if level(I, X), X > 2.",
+    // It comes to rest before the voltage is high again.
+    "state level(inverter; x: 0..3 starts 0) at inverter.
+     rate level(I, 2) if hot(I). rate level(I, -1) if cold(I). limit(I, 0) if level(I, X), X > 2.",
+    // This one never does.
+    "state level(inverter; x: -99..99 starts 0) at inverter.
+     rate level(I, 6 - X) if hot(I), level(I, X). rate level(I, -1) if cold(I). limit(I, 0) if level(I, X), X > 4.",
+    "state level(inverter; x: 0..3 starts 0) at inverter. state on(inverter; x: 0..1 starts 0) at inverter.
+     rate level(I, 1) if hot(I). rate level(I, -0.5) if cold(I). limit(I, 0) if on(I, 1).
+     next on(I, 1) if level(I, X), X > 2.5. next on(I, 0) if level(I, X), X < 2.",
+    "state level(inverter; x: 0..3 starts 3) at inverter.
+     rate level(I, 3) if hot(I). rate level(I, -0.5) if cold(I). low(I) if level(I, X), X < 2.5.
+     off(I) if low(I) for 2 s. limit(I, 0) if inverter(I, _), not off(I).",
+    // Other gateways keep the states.
+    "state on(bus; x: 0..1 starts 0) at bus. warm(B) if bus(B, F, _), peak(F, V), V > 1.2. cool(B) if bus(B, _, _), not warm(B).
+     next on(B, 1) if warm(B). next on(B, 0) if cool(B) for 2 s. limit(I, 0) if inverter(I, _), on(\"f1b2\", 1).",
+];
+
+/// Two integrators beside them, which `limit` does not read. One never rests.
+const BYSTANDERS: &str = "
+    state heat(inverter; x: -9999..9999 starts 0) at inverter. state age(inverter; x: 0..9999 starts 0) at inverter.
+    rate heat(I, 1) if hot(I). rate heat(I, -3 * Y) if cold(I), heat(I, Y). rate age(I, 1) if inverter(I, _).
+    output fan(inverter; x: number) at inverter hold. fan(I, 1) if hot(I), heat(I, Y), age(I, A), Y + A > 2.
+";
+
+/// With each of the [`DELAYS`], alone and with [`BYSTANDERS`]. f1b5 is high from the start until `falls`.
+fn assert_commands_behind_any_delay(expected: usize, (falls, length): (f64, f64), story: impl Fn(Stage) -> Stage) {
+    let programs = (0..DELAYS.len()).flat_map(|delay| [(delay, ""), (delay, BYSTANDERS)]);
+    let count = |(delay, beside): (usize, &str)| {
+        let rules = format!("cold(I) if inverter(I, _), not hot(I). {} {beside}", DELAYS[delay]);
+        let mut stage = shrunk(holding("optional", &rules, length));
+        stage.0.events.clear();
+        swell(&mut stage, 0.0, falls);
+        (delay, !beside.is_empty(), commands(&story(stage).play(), "f1i2"))
+    };
+    assert_eq!(Vec::from_iter(programs.map(count).filter(|it| it.2 != expected)), []);
+}
+
+/// f1b9 is high for a while.
+fn swell_elsewhere(mut stage: Stage, at: f64, lasting: f64) -> Stage {
+    let (buses, period, lasting) = (vec!["f1b9".into()], seconds(1.0), Some(seconds(lasting)));
+    let swell = PlantEvent::Oscillate { buses, centre_pu: 1.3, amplitude_pu: 0.0, period, lasting };
+    stage.0.add(seconds(at), Happening::Plant(swell));
+    stage
+}
+
+#[test]
+fn no_delay_repeats_a_command_when_its_reading_returns() {
+    assert_commands_behind_any_delay(1, (99.0, 30.0), |mut stage| {
+        mute(&mut stage, "f1b5", 19.0, 6.0);
+        cut_off_f1b5(stage, 6.0, 7.0)
+    });
+}
+
+#[test]
+fn no_delay_swallows_a_command_after_a_sensor_has_died() {
+    assert_commands_behind_any_delay(3, (99.0, 29.0), |mut stage| {
+        mute(&mut stage, "f1b5", 6.0, 99.0);
+        swell_elsewhere(swell_elsewhere(stage, 13.0, 5.0), 24.0, 99.0)
+    });
+}
+
+#[test]
+fn no_delay_repeats_a_command_when_its_reading_returns_though_another_sensor_has_died() {
+    assert_commands_behind_any_delay(2, (99.0, 30.0), |mut stage| {
+        mute(&mut stage, "f1b5", 6.0, 99.0);
+        mute(&mut stage, "f1b9", 18.0, 7.0);
+        swell_elsewhere(stage, 13.0, 99.0)
+    });
+}
+
+#[test]
+fn no_delay_swallows_a_command_once_an_outage_is_over() {
+    assert_commands_behind_any_delay(3, (19.0, 41.0), |stage| {
+        swell_elsewhere(swell_elsewhere(cut_off_f1b5(stage, 6.0, 7.0), 25.0, 5.0), 36.0, 99.0)
+    });
+}
+
+#[test]
+fn no_delay_swallows_a_command_while_all_is_well() {
+    assert_commands_behind_any_delay(3, (6.0, 28.0), |stage| {
+        swell_elsewhere(swell_elsewhere(stage, 12.0, 5.0), 23.0, 99.0)
+    });
+}
+
+/// With eight buses of one feeder, since each story is played many times.
+fn shrunk(mut stage: Stage) -> Stage {
+    let kept = "s1a s1b s2a p1 p2 p3 f1 f1b0 f1b1 f1b2 f1b3 f1b4 f1b5 f1b8 f1b9";
+    for (table, column) in [("controller", 0), ("feeder", 0), ("bus", 0), ("line", 1), ("inverter", 1)] {
+        let is_kept = |&(at, line): &(usize, &str)| {
+            at == 0 || kept.split(' ').any(|name| line.split(',').nth(column) == Some(name))
+        };
+        let lines = stage.0.grid.sheets[table].text().lines().enumerate().filter(is_kept);
+        let text = String::from_iter(lines.flat_map(|(_, line)| [line, "\n"]));
+        stage.0.grid.sheets.insert(table.into(), Sheet::parse(format!("{table}.csv"), text).unwrap().into());
+    }
+    stage
+}
