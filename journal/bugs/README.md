@@ -409,6 +409,8 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A timed override ended early under a new leader](a-timed-override-ended-early.md)
 - [A timer blinks after a cut](a-timer-blinks-after-a-cut.md)
 - [A timer missed a dip that two facts made](a-timer-missed-a-dip-that-facts-made.md)
+- [A missed fact restarted timers that did not read it](a-missed-fact-restarted-unrelated-timers.md)
+- [A timer that had ended ran on through a tag that its gateway missed](an-ended-timer-ran-on-through-a-missed-tag.md)
 - [An inverter's timer that could not be switched off undid a stop](a-timer-that-cannot-be-stopped-undid-a-stop.md)
 - [A timer that ran only for a fault repeated a `hold` command](a-timer-that-ran-for-a-fault-repeated-a-command.md)
 - [A dead sensor swallowed the next `hold` command](a-dead-sensor-swallowed-the-next-command.md)

@@ -11,7 +11,7 @@ A gateway that missed that revision, or had it and was never answered under it, 
 
 **Test.** `a_timer_counts_from_a_dip_that_facts_made_while_its_gateway_was_cut_off`.
 
-**Cost.** A byte with each assignment. One revision stands for all of a gateway's timers, so after such a miss an unrelated one can start again too.
+**Cost.** A byte with each assignment. At first [unrelated timers started again too](a-missed-fact-restarted-unrelated-timers.md).
 
 **Not chosen.** Starting again after any missed assignment would let a stream of unrelated facts starve a timer. Putting the revision into the atom's digest would start every timer again whenever the keepers begin a new lineage, as at a revocation.
 

@@ -50,6 +50,9 @@ pub struct TimedAtom {
 }
 
 impl TimedAtom {
+    /// That of an atom which the rules and facts make false, whatever the readings.
+    pub const NEVER: TimedAtom = TimedAtom { digest: 0, thresholds: Vec::new() };
+
     /// Whether the other surely holds on any readings on which this does.
     pub fn implies(&self, other: &TimedAtom) -> bool {
         self.digest == other.digest && self.thresholds.iter().zip(&other.thresholds).all(|(own, other)| other <= own)

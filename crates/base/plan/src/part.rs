@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Circuit, DeviceName, OutputKind, PlanName, Revision, Shape, SiteId, Word};
+use crate::{Circuit, DeviceName, OutputKind, PlanName, Revision, Shape, SiteId, TimedAtom, Word};
 
 /// How high in the tree a reading is needed: the depth of the highest part that anything computed from it is sent to.
 ///
@@ -154,4 +154,18 @@ pub struct Output {
     pub device: DeviceName,
     pub name: Arc<str>,
     pub kind: OutputKind,
+}
+
+impl Output {
+    /// If it is a timer.
+    pub fn atom(&self) -> Option<&TimedAtom> {
+        if let OutputKind::State(spec) = &self.kind { spec.atom() } else { None }
+    }
+
+    /// The timers among one gateway's outputs, in an order on which it and its hosts agree.
+    pub fn timers<'a>(outputs: impl Iterator<Item = &'a Output>) -> Vec<&'a Output> {
+        let mut timers = Vec::from_iter(outputs.filter(|output| output.atom().is_some()));
+        timers.sort_by_key(|timer| (&timer.device, &timer.name));
+        timers
+    }
 }

@@ -50,9 +50,12 @@ impl<'a> Digests<'a> {
 
     /// For the cell of a timer's commands. Its rule for `rate` reads the atom alone, and the other has a negation.
     pub fn timed_by(&self, commands: CellId) -> TimedAtom {
-        let is_a_rate = |it: &&Derivation| self.ground.residuals[it.template as usize].negated.is_empty();
-        let rate = self.ground.derivations[commands as usize].iter().find(is_a_rate);
-        let Some((digest, thresholds)) = rate.and_then(|rate| self.loose.get(rate.cells.first()?)) else {
+        let ground = self.ground;
+        let is_a_rate = |it: &&Derivation| ground.skeleton.program.rules[it.template as usize].negated.is_empty();
+        let is_empty = |&cell: &CellId| ground.constants[cell as usize].as_ref().is_some_and(|it| it.count == 0);
+        let rate = ground.derivations[commands as usize].iter().find(is_a_rate);
+        let Some(rate) = rate.filter(|rate| !rate.cells.iter().any(is_empty)) else { return TimedAtom::NEVER };
+        let Some((digest, thresholds)) = rate.cells.first().and_then(|atom| self.loose.get(atom)) else {
             return TimedAtom { digest: self.exact[&commands], thresholds: Vec::new() };
         };
         TimedAtom { digest: *digest, thresholds: thresholds.values().flatten().copied().collect() }

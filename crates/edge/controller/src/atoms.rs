@@ -3,44 +3,71 @@
 //! A gateway that misses a fact and its deletion finds the same atom in its next assignment. Only a host can tell it that the atom was another meanwhile.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use poletop_plan::{DeviceName, NodeId, OutputKind, Revision, SiteId, Slice, TimedAtom};
+use poletop_plan::{Label, NodeId, Output, Revision, SiteId, Slice, TimedAtom};
+use poletop_protocol::message::Narrowing;
 
+/// As of each site's last slice.
 #[derive(Default)]
-pub struct Atoms(BTreeMap<SiteId, BTreeMap<NodeId, Timers>>);
+pub struct Atoms(BTreeMap<SiteId, (Revision, BTreeMap<NodeId, Vec<Timer>>)>);
 
-#[derive(Default)]
-struct Timers {
-    atoms: BTreeMap<(DeviceName, Arc<str>), TimedAtom>,
-    /// The last two revisions that could have made any of them false, the later first.
+struct Timer {
+    output: Output,
+    /// The last two revisions that could have made its atom false, the later first.
     narrowed: [Option<Revision>; 2],
+    /// The last one before the slice's under which that surely was.
+    was_false: Option<Revision>,
+}
+
+impl Timer {
+    /// `old` is the same timer under the revision `before`, if that had it.
+    fn after(old: Option<&Timer>, before: Revision, output: Output, revision: Revision) -> Timer {
+        let Some(old) = old else { return Timer { output, narrowed: [None; 2], was_false: Some(before) } };
+        let holds = old.output.atom().zip(output.atom()).is_some_and(|(was, is)| was.implies(is));
+        Timer {
+            output,
+            narrowed: if holds { old.narrowed } else { [Some(revision), old.narrowed[0]] },
+            was_false: if old.output.atom() == Some(&TimedAtom::NEVER) { Some(before) } else { old.was_false },
+        }
+    }
 }
 
 impl Atoms {
     pub fn follow(&mut self, slice: &Slice) {
-        let mut gateways = BTreeMap::<NodeId, Timers>::new();
+        let Label { site, revision, .. } = slice.label;
+        let (before, old) = self.0.remove(&site).unwrap_or_default();
+        let mut outputs = BTreeMap::<NodeId, Vec<&Output>>::new();
         for leaf in slice.parts.iter().flat_map(|part| &part.gateways) {
-            for output in leaf.outputs.iter() {
-                if let OutputKind::State(spec) = &output.kind
-                    && let Some(atom) = spec.atom()
-                {
-                    let timers = gateways.entry(NodeId::of(&leaf.name)).or_default();
-                    timers.atoms.insert((output.device.clone(), output.name.clone()), atom.clone());
+            outputs.entry(NodeId::of(&leaf.name)).or_default().extend(leaf.outputs.iter());
+        }
+        let timer = |gateway, output: &Output| {
+            let Some(old) = old.get(&gateway) else {
+                return Timer { output: output.clone(), narrowed: [None; 2], was_false: None };
+            };
+            let at =
+                old.binary_search_by_key(&(&output.device, &output.name), |it| (&it.output.device, &it.output.name));
+            Timer::after(at.ok().map(|at| &old[at]), before, output.clone(), revision)
+        };
+        let timers = |(gateway, outputs): (NodeId, Vec<&Output>)| {
+            (gateway, Output::timers(outputs.into_iter()).into_iter().map(|it| timer(gateway, it)).collect())
+        };
+        self.0.insert(site, (revision, outputs.into_iter().map(timers).collect()));
+    }
+
+    /// For the gateway's assignment from this slice, whose own change it can judge for itself. It has had the revision `known`.
+    pub fn narrowings(&self, slice: &Label, gateway: NodeId, known: Option<Revision>) -> Vec<Narrowing> {
+        let site = self.0.get(&slice.site).filter(|(revision, _)| *revision == slice.revision);
+        let mut changes = BTreeMap::<(Revision, bool), Vec<u32>>::new();
+        for (place, timer) in (0..).zip(site.and_then(|(_, gateways)| gateways.get(&gateway)).into_iter().flatten()) {
+            let narrowed = timer.narrowed.into_iter().flatten().find(|&it| it < slice.revision);
+            for (revision, is_certain) in
+                [(narrowed.filter(|_| narrowed > timer.was_false), false), (timer.was_false, true)]
+            {
+                if let Some(revision) = revision.filter(|_| revision > known) {
+                    changes.entry((revision, is_certain)).or_default().push(place);
                 }
             }
         }
-        for (gateway, old) in self.0.remove(&slice.label.site).into_iter().flatten() {
-            let new = gateways.entry(gateway).or_default();
-            let all_hold = old.atoms.iter().all(|(timer, was)| new.atoms.get(timer).is_some_and(|is| was.implies(is)));
-            new.narrowed = if all_hold { old.narrowed } else { [Some(slice.label.revision), old.narrowed[0]] };
-        }
-        self.0.insert(slice.label.site, gateways);
-    }
-
-    /// The gateway can judge the change of this revision for itself.
-    pub fn narrowed_before(&self, revision: Revision, gateway: NodeId) -> Option<Revision> {
-        let all = self.0.values().filter_map(|site| site.get(&gateway)).flat_map(|timers| timers.narrowed);
-        all.flatten().filter(|&narrowed| narrowed < revision).max()
+        changes.into_iter().map(|((revision, is_certain), timers)| Narrowing { revision, is_certain, timers }).collect()
     }
 }

@@ -10,7 +10,7 @@ use poletop_plan::{
 use poletop_protocol::budget::Budget;
 use poletop_protocol::edge::{Post, Queue};
 use poletop_protocol::link::Sender;
-use poletop_protocol::message::{Age, CheckIn, Message, Receipt};
+use poletop_protocol::message::{Age, CheckIn, Message, Narrowing, Receipt};
 use poletop_protocol::timing::LATE;
 
 use crate::atoms::Atoms;
@@ -63,7 +63,7 @@ impl Excerpts {
         gateway: NodeId,
         check_in: &CheckIn,
         ages: Vec<(Revision, Age)>,
-        narrowed: Option<Revision>,
+        narrowed: Vec<Narrowing>,
         now: Instant,
     ) -> Option<Message> {
         self.used = now;
@@ -123,7 +123,7 @@ impl Gateways {
         if rank == 0 && slice.bytes_to_assign() <= out.memory.spare() {
             let ages = ages(&sealed.label, None, stock, out.now);
             for (gateway, excerpt) in Assignments::of(slice).excerpts(sealed) {
-                let narrowed = self.atoms.narrowed_before(slice.label.revision, gateway);
+                let narrowed = self.atoms.narrowings(&slice.label, gateway, self.reported.get(&gateway).copied());
                 out.links.send(gateway, Message::Assignment(Box::new(excerpt), Vec::new(), ages.clone(), narrowed));
             }
         }
@@ -170,7 +170,7 @@ impl Gateways {
             let cached = self.cache.entry((sealed.label.site, sealed.label.revision));
             let excerpts = cached.or_insert_with(|| Excerpts::of(sealed, out.now, out.memory));
             let ages = ages(&sealed.label, check_in.site, stock, out.now);
-            let narrowed = self.atoms.narrowed_before(sealed.label.revision, gateway);
+            let narrowed = self.atoms.narrowings(&sealed.label, gateway, Some(check_in.revision));
             // In a queue it has asked many times before the first answer can reach it.
             let is_queued =
                 !out.links.is_lossy() && (out.links.queue() != Queue::None || !out.links.queueing().is_zero());

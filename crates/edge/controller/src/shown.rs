@@ -65,7 +65,8 @@ impl Controller {
         let is_the_newest = assignment.revision == stock.revision_seen();
         if from.is_gateway && is_the_newest && self.passed_on_in.replace(turn) != Some(turn) {
             for &keeper in stock.sources.keepers() {
-                out.links.send(keeper, Message::Assignment(sealed.clone(), revocations.clone(), Vec::new(), None));
+                out.links
+                    .send(keeper, Message::Assignment(sealed.clone(), revocations.clone(), Vec::new(), Vec::new()));
             }
         }
     }

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use poletop_plan::{Assignment, NodeId, Output, Revision, RevokedDigest, SealedAssignment, SignedRevocation};
-use poletop_protocol::message::Age;
+use poletop_plan::{
+    Assignment, NodeId, Output, Revision, RevokedDigest, SealedAssignment, SignedRevocation, TimedAtom,
+};
+use poletop_protocol::message::{Age, Narrowing};
 
 use crate::leaf::Leaf;
 use crate::{Gateway, rollout};
@@ -20,7 +22,7 @@ impl Gateway {
         sealed: SealedAssignment,
         revocations: &[SignedRevocation],
         ages: &[(Revision, Age)],
-        narrowed: Option<Revision>,
+        narrowed: &[Narrowing],
     ) {
         // Each host that was asked sends a copy, and a seal is dear to check.
         if revocations.is_empty() && self.out.disk.saved().assignment.as_ref() == Some(&sealed) {
@@ -41,14 +43,25 @@ impl Gateway {
         // If it follows a revocation that is not known here, the host's reminder will bring a check-in, and then both.
         if is_newer && self.revocations.admits(sealer, assignment.revision) {
             self.out.disk.change(|saved| saved.assignment = Some(sealed));
-            if self.assignment.as_ref().is_some_and(|own| Some(own.revision) < narrowed) {
-                let changed = assignment.duties.iter().filter(|duty| Some(duty.revision) >= narrowed);
-                self.devices.states.doubt_atoms(changed.flat_map(|duty| duty.outputs.iter()), self.out.now);
-            }
+            self.doubt_atoms(&assignment, narrowed);
             self.take_up(assignment, ages);
         } else if is_newer && !self.revocations.bars(sealer) {
             // Leaving a host trusts nobody new. A standby can then renew the leases before the revocation ends them.
             self.leaves.iter_mut().for_each(|leaf| leaf.keep_only(&assignment.hosts));
+        }
+    }
+
+    /// Timers must not count through the changes before this assignment that were missed, or whose plans never commanded them.
+    fn doubt_atoms(&mut self, assignment: &Assignment, narrowed: &[Narrowing]) {
+        let Some(own) = &self.assignment else { return };
+        let (states, timers) = (&mut self.devices.states, Output::timers(outputs_of(assignment)));
+        for timer in outputs_of(own).filter(|output| output.atom() == Some(&TimedAtom::NEVER)) {
+            states.doubt_atom(timer, true, self.out.now);
+        }
+        for missed in narrowed.iter().filter(|it| it.revision > own.revision) {
+            for timer in missed.timers.iter().filter_map(|&place| timers.get(place as usize)) {
+                states.doubt_atom(timer, missed.is_certain, self.out.now);
+            }
         }
     }
 

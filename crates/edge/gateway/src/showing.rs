@@ -32,7 +32,7 @@ impl Gateway {
             showings.begin();
             let saved = out.disk.saved();
             if let Some(sealed) = saved.assignment.clone() {
-                let message = Message::Assignment(Box::new(sealed), saved.revocations.clone(), Vec::new(), None);
+                let message = Message::Assignment(Box::new(sealed), saved.revocations.clone(), Vec::new(), Vec::new());
                 out.links.send(answering[*times as usize % answering.len()], message);
             }
             (*due, *times) = (out.now + FIRST_WAIT * 2_u32.pow(MOST_DOUBLINGS.min(*times)), *times + 1);

@@ -14,6 +14,16 @@ pub use crate::edge::{Channel, Note, Span};
 use crate::host::Mirror;
 use crate::link::{Fragment, Lacking};
 
+/// A change that could have made the atoms of some of a gateway's timers false.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Narrowing {
+    pub revision: Revision,
+    /// Under that revision they were false whatever the readings, or there were no such timers.
+    pub is_certain: bool,
+    /// Their places among the assignment's [timers](poletop_plan::Output::timers).
+    pub timers: Vec<u32>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     /// Along an edge of a tree. All control is in these.
@@ -29,8 +39,8 @@ pub enum Message {
     CheckIn(CheckIn),
     Receipt(Receipt),
     /// With the revocations that the gateway lacks, and the ages of its change and of those just before, which it may have missed.
-    /// Last comes the latest earlier revision that could have made an atom of the gateway's timers false.
-    Assignment(Box<SealedAssignment>, Vec<SignedRevocation>, Vec<(Revision, Age)>, Option<Revision>),
+    /// Last comes what earlier changes did to its timers.
+    Assignment(Box<SealedAssignment>, Vec<SignedRevocation>, Vec<(Revision, Age)>, Vec<Narrowing>),
 
     /// For an operator who is looking. See [`report`](crate::report). Neither is ever on the control path.
     Question(Vec<u8>),

@@ -702,6 +702,33 @@ fn a_timer_counts_from_a_dip_that_facts_made_while_its_gateway_was_cut_off() {
     assert!(ends(0.4, 0.3) < 8.0, "it started again for no dip");
 }
 
+/// A tag is put at second 5 and deleted 1.1 s later, while f1b5 is cut off.
+fn missing_a_tag(rules: &str) -> Outcome {
+    let mut stage = village(&format!("fact tag(feeder) at feeder. limit(I, 5) if inverter(I, _). {rules}"), 12.0);
+    swell(&mut stage, 0.5, 30.0);
+    let (relation, row) = (|| "tag".to_owned(), || [("feeder".to_owned(), "f1".to_owned())].into());
+    let stage = stage.ask(5.0, Request::Put { relation: relation(), row: row() });
+    cut_off_f1b5(stage.ask(6.1, Request::Delete { relation: relation(), row: row() }), 5.0, 1.9).play()
+}
+
+#[test]
+fn a_timer_runs_on_through_a_missed_fact_that_only_another_timer_reads() {
+    let rules = "low(I) if inverter(I, B), bus(B, F, _), peak(F, V), V < 0.9, not tag(F).
+        limit(I, 3) if low(I) for 5 s. limit(I, 0) if hot(I) for 8 s.";
+    let cuts = cuts(&missing_a_tag(rules), "f1i1");
+    assert!(matches!(cuts[..], [8.5..9.5]), "{cuts:?}");
+}
+
+#[test]
+fn a_timer_that_has_ended_starts_again_for_a_missed_fact_that_made_its_atom_false() {
+    for atom in ["hot(I), ", ""] {
+        let rules =
+            format!("over(I) if {atom} inverter(I, B), bus(B, F, _), not tag(F). limit(I, 0) if over(I) for 3 s.");
+        let cuts = cuts(&missing_a_tag(&rules), "f1i1");
+        assert!(matches!(cuts[..], [.., 9.1..10.9]), "{cuts:?} with {atom:?}");
+    }
+}
+
 /// Voltages are optional, and a timer of 3 s on their peak has ended. f1b9 is high from `rise`, and f1b5 throughout.
 fn with_two_high_voltages(rise: f64) -> Stage {
     let unrelated = "limit(I, 4) if inverter(I, B), bus(B, F, _), ceiling(F, Pu), peak(F, V), V > Pu + 1.";

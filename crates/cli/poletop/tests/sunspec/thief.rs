@@ -120,7 +120,7 @@ fn forged_assignments(rig: &Rig, alter: impl Fn(&mut poletop_plan::Part)) -> Vec
     let resealed = slice.seal(|text| stolen_key(rig).sign(Purpose::Seal, text));
     let excerpt = |sealed| Assignments::of(&slice).excerpt(NodeId::of("bus/b2"), sealed).unwrap();
     [&resealed, &real]
-        .map(|sealed| Message::Assignment(Box::new(excerpt(sealed)), Vec::new(), Default::default(), None))
+        .map(|sealed| Message::Assignment(Box::new(excerpt(sealed)), Vec::new(), Default::default(), Vec::new()))
         .into()
 }
 

@@ -42,7 +42,7 @@ fn an_assignment_is_taken_from_anyone_but_only_if_it_is_sealed_newer_and_its_own
         let mut damaged = bytes.clone();
         damaged[place] ^= 1;
         if let Ok(damaged) = postcard::from_bytes(&damaged) {
-            rig.say(0, Message::Assignment(damaged, Vec::new(), Default::default(), None));
+            rig.say(0, Message::Assignment(damaged, Vec::new(), Default::default(), Vec::new()));
             // Any faster, and they would be over the sender's ration, and not looked at.
             rig.wait(TICK);
         }
@@ -148,7 +148,7 @@ fn word_of_a_revocation_sends_the_gateway_to_a_standby_before_the_proof_has_come
     rig.answer(0, [set(9.0)]);
     let plan = Plan { hosts: HOSTS[1..].to_vec(), ..after_revoking(&["first"]) };
     rig.hosts[1].note = None;
-    rig.say(1, Message::Assignment(Box::new(plan.sealed()), Vec::new(), Default::default(), None));
+    rig.say(1, Message::Assignment(Box::new(plan.sealed()), Vec::new(), Default::default(), Vec::new()));
     assert!(rig.hosts[1].note.is_some() && revision(&rig) == 1);
     rig.answer(0, [set(99.0)]);
     rig.answer(1, [set(9.0)]);
@@ -220,7 +220,7 @@ fn a_revocation_that_no_keeper_has_sealed_shuts_nobody_out() {
     let mut rig = limited();
     let signed = Vec::from(HOSTS.map(revocation));
     for sealed in [Plan::new(1, [leased("limit", 1.5)]).sealed(), after_revoking(&["other"]).sealed()] {
-        rig.say(THIEF, Message::Assignment(Box::new(sealed), signed.clone(), Default::default(), None));
+        rig.say(THIEF, Message::Assignment(Box::new(sealed), signed.clone(), Default::default(), Vec::new()));
     }
     rig.answer(0, [set(9.0)]);
     assert_eq!((rig.written(), revision(&rig)), (vec![(9.0, Rule)], 1));
@@ -231,7 +231,10 @@ fn a_gateway_needs_only_the_revocations_that_it_lacks_and_remembers_them_with_no
     let mut rig = limited();
     rig.say(0, after_revoking(&["one"]).message());
     let plan = after_revoking(&["one", "keeper-stolen"]);
-    rig.say(0, Message::Assignment(Box::new(plan.sealed()), plan.revocations[1..].to_vec(), Default::default(), None));
+    rig.say(
+        0,
+        Message::Assignment(Box::new(plan.sealed()), plan.revocations[1..].to_vec(), Default::default(), Vec::new()),
+    );
     assert_eq!(revision(&rig), plan.revision);
 
     dismiss(&mut rig, "keeper", plan.revision + 1);

@@ -130,7 +130,7 @@ impl Plan {
     }
 
     pub fn message(&self) -> Message {
-        Message::Assignment(Box::new(self.sealed()), self.revocations.clone(), Default::default(), None)
+        Message::Assignment(Box::new(self.sealed()), self.revocations.clone(), Default::default(), Vec::new())
     }
 }
 

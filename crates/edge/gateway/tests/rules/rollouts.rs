@@ -13,7 +13,7 @@ use crate::rig::{Answer, Rig, ms};
 fn assign(rig: &mut Rig, ages: &[(u64, u64)]) {
     let plan = Plan::new(ages.last().unwrap().0, [leased("limit", 2.5)]);
     let ages = ages.iter().map(|&(revision, age)| (Revision(revision), ms(age).into())).collect();
-    rig.say(0, Message::Assignment(Box::new(plan.sealed()), Vec::new(), ages, None));
+    rig.say(0, Message::Assignment(Box::new(plan.sealed()), Vec::new(), ages, Vec::new()));
 }
 
 /// Only the old plan answers.

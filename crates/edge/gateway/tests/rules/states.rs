@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use poletop_gateway::{Calendar, Instant, Saved};
 use poletop_number::Number;
-use poletop_plan::{Command, Input, OutputKind, StateColumn, StateKind, StateSpec};
+use poletop_plan::{Command, Input, OutputKind, Revision, StateColumn, StateKind, StateSpec, TimedAtom};
 use poletop_protocol::leaf::split_readings;
+use poletop_protocol::message::{Message, Narrowing};
 use poletop_protocol::timing::{LEASE, READING_LIFE, REMEMBERED, TICK};
 
 use crate::host::{GATEWAY, Plan, device, id, input, leased, output};
@@ -454,6 +455,32 @@ fn a_timer_starts_again_from_a_dip_that_no_answer_told_of_in_its_time() {
         rig.wait(ms(silence_ms));
         hold(&mut rig, second, 1);
         assert_eq!(x(&rig), 2.0 + (silence_ms / 1_000) as f64);
+    }
+}
+
+/// The timer has counted 2 s when it is told of revision 2, which it has missed.
+#[test]
+fn a_missed_change_restarts_only_its_own_timers_and_takes_an_end_back_only_if_certain() {
+    let atom = || StateKind::TimerOf(TimedAtom { digest: 1, thresholds: Vec::new() });
+    let (running, ended) = (1_000.0, 4.0);
+    let cases = [
+        (running, 0, false, 2.0),
+        (running, 1, true, 4.0),
+        (ended, 0, false, 4.0),
+        (ended, 0, true, 2.0),
+        (ended, 1, true, 4.0),
+    ];
+    for (end, place, is_certain, expected) in cases {
+        let mut rig = Rig::new(declaring_as(atom(), 1, "s", "y", end));
+        command(&mut rig, 0, [Command::Next(numbers(&[2.0, 0.0]))]);
+        let since = rig.now;
+        hold(&mut rig, since, 22);
+        let missed = vec![Narrowing { revision: Revision(2), is_certain, timers: vec![place] }];
+        let plan = declaring_as(atom(), 3, "s", "y", end);
+        rig.say(0, Message::Assignment(Box::new(plan.sealed()), Vec::new(), Vec::new(), missed));
+        rig.deploy(plan);
+        hold(&mut rig, since, 2);
+        assert_eq!(x(&rig), expected, "{end}, {place}, {is_certain}");
     }
 }
 

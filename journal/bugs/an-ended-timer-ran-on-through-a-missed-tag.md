@@ -1,0 +1,13 @@
+# A timer that had ended ran on through a tag that its gateway missed
+
+**Found by** a tester (a model) who wrote none of the code, on real processes.
+
+**How it showed.** Inverters could run once they had been untagged for 8 s. A tag stood for 1.1 s while one gateway was cut off. The others stopped for 8 s, and that one's ran on.
+
+**Cause.** A host could say only that a missed change *could* have made an atom false. That takes no end back, or lowering a ceiling would lift a cut.
+
+**Fix.** The compiler says when the rules and facts leave an atom no way to hold (`TimedAtom::NEVER`). A gateway that missed such a revision, or one that lacked the timer, starts it again even if it has ended. So does one that had the revision, and no answer under it.
+
+**Tests.** `a_timer_that_has_ended_starts_again_for_a_missed_fact_that_made_its_atom_false`, `a_missed_change_restarts_only_its_own_timers_and_takes_an_end_back_only_if_certain`, and the story `an_ended_timer_runs_on_through_a_missed_tag`.
+
+**Cost.** None.
