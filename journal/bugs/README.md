@@ -402,6 +402,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A slow gateway came and went, and each time the others' leases ran out](a-slow-gateway-comes-and-goes.md)
 - [A slow pole kept its gateways from every new plan](a-slow-pole-keeps-its-gateways-from-a-new-plan.md)
 - [A state that got no commands was reported as a sound reading](a-state-with-no-commands-was-a-sound-reading.md)
+- [An area that could send but not receive lifted the cut of its timer](a-deaf-area-lifted-the-cut-of-its-timer.md)
 - [A stop that was given with no leader was dated by the next](a-stop-with-no-leader-was-misdated.md)
 - [A restore after a stopgap deploy dropped the backup's `kept` states and earlier programs](a-stopgap-deploy-cost-the-backups-states.md)
 - [A swapped float that spelt a number in range was saved](a-swapped-float-in-range-was-saved.md)

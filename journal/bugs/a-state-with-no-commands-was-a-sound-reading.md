@@ -22,5 +22,4 @@ A second tester (a model) broke the first form, which counted a command as it wa
 
 **What is left.** A gateway in a crash loop counts as alive, so outputs that could depend on its `optional` readings fail safe when they would change. Dead, it would cost them nothing.
 
-**Still open.** If the timer's whole area can send but not receive, the cut is still lifted: `a_deaf_area_lifts_the_cut_of_its_timer`. Discounting the fail-safes of a site with no parent did not cure it.
-Probably a twin of the root is in that area, and its fail-safe looks like that of a dead sensor. To discount every fail-safe would leave a missing timer no way back.
+**Later.** That left [a whole area that is deaf](a-deaf-area-lifted-the-cut-of-its-timer.md).

@@ -1,13 +1,14 @@
 # A timer blinks after a cut
 
-**Open.** When a gateway returns from a cut, its ended timer can blink, and others' inverters have full power for up to 0.2 s.
+**Found by** a tester (a model) who wrote none of the code, on real processes.
 
-**How it showed.** The gateway was cut off for 2.5 s or 6 s, with a voltage that stayed high.
+**How it showed.** A gateway was cut off for 2.5 s or 6 s, with a voltage that stayed high. On its return, others' inverters had full power for up to 0.2 s.
 
-**Found by** a tester (a model) who wrote none of the code.
+**Cause.** Their timers had been set to 0, and the first answer was computed from that. The past that came with it then ended them again.
 
-**Cause,** by the tester's reading. The timer is set to 0, and the first answer is computed from that. The same answer then ends the timer again.
+**Fix.** A timer that nobody has watched [is missing](a-deaf-area-lifted-the-cut-of-its-timer.md) until it has counted that past. With that alone the story still showed 0.11 s, since its timer is about as long as the past.
+So one that had ended stays missing if it will end again within a lease.
 
-**Left to try.** Count that setting as a jump, so that no answer from before it is taken. Nothing has been tried.
+**Tests.** `a_timer_that_nobody_could_watch_is_missing_until_it_counts_again`, and the story `a_timer_blinks_after_a_cut`.
 
-**Test.** The story `a_timer_blinks_after_a_cut`.
+**Cost.** The fail-safe of such an outage lasts up to 2 s longer. A timer of over about 5 s starts again, as the manual says.

@@ -27,6 +27,8 @@ pub struct Order {
     pub is_marked: bool,
     /// For a timer: since when its atom has held, if it does.
     pub spell: Option<Spell>,
+    /// For a timer: its command in the newest moment of the past.
+    pub latest: Option<Command>,
 }
 
 /// By output, whether it is local; and whether any that is not could depend on a reading that stops at the gateway.
@@ -65,6 +67,7 @@ impl Computation {
             command: evaluator.command(output, &rules.outputs[output].kind),
             is_marked: evaluator.cells()[rules.circuit.setpoints[output] as usize].marked,
             spell: basis.pasts.spells.get(output).copied().flatten(),
+            latest: basis.pasts.latest.get(output).cloned().flatten(),
         };
         let orders = (0..rules.outputs.len()).filter(is_meant).map(order).collect();
         Commands { cut: self.frame_about(rules.circuit.setpoints.iter().copied(), basis), orders }

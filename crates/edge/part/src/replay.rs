@@ -29,6 +29,8 @@ pub struct Pasts {
     pub children: Vec<Past>,
     /// By output.
     pub spells: Vec<Option<Spell>>,
+    /// By output: a timer's command in the newest moment.
+    pub latest: Vec<Option<Command>>,
 }
 
 /// One moment of a whole answer's past.
@@ -87,7 +89,7 @@ impl Replay {
     pub fn down(&mut self, views: &[Arc<View>], parent: Option<&Frame>, oldest: Instant, now: Instant) -> Pasts {
         let rules = self.rules.clone();
         let mut answers = vec![(Moments::default(), Vec::<Picks>::new()); rules.circuit.children.len()];
-        let mut spells = vec![None; rules.outputs.len()];
+        let (mut spells, mut latest) = (vec![None; rules.outputs.len()], vec![None; rules.outputs.len()]);
         let is_timer = |&output: &usize| rules.outputs[output].kind.is_timer();
         let mut unbroken = Vec::from_iter((0..rules.outputs.len()).filter(is_timer));
         let is_timed = |child: &Child| child.down.iter().any(|field| field.is_timed);
@@ -110,7 +112,9 @@ impl Replay {
                     (Command::Next(_), Some(spell)) => spell.follows_a_dip = true,
                     _ => {}
                 }
-                matches!(command, Command::Rate(_))
+                let holds = matches!(command, Command::Rate(_));
+                latest[timer].get_or_insert(command);
+                holds
             });
         }
 
@@ -118,7 +122,7 @@ impl Replay {
             true => Past::Answers(moments, picks),
             false => Past::Untimed,
         };
-        Pasts { children: answers.into_iter().zip(&rules.circuit.children).map(to_child).collect(), spells }
+        Pasts { children: answers.into_iter().zip(&rules.circuit.children).map(to_child).collect(), spells, latest }
     }
 
     /// The step of each of these tests whose timer will start again, by the rule of its gateway, once that hears of the atom's past.

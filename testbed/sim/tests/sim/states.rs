@@ -557,6 +557,20 @@ fn a_timer_that_has_ended_is_not_true_again_after_a_dip_that_its_gateway_has_yet
     }
 }
 
+/// The past that comes with the first answer after that ends it again, or nearly.
+#[test]
+fn a_timer_that_nobody_could_watch_is_missing_until_it_counts_again() {
+    for (time, lasting) in [(2, 3.0), (3, 6.0), (4, 4.5)] {
+        let mut stage = village(&format!("limit(I, 5) if inverter(I, _). limit(I, 0) if hot(I) for {time} s."), 15.0);
+        swell(&mut stage, 0.0, 30.0);
+        let outcome = cut_off_f1b5(stage, 6.0, lasting).play();
+        for inverter in outcome.inverters("feeder", "f1") {
+            assert_the_cut_stands(&outcome, inverter, 6.0);
+            assert!(cuts(&outcome, inverter).last() > Some(&(6.0 + lasting)), "{inverter} was not cut again");
+        }
+    }
+}
+
 #[test]
 fn a_timer_that_has_ended_is_not_true_again_just_after_a_required_reading_was_missing() {
     let mut stage = timing(ATOMS[1], 13.0);
