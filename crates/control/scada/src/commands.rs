@@ -12,6 +12,7 @@ use crate::incoming::LOOK_EVERY;
 use crate::keepers::{Keepers, refuse, report};
 use crate::lock;
 use crate::points::{Kind, Point, PointId, Points};
+use crate::search::Search;
 use crate::sighting::Sighting;
 use crate::stop::{self, StopPoint};
 use crate::word_order::WordOrders;
@@ -20,6 +21,7 @@ pub const TOO_LATE: &str = "its time ran out, or a later command overtook it";
 const ANOTHERS: &str = "a row that this point did not put says otherwise, and only `poletop delete` ends that";
 const REPEATED: &str =
     "it repeats its last value, over which an operator has put another: send a new one, or delete that row";
+const UNSEARCHED: &str = "an operator has put another value, and the history has yet to show that this is no repeat";
 const UNREADABLE: &str = "the facts cannot be read";
 
 /// Who sent a command, and when.
@@ -76,6 +78,7 @@ struct Last {
     own: Option<u64>,
     /// A put may be in a keeper's log, and not yet among the facts.
     is_in_doubt: bool,
+    search: Box<Search>,
 }
 
 /// One of the rows that have a command's key.
@@ -133,41 +136,29 @@ impl Commands {
                 Verdict::Saved
             }
             _ if point.kind == Kind::Toggle => self.set_toggle(point, change, &mut last, master, deadline),
-            _ => match self.basis_of(point, &change, &last, arrived + points.save_within / 2) {
-                Ok(newest) => self.put((point, change, newest), &mut last, master, deadline),
+            _ => match self.basis_of(point, &change, &mut last, arrived + points.save_within / 2) {
+                Ok(newest) => self.put((point, change, Some(newest)), &mut last, master, deadline),
                 Err(why) => refuse(master, &change, why),
             },
         }
     }
 
     /// A new number replaces any row. One that is repeated may be only a scan, and must replace none that an operator has put since.
-    /// For that, this gives the newest revision that it may replace.
-    fn basis_of(
-        &self,
-        point: &Point,
-        put: &Change,
-        last: &Last,
-        deadline: Instant,
-    ) -> Result<Option<u64>, &'static str> {
-        let is_repeated = last.saved.as_ref() == Some(put);
-        if !is_repeated && last.own.is_some() {
-            return Ok(None);
-        }
+    /// This gives the newest revision that it may replace. What cannot be read is not replaced.
+    fn basis_of(&self, point: &Point, put: &Change, last: &mut Last, deadline: Instant) -> Result<u64, &'static str> {
         let top = self.layers(put, deadline).and_then(|layers| layers.into_iter().next());
         let newest = top.as_ref().and_then(|it| it.fact.revision);
         if let Some(other) = newest.filter(|_| newest > last.own && top.is_some_and(|it| !it.agrees))
             && self.keepers.mark_of(other, deadline).is_none()
         {
-            let is_to_the_point = |it: &Change| {
-                let Change::Put { relation, row, .. } = it else { return false };
-                *relation == point.relation && point.row.iter().all(|(column, cell)| row.get(column) == Some(cell))
-            };
-            let before_a_restart = || self.keepers.puts_before(other, deadline).into_iter().rfind(is_to_the_point);
-            if is_repeated || before_a_restart().as_ref() == Some(put) {
+            let own = last.own.unwrap_or(0);
+            if last.saved.as_ref() == Some(put)
+                || last.search.last_put(&*self.keepers, point, own..other, deadline).ok_or(UNSEARCHED)? == Some(put)
+            {
                 return Err(REPEATED);
             }
         }
-        Ok(newest.max(last.own).filter(|_| is_repeated))
+        Ok(newest.max(last.own).unwrap_or(0))
     }
 
     /// Whether the point is on though its off has been carried out, as it is by someone else's stop.

@@ -39,9 +39,10 @@ pub trait Keepers: Send + Sync {
     fn mark_of(&self, _revision: u64, _deadline: Instant) -> Option<String> {
         None
     }
-    /// Outstations' puts among the last changes before this revision, oldest first, and without their `based_on`.
-    fn puts_before(&self, _revision: u64, _deadline: Instant) -> Vec<Change> {
-        Vec::new()
+    /// Outstations' puts among the last changes before this revision, oldest first, and without their `based_on`. With them
+    /// comes the revision of the first of those changes, or 0 if there are none. `None` if the history cannot be read.
+    fn puts_before(&self, _revision: u64, _deadline: Instant) -> Option<(Vec<Change>, u64)> {
+        Some((Vec::new(), 0))
     }
     /// Whose name the outstation's changes bear.
     fn operator(&self) -> &str {
@@ -86,15 +87,16 @@ impl Keepers for Client {
         Some(id.strip_prefix(PREFIX)?.split_once('-')?.0.to_owned())
     }
 
-    fn puts_before(&self, revision: u64, deadline: Instant) -> Vec<Change> {
-        let history = self.until(deadline).history_before(revision, Some(RECORDS_READ));
+    fn puts_before(&self, revision: u64, deadline: Instant) -> Option<(Vec<Change>, u64)> {
+        let records = self.until(deadline).history_before(revision, Some(RECORDS_READ)).ok()?.records;
         let put = |statement: &str| match serde_json::from_str::<(String, Change)>(statement).ok()? {
             (id, Change::Put { relation, row, for_s, .. }) if id.starts_with(PREFIX) => {
                 Some(Change::Put { relation, row, for_s, based_on: None })
             }
             _ => None,
         };
-        history.iter().flat_map(|it| &it.records).filter_map(|record| put(&record.statement)).collect()
+        let puts = records.iter().filter_map(|record| put(&record.statement)).collect();
+        Some((puts, records.first().map_or(0, |first| first.revision)))
     }
 
     fn operator(&self) -> &str {

@@ -17,6 +17,7 @@ mod listening;
 mod modbus;
 mod points;
 mod polling;
+mod search;
 mod sighting;
 mod stop;
 mod tls;

@@ -398,3 +398,51 @@ fn a_repeated_number_leaves_a_crews_later_row_in_force_and_a_new_one_replaces_it
     let verdicts = [1.05, 1.05, 1.04].map(|value| station.execute(0, value, just_now()));
     assert_eq!(verdicts, [Verdict::Refused, Verdict::Refused, Verdict::Saved]);
 }
+
+/// A crew has put its row as revision 2,000. A master's last number was 1.05, as revision 7. So many more reads succeed.
+#[derive(Clone)]
+struct Faltering(Arc<Mutex<(usize, Vec<Change>)>>);
+
+impl Faltering {
+    fn read(&self) -> Option<()> {
+        let reads = &mut self.0.lock().unwrap().0;
+        reads.checked_sub(1).map(|left| *reads = left)
+    }
+}
+
+impl Keepers for Faltering {
+    fn save(&self, change: Change, _: Instant) -> Outcome {
+        if matches!(change, Change::Put { based_on: Some(..2_000), .. }) {
+            return Outcome::Refused { reason: "a later row".into() };
+        }
+        self.0.lock().unwrap().1.push(change);
+        saved()
+    }
+
+    fn fact(&self, name: &str, deadline: Instant) -> Option<(Relation, Vec<FactRow>)> {
+        let (relation, mut rows) = Holding(Record(Arc::default(), saved()), ["f1", "1"]).fact(name, deadline)?;
+        rows[0].revision = Some(2_000);
+        self.read().map(|()| (relation, rows))
+    }
+
+    fn puts_before(&self, revision: u64, _: Instant) -> Option<(Vec<Change>, u64)> {
+        let row = [("feeder", "f1"), ("pu", "1.05")].map(|(column, cell)| (column.into(), cell.into())).into();
+        let put = Change::Put { relation: "ceiling".into(), row, for_s: None, based_on: None };
+        let first = revision.saturating_sub(500);
+        self.read().map(|()| (Vec::from_iter((first..revision).contains(&7).then_some(put)), first))
+    }
+}
+
+#[test]
+fn after_a_restart_a_scan_leaves_a_crews_row_however_little_can_be_read_and_a_new_number_soon_replaces_it() {
+    for (value, is_new) in [(1.05, false), (1.04, true)] {
+        let keepers = Faltering(Arc::default());
+        let station = station_with(&POINTS.replace("0.5", "60"), keepers.clone());
+        let verdicts = [0, 1, 3, 3].map(|reads| {
+            keepers.0.lock().unwrap().0 = reads;
+            station.execute(0, value, just_now()) == Verdict::Saved
+        });
+        assert_eq!(verdicts, [false, false, false, is_new]);
+        assert_eq!(keepers.0.lock().unwrap().1.len(), usize::from(is_new));
+    }
+}
