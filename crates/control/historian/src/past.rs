@@ -52,11 +52,11 @@ pub fn why(store: &Store, device: &str, at: Time) -> Result<Past> {
         let rows = store.read::<DeviceRow>(name)?.into_iter().filter(|row| row.device == device && row.holds(at));
         measured.extend(rows.map(|row| (name, row)));
     }
-    // Where two periods meet, the time belongs to the later.
-    let latest = measured.into_iter().into_grouping_map_by(|(_, row)| (row.kind.clone(), row.gateway.clone()));
-    let latest = latest.max_by_key(|_, (_, row)| row.start()).into_values();
+    // If two periods hold the time, the earlier was collected first, and may have been shown.
+    let earliest = measured.into_iter().into_grouping_map_by(|(_, row)| (row.kind.clone(), row.gateway.clone()));
+    let earliest = earliest.min_by_key(|_, (_, row)| row.start()).into_values();
     let (holding, measured): (Vec<_>, Vec<_>) =
-        latest.sorted_by_key(|(_, row)| (row.start(), row.kind.clone())).unzip();
+        earliest.sorted_by_key(|(_, row)| (row.start(), row.kind.clone())).unzip();
     for name in holding.into_iter().sorted().dedup() {
         let is_its = |row: &SetpointRow| row.device == device && measured.iter().any(|it| it.began == row.began);
         setpoints.extend(store.read::<SetpointRow>(name)?.into_iter().filter(is_its));

@@ -125,8 +125,11 @@ impl DeviceRow {
         self.began.unwrap_or(self.time)
     }
 
+    /// The moments by which it ran late are the next period's, whether or not that has been collected.
     pub fn holds(&self, at: Time) -> bool {
-        (-DeviceRow::LATE_MS..(1_000.0 * self.seconds) as i64).contains(&at.0.saturating_sub(self.start().0))
+        let end = self.start().0.saturating_add((1_000.0 * self.seconds).round() as i64);
+        let late_ms = Some(end.rem_euclid(1_000)).filter(|&ms| ms < DeviceRow::LATE_MS).unwrap_or(0);
+        (self.start().0.saturating_sub(DeviceRow::LATE_MS)..end - late_ms).contains(&at.0)
     }
 }
 

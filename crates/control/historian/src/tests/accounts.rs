@@ -379,3 +379,24 @@ fn an_override_is_named_with_its_owner_and_a_reason_that_can_forge_no_line() {
     let held = minute_of("f1b1", |_, it| (it.overridden_ms, it.overrides) = (vec![(0, 3_000)], vec![named.clone()]));
     assert!(account([vec![held]]).summary.ends_with(r#"3 s. That was "wo-1", by ann, because "crew\nSaved"."#));
 }
+
+#[test]
+fn what_is_shown_for_a_time_does_not_change_when_the_next_period_is_collected() {
+    for late_ms in [-20, 0, 93, 499, 700] {
+        let (folder, deployed) = (TempDir::new().unwrap(), village());
+        let (store, meeting_ms) = (store(&folder), 60_000 + late_ms);
+        let collect = |number: u32, began_ms: i64, length_ms: i64| {
+            let period = minute_of("f1b1", |page, period| {
+                (period.number, period.length_ms) = (number, length_ms as u32);
+                period.began_ms = NOON + began_ms - page.to_unix_ms;
+            });
+            let time = Time(NOON + i64::from(number - 1) * MINUTE);
+            save(&store, time, vec![period], (&deployed, Some(&deployed)), &mut Cursors::new()).unwrap();
+            [59_400, 59_700, 59_990, 60_000, 60_050, 60_600, 61_000]
+                .map(|ms| past::why(&store, "f1i0", Time(NOON + ms)).unwrap().measured.first().map(|it| it.period))
+        };
+        let (before, after) = (collect(1, 0, meeting_ms), collect(2, meeting_ms, 60_000));
+        assert_eq!(before.map(|it| it.or(Some(2))), after, "{late_ms} ms late");
+        assert_eq!((after[1], after[3]), (Some(1), Some(if late_ms < 500 { 2 } else { 1 })), "{late_ms} ms late");
+    }
+}
