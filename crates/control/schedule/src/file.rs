@@ -11,7 +11,7 @@ use poletop_plan::schedule::{Columns, Row, Timetable};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use crate::times::{Dates, Times};
+use crate::times::{Dates, Times, is_a_time_of_day};
 use crate::{Declared, MOST_MISTAKES, Upload, Uploaded, on_line, render};
 
 /// In each of a row's value cells, it withdraws what was saved for the row's span.
@@ -57,6 +57,8 @@ struct Line {
     number: u64,
     /// Where its values begin, unless it is a withdrawal.
     values: Option<u32>,
+    /// As [`Times::falls_short_by`].
+    falls_short_by: u32,
 }
 
 struct Reader<'p> {
@@ -153,6 +155,15 @@ impl Layout {
         };
         Ok(Layout { width: header.len(), device: values.remove(0), from, end, values })
     }
+
+    /// One in a column that is not read, beside a start or an end that is only a date.
+    fn stray_time_of_day<'r>(&self, record: &'r csv::StringRecord) -> Option<&'r str> {
+        let times = [self.from, if let End::Column(until) = self.end { until } else { self.from }];
+        let is_unread = |at: &usize| *at != self.device && !times.contains(at) && !self.values.contains(at);
+        let has_a_bare_date = times.iter().any(|&at| !record[at].contains(':'));
+        let unread = (0..self.width).take_while(|_| has_a_bare_date).filter(is_unread);
+        unread.map(|at| &record[at]).find(|cell| is_a_time_of_day(cell))
+    }
 }
 
 impl Reader<'_> {
@@ -165,10 +176,17 @@ impl Reader<'_> {
                 .help("write numbers with a decimal point, and put any cell that has a comma in quotes")
                 .into());
         }
+        if let Some(stray) = layout.stray_time_of_day(record) {
+            let error = Diagnostic::error(format!("`{stray}` has a column of its own, which would be ignored"));
+            return Err(error.help("write a date and its time of day in one cell, as in 2027-01-09 14:05").into());
+        }
         let from = self.times.read(&record[layout.from])?;
-        let until = match layout.end {
-            End::Column(column) => self.times.read(&record[column])?,
-            End::After(span) => self.times.after(&record[layout.from], span)?,
+        let (until, falls_short_by) = match layout.end {
+            End::Column(column) => {
+                let until = self.times.read(&record[column])?;
+                (until, self.times.falls_short_by(&record[column], until))
+            }
+            End::After(span) => (self.times.after(&record[layout.from], span)?, 0),
         };
         if until <= from {
             let error = Diagnostic::error("this row does not end after it begins");
@@ -190,7 +208,7 @@ impl Reader<'_> {
                 self.first_point.get_or_insert_with(|| (line, cell.to_owned()));
             }
         }
-        gathered.lines.push(Line { from, until, number: line, values });
+        gathered.lines.push(Line { from, until, number: line, values, falls_short_by });
         Ok(())
     }
 
@@ -200,6 +218,8 @@ impl Reader<'_> {
                 Diagnostic::error(format!("in a file with semicolons, the point in `{cell}` may group thousands"));
             return Err((line, error.help("if it is a decimal point, add a zero after the last digit").into()));
         }
+        let first_line = || self.devices.values().map(|it| it.lines[0].number).min().unwrap_or(1);
+        self.times.finish().map_err(|mistake| (first_line(), mistake))?;
         let names = &self.declared.relation.columns[1..];
         let of_device = |(device, Gathered { mut lines, values }): (Arc<str>, Gathered)| {
             let (line, columns) = (lines[0].number, Columns::from_iter(names.iter().map(|it| it.name.as_str().into())));
@@ -235,8 +255,12 @@ impl Reader<'_> {
 }
 
 /// A row that ends as in 12:29 or 12:29:59, where the next begins at 12:30, with the gap. There is none if any two rows meet,
-/// since then the file's author knows what `until` means.
+/// since then the file's author knows what `until` means. But even such authors end a day at 23:59.
 fn ends_just_short(lines: &[Line]) -> Option<(u64, i64)> {
+    let is_short = |[one, next]: &&[Line; 2]| (1..=one.falls_short_by.into()).contains(&(next.from - one.until));
+    if let Some([one, next]) = lines.array_windows().find(is_short) {
+        return Some((one.number, next.from - one.until));
+    }
     let gaps = || lines.array_windows().map(|[one, next]| (one.number, next.from - one.until, next.from));
     let (line, gap, _) = gaps().find(|&(_, gap, next)| gap == 1 && next % 60 == 0 || gap == 60 && next % 300 == 0)?;
     gaps().all(|(_, gap, _)| gap > 0).then_some((line, gap))

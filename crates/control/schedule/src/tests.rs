@@ -170,3 +170,45 @@ fn an_open_quote_swallows_no_row() {
     assert!(with_note("\"roof").unwrap_err().contains("a.csv:2: a quote is left open"));
     assert_eq!(with_note("\"roof,\nand shed\""), Ok(2));
 }
+
+#[test]
+fn a_span_of_hours_is_not_taken_for_a_time_with_an_offset() {
+    let is_refused = |times: &[&str]| {
+        let rows = String::from_iter(times.iter().map(|time| format!("i1,2027-01-19 {time},1\n")));
+        read(&format!("inverter,from,kw\n{rows}"), Some("30m")).is_err_and(|error| error.contains("may be a span"))
+    };
+    let spans: [&[&str]; 6] = [
+        &["12:00-12:30"],
+        &["06:00 -06:15"],
+        &["23:00-24:00"],
+        &["23:00-00:00"],
+        &["08:00-09:00"],
+        &["05:00-06:00", "06:00-07:00"],
+    ];
+    assert_eq!(spans.map(is_refused), [true; 6]);
+    let times: [&[&str]; 4] =
+        [&["04:00-06:00", "05:00-06:00"], &["08:00:00-09:00"], &["14:00-03:30"], &["04:00-08:00", "09:00-07:00"]];
+    assert_eq!(times.map(is_refused), [false; 4]);
+}
+
+#[test]
+fn a_row_that_ends_with_the_last_minute_of_its_day_or_the_last_date_of_its_month_is_refused_though_others_meet() {
+    let error = |until: &str, next: &str| {
+        let rows = format!("i1,2027-01-01,2027-01-09,1\ni1,2027-01-09,2027-{until},1\ni1,2027-{next},2027-03-01,2");
+        read(&format!("inverter,from,until,kw\n{rows}"), None).err()
+    };
+    assert!(error("01-19 23:59", "01-20").unwrap().contains("none for 60 s"));
+    assert!(error("01-19 11:59:59 PM", "01-20").unwrap().contains("none for 1 s"));
+    assert!(error("01-31", "02-01").unwrap().contains("none for 86400 s"));
+    assert_eq!(
+        [error("01-19 23:59", "01-20 06:00"), error("01-24", "01-25"), error("01-31", "01-31")],
+        [None, None, None]
+    );
+}
+
+#[test]
+fn a_time_of_day_in_a_column_of_its_own_is_not_ignored() {
+    let error = |row: &str| read(&format!("inverter,start,time,kw\ni1,{row},3"), Some("2h")).err();
+    assert!(error("2027-01-19,12:00").unwrap().contains("would be ignored"));
+    assert_eq!([error("2027-01-19 12:00,12:00"), error("2027-01-19,2027-01-18 09:00")], [None, None]);
+}

@@ -1,7 +1,7 @@
 //! Times as people and spreadsheets write them. Nothing is guessed: a time that could mean two moments is refused.
 
 use jiff::civil::{Date, DateTime, Time};
-use jiff::tz::{AmbiguousOffset, TimeZone};
+use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use jiff::{SignedDuration, Span, Timestamp};
 use poletop_language::Diagnostic;
 use poletop_plan::schedule::Row;
@@ -17,6 +17,8 @@ const MONTH_FIRST: [&str; 4] = ["%m/%d/%y", "%m/%d/%Y", "%m-%d-%y", "%m-%d-%Y"];
 const DOTTED: [&str; 2] = ["%d.%m.%y", "%d.%m.%Y"];
 const DOTTED_MONTH_FIRST: [&str; 2] = ["%m.%d.%y", "%m.%d.%Y"];
 const TIMES_OF_DAY: [&str; 4] = ["%H:%M", "%H:%M:%S%.f", "%I:%M %p", "%I:%M:%S %p"];
+/// In seconds: the only offsets west of UTC that are not whole hours.
+const HALF_HOURS_WEST: [i32; 3] = [9_000, 12_600, 34_200];
 const SECOND: SignedDuration = SignedDuration::from_secs(1);
 /// Most files have the same few times for every device.
 const MOST_CACHED: usize = 100_000;
@@ -34,13 +36,17 @@ pub struct Times {
     /// The order that an earlier date could only have been in.
     shown: Option<Dates>,
     cache: FxHashMap<Box<str>, i64>,
+    /// Whether any time has been read that cannot be a span of the day, as `06:00-06:30` can.
+    has_a_plain_time: bool,
+    /// The first that can, with its offset, and whether that differs from a later one's or from the zone's.
+    first_span: Option<(String, Offset, bool)>,
 }
 
 type Reading<T> = Result<T, Box<Diagnostic>>;
 
 impl Times {
     pub fn new(zone: Option<TimeZone>, dates: Option<Dates>) -> Times {
-        Times { zone, dates, shown: None, cache: FxHashMap::default() }
+        Times { zone, dates, shown: None, cache: FxHashMap::default(), has_a_plain_time: false, first_span: None }
     }
 
     /// In seconds since 1970.
@@ -54,10 +60,50 @@ impl Times {
                 Diagnostic::error(format!("`{cell}` is not a whole second between the years 1970 and 9000")).into()
             );
         }
+        self.look_for_a_span(cell.trim(), time)?;
         if self.cache.len() < MOST_CACHED {
             self.cache.insert(cell.into(), time.as_second());
         }
         Ok(time.as_second())
+    }
+
+    /// The end of a span reads as an offset. One that no zone has gives it away at once.
+    fn look_for_a_span(&mut self, cell: &str, time: Timestamp) -> Reading<()> {
+        let (_, start, end) = split(cell);
+        let offset =
+            offset_zone(end).filter(|_| end.starts_with('-') && end.contains(':')).map(|it| it.to_offset(time));
+        let end_s = offset.map_or(0, |offset| -offset.seconds());
+        if end_s > 12 * 3_600 || end_s % 3_600 != 0 && !HALF_HOURS_WEST.contains(&end_s) {
+            return Err(like_a_span(cell).into());
+        }
+        let start_s = at(Date::ZERO, start).map_or(0, |it| it.time().duration_since(Time::midnight()).as_secs());
+        let Some(offset) = offset.filter(|_| start.len() <= "00:00".len() && (start_s < end_s.into() || end_s == 0))
+        else {
+            self.has_a_plain_time = true;
+            return Ok(());
+        };
+        let (_, first, is_odd) = self.first_span.get_or_insert_with(|| (cell.to_owned(), offset, false));
+        *is_odd |= offset != *first || self.zone.as_ref().is_some_and(|zone| zone.to_offset(time) != offset);
+        Ok(())
+    }
+
+    /// Refuses a file in which every time could be a span, unless those all agree on their offset.
+    pub fn finish(&self) -> Reading<()> {
+        match &self.first_span {
+            Some((cell, _, true)) if !self.has_a_plain_time => Err(like_a_span(cell).into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// If a row's end is written as the last minute of a day or the last date of a month, the longest gap that it may leave by mistake.
+    pub fn falls_short_by(&self, cell: &str, until: i64) -> u32 {
+        if cell.contains(':') {
+            let is_the_last = |it: DateTime| (it.hour(), it.minute()) == (23, 59);
+            return 60
+                * u32::from(cell.contains(":59") && at(Date::ZERO, split(cell.trim()).1).is_some_and(is_the_last));
+        }
+        let local = self.zone.as_ref().zip(Timestamp::from_second(until).ok()).map(|(zone, it)| zone.to_datetime(it));
+        25 * 3_600 * u32::from(local.is_some_and(|it| it.date() == it.date().last_of_month()))
     }
 
     /// The end of a row that begins then. Days are those of the zone in its brackets, or else of the file's, unless the cell has an offset that is not the zone's.
@@ -145,6 +191,11 @@ impl Times {
     }
 }
 
+pub fn is_a_time_of_day(cell: &str) -> bool {
+    let (date, time_of_day, _) = split(cell.trim());
+    date.is_empty() && !time_of_day.is_empty() && at(Date::ZERO, time_of_day).is_some()
+}
+
 /// The date, the time of day and the offset. The last two may be empty.
 fn split(cell: &str) -> (&str, &str, &str) {
     let Some(colon) = cell.find(':') else { return (cell, "", "") };
@@ -181,6 +232,11 @@ fn offset_zone(offset: &str) -> Option<TimeZone> {
     let offset = offset.trim_start_matches("UTC").trim_start_matches("GMT");
     let by = |form| jiff::fmt::strtime::parse(form, offset).ok()?.offset();
     ["%:z", "%z", "%:::z"].into_iter().find_map(by).map(TimeZone::fixed)
+}
+
+fn like_a_span(cell: &str) -> Diagnostic {
+    Diagnostic::error(format!("`{cell}` may be a span of time, and not a time with its offset from UTC"))
+        .help("write only its start, and give --each or a column `until`. Before an offset, write the seconds too")
 }
 
 fn not_a_time(cell: &str) -> Diagnostic {
