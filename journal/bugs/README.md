@@ -342,6 +342,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A large backup could not be restored](a-large-backup-could-not-be-restored.md)
 - [A restore of a large schedule brought withdrawn rows back](a-large-restore-brought-withdrawn-rows-back.md)
 - [A restore of a large schedule took later rows from the gateways](a-large-restore-took-later-rows-from-the-gateways.md)
+- [A removed inverter's late fail-safe landed on its replacement](a-late-failsafe-landed-on-a-replacement.md)
 - [A lift overtakes a tag that was saved before it](a-lift-overtakes-the-tag-that-was-saved-before-it.md)
 - [A lift that a link held back ended a stop that was given meanwhile](a-lift-that-was-held-back-ended-a-later-stop.md)
 - [A lifted `--at-least` raised an inverter as the stop ended](a-lifted-at-least-raised-an-inverter.md)
@@ -406,6 +407,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A stop that was given with no leader was dated by the next](a-stop-with-no-leader-was-misdated.md)
 - [A restore after a stopgap deploy dropped the backup's `kept` states and earlier programs](a-stopgap-deploy-cost-the-backups-states.md)
 - [A swapped float that spelt a number in range was saved](a-swapped-float-in-range-was-saved.md)
+- [A switch that never closed was shown as closed](a-switch-that-never-closed-was-shown-as-closed.md)
 - [A tagged inverter was said not to exist](a-tagged-inverter-was-said-not-to-exist.md)
 - [A timed override ended early under a new leader](a-timed-override-ended-early.md)
 - [A timer blinks after a cut](a-timer-blinks-after-a-cut.md)
@@ -456,6 +458,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [The upgrade from 88f3375 took a saved row out of force](an-upgrade-took-a-saved-row-out-of-force.md)
 - [Another gateway's replaced schedule was followed](another-gateways-replaced-schedule-was-followed.md)
 - [Any alarm excused a withheld command](any-alarm-excused-a-withheld-command.md)
+- [Any move gave up a removed inverter's fail-safe](any-move-gave-up-a-removed-inverters-failsafe.md)
 - [Any new model forgot the patches](any-new-model-forgot-the-patches.md)
 - [After going back a release, archived changes had no line, and were later called saved](archived-changes-were-not-set-aside.md)
 - [Bands went only once round a recursion](bands-went-once-round-a-recursion.md)
@@ -503,6 +506,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A historian that was upgraded first raised no alarm about the grid](historian-upgraded-first-is-blind.md)
 - [`why --at` blamed the rules for a stop](history-blames-the-rules-for-a-stop.md)
 - [`why --at` blamed a sensor that was well at the time](history-blames-the-wrong-sensor.md)
+- [The history hid an override behind a fail-safe](history-hid-an-override-behind-a-failsafe.md)
 - [`why --at` blamed a controller for a schedule's gap, and a voltage for a cap](history-named-the-wrong-cause.md)
 - [A new inverter's history was lost while no keeper led](history-of-a-new-inverter-is-lost-with-no-leader.md)
 - [The history had an unreachable inverter at 0](history-says-an-unreachable-inverter-was-at-zero.md)
@@ -565,6 +569,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A reading that equals its map's `max` can be dropped](reading-at-a-maps-max-is-dropped.md)
 - [A register map rounded a value to beyond its override](register-map-rounds-beyond-an-override.md)
 - [A removed entry's fail-safe landed on the new inverter at its address](removed-entrys-failsafe-lands-on-a-new-inverter.md)
+- [Removed equipment stayed in its gateway's file](removed-equipment-stayed-in-its-gateways-file.md)
 - [A removed inverter's last energy was under no feeder](removed-inverter-loses-its-feeder-in-the-report.md)
 - [A removed inverter was raised during a stop](removed-inverter-raised-during-a-stop.md)
 - [Removing tens of thousands of devices ended their gateway](removing-many-devices-ended-their-gateway.md)
@@ -600,11 +605,14 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A SCADA master's off deleted a crew's tag](scada-off-deletes-a-crews-tag.md)
 - [A SCADA off lifted the stop that followed it](scada-off-lifts-the-stop-that-followed-it.md)
 - [A toggle's on and off erases a crew's row with another value](scada-on-and-off-erases-a-crews-cap.md)
+- [A scan after a blackout erased a crew's cap](scada-scan-after-a-blackout-erased-a-crews-cap.md)
 - [A scanning master erases a crew's tag, if its toggle has a `column`](scada-scan-of-a-column-erases-a-crews-tag.md)
 - [A master that repeated a number on each scan erased a crew's cap](scada-scan-of-a-number-erased-a-crews-cap.md)
 - [SCADA showed a lifted stop as on, and confirmed a new one that it never sent](scada-shows-a-lifted-stop-as-on.md)
 - [The SCADA stop waited behind another command](scada-stop-waits-behind-another-command.md)
 - [A master that wrote off on each scan could never read the stop point](scanned-off-keeps-the-stop-point-invalid.md)
+- [A schedule whose days ended at 23:59 was saved with gaps](schedule-whose-days-end-at-2359-had-gaps.md)
+- [A schedule's column of times of day was ignored](schedules-column-of-times-was-ignored.md)
 - [A second offer of a device ends its first outputs in silence](second-offer-silently-ends-the-first.md)
 - [A serial port that has two names in `gateway.toml` locks the gateway out of some inverters](serial-port-under-two-names-locks-its-gateway-out.md)
 - [A short total was shown as sound as a pole lost its gateways](short-total-is-shown-as-sound.md)
@@ -613,13 +621,17 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A simulation's profile took the place of the real grid's](simulation-takes-the-real-stop.md)
 - [What no driver can do for slow, frozen or disobedient equipment](slow-frozen-and-disobedient-equipment.md)
 - [With no leader, a socket client that reconnects gets no fail-safe](socket-client-that-reconnects-gets-no-failsafe-without-a-leader.md)
+- [A socket client's value that was read back once was never judged](socket-value-that-was-read-back-once-was-never-judged.md)
+- [A span of hours in a schedule was read as an offset](span-of-hours-was-read-as-an-offset.md)
 - [`status` did not count the devices that lacked a schedule or a stop](status-did-not-count-a-lacking-schedule-or-stop.md)
 - [The stop was confirmed by devices that had ignored it](stop-confirmed-by-devices-that-ignored-it.md)
 - [A stop was called saved because another operator had used its id](stop-is-called-saved-for-another-operators-id.md)
 - [The stop was confirmed between two readings of full power](stop-is-confirmed-between-two-readings.md)
 - [The stop missed a limit that was left unwritten](stop-misses-a-limit-that-was-left-unwritten.md)
+- [The stop sent an inverter that refuses 0% to full power](stop-sent-an-inverter-that-refuses-zero-to-full-power.md)
 - [A SCADA stop takes effect after its off was confirmed](stop-takes-effect-after-its-off-was-confirmed.md)
 - [The stop waited behind overrides that were sealed afresh](stop-waits-behind-overrides-that-are-sealed-afresh.md)
+- [The stop was confirmed by a logger that had lost its inverter](stop-was-confirmed-by-a-frozen-logger.md)
 - [Some simulated tests pass only by their seeds](tests-that-pass-by-their-seeds.md)
 - [Six tests were loosened when twins came](tests-were-loosened-with-twins.md)
 - [The console had no stop once the keepers had lost their disks](the-console-had-no-stop-once-the-keepers-were-empty.md)
@@ -652,6 +664,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [An inverter that could not be written was said to be in fail-safe](unwritten-called-failsafe.md)
 - [The upgrade replayed a restore with another meaning](upgrade-replays-a-restore-and-replaces-a-saved-row.md)
 - [`UTC+10` was ten hours behind](utc-plus-ten-was-behind.md)
+- [A value beyond a register map's `min` was shown as in force](value-beyond-a-maps-min-was-shown-as-in-force.md)
 - [A setpoint that does not fit its register is shown as in force](value-beyond-its-register-is-shown-as-written.md)
 - [Vars were cut to the limit on watts, and shown as written](vars-are-cut-to-the-limit-on-watts.md)
 - [Versions fell after an older backup was restored](versions-fell-after-an-older-backup.md)
@@ -659,4 +672,5 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [After a lift, `watch` showed 0 for a dropped limit that was at its fail-safe](watch-was-wrong-after-a-lift.md)
 - [`why` asked a gateway through a host that could not reach it](why-asked-through-a-host-that-could-not-reach.md)
 - [`why --at` drops the offset of a time of day](why-at-ignores-the-offset-of-a-time-of-day.md)
+- [`why --at` showed the minute before, until the right one was collected](why-at-showed-the-minute-before.md)
 - [A `hold` command that was withheld was reported as the one before](withheld-hold-command-reported-as-the-old-one.md)

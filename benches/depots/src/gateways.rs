@@ -50,7 +50,7 @@ impl Gateways {
         permit.terms.holding.since()?;
         let key =
             self.authority.issue(&Identity::gateway(&self.names[&permit.gateway])).expect("it is a gateway's name");
-        let word = LetGo { number: permit.number, states: Vec::new(), signature: Vec::new() };
+        let word = LetGo { number: permit.number, ..LetGo::default() };
         Some(PermitRequest {
             let_go: Some(LetGo { signature: key.sign(Purpose::LetGo, &word.text()), ..word }),
             ..at_a_start()

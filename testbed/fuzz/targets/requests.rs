@@ -145,7 +145,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         cluster.keepers.iter().for_each(|keeper| drop((keeper.status(), keeper.snapshot().facts())));
     }
     let states = vec![SavedState { device: inverter(), name: "wear".into(), columns: vec![("x".into(), Number::ONE)] }];
-    let word = encode(&request(HOLDER, Some(LetGo { number: 1_000_000, states, signature: Vec::new() }), 3));
+    let word = encode(&request(HOLDER, Some(LetGo { number: 1_000_000, states, ..LetGo::default() }), 3));
     let requests = match input {
         [b'd', blows @ ..] => postcard::from_bytes(&damaged(&word, blows)),
         [b'r', bytes @ ..] => postcard::from_bytes(bytes),

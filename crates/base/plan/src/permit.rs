@@ -6,6 +6,7 @@
 //! A deploy that takes a device from a gateway makes that gateway its *holder*. No permit names the device until the holder
 //! has taken a permit without it, and has said so in a [`LetGo`]. `docs/gateway.md` has the rules.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use poletop_number::Number;
@@ -123,19 +124,27 @@ pub struct Terms {
 }
 
 /// A holder's has the number at the last deploy that made it one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Holding {
     #[default]
     Nothing,
-    /// Some gateway is waiting for one of its devices.
+    /// Other gateways are waiting for all of its devices.
     Wanted(u64),
-    /// They have all left the grid model, so it lets go only when they have their fail-safes.
-    Removed(u64),
+    /// Those at these places in [`Terms::held`] have left the grid model, so it lets go of each only when that has its fail-safes.
+    Removed(u64, Vec<usize>),
 }
 
 impl Holding {
-    pub fn since(self) -> Option<u64> {
-        if let Holding::Wanted(since) | Holding::Removed(since) = self { Some(since) } else { None }
+    pub fn since(&self) -> Option<u64> {
+        if let Holding::Wanted(since) | Holding::Removed(since, _) = self { Some(*since) } else { None }
+    }
+}
+
+impl Terms {
+    /// The held devices that no gateway is waiting for.
+    pub fn removed(&self) -> BTreeSet<DeviceName> {
+        let Holding::Removed(_, places) = &self.holding else { return BTreeSet::new() };
+        places.iter().filter_map(|&place| self.held.get(place).cloned()).collect()
     }
 }
 
@@ -187,9 +196,11 @@ impl Search {
 }
 
 /// A gateway's word that it has obeyed the permit with this number, and will not write to any device that it lacks.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LetGo {
     pub number: u64,
+    /// Except these removed ones, which have yet to take their fail-safes.
+    pub awaited: BTreeSet<DeviceName>,
     /// Those that it kept for such devices.
     pub states: Vec<SavedState>,
     /// The gateway's own, over [`LetGo::text`], since controllers carry it to the keepers.
@@ -333,7 +344,7 @@ impl Terms {
 impl LetGo {
     /// What a gateway signs.
     pub fn text(&self) -> Vec<u8> {
-        encode(&(self.number, &self.states))
+        encode(&(self.number, &self.awaited, &self.states))
     }
 }
 

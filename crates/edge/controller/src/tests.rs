@@ -769,7 +769,7 @@ fn a_holder_hands_over_thousands_of_kept_states() {
         name: "latch".into(),
         columns: vec![("tripped".into(), poletop_number::Number::ONE)],
     };
-    let let_go = Some(LetGo { number: 1, states: (0..4_000).map(state).collect(), signature: Vec::new() });
+    let let_go = Some(LetGo { number: 1, states: (0..4_000).map(state).collect(), ..LetGo::default() });
     let mut victim = Victim::new(false, 1);
     let (gateway, request) = (
         victim.gateway(),

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use poletop_plan::DeviceName;
+use poletop_plan::overrides::Allowed;
 use serde::{Deserialize, Serialize};
 
-use crate::interface::parse_device;
+use crate::interface::{OutputName, parse_device};
 use crate::map::RegisterMap;
 use crate::modbus::Medium;
 use crate::{socket, sunspec};
@@ -172,6 +173,12 @@ impl Unit {
     pub fn write_only_outputs(&self) -> Vec<Arc<str>> {
         let Kind::Map(map) = &self.kind else { return Vec::new() };
         map.outputs().filter(|output| !map.reads_back(output)).cloned().collect()
+    }
+
+    pub fn clamps(&self) -> Vec<(OutputName, Allowed)> {
+        let Kind::Map(map) = &self.kind else { return Vec::new() };
+        let all = map.outputs().map(|output| ((self.device.clone(), output.clone()), map.clamp_of(output)));
+        all.filter(|&(_, clamp)| clamp != Allowed::ANYTHING).collect()
     }
 
     /// Between an inverter and a register map, only the outputs' names can tell.

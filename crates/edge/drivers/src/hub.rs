@@ -1,7 +1,7 @@
 //! The drivers' thread. It takes the gateway's commands, and starts and stops a task for each piece of equipment.
 
-use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use crate::removed::{LONGEST_SILENCE, Removals};
 use crate::roster::Roster;
 use crate::socket::Server;
 use crate::sunspec::Inverter;
-use crate::{Event, Status, Write};
+use crate::{Event, Status, Write, now};
 
 const NO_DRIVER: &str = "it is not in the gateway's configuration, and no client of the socket offers it";
 /// How often it looks whether something that it waits for has come about.
@@ -39,7 +39,7 @@ pub enum Command {
     Recorded(OutputName, u64, Sending),
     LeaveAlone(OutputName),
     LetGo(DeviceName),
-    WaitForFailsafes(bool),
+    WaitForFailsafes(BTreeSet<DeviceName>),
     Units(Vec<Unit>),
     Listen(Option<socket2::Socket>),
     /// Answered once every write has arrived or failed.
@@ -82,7 +82,7 @@ pub struct Hub {
     lines: Rc<Lines>,
     server: Rc<Server>,
     listener: Option<Task>,
-    waits_for_failsafes: Rc<Cell<bool>>,
+    awaited: Rc<RefCell<BTreeSet<DeviceName>>>,
 }
 
 impl Hub {
@@ -91,8 +91,8 @@ impl Hub {
         let (ledger, lines) = (Rc::new(ledger), Rc::<Lines>::default());
         let removals = Rc::new(Removals::new(ledger.roster.clone(), ledger.clone(), lines.clone()));
         let server = Rc::new(Server::new(ledger.clone()));
-        let (units, leaving, listener, waits_for_failsafes) = Default::default();
-        Hub { server, ledger, units, leaving, removals, lines, listener, waits_for_failsafes }
+        let (units, leaving, listener, awaited) = Default::default();
+        Hub { server, ledger, units, leaving, removals, lines, listener, awaited }
     }
 
     pub async fn run(mut self, mut inbox: UnboundedReceiver<Command>) {
@@ -119,7 +119,7 @@ impl Hub {
                     self.announce(&name);
                 }
                 Command::LetGo(device) => self.let_go(device),
-                Command::WaitForFailsafes(may_wait) => self.waits_for_failsafes.set(may_wait),
+                Command::WaitForFailsafes(devices) => _ = self.awaited.replace(devices),
                 Command::Units(units) => self.set_units(units),
                 Command::Listen(socket) => {
                     self.server.disconnect_all();
@@ -176,16 +176,29 @@ impl Hub {
     fn let_go(&self, device: DeviceName) {
         let is_modbus = self.units.values().chain(&self.leaving).any(|running| running.seat.unit.device == device);
         let (ledger, is_polled) = (self.ledger.clone(), self.units.contains_key(&device));
-        let (removals, may_wait) = (self.removals.clone(), self.waits_for_failsafes.clone());
+        let (removals, awaited) = (self.removals.clone(), self.awaited.clone());
+        // What a unit that is leaving fails to write is owed only once it has left.
+        let leaving = self.leaving_tasks(&|unit| unit.device == device);
+        let seat = self.units.get(&device).map(|running| running.seat.clone());
+        seat.iter().for_each(|seat| seat.farewell_began.set(Some(now())));
         spawn_local(async move {
-            let is_settled = || ledger.is_settled_for(&device, is_polled) && !removals.owes_a_failsafe(&device);
+            let is_owed = || !leaving.iter().all(AbortHandle::is_finished) || removals.owes_a_failsafe(&device);
+            let is_settled = || ledger.is_settled_for(&device, is_polled) && !is_owed();
             let _ = timeout(LONGEST_FAREWELL, until(is_settled)).await;
             // Only equipment that has ever answered can have a setpoint.
-            let is_awaited = || may_wait.get() && removals.roster.has_device(&device) && !ledger.has_refused(&device);
+            let is_awaited = || {
+                awaited.borrow().contains(&device)
+                    && removals.roster.has_device(&device)
+                    && !ledger.has_refused(&device)
+            };
             let _ = timeout(LONGEST_SILENCE, until(|| is_settled() || !is_awaited())).await;
             let is_modbus = is_modbus || removals.has(&device);
             ledger.forget(&device);
             removals.give_up(|unit| unit.device == device);
+            if let Some(seat) = seat {
+                seat.farewell_began.set(None);
+                ledger.roster.forget_what_was_left(&seat.unit);
+            }
             if is_modbus {
                 tokio::time::sleep(LONGEST_REQUEST).await;
             }
@@ -197,6 +210,7 @@ impl Hub {
         self.removals.follow(&units);
         let write_only = units.iter().map(|unit| (unit.device.clone(), unit.write_only_outputs()));
         self.ledger.report(Event::WriteOnly(write_only.filter(|(_, outputs)| !outputs.is_empty()).collect()));
+        self.ledger.report(Event::Clamps(units.iter().flat_map(Unit::clamps).collect()));
         let stays = |old: &Unit| units.iter().any(|new| new.succeeds(old));
         for (device, gone) in self.units.extract_if(.., |_, running| !stays(&running.seat.unit)) {
             gone.seat.is_leaving.set(true);
@@ -235,8 +249,12 @@ impl Hub {
 
     /// Ends once those of the leaving units that are picked have left.
     fn departures(&self, pick: &dyn Fn(&Unit) -> bool) -> impl Future<Output = ()> + use<> {
-        let tasks: Vec<_> = self.leaving.iter().filter(|it| pick(&it.seat.unit)).map(|it| it.task.0.clone()).collect();
+        let tasks = self.leaving_tasks(pick);
         until(move || tasks.iter().all(AbortHandle::is_finished))
+    }
+
+    fn leaving_tasks(&self, pick: &dyn Fn(&Unit) -> bool) -> Vec<AbortHandle> {
+        self.leaving.iter().filter(|it| pick(&it.seat.unit)).map(|it| it.task.0.clone()).collect()
     }
 }
 

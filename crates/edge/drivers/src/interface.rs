@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use poletop_number::Number;
 use poletop_plan::evidence::Evidence;
+use poletop_plan::overrides::Allowed;
 use poletop_plan::write::Sending;
 use poletop_plan::{DeviceName, write};
 use rustix::time::{ClockId, clock_gettime};
@@ -36,6 +37,8 @@ pub enum Event {
     Trouble(DeviceName, Option<Trouble>),
     /// The outputs that cannot be read back, whenever the equipment is configured.
     WriteOnly(BTreeMap<DeviceName, Vec<Arc<str>>>),
+    /// With that, the outputs whose register maps bring each value within bounds of their own.
+    Clamps(BTreeMap<(DeviceName, Arc<str>), Allowed>),
     /// Sent when what is known of an output changes, after [`Drivers::watch`](crate::Drivers::watch).
     Evidence { device: DeviceName, output: Arc<str>, evidence: Evidence },
     /// A renewal of this version came after its lease had ended, and was ignored.

@@ -96,8 +96,8 @@ impl Ledger {
     }
 
     /// One whose samples and statuses go nowhere.
-    pub fn unheard() -> Ledger {
-        Ledger::new(channel(1).0, unbounded_channel().0, Box::new(|| ()))
+    pub fn unheard(roster: Rc<Roster>) -> Ledger {
+        Ledger { roster, ..Ledger::new(channel(1).0, unbounded_channel().0, Box::new(|| ())) }
     }
 
     pub fn record(&self, name: OutputName, write: Write) {

@@ -16,6 +16,7 @@
 //!         Event::Delivery { device, output, sending, .. } => println!("{device} {output}: {sending:?}"),
 //!         Event::Trouble(device, trouble) => println!("{device}: {trouble:?}"),
 //!         Event::WriteOnly(outputs) => println!("{outputs:?} cannot be read back"),
+//!         Event::Clamps(outputs) => println!("{outputs:?} are kept within bounds"),
 //!         Event::Evidence { device, output, evidence } => println!("{device} {output}: {evidence:?}"),
 //!         Event::LateRenewal { device, output, .. } => println!("{device} {output} has lapsed"),
 //!         Event::Moved { device, output, value, .. } => println!("{device} {output} is now at {value}"),
@@ -38,6 +39,7 @@ mod socket;
 mod sunspec;
 mod witness;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -178,9 +180,9 @@ impl Drivers {
         self.send(Command::LetGo(device));
     }
 
-    /// While this is set, a Modbus device that is out of reach is not let go until it has its fail-safes, for up to a day.
-    pub fn wait_for_failsafes(&self, may_wait: bool) {
-        self.send(Command::WaitForFailsafes(may_wait));
+    /// While it is among these, a Modbus device that is out of reach is not let go until it has its fail-safes, for up to a day.
+    pub fn wait_for_failsafes(&self, devices: BTreeSet<DeviceName>) {
+        self.send(Command::WaitForFailsafes(devices));
     }
 
     /// The gateway has written every output that its last start may have left a setpoint at. So equipment that has been

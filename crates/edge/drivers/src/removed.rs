@@ -55,7 +55,7 @@ struct Removed {
 impl Removals {
     /// Every unit of the roster counts as removed, until [`Removals::follow`] finds it in the configuration.
     pub fn new(roster: Rc<Roster>, ledger: Rc<Ledger>, lines: Rc<Lines>) -> Removals {
-        let removed = RefCell::new(roster.units().into_iter().map(Removed::new).collect());
+        let removed = RefCell::new(roster.units().into_iter().map(|unit| Removed::new(unit, &roster)).collect());
         Removals {
             roster,
             ledger,
@@ -71,6 +71,7 @@ impl Removals {
         self.removed.borrow_mut().retain(|removed| !present.iter().any(|unit| unit.succeeds(&removed.unit)));
         self.give_up(|removed| present.iter().any(|unit| unit.clashes_on_its_port_with(removed)));
         self.present.replace(present.to_vec());
+        self.tidy_the_roster();
         self.review();
     }
 
@@ -90,9 +91,10 @@ impl Removals {
             return;
         }
         if has_its_failsafes && self.is_start_over.get() {
-            return self.roster.remove(|listed| listed.succeeds(unit));
+            self.roster.remove(|listed| listed.succeeds(unit));
+            return self.tidy_the_roster();
         }
-        self.removed.borrow_mut().push(Removed::new(unit.clone()));
+        self.removed.borrow_mut().push(Removed::new(unit.clone(), &self.roster));
         self.review();
         self.added.notify_one();
     }
@@ -125,7 +127,12 @@ impl Removals {
                 tracing::warn!(%device, %link, "a device that was removed is given up, and has not taken its fail-safe");
             }
             self.roster.remove(|listed| listed.succeeds(&removed.unit));
+            self.tidy_the_roster();
         }
+    }
+
+    fn tidy_the_roster(&self) {
+        self.roster.forget_all_but(&self.present.borrow());
     }
 
     pub async fn serve(&self) {
@@ -141,8 +148,8 @@ impl Removals {
 }
 
 impl Removed {
-    fn new(unit: Unit) -> Removed {
-        let (owed, known, since) = (Rc::new(Ledger::unheard()), BTreeSet::new(), now());
+    fn new(unit: Unit, roster: &Rc<Roster>) -> Removed {
+        let (owed, known, since) = (Rc::new(Ledger::unheard(roster.clone())), BTreeSet::new(), now());
         Removed { unit, owed, known, session: None, since, last_out_of_reach: since }
     }
 
@@ -184,6 +191,7 @@ impl Removed {
             let Unit { device, link, .. } = &self.unit;
             tracing::info!(%device, %link, "a device that was removed is still owed its fail-safe");
             let (seat, line) = (Rc::new(Seat::new(self.unit.clone(), self.owed.clone())), lines.join(link));
+            seat.farewell_began.set(Some(now()));
             self.session = Some(Task::spawn(async move { _ = drive(seat, line).await }));
         }
     }

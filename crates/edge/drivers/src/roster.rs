@@ -1,10 +1,11 @@
 //! The entries of the equipment that may have a setpoint, kept on disk with their register maps.
 //!
 //! Only its entry says where a device is. So if that is taken out of the configuration while the gateway is down, the next
-//! start needs this copy to write the fail-safe. It also needs to know whose timers cannot show whether a lease was left running.
+//! start needs this copy to write the fail-safe. It also needs to know whose timers cannot show whether a lease was left running,
+//! and what was left at equipment whose fail-safes are late.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -21,11 +22,13 @@ const FILE: &str = "equipment.toml";
 const FORMAT: u32 = 1;
 const SAVE_AGAIN: Duration = Duration::from_secs(2);
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Stored {
     format: u32,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     shows_its_timer: BTreeMap<String, bool>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    left: BTreeMap<String, Vec<f64>>,
     #[serde(default)]
     equipment: Vec<Entry>,
 }
@@ -37,6 +40,8 @@ pub struct Roster {
     units: RefCell<Vec<Unit>>,
     /// For each device that has been sent a computed value: whether it has been read to have that with a timer.
     shows_its_timer: RefCell<BTreeMap<String, bool>>,
+    /// For each output of a unit whose fail-safes are late, by [`key`]: the values that it may have been left with, if known.
+    left: RefCell<BTreeMap<String, Vec<f64>>>,
     /// Whether the file lacks a change, and has not yet been tried with it.
     is_behind: Cell<bool>,
     changed: Notify,
@@ -79,8 +84,43 @@ impl Roster {
     }
 
     pub fn remove(&self, is_done_with: impl Fn(&Unit) -> bool) {
-        if self.units.borrow_mut().extract_if(.., |unit| is_done_with(unit)).count() > 0 {
+        let gone = Vec::from_iter(self.units.borrow_mut().extract_if(.., |unit| is_done_with(unit)));
+        for unit in gone {
+            self.forget_what_was_left(&unit);
             self.note_change();
+        }
+    }
+
+    /// Drops what is known of the timers of devices that are neither among these nor listed.
+    pub fn forget_all_but(&self, present: &[Unit]) {
+        let known = BTreeSet::from_iter(present.iter().chain(&*self.units.borrow()).map(|it| it.device.to_string()));
+        if self.shows_its_timer.borrow_mut().extract_if(.., |device, _| !known.contains(device)).count() > 0 {
+            self.note_change();
+        }
+    }
+
+    /// Only the first call counts, since what answers later may be other equipment.
+    pub fn note_late(&self, unit: &Unit, left: impl Fn(&str) -> Vec<f64>) {
+        if self.has(unit) && !self.is_late(unit) {
+            self.left.borrow_mut().extend(unit.outputs().iter().map(|output| (key(unit, output), left(output))));
+            self.note_change();
+        }
+    }
+
+    pub fn is_late(&self, unit: &Unit) -> bool {
+        unit.outputs().iter().any(|output| self.left_at(unit, output).is_some())
+    }
+
+    /// `None` unless its fail-safe is late.
+    pub fn left_at(&self, unit: &Unit, output: &str) -> Option<Vec<f64>> {
+        Some(self.left.borrow()).filter(|left| !left.is_empty())?.get(&key(unit, output)).cloned()
+    }
+
+    pub fn forget_what_was_left(&self, unit: &Unit) {
+        for output in unit.outputs() {
+            if self.left.borrow_mut().remove(&key(unit, &output)).is_some() {
+                self.note_change();
+            }
         }
     }
 
@@ -106,21 +146,21 @@ impl Roster {
         self.is_behind.get()
     }
 
+    fn stored(&self) -> Stored {
+        let (shows_its_timer, left) = (self.shows_its_timer.borrow().clone(), self.left.borrow().clone());
+        let equipment = self.units.borrow().iter().map(|unit| unit.entry.clone()).collect();
+        Stored { format: FORMAT, shows_its_timer, left, equipment }
+    }
+
     /// Saves each change on another thread, so that no device waits for the disk.
     pub async fn keep_saved(&self) {
         let (Some(path), mut has_failed) = (&self.path, false) else { return };
         loop {
             self.changed.notified().await;
-            let (units, theirs) = (self.units(), path.clone());
-            let shows_its_timer = self.shows_its_timer.borrow().clone();
-            let stored = Stored {
-                format: FORMAT,
-                shows_its_timer,
-                equipment: units.iter().map(|unit| unit.entry.clone()).collect(),
-            };
-            let outcome =
-                tokio::task::spawn_blocking(move || write(&theirs, &stored)).await.expect("it does not panic");
-            self.is_behind.set(units != *self.units.borrow());
+            let (stored, theirs) = (self.stored(), path.clone());
+            let writing = tokio::task::spawn_blocking(move || (write(&theirs, &stored), stored));
+            let (outcome, stored) = writing.await.expect("it does not panic");
+            self.is_behind.set(stored != self.stored());
             let had_failed = std::mem::replace(&mut has_failed, outcome.is_err());
             if let Err(error) = outcome {
                 if !had_failed {
@@ -133,6 +173,11 @@ impl Roster {
     }
 }
 
+/// A device that has been given another address has two units.
+fn key(unit: &Unit, output: &str) -> String {
+    format!("{} {output} {:x}", unit.device, unit.place_of(output))
+}
+
 fn read(path: &Path, folder: &Path) -> Result<Roster> {
     let stored: Stored = match fs::read_to_string(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Roster::default()),
@@ -140,7 +185,8 @@ fn read(path: &Path, folder: &Path) -> Result<Roster> {
     };
     ensure!(stored.format == FORMAT, "it is of format {}, which this build does not know", stored.format);
     let units: Vec<_> = stored.equipment.iter().map(|entry| entry.unit(folder)).collect::<Result<_>>()?;
-    Ok(Roster { units: units.into(), shows_its_timer: stored.shows_its_timer.into(), ..Roster::default() })
+    let (shows_its_timer, left) = (stored.shows_its_timer.into(), stored.left.into());
+    Ok(Roster { units: units.into(), shows_its_timer, left, ..Roster::default() })
 }
 
 /// After a power cut the file is the old one or the new one.

@@ -39,6 +39,8 @@ pub enum Sight {
 pub struct Witness {
     /// The last, with a time that is no later than it.
     pub sight: (Sight, Duration),
+    /// When its device last showed a sign of life, if it gives any. A logger that has lost its inverter keeps what it is written.
+    pub alive: Option<Duration>,
     /// For a limit: the device's power, and when that was noted.
     power: Option<(Number, Duration)>,
     /// Its rating in kW, or else what it last produced with leave to. No maximum will do, since one wild reading would stay in that.
@@ -79,6 +81,9 @@ impl Witness {
             (Sight::Mute | Sight::Receipt, _) => (Standing::Sent, sent),
             (Sight::Hidden, _) => (Standing::Acknowledged, sent),
             (Sight::StuckAt(value), at) if at >= arrived => (Standing::Acknowledged, value),
+            (Sight::Holds(value), at) if at >= arrived && self.alive.is_some_and(|alive| alive < arrived) => {
+                (Standing::Acknowledged, value)
+            }
             (Sight::Holds(value), at) if at >= arrived => (Standing::Seen, value),
             _ => return Evidence::default(),
         };

@@ -192,19 +192,21 @@ impl History {
         let watched = (now - self.tallied).min(LEASE);
         self.outputs.resize(devices.outputs.ports().len(), OutputTally::default());
         for ((tally, port), place) in self.outputs.iter_mut().zip(devices.outputs.ports()).zip(0..) {
-            let Some((value, control)) = port.control(self.tallied) else { continue };
-            let value = inspection.moved_to(port).unwrap_or(value);
+            let Some((written, control)) = port.control(self.tallied) else { continue };
+            let value = inspection.in_force(port, written);
             let control = if inspection.failure(port).is_some() { Control::Unwritten } else { control };
             if control != Control::Unwritten {
                 tally.values.add(value, watched);
             }
             tally.times[control.place()] += watched;
-            if control == Control::Override {
+            // An override bounds a fail-safe as it does a computed value.
+            let is_bounded =
+                !port.is_hold && matches!(control, Control::Override | Control::Failsafe | Control::Lapsed);
+            let holding = || port.overrides.iter().filter(move |it| is_bounded && it.allowed.is_bounded_at(written));
+            if holding().next().is_some() {
                 tally.overridden += watched;
             }
-            for held in
-                port.overrides.iter().filter(|it| control == Control::Override && it.allowed.is_bounded_at(value))
-            {
+            for held in holding() {
                 if let Some((_, places)) = self.overrides.iter_mut().find(|(known, _)| known == held) {
                     places.insert(place);
                 } else if self.overrides.len() < MOST_OVERRIDES {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_number::Number;
+use poletop_plan::overrides::Allowed;
 use poletop_plan::{DEEPEST, DeviceName, NodeId};
 use poletop_protocol::Remote;
 use poletop_protocol::link::MAX_DATAGRAM;
@@ -31,14 +32,23 @@ pub struct Inspection {
     exceeded: BTreeSet<(DeviceName, Arc<str>)>,
     /// The `hold` outputs that have moved since their last commands: the version of that, and where each is now.
     moved: BTreeMap<(DeviceName, Arc<str>), (u64, Number)>,
+    /// The bounds within which the driver brings some outputs' values.
+    clamps: BTreeMap<(DeviceName, Arc<str>), Allowed>,
     /// By device, why the driver cannot read it.
     troubles: BTreeMap<DeviceName, Trouble>,
     is_disk_failing: bool,
 }
 
 impl Inspection {
+    /// What the equipment has, if the output was last written this value.
+    pub fn in_force(&self, port: &Port, written: Number) -> Number {
+        let clamp = || self.clamps.get(&(port.device.clone(), port.name.clone()));
+        let clamp = if self.clamps.is_empty() { None } else { clamp() };
+        self.moved_to(port).unwrap_or(clamp.map_or(written, |clamp| clamp.bound(written)))
+    }
+
     /// Its value, if it has been read back with another than it was last written.
-    pub fn moved_to(&self, port: &Port) -> Option<Number> {
+    fn moved_to(&self, port: &Port) -> Option<Number> {
         let last = port.last.as_ref().filter(|last| last.hold.is_some())?;
         let &(version, value) = self.moved.get(&(port.device.clone(), port.name.clone()))?;
         (version == last.version).then_some(value)
@@ -77,6 +87,11 @@ impl Gateway {
     /// The `hold` command with this version has ended, and the output now has this value. This too is only for operators.
     pub fn handle_move(&mut self, device: DeviceName, output: Arc<str>, version: u64, value: Number) {
         self.inspection.moved.insert((device, output), (version, value));
+    }
+
+    /// The driver brings each value of these outputs within these bounds. This too is only for operators.
+    pub fn set_clamps(&mut self, clamps: BTreeMap<(DeviceName, Arc<str>), Allowed>) {
+        self.inspection.clamps = clamps;
     }
 
     /// Why the driver cannot read a device, if it cannot. This too is only for operators.
@@ -190,7 +205,7 @@ impl Gateway {
         }
         for port in devices.outputs.ports() {
             let written = |&Write { value, source, revision, version, .. }: &Write| Written {
-                value: self.inspection.moved_to(port).unwrap_or(value),
+                value: self.inspection.in_force(port, value),
                 source,
                 revision,
                 version,

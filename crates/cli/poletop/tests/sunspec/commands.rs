@@ -172,8 +172,7 @@ fn a_switch_that_has_another_address_after_a_move_has_an_alarm_and_is_sent_its_c
 }
 
 #[test]
-#[should_panic(expected = "it never came")]
-fn known_issue_equipment_that_is_removed_while_its_gateway_is_down_gets_its_failsafe() {
+fn equipment_that_is_removed_while_its_gateway_is_down_gets_its_failsafe() {
     let (mut rig, switch) = commanded();
     let list = rig.layout.gateway_config(FIRST).with_file_name("data").join("equipment.toml");
     let is_listed = || std::fs::read_to_string(&list).is_ok_and(|text| text.contains("switch/w"));

@@ -46,6 +46,21 @@ pub struct Hold {
     pub since: u64,
 }
 
+/// A [`LetGo`] as the log has it.
+#[derive(Serialize, Deserialize)]
+pub struct HoldersWord {
+    number: u64,
+    states: Vec<SavedState>,
+    /// Always empty, since it has been checked.
+    signature: Vec<u8>,
+}
+
+impl From<&LetGo> for HoldersWord {
+    fn from(word: &LetGo) -> HoldersWord {
+        HoldersWord { number: word.number, states: word.states.clone(), signature: Vec::new() }
+    }
+}
+
 impl Custody {
     pub fn is_a_writer(&self, gateway: NodeId) -> bool {
         self.writers.contains(&gateway)
@@ -169,9 +184,10 @@ impl Custody {
         self.unclaimed.retain(|device| !claimed.contains(device));
     }
 
-    pub fn let_go(&mut self, words: &BTreeMap<NodeId, LetGo>) {
+    pub fn let_go(&mut self, words: &BTreeMap<NodeId, HoldersWord>, except: &BTreeSet<DeviceName>) {
         self.holds.retain(|device, hold| {
-            let Some(word) = words.get(&NodeId::of(&hold.gateway)).filter(|it| it.number > hold.since) else {
+            let word = words.get(&NodeId::of(&hold.gateway));
+            let Some(word) = word.filter(|it| it.number > hold.since && !except.contains(device)) else {
                 return true;
             };
             // Its word of what it has sent came first.

@@ -25,7 +25,7 @@ use std::sync::Arc;
 
 pub use bounds::Bounds;
 pub use content::{Content, Deploy, Edit, LineageChange, PatchedRow};
-pub use custody::{Custody, Hold, LONGEST_OUTPUT};
+pub use custody::{Custody, Hold, HoldersWord, LONGEST_OUTPUT};
 pub use dropped::{DroppedOutput, LeftDevice};
 pub use fact_store::{Buckets, Facts, FactsChange, bucket_hash};
 pub use facts::Fact;
@@ -34,7 +34,7 @@ use imbl::ordmap::DiffItem;
 pub use joining::joined;
 pub use model::{GridModel, ModelHash, ModelPatch};
 pub use overrides::{OverrideStep, Overrides, Pieces, SavedOverride, terms_of};
-use poletop_plan::permit::{KeptRows, LetGo, SentCommand};
+use poletop_plan::permit::{KeptRows, SentCommand};
 use poletop_plan::{AnyRevocation, Contact, DeviceName, NodeId, OperatorRevocation, Revision};
 pub use recovery::{Past, Recovery, add_operator_revocations};
 pub use roll_call::{Account, RollCallNews};
@@ -127,7 +127,7 @@ pub enum Step {
     /// This revision has been committed. Whoever has the step can plan it, with no leader to ask.
     Confirm(Revision),
     /// The word of each of these holders. Its signature has been checked.
-    LetGo(BTreeMap<NodeId, LetGo>),
+    LetGo(BTreeMap<NodeId, HoldersWord>),
     /// Permits are granted as of this entry. They give these gateways their first devices, and name these unclaimed ones.
     Grant {
         new_writers: Vec<NodeId>,
@@ -150,6 +150,8 @@ pub enum Step {
     Roster(RosterChange),
     /// Their signatures have been checked, and each row is of its gateway's own device.
     Kept(Vec<KeptRows>),
+    /// As `LetGo`, but these devices stay held.
+    LetGoExcept(BTreeMap<NodeId, HoldersWord>, BTreeSet<DeviceName>),
 }
 
 /// Changes that were compiled together. Being one step, they are only ever planned together.
@@ -297,7 +299,8 @@ impl Ledger {
             Step::Grant { new_writers, claimed } => {
                 Arc::make_mut(&mut self.custody).note_permits(new_writers, &claimed);
             }
-            Step::LetGo(words) => Arc::make_mut(&mut self.custody).let_go(&words),
+            Step::LetGo(words) => Arc::make_mut(&mut self.custody).let_go(&words, &BTreeSet::new()),
+            Step::LetGoExcept(words, awaited) => Arc::make_mut(&mut self.custody).let_go(&words, &awaited),
             Step::Sent(sent) => Arc::make_mut(&mut self.custody).note_sent(sent),
             Step::Kept(words) => Arc::make_mut(&mut self.custody).note_kept(words),
             Step::Forget(devices) => Arc::make_mut(&mut self.custody).forget(&devices),

@@ -72,7 +72,7 @@ impl Cluster {
         self.ask(
             gateway,
             PermitRequest {
-                let_go: Some(LetGo { number, states: Vec::new(), signature: signer.into() }),
+                let_go: Some(LetGo { number, states: Vec::new(), signature: signer.into(), ..LetGo::default() }),
                 ..at_a_start()
             },
         );
@@ -231,10 +231,25 @@ fn the_holder_of_a_removed_device_is_told_when_a_gateway_wants_it_again() {
     cluster.permit(OLD);
     cluster.save(grid_with("inverter", |text| text.replace("f1i1,f1b5,5\n", "")));
     let terms = cluster.permit(OLD).terms;
-    assert!(matches!(terms.holding, Holding::Removed(_)));
+    assert!(matches!(terms.holding, Holding::Removed(..)));
     cluster.save(move_to(NEW));
     let next = cluster.ask(OLD, PermitRequest { terms: Some(terms.digest()), ..at_a_start() }).unwrap();
     assert!(matches!(next.terms.holding, Holding::Wanted(_)) && !cluster.may_write(NEW));
+}
+
+#[test]
+fn a_holders_word_frees_a_moved_device_and_not_a_removed_one_that_it_still_waits_for() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(grid_with("inverter", |text| text.to_owned() + "extra,f1b5,5\n"));
+    cluster.permit(OLD);
+    cluster.save(move_to(NEW));
+    let permit = cluster.permit(OLD);
+    let awaited = permit.terms.removed();
+    assert_eq!(Vec::from_iter(awaited.iter().map(|it| &*it.id)), ["extra"]);
+    let let_go = Some(LetGo { number: permit.number, awaited, states: Vec::new(), signature: OLD.into() });
+    cluster.ask(OLD, PermitRequest { let_go, ..at_a_start() });
+    assert!(cluster.may_write(NEW));
+    assert_eq!(cluster.holders(), ["bus/f1b5 inverter/extra"]);
 }
 
 #[test]
@@ -278,7 +293,12 @@ fn state(id: &str) -> SavedState {
 #[test]
 fn a_device_whose_gateway_was_revoked_begins_from_its_starts() {
     let (mut cluster, _) = moved();
-    let let_go = LetGo { number: cluster.permit(OLD).number, states: vec![state("f1i1")], signature: OLD.into() };
+    let let_go = LetGo {
+        number: cluster.permit(OLD).number,
+        states: vec![state("f1i1")],
+        signature: OLD.into(),
+        ..LetGo::default()
+    };
     cluster.ask(OLD, PermitRequest { let_go: Some(let_go), ..at_a_start() });
     assert!(cluster.may_write(NEW));
     cluster.save(Change::Revoke { controller: NEW.into() });
@@ -293,7 +313,7 @@ fn a_gateway_that_was_never_permitted_a_device_with_kept_states_does_not_hold_it
         // It writes to other devices.
         assert!(!cluster.permit(NEW).terms.devices.is_empty());
         let number = cluster.permit(OLD).number;
-        let let_go = Some(LetGo { number, states: vec![state("f1i1")], signature: OLD.into() });
+        let let_go = Some(LetGo { number, states: vec![state("f1i1")], signature: OLD.into(), ..LetGo::default() });
         cluster.ask(OLD, PermitRequest { let_go, ..at_a_start() });
         assert!(!is_permitted || cluster.may_write(NEW));
         cluster.save(Change::rollback(None));
@@ -308,7 +328,7 @@ fn kept_states_go_from_the_holder_to_the_next_gateway() {
     // It has no say in the states of a device that it does not hold.
     let states = vec![state("f1i1"), state("f1i3")];
     let number = cluster.permit(OLD).number;
-    let let_go = Some(LetGo { number, states, signature: OLD.into() });
+    let let_go = Some(LetGo { number, states, signature: OLD.into(), ..LetGo::default() });
     cluster.ask(OLD, PermitRequest { let_go, ..at_a_start() });
     assert_eq!(
         (cluster.permit(NEW).states, cluster.permit("bus/f1b7").states),
@@ -320,7 +340,8 @@ fn kept_states_go_from_the_holder_to_the_next_gateway() {
 fn only_a_devices_own_gateway_changes_the_copy_of_its_rows_and_only_by_a_newer_word() {
     let (mut cluster, _) = moved();
     let handed_over = cluster.permit(OLD).number;
-    let let_go = Some(LetGo { number: handed_over, states: vec![state("f1i1")], signature: OLD.into() });
+    let let_go =
+        Some(LetGo { number: handed_over, states: vec![state("f1i1")], signature: OLD.into(), ..LetGo::default() });
     cluster.ask(OLD, PermitRequest { let_go, ..at_a_start() });
     let (number, reset) = (cluster.permit(NEW).number, SavedState { columns: Vec::new(), ..state("f1i1") });
     for (gateway, signer, number) in
@@ -400,7 +421,7 @@ fn what_a_device_was_sent_is_taken_from_its_writer_alone_and_goes_with_it() {
     }
     let permit = cluster.ask(OLD, PermitRequest { sent: word(OLD, 1), ..at_a_start() }).unwrap();
     assert_eq!(permit.commands, [command(1)]);
-    let let_go = Some(LetGo { number: permit.number, states: Vec::new(), signature: OLD.into() });
+    let let_go = Some(LetGo { number: permit.number, states: Vec::new(), signature: OLD.into(), ..LetGo::default() });
     cluster.ask(OLD, PermitRequest { let_go, sent: word(OLD, 3), ..at_a_start() });
     cluster.crash(0..5);
     cluster.start(0..5);

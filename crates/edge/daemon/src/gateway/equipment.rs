@@ -92,6 +92,7 @@ impl Equipment {
                 Event::WriteOnly(outputs) => gateway.set_write_only(move |device, output| {
                     outputs.get(device).is_some_and(|outputs| outputs.iter().any(|it| **it == *output))
                 }),
+                Event::Clamps(clamps) => gateway.set_clamps(clamps),
                 Event::Moved { device, output, version, value } => gateway.handle_move(device, output, version, value),
                 Event::LetGo(device) => {
                     let first = (device.clone(), Arc::from(""));
@@ -160,8 +161,8 @@ impl Equipment {
         self.drivers.let_go(device);
     }
 
-    pub fn wait_for_failsafes(&self, may_wait: bool) {
-        self.drivers.wait_for_failsafes(may_wait);
+    pub fn wait_for_failsafes(&self, devices: BTreeSet<DeviceName>) {
+        self.drivers.wait_for_failsafes(devices);
     }
 
     pub fn note_start_is_over(&self) {

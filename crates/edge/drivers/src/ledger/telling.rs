@@ -103,6 +103,13 @@ impl Ledger {
         findings.witness.note_power(kw, rated_kw, limit, now());
     }
 
+    /// See [`Witness::alive`]. Nothing is told yet, as with a power.
+    pub fn note_life(&self, device: &DeviceName, alive: Option<Duration>) {
+        for name in self.outputs_of(device) {
+            self.update(&name, |entry| entry.findings.witness.alive = alive);
+        }
+    }
+
     /// The device answers, and has nothing to measure.
     pub fn note_idle(&self, device: &DeviceName) {
         self.learn(&(device.clone(), LIMIT.into()), |entry| entry.findings.witness.note_idle(now()));

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use point::{Point, Registers, WordOrder};
 use poletop_number::Number;
 use poletop_plan::DeviceName;
+use poletop_plan::overrides::Allowed;
 use reads::{Read, covers};
 use serde::Deserialize;
 
@@ -90,6 +91,10 @@ impl RegisterMap {
 
     pub fn reads_back(&self, output: &str) -> bool {
         self.output[output].reads_back()
+    }
+
+    pub fn clamp_of(&self, output: &str) -> Allowed {
+        self.output[output].clamp()
     }
 
     /// Whether that output is a coil, and its address.

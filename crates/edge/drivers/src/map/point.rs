@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use poletop_number::Number;
+use poletop_plan::overrides::Allowed;
 use serde::Deserialize;
 
 use crate::modbus::{Table, Turn};
@@ -158,6 +159,10 @@ impl Point {
     fn bounded(&self, value: Number) -> (f64, f64) {
         let value = value.to_f64().clamp(*self.bounds().start(), *self.bounds().end());
         (value, (value - self.offset.unwrap_or(0.0)) / self.scale.unwrap_or(1.0))
+    }
+
+    pub fn clamp(&self) -> Allowed {
+        Allowed { at_least: self.min.map(Number::from_f64), at_most: self.max.map(Number::from_f64) }
     }
 
     /// Whether its type has room for this setpoint.

@@ -35,6 +35,8 @@ pub struct Freshness {
     /// The earliest that the registers can last have changed, or else when they were first read.
     changed: Duration,
     has_changed: bool,
+    /// When the poll began that last saw them change.
+    change_seen: Duration,
     /// The date of a change that was seen too late in the last poll to vouch for all of that.
     owed: Option<Duration>,
 }
@@ -47,6 +49,7 @@ impl Freshness {
             last_poll: None,
             changed: Duration::ZERO,
             has_changed: false,
+            change_seen: Duration::ZERO,
             owed: None,
         }
     }
@@ -82,12 +85,18 @@ impl Freshness {
         self.has_changed && self.unchanged_for(now) < self.steady
     }
 
+    /// When it last showed that it is measuring.
+    pub fn last_alive(&self, now: Duration) -> Duration {
+        if self.is_trusted(now) { now } else { self.change_seen }
+    }
+
     fn date(&mut self, asked: Duration, registers: Vec<u16>) -> Option<Duration> {
         let is_same = self.last_poll.as_ref().is_some_and(|(_, last)| *last == registers);
         let last_asked = self.last_poll.replace((asked, registers)).map(|(last_asked, _)| last_asked);
         if !is_same {
             // The change may have come just after the last poll. What the first poll finds may have stood still for any time.
             (self.changed, self.has_changed) = (last_asked.unwrap_or(asked), last_asked.is_some());
+            self.change_seen = if self.has_changed { asked } else { Duration::ZERO };
         }
         if self.is_trusted(asked) { Some(asked) } else { last_asked.filter(|_| !is_same) }
     }

@@ -7,6 +7,7 @@ mod cadence;
 mod framing;
 mod freshness;
 mod gate;
+mod late;
 mod line;
 mod lines;
 mod medium;
@@ -170,6 +171,8 @@ pub struct Seat {
     pub heard: Notify,
     /// It has been taken out of the configuration. It writes its fail-safes, and then its session ends.
     pub is_leaving: Cell<bool>,
+    /// Since when it has been owed only its last fail-safes.
+    pub farewell_began: Cell<Option<Duration>>,
     /// From when it must have a turn, because a reversion timer would otherwise end a setpoint that is still good.
     timer_due: Cell<Option<Duration>>,
     /// It is waiting for the line, and has already waited for a unit that did not answer.
@@ -179,8 +182,18 @@ pub struct Seat {
 
 impl Seat {
     pub fn new(unit: Unit, ledger: Rc<Ledger>) -> Seat {
-        let (changed, is_leaving, timer_due, was_held_up, cadence) = Default::default();
-        Seat { unit, ledger, heard: Notify::new(), changed, is_leaving, timer_due, was_held_up, cadence }
+        let (changed, is_leaving, farewell_began, timer_due, was_held_up, cadence) = Default::default();
+        Seat {
+            unit,
+            ledger,
+            heard: Notify::new(),
+            changed,
+            is_leaving,
+            farewell_began,
+            timer_due,
+            was_held_up,
+            cadence,
+        }
     }
 
     fn with_cadence(&self, change: impl FnOnce(&mut Cadence)) {

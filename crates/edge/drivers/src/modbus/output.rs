@@ -5,8 +5,9 @@ use std::time::Duration;
 use poletop_number::Number;
 
 use super::Equipment;
+use super::late::Left;
 use crate::witness::Sight;
-use crate::{Source, Status, Write};
+use crate::{Lease, Source, Status, Write};
 
 /// How long a value is left alone after the device has refused it.
 const AFTER_REFUSAL: Duration = Duration::from_secs(1);
@@ -15,6 +16,7 @@ const AFTER_REFUSAL: Duration = Duration::from_secs(1);
 pub const PATIENCE: Duration = Duration::from_secs(2);
 /// A gateway that has the device would have written it within this long of its showing no setpoint.
 const LONG_VACANT: Duration = Duration::from_secs(1);
+const NOT_HELD: &str = "it acknowledges the value, but does not hold it";
 
 #[derive(Default)]
 pub struct Output {
@@ -22,6 +24,8 @@ pub struct Output {
     refused: [Option<(Number, Duration)>; 2],
     /// It has refused a value, and is to have its fail-safe before any other is tried.
     is_falling_back: bool,
+    /// The value and the fail-safe of the last write that arrived, less any that it has refused since.
+    taken: Vec<Number>,
     /// The last value that it was read back holding, unless it has held one of its own since.
     confirmed: Option<Number>,
     /// What its registers were first read back holding, and whether they have held anything else since.
@@ -36,6 +40,7 @@ pub struct Output {
     register: Register,
     /// What the roster was last told of its timer.
     pub timer: Option<Option<bool>>,
+    pub left: Left,
 }
 
 /// Whether the polls have shown that an output's registers follow what is written.
@@ -71,9 +76,19 @@ impl Output {
         choices.into_iter().flatten().find(may_try)
     }
 
-    /// The device needs nothing more for what `wanted` gave.
-    pub fn note_arrival(&mut self) {
+    /// For a device that takes neither the value nor the fail-safe of an override: the nearest of those that it had before, with
+    /// no timer. Its timer would otherwise end that, and take it further from the override.
+    pub fn stopgap(&self, write: &Write) -> Option<Write> {
+        let (lease, distance) = (write.lease?, |it: &Number| it.millionths().abs_diff(write.value.millionths()));
+        let value = self.taken.iter().copied().min_by_key(distance)?;
+        Some(Write { value, lease: Some(Lease { failsafe: value, ..lease }), ..write.clone() })
+    }
+
+    /// The device needs nothing more for this, which `wanted` gave.
+    pub fn note_arrival(&mut self, write: &Write, now: Duration) {
         self.is_falling_back = false;
+        self.taken.clear();
+        self.taken.extend(write.failsafe().map(|failsafe| [write.value_at(now), failsafe]).into_iter().flatten());
     }
 
     /// Called before each write too, so that the first one is seen to move the device.
@@ -120,11 +135,17 @@ impl Output {
     /// After each poll. Says whether the device has shown no setpoint for long.
     pub fn note_vacancy(&mut self, is_vacant: bool, now: Duration) -> bool {
         self.vacant_since = self.vacant_since.or(Some(now)).filter(|_| is_vacant);
-        self.vacant_since.is_some_and(|since| now >= since + LONG_VACANT)
+        self.has_long_been_vacant(now) == Some(true)
+    }
+
+    /// `None` if it has a setpoint.
+    pub fn has_long_been_vacant(&self, now: Duration) -> Option<bool> {
+        self.vacant_since.map(|since| now >= since + LONG_VACANT)
     }
 
     pub fn note_refused(&mut self, write: &Write, value: Number, now: Duration) {
         self.is_falling_back = write.failsafe().is_some_and(|failsafe| failsafe != value);
+        self.taken.retain(|&taken| taken != value);
         let other = self.refused.into_iter().flatten().find(|&(refused, _)| refused != value);
         self.refused = [Some((value, now + AFTER_REFUSAL)), other];
     }
@@ -150,15 +171,19 @@ impl Output {
         let shows = |&value: &Number| {
             device.shows(&write.output, value) == Some(true) || device.has_rounded(&write.output, value)
         };
+        // Once a command has ended only the register can say where the device is, and one that has never followed a write cannot.
+        let is_doubted = matches!(self.register, Register::Always { is_doubted: true, .. });
+        let is_stuck = write.is_left_alone(now) && has_arrived && is_doubted && !shows(&wanted);
+        let is_unread = device.reads_back(&write.output) && device.shown(&write.output).is_none();
+        self.unread_since = (is_unread || is_stuck).then(|| self.unread_since.unwrap_or(now));
+        if let Some(since) = self.unread_since {
+            self.differs_since = None;
+            let why = if is_unread { "it refuses to be read back" } else { NOT_HELD };
+            return (now >= since + PATIENCE).then(|| Status::Unsupported(why.into()));
+        }
         if write.is_left_alone(now) {
             self.differs_since = None;
             return self.judge_ended(wanted, has_arrived || shows(&wanted));
-        }
-        let is_unread = device.reads_back(&write.output) && device.shown(&write.output).is_none();
-        self.unread_since = is_unread.then(|| self.unread_since.unwrap_or(now));
-        if let Some(since) = self.unread_since {
-            self.differs_since = None;
-            return (now >= since + PATIENCE).then(|| Status::Unsupported("it refuses to be read back".into()));
         }
         // A slow device is rightly a value or two behind.
         if let Some(shown) = Some(wanted).into_iter().chain(sent).find(shows) {
@@ -187,7 +212,7 @@ impl Output {
             // It has rounded its fail-safe too, and so has had it.
             self.is_falling_back = false;
         }
-        Some(Status::Unsupported("it acknowledges the value, but does not hold it".into()))
+        Some(Status::Unsupported(NOT_HELD.into()))
     }
 
     /// The rules no longer give the command, so it is no failure if the device has been moved since.

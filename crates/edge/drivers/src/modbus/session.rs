@@ -87,13 +87,21 @@ impl<E: Equipment> Session<E> {
             }
             self.rest().await;
         }
-        timeout(LONGEST_LEAVING, self.leave()).await == Ok(true)
+        if timeout(LONGEST_LEAVING, self.leave()).await != Ok(true) {
+            self.writer.note_late();
+            return false;
+        }
+        // It is not polled as it leaves, so a fail-safe that is late has not been sent.
+        !self.seat.ledger.roster.is_late(&self.seat.unit)
     }
 
     /// One turn on the line.
     async fn serve(&mut self) -> Result<()> {
         let (line, seat) = (self.line.present.clone(), self.seat.clone());
         let mut turn = line.turn(&seat).await;
+        if self.retry.is_some() && seat.farewell_began.get().is_some_and(|began| now() >= began + LONGEST_FAREWELL) {
+            self.writer.note_late();
+        }
         turn.is_a_probe = self.probe_due().is_some() && now() < self.next_poll && !seat.is_urgent();
         if turn.is_a_probe {
             self.probe(&mut turn).await;
@@ -192,6 +200,10 @@ impl<E: Equipment> Session<E> {
         } else if poll.samples.is_empty() && poll.withheld.is_some() {
             self.seat.ledger.note_idle(&self.seat.unit.device);
         }
+        if poll.signs_of_life.is_some() || poll.withheld.is_some() {
+            let alive = poll.signs_of_life.as_ref().map(|_| self.freshness.last_alive(now()));
+            self.seat.ledger.note_life(&self.seat.unit.device, alive);
+        }
         if poll.has_read_back {
             self.writer.judge(&self.equipment);
         }
@@ -241,6 +253,7 @@ impl<E: Equipment> Session<E> {
 
     async fn note_failure(&mut self, error: &anyhow::Error) {
         self.equipment.note_lost_contact();
+        self.writer.has_read_back = false;
         let (Seat { ledger, unit, .. }, reason) = (&*self.seat, format!("{error:#}"));
         self.seat.with_cadence(Cadence::note_failure);
         self.troubles.note(Some("it does not answer, or not in time"), &self.seat);

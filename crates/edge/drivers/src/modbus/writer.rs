@@ -9,11 +9,13 @@ use poletop_plan::overrides::{Allowed, LIMIT};
 use poletop_plan::write::{Delivery, Sending};
 use tokio_modbus::ExceptionCode;
 
+use super::late::{Left, Verdict};
 use super::output::{Output, PATIENCE, lapse_of};
 use super::{Equipment, READ_BACK_PERIOD, Seat, Turn, gate, may_have_acted, refusal};
+use crate::config::Kind;
 use crate::interface::OutputName;
 use crate::witness::Sight;
-use crate::{Status, Write, now};
+use crate::{Source, Status, Write, now};
 
 /// After this many requests in one turn, the poll and the other units on the line get theirs.
 const MOST_WRITES_IN_A_TURN: usize = 8;
@@ -45,6 +47,8 @@ pub struct Writer {
     pub is_failing: bool,
     /// Whether the device was last measured to produce nothing.
     pub is_idle: bool,
+    /// Whether a poll has done so since it last failed to answer.
+    pub has_read_back: bool,
     /// Whether any poll has shown the limit. `None` before the first.
     shows_its_limit: Option<bool>,
 }
@@ -60,6 +64,7 @@ impl Writer {
             next_write,
             is_failing,
             is_idle: false,
+            has_read_back: false,
             shows_its_limit: None,
         }
     }
@@ -96,7 +101,9 @@ impl Writer {
         let has_had_its_turn = |name: &OutputName| Some(name) <= self.last_served.as_ref();
         names.sort_by_key(|name| (!ledger.owes_failsafe(name), !equipment.is_midway(&name.1), has_had_its_turn(name)));
         for name in names {
-            let Some(mut write) = self.wanted(equipment, &name) else {
+            let wanted = self.wanted(equipment, &name);
+            let is_a_stopgap = wanted.is_none();
+            let Some(mut write) = wanted.or_else(|| self.stopgap(equipment, &name)) else {
                 self.retract(&name);
                 continue;
             };
@@ -112,6 +119,9 @@ impl Writer {
             turn.must_send = self.output(&name).must_send(&write, equipment, is_borne_out, now());
             let outcome = equipment.write(turn, &write).await;
             turn.is_firm = false;
+            if write.source == Source::Rule && outcome.as_ref().err().is_none_or(may_have_acted) {
+                self.output(&name).left.note_sent(equipment.would_hold(&name.1, value).unwrap_or(value));
+            }
             match is_blind.then(|| self.sending(&name, delivery(&outcome))) {
                 Some(sending) if sending.delivery == Delivery::Pending => {
                     ledger.note_recorded(&name, write.version, sending)
@@ -120,8 +130,10 @@ impl Writer {
                 None => {}
             }
             if matches!(outcome, Ok(false)) {
-                self.output(&name).note_arrival();
-                self.note_arrival(&name, &write);
+                if !is_a_stopgap {
+                    self.output(&name).note_arrival(&write, now());
+                    self.note_arrival(&name, &write);
+                }
                 continue;
             }
             self.next_write = now() + self.seat.unit.write_gap;
@@ -209,7 +221,7 @@ impl Writer {
     }
 
     fn look_at_the_timer(&mut self, equipment: &impl Equipment, name @ (device, output): &OutputName) {
-        if self.output(name).timer == Some(Some(true)) {
+        if matches!(self.seat.unit.kind, Kind::Map(_)) || self.output(name).timer == Some(Some(true)) {
             return;
         }
         let needs_one = |write: &Write| write.deadline() > Some(now()) && write.failsafe() != Some(write.value);
@@ -221,6 +233,43 @@ impl Writer {
         }
     }
 
+    /// Its farewell is over, and it has not answered.
+    pub fn note_late(&self) {
+        let left =
+            |output: &str| self.outputs.iter().find(|(name, _)| *name.1 == *output).map(|(_, it)| it.left.0.clone());
+        self.seat.ledger.roster.note_late(&self.seat.unit, |output| left(output).unwrap_or_default());
+    }
+
+    /// Whether the newest write is a [late](super::late) fail-safe that is not to be sent, for now or for good.
+    fn withholds_as_late(&mut self, equipment: &impl Equipment, name @ (device, output): &OutputName) -> bool {
+        let seat = self.seat.clone();
+        let Some(left) = seat.ledger.roster.left_at(&seat.unit, output).map(Left) else { return false };
+        let Some(write) = self.newest(equipment, name).filter(|write| write.lease.is_some()) else { return false };
+        if seat.is_leaving.get() {
+            return true;
+        }
+        if seat.farewell_began.get().is_none() && !write.is_unnumbered() {
+            // It is the gateway's again.
+            seat.ledger.roster.forget_what_was_left(&seat.unit);
+            return false;
+        }
+        let verdict = if self.has_read_back {
+            let failsafe = equipment.would_hold(output, write.value).unwrap_or(write.value);
+            left.judge(output, failsafe, equipment.sight(output), self.output(name).has_long_been_vacant(now()))
+        } else {
+            Verdict::Wait
+        };
+        match verdict {
+            Verdict::Send => {}
+            Verdict::Wait => seat.ledger.await_a_read(name),
+            Verdict::GiveUp => {
+                tracing::warn!(%device, %output, "other equipment may have a removed device's address, so it gets no fail-safe");
+                seat.ledger.forget_output(name);
+            }
+        }
+        verdict != Verdict::Send
+    }
+
     fn wanted(&mut self, equipment: &impl Equipment, name: &OutputName) -> Option<Write> {
         if !self.seat.is_leaving.get() {
             self.seat.ledger.note_place(name, || self.seat.unit.place_of(&name.1));
@@ -230,6 +279,9 @@ impl Writer {
         }
         if let Some(reason) = equipment.lacks(&name.1) {
             self.give_up(name, Status::Unsupported(reason));
+            return None;
+        }
+        if self.withholds_as_late(equipment, name) {
             return None;
         }
         self.look_at_the_timer(equipment, name);
@@ -263,6 +315,15 @@ impl Writer {
             self.give_up(name, Status::Unsupported("it refused the write, and takes no fail-safe".into()));
         }
         wanted
+    }
+
+    /// As [`Output::stopgap`], if the output is overridden and has refused all that it may be sent.
+    fn stopgap(&self, equipment: &impl Equipment, name: &OutputName) -> Option<Write> {
+        let Seat { ledger, unit, .. } = &*self.seat;
+        let is_overridden = ledger.allowed(name) != Allowed::ANYTHING && !ledger.is_resting(name);
+        let output = self.outputs.get(name).filter(|_| is_overridden && !ledger.roster.is_late(unit))?;
+        let newest = self.newest(equipment, name).filter(|_| equipment.lacks(&name.1).is_none())?;
+        output.stopgap(&newest).filter(|_| output.wanted(newest, false, now()).is_none())
     }
 
     /// Neither an older write nor a fail-safe that stands in for the newest is the newest's arrival.
@@ -306,11 +367,12 @@ impl Writer {
     /// Gives each output the status that a poll has shown.
     pub fn judge(&mut self, equipment: &impl Equipment) {
         let is_shown = equipment.lacks(LIMIT).is_none() && equipment.shown(LIMIT).is_some();
-        self.shows_its_limit = self.shows_its_limit.max(Some(is_shown));
+        (self.shows_its_limit, self.has_read_back) = (self.shows_its_limit.max(Some(is_shown)), true);
         let ledger = self.seat.ledger.clone();
         for name in ledger.outputs_of(&self.seat.unit.device) {
             let sight = self.output(&name).look(&name.1, equipment);
             ledger.note_sight(&name, sight, now());
+            self.output(&name).left.note_sight(sight);
             let has_long_been_vacant = self.output(&name).note_vacancy(equipment.is_vacant(&name.1), now());
             let shows = |write: Write| {
                 equipment.lacks(&name.1).is_none()

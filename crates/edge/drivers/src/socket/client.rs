@@ -32,7 +32,7 @@ pub struct Client {
     ledger: Rc<Ledger>,
     state: RefCell<State>,
     is_behind: Notify,
-    lapses_sooner: Notify,
+    is_due_sooner: Notify,
 }
 
 #[derive(Default)]
@@ -48,8 +48,8 @@ struct State {
     /// The last write that it knows of for each output, and whether it has been sent that write yet. One that has not
     /// been sent was in force before it asked, and so is not new.
     known: BTreeMap<OutputName, (Write, bool)>,
-    /// No lease of those ends sooner.
-    next_lapse: Option<Duration>,
+    /// No lease of those ends sooner, and no holding becomes a trouble.
+    next_due: Option<Duration>,
     /// Outputs to bring it up to date on, oldest first, and the same as a set.
     queue: VecDeque<OutputName>,
     queued: BTreeSet<OutputName>,
@@ -59,7 +59,8 @@ struct State {
 
 impl State {
     fn status(&self, output: &OutputName) -> Status {
-        self.troubles.get(output).cloned().or_else(|| self.holdings.get(output)?.trouble()).unwrap_or(Status::Written)
+        let trouble = self.troubles.get(output).cloned().or_else(|| self.holdings.get(output)?.trouble(now()));
+        trouble.unwrap_or(Status::Written)
     }
 
     fn accepts(&self, (device, output): &OutputName) -> bool {
@@ -78,7 +79,7 @@ impl Client {
             ledger,
             state: RefCell::default(),
             is_behind: Notify::new(),
-            lapses_sooner: Notify::new(),
+            is_due_sooner: Notify::new(),
         })
     }
 
@@ -119,12 +120,12 @@ impl Client {
         self.ledger.set_status(&output, state.status(&output));
         drop(state);
         if let Some(sight) = sight {
-            self.note_sight(output, sight, now());
+            self.note_sight(output, sight, now(), true);
         }
     }
 
-    /// An acknowledgement adds nothing from a client that reads the output back.
-    pub fn note_sight(&self, output: OutputName, sight: Sight, at: Duration) {
+    /// An acknowledgement adds nothing from a client that reads the output back. `stands` is as in [`Holding::note`].
+    pub fn note_sight(&self, output: OutputName, sight: Sight, at: Duration, stands: bool) {
         let mut state = self.state.borrow_mut();
         let reads_back = state.spoken_of.entry(output.clone()).or_default();
         if sight != Sight::Receipt || !*reads_back {
@@ -134,13 +135,26 @@ impl Client {
         if let Sight::Holds(held) = sight
             && state.accepts(&output)
         {
-            let is_kept = |write: &Write| !write.is_left_alone(now()) && !self.ledger.is_resting(&output);
-            let wanted = self.ledger.newest(&output).filter(is_kept).map(|write| write.value_at(now()));
-            let before = state.status(&output);
-            state.holdings.entry(output.clone()).or_default().note(&output.1, held, wanted, at);
+            let (before, holding) = (state.status(&output), state.holdings.entry(output.clone()).or_default());
+            holding.note(&output.1, held, self.wanted(&output), at, stands);
+            if let Some(due) = holding.due().filter(|&due| now() < due) {
+                self.wake_by(&mut state, due);
+            }
             if state.status(&output) != before {
                 self.ledger.set_status(&output, state.status(&output));
             }
+        }
+    }
+
+    fn wanted(&self, output: &OutputName) -> Option<Number> {
+        let is_kept = |write: &Write| !write.is_left_alone(now()) && !self.ledger.is_resting(output);
+        self.ledger.newest(output).filter(is_kept).map(|write| write.value_at(now()))
+    }
+
+    fn wake_by(&self, state: &mut State, time: Duration) {
+        if state.next_due.is_none_or(|next| time < next) {
+            state.next_due = Some(time);
+            self.is_due_sooner.notify_one();
         }
     }
 
@@ -195,18 +209,30 @@ impl Client {
     /// Sends each lapse when it is due, however busy the gateway's control thread is.
     pub async fn end_leases(self: Rc<Self>) {
         loop {
-            let wait = self.state.borrow().next_lapse.map_or(Duration::MAX, |next| next.saturating_sub(now()));
-            if tokio::time::timeout(wait, self.lapses_sooner.notified()).await.is_err() {
+            let wait = self.state.borrow().next_due.map_or(Duration::MAX, |next| next.saturating_sub(now()));
+            if tokio::time::timeout(wait, self.is_due_sooner.notified()).await.is_err() {
                 self.take_the_lapsed().iter().for_each(|output| self.announce(output));
+                self.judge_holdings();
             }
         }
     }
 
     fn take_the_lapsed(&self) -> Vec<OutputName> {
-        let (State { known, next_lapse, .. }, now) = (&mut *self.state.borrow_mut(), now());
+        let (State { known, next_due, .. }, now) = (&mut *self.state.borrow_mut(), now());
         let deadlines = known.iter().filter_map(|(output, (write, _))| Some((output, write.deadline()?)));
-        *next_lapse = deadlines.clone().map(|(_, deadline)| deadline).filter(|&deadline| deadline > now).min();
+        *next_due = deadlines.clone().map(|(_, deadline)| deadline).filter(|&deadline| deadline > now).min();
         deadlines.filter(|&(_, deadline)| deadline <= now).map(|(output, _)| output.clone()).collect()
+    }
+
+    fn judge_holdings(&self) {
+        let state = &mut *self.state.borrow_mut();
+        let accepted = state.holdings.iter().filter(|(output, _)| state.accepts(output));
+        for (output, due) in Vec::from_iter(accepted.filter_map(|(output, it)| Some((output.clone(), it.due()?)))) {
+            match now() < due {
+                true => self.wake_by(state, due),
+                false => self.ledger.set_status(&output, state.status(&output)),
+            }
+        }
     }
 
     /// Sends until there is nothing left, or fails with [`ErrorKind::WouldBlock`].
@@ -231,6 +257,9 @@ impl Client {
         let has_arrived = self.ledger.has_arrived(output);
         if !state.accepts(output) && !state.is_watching || self.ledger.is_resting(output) && !has_arrived {
             return Ok(());
+        }
+        if let Some(holding) = state.holdings.get_mut(output) {
+            holding.follow(&output.1, self.wanted(output));
         }
         let status = state.status(output);
         // Nor is a command that the rules no longer give.
@@ -260,9 +289,8 @@ impl Client {
             let sent = self.send(&line)?;
             state.unsent = line.split_off(sent);
         }
-        if let Some(deadline) = write.deadline().filter(|&it| state.next_lapse.is_none_or(|next| it < next)) {
-            state.next_lapse = Some(deadline);
-            self.lapses_sooner.notify_one();
+        if let Some(deadline) = write.deadline() {
+            self.wake_by(state, deadline);
         }
         state.known.insert(output.clone(), (write, true));
         if state.accepts(output) {

@@ -12,24 +12,48 @@ use crate::witness::LEAST_POWER_ERROR_KW;
 /// As long as a Modbus device may keep its old value.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// A value that is not the one wanted, and when it was first and last read. Equipment that moves may be on its way.
 #[derive(Default)]
-pub struct Holding(Option<(Number, Duration, Duration)>);
+pub struct Holding(Option<Stray>);
+
+/// A value that is not the one wanted. Equipment that moves may be on its way.
+#[derive(Clone, Copy)]
+struct Stray {
+    value: Number,
+    since: Duration,
+    /// When it was last read. `None` if the client's word stands until it gives another.
+    until: Option<Duration>,
+}
 
 impl Holding {
-    /// A limit may be held lower, since the device may have no more to give.
-    pub fn note(&mut self, output: &str, held: Number, wanted: Option<Number>, at: Duration) {
-        let differs = wanted.is_some_and(|wanted| {
-            let excess = held.to_f64() - wanted.to_f64();
-            let error = (ROUNDING * held.abs().to_f64()).max(LEAST_POWER_ERROR_KW);
-            excess > error || output != LIMIT && -excess > error
-        });
-        let since = self.0.filter(|&(last, ..)| last == held).map_or(at, |(_, since, _)| since);
-        self.0 = differs.then_some((held, since, at));
+    /// A `status` is a word that `stands`, and a reading is only of its moment.
+    pub fn note(&mut self, output: &str, held: Number, wanted: Option<Number>, at: Duration, stands: bool) {
+        let unmoved = self.0.filter(|first| (first.value.to_f64() - held.to_f64()).abs() <= error(held));
+        let (value, since) = unmoved.map_or((held, at), |first| (first.value, first.since));
+        self.0 = differs(output, held, wanted).then_some(Stray { value, since, until: (!stands).then_some(at) });
     }
 
-    pub fn trouble(&self) -> Option<Status> {
-        let (held, ..) = self.0.filter(|&(_, since, last)| last >= since + PATIENCE)?;
-        Some(Status::Unsupported(format!("its client reads it back as {}", held.short())))
+    /// Another value may be wanted now, or none.
+    pub fn follow(&mut self, output: &str, wanted: Option<Number>) {
+        self.0.take_if(|stray| !differs(output, stray.value, wanted));
     }
+
+    /// When it has a trouble, if the client says nothing more.
+    pub fn due(&self) -> Option<Duration> {
+        self.0.filter(|stray| stray.until.is_none()).map(|stray| stray.since + PATIENCE)
+    }
+
+    pub fn trouble(&self, now: Duration) -> Option<Status> {
+        let stray = self.0.filter(|stray| stray.until.unwrap_or(now) >= stray.since + PATIENCE)?;
+        Some(Status::Unsupported(format!("its client reads it back as {}", stray.value.short())))
+    }
+}
+
+fn error(held: Number) -> f64 {
+    (ROUNDING * held.abs().to_f64()).max(LEAST_POWER_ERROR_KW)
+}
+
+/// A limit may be held lower, since the device may have no more to give.
+fn differs(output: &str, held: Number, wanted: Option<Number>) -> bool {
+    let excess = wanted.map_or(0.0, |wanted| held.to_f64() - wanted.to_f64());
+    excess > error(held) || output != LIMIT && -excess > error(held)
 }

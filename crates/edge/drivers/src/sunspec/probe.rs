@@ -94,7 +94,7 @@ pub fn probe(entry: EquipmentConfig, span: Duration, trial_kw: Option<Number>, s
     let unit = unit.map_err(|error| anyhow!("{}", error.root_cause()))?.remove(0);
     let Kind::SunSpec(options) = unit.kind.clone() else { unreachable!("it was listed as an inverter") };
     let (mut inverter, line) = (Inverter::new(unit.device.clone(), options), Line::new(unit.link.clone()));
-    let seat = Rc::new(Seat::new(unit, Rc::new(Ledger::unheard())));
+    let seat = Rc::new(Seat::new(unit, Rc::new(Ledger::unheard(Rc::default()))));
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let turn = &mut line.turn(&seat).await;
         let identity = inverter.introduce(turn).await?;

@@ -372,3 +372,21 @@ fn the_end_of_an_earlier_starts_lease_replaces_only_a_value_that_has_a_timer() {
         assert_eq!(device.get(PERCENT), percent);
     }
 }
+
+#[test]
+fn a_switch_is_not_called_written_after_its_command_has_ended_unless_it_has_been_read_to_follow() {
+    let faults: [fn(&mut State); 2] = [|state| state.ignores_writes = true, |state| _ = state.broken.insert(CLOSE)];
+    for fault in faults {
+        let device = Device::over_tcp();
+        fault(&mut device.state());
+        let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+        gateway.drivers.write(command("a", "close", 1.0, LONG, false));
+        gateway.await_status("a close", "unsupported");
+        gateway.drivers.renew(&name("a"), &"close".into(), now());
+        gateway.await_more("a", A_WHILE);
+        gateway.await_status("a close", "unsupported");
+        device.state().broken.clear();
+        device.set(CLOSE, 1);
+        gateway.await_status("a close", "written");
+    }
+}

@@ -144,14 +144,66 @@ fn a_silent_device_that_nobody_wants_is_waited_for_until_it_has_its_failsafe_or_
         let (device, mut gateway, (register, failsafe)) = listed(KINDS[0]);
         device.state().hang_ups = u32::MAX;
         gateway.drivers.write(lapse("a"));
-        gateway.drivers.wait_for_failsafes(true);
+        gateway.drivers.wait_for_failsafes([name("a")].into());
         gateway.drivers.let_go(name("a"));
         std::thread::sleep(std::time::Duration::from_secs(6));
         match is_wanted {
-            true => gateway.drivers.wait_for_failsafes(false),
+            true => gateway.drivers.wait_for_failsafes([name("b")].into()),
             false => device.state().hang_ups = 0,
         }
         until(|| !gateway.drain().let_go.is_empty());
         assert_eq!(device.get(register) == failsafe, !is_wanted);
     }
+}
+
+/// A device that is limited to 0.5 kW is silent for longer than its farewell, and then answers with `kw` in force. Says whether
+/// it is then written its fail-safe.
+fn is_written_late((entry, register, per_kw): Kind, kw: f64, is_still_configured: bool, restarts: bool) -> bool {
+    let (device, mut gateway, (_, failsafe)) = listed((entry, register, per_kw));
+    gateway.drivers.write(rule("a", "limit", 0.5, LONG));
+    device.await_value(register, per_kw / 2);
+    gateway.await_more("a", 4);
+    device.state().hang_ups = u32::MAX;
+    let config = if is_still_configured { entry(&device, "a", "") } else { String::new() };
+    gateway.reconfigure(&config);
+    let let_go = |gateway: &Gateway, write| {
+        gateway.drivers.write(write);
+        gateway.drivers.wait_for_failsafes([name("a")].into());
+        gateway.drivers.let_go(name("a"));
+    };
+    let_go(&gateway, lapse("a"));
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    if restarts {
+        gateway = gateway.restart(&config);
+        let_go(&gateway, unnumbered("a"));
+    }
+    device.set(register, (kw * f64::from(per_kw)) as u16);
+    device.state().hang_ups = 0;
+    until(|| !gateway.drain().let_go.is_empty());
+    device.written(register).contains(&failsafe)
+}
+
+#[test]
+fn a_late_failsafe_replaces_only_what_its_gateway_left() {
+    std::thread::scope(|scope| {
+        for (kind, kw) in KINDS.into_iter().flat_map(|kind| [0.0, 0.5, 3.0].map(|kw| (kind, kw))) {
+            for case @ (is_still_configured, restarts) in [(true, false), (true, true), (false, false), (false, true)] {
+                let is_written = move || is_written_late(kind, kw, is_still_configured, restarts);
+                scope.spawn(move || assert_eq!(is_written(), kw == 0.5, "register {} at {kw} kW, {case:?}", kind.1));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_removed_inverter_whose_timer_reads_zero_gets_its_failsafe() {
+    let device = Device::over_tcp();
+    device.state().read_as_zero.insert(TIMER);
+    let mut crashed = Gateway::start(&device.sunspec("a", ""));
+    crashed.drivers.write(rule("a", "limit", 4.0, LONG));
+    crashed.await_status("a limit", "written");
+    crashed.await_more("a", 2 * 8);
+    let gateway = crashed.restart("");
+    gateway.drivers.end_lease(unnumbered("a"), true);
+    device.await_value(PERCENT, 30);
 }

@@ -241,3 +241,32 @@ fn an_inverter_that_refuses_a_timer_of_zero_has_its_timer_kept_going_under_a_sto
     until(|| device.written(TIMER).len() > starts + 1);
     assert_eq!(device.get(PERCENT), 0);
 }
+
+#[test]
+fn an_inverter_that_refuses_the_stop_keeps_its_failsafe_with_no_timer_to_end_that() {
+    let (device, mut gateway, (register, failsafe)) = limited(KINDS[1], "timeout_ms = 600000");
+    gateway.flush();
+    device.state().refuses_zero.insert(register);
+    gateway.give_the_stop();
+    until(|| [register, TIMER, SWITCH].map(|it| device.get(it)) == [failsafe, 0, 1]);
+    until(|| gateway.has_been(Contradicted));
+    gateway.await_status("a limit", "unsupported");
+    assert!(!gateway.has_been(Seen) && !gateway.has_been(Acknowledged));
+    device.state().refuses_zero.clear();
+    device.await_value(register, 0);
+}
+
+#[test]
+fn a_logger_whose_registers_stand_still_confirms_no_stop_until_they_move() {
+    let (device, mut gateway, _) = limited(KINDS[1], "timeout_ms = 600000");
+    device.set(WATTS, 0);
+    device.state().is_frozen = true;
+    gateway.await_trouble("a", "stand still");
+    gateway.give_the_stop();
+    until(|| gateway.has_been(Acknowledged) || gateway.has_been(Seen));
+    let asked = device.state().asked.len();
+    until(|| device.state().asked.len() > asked + 10);
+    assert!(!gateway.has_been(Seen));
+    device.state().is_frozen = false;
+    until(|| gateway.has_been(Seen));
+}

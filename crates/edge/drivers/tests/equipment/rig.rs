@@ -124,7 +124,7 @@ impl Gateway {
         while let Some(event) = self.drivers.poll_event() {
             match event {
                 Event::Samples(samples) => self.samples.extend(samples),
-                Event::WriteOnly(_) => {}
+                Event::WriteOnly(_) | Event::Clamps(_) => {}
                 Event::Evidence { evidence, .. } => self.evidence.push(evidence),
                 Event::Delivery { device, output, version, sending } => {
                     if sending.delivery == Delivery::Pending && !self.is_disk_full {

@@ -297,6 +297,22 @@ fn an_output_that_its_client_goes_on_reading_back_otherwise_is_not_called_writte
 }
 
 #[test]
+fn a_status_with_another_value_stands_until_the_next_and_a_flicker_hides_none() {
+    let (folder, mut gateway) = start();
+    gateway.drivers.write(command("a", "limit", 0.0, LONG, false));
+    let mut client = Client::offering(&folder, "d/a");
+    client.send(json!({"type": "status", "device": "d/a", "output": "limit", "status": "written", "value": 1}));
+    gateway.await_status("a limit", "unsupported: its client reads it back as 1");
+    gateway.drivers.write(rule("a", "limit", 2.0, LONG));
+    gateway.await_status("a limit", "written");
+    for (seconds_ago, kw) in [(3.0, 50.0), (0.0, 50.01)] {
+        let readings = json!([{"device": "d/a", "input": "power", "values": {"limit_kw": kw}}]);
+        client.send(json!({"type": "readings", "taken": now().as_secs_f64() - seconds_ago, "readings": readings}));
+    }
+    gateway.await_status("a limit", "unsupported: its client reads it back as 50");
+}
+
+#[test]
 fn a_power_from_before_the_first_write_contradicts_it_too() {
     let (folder, mut gateway) = start();
     let mut client = Client::offering(&folder, "d/a");

@@ -3,7 +3,7 @@
 use poletop_gateway::Source::{Failsafe, Lapse, Rule};
 use poletop_number::Number;
 use poletop_plan::permit::{Holding, SavedState, Terms, number_at};
-use poletop_plan::{Command, OutputKind, StateColumn, StateKind, StateSpec};
+use poletop_plan::{Command, DeviceName, OutputKind, StateColumn, StateKind, StateSpec};
 use poletop_protocol::message::Message;
 
 use crate::host::{GATEWAY, Plan, device, id, input, leased, output};
@@ -53,7 +53,7 @@ fn the_driver_may_wait_for_a_removed_device_until_it_is_wanted_or_released() {
     for next in [wanted, Terms::default(), Terms { devices: vec![device()], ..Terms::default() }] {
         let mut rig = limited();
         control(&mut rig);
-        hold_the_device(&mut rig, Holding::Removed);
+        hold_the_device(&mut rig, |since| Holding::Removed(since, vec![0]));
         rig.wait(ms(60_000));
         assert_eq!((rig.written(), rig.driver_may_wait, has_let_go(&rig)), (vec![(1.5, Lapse)], true, false));
         rig.keepers.terms = next;
@@ -65,12 +65,28 @@ fn the_driver_may_wait_for_a_removed_device_until_it_is_wanted_or_released() {
 }
 
 #[test]
+fn a_holder_lets_go_of_a_wanted_device_while_it_waits_for_a_removed_one() {
+    let mut rig = limited();
+    control(&mut rig);
+    hold_the_device(&mut rig, |since| Holding::Removed(since, vec![0]));
+    rig.keepers.index += 1;
+    rig.keepers.terms.held.push(DeviceName { id: "moved".into(), ..device() });
+    rig.keepers.terms.holding = Holding::Removed(number_at(rig.keepers.index), vec![0]);
+    rig.wait(ms(5_000));
+    let word = rig.keepers.request.as_ref().and_then(|request| request.let_go.clone());
+    assert_eq!(
+        (word.map(|it| it.awaited), has_let_go(&rig), rig.driver_may_wait),
+        (Some([device()].into()), true, true)
+    );
+}
+
+#[test]
 fn a_removed_device_is_still_owed_its_failsafe_after_a_restart_until_the_driver_has_let_go() {
     for is_owed in [true, false] {
         let mut rig = limited();
         control(&mut rig);
         rig.deploy(Plan::new(2, []));
-        hold_the_device(&mut rig, Holding::Removed);
+        hold_the_device(&mut rig, |since| Holding::Removed(since, vec![0]));
         rig.wait(ms(10_000));
         if !is_owed {
             rig.gateway.handle_let_go(&device());

@@ -657,9 +657,22 @@ fn a_period_names_only_the_overrides_that_held_an_output_though_they_have_been_l
     rig.compute(5.0);
     rig.give(lift(1));
     (0..100).for_each(|_| rig.compute(5.0));
+    assert_eq!(named_in_the_history(&mut rig), [["wo-12", "ann", "a crew is at work"]]);
+}
+
+#[test]
+fn a_period_names_an_override_that_held_only_a_failsafe() {
+    let mut rig = long_limited_to(5.0);
+    rig.wait(ms(3_000));
+    rig.give(at_most(0.0));
+    rig.wait(ms(70_000));
+    assert_eq!(named_in_the_history(&mut rig), [["wo-12", "ann", "a crew is at work"]]);
+}
+
+fn named_in_the_history(rig: &mut Rig) -> Vec<[String; 3]> {
     let history = Some((Pace { unix_ms: 0, period_s: 60 }, Cursor::default()));
     rig.say(0, Message::Question(encode(&Query { number: 1, wants_answers: false, steps: Vec::new(), history })));
     let (_, report): (u64, Report) = postcard::from_bytes(&rig.hosts[0].replies[0]).unwrap();
     let named = report.history.unwrap().periods.into_iter().flat_map(|it| Period::decode(&it).unwrap().overrides);
-    assert_eq!(Vec::from_iter(named.map(|it| [it.name, it.owner, it.reason])), [["wo-12", "ann", "a crew is at work"]]);
+    named.map(|it| [it.name, it.owner, it.reason]).collect()
 }

@@ -266,7 +266,7 @@ impl Rig {
             Action::Contact(contact) => self.contacts.push(contact),
             Action::WriteIfVacant(write) => self.if_vacant = Some(write.value.to_f64()),
             Action::LeaveAlone { .. } => (self.is_driven, self.if_vacant) = (false, None),
-            Action::WaitForFailsafes(may_wait) => self.driver_may_wait = may_wait,
+            Action::WaitForFailsafes(awaited) => self.driver_may_wait = awaited.contains(&crate::host::device()),
             Action::LetGo(_) => (self.is_letting_go, self.if_vacant) = (true, None),
             Action::Save { edition, saved } if !self.is_disk_full => {
                 self.disk = *saved;

@@ -241,8 +241,10 @@ impl Keeper {
         let devices = directory.devices_of(gateway).filter(|device| !ledger.custody.withholds(device));
         let (holding, held) = match holds.cloned() {
             None => (Holding::Nothing, Vec::new()),
-            Some((since, held)) if held.iter().any(|device| directory.has(device)) => (Holding::Wanted(since), held),
-            Some((since, held)) => (Holding::Removed(since), held),
+            Some((since, held)) => match Vec::from_iter((0..held.len()).filter(|&at| !directory.has(&held[at]))) {
+                removed if removed.is_empty() => (Holding::Wanted(since), held),
+                removed => (Holding::Removed(since, removed), held),
+            },
         };
         let terms = Terms { devices: devices.collect(), held, holding };
         let (post, planned) = (ledger.roster.post_of(gateway), ledger.content.planned);

@@ -8,7 +8,7 @@ use poletop_plan::{DeviceName, NodeId};
 use super::directory::Directory;
 use super::requests::Taken;
 use crate::Keeper;
-use crate::ledger::{LONGEST_OUTPUT, Step};
+use crate::ledger::{HoldersWord, LONGEST_OUTPUT, Step};
 
 impl Keeper {
     pub(super) fn log_words(&mut self, batch: &[Taken], directory: &Directory) {
@@ -120,13 +120,17 @@ impl Keeper {
         // The next gateway's permit must list each override of the device.
         let said = batch.iter().filter(|it| it.request.overrides.iter().all(is_known));
         let said = said.filter_map(|it| Some((it.gateway, it.request.let_go.as_ref()?)));
-        let obeyed: BTreeMap<_, _> = said
-            .filter(|(gateway, let_go)| holders.get(gateway).is_some_and(|&(since, _)| since < let_go.number))
-            .filter(|&(gateway, let_go)| is_its_own(gateway, let_go))
-            .map(|(gateway, let_go)| (gateway, LetGo { signature: Vec::new(), ..let_go.clone() }))
-            .collect();
+        let (mut obeyed, mut awaited) = (BTreeMap::new(), BTreeSet::new());
+        for (gateway, let_go) in said {
+            let Some((_, held)) = holders.get(&gateway).filter(|&&(since, _)| since < let_go.number) else { continue };
+            if held.iter().any(|device| !let_go.awaited.contains(device)) && is_its_own(gateway, let_go) {
+                obeyed.insert(gateway, HoldersWord::from(let_go));
+                awaited.extend(held.iter().filter(|device| let_go.awaited.contains(device)).cloned());
+            }
+        }
         if !obeyed.is_empty() {
-            self.propose_for(Vec::new(), Step::LetGo(obeyed), None);
+            let step = if awaited.is_empty() { Step::LetGo(obeyed) } else { Step::LetGoExcept(obeyed, awaited) };
+            self.propose_for(Vec::new(), step, None);
         }
     }
 }
