@@ -41,3 +41,6 @@ and opening slices was about 2.5 of its 4 in a first `status`. On those contende
 - A late gateway has its whole minute read and explained again.
 - A patch to the grid model is fetched and prepared as a deploy is.
 - The benchmark has no silent gateway. On paper those add about 20 s of waiting to a round at a million.
+
+The first and the last of these cost time, and by the figures above no history. They were not worked on further. A round prepares only the newest revision, however many changes there have been, and then takes every minute that is waiting.
+So the 38 s of preparing and the 20 s of waiting are paid once a round, and only the 19 s of explaining for each minute. Rounds then settle at about 85 s, against the hour that gateways keep. Minutes under a revision that the historian skipped have no rule named. That is on paper, and has not been run.

@@ -19,3 +19,6 @@ A page that is longer than a datagram goes to the host deflated, and the gateway
 With periods of a minute that still fetches an hour in a few minutes, oldest first.
 Two pages between looks were tried, by making viewers rest after the first. The test then passed, but its looks came 4.8 s apart, and a host waits only 3.5 s and a keeper 4 s. So the gateway would be shown as not heard
 for as long as it was catching up, which is worse. While a gateway rests 1.5 s after each reply, no order of questions can give both. Left to try: pages that name their inputs only once, which would shorten the rests.
+
+**Why watching must slow it.** Pages and looks share one allowance on the link that renews the leases, and a gateway with a backlog already uses all of it. So each byte of a look is taken from the pages, whatever their form, unless looks are starved or leases put at risk.
+Turns bound the loss at a half. At worst a page comes every 3 s with one minute in it, twenty times as fast as minutes are made, and the oldest comes first. So a backlog always shrinks, and nothing of it is lost.

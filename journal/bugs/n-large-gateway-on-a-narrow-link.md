@@ -21,5 +21,8 @@ In three runs of 160 s with 1,200 inverters on 128 kbit/s, debug builds recorded
 It is not kept for the next look as a page is, since its readings would by then be several times as old as control allows. A longer wait would hold up every look at that site. Left to try: asking for some of its devices at a time.
 That has not been tried. The link would carry no more, so each look would have only some of the devices, and every view and alarm would need to show the others as not yet asked.
 
+**Why no fix can show all of it.** A report is as old on arrival as its time on the link. So once that is over 3.5 s, no order of questions has every device's values both present and under 3.5 s old, and a setpoint lasts for 2.
+A look can then only mark the devices as not known, which it does: its host says that the gateway is alive, so its readings count as unknown and not as missing. Control and the history do not depend on looks. What could still be mended is the alarm's wording, "does not answer".
+
 **Test.** `a_long_report_gets_through_a_narrow_link_that_drops_the_end_of_every_burst` and `a_gateway_is_not_given_up_while_its_report_is_coming`.
 Then `a_page_that_takes_many_seconds_on_its_link_is_fetched_and_each_reply_is_in_time` and `a_page_that_is_under_way_is_asked_for_again_in_the_same_round`.
