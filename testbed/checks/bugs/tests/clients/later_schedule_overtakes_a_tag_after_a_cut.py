@@ -1,6 +1,7 @@
 """A schedule holds an inverter at 0. While its area is cut off from the keepers, it is tagged, and then its schedule is raised.
-When the link returns, the rows come before the tag, and the tagged inverter has full power for about a second.
-With --without the link is cut after the tag.
+When the link returns, the rows come before the tag, and the tagged inverter has full power for about a second. So it has
+with no cut, while another gateway is dead.
+With --without the link is cut after the tag, no gateway dies, and the rows come later.
 """
 
 import time
@@ -48,7 +49,20 @@ def story(poletop):
         print("writes after the link returned:", brief(c.since(began, "i1"), began))
         wrong += any(it["value"] for it in c.since(began, "i1"))
         c.must("delete tag inverter=i1")
-    return wrong and f"a tagged inverter was raised from 0 to 5 kW after {wrong} of 4 cuts"
+    if wrong:
+        yield f"a tagged inverter was raised from 0 to 5 kW after {wrong} of 4 cuts"
+    if not WITHOUT:
+        c.kill("bus/b3")
+    sleep(5)
+    save(0)
+    needs(lambda: c.record.computed("inverter/i1") == 0, "the schedule")
+    began = now()
+    c.must("put tag inverter=i1")
+    sleep(2 * WITHOUT)
+    save(5)
+    sleep(3)
+    if any(it["value"] for it in c.since(began, "i1")):
+        yield f"with another gateway dead, the tagged inverter was written {brief(c.since(began, 'i1'), began)}"
 
 
 main(story)
