@@ -390,6 +390,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A rollback kept a cell that was once put](a-rollback-kept-a-cell-that-was-once-put.md)
 - [A rollback lost a later patch](a-rollback-lost-a-later-patch.md)
 - [A rollback moved a device unasked](a-rollback-moved-a-device-unasked.md)
+- [A restarted gateway's `optional` latch was done without](a-restarted-gateways-optional-latch-is-done-without.md)
 - [A row at its start has no copy](a-row-at-its-start-has-no-copy.md)
 - [A row could not end as the clocks went forward](a-row-could-not-end-as-the-clocks-went-forward.md)
 - [A state that never rested swallowed each `hold` command after a fact](a-running-state-swallowed-commands-after-a-fact.md)

@@ -1,13 +1,15 @@
 # A busy kept state delays a latch's copy
 
-**Open.** One `kept` state that changes each second can keep another's trip from the keepers for 10 s. A disk that is lost meanwhile lifts that latch.
+One `kept` state that changes each second can keep another's trip from the keepers for 10 s. A disk that is lost meanwhile lifts that latch.
 
 **How it showed.** A hysteresis jumped once a second. A latch at the same gateway tripped, the disk was lost 6 s later, and the inverter got full power.
 
 **Found by** a tester (a model) who wrote none of the code.
 
-**Cause,** by the tester's reading. All of a gateway's rows share one budget for copies.
+**Cause.** All of a gateway's rows share one budget for copies.
 
-**Left to try.** Let a row that has not been told lately go without waiting. Nothing has been tried.
+**Fix.** Each row has its own budget, of 30 words and then one in 10 s. A word has all the rows that are due and charges each, so busy rows fall into step.
 
-**Test.** The story `a_busy_kept_state_delays_a_latchs_copy`.
+**Tests.** The story `a_busy_kept_state_delays_a_latchs_copy`, and `a_busy_state_does_not_hold_up_the_copy_of_a_latch`.
+
+**Cost.** A gateway whose rows take turns can give a word each second. A row that has itself jumped 30 times in a few minutes can still wait 12 s for its copy.

@@ -6,7 +6,7 @@
 
 **Cause.** A `kept` row was only on its gateway's disk. A gateway also reported the rows of that disk before its first permit, against the manual.
 
-**Fix.** The keepers have a copy of each row that has left its starts, and every permit has those (`gateway/src/copies.rs`). A `kept` state is missing until the first permit of a start.
+**Fix.** The keepers have a copy of each row, and every permit has those (`gateway/src/copies.rs`). A `kept` state is missing until the first permit of a start.
 A released device now comes with its copy, and a holder with an old disk hands over the newer row.
 
 The hard part is to know which is newer, since a copy must never undo a jump at an ordinary restart.
@@ -24,5 +24,5 @@ A revoked gateway's rows are not believed, since a thief may have sent them.
 **Tests.** The story `a_gateways_old_or_empty_disk_lifts_a_tripped_latch`. In the gateway, `an_old_or_empty_disk_reports_no_kept_row_until_it_has_the_keepers_newer_one` and the two after it.
 In the keeper, `a_released_device_comes_with_the_copy_of_its_rows` and the one before it.
 
-**Cost.** A jump takes two permits and one more entry of the log. A gateway has 30 of those at once, and then one in 10 s. A running rate takes one a minute. The keepers hold each
+**Cost.** A jump takes two permits and one more entry of the log. A row has 30 of those at once, and then one in 10 s. A running rate takes one a minute. The keepers hold each
 row in memory, which `memory_mb` does not count. A gateway that restarts with no leader fails safe whatever depends on its `kept` states, at other gateways too.

@@ -12,4 +12,4 @@
 
 **Cost.** A hand-over that takes over 5 s lets rules do without an `optional` latch. Within those 5 s, unrelated outputs can still fail safe. A flag for each output would cure that, and was not tried.
 
-**Still open.** After a restart with no leader, a `kept` state takes no command until a permit comes: `a_restarted_gateways_optional_latch_cannot_trip`. That is the price of not trusting an old disk.
+Those 5 s no longer run [before a start's first permit](a-restarted-gateways-optional-latch-is-done-without.md).

@@ -1,13 +1,16 @@
 # Copies make a slow disk miss its second
 
-**Open.** With a disk that takes 0.3 s to sync, a `kept` state that changes each second causes brief fail-safes.
+With a disk that takes 0.3 s to sync, a `kept` state that changes each second causes brief fail-safes.
 
 **How it showed.** There were 3 fail-safes in 16 jumps. Before the keepers had copies, there were none.
 
 **Found by** a tester (a model) who wrote none of the code.
 
-**Cause,** by the tester's reading. Each copy takes two permits, and each permit's number is saved. The next jump waits behind those saves.
+**Cause.** Each copy takes two permits, and each permit's number is saved. The next jump waits behind those saves.
 
-**Left to try.** Save fewer of those numbers. Nothing has been tried.
+**Fix.** A permit that only dates copies is not saved. Its number goes to the disk with the next change, and until then the copies are the newer, and are no different.
+Versions go on from the last number that was saved, so no disk is left below one that was used.
 
-**Test.** The story `copies_make_a_slow_disk_miss_its_second`.
+**Tests.** The story `copies_make_a_slow_disk_miss_its_second`, and `a_copy_costs_the_disk_no_save_but_that_of_its_jump`.
+
+**Cost.** None.

@@ -109,7 +109,7 @@ pub struct SentCommands {
 pub struct SavedState {
     pub device: DeviceName,
     pub name: Arc<str>,
-    /// There are none if a program has dropped the state since. That replaces any earlier row.
+    /// There are none if a program has dropped the state since. That replaces any earlier row. See also [`SavedState::dropped_at`].
     pub columns: Vec<(Arc<str>, Number)>,
 }
 
@@ -211,7 +211,7 @@ pub struct LetGo {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeptRows {
     pub number: u64,
-    /// Those that the keepers' copies differ from.
+    /// Those that the keepers' copies differ from, or have done since they were made.
     pub rows: Vec<SavedState>,
     /// Over [`KeptRows::text`].
     pub signature: Vec<u8>,
@@ -339,6 +339,36 @@ impl Terms {
     pub fn digest(&self) -> u64 {
         u64::from_le_bytes(*blake3::hash(&encode(self)).as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
+}
+
+impl SavedState {
+    pub fn emptied(&self) -> SavedState {
+        SavedState { device: self.device.clone(), name: self.name.clone(), columns: Vec::new() }
+    }
+
+    /// What a deploy must keep, besides the key, for a state to go on: its name, and those of its columns in any order.
+    pub fn declaration(&self) -> Arc<str> {
+        declaration(&self.name, self.columns.iter().map(|(name, _)| &**name).filter(|name| !name.is_empty()))
+    }
+
+    /// If this is a copy from before the deploy that dropped its state: that revision. It is in a last column with no name, so
+    /// that no state can take the row, and no stored type is changed.
+    pub fn dropped_at(&self) -> Option<Revision> {
+        let (_, revision) = self.columns.last().filter(|(name, _)| name.is_empty())?;
+        revision.millionths().try_into().ok().map(Revision)
+    }
+
+    pub fn with_a_drop_at(mut self, revision: Revision) -> SavedState {
+        self.columns.extend(Number::from_millionths(revision.0.into()).ok().map(|it| ("".into(), it)));
+        self
+    }
+}
+
+/// See [`SavedState::declaration`].
+pub fn declaration<'a>(name: &str, columns: impl Iterator<Item = &'a str>) -> Arc<str> {
+    let mut columns = Vec::from_iter(columns);
+    columns.sort_unstable();
+    format!("{name}({})", columns.join(",")).into()
 }
 
 impl LetGo {

@@ -66,6 +66,15 @@ impl Disk {
         self.edition += 1;
     }
 
+    /// For a permit that only dates copies. It waits for the next change, so that no jump waits behind it.
+    pub fn raise_number_lazily(&mut self, number: u64) {
+        self.saved.number = self.saved.number.max(number);
+    }
+
+    pub fn edition(&self) -> u64 {
+        self.edition
+    }
+
     /// The edition of the last change, hints aside.
     pub fn needed(&self) -> u64 {
         self.needed

@@ -174,7 +174,9 @@ impl Witness {
             merged.retain(|it| !it.is_to(&record.device, &record.output));
             merged.push(record);
         }
-        out.disk.change(|saved| saved.commands = merged);
+        if out.disk.saved().commands != merged {
+            out.disk.change(|saved| saved.commands = merged);
+        }
         self.opened.retain(|(device, _), _| permitted.contains(device));
         (self.known, self.word) = (Some((commands.clone(), out.now)), None);
         changed

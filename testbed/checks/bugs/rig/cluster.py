@@ -117,6 +117,13 @@ class Cluster:
         for node in nodes:
             shutil.rmtree(self.folder(node) / "data", ignore_errors=True)
 
+    def take_image(self, node: str) -> None:
+        shutil.copytree(self.folder(node) / "data", f"images/{node}", ignore=shutil.ignore_patterns("*.sock", "*.draft"))
+
+    def restore_image(self, node: str) -> None:
+        self.wipe(node)
+        shutil.copytree(f"images/{node}", self.folder(node) / "data")
+
     def lose_every_keeper(self) -> None:
         self.kill(*self.keepers)
         self.wipe(*self.keepers)

@@ -15,7 +15,7 @@ use poletop_plan::{DeviceName, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::roll_call::RollCall;
-use super::{Content, Edit};
+use super::{Content, Edit, drops};
 
 /// A stolen gateway could name any number of outputs, so only a device's latest commands are kept, and none with a longer name.
 const MOST_COMMANDS: usize = 256;
@@ -30,7 +30,7 @@ pub struct Custody {
     /// The gateways that have ever been permitted a device. No other has written to one, so no other need let go.
     pub(super) writers: OrdSet<NodeId>,
     pub(super) holds: BTreeMap<DeviceName, Hold>,
-    /// Each device's `kept` rows as its gateways last told of them, with the number of the word that did.
+    /// Each device's `kept` rows as its gateways last told of them, with the number of the word that did. See also `drops`.
     pub(super) states: OrdMap<DeviceName, Vec<(u64, SavedState)>>,
     /// Those of these devices that no permit has named since their holder let go. Whichever gateway loses one has nothing to let go of.
     pub(super) unclaimed: BTreeSet<DeviceName>,
@@ -145,7 +145,8 @@ impl Custody {
         if self.commands.len().max(self.states.len()) <= count + self.holds.len() + MOST_REMOVED {
             return Vec::new();
         }
-        let known = self.commands.keys().chain(self.states.keys()).filter(|it| !self.is_held(it));
+        let known = self.commands.keys().chain(self.states.keys());
+        let known = known.filter(|it| !self.is_held(it) && **it != drops::of_table(&it.table));
         let mut removed = Vec::from_iter(lacking(known.cloned().collect()));
         removed.sort_by_cached_key(|device| {
             let stamp = self.commands_of(device).iter().map(|command| command.stamp).max();

@@ -4,6 +4,7 @@ mod bounds;
 mod content;
 mod custody;
 mod dropped;
+mod drops;
 mod earlier_restores;
 mod fact_store;
 pub mod facts;
@@ -316,7 +317,7 @@ impl Ledger {
     }
 
     fn save(&mut self, Saving { changes, lineage, roster, keepers, warned, is_unmarked }: Saving) {
-        let had_a_loss = self.loss.is_some();
+        let (had_a_loss, in_force) = (self.loss.is_some(), self.content.deploys.last().cloned());
         // During a loss the leader plans again only if a restore has answered it.
         self.loss.take_if(|_| changes.iter().any(|change| matches!(change.edit, Edit::Replan)));
         if changes.iter().any(|change| change.edit.is_deploy()) {
@@ -338,6 +339,7 @@ impl Ledger {
             self.saved.extend(id.map(|id| (id, self.history.len())));
             self.record(record);
         }
+        in_force.inspect(|before| self.note_drops(before));
         let content = Arc::make_mut(&mut self.content);
         content.keepers = keepers;
         lineage.apply(Arc::make_mut(&mut content.lineage));

@@ -12,7 +12,7 @@ use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{DeviceName, NodeId, Revision};
 
 use crate::bench::{Cluster, NAMES, seconds};
-use crate::operator::{grid_with, put};
+use crate::operator::{CURTAIL, deploy, grid_with, put};
 
 /// The inverter f1i1 begins behind the first, and can be moved to the others.
 const GATEWAYS: [&str; 3] = ["bus/f1b5", "bus/f1b6", "bus/f1b7"];
@@ -365,6 +365,30 @@ fn only_a_devices_own_gateway_changes_the_copy_of_its_rows_and_only_by_a_newer_w
 
 fn telling_of(row: SavedState, number: u64, signer: &str) -> PermitRequest {
     PermitRequest { kept: Some(KeptRows { number, rows: vec![row], signature: signer.into() }.into()), ..at_a_start() }
+}
+
+#[test]
+fn a_copy_from_before_its_state_was_dropped_says_so_though_it_is_declared_again_or_told_late() {
+    let latch = "state latch(inverter; x: 0..1 starts 0) at inverter kept.\nnext latch(I, 1) if power(I, P), P > 9.\n";
+    let declaring = |state: &str| deploy("latch.rules", &format!("{CURTAIL}{state}"));
+    let others = [
+        ("", true),
+        (&latch.replace("x:", "y:"), true),
+        (&latch.replace("0..1", "0..2"), false),
+        (&latch.replace(" kept", ""), false),
+    ];
+    for (between, is_dropped) in others {
+        let mut cluster = Cluster::of(3);
+        cluster.save(declaring(latch));
+        let [first, late] = [(); 2].map(|()| cluster.permit(OLD).number);
+        cluster.ask(OLD, telling_of(state("f1i1"), first, OLD));
+        cluster.save(declaring(between));
+        cluster.save(declaring(latch));
+        let Permit { number, states, .. } = cluster.ask(OLD, telling_of(state("f1i1"), late, OLD)).unwrap();
+        assert_eq!((states[0].0 > late, states[0].1.dropped_at()), (is_dropped, is_dropped.then_some(Revision(3))));
+        let permit = cluster.ask(OLD, telling_of(state("f1i1"), number, OLD)).unwrap();
+        assert_eq!(permit.states, [(number, state("f1i1"))]);
+    }
 }
 
 #[test]

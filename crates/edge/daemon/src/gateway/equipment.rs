@@ -20,7 +20,7 @@ use crate::clock::{for_drivers, from_drivers};
 
 /// How long a gateway that is stopping waits for its equipment to take the last writes. A slow inverter needs several
 /// requests for each, and the systemd unit allows 10 s.
-const LONGEST_FLUSH: Duration = Duration::from_secs(8);
+pub const LONGEST_FLUSH: Duration = Duration::from_secs(8);
 
 pub struct Equipment {
     drivers: Drivers,

@@ -3,6 +3,7 @@
 mod assignments;
 mod booklets;
 mod clocks;
+mod copies;
 mod doubts;
 mod holds;
 mod host;

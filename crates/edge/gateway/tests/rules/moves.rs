@@ -343,7 +343,7 @@ fn a_holder_with_an_old_disk_hands_over_the_keepers_newer_row() {
     assert_eq!(handed_over(&mut rig), [tripped()]);
 }
 
-fn handed_over(rig: &mut Rig) -> Vec<SavedState> {
+pub fn handed_over(rig: &mut Rig) -> Vec<SavedState> {
     rig.wait(START);
     rig.keepers.request.clone().unwrap().let_go.unwrap().states
 }

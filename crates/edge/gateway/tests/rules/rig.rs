@@ -170,6 +170,22 @@ impl Rig {
         }
     }
 
+    /// What the daemon does next. Says whether that ended before it gave up.
+    pub fn leave_copies(&mut self) -> bool {
+        for _ in 0..300 {
+            self.now = self.now + ms(10);
+            self.set_the_hosts_clocks();
+            self.hear_the_hosts();
+            if self.gateway.leave_copies(self.now).is_none() {
+                return true;
+            }
+            while let Some(action) = self.gateway.poll_action() {
+                self.carry_out(action);
+            }
+        }
+        false
+    }
+
     pub fn reach_only(&mut self, places: &[usize]) {
         self.hosts.iter_mut().enumerate().for_each(|(place, host)| host.is_reachable = places.contains(&place));
     }
@@ -202,18 +218,22 @@ impl Rig {
         }
     }
 
+    fn hear_the_hosts(&mut self) {
+        for (place, host) in self.hosts.iter_mut().enumerate() {
+            host.reply(&mut self.keepers);
+            for datagram in std::iter::from_fn(|| host.links.poll_datagram()).filter(|_| host.is_reachable) {
+                self.gateway.handle_datagram(self.now, address(place), &datagram.bytes);
+            }
+        }
+    }
+
     fn settle(&mut self) {
         self.set_the_hosts_clocks();
         let is_write_only = self.delivery.is_some();
         self.gateway.set_write_only(move |_, _| is_write_only);
         let mut is_busy = true;
         while std::mem::take(&mut is_busy) {
-            for (place, host) in self.hosts.iter_mut().enumerate() {
-                host.reply(&mut self.keepers);
-                for datagram in std::iter::from_fn(|| host.links.poll_datagram()).filter(|_| host.is_reachable) {
-                    self.gateway.handle_datagram(self.now, address(place), &datagram.bytes);
-                }
-            }
+            self.hear_the_hosts();
             self.due = self.gateway.advance(self.now);
             while let Some(action) = self.gateway.poll_action() {
                 is_busy = true;

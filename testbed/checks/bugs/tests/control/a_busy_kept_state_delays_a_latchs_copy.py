@@ -6,16 +6,10 @@ There was a leader all along, but it has no copy.
 
 from time import sleep
 
-from rig.grids.three_buses import ThreeBuses
-from rig.story import WITHOUT, main, needs, until
+from rig.grids.latches import LATCH, Latches
+from rig.story import WITHOUT, main, until
 
-PROGRAM = """state trip(inverter; x: 0..1 starts 0) at inverter kept.
-output limit(inverter; kw: number) at inverter take min.
-failsafe limit(I, 1) if inverter(I, _).
-next trip(I, 1) if inverter(I, B), voltage(B, V), V > 1.1.
-next trip(I, 0) if inverter(I, B), voltage(B, V), V < 0.9.
-limit(I, 5 - 5 * X) if trip(I, X).
-state high(inverter; x: 0..1 starts 0) at inverter kept.
+BUSY = """state high(inverter; x: 0..1 starts 0) at inverter kept.
 next high(I, 1) if inverter(I, B), voltage(B, V), V > 1.03.
 next high(I, 0) if inverter(I, B), voltage(B, V), V < 1.01.
 output q(inverter; kvar: number) at inverter hold.
@@ -24,10 +18,7 @@ q(I, X) if high(I, X).
 
 
 def story(poletop):
-    cluster = ThreeBuses(poletop, PROGRAM, [1.0] * 3)
-    record = cluster.record
-    needs(lambda: record.computed("inverter/i0") == 5, "control")
-    sleep(2)
+    cluster = Latches(poletop, LATCH + BUSY)
     for swing in range(0 if WITHOUT else 45):
         cluster.pu[0] = (1.04, 1.0)[swing % 2]
         sleep(0.8)
@@ -37,16 +28,10 @@ def story(poletop):
         if until(lambda: cluster.log("bus/b0").count("has permit") > permits, 0.8):
             break
     sleep(0.5)
-    cluster.pu[0] = 1.2
-    needs(lambda: record.computed("inverter/i0") == 0, "the trip")
-    cluster.pu[0] = 1.0
-    sleep(6)
+    cluster.drive(1.2, 0, then_s=6)
     cluster.kill("bus/b0")
     cluster.wipe("bus/b0")
-    cluster.start("bus/b0")
-    sleep(8)
-    if record.computed("inverter/i0") == 5:
-        yield "the latch tripped 6 s before the disk was lost, and i0 has 5 kW by rule"
+    return cluster.lifts_at_a_start("the latch tripped 6 s before the disk was lost")
 
 
 main(story)

@@ -6,31 +6,16 @@ afresh at 1. b0 comes back empty, and is given the dropped state's 0.
 
 from time import sleep
 
-from rig.grids.three_buses import TABLES, ThreeBuses
-from rig.story import WITHOUT, main, needs
+from rig.grids.latches import LATCH, Latches
+from rig.grids.three_buses import TABLES
+from rig.story import WITHOUT, main
 
-PROGRAM = """state trip(inverter; x: 0..1 starts 1) at inverter kept.
-output limit(inverter; kw: number) at inverter take min.
-failsafe limit(I, 1) if inverter(I, _).
-next trip(I, 1) if inverter(I, B), voltage(B, V), V > 1.1.
-next trip(I, 0) if inverter(I, B), voltage(B, V), V < 0.9.
-limit(I, 5 - 5 * X) if trip(I, X).
-"""
+PROGRAM = LATCH.replace("starts 0", "starts 1")
 
 
 def story(poletop):
-    cluster = ThreeBuses(poletop, PROGRAM, [1.0] * 3)
-    record = cluster.record
-    needs(lambda: record.computed("inverter/i0") == 0, "control")
-    sleep(2)
-
-    def drive(pu, limit):
-        cluster.pu[0] = pu
-        needs(lambda: record.computed("inverter/i0") == limit, f"a limit of {limit}")
-        cluster.pu[0] = 1.0
-        sleep(2)
-
-    drive(0.8, 5)
+    cluster = Latches(poletop, PROGRAM, limit=0)
+    cluster.drive(0.8, 5)
     if not WITHOUT:
         cluster.kill("bus/b0")
     for program in (PROGRAM.replace("trip", "other"), PROGRAM):
@@ -39,10 +24,7 @@ def story(poletop):
     if WITHOUT:
         cluster.kill("bus/b0")
     cluster.wipe("bus/b0")
-    cluster.start("bus/b0")
-    sleep(8)
-    if record.computed("inverter/i0") == 5:
-        yield "its latch should have started afresh, and i0 has 5 kW by rule"
+    return cluster.lifts_at_a_start("its latch should have started afresh")
 
 
 main(story)

@@ -5,7 +5,6 @@ else, so both devices get full power, and `status` raises no alarm.
 --without: both restart with their own disks.
 """
 
-import shutil
 import time
 
 from rig.grids.network import Network
@@ -31,8 +30,7 @@ def story(poletop):
     cluster.deploy(PROGRAM)
     needs(lambda: all(record.computed(it) == 10 for it in buses), "control")
     time.sleep(2)
-    data = cluster.folder("bus/old") / "data"
-    shutil.copytree(data, "copy", ignore=shutil.ignore_patterns("*.sock", "*.draft"))
+    cluster.take_image("bus/old")
     pu[0] = 1.2
     needs(lambda: all(record.computed(it) == 0 for it in buses), "the trips")
     pu[0] = 1.0
@@ -40,7 +38,7 @@ def story(poletop):
     cluster.stop(*buses)
     if not WITHOUT:
         cluster.wipe(*buses)
-        shutil.copytree("copy", data)
+        cluster.restore_image("bus/old")
     record.clear()
     cluster.start(*buses)
     needs(lambda: all(record.computed(it) is not None for it in buses), "control again")

@@ -6,8 +6,8 @@ full power is renewed by `rule` without it.
 
 from time import sleep
 
-from rig.grids.three_buses import ThreeBuses
-from rig.story import WITHOUT, main, needs
+from rig.grids.latches import Latches
+from rig.story import WITHOUT, main
 
 PROGRAM = """state trip(inverter; x: 0..1 starts 0) at inverter optional kept.
 output limit(inverter; kw: number) at inverter take min.
@@ -20,10 +20,7 @@ limit(I, 0) if inverter(I, _), tripped(1).
 
 
 def story(poletop):
-    cluster = ThreeBuses(poletop, PROGRAM, [1.0] * 3)
-    record = cluster.record
-    needs(lambda: record.computed("inverter/i0") == 5, "control")
-    sleep(2)
+    cluster = Latches(poletop, PROGRAM)
     cluster.kill("s0", "s1")
     sleep(4)
     if not WITHOUT:
@@ -32,7 +29,7 @@ def story(poletop):
     sleep(6)
     cluster.pu[0] = 1.4
     sleep(20)
-    if record.computed("inverter/i2") == 5:
+    if cluster.record.computed("inverter/i2") == 5:
         yield "after 20 s at 1.4 pu, i2 has 5 kW by rule"
 
 

@@ -4,52 +4,28 @@ Long after a leader is back, the image is restored. It wins over the keepers' co
 --without: there is a leader throughout.
 """
 
-import shutil
 from time import sleep
 
-from rig.grids.three_buses import ThreeBuses
-from rig.story import WITHOUT, main, needs
-
-PROGRAM = """state trip(inverter; x: 0..1 starts 0) at inverter kept.
-output limit(inverter; kw: number) at inverter take min.
-failsafe limit(I, 1) if inverter(I, _).
-next trip(I, 1) if inverter(I, B), voltage(B, V), V > 1.1.
-next trip(I, 0) if inverter(I, B), voltage(B, V), V < 0.9.
-limit(I, 5 - 5 * X) if trip(I, X).
-"""
+from rig.grids.latches import Latches
+from rig.story import WITHOUT, main
 
 
 def story(poletop):
-    cluster = ThreeBuses(poletop, PROGRAM, [1.0] * 3)
-    record = cluster.record
-    needs(lambda: record.computed("inverter/i0") == 5, "control")
-    sleep(2)
-
-    def drive(pu, limit):
-        cluster.pu[0] = pu
-        needs(lambda: record.computed("inverter/i0") == limit, f"a limit of {limit}")
-        cluster.pu[0] = 1.0
-        sleep(2)
-
-    drive(1.2, 0)
+    cluster = Latches(poletop)
+    cluster.drive(1.2, 0)
     if not WITHOUT:
         cluster.kill("s0", "s1")
     sleep(2)
-    drive(0.8, 5)
-    data = cluster.folder("bus/b0") / "data"
-    shutil.copytree(data, "image", ignore=shutil.ignore_patterns("*.sock", "*.draft"))
-    drive(1.2, 0)
+    cluster.drive(0.8, 5)
+    cluster.take_image("bus/b0")
+    cluster.drive(1.2, 0)
     if not WITHOUT:
         cluster.start("s0", "s1")
     cluster.await_leader()
     sleep(10)
     cluster.kill("bus/b0")
-    cluster.wipe("bus/b0")
-    shutil.copytree("image", data)
-    cluster.start("bus/b0")
-    sleep(8)
-    if record.computed("inverter/i0") == 5:
-        yield "the latch had tripped, and i0 has 5 kW by rule"
+    cluster.restore_image("bus/b0")
+    return cluster.lifts_at_a_start("the latch had tripped")
 
 
 main(story)

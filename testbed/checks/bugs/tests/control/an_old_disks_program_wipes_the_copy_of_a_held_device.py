@@ -4,53 +4,38 @@ b0 comes back on the image, and hands over the image's starts, which replace the
 --without: b0 comes back on an empty disk.
 """
 
-import shutil
 from time import sleep
 
-from rig.grids.three_buses import TABLES, ThreeBuses
-from rig.story import WITHOUT, main, needs
+from rig.grids.latches import LATCH, Latches
+from rig.grids.three_buses import TABLES
+from rig.story import WITHOUT, main
 
-PROGRAM = """fact watched(inverter) at inverter.
-state trip(inverter; x: 0..1 starts 0) at inverter kept.
-output limit(inverter; kw: number) at inverter take min.
-failsafe limit(I, 1) if inverter(I, _).
-next trip(I, 1) if watched(I), inverter(I, B), voltage(B, V), V > 1.1.
-next trip(I, 0) if inverter(I, B), voltage(B, V), V < 0.9.
-limit(I, 5 - 5 * X) if trip(I, X).
-"""
+PROGRAM = "fact watched(inverter) at inverter.\n" + LATCH.replace("trip(I, 1) if", "trip(I, 1) if watched(I),")
+# So that the new assignment comes after the permit.
+BALLAST = "".join(
+    f"output spare_output_number_{n}(inverter; kw: number) at inverter hold.\nspare_output_number_{n}(I, 1) if trip(I, 1).\n"
+    for n in range(40)
+)
 
 
 def story(poletop):
-    cluster = ThreeBuses(poletop, PROGRAM, [1.0] * 3)
-    record = cluster.record
-    needs(lambda: record.computed("inverter/i0") == 5, "control")
-    sleep(2)
+    cluster = Latches(poletop, PROGRAM)
     others = [f"other-{hash(str(n)) % 10**12},b0" for n in range(150)]
-    more = "".join(f"output spare_output_number_{n}(inverter; kw: number) at inverter hold.\nspare_output_number_{n}(I, 1) if trip(I, 1).\n" for n in range(40))
-
-    globals()["PROGRAM"] += more
     cluster.init(inverter=["id,bus", "i0,b0", "i1,b1", "i2,b2", *others])
-    cluster.deploy(TABLES + PROGRAM)
+    cluster.deploy(TABLES + PROGRAM + BALLAST)
     cluster.must("put watched inverter=i0")
     sleep(5)
-    data = cluster.folder("bus/b0") / "data"
-    shutil.copytree(data, "image", ignore=shutil.ignore_patterns("*.sock", "*.draft"))
-    cluster.deploy(TABLES + PROGRAM.replace("x: 0..1", "tripped: 0..1"))
+    cluster.take_image("bus/b0")
+    cluster.deploy(TABLES + PROGRAM.replace("x: 0..1", "tripped: 0..1") + BALLAST)
     sleep(5)
-    cluster.pu[0] = 1.2
-    needs(lambda: record.computed("inverter/i0") == 0, "the trip")
-    cluster.pu[0] = 1.0
-    sleep(4)
+    cluster.drive(1.2, 0, then_s=4)
     cluster.kill("bus/b0")
     cluster.wipe("bus/b0")
     cluster.move("i0", "b1")
     sleep(4)
     if not WITHOUT:
-        shutil.copytree("image", data)
-    cluster.start("bus/b0")
-    sleep(8)
-    if record.computed("inverter/i0") == 5:
-        yield "the latch had tripped, and i0 has 5 kW by rule"
+        cluster.restore_image("bus/b0")
+    return cluster.lifts_at_a_start("the latch had tripped")
 
 
 main(story)

@@ -9,23 +9,13 @@ import subprocess
 import sys
 from time import sleep
 
-from rig.grids.three_buses import ThreeBuses
-from rig.story import WITHOUT, main, needs
-
-PROGRAM = """state trip(inverter; x: 0..1 starts 0) at inverter kept.
-output limit(inverter; kw: number) at inverter take min.
-failsafe limit(I, 1) if inverter(I, _).
-next trip(I, 1) if inverter(I, B), voltage(B, V), V > 1.1.
-next trip(I, 0) if inverter(I, B), voltage(B, V), V < 0.9.
-limit(I, 5 - 5 * X) if trip(I, X).
-"""
+from rig.grids.latches import Latches
+from rig.story import WITHOUT, main
 
 
 def story(poletop):
-    cluster = ThreeBuses(poletop, PROGRAM, [1.0] * 3)
+    cluster = Latches(poletop)
     record = cluster.record
-    needs(lambda: record.computed("inverter/i0") == 5, "control")
-    sleep(2)
     ms = 0 if WITHOUT else int(sys.argv[-1]) if sys.argv[-1].isdigit() else 300
     calls = "".join(f"int {it}(int fd) {{ usleep({ms}000); return syscall(SYS_{it}, fd); }}\n" for it in ("fsync", "fdatasync"))
     source = "#include <unistd.h>\n#include <sys/syscall.h>\n" + calls
@@ -35,7 +25,7 @@ def story(poletop):
     cluster.start("bus/b0")
     del os.environ["LD_PRELOAD"]
     sleep(8)
-    needs(lambda: record.computed("inverter/i0") == 5, "control")
+    cluster.await_limit(5)
     before = len(record.of("inverter/i0"))
     for swing in range(16):
         cluster.pu[0] = (1.2, 0.8)[swing % 2]

@@ -257,14 +257,14 @@ impl Keeper {
         if request.terms == Some(terms.digest_with(commands.clone())) && !has_news {
             return None;
         }
-        let states = terms.devices.iter().chain(&terms.held).flat_map(|it| ledger.custody.states_of(it));
+        let states = terms.devices.iter().chain(&terms.held).flat_map(|it| ledger.custody.copies_of(it));
         Some(Permit {
             gateway,
             nonce: request.nonce,
             number: ledger.permit_number(index),
             // A gateway that is in no slice can use only an assignment that is yet to be made.
             revision: post.map_or(planned, |(_, revision)| revision),
-            states: states.chain(followed).cloned().collect(),
+            states: states.chain(followed.into_iter().cloned()).collect(),
             commands: commands.cloned().collect(),
             terms,
             standing: Standing::of(post.is_some(), Vec::new()),
