@@ -6,4 +6,9 @@
 
 **Cause.** Empty keepers use the lost log's permit numbers again, above only those that gateways show. `Custody::take_in` orders the backup's copies against the keepers' own by those numbers, and `rows_to_take` orders them against the gateway's disk in the same way. So the older row wins in both.
 
-**Not fixed.** The story `a_late_restore_lifts_a_latch_that_a_new_gateway_has_tripped` shows it.
+**Fix.** If the keepers' history began after the backup's, none of their own copies that has left its starts is replaced. One that is at its starts may be so only because
+its gateway's disk was lost too, and the backup may have its trip. So the numbers still decide for those, and a row that rules have put back at its starts can get the backup's.
+
+**Test.** The story `a_late_restore_lifts_a_latch_that_a_new_gateway_has_tripped`.
+
+**Cost.** None.

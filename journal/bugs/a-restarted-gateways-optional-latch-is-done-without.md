@@ -7,15 +7,18 @@ A latch that had tripped before would have been lifted in the same way.
 
 **Cause.** A `kept` state is missing until a start's first permit, since the disk may be old. Rules did without it [after 5 s](a-held-device-stopped-the-others-latches.md), as if its gateway were dead.
 
-**Fix.** Those 5 s begin at the first permit. Until then, whatever could depend on the state fails safe, as it does for a required one.
+**Fix.** Those 5 s begin at the first permit. Until then no value changes for want of the state. So a `next` that does come cannot rest on the missing row, and it sets every column:
+it is obeyed, saved and reported, and the first permit's copy does not replace it.
 
 | design | |
 | --- | --- |
 | Trust the disk after 5 s | An old disk would answer before it had caught up. |
-| Obey a `next` before the permit | The disk's number can be below its copy's, so a second restart would undo a jump that had been reported. |
+| Only stop doing without the state | Tried. The others' full power was still renewed, since a command that confirms the last is let through. |
+| Only obey a `next` | `next mode(I, 1) if not mode(I, 2), ...` would then end a lock-out. |
 
-**What is left.** The latch still takes no command until the permit. A spell that is over by then does not trip it, as at a dead gateway.
+**What is left.** A latch whose trip depends on its own row still waits for the permit. Only a permit can date a row, so a second restart before that gives the copy back
+if the disk is behind it: one that was old or empty, or whose gateway crashed within 5 s of its last copy.
 
-**Tests.** The story `a_restarted_gateways_optional_latch_cannot_trip`, and `no_rule_does_without_an_optional_latch_that_waits_for_the_first_permit`.
+**Tests.** The story `a_restarted_gateways_optional_latch_cannot_trip`, `a_latch_trips_before_the_first_permit_and_no_copy_undoes_that`, and the one before it.
 
-**Cost.** After a restart with no leader, those outputs are in fail-safe until there is one. If another gateway of the scope is dead meanwhile, so is whatever could depend on its `optional` readings.
+**Cost.** After a restart with no leader, whatever could depend on the state fails safe rather than change, until it is set or a permit comes. If another gateway of the scope is dead meanwhile, so is whatever could depend on its `optional` readings.

@@ -232,6 +232,8 @@ impl Gateway {
         self.set_time(now);
         self.out.wake = Instant::NEVER;
         self.permits.copies.advance(&self.devices.states, &mut self.out);
+        self.out.disk.catch_up();
+        self.out.save_if_due();
         self.permits.copies.needs_a_permit().then(|| {
             self.check_in();
             self.out.links.flush();

@@ -16,7 +16,7 @@ impl Record {
     }
 
     /// It stays the same if the record gets a new revision.
-    fn identity(&self) -> (u64, &str, &str) {
+    pub(super) fn identity(&self) -> (u64, &str, &str) {
         (self.unix_s, &self.what, &self.statement)
     }
 }

@@ -369,7 +369,8 @@ fn telling_of(row: SavedState, number: u64, signer: &str) -> PermitRequest {
 
 #[test]
 fn a_copy_from_before_its_state_was_dropped_says_so_though_it_is_declared_again_or_told_late() {
-    let latch = "state latch(inverter; x: 0..1 starts 0) at inverter kept.\nnext latch(I, 1) if power(I, P), P > 9.\n";
+    let latch =
+        "state latch(inverter; x: 0..1 starts 0) at inverter kept.\nnext latch(I, 1) if power(I, P, _), P > 9.\n";
     let declaring = |state: &str| deploy("latch.rules", &format!("{CURTAIL}{state}"));
     let others = [
         ("", true),

@@ -111,10 +111,11 @@ fn a_clean_stop_leaves_the_keepers_what_a_rate_has_added_and_then_writes_nothing
         command(&mut rig, rate(10.0), Command::Hold);
         command(&mut rig, Command::Hold, Command::Hold);
         rig.stop();
-        let (disk, writes) = (rig.disk.clone(), rig.writes.len());
+        let writes = rig.writes.len();
         assert!(rig.leave_copies());
-        assert_eq!((&rig.disk, rig.writes.len()), (&disk, writes));
-        start_with(&mut rig, if is_replaced { Saved::default() } else { disk });
+        assert_eq!(rig.writes.len(), writes);
+        let disk = if is_replaced { Saved::default() } else { rig.disk.clone() };
+        start_with(&mut rig, disk);
         assert_eq!(latch(&rig), Some(6.0));
     }
 }
@@ -128,7 +129,7 @@ fn a_stop_waits_for_no_leader_if_the_copies_are_up_to_date() {
 }
 
 #[test]
-fn a_copy_costs_the_disk_no_save_but_that_of_its_jump() {
+fn a_copy_puts_no_save_in_the_way_of_the_next_jump() {
     let mut rig = tripped();
     rig.keepers.has_leader = false;
     command(&mut rig, next(2.0), Command::Hold);
@@ -221,4 +222,28 @@ fn no_rule_does_without_an_optional_latch_that_waits_for_the_first_permit() {
     rig.keepers.has_leader = true;
     rig.wait(START);
     assert!(!rig.hosts[0].readings.as_ref().unwrap().lacks_the_living && latch(&rig) == Some(1.0));
+}
+
+#[test]
+fn a_latch_trips_before_the_first_permit_and_no_copy_undoes_that() {
+    for (has_a_disk, restarts_again) in [(true, false), (false, false), (true, true)] {
+        let mut rig = tripped();
+        command(&mut rig, next(0.0), Command::Hold);
+        rig.wait(ms(6_000));
+        rig.keepers.has_leader = false;
+        let disk = if has_a_disk { rig.disk.clone() } else { Saved::default() };
+        start_with(&mut rig, disk);
+        (0..10).for_each(|_| command(&mut rig, rate(1.0), Command::Hold));
+        assert_eq!(latch(&rig), None);
+        command(&mut rig, next(1.0), Command::Hold);
+        assert_eq!(latch(&rig), Some(1.0));
+        if restarts_again {
+            rig.restart(rig.disk.clone());
+        }
+        rig.keepers.has_leader = true;
+        rig.wait(START);
+        assert_eq!(latch(&rig), Some(1.0));
+        start_with(&mut rig, Saved::default());
+        assert_eq!(latch(&rig), Some(1.0));
+    }
 }

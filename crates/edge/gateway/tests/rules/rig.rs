@@ -176,11 +176,12 @@ impl Rig {
             self.now = self.now + ms(10);
             self.set_the_hosts_clocks();
             self.hear_the_hosts();
-            if self.gateway.leave_copies(self.now).is_none() {
-                return true;
-            }
+            let due = self.gateway.leave_copies(self.now);
             while let Some(action) = self.gateway.poll_action() {
                 self.carry_out(action);
+            }
+            if due.is_none() {
+                return true;
             }
         }
         false
