@@ -405,6 +405,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A slow pole kept its gateways from every new plan](a-slow-pole-keeps-its-gateways-from-a-new-plan.md)
 - [A state that got no commands was reported as a sound reading](a-state-with-no-commands-was-a-sound-reading.md)
 - [An area that could send but not receive lifted the cut of its timer](a-deaf-area-lifted-the-cut-of-its-timer.md)
+- [A deaf area's timer did without readings that the others had](a-deaf-areas-timer-did-without-living-readings.md)
 - [A stop that was given with no leader was dated by the next](a-stop-with-no-leader-was-misdated.md)
 - [A restore after a stopgap deploy dropped the backup's `kept` states and earlier programs](a-stopgap-deploy-cost-the-backups-states.md)
 - [A swapped float that spelt a number in range was saved](a-swapped-float-in-range-was-saved.md)
@@ -414,7 +415,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A timer blinks after a cut](a-timer-blinks-after-a-cut.md)
 - [A timer missed a dip that two facts made](a-timer-missed-a-dip-that-facts-made.md)
 - [A missed fact restarted timers that did not read it](a-missed-fact-restarted-unrelated-timers.md)
-- [A timer that had ended ran on through a tag that its gateway missed](an-ended-timer-ran-on-through-a-missed-tag.md)
+- [A timer that had ended ran on through a tag that its gateway missed](an-ended-timer-ran-on-through-a-missed-tag.md) **Partly open.**
 - [An inverter's timer that could not be switched off undid a stop](a-timer-that-cannot-be-stopped-undid-a-stop.md)
 - [A timer that ran only for a fault repeated a `hold` command](a-timer-that-ran-for-a-fault-repeated-a-command.md)
 - [A dead sensor swallowed the next `hold` command](a-dead-sensor-swallowed-the-next-command.md)

@@ -11,3 +11,6 @@
 **Tests.** `a_timer_that_has_ended_starts_again_for_a_missed_fact_that_made_its_atom_false`, `a_missed_change_restarts_only_its_own_timers_and_takes_an_end_back_only_if_certain`, and the story `an_ended_timer_runs_on_through_a_missed_tag`.
 
 **Cost.** None.
+
+**Still open.** Where the missed fact was a threshold, the atom was false only on certain readings: `an_ended_timer_runs_on_through_a_missed_threshold`. Nobody has both those readings and that plan, so the right value cannot be known.
+Starting again would lift a cut whose atom had held all along. Failing safe until the timer has counted again was weighed, and not built. One lost assignment among two quick facts would cost a healthy device the timer's whole time in fail-safe, and a stream of facts could keep it there.

@@ -2,7 +2,8 @@
 //!
 //! Rules may do without optional readings, and so give other values once a gateway has been given up. But some are missing though a host
 //! hears them, or are behind a site that an older plan or another host still reaches. While any are, a [partial](Frame::partial)
-//! command can only confirm the last *whole* one, and any other counts as a fail-safe.
+//! command can only confirm the last *whole* one, and any other counts as a fail-safe. So it is if it rests on a [state](poletop_protocol::Strays)
+//! that has done without sites which its own answer reaches.
 
 use poletop_plan::{Command, Revision};
 use poletop_protocol::timing::LEASE;
@@ -72,6 +73,11 @@ pub struct Whole {
 
 impl Whole {
     pub const NONE: Whole = Whole { command: Command::Failsafe, missing: 0, came: Instant::LONG_AGO };
+
+    /// For a command that rests on such a state. When a site returns, the state hears of that well within a lease.
+    pub fn confirm(&self, command: Command, now: Instant) -> Command {
+        if command == self.command && now - self.came < LEASE { command } else { Command::Failsafe }
+    }
 
     /// What to make of the answer's command to this output, and whether that is whole. `lacks_a_living_site` is the word of an older plan or another host.
     pub fn vet(

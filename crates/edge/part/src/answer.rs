@@ -8,7 +8,7 @@ use std::sync::Arc;
 use poletop_plan::{CellId, Lane, Revision};
 use poletop_protocol::past::Since;
 use poletop_protocol::timing::LEASE;
-use poletop_protocol::{Digest, Frame, Instant, Remote, Stamps, Stir, Trace, Unread, Waypoint};
+use poletop_protocol::{Digest, Frame, Instant, Remote, Stamps, Stir, Strays, Trace, Unread, Waypoint};
 use smallvec::{SmallVec, smallvec};
 
 use crate::below::{Below, Kind};
@@ -46,6 +46,7 @@ pub struct Basis {
     left_for: Revision,
     rewired_after: Revision,
     shares_rows: bool,
+    strayed_without: u32,
     unread: Unread,
     watched: Option<Instant>,
     restarted: Option<Instant>,
@@ -134,6 +135,7 @@ impl Computation {
         self.down.ramping.follow_places((|it| &it.ramping, Vec::new()), (rules, known), view_of, parent);
         let own = self.circuit.premature_steps(views, above, false, now);
         self.down.premature.follow_places((|it| &it.premature, own), (rules, &[]), view_of, parent);
+        self.down.strays.follow_places((|it| &it.strays.places, Vec::new()), (rules, &[]), view_of, parent);
 
         let orphaned = if rules.depth > 0 && !rules.are_a_gateways() { Frame::ORPHANED } else { 0 };
         let (mut oldest, mut news, mut coverage) = match above {
@@ -196,6 +198,8 @@ impl Computation {
             views.iter().map(|it| it.left_for()).chain(above.map(|it| it.left_for)).min().unwrap_or_default();
         let rewired_after =
             views.iter().map(|it| it.rewired_after()).chain(above.map(|it| it.rewired_after)).max().unwrap_or_default();
+        let strayed_without =
+            views.iter().map(|it| it.strayed_without()).fold(above.map_or(0, |it| it.strays.unreached), u32::max);
         let shares_rows = views.iter().any(|it| it.shares_rows()) || above.is_some_and(|it| it.shares_rows);
         Basis {
             id,
@@ -205,6 +209,7 @@ impl Computation {
             left_for,
             rewired_after,
             shares_rows,
+            strayed_without,
             unread,
             watched,
             restarted,
@@ -249,6 +254,7 @@ impl Computation {
             unread: basis.unread.clone(),
             partial: self.down.partial.of_cells(cells.clone()),
             premature: self.down.premature.of_cells(cells.clone()),
+            strays: Strays::new(basis.strayed_without, self.down.strays.of_cells(cells.clone())),
             fallible: self.down.fallible.of_cells(cells.clone()),
             ramping: self.down.ramping.of_cells(cells),
             watched: basis.watched.map(|until| Since::new(until, basis.oldest)),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use poletop_protocol::past::{Past, Since};
 use poletop_protocol::timing::LEASE;
-use poletop_protocol::{Frame, Instant, Stamps, Stir, Trace};
+use poletop_protocol::{Frame, Instant, Stamps, Stir, Strays, Trace};
 use smallvec::{SmallVec, smallvec};
 
 use crate::routes::digest_of;
@@ -54,6 +54,7 @@ impl Computation {
         self.up.fallible.follow_lacks((rules, known), &view.unread, |_| view, None);
         let own = self.circuit.premature_steps(&vec![view.clone(); usize::from(rules.depth) + 1], None, true, now);
         self.up.premature.follow_places((|it| &it.premature, own), (rules, &[]), |_| view, None);
+        self.up.strays.follow_places((|it| &it.strays.places, Vec::new()), (rules, &[]), |_| view, None);
         // A gateway's choice is one frame of its readings, and none of those is older than in the one before.
         let (id, digest, (route, passed)) = match &view.frames[..] {
             [Some(readings)] if rules.are_a_gateways() => (readings.frame.id, None, (0, Vec::new())),
@@ -72,6 +73,7 @@ impl Computation {
             ramping: self.up.ramping.of_cells(cells()),
             fallible: self.up.fallible.of_cells(cells()),
             premature: self.up.premature.of_cells(cells()),
+            strays: Strays::new(view.strayed_without(), self.up.strays.of_cells(cells())),
             watched: view.watched_until().map(|until| Since::new(until, view.oldest)),
             restarted: view.restarted_at().filter(|_| past != Past::Untimed).map(|at| Since::new(at, view.oldest)),
             left_for: view.left_for(),

@@ -110,6 +110,7 @@ struct Direction {
     ramping: Partial,
     fallible: Partial,
     premature: Partial,
+    strays: Partial,
     routes: Routes,
 }
 

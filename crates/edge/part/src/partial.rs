@@ -1,5 +1,5 @@
 //! Which cells are *partial*: they could depend on an optional reading of a gateway that has been given up, or on an optional state that its gateway
-//! withholds. And in the same way, which could depend on a ramp that has started afresh, on a timer that has yet to hear of a dip, or on anything that a fault can take from a `hold` output.
+//! withholds. And in the same way, which could depend on a ramp that has started afresh, on a timer that has yet to hear of a dip, on a state that has done without a site, or on anything that a fault can take from a `hold` output.
 
 use poletop_engine::dependents;
 use poletop_plan::{Cell, CellId, Field, Input, Lane};

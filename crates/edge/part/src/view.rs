@@ -150,6 +150,11 @@ impl View {
         self.frames.iter().flatten().any(|heard| heard.frame.shares_rows)
     }
 
+    /// The greatest [`Strays::unreached`](poletop_protocol::Strays::unreached) of its frames.
+    pub(crate) fn strayed_without(&self) -> u32 {
+        self.frames.iter().flatten().map(|heard| heard.frame.strays.unreached).max().unwrap_or(0)
+    }
+
     /// The greatest [`Frame::rewired_after`] of its frames.
     pub(crate) fn rewired_after(&self) -> Revision {
         self.frames.iter().flatten().map(|heard| heard.frame.rewired_after).max().unwrap_or_default()

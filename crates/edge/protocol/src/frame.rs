@@ -43,6 +43,7 @@ pub struct Frame {
     pub fallible: Places,
     /// Its fields that could depend on a timer which shows its end though its atom has dipped since.
     pub premature: Places,
+    pub strays: Strays,
     /// If any timers behind it show their end: each has been told of every dip until this.
     pub watched: Option<Since>,
     /// If its past reaches back beyond the start of any gateway behind it: the latest such start. That gateway shows its
@@ -74,6 +75,22 @@ pub struct Frame {
     pub past: Past,
 }
 
+/// States that have obeyed answers which lacked whole sites. If those are alive, as they are when a state's area can send but not
+/// receive, its row is not the rules'. Only someone who hears them can tell.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Strays {
+    /// The greatest [`Frame::unreached`] of those answers.
+    pub unreached: u32,
+    /// The frame's fields that could depend on such a state.
+    pub places: Places,
+}
+
+impl Strays {
+    pub fn new(unreached: u32, places: Places) -> Strays {
+        if places == Places::default() { Strays::default() } else { Strays { unreached, places } }
+    }
+}
+
 impl Frame {
     /// Counted as missing by an answer that was made without the parent, so that any other answer beats it.
     pub const ORPHANED: u32 = 1 << 27;
@@ -95,6 +112,7 @@ impl Frame {
             ramping: Places::default(),
             fallible: Places::default(),
             premature: Places::default(),
+            strays: Strays::default(),
             watched: None,
             restarted: None,
             news: 0,
@@ -133,6 +151,7 @@ impl Frame {
             + self.ramping.bytes()
             + self.fallible.bytes()
             + self.premature.bytes()
+            + self.strays.places.bytes()
             + self.stirs.len()
             + self.answers.len()
             + self.passed.len()
@@ -174,6 +193,7 @@ impl Frame {
     pub fn has_moved_from(&self, old: &Frame) -> bool {
         (&self.stirs, self.missing, self.lacks_the_living, &self.unread, &self.premature)
             != (&old.stirs, old.missing, old.lacks_the_living, &old.unread, &old.premature)
+            || self.strays != old.strays
             || self.stirs_since(old).any(|stir| stir != Stir::default())
     }
 }

@@ -571,6 +571,46 @@ fn a_timer_that_nobody_could_watch_is_missing_until_it_counts_again() {
     }
 }
 
+/// A timer at one bus cuts the whole grid, for a high voltage in another area. At second 5 the controllers of an area fail so, for 8 s.
+fn with_a_grid_wide_timer(clause: &str, [timed, high]: [&str; 2], fault: Fault, area: &str) -> Outcome {
+    let rules = format!(
+        "over(B) if bus(B, _, _), B = \"{timed}\", voltage(_, V), V > 1.2. long(B) if over(B) for 2 s.
+         limit(I, 5) if inverter(I, _). limit(I, 0) if inverter(I, _), long(_)."
+    );
+    let mut stage = village(&rules, 18.0);
+    stage.0.program.text = stage.0.program.text.replace("number) at bus.", &format!("number) at bus {clause}."));
+    let (buses, period) = (vec![high.into()], seconds(1.0));
+    let swell = PlantEvent::Oscillate { buses, centre_pu: 1.3, amplitude_pu: 0.0, period, lasting: None };
+    stage.0.add(seconds(0.0), Happening::Plant(swell));
+    let rows = stage.0.grid.sheets["controller"].text().lines().filter_map(|row| row.split_once(','));
+    let area = named(&Vec::from_iter(rows.filter(|(_, rest)| rest.starts_with(area)).map(|(id, _)| id)));
+    stage.fault(5.0, fault, area, 8.0).play()
+}
+
+#[test]
+fn an_area_that_can_send_but_not_receive_lifts_no_cut_of_its_timer_elsewhere() {
+    for (clause, timed, area) in [("optional", "f1b5", "s1"), ("optional", "f2b1", "s2"), ("", "f2b1", "s2")] {
+        let outcome = with_a_grid_wide_timer(clause, [timed, "f3b1"], Fault::Deafness, area);
+        let writes =
+            Vec::from_iter(outcome.writes("limit", "f3i0").map(|it| (outcome.seconds(it.at), it.value.to_f64())));
+        let is_lifted = writes.iter().any(|&(at, value)| (5.0..13.0).contains(&at) && value == 5.0);
+        assert!(!is_lifted && writes.last().unwrap().1 == 0.0, "{area} was deaf, and {writes:?}");
+    }
+}
+
+#[test]
+fn a_timer_that_does_without_a_dead_area_costs_no_failsafe_when_that_returns() {
+    let outcome = with_a_grid_wide_timer("optional", ["f1b5", "f1b9"], KILL, "s3");
+    for inverter in ["f1i0", "f1i1", "f2i0"] {
+        let later = outcome.writes("limit", inverter).find(|it| outcome.seconds(it.at) > 9.0);
+        assert_eq!(
+            (later, outcome.writes("limit", inverter).last().unwrap().value.to_f64()),
+            (None, 0.0),
+            "{inverter}"
+        );
+    }
+}
+
 #[test]
 fn a_timer_that_has_ended_is_not_true_again_just_after_a_required_reading_was_missing() {
     let mut stage = timing(ATOMS[1], 13.0);

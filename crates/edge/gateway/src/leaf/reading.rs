@@ -10,7 +10,7 @@ use poletop_protocol::leaf::{encode_readings, split_readings};
 use poletop_protocol::past::{Cut, Moment, Moments, Past, Since, line_up};
 use poletop_protocol::report::GatewayStep;
 use poletop_protocol::timing::{REMEMBERED, REPEAT, TICK};
-use poletop_protocol::{Absence, Frame, Places, Reading, Remote, Stir};
+use poletop_protocol::{Absence, Frame, Places, Reading, Remote, Stir, Strays};
 use smallvec::{SmallVec, smallvec};
 
 use super::Charge;
@@ -106,6 +106,9 @@ impl Reader {
         let watched = charge.duty.inputs.iter().filter_map(ended).min();
         let is_a_ramp = |input| absences(input).any(|(_, absence)| matches!(absence, Absence::Ramp(_)));
         let ramping = charge.duty.inputs.iter().map(is_a_ramp).collect();
+        let strayed =
+            || charge.duty.inputs.iter().map(|it| devices.states.strayed_without(it, charge.as_of, charge.duty.plan));
+        let strays = Strays::new(strayed().max().unwrap_or(0), strayed().map(|unreached| unreached > 0).collect());
         let past = self.past(charge, devices, oldest, now);
         let restarted = Some(devices.watching_since).filter(|&at| now - at < REMEMBERED && past != Past::Untimed);
         let is_withheld = |(input, taken): (&Input, &Option<_>)| {
@@ -119,6 +122,7 @@ impl Reader {
             partial,
             unread,
             ramping,
+            strays,
             fallible: charge.duty.inputs.iter().map(|it| it.is_held && devices.states.has(it, charge.as_of)).collect(),
             made: devices.clock.stamp(now),
             watched: watched.map(|until| Since::new(until, oldest)),

@@ -353,6 +353,7 @@ impl Rig {
             ramping: Default::default(),
             fallible: commands.iter().map(|_| true).collect(),
             premature,
+            strays: Default::default(),
             watched: None,
             restarted: None,
             news,

@@ -140,6 +140,7 @@ fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mu
     added.extend_from_slice(later.unwrap_or_default());
     writer.option(Some(&added[..]).filter(|added| added.iter().any(|&byte| byte != 0)));
     writer.flag(frame.shares_rows);
+    writer.field(&frame.strays);
     writer.finish(bytes);
     frame.rows.write(bytes);
 }
@@ -173,6 +174,7 @@ fn read_frame(bytes: &[u8]) -> Option<Dated> {
     };
     (frame.left_for, frame.rewired_after, frame.fallible) = reader.first_of_later()?;
     frame.shares_rows = reader.flag();
+    frame.strays = reader.field()?;
     frame.rows = Rows::read(reader.bytes)?;
     Some(Dated { age_ms, frame: Arc::new(frame) })
 }
@@ -327,6 +329,7 @@ mod tests {
             ramping: only(2),
             fallible: only(4),
             premature: only(3),
+            strays: crate::Strays::new(23, only(2)),
             watched: since(6_000),
             restarted: since(7_000),
             news: 8,
