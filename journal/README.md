@@ -26,6 +26,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | --- | --- |
 | [Finishing the model of twins](twins-model.md) | Yes |
 | [Twins: the child's end, the wire and the gateway](twins.md) | Yes |
+| [The failover rules, with their exceptions and thresholds](failover-thresholds.md) | Yes |
 | [Hosts and mirrors](mirrors.md) | Yes |
 | [The gate between the two edges](the-gate.md) | Yes |
 | [When a child is given up](giving-up.md) | Yes |

@@ -34,3 +34,7 @@ These are the seeds that showed the problem, and none has been run again on real
 - A feeder of over 312 gateways on harsh links still gets a second level, unless its substations declare more than a quarter of a core.
 - Relapses in the search were not worked on. They were about 8 in 1,000 seeds, on a mix of ranges that cannot be compared with the gate's.
 - In the one gateway that we looked at, each of three hosts sent about eight answers a second. Twins that left moves to the first host might save half of that. It was not measured.
+
+## Why some fail-safes must remain
+
+A harsh link begins a run of loss at 1.75% of packets, and each loss is followed by another two times in three. So a run of *n* or more begins at 0.0175 × (2/3)^(*n*−1) of packets. A lease has about 1 s to spare, which is 14 tries, and all are lost 9 times in 100,000.

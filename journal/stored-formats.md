@@ -68,3 +68,5 @@ To change a stored type:
 
 The archive's records and the historian's files name their fields. So a new field with a default, or a new column that may be
 empty, needs no new format. Any other change there needs a new table, or a new number in `format`.
+
+A keeper's store that is older than format 2, which no release had, counts as being of another format.
