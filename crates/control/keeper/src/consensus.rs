@@ -57,7 +57,8 @@ impl Keeper {
             self.led_at = None;
         }
         // A member of a second cluster may be needed by the first.
-        let is_idle = self.outside.is_none() && !self.has_leader() && self.ledger().loss.is_some();
+        let is_stuck = self.standing(self.me) == Standing::Electing { stuck: true };
+        let is_idle = self.outside.is_none() && !self.has_leader() && (self.ledger().loss.is_some() || is_stuck);
         if (self.is_leader() || is_idle) && self.is_superseded() {
             self.step_out();
         }

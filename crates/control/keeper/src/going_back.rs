@@ -17,39 +17,45 @@ use crate::{Keeper, Record};
 const TELL_EVERY: Duration = Duration::from_secs(1);
 const MOST_TOLD: usize = 32;
 
-/// The lines of what this keeper has set aside that the history may lack, oldest first.
+/// The lines of what this keeper has set aside that the history may lack.
 #[derive(Default)]
 pub struct Unlisted {
-    lines: Vec<String>,
+    /// Those of each log, oldest first.
+    logs: Vec<Vec<String>>,
     told_at: Option<Instant>,
 }
 
 impl Unlisted {
     pub fn add(&mut self, lines: Vec<String>) {
-        self.lines.extend(lines);
+        self.logs.extend(Some(lines).filter(|it| !it.is_empty()));
     }
 
     /// There are none unless its log ends in them.
     pub fn of(disk: &Ledger) -> Unlisted {
         let mut lines = Vec::from_iter(disk.lines().rev().take_while(|it| it.is_set_aside()).map(|it| it.what.clone()));
         lines.reverse();
-        Unlisted { lines, told_at: None }
+        let mut unlisted = Unlisted::default();
+        unlisted.add(lines);
+        unlisted
     }
 }
 
 impl Keeper {
     pub(crate) fn tell_what_is_set_aside(&mut self) {
-        let is_due = !self.unlisted.lines.is_empty() && !self.is_within(self.unlisted.told_at, TELL_EVERY);
+        let is_due = !self.unlisted.logs.is_empty() && !self.is_within(self.unlisted.told_at, TELL_EVERY);
         let Some(leader) = is_due.then(|| self.leader().map(Contact::id)).flatten().filter(|_| self.outside.is_none())
         else {
             return;
         };
-        // Whoever has one line has had all those before it.
+        let mut logs = std::mem::take(&mut self.unlisted.logs);
         let listed = BTreeSet::from_iter(self.ledger().lines().map(|line| &line.what));
-        let count = self.unlisted.lines.iter().rposition(|line| listed.contains(line)).map_or(0, |last| last + 1);
-        self.unlisted.lines.drain(..count);
-        self.unlisted.told_at = Some(self.now);
-        let lines = Vec::from_iter(self.unlisted.lines.iter().take(MOST_TOLD).cloned());
+        logs.retain_mut(|lines| {
+            // Whoever has one line of a log has had all those before it.
+            lines.drain(..lines.iter().rposition(|line| listed.contains(line)).map_or(0, |last| last + 1));
+            !lines.is_empty()
+        });
+        let lines = Vec::from_iter(logs.first().into_iter().flatten().take(MOST_TOLD).cloned());
+        self.unlisted = Unlisted { logs, told_at: Some(self.now) };
         if leader == self.me {
             self.list_as_set_aside(lines);
         } else if !lines.is_empty() {

@@ -24,7 +24,10 @@ impl Record {
 /// The joined history from where the two part. `None` if the keepers have all of the backup's.
 pub fn joined(mut theirs: Vec<Record>, own: &[Record]) -> Option<Vec<Record>> {
     let known = BTreeSet::from_iter(own.iter().map(|it| (it.revision, it.identity())));
-    let shared = theirs.iter().rposition(|it| known.contains(&(it.revision, it.identity())));
+    // An earlier restore may have put records into the midst of the backup's history, so one that both have vouches for none before it.
+    let (had, begins) = (BTreeSet::from_iter(own.iter().map(Record::identity)), own.first().map(|it| it.revision));
+    let whole = theirs.iter().take_while(|it| Some(it.revision) < begins || had.contains(&it.identity())).count();
+    let shared = theirs[..whole].iter().rposition(|it| known.contains(&(it.revision, it.identity())));
     theirs.drain(..shared.map_or(0, |last| last + 1));
     let first = theirs.first()?;
     // If they share none, that may be because the oldest of the backup's were not sent.

@@ -49,17 +49,21 @@ impl Ledger {
     }
 
     /// A line for each saved change of a log that this one takes the place of, unless this has it or lists it. What this one may
-    /// have archived is left out.
+    /// have archived is left out. That log may itself have replaced others, and be the only one to list their changes.
     pub(crate) fn lines_for_those_of(&self, other: &Ledger) -> Vec<String> {
         let known = BTreeSet::from_iter(self.lines().map(|it| &it.statement));
-        let is_listed = |cited: &String| self.lines().any(|it| it.is_set_aside() && it.what.ends_with(cited));
+        let is_listed = |cited: &str| self.lines().any(|it| it.is_set_aside() && it.what.ends_with(cited));
         let is_lacked = |it: &&Record| {
             (self.history_begins().0..=other.confirmed.0).contains(&it.revision)
                 && !known.contains(&it.statement)
                 && it.request_id().is_some_and(|id| self.unnumbered_line(&id).is_none())
         };
         let lacked = other.lines().filter(is_lacked).map(Record::cited).filter(|it| !is_listed(it));
-        lacked.map(|cited| format!("{SET_ASIDE}with a log that the keepers went on without: {cited}")).collect()
+        let lines = lacked.map(|cited| format!("{SET_ASIDE}with a log that the keepers went on without: {cited}"));
+        let is_news = |cited: &str| !is_listed(cited) && self.lines().all(|it| it.cited() != cited);
+        let listed = other.lines().filter(|it| it.revision >= self.history_begins().0 && it.is_set_aside());
+        let listed = listed.filter(|it| it.what.split_once(": ").is_some_and(|(_, cited)| is_news(cited)));
+        lines.chain(listed.map(|it| it.what.clone())).collect()
     }
 
     /// Records these lines above the revisions of both, so that its next plan and permits replace any of the other's.

@@ -114,6 +114,24 @@ fn a_record_that_a_second_restore_moves_leaves_no_gap() {
     trial(16_152);
 }
 
+/// The backup has records that an earlier restore put before others, which the keepers have too.
+#[test]
+fn a_restore_brings_the_records_that_the_keepers_lack_in_the_midst_of_those_that_they_have() {
+    trial(315_250);
+}
+
+/// Former keepers begin a second cluster before they hear any slice, and seat one of today's that has an empty disk.
+#[test]
+fn a_member_of_a_second_cluster_that_has_ended_returns_to_the_first() {
+    trial(317_157);
+}
+
+/// The same, but it has an old disk, whose changes only that second cluster has listed.
+#[test]
+fn what_a_second_cluster_has_set_aside_is_listed_by_the_first() {
+    [303_093, 303_369, 305_937, 314_997].into_iter().for_each(|seed| _ = trial(seed));
+}
+
 /// It draws backups, moves of seats, losses of every keeper with a restore of any backup, and power cuts. In a power cut all
 /// former keepers return, and one of today's may have any disk that it ever had.
 fn trial(seed: u64) -> Duration {
