@@ -282,6 +282,8 @@ pub struct Rule {
     pub span: Span,
     /// The text of a rule that nobody wrote: one of the two that `for` stands for, or an unfolding.
     pub implied: Option<String>,
+    /// A binding of an unfolding that faults gives no row, and nothing more. The rule that was written deals with the fault.
+    pub is_unfolded: bool,
 }
 
 impl Rule {

@@ -120,7 +120,8 @@ pub fn head_or_fault<'p>(clause: &Clause<'p>, binding: &Binding<'p>, faults: &mu
         let head = binding.columns(clause).map(|cell| cell.unwrap_or(Cell::DROPPED)).collect();
         faults.push(Faulted { rule: clause.id, fault, head, variables: binding.named(clause) });
     };
-    binding.head(clause).inspect_err(note).ok()
+    let head = binding.head(clause);
+    if clause.rule.is_unfolded { head.ok() } else { head.inspect_err(note).ok() }
 }
 
 /// Whether the head can hold a value that is in no table.

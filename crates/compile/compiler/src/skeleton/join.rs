@@ -43,6 +43,12 @@ impl Binding<'_> {
         Ok(())
     }
 
+    /// Whatever the readings.
+    fn has_a_faulty_head(&self) -> bool {
+        self.rule.variables.iter().all(|it| !it.measured)
+            && self.rule.terms.iter().any(|term| self.compute(term.expr()).is_err())
+    }
+
     pub fn matching<'p>(&'p self, probe: &'p Probe) -> impl Iterator<Item = u32> + 'p {
         let table = &self.skeleton.tables[probe.relation];
         let fits = |(pattern, word): (&Pattern, &Word)| match *pattern {
@@ -117,6 +123,7 @@ impl<Emit: FnMut(&Binding) -> Result<(), Diagnostic>> Search<'_, Emit> {
             }
         }
         match fault {
+            _ if self.binding.rule.is_unfolded && (fault.is_some() || self.binding.has_a_faulty_head()) => Ok(()),
             Some((fault, span)) => Err(self.binding.refusal(fault, span)),
             None => (self.emit)(&self.binding),
         }

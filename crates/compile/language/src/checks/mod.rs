@@ -95,6 +95,7 @@ impl Checker<'_> {
     fn add_unfolded_bounds(&mut self) {
         for mut rule in self.program.unfolded_bounds() {
             rule.implied = Some(format!("{}.  // as far as it reads no sensor", self.text(rule.span)));
+            rule.is_unfolded = true;
             let Program { relations, rules, strata, .. } = &mut self.program;
             rule.variables = measured::mark_variables(&rule, |it, column| relations[it].columns[column].measured);
             let stratum = strata.iter_mut().find(|it| it.relations.contains(&rule.head));

@@ -92,6 +92,7 @@ impl<'a> Checker<'a> {
             variables: scope.variables,
             span: rule.span,
             implied: None,
+            is_unfolded: false,
         })
     }
 

@@ -83,6 +83,7 @@ impl Checker<'_> {
                 .collect(),
             variables,
             implied: None,
+            is_unfolded: false,
             ..*rule
         }
     }

@@ -98,6 +98,7 @@ impl Checker<'_> {
                 variables: variables.iter().map(variable).collect(),
                 span,
                 implied: Some(text),
+                is_unfolded: false,
             };
             let counting = format!("rate {timer}(D, 1) if {name}(D)");
             let resetting = format!("next {timer}(D, 0) if {timer}(D, _), not {name}(D)");
