@@ -48,7 +48,7 @@ pub(super) fn patch(
             &content.facts,
         )?;
     }
-    Ok(Edit::Patch { patch, rows: marks(&program, &grid, &patched, revision) })
+    Ok(Edit::Patch { patch, rows: marks(&program, [&grid, &patched], &content.patched, revision) })
 }
 
 /// An operator's delete, or lasting put, hides the row that any grid model has with its key, for good.

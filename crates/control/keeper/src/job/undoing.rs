@@ -18,9 +18,18 @@ pub(super) fn stored_relation<'a>(program: &'a Program, table: &str) -> Option<&
 }
 
 /// What to remember of the patch between these: its revision, and then hashes, which are far above any revision.
-pub(super) fn marks(program: &Program, old: &Grid, new: &Grid, revision: Revision) -> Vec<PatchedRow> {
-    let mut marks = vec![revision.0];
-    for change in changes(program, old, new) {
+pub(super) fn marks(
+    program: &Program,
+    [old, new]: [&Grid; 2],
+    known: &[PatchedRow],
+    revision: Revision,
+) -> Vec<PatchedRow> {
+    let (mut marks, changes) = (vec![revision.0], changes(program, old, new));
+    // What an earlier release stored is of whole rows, and must follow them as they change.
+    let follow = |it: &RowChange| Some((it.mark_of(it.old.as_ref()?), it.mark_of(it.new.as_ref()?)));
+    let whole = BTreeMap::from_iter(changes.iter().filter_map(follow));
+    marks.extend(known.iter().filter_map(|mark| whole.get(mark)));
+    for change in changes {
         marks.extend(change.new_cells().map(|(_, mark)| mark));
         marks.extend(change.has_come_or_gone().then(|| change.mark_of(&change.key)));
     }
@@ -150,4 +159,20 @@ fn changes(program: &Program, old: &Grid, new: &Grid) -> Vec<RowChange> {
     }
     let all = pairs.into_iter().map(|((table, key), [old, new])| RowChange { table: table.into(), key, old, new });
     all.filter(|change| change.new.is_none() || change.new_cells().next().is_some()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_earlier_releases_mark_of_a_whole_row_follows_that_row() {
+        let program = poletop_language::check("p.rules", "table item(id; a: number, b: number).").unwrap();
+        let [first, second, third] = ["i,1,1", "i,2,1", "i,2,2"]
+            .map(|row| Grid::parse([("item".to_owned(), format!("id,a,b\n{row}\n"))]).unwrap());
+        let whole = |old, new| changes(&program, old, new).iter().map(|it| it.mark_of(it.row())).next().unwrap();
+        let after = |known: &[PatchedRow]| marks(&program, [&second, &third], known, Revision(3));
+        assert!(after(&[whole(&first, &second)]).contains(&whole(&first, &third)));
+        assert!(!after(&[]).contains(&whole(&first, &third)));
+    }
 }

@@ -15,8 +15,9 @@ use crate::signing_again::NewSignatures;
 /// How far back a rollback can go. Every snapshot carries all of these, and a grid model is megabytes.
 const DEPLOYS_KEPT: usize = 32;
 const MODELS_KEPT: usize = 3;
-/// A folder that lacks any patch nearly always lacks the latest.
-const PATCHED_ROWS_KEPT: usize = 1_000;
+/// Beside the last patch's marks so many are kept, and one more for each few bytes of the grid model, which is about one for each cell.
+const MARKS_KEPT: usize = 50_000;
+const BYTES_FOR_A_MARK: usize = 4;
 const LINEAGE_ENTRY_BYTES: usize = 12;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -256,8 +257,9 @@ impl Content {
         let mut deploy = Deploy { is_patch: true, ..Deploy::new(revision, program, new.hash) };
         deploy.share_with(earlier.as_ref());
         self.add(deploy);
-        let all = [&self.patched, rows].concat();
-        self.patched = all[all.len().saturating_sub(PATCHED_ROWS_KEPT)..].into();
+        let most = MARKS_KEPT + new.bytes() / BYTES_FOR_A_MARK;
+        let older = &self.patched[self.patched.len().saturating_sub(most)..];
+        self.patched = [older, rows].concat().into();
     }
 
     /// Newest first.

@@ -142,11 +142,12 @@ impl Content {
         self.deploys.last().and_then(|deploy| Some((deploy, self.models.get(&deploy.model)?)))
     }
 
-    /// So that they can be rolled back to. The next deploy drops the oldest, if they are too many.
+    /// With their patches, so that they can be rolled back to. The next deploy drops the oldest, if they are too many.
     pub fn add_earlier_deploys_of(&mut self, other: &Content) {
         self.deploys.extend(other.deploys.iter().cloned());
         self.deploys.sort_by_key(|deploy| deploy.revision);
         self.deploys.dedup_by_key(|deploy| deploy.revision);
+        self.patched = [&*other.patched, &*self.patched].concat().into();
         for (&hash, model) in &other.models {
             self.models.entry(hash).or_insert_with(|| model.clone());
         }

@@ -2,8 +2,9 @@
 
 use poletop_keeper::{Answer, Change};
 
-use crate::bench::Cluster;
-use crate::operator::{CURTAIL, addressed, delete, deploy, grid, grid_with, put_for};
+use crate::bench::{Cluster, seconds};
+use crate::operator::{CURTAIL, addressed, delete, deploy, grid, grid_with, program, put_for};
+use crate::restoring::restore;
 
 pub fn patch(put: &[(&str, &str)], delete: &[(&str, &str)]) -> Change {
     let files = |files: &[(&str, &str)]| files.iter().map(|&(name, text)| (name.into(), text.into())).collect();
@@ -137,6 +138,31 @@ fn a_rollback_to_another_model_takes_later_patches_along_or_asks() {
     cluster.save(patch(&[("customer", "id\nb\n")], &[]));
     cluster.assert_refuses(Change::rollback(None), "`grid put customer id=b` would be undone");
     cluster.save(Change::rollback(None).shelving_all());
+}
+
+#[test]
+fn a_large_patch_makes_the_keepers_forget_no_earlier_one() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(grid_with("customer", |_| "id,owner\na,Ann\n".into()));
+    cluster.save(grid_with("customer", |_| "id,owner\na,Bob\n".into()));
+    cluster.save(patch(&[("inverter", "id,rated_kw\nf1i1,1.25\n")], &[]));
+    let many = String::from_iter((0..3_000).map(|nth| format!("c{nth},Cy\n")));
+    cluster.save(patch(&[("customer", &format!("id,owner\n{many}"))], &[]));
+    let inverters = text_of(&mut cluster, "inverter");
+    cluster.save(Change::rollback(None));
+    assert_eq!(text_of(&mut cluster, "inverter"), inverters);
+    assert_eq!(text_of(&mut cluster, "customer").matches("Cy").count(), 3_000);
+}
+
+#[test]
+fn a_backups_patches_are_guarded_though_it_is_restored_after_a_stopgap_deploy() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(patch(&[("inverter", "id,rated_kw\nf1i1,1.25\n")], &[]));
+    let backup = cluster.backup();
+    cluster.lose_every_disk(seconds(1));
+    (0..3).for_each(|_| _ = cluster.save(Change::deploy(Some(program("stopgap.rules", CURTAIL)), Some(&grid()))));
+    cluster.save(restore(&backup));
+    cluster.assert_refuses(grid_with("inverter", str::to_owned), "`grid put inverter");
 }
 
 #[test]
