@@ -45,7 +45,6 @@ A model who wrote none of the code found that it waited too much, in five ways.
 | Poles that could reach the leader asked only their depot, which could not. | They ask the keepers after 2 s. | `poles_that_reach_the_leader_miss_a_tag_behind_a_cut_depot` |
 | A gateway waited for ever for a revision whose keepers had died. | The 15 s run from the leader's last word. | None |
 
-**Open, and new with this fix.** A lift waits over 40 s behind overrides that are sealed afresh, where its wait once ended after 30 s. That voids `the_stop_waits_behind_overrides_that_are_sealed_afresh`.
-Not waiting for a piece that the asker has under an earlier seal was tried, and did not cure it.
+This fix also had [a lift wait behind overrides that were sealed afresh](a-lift-waited-behind-overrides-that-were-sealed-afresh.md).
 
 The same tester found two older holes, since fixed: [a fail-safe for want of a reading](a-failsafe-for-want-of-a-reading-skipped-catching-up.md), and [another gateway's old rows](another-gateways-replaced-schedule-was-followed.md).

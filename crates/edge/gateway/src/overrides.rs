@@ -53,6 +53,8 @@ pub struct Overrides {
     owed: Option<(DirectiveId, Instant)>,
     /// Whether the outputs or the hosts may not have been told of them all.
     has_news: bool,
+    /// Whether that may change any output's bounds. A piece that is only sealed afresh does not, and thousands come together.
+    has_new_bounds: bool,
 }
 
 impl Overrides {
@@ -61,21 +63,37 @@ impl Overrides {
         let mut directives = Directives::new(SEALED_LIFTS_KEPT);
         directives.restore(saved, now);
         let (waiting, told, weighed) = Default::default();
-        Overrides { directives, waiting, edition: 0, listed: None, told, weighed, owed: None, has_news: true }
+        Overrides {
+            directives,
+            waiting,
+            edition: 0,
+            listed: None,
+            told,
+            weighed,
+            owed: None,
+            has_news: true,
+            has_new_bounds: true,
+        }
     }
 
     /// There may be new outputs or hosts, or a sealer may have been revoked.
     pub fn note_assignment(&mut self) {
-        self.has_news = true;
+        (self.has_news, self.has_new_bounds) = (true, true);
     }
 
     pub fn note_permit(&mut self, listed: &[DirectiveId], now: Instant) {
-        (self.listed, self.has_news) = (Some((listed.to_vec(), now)), true);
+        (self.listed, self.has_news, self.has_new_bounds) = (Some((listed.to_vec(), now)), true, true);
         self.weighed.extend(self.told.drain(..));
     }
 
     pub fn handle_connected(&mut self, peer: NodeId, now: Instant) {
         self.directives.handle_connected(peer, now);
+    }
+
+    fn add(&mut self, held: Held, from: NodeId, now: Instant) {
+        let new = &held.sealed.directive;
+        self.has_new_bounds |= self.directives.pieces_of(new.subject).all(|it| it.content != new.content);
+        self.directives.add(held, Some(from), now);
     }
 
     pub fn lacks_a_listed_piece(&self) -> bool {
@@ -224,7 +242,7 @@ impl Gateway {
     }
 
     fn take_directive(&mut self, held: Held, from: NodeId) {
-        let (directives, out, directive) = (&mut self.overrides.directives, &mut self.out, &held.sealed.directive);
+        let (directives, out, directive) = (&self.overrides.directives, &mut self.out, &held.sealed.directive);
         match (directive.piece(), directives.pieces_of(directive.subject).find_map(|it| it.piece())) {
             (Some(new), None) => {
                 out.notice(format!("has the override {:?}: {} {}", new.of.name, new.of.output, new.of.allowed))
@@ -232,7 +250,7 @@ impl Gateway {
             (None, Some(old)) => out.notice(format!("the override {:?} is lifted", old.of.name)),
             _ => {}
         }
-        directives.add(held, Some(from), out.now);
+        self.overrides.add(held, from, out.now);
         self.save_overrides();
     }
 
@@ -274,7 +292,9 @@ impl Gateway {
         self.discard_void_directives();
         let Gateway { overrides, devices, assignment, out, .. } = self;
         overrides.has_news = false;
-        devices.outputs.bound(|port| overrides.of(port).into_iter().cloned().collect(), out);
+        if std::mem::take(&mut overrides.has_new_bounds) {
+            devices.outputs.bound(|port| overrides.of(port).into_iter().cloned().collect(), out);
+        }
         let pieces = Vec::from_iter(overrides.directives.pieces().map(|(id, _)| id));
         for host in assignment.iter().flat_map(|it| &it.hosts).map(Contact::id) {
             pieces.iter().for_each(|&id| overrides.directives.owe(host, id, LAST_TURN, out.now));
@@ -290,6 +310,7 @@ impl Gateway {
         let has_ended = |id| is_current && self.overrides.weighed.contains(&id) && !is_listed(id);
         let is_void = |id: DirectiveId, sealer| self.revocations.bars(sealer) && (id.is_a_lift() || has_ended(id));
         if self.overrides.directives.discard(is_void, self.out.now) > 0 {
+            self.overrides.has_new_bounds = true;
             self.save_overrides();
         }
     }
@@ -335,5 +356,28 @@ impl Gateway {
         out.wake_by(due);
         out.awaits_the_leader |= overrides.lacks_a_listed_piece()
             && overrides.listed.as_ref().is_some_and(|(_, since)| out.has_come(*since + PATIENCE));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use poletop_plan::directive::{Content, Directive};
+    use poletop_plan::overrides::{Allowed, Reach};
+    use poletop_plan::{KeyGeneration, KeyId};
+
+    use super::*;
+
+    #[test]
+    fn a_piece_that_is_only_sealed_afresh_has_no_bounds_worked_out_again() {
+        let [name, owner, reason, output] = ["wo-12", "ann", "a crew is at work", "limit"].map(String::from);
+        let of = Arc::new(Override { name, owner, reason, output, allowed: Allowed::NO_POWER, until_unix_s: None });
+        let piece = Content::Override(Arc::new(Piece { of, reach: Reach::Everywhere }));
+        let (mut overrides, holder) = (Overrides::new(&[], Instant(0)), NodeId::of("keeper"));
+        for (generation, content, is_news) in [(0, piece.clone(), true), (1, piece, false), (1, Content::Lift, true)] {
+            let sealed = Directive { subject: Subject(1), generation, content }.seal(|_| Vec::new());
+            overrides.has_new_bounds = false;
+            overrides.add(Held { sealed, sealer: KeyId { holder, generation: KeyGeneration(1) } }, holder, Instant(0));
+            assert_eq!(overrides.has_new_bounds, is_news);
+        }
     }
 }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use headcount::Headcounts;
-use poletop_plan::directive::{DirectiveId, FromTheField, Headcount, SealedDirective, Subject};
+use poletop_plan::directive::{Directive, DirectiveId, FromTheField, Headcount, SealedDirective, Subject};
 use poletop_plan::{KeyId, Label, NodeId, SealedSlice, Signatures};
 use poletop_protocol::Message;
 use poletop_protocol::directives::catching_up::CatchingUp;
@@ -38,8 +38,11 @@ pub struct Carrier {
     next_look: Instant,
     /// Only the leader's board looks up addresses as a matter of course. These have been looked up for a directive.
     sought: BTreeSet<NodeId>,
-    has_new_pieces: bool,
+    /// They are addressed at once and by themselves, since they may come by the thousand. All are reviewed at the next round.
+    new_pieces: BTreeSet<DirectiveId>,
+    has_had_new_pieces: bool,
     has_new_peers: bool,
+    has_a_new_asker: bool,
 }
 
 /// Some peers, and a slice that has their addresses.
@@ -53,9 +56,9 @@ struct Addressed {
 }
 
 impl Addressed {
-    fn of(directives: &Directives) -> Addressed {
+    fn of<'a>(pieces: impl Iterator<Item = (DirectiveId, &'a Directive)>) -> Addressed {
         let mut addressed = Addressed::default();
-        for (id, piece) in directives.pieces() {
+        for (id, piece) in pieces {
             match piece.gateways() {
                 Some(gateways) => gateways.for_each(|it| addressed.by_gateway.entry(it).or_default().push(id)),
                 None => addressed.to_all.push(id),
@@ -91,8 +94,10 @@ impl Default for Carrier {
             silent: BTreeSet::new(),
             sought: BTreeSet::new(),
             next_look: Instant::LONG_AGO,
-            has_new_pieces: false,
+            new_pieces: BTreeSet::new(),
+            has_had_new_pieces: false,
             has_new_peers: false,
+            has_a_new_asker: false,
         }
     }
 }
@@ -101,11 +106,12 @@ impl Carrier {
     /// From the keeper on this board.
     pub fn spread(&mut self, all: Vec<SealedDirective>, seals: &dyn Signatures, out: &Outside) {
         for sealed in all {
-            self.found.remove(&sealed.directive.id());
+            let id = sealed.directive.id();
+            self.found.remove(&id);
+            self.new_pieces.extend((!id.is_a_lift()).then_some(id));
             let sealer = KeyId { holder: out.me, generation: sealed.key_generation(seals) };
             self.directives.add(Held { sealed, sealer }, None, out.now);
         }
-        self.has_new_pieces = true;
     }
 
     /// The keeper on this board has forgotten this stop.
@@ -149,7 +155,7 @@ impl Carrier {
             if let CatchingUp::Question(_) = talk {
                 self.directives.hurry(from, out.now);
                 // It must be owed all that is for it before it has a reply.
-                self.has_new_pieces |=
+                self.has_a_new_asker |=
                     self.has_new_peers || !self.returning.is_asked_by(from) && stock.is_bypassing(from);
             }
             return self.returning.hear(sender, talk, stock, out);
@@ -167,7 +173,7 @@ impl Carrier {
             self.found.insert(id);
         }
         self.directives.add(held, Some(from), out.now);
-        self.has_new_pieces |= !id.is_a_lift();
+        self.new_pieces.extend((!id.is_a_lift()).then_some(id));
     }
 
     pub fn warning_for(&self, gateway: NodeId) -> Option<Message> {
@@ -186,11 +192,18 @@ impl Carrier {
             (has_lost_a_peer, self.next_look) = (!self.silent.is_subset(&before), out.now + TURN);
         }
         // Slices may change many times a second, and a keeper's board has all of them to look through.
-        if !(self.has_new_pieces || has_lost_a_peer || self.has_new_peers && (out.round.is_some() || !is_a_keepers)) {
-            return Vec::new();
+        let is_all_due = self.has_a_new_asker
+            || has_lost_a_peer
+            || self.has_new_peers && !is_a_keepers
+            || (self.has_new_peers || self.has_had_new_pieces) && out.round.is_some();
+        let mut ids = std::mem::take(&mut self.new_pieces);
+        ids.retain(|&id| self.directives.get(id).is_some());
+        self.has_had_new_pieces |= !ids.is_empty();
+        if is_all_due {
+            (self.has_had_new_pieces, self.has_new_peers, self.has_a_new_asker) = (false, false, false);
+            ids = self.directives.pieces().map(|(id, _)| id).collect();
         }
-        (self.has_new_pieces, self.has_new_peers) = (false, false);
-        self.address(stock, out)
+        self.address(ids, stock, out)
     }
 
     pub fn advance(&mut self, stock: &Stock, courier: &Courier, out: &mut Outside) {
@@ -226,14 +239,14 @@ impl Carrier {
         }
     }
 
-    /// Works out who is owed each piece.
-    fn address(&mut self, stock: &Stock, out: &Outside) -> Vec<Strangers> {
+    /// Works out who is owed each of these pieces.
+    fn address(&mut self, all: BTreeSet<DirectiveId>, stock: &Stock, out: &Outside) -> Vec<Strangers> {
         let mut all_strangers = Vec::new();
-        if self.directives.pieces().next().is_none() {
+        if all.is_empty() {
             return all_strangers;
         }
-        let (me, addressed) = (out.me, Addressed::of(&self.directives));
-        let all = self.directives.pieces().map(|(id, _)| id).collect();
+        let (me, addressed) =
+            (out.me, Addressed::of(all.iter().filter_map(|&id| Some((id, self.directives.get(id)?)))));
         let mut owe = |peers: &[NodeId], ids: &BTreeSet<DirectiveId>, wait| {
             for &peer in peers.iter().filter(|&&peer| peer != me) {
                 ids.iter().for_each(|&id| self.directives.owe(peer, id, wait, out.now));
