@@ -476,3 +476,16 @@ fn keepers_that_have_lost_nothing_take_no_override_on_a_gateways_word() {
     cluster.save(lift("stop"));
     assert_eq!(cluster.tell_of(&[thiefs], OLD, OLD), 0);
 }
+
+/// The gateway tells of just what it would if the lost log had had a crew's.
+#[test]
+#[should_panic(expected = "a thief's override stands")]
+fn known_issue_a_thiefs_override_ends_with_its_revocation_though_the_keepers_have_lost_their_log() {
+    let (mut cluster, backup) = backed_up();
+    cluster.permit(OLD);
+    cluster.save(stop());
+    let thiefs = Directive { subject: poletop_plan::directive::Subject(7), ..cluster.directives().remove(0) };
+    cluster.lose_every_disk(seconds(1));
+    cluster.save(restore(&backup));
+    assert_eq!(cluster.tell_of(&[thiefs], OLD, OLD), 0, "a thief's override stands");
+}
