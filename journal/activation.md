@@ -72,6 +72,5 @@ Refusing every change on readings from before the last would keep a busy output 
 
 ## Left open
 
-- A keeper that has just started takes every revision up to the newest on its own board to have begun. An earlier one for other sites may not have, if all keepers died within 2 s of it. It then spreads as plans used to.
 - A gateway that moves, and reaches neither a controller with its new slice nor a keeper, counts as dead from the deadline.
 - [A stream of facts on very slow boards](bugs/n-stream-of-facts-on-busy-boards.md) still costs a fail-safe. Those confirm a slice long before they have run it, so nothing is merged.

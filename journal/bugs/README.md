@@ -339,6 +339,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A holder with a slow disk did not let go](a-holder-with-a-slow-disk-did-not-let-go.md)
 - [A host's old word that it was strained slowed its gateways' check-ins](a-hosts-old-strain-slows-its-gateways.md)
 - [A host's restart lifts the cut of a gateway that is still heard](a-hosts-restart-lifts-the-cut-of-a-gateway-that-is-still-heard.md)
+- [A keeper that had just started took an overtaken change as begun](a-keeper-that-started-took-an-overtaken-change-as-begun.md)
 - [A large backup could not be restored](a-large-backup-could-not-be-restored.md)
 - [A restore of a large schedule brought withdrawn rows back](a-large-restore-brought-withdrawn-rows-back.md)
 - [A restore of a large schedule took later rows from the gateways](a-large-restore-took-later-rows-from-the-gateways.md)
@@ -346,6 +347,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A lift overtakes a tag that was saved before it](a-lift-overtakes-the-tag-that-was-saved-before-it.md)
 - [A lift that a link held back ended a stop that was given meanwhile](a-lift-that-was-held-back-ended-a-later-stop.md)
 - [A lifted `--at-least` raised an inverter as the stop ended](a-lifted-at-least-raised-an-inverter.md)
+- [A lift waited behind overrides that were sealed afresh](a-lift-waited-behind-overrides-that-were-sealed-afresh.md)
 - [A limit was shown as in force, though its socket client read back another](a-limit-that-its-client-read-back-otherwise.md)
 - [A long chain of views took minutes to place](a-long-chain-of-views-took-minutes-to-place.md)
 - [A lost schedule went unnoticed once the controllers had restarted](a-lost-schedule-goes-unnoticed-once-controllers-restart.md)
@@ -358,6 +360,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A sensor that changed gateway took other outputs back](a-moved-sensor-took-outputs-back.md)
 - [A named device's envelope did not bound its fail-safe](a-named-devices-envelope-did-not-bound-its-failsafe.md)
 - [A narrow link between controllers stayed full](a-narrow-link-between-controllers-stays-full.md)
+- [A narrowed rule drops a row's effect unasked](a-narrowed-rule-drops-a-rows-effect-unasked.md)
 - [A new field shut out the last release's state](a-new-field-shut-out-the-last-releases-state.md)
 - [A new state waited for ever for a gateway that could not get the plan](a-new-state-waited-for-a-deaf-gateway.md)
 - [A patch was known only by its whole row](a-patch-was-known-only-by-its-whole-row.md)
@@ -396,9 +399,11 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A state that never rested swallowed each `hold` command after a fact](a-running-state-swallowed-commands-after-a-fact.md)
 - [A save that freed room elsewhere skipped the limit](a-save-that-freed-room-skipped-the-limit.md)
 - [A schedule with no save yet stalled each change beside a held device](a-schedule-with-no-save-stalled-every-change.md)
+- [A second cluster took a keeper, or the only word of some changes, with it](a-second-cluster-took-set-aside-changes-with-it.md)
 - [A keeper's second failure to compile hid behind its first](a-second-failure-to-compile-raised-no-new-alarm.md)
 - [The manual's install command, given twice, ran two copies of a gateway](a-second-install-ran-two-copies-of-a-gateway.md)
 - [A second restore left a false gap in the history](a-second-restore-left-a-false-gap.md)
+- [A restore left out records in the midst of a backup's history](a-second-restore-left-out-records-in-mid-history.md)
 - [A silent device that left the grid model kept its setpoint](a-silent-device-that-left-the-grid-kept-its-setpoint.md)
 - [A site that its home was computing was shown as unheld](a-site-at-home-is-shown-as-unheld.md)
 - [A slow gateway came and went, and each time the others' leases ran out](a-slow-gateway-comes-and-goes.md)
@@ -411,6 +416,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A swapped float that spelt a number in range was saved](a-swapped-float-in-range-was-saved.md)
 - [A switch that never closed was shown as closed](a-switch-that-never-closed-was-shown-as-closed.md)
 - [A tagged inverter was said not to exist](a-tagged-inverter-was-said-not-to-exist.md)
+- [A thief's override outlives its revocation, after a loss of log](a-thiefs-override-outlives-its-revocation-after-a-loss.md)
 - [A timed override ended early under a new leader](a-timed-override-ended-early.md)
 - [A timer blinks after a cut](a-timer-blinks-after-a-cut.md)
 - [A timer missed a dip that two facts made](a-timer-missed-a-dip-that-facts-made.md)
@@ -454,6 +460,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [An outage well within the lease lifts a cut, if readings move](an-outage-well-within-the-lease-lifts-a-cut.md)
 - [An override actuated a value again](an-override-actuated-a-value-again.md)
 - [The judge took an override's write for the time of an answer](an-overrides-write-misdated-an-answer.md)
+- [An unfolding's fault refused a program that had been saved](an-unfoldings-fault-refused-a-saved-program.md)
 - [A gateway wrote over a state file that it could not read, and lifted a latch](an-unreadable-state-was-overwritten.md)
 - [An unrelated reading swallowed a `hold` command](an-unrelated-reading-swallowed-a-command.md)
 - [After an upgrade the keepers could not read their grid, and nothing could replace it](an-upgrade-could-not-read-a-stored-grid.md)
@@ -464,6 +471,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Any new model forgot the patches](any-new-model-forgot-the-patches.md)
 - [After going back a release, archived changes had no line, and were later called saved](archived-changes-were-not-set-aside.md)
 - [Bands went only once round a recursion](bands-went-once-round-a-recursion.md)
+- [Brief facts were saved, and missed their latches](brief-facts-missed-their-latches.md)
 - [If `voltage` is declared for inverters, a bus over its ceiling raises no alarm](bus-meter-raises-no-alarm-if-voltage-is-an-inverters.md)
 - [A model 704 that was always busy kept a working model 123 from being used](busy-model-704-blocks-model-123.md)
 - [Catching up failed by chance](catching-up-fails-on-busy-cores.md)
@@ -559,6 +567,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Overrides that gain devices fill the keepers' memory](overrides-that-gain-devices-fill-the-keepers-memory.md)
 - [Overrides were called current though the grid could not be read](overrides-were-called-current-with-no-grid.md)
 - [Patches used up the deploys that are kept](patches-used-up-the-kept-deploys.md)
+- [The keepers forgot patches in three ways](patches-were-forgotten.md)
 - [`poletop plant` did not live on today's date](plant-ignores-todays-schedule.md)
 - [`poletop plant` did not meter a moved inverter](plant-moved-inverter-unmetered.md)
 - [A probe disturbed the gateway on its serial port](probe-disturbs-a-serial-gateway.md)

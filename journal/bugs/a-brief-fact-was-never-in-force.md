@@ -17,3 +17,4 @@ A save of a row that is already waiting starts another batch (`stock/queue.rs`),
 
 **Limits.** A row that changes faster than plans can begin cannot have each value in force within 5 s. After three values it is sampled, until it has been left alone for 1.5 s.
 At most three batches wait, over the whole grid, so a third brief fact within about two seconds may still be merged away. So may a put and a delete that are sent at once, or a pair that straddles a change of leader.
+Where that could have a lasting effect, [the later save now waits](brief-facts-missed-their-latches.md).

@@ -392,12 +392,9 @@ fn an_answer_is_not_current_if_its_keeper_was_cut_off_while_it_asked_the_grid() 
 fn after_a_loss_no_answer_passes_for_current_and_no_preview_for_harmless() {
     let cluster = Cluster::running();
     let client = cluster.client(Access::Administer);
-    cluster
-        .services
-        .lock()
-        .unwrap()
-        .values()
-        .for_each(|service| service.observe(poletop_plan::Revision(9), None, &[], Default::default()));
+    cluster.services.lock().unwrap().values().for_each(|service| {
+        service.observe(poletop_plan::Revision(9), None, &[], Default::default(), poletop_plan::Revision(9))
+    });
     eventually(|| client.status().is_ok_and(|status| status.alarms.iter().any(|alarm| alarm.contains("LOST"))));
     eventually(|| {
         client.rows("exempt", &[]).is_ok_and(|rows| rows.not_current.is_some_and(|why| why.contains("lost")))

@@ -37,9 +37,16 @@ pub trait Keeper: Send {
     /// The controller's `Action::FromTheField`.
     fn deliver_from_the_field(&self, news: FromTheField);
 
-    /// The controller's `highest_revision_seen`, `newest_slice_seen`, `keepers` and `canvass`. It costs next to nothing while
-    /// they stay the same.
-    fn observe(&self, seen: Revision, newest: Option<&SealedSlice>, keepers: &[NodeId], canvass: Canvass);
+    /// The controller's `highest_revision_seen`, `newest_slice_seen`, `keepers`, `canvass` and `begun_up_to`. It costs next to
+    /// nothing while they stay the same.
+    fn observe(
+        &self,
+        seen: Revision,
+        newest: Option<&SealedSlice>,
+        keepers: &[NodeId],
+        canvass: Canvass,
+        begun: Revision,
+    );
 }
 
 /// What a keeper asks of the daemon.

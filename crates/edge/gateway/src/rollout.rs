@@ -7,8 +7,11 @@
 
 use std::time::Duration;
 
+use poletop_plan::Revision;
 use poletop_protocol::message::Age;
 use poletop_protocol::timing::TICK;
+
+use crate::Instant;
 
 /// From the assignment to the deadline, unless the change has been long on its way.
 pub const ROLLOUT: Duration = Duration::from_millis(3_500);
@@ -31,4 +34,23 @@ pub fn time_left(age: Age, round_trip: Option<Duration>) -> Duration {
     let wanted = USUAL.saturating_sub(age).clamp(SHORTEST, ROLLOUT);
     // The 5 s are promised only on good links.
     if round_trip > Some(TICK) { wanted } else { wanted.min(LATEST - age) }
+}
+
+/// The plans that have lately come for one output, each with the end of its turn.
+///
+/// An output takes a plan that lacks a dead gateway only at its deadline, and the next may overtake it. What is only brief would then never reach a state or a
+/// `hold` output, on which it should have a lasting effect. So those take each plan in turn, while their leases allow.
+#[derive(Clone, Debug, Default)]
+pub struct Turns(Vec<(Revision, Instant)>);
+
+impl Turns {
+    pub fn add(&mut self, revision: Revision, until: Instant, now: Instant) {
+        self.0.retain(|&(_, until)| now < until);
+        self.0.push((revision, until));
+    }
+
+    /// When the last turn ends of those that a step from one plan to the other would pass over.
+    pub fn between(&self, from: Revision, to: Revision) -> Option<Instant> {
+        self.0.iter().filter(|&&(revision, _)| from < revision && revision < to).map(|&(_, until)| until).max()
+    }
 }

@@ -153,6 +153,7 @@ impl Board {
                 controller.newest_slice_seen(),
                 controller.keepers(),
             );
+            keeper.handle_begun(controller.begun_up_to());
             // A story begins with a cluster that is known to be new, so only a keeper that has restarted has to ask.
             keeper.handle_canvass(if self.me.start == 0 { Canvass::Over } else { controller.canvass() });
             let due = keeper.advance(self.clock.monotonic(time), self.clock.wall(time));

@@ -10,6 +10,7 @@ use std::time::Duration;
 use poletop_plan::Revision;
 
 use super::Purpose;
+use super::turns::LONGEST_WAIT;
 use crate::Keeper;
 use crate::change::spell;
 use crate::job::{Product, Task};
@@ -49,7 +50,9 @@ impl Keeper {
             self.desk.lifetimes = Lifetimes::default();
             return false;
         }
-        let (over, running): (Vec<_>, Vec<_>) = mortal.into_iter().partition(|(ends, _)| *ends <= self.clock.time);
+        let wait = |put| if self.awaits_its_turn(put) { LONGEST_WAIT } else { Duration::ZERO };
+        let is_over = |&(ends, put): &(Duration, Revision)| ends.saturating_add(wait(put)) <= self.clock.time;
+        let (over, running): (Vec<_>, Vec<_>) = mortal.into_iter().partition(is_over);
         let over: Vec<_> = over.into_iter().map(|(_, revision)| revision).collect();
         let case = (ledger.content.planned, over);
         let lifetimes = &mut self.desk.lifetimes;

@@ -3,7 +3,7 @@
 //! A change waits in `requests`, is compiled in `judging` against the last that the leader logged, and is answered once
 //! `proposals` has seen it committed and confirmed. `publishing` hands out the slices. One job runs at a time,
 //! apart from that of a shadow program (`shadows`). `deadlines` holds back changes that must not be late, `canvassing`
-//! holds back the first deploy, and `permits` answers gateways.
+//! holds back the first deploy, `turns` spaces the saves of one row, and `permits` answers gateways.
 
 mod canvassing;
 mod deadlines;
@@ -18,6 +18,7 @@ mod restoring;
 mod retry;
 mod schedules;
 mod shadows;
+mod turns;
 mod vouching;
 
 use std::time::Duration;
@@ -50,6 +51,7 @@ pub struct Desk {
     /// The term in which this keeper leads.
     office: Option<u64>,
     requests: Requests,
+    turns: turns::Turns,
     reads: Reads,
     vouching: vouching::Vouching,
     job: Option<(Purpose, Instant)>,
@@ -92,6 +94,7 @@ impl Desk {
             signer,
             office,
             requests,
+            turns: Default::default(),
             reads,
             vouching: Vec::new(),
             job,
@@ -165,6 +168,7 @@ impl Keeper {
             return true;
         }
         self.retry_when_due();
+        self.review_turns();
         let is_holding = self.desk.first.is_some() || self.desk.held.is_some();
         let is_idle = self.desk.job.is_none() && !is_holding && self.desk.proposals.has_room();
         self.begin_read()

@@ -33,6 +33,8 @@ pub struct Publishing {
     pub is_pushed: bool,
     /// What the controller was last given, and whether to push.
     published: Option<(Sealed, bool)>,
+    /// The greatest revision among those slices.
+    newest_slice: Revision,
     /// What has been saved since then, up to these facts. A deploy that another replaces need never come into force.
     touched: Touched,
     compared: Facts,
@@ -74,6 +76,11 @@ impl Publishing {
     /// Whether this leader has given its controller the plan of that revision, or a later one, or has failed to make it.
     pub fn has_pushed(&self, revision: Revision) -> bool {
         self.is_pushed && self.planned >= revision && !self.is_of_another_build
+    }
+
+    /// The save has begun once the controller has begun all up to this. It may have changed no slice.
+    pub fn revision_to_begin(&self, save: Revision) -> Revision {
+        if save <= self.planned { save.min(self.newest_slice) } else { save }
     }
 
     /// Has the plan made again, if nothing came of the last try.
@@ -187,6 +194,8 @@ impl Keeper {
         let push = self.is_leader();
         if !sealed.is_empty() {
             let slices = self.desk.publishing.publish(&sealed, push);
+            let newest = &mut self.desk.publishing.newest_slice;
+            *newest = slices.slices().iter().map(|slice| slice.label.revision).fold(*newest, Revision::max);
             self.actions.push_back(Action::Publish { revision, slices, push });
         }
         let publishing = &mut self.desk.publishing;

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use poletop_controller::Instant;
 
+use super::Desk;
 use crate::{Action, Answer, Keeper, Record, Request, Ticket};
 
 pub type Asked = (Ticket, Request);
@@ -55,7 +56,10 @@ impl Keeper {
         let alike = waiting.filter(|(_, other)| other.change.is_shadow() == request.change.is_shadow()).count();
         match settled.or_else(|| self.why_not(alike).map(Answer::Unavailable)) {
             Some(answer) => self.answer(ticket, answer),
-            None => self.desk.requests.waiting.push_back((ticket, request)),
+            None => {
+                self.note_turn(ticket, &request);
+                self.desk.requests.waiting.push_back((ticket, request));
+            }
         }
     }
 
@@ -79,7 +83,8 @@ impl Keeper {
     /// waits for that.
     pub(super) fn take_request(&mut self, batch: &[Asked], fits: impl Fn(&Keeper, &Request) -> bool) -> Option<Asked> {
         let is_copy = |id: &str| self.is_logged(id) || batch.iter().any(|(_, first)| first.id == id);
-        let next = self.desk.requests.next(|it| !it.change.is_shadow() && !is_copy(&it.id));
+        let Desk { requests, turns, .. } = &self.desk;
+        let next = requests.next(|it| !it.change.is_shadow() && !is_copy(&it.id) && !turns.holds_back(it));
         let next = next.filter(|&at| fits(self, &self.desk.requests.waiting[at].1))?;
         self.desk.requests.take(next)
     }

@@ -76,6 +76,10 @@ pub fn bucket_hash<'a>(columns: &[String], cell: impl Fn(&str) -> Option<&'a str
     Some(hasher.finish())
 }
 
+fn with_relation(relation: &str, bucket: u64) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one((relation, bucket))
+}
+
 fn in_order<'a>(buckets: impl Iterator<Item = &'a Bucket>) -> Vec<&'a Arc<Fact>> {
     let mut placed = Vec::from_iter(buckets.flatten().map(|(place, fact)| (*place, fact)));
     placed.sort_by_key(|&(place, _)| place);
@@ -242,9 +246,13 @@ impl Facts {
 
     /// A hash for each bucket that differs. Those of two relations are told apart.
     pub fn keys_changed_since(&self, earlier: &Facts) -> Vec<u64> {
-        let (relations, hasher) = (earlier.change_to(self).relations, BuildHasherDefault::<DefaultHasher>::new());
-        let keys = relations.iter().flat_map(|it| it.buckets.iter().map(|(hash, _)| (&it.name, hash)));
-        keys.map(|key| hasher.hash_one(key)).collect()
+        let relations = earlier.change_to(self).relations;
+        relations.iter().flat_map(|it| it.buckets.iter().map(|&(hash, _)| with_relation(&it.name, hash))).collect()
+    }
+
+    /// The same for the bucket that this row would be in.
+    pub fn hash_of(&self, relation: &str, row: &NamedRow) -> Option<u64> {
+        Some(with_relation(relation, self.buckets_of(relation)?.hash_of(row)?))
     }
 
     pub fn apply(&mut self, change: FactsChange) {

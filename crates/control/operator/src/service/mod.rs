@@ -69,7 +69,7 @@ pub struct ServiceConfig {
 }
 
 /// What the keeper was last told of its controller. A slice goes by its site and revision.
-type Observed = (Revision, Option<(SiteId, Revision)>, Vec<NodeId>, Canvass);
+type Observed = (Revision, Option<(SiteId, Revision)>, Vec<NodeId>, Canvass, Revision);
 
 /// No method waits. Dropping it stops the service.
 pub struct Service {
@@ -133,18 +133,27 @@ impl Keeper for Service {
         }
     }
 
-    fn observe(&self, seen: Revision, newest: Option<&SealedSlice>, keepers: &[NodeId], canvass: Canvass) {
+    fn observe(
+        &self,
+        seen: Revision,
+        newest: Option<&SealedSlice>,
+        keepers: &[NodeId],
+        canvass: Canvass,
+        begun: Revision,
+    ) {
         let slice = newest.map(|slice| (slice.label.site, slice.label.revision));
         if let Ok(mut observed) = self.observed.lock()
-            && (observed.0, observed.1, &observed.2[..], observed.3) != (seen, slice, keepers, canvass)
+            && (observed.0, observed.1, &observed.2[..], observed.3, observed.4)
+                != (seen, slice, keepers, canvass, begun)
             && self.inputs.offer(Input::Controller {
                 seen,
                 newest: newest.cloned(),
                 keepers: keepers.to_vec(),
                 canvass,
+                begun,
             })
         {
-            *observed = (seen, slice, keepers.to_vec(), canvass);
+            *observed = (seen, slice, keepers.to_vec(), canvass, begun);
         }
     }
 }

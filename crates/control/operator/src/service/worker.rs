@@ -49,6 +49,7 @@ pub enum Input {
         newest: Option<SealedSlice>,
         keepers: Vec<NodeId>,
         canvass: Canvass,
+        begun: Revision,
     },
     Compiled(Compiled),
     Done(Done),
@@ -237,9 +238,10 @@ impl Worker {
                 Message::decode(&bytes).into_iter().for_each(|message| self.take_archive_message(from, message));
             }
             Input::Message { from, bytes } => self.keeper.handle_message(from, bytes),
-            Input::Controller { seen, newest, keepers, canvass } => {
+            Input::Controller { seen, newest, keepers, canvass, begun } => {
                 self.keeper.handle_controller(seen, newest.as_ref(), &keepers);
                 self.keeper.handle_canvass(canvass);
+                self.keeper.handle_begun(begun);
             }
             Input::Compiled(compiled) => self.keeper.handle_compiled(compiled),
             Input::Done(done) => self.keeper.handle_done(done),

@@ -42,6 +42,8 @@ pub struct Changes {
 }
 
 struct Change {
+    /// See [`Batch::follows`].
+    follows: Revision,
     parcels: BTreeMap<SiteId, Parcel>,
     revisions: BTreeSet<Revision>,
     /// Who is to keep a spare of each, for the sake of gateways that move to its site.
@@ -144,12 +146,25 @@ impl Changes {
 }
 
 impl Stock {
+    /// On a keeper's board: every change up to this revision has begun, and its sites have said so or are silent.
+    pub fn begun_up_to(&self) -> Revision {
+        let Changes { under_way, queue, .. } = &self.changes;
+        let unfinished = under_way.iter().map(|it| it.follows).chain(queue.batches.iter().map(|it| it.follows));
+        unfinished.fold(self.forks.plan, Revision::min)
+    }
+
     /// These slices are new. They are one change, or part of the next if any of the sites is in another.
-    pub(super) fn add_change(&mut self, slices: BTreeMap<SiteId, SealedSlice>, touched: Touched, out: &Outside) {
+    pub(super) fn add_change(
+        &mut self,
+        slices: BTreeMap<SiteId, SealedSlice>,
+        touched: Touched,
+        follows: Revision,
+        out: &Outside,
+    ) {
         if slices.is_empty() {
             return;
         }
-        let batch = Batch { slices, touched, undoes_the_last: false, first: out.now, last: out.now };
+        let batch = Batch { follows, slices, touched, undoes_the_last: false, first: out.now, last: out.now };
         let is_behind = self.changes.must_wait(&batch) || batch.slices.keys().any(|site| self.changes.queue.has(site));
         if is_behind || batch.touched.hides_a_save || out.now < self.changes.rests_until(&batch) {
             self.changes.queue.add(batch);
@@ -159,7 +174,7 @@ impl Stock {
     }
 
     /// Nobody is asked about it before `from`.
-    fn deliver(&mut self, Batch { slices, first: published, .. }: Batch, from: Instant, out: &Outside) {
+    fn deliver(&mut self, Batch { follows, slices, first: published, .. }: Batch, from: Instant, out: &Outside) {
         let in_force = |site| self.changes.in_force.get(site).and_then(Option::as_ref);
         let slices = slices.iter().map(|(site, slice)| (slice, in_force(site)));
         let parcel = |(new, old): (&SealedSlice, Option<&SealedSlice>)| {
@@ -167,6 +182,7 @@ impl Stock {
             (new.label.site, Parcel { pending: Some(Pending { replaces }), ..new.clone().into() })
         };
         let mut change = Change {
+            follows,
             parcels: slices.clone().map(parcel).collect(),
             revisions: slices.clone().map(|(new, _)| new.label.revision).collect(),
             guides: self.sources.all_keepers().spares_for_moves(slices),

@@ -30,6 +30,7 @@ use awaited::Awaited;
 pub use canvass::Canvass;
 use canvass::Witnesses;
 use changes::Changes;
+pub use changes::DELIVERY;
 use confirming::Questions;
 use courier::Courier;
 pub use courier::Parcel;
@@ -37,7 +38,7 @@ use forgotten::Evidence;
 use forks::Forks;
 use poletop_plan::{Label, NodeId, Revision, Revocations, SealedSlice, SiteId, Slice};
 use poletop_protocol::message::{Age, Offer, SliceTalk, encode};
-pub use queue::Touched;
+pub use queue::{Bursts, Touched};
 use shelf::Shelf;
 use sources::Poll;
 pub use sources::Sources;
@@ -53,6 +54,8 @@ const LOST: Duration = Duration::from_secs(4);
 const MOST_SOUGHT_AT_ONCE: usize = 16;
 /// A change may have to call a whole area.
 const MOST_STRANGERS: usize = 128;
+/// A change may begin before earlier ones for other sites. That is more than are saved while one is delivered.
+const MOST_OVERTAKEN: u64 = 1_000;
 
 /// What a keeper gives the controller on its board.
 #[derive(Debug)]
@@ -303,10 +306,14 @@ impl Stock {
 
     pub fn publish(&mut self, publication: Publication, push: bool, out: &mut Outside) {
         let (is_first, is_a_new_cluster) = (self.published.is_empty(), self.highest_revision == Revision(0));
-        let newest_here = self.kept.values().map(|slice| slice.label.revision).max();
+        let begun_here = BTreeSet::from_iter(self.kept.values().map(|slice| slice.label.revision).filter(|_| is_first));
+        let has_surely_begun = |it: Revision| {
+            begun_here.contains(&it) || Some(Revision(it.0.saturating_add(MOST_OVERTAKEN))) < begun_here.last().copied()
+        };
         let was_pushing = std::mem::replace(&mut self.is_pushing, push);
         self.sources.note_keeper_here(out.me);
         self.witnesses = None;
+        let follows = self.forks.plan;
         let (mut before, slices, touched) = match publication {
             Publication::All(slices) => {
                 self.published_for.clear();
@@ -328,7 +335,7 @@ impl Stock {
             let old = before.remove(&label.site);
             // The very first plan has no other to disturb.
             let has_begun = match is_first {
-                true => is_a_new_cluster || Some(label.revision) <= newest_here,
+                true => is_a_new_cluster || has_surely_begun(label.revision),
                 false => !push && self.shelf.has_begun(label.revision),
             };
             let is_waiting = self.changes.in_force.contains_key(&label.site);
@@ -348,7 +355,7 @@ impl Stock {
             }
             self.published.insert(label.site, slice);
         }
-        self.add_change(changed, touched, out);
+        self.add_change(changed, touched, follows, out);
         self.changes.rest(begun, out.now);
         self.mention_spares(|_| is_first || push && !was_pushing, out);
         self.look_for_forks_here(out.now);

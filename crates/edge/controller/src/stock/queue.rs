@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use poletop_plan::{SealedSlice, SiteId};
+use poletop_plan::{Revision, SealedSlice, SiteId};
 
 use crate::Instant;
 
@@ -30,8 +30,29 @@ impl Touched {
     }
 }
 
+/// By row: how many of its values in this burst have been replaced early, and when the last was.
+#[derive(Default)]
+pub struct Bursts(BTreeMap<u64, (u32, Instant)>);
+
+impl Bursts {
+    /// Counts one more, and says whether that is to have a plan of its own.
+    pub fn grant_a_turn(&mut self, row: u64, now: Instant) -> bool {
+        self.0.retain(|_, &mut (_, last)| now < last + QUIET);
+        let (count, last) = self.0.entry(row).or_insert((0, now));
+        (*count, *last) = (count.saturating_add(1), now);
+        *count <= BURST
+    }
+
+    /// The row has been kept waiting until now, which is no pause of its own.
+    pub fn prolong(&mut self, row: u64, now: Instant) {
+        self.0.entry(row).and_modify(|(_, last)| *last = now);
+    }
+}
+
 /// Saves that are to begin together.
 pub struct Batch {
+    /// The newest revision that had been published before the first of them.
+    pub follows: Revision,
     pub slices: BTreeMap<SiteId, SealedSlice>,
     pub touched: Touched,
     /// Whether it replaces a row of the batch before it.
@@ -45,8 +66,7 @@ pub struct Batch {
 pub struct Queue {
     /// Oldest first.
     pub batches: VecDeque<Batch>,
-    /// By row: how many of its values in this burst were replaced as they waited, and when the last was.
-    bursts: BTreeMap<u64, (u32, Instant)>,
+    bursts: Bursts,
 }
 
 impl Queue {
@@ -56,14 +76,11 @@ impl Queue {
 
     pub fn add(&mut self, new: Batch) {
         let now = new.last;
-        self.bursts.retain(|_, &mut (_, last)| now - last < QUIET);
         let has_room = self.batches.len() < MOST_BATCHES;
         let Some(open) = self.batches.back_mut() else { return self.batches.push_back(new) };
         let mut must_end = false;
         for &row in open.touched.rows.intersection(&new.touched.rows).filter(|_| has_room) {
-            let (count, last) = self.bursts.entry(row).or_insert((0, now));
-            (*count, *last) = (count.saturating_add(1), now);
-            must_end |= *count <= BURST;
+            must_end |= self.bursts.grant_a_turn(row, now);
         }
         if must_end {
             return self.batches.push_back(Batch { undoes_the_last: true, ..new });

@@ -69,12 +69,12 @@ pub struct Answer<'a> {
 
 impl Running {
     /// `None` if the duty has no rules that can be run. Its outputs then keep their fail-safes.
-    pub fn new(Charge { duty, .. }: &Charge, outputs: &mut Outputs, out: &Outside) -> Option<Running> {
+    pub fn new(charge @ Charge { duty, .. }: &Charge, outputs: &mut Outputs, out: &Outside) -> Option<Running> {
         Some(Running {
             me: NodeId::of(&out.name),
             computation: Computation::of_duty(duty, out.memory)?,
             reader: Reader::new(duty),
-            obedience: Obedience::new(duty, outputs, out.now),
+            obedience: Obedience::new(charge, outputs, out.now),
             served: None,
             stirred: Stirred::Not,
             news_budget: Budget::FULL,

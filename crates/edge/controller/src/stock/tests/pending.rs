@@ -68,3 +68,15 @@ fn only_a_few_are_kept_for_a_site_and_only_a_keeper_can_have_a_spare_kept() {
     other.deliver(&Parcel { is_spare: true, ..sealed("keeper", 41, &[]).into() });
     assert_eq!(other.shelf.1, []);
 }
+
+#[test]
+fn a_keeper_that_starts_delivers_a_change_for_other_sites_that_its_own_may_have_overtaken() {
+    for (revision, has_begun) in [(5_000, true), (4_999, false), (40, true)] {
+        let (own, mut other) = (sealed("keeper", 5_000, &[]), slice(revision, &[]));
+        (other.label.site, other.label.hosts) = (id("other").home_site(), vec![id("other")]);
+        let other = other.seal(|_| "keeper".into());
+        let mut board = Board::start("pole", vec![own.clone()]);
+        board.controller.publish(board.now, vec![own, other.clone()], true);
+        assert_eq!(board.controller.stock.published_in_force(other.label.site).is_some(), has_begun, "{revision}");
+    }
+}
