@@ -388,6 +388,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A restore that moved a device lifted its override](a-restore-that-moved-a-device-lifted-its-override.md)
 - [A restore undid what others saved while it waited for its answer](a-restore-undid-what-was-saved-while-it-asked.md)
 - [A restored output did not wait for its override](a-restored-output-did-not-wait-for-its-override.md)
+- [A restored stop was listed as in force, though the field had its lift](a-restored-stop-was-listed-though-lifted.md)
 - [A gateway that returns from a cut closes a tagged switch by the old plan](a-returning-gateway-closes-a-tagged-switch-by-the-old-plan.md)
 - [A gateway that was back from a restart took a timer's end back](a-returning-gateway-took-a-timers-end-back.md)
 - [A rollback kept a cell that was once put](a-rollback-kept-a-cell-that-was-once-put.md)
@@ -567,7 +568,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Overrides that gain devices fill the keepers' memory](overrides-that-gain-devices-fill-the-keepers-memory.md)
 - [Overrides were called current though the grid could not be read](overrides-were-called-current-with-no-grid.md)
 - [Patches used up the deploys that are kept](patches-used-up-the-kept-deploys.md)
-- [The keepers forgot patches in three ways](patches-were-forgotten.md)
+- [The keepers forgot patches in four ways](patches-were-forgotten.md)
 - [`poletop plant` did not live on today's date](plant-ignores-todays-schedule.md)
 - [`poletop plant` did not meter a moved inverter](plant-moved-inverter-unmetered.md)
 - [A probe disturbed the gateway on its serial port](probe-disturbs-a-serial-gateway.md)

@@ -1,5 +1,6 @@
 //! Who may say what to a controller. A node with a good certificate says what it may not, and then a rightful one says it.
 
+mod lifts;
 mod memory;
 
 use std::net::{Ipv4Addr, SocketAddr};

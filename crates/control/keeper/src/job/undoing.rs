@@ -45,8 +45,18 @@ fn marks_since(content: &Content, since: Revision) -> BTreeSet<PatchedRow> {
 /// For each file, what the deploy between these undoes of the patches before it.
 pub(super) fn undone(before: &Content, after: &Content) -> Vec<Shelved> {
     let is_a_patch = after.deploys.last().is_some_and(|deploy| deploy.is_patch);
-    let lacking =
-        after.model().filter(|_| !is_a_patch).and_then(|model| patches_lacking_from(model, before, Revision(0)));
+    let Some(model) = after.model().filter(|it| {
+        !is_a_patch && !before.patched.is_empty() && before.model().is_some_and(|old| old.hash != it.hash)
+    }) else {
+        return Vec::new();
+    };
+    let mut lacking = Vec::<RowChange>::new();
+    for program in ways_of_keying(before) {
+        let mut more = patches_lacking_from(model, before, &program, Revision(0)).unwrap_or_default();
+        let tables = BTreeSet::from_iter(lacking.iter().map(|it| &it.table));
+        more.retain(|it| !tables.contains(&it.table));
+        lacking.extend(more);
+    }
     let describe = |all: &[RowChange]| {
         let last = all.iter().rfind(|it| it.new.is_some()).unwrap_or(&all[all.len() - 1]);
         let verb = if last.new.is_some() { "put" } else { "delete" };
@@ -56,15 +66,25 @@ pub(super) fn undone(before: &Content, after: &Content) -> Vec<Shelved> {
             format!("`grid {verb} {}`{others} would be undone by this grid model", spell(&last.table, last.row()));
         Shelved { fact: last.table.clone(), what }
     };
-    lacking.unwrap_or_default().chunk_by(|a, b| a.table == b.table).map(describe).collect()
+    lacking.chunk_by(|a, b| a.table == b.table).map(describe).collect()
+}
+
+/// A mark goes by the key that the program of its time gave the table. These are one program for each choice of keys, newest first.
+fn ways_of_keying(content: &Content) -> Vec<Program> {
+    let (Some(Ok(grid)), mut seen) = (content.model().map(GridModel::grid), BTreeSet::new()) else { return Vec::new() };
+    let keys = |program: &Program| {
+        Vec::from_iter(grid.sheets.iter().map(|(table, sheet)| sheet.key_columns(stored_relation(program, table))))
+    };
+    content.deploys.iter().rev().filter_map(|deploy| deploy.checked().ok()).filter(|it| seen.insert(keys(it))).collect()
 }
 
 /// An earlier deploy's model with the patches since. `None` if it lacks none, or if its program could not run with them.
 pub(super) fn with_later_patches(deploy: &Deploy, content: &Content) -> Option<Arc<GridModel>> {
-    let model = content.model_of(deploy)?;
-    let (lacking, grid) =
-        (patches_lacking_from(model, content, deploy.revision).filter(|it| !it.is_empty())?, model.grid().ok()?);
-    let (in_force, mut splices) = (content.program()?, BTreeMap::new());
+    let (model, in_force, mut splices) = (content.model_of(deploy)?, content.program()?, BTreeMap::new());
+    let (lacking, grid) = (
+        patches_lacking_from(model, content, &in_force, deploy.revision).filter(|it| !it.is_empty())?,
+        model.grid().ok()?,
+    );
     for changes in lacking.chunk_by(|a, b| a.table == b.table) {
         let (table, sheet) = grid.sheets.get_key_value(&changes[0].table)?;
         let [put, delete] = [true, false].map(|is_put| {
@@ -81,7 +101,12 @@ pub(super) fn with_later_patches(deploy: &Deploy, content: &Content) -> Option<A
 }
 
 /// Each leads from a row of `model` to that row as patched.
-fn patches_lacking_from(model: &GridModel, content: &Content, since: Revision) -> Option<Vec<RowChange>> {
+fn patches_lacking_from(
+    model: &GridModel,
+    content: &Content,
+    program: &Program,
+    since: Revision,
+) -> Option<Vec<RowChange>> {
     let in_force = content.model().filter(|it| it.hash != model.hash && !content.patched.is_empty())?;
     let known = marks_since(content, since);
     let patched_part = |mut change: RowChange| {
@@ -96,7 +121,7 @@ fn patches_lacking_from(model: &GridModel, content: &Content, since: Revision) -
         }
         is_patched.then_some(change)
     };
-    let all = changes(&content.program()?, &model.grid().ok()?, &in_force.grid().ok()?);
+    let all = changes(program, &model.grid().ok()?, &in_force.grid().ok()?);
     Some(all.into_iter().filter_map(patched_part).collect())
 }
 

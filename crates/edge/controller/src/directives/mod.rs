@@ -111,6 +111,11 @@ impl Carrier {
             self.new_pieces.extend((!id.is_a_lift()).then_some(id));
             let sealer = KeyId { holder: out.me, generation: sealed.key_generation(seals) };
             self.directives.add(Held { sealed, sealer }, None, out.now);
+            // Its lift has come first, as it may after a restore.
+            if !id.is_a_lift() && self.directives.get(id).is_none() {
+                self.directives.take_out_lift(id.subject);
+                self.found.insert(id.subject.lift());
+            }
         }
     }
 

@@ -15,7 +15,7 @@ const TRIM_PERIOD: Duration = Duration::from_secs(1);
 
 impl Directives {
     /// Has the subject's lift ready to be given, if it has been put away.
-    pub(super) fn take_out_lift(&mut self, subject: Subject) {
+    pub fn take_out_lift(&mut self, subject: Subject) {
         let Some(mut held) = self.ended.get(&subject).cloned() else { return };
         if let Some(digest) = held.sealed.lacking_certificate() {
             let Some(certificate) = self.certificates.get(&digest) else { return };
