@@ -372,6 +372,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A product of two zeros had no band](a-product-at-zero-had-no-band.md)
 - [A put hid doubtful thousands](a-put-hid-doubtful-thousands.md)
 - [A question hid a voided schedule](a-question-hid-a-voided-schedule.md)
+- [A queue of saves on harsh links converges late](a-queue-of-saves-on-harsh-links-converges-late.md)
 - [Model 702's rating hid model 121's maximum power](a-rating-hid-the-older-models-maximum.md)
 - [A stop's reason forged a line in another operator's terminal](a-reason-forged-a-line.md)
 - [A released device that was moved back lost its latch](a-released-device-that-is-moved-back-loses-its-latch.md)
