@@ -32,7 +32,11 @@ impl<'p> Skeleton<'p> {
             let mut sets: FxHashMap<(usize, Key), Vertex> = FxHashMap::default();
             binding::for_each(clause, &tables, |binding| {
                 const SOUND: &str = "a skeleton with a fault has been refused";
-                let number = tables[clause.rule.head].rows.get_index_of(&binding.head(clause).expect(SOUND));
+                let row = match binding.head(clause) {
+                    Err(_) if clause.rule.is_unfolded => return,
+                    row => row.expect(SOUND),
+                };
+                let number = tables[clause.rule.head].rows.get_index_of(&row);
                 let head = first_nodes[clause.rule.head] + number.expect("the skeleton is complete");
                 for (lookup, number) in clause.join.iter().zip(&binding.matched) {
                     if program.relations[lookup.relation].live {

@@ -192,7 +192,7 @@ mod tests {
 
     #[test]
     fn an_earlier_releases_mark_of_a_whole_row_follows_that_row() {
-        let program = poletop_language::check("p.rules", "table item(id; a: number, b: number).").unwrap();
+        let program = poletop_language::check("p.rules", "table item(id; a: number, b: number) everywhere.").unwrap();
         let [first, second, third] = ["i,1,1", "i,2,1", "i,2,2"]
             .map(|row| Grid::parse([("item".to_owned(), format!("id,a,b\n{row}\n"))]).unwrap());
         let whole = |old, new| changes(&program, old, new).iter().map(|it| it.mark_of(it.row())).next().unwrap();
