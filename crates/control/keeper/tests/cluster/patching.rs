@@ -160,6 +160,7 @@ fn a_backups_patches_are_guarded_though_it_is_restored_after_a_stopgap_deploy() 
     cluster.save(patch(&[("inverter", "id,rated_kw\nf1i1,1.25\n")], &[]));
     let backup = cluster.backup();
     cluster.lose_every_disk(seconds(1));
+    cluster.plans.clear();
     (0..3).for_each(|_| _ = cluster.save(Change::deploy(Some(program("stopgap.rules", CURTAIL)), Some(&grid()))));
     cluster.save(restore(&backup));
     cluster.assert_refuses(grid_with("inverter", str::to_owned), "`grid put inverter");
