@@ -21,6 +21,6 @@ A row that a `next` has set since is left, so no trip is undone.
 or if a `rate` still moves the row after 5 s. Each of those errs towards keeping a row.
 
 **Tests.** The story `a_dropped_state_comes_back_at_a_gateway_that_was_down`, and `a_state_starts_afresh_at_a_gateway_that_was_down_while_it_was_dropped_and_declared_again`.
-Four more beside that in `gateway/tests/rules/copies.rs` have holders, and gateways that run.
+The keepers' half has [its own](a-dropped-states-copy-comes-back-on-an-empty-disk.md), and three more in `gateway/tests/rules/copies.rs` have holders, and gateways that run.
 
 **Cost.** A gateway with a row off its starts asks for a permit whenever its assignment skips a revision. After a lapse, its outputs wait up to 2 s for that.

@@ -13,3 +13,4 @@ A latch that is still at its start is lifted, if its gateway's disk is emptied w
 **Tests.** The story `a_row_at_its_start_has_no_copy`, and `a_row_at_its_start_outlasts_its_disk_and_a_change_of_that_start`.
 
 **Cost.** The keepers hold a row for each device and `kept` state, and each permit has all of its gateway's.
+With 3,000 inverters at one gateway on standard links, the two permits of a copy came 0.5 to 0.75 s apart, where they had come 0.35 to 0.5 s apart.

@@ -14,3 +14,4 @@ A mark beside each row would spare that word, but would change the gateway's for
 **Tests.** The story `an_old_disk_beats_a_copy_with_the_same_number`, and `a_row_that_is_back_at_its_copy_still_beats_a_disk_from_in_between`.
 
 **Cost.** Each start of a gateway with `kept` states takes a second permit, and one more entry of the log with all its rows.
+That waits 5 s, so that after a blackout it holds up nobody's first permit.

@@ -24,6 +24,8 @@ use crate::{Gateway, Instant, Saved};
 const FOLLOWING_PERIOD: Duration = Duration::from_secs(3);
 /// A row that jumps all the time is told this often, once it has used up its budget.
 const BUSY_MS: u64 = 10_000;
+/// A start's rows wait this long if they are as their copies, so that after a blackout every first permit goes before them.
+const UNHURRIED: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub struct Copies {
@@ -54,6 +56,7 @@ struct Row {
     saved: SavedState,
     /// Whether the next word is to have it.
     is_due: bool,
+    waits_until: Instant,
     /// Each has its own, so that a busy state holds no latch up.
     budget: Budget<30, BUSY_MS>,
 }
@@ -160,7 +163,7 @@ impl Copies {
 
     /// No row will move again, so none need wait.
     pub fn stop(&mut self, states: &States, out: &mut Outside) {
-        self.rows.values_mut().for_each(|row| row.budget = Budget::FULL);
+        self.rows.values_mut().for_each(|row| (row.budget, row.waits_until) = (Budget::FULL, out.now));
         (self.budget, self.is_asking, self.skipped_to) = (Budget::FULL, false, None);
         self.review(states, out);
     }
@@ -189,11 +192,15 @@ impl Copies {
             let name = (saved.device.clone(), saved.name.clone());
             let old = before.remove(&name);
             let has_moved = old.as_ref().map_or(!saved.columns.is_empty(), |old| old.is_due || old.saved != saved);
-            let is_due = has_moved || self.word.is_none() && same_state(theirs, &saved) != Some(&saved);
-            self.rows.insert(name, Row { saved, is_due, budget: old.map_or(Budget::FULL, |old| old.budget) });
+            let differs = same_state(theirs, &saved) != Some(&saved);
+            let is_due = has_moved || self.word.is_none() && differs;
+            let waits_until =
+                if differs { out.now } else { old.as_ref().map_or(out.now + UNHURRIED, |it| it.waits_until) };
+            self.rows
+                .insert(name, Row { saved, is_due, waits_until, budget: old.map_or(Budget::FULL, |old| old.budget) });
         }
         let due = self.rows.values().filter(|row| row.is_due);
-        self.ready_at = due.map(|row| row.budget.ready_at()).min().unwrap_or(Instant::NEVER);
+        self.ready_at = due.map(|row| row.budget.ready_at().max(row.waits_until)).min().unwrap_or(Instant::NEVER);
     }
 
     pub fn needs_a_permit(&self) -> bool {

@@ -81,7 +81,7 @@ fn a_row_that_is_back_at_its_copy_still_beats_a_disk_from_in_between() {
             rig.restart(rig.disk.clone());
         }
         rig.keepers.has_leader = true;
-        rig.wait(START);
+        rig.wait(if restarts { ms(6_000) } else { START });
         start_with(&mut rig, image);
         assert_eq!(latch(&rig), Some(1.0));
     }
@@ -246,4 +246,12 @@ fn a_latch_trips_before_the_first_permit_and_no_copy_undoes_that() {
         start_with(&mut rig, Saved::default());
         assert_eq!(latch(&rig), Some(1.0));
     }
+}
+
+#[test]
+fn a_start_whose_rows_are_as_their_copies_asks_nothing_more_while_others_may_need_their_first_permits() {
+    let mut rig = tripped();
+    rig.restart(rig.disk.clone());
+    rig.wait(ms(4_900));
+    assert_eq!(rig.keepers.request.unwrap().kept, None);
 }
