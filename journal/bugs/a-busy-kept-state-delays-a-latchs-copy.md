@@ -12,4 +12,5 @@ One `kept` state that changes each second can keep another's trip from the keepe
 
 **Tests.** The story `a_busy_kept_state_delays_a_latchs_copy`, and `a_busy_state_does_not_hold_up_the_copy_of_a_latch`.
 
-**Cost.** A gateway whose rows take turns can give a word each second. A row that has itself jumped 30 times in a few minutes can still wait 12 s for its copy.
+**Cost.** A gateway whose rows take turns can give a word each second. A row that has itself jumped 30 times in a few minutes can still wait 12 s for its copy:
+`known_issue_a_busy_row_has_a_copy_of_its_last_jump_at_once`.

@@ -18,7 +18,7 @@ A row that a `next` has set since is left, so no trip is undone.
 | **A copy says when its state was dropped** | No stored type changes, and nothing depends on how many deploys are kept. |
 
 **What is left.** Only a leader can tell of the drop. A running gateway that skips both deploys and reaches none keeps its old row until it does. It keeps it for good if it restarts first,
-or if a `rate` still moves the row after 5 s. Each of those errs towards keeping a row.
+or if a `rate` still moves the row after 5 s. Each of those errs towards keeping a row. See `known_issue_a_dropped_state_starts_afresh_at_a_gateway_that_restarts_twice_with_no_leader`.
 
 **Tests.** The story `a_dropped_state_comes_back_at_a_gateway_that_was_down`, and `a_state_starts_afresh_at_a_gateway_that_was_down_while_it_was_dropped_and_declared_again`.
 The keepers' half has [its own](a-dropped-states-copy-comes-back-on-an-empty-disk.md), and three more in `gateway/tests/rules/copies.rs` have holders, and gateways that run.

@@ -17,7 +17,7 @@ it is obeyed, saved and reported, and the first permit's copy does not replace i
 | Only obey a `next` | `next mode(I, 1) if not mode(I, 2), ...` would then end a lock-out. |
 
 **What is left.** A latch whose trip depends on its own row still waits for the permit. Only a permit can date a row, so a second restart before that gives the copy back
-if the disk is behind it: one that was old or empty, or whose gateway crashed within 5 s of its last copy.
+if the disk is behind it: one that was old or empty, or whose gateway crashed within 5 s of its last copy. See `known_issue_a_trip_on_an_empty_disk_outlasts_a_restart_with_no_leader`.
 
 **Tests.** The story `a_restarted_gateways_optional_latch_cannot_trip`, `a_latch_trips_before_the_first_permit_and_no_copy_undoes_that`, and the one before it.
 

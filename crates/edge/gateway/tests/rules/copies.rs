@@ -255,3 +255,39 @@ fn a_start_whose_rows_are_as_their_copies_asks_nothing_more_while_others_may_nee
     rig.wait(ms(4_900));
     assert_eq!(rig.keepers.request.unwrap().kept, None);
 }
+
+#[test]
+#[should_panic(expected = "the dropped state's row")]
+fn known_issue_a_dropped_state_starts_afresh_at_a_gateway_that_restarts_twice_with_no_leader() {
+    let mut rig = tripped();
+    drop_and_declare_again(&mut rig);
+    for has_leader in [false, true] {
+        rig.keepers.has_leader = has_leader;
+        rig.restart(rig.disk.clone());
+        rig.wait(START);
+    }
+    assert_eq!(latch(&rig), Some(0.0), "it has the dropped state's row");
+}
+
+#[test]
+#[should_panic(expected = "the copy has undone")]
+fn known_issue_a_trip_on_an_empty_disk_outlasts_a_restart_with_no_leader() {
+    let mut rig = Rig::new(declaring(1, "x", 0.0));
+    rig.keepers.has_leader = false;
+    start_with(&mut rig, Saved::default());
+    (0..10).for_each(|_| command(&mut rig, next(1.0), Command::Hold));
+    assert_eq!(latch(&rig), Some(1.0));
+    rig.restart(rig.disk.clone());
+    rig.keepers.has_leader = true;
+    rig.wait(START);
+    assert_eq!(latch(&rig), Some(1.0), "the copy has undone the trip");
+}
+
+#[test]
+#[should_panic(expected = "it had no copy")]
+fn known_issue_a_busy_row_has_a_copy_of_its_last_jump_at_once() {
+    let mut rig = Rig::new(declaring(1, "x", 0.0));
+    (0..=100).for_each(|count| command(&mut rig, next(count.into()), Command::Hold));
+    start_with(&mut rig, Saved::default());
+    assert_eq!(latch(&rig), Some(100.0), "it had no copy");
+}
