@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each. A letter and a number name a row of the list that was made of commit `88f3375`, or for W, of `ca7f9eb1`. [The README](../../README.md#known-issues) says what a user would see
+One file for each. A letter and a number name a row of the list that was made of commit `88f3375`, or for W, of `ca7f9eb1`, unless the entry says that it is of `a79917ef`. Those lists were the testers' reports, and are not kept here. [The README](../../README.md#known-issues) says what a user would see
 of those that are open. Where a first case is named as a script, it is the finder's own, and the project has the test that is named beside it.
 
 ## Wrong answers of `ca7f9eb1`
