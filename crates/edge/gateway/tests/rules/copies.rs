@@ -205,7 +205,9 @@ fn a_drop_that_the_gateway_has_seen_does_not_end_the_row_that_came_after_it() {
     rig.deploy(declaring(2, "between", 0.0));
     drop_and_declare_again(&mut rig);
     rig.deploy(declaring(3, "x", 0.0));
-    command(&mut rig, next(2.0), Command::Hold);
+    // The plan in between has its turn first.
+    (0..10).for_each(|_| command(&mut rig, next(2.0), Command::Hold));
+    assert_eq!(latch(&rig), Some(2.0));
     rig.restart(rig.disk.clone());
     rig.keepers.has_leader = true;
     rig.wait(START);
