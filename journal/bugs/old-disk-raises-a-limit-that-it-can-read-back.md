@@ -6,4 +6,8 @@
 
 **Cause.** Only the Modbus writer looks at what a fail-safe must spare. And `Control::stays_below` wants a timer of 0, which an inverter that has reverted does not show.
 
-**Not fixed.** The story `old_disk_raises_a_limit_that_it_can_read_back` shows it.
+**Fix.** The socket withholds such a write while its client reads a lower limit back, and sends it once that is no longer so. A client that has just connected has 1 s to say. A SunSpec value also stays if it is the inverter's own reversion value.
+
+**Tests.** `a_failsafe_that_must_not_raise_a_limit_is_withheld_while_the_client_reads_a_lower_one`, and the story `old_disk_raises_a_limit_that_it_can_read_back`.
+
+**Cost.** While its gateway has no permit, a new client that reads nothing back gets the fail-safe of a `limit` up to 1 s later.

@@ -2,6 +2,7 @@
 
 mod lifts;
 mod memory;
+mod overtaking;
 
 use std::net::{Ipv4Addr, SocketAddr};
 

@@ -66,6 +66,8 @@ struct Entry {
     moved_to: Option<Number>,
 }
 
+pub const LEFT: &str = "it holds another value, which its gateway leaves until it has a permit";
+
 /// The values that an unnumbered fail-safe does not replace, if the device is read to have one.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Spared {

@@ -41,6 +41,8 @@ pub struct Clearance {
     met: u64,
     /// The first reply that it has yet to meet. It is kept beside later ones, or a stream of changes could keep the gateway out.
     unmet: Option<(u64, SiteId, Revision)>,
+    /// The latest whose reply covered its own schedules.
+    whole: u64,
     /// The latest question whose reply said when other gateways' rows had [settled](CatchingUp::rows_settled), with that time.
     rows_settled: Option<(u64, Instant)>,
     /// When it last heard [`CatchingUp::Wait`], and any word at all.
@@ -69,7 +71,16 @@ pub struct Return {
     until: Instant,
     /// How long those before it went on with no word of a leader. Without that, a link that flaps would keep an island out for ever.
     earlier: Duration,
+    others: OthersRows,
     pub is_cleared: bool,
+}
+
+/// A wait for other gateways to take the rows that were saved before a question.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OthersRows {
+    /// Since when this gateway's host is known to have had them.
+    at_the_host: Option<Instant>,
+    settled: Option<Instant>,
 }
 
 impl Return {
@@ -98,22 +109,26 @@ impl Clearance {
         self.met >= question
     }
 
-    /// The same for the other gateways' rows in an answer that `expires` then. It is a lease after they were read.
-    pub fn has_their_rows(&mut self, question: u64, expires: Instant, host: NodeId, until: Instant) -> bool {
+    /// The same for the other gateways' rows in an answer that `expires` then, which is a lease after they were read.
+    pub fn has_their_rows(
+        &mut self,
+        (question, wait): (u64, &mut OthersRows),
+        expires: Instant,
+        (host, until): (NodeId, Instant),
+        now: Instant,
+    ) -> bool {
         let settled = self.rows_settled.filter(|&(latest, _)| question <= latest);
-        if settled.is_none() {
+        wait.settled = wait.settled.or(settled.map(|(_, at)| at));
+        wait.at_the_host = wait.at_the_host.or((question <= self.whole).then_some(now));
+        if wait.settled.is_none() {
             self.go_on_asking(host, until);
         }
-        settled.is_some_and(|(_, at)| at + LEASE <= expires)
+        // Else a stream of saves could keep it waiting for ever.
+        wait.settled.is_some_and(|at| at + LEASE <= expires) || wait.at_the_host.is_some_and(|at| at + ISLAND <= now)
     }
 
     fn go_on_asking(&mut self, host: NodeId, until: Instant) {
         self.wanted = Some((host, self.wanted.map_or(until, |(_, other)| other.max(until))));
-    }
-
-    /// Nothing waits longer for other gateways' rows, or a stream of saves beside a dark gateway could keep it out.
-    pub fn has_long_waited(&self, since: Instant, now: Instant) -> bool {
-        since.max(self.put_off.unwrap_or(since)) + ISLAND <= now
     }
 
     /// For an output that has long lapsed, and is offered this answer. Returns true if the wait has only now ended.
@@ -127,6 +142,7 @@ impl Clearance {
             latest: now,
             until,
             earlier,
+            others: OthersRows::default(),
             is_cleared: false,
         });
         (wait.latest, wait.until) = (now, wait.until.max(until));
@@ -139,7 +155,8 @@ impl Clearance {
         let has_ended = !wait.is_cleared
             && (is_an_island
                 || self.has_met(wait.question, host, until)
-                    && (!needs_their_rows || self.has_their_rows(wait.question, grant.expires, host, until)));
+                    && (!needs_their_rows
+                        || self.has_their_rows((wait.question, &mut wait.others), grant.expires, (host, until), now)));
         wait.is_cleared |= has_ended;
         has_ended
     }
@@ -176,6 +193,7 @@ impl Clearance {
             | CatchingUp::ReplyAsRowsSpread(question, saved, _)
                 if self.met < question && self.questions.was_asked(question) =>
             {
+                self.whole = self.whole.max(if is_on_its_way { 0 } else { question });
                 self.rows_settled = self.rows_settled.max(settled.map(|at| (question, at)));
                 (self.is_spent, self.put_off) =
                     (self.is_spent || settled.is_none(), is_on_its_way.then_some(now).or(self.put_off));

@@ -17,6 +17,7 @@ use poletop_protocol::Message;
 use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, ask_for_lifts};
 use poletop_protocol::timing::LEASE;
 
+use crate::clearance::OthersRows;
 use crate::outputs::Port;
 use crate::timetables::Currency;
 use crate::{Gateway, Instant};
@@ -37,6 +38,9 @@ struct WaitingLift {
     since: Instant,
     /// That of the assignment which met the reply.
     after: Option<Revision>,
+    /// The least that an answer lasts if it rests on the rows that the gateway then had. Later saves do not hold the lift back.
+    fresh_from: Option<Instant>,
+    others: OthersRows,
 }
 
 pub struct Overrides {
@@ -185,10 +189,14 @@ impl Gateway {
             return self.take_directive(held, from);
         }
         let subject = held.sealed.directive.subject;
-        let earlier = waiting.get(&subject).map(|it| (it.question, it.since, it.after));
-        let (question, since, after) =
-            earlier.unwrap_or_else(|| (self.devices.outputs.clearance.question(), out.now, None));
-        waiting.insert(subject, WaitingLift { held, from, question, since, after });
+        let lift = match waiting.remove(&subject) {
+            Some(earlier) => WaitingLift { held, from, ..earlier },
+            None => {
+                let (question, others) = (self.devices.outputs.clearance.question(), OthersRows::default());
+                WaitingLift { held, from, question, since: out.now, after: None, fresh_from: None, others }
+            }
+        };
+        waiting.insert(subject, lift);
     }
 
     /// Takes each lift that has no more to wait for.
@@ -209,17 +217,20 @@ impl Gateway {
             let (clearance, until) = (&mut outputs.clearance, now + LEASE);
             let has_caught_up = clearance.has_met(lift.question, lift.from, until)
                 && shared_until.is_none_or(|expires| {
-                    clearance.has_their_rows(lift.question, expires, lift.from, until)
-                        || clearance.has_long_waited(lift.since, now)
+                    clearance.has_their_rows((lift.question, &mut lift.others), expires, (lift.from, until), now)
                 });
             if !has_caught_up && !clearance.has_long_had_followers(lift.since) {
                 return false;
             }
             let after = *lift.after.get_or_insert(assigned);
+            let present = outputs.earliest_first_lease.unwrap_or(Instant::LONG_AGO);
+            lift.fresh_from = lift.fresh_from.or(Some(present).filter(|&it| !lacks_rows && it < Instant::NEVER));
+            let lacks_rows = lacks_rows && lift.fresh_from.is_none();
+            let fresh_from =
+                if outputs.doubts_its_permit { Instant::NEVER } else { lift.fresh_from.unwrap_or(present) };
             let is_behind = |port: &&Port| {
-                let may_rest_on_old_rows = port.obeyed.is_some()
-                    && now < port.basis.expires
-                    && Some(port.basis.expires) < outputs.earliest_first_lease;
+                let may_rest_on_old_rows =
+                    port.obeyed.is_some() && now < port.basis.expires && port.basis.expires < fresh_from;
                 is_owed_a_piece || lacks_rows || may_rest_on_old_rows || port.may_obey_a_plan_before(after)
             };
             !outputs.ports().iter().filter(is_behind).any(is_bounded)

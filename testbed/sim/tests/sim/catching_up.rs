@@ -5,6 +5,7 @@ use poletop_record::Source;
 use poletop_scenario::{ConditionsChange, Disk, Fault, Override, Request, Who};
 
 use crate::field::{with_fault, with_fault_at};
+use crate::moves::{edited, remodel};
 use crate::outcome::Outcome;
 use crate::stage::{CUT, KILL, Stage, named};
 
@@ -114,6 +115,21 @@ fn a_lift_does_not_overtake_another_gateways_new_envelope() {
 fn a_lift_overtakes_nothing_in_an_area_that_returns() {
     for change in [tag, stop, envelope] {
         return_in_many_ways(then_a_lift(change));
+    }
+}
+
+#[test]
+fn a_bus_that_joins_an_override_is_not_raised_by_the_plan_that_moves_it() {
+    let mut stage = stage(16.0);
+    stage.0.program.text = PROGRAM.replace("bus(id; ", "bus(id; feeder, ")
+        + "table feeder(id; controller) at controller.
+        limit(I, 0) if inverter(I, B), bus(B, \"f1\", _).";
+    let moved = edited(&stage.0.grid, "bus", "f1b5,f1,", "f1b5,f2,");
+    let stage = stage.impose(1.0, Override { name: "crew".into(), on: vec!["feeder/f2".into()], ..Override::stop() });
+    let stage = remodel(stage, TIMES[1], moved);
+    for leader_dies_after in [None, Some(0.1), Some(0.15), Some(0.2), Some(0.25), Some(0.3)] {
+        let kill = |stage: Stage, after| stage.fault(TIMES[1] + after, KILL, Who::Leader, 3.0);
+        assert_never_raised(&leader_dies_after.into_iter().fold(Stage(stage.0.clone()), kill).play());
     }
 }
 

@@ -157,7 +157,7 @@ impl Desk {
 impl Keeper {
     /// Does one thing, if there is one to do.
     pub(crate) fn serve(&mut self) -> bool {
-        if self.serve_overrides() {
+        if self.serve_overrides() || self.release_a_plan() {
             return true;
         }
         if let Some(compiled) = self.desk.compiled.take() {

@@ -3,6 +3,7 @@
 //! A revision has only one plan, since nobody takes a slice that is no newer than the one that it has. So if another build
 //! of the compiler makes another plan, that is not handed out until the leader has saved it as a revision of its own.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use poletop_controller::{Instant, Publication, Touched};
@@ -11,6 +12,7 @@ use poletop_plan::Revision;
 use super::Purpose;
 use crate::job::{Product, Task};
 use crate::ledger::{Content, Facts, changed_keys};
+use crate::overrides::last_deploy;
 use crate::{Action, Keeper, Sealed};
 
 /// After making a plan, a follower rests this many times as long as that took. A stream of changes then leaves its board
@@ -35,6 +37,8 @@ pub struct Publishing {
     published: Option<(Sealed, bool)>,
     /// The greatest revision among those slices.
     newest_slice: Revision,
+    /// What it is yet to be given, in order, each with the deploy whose devices the overrides must first cover.
+    withheld: VecDeque<(Revision, Action)>,
     /// What has been saved since then, up to these facts. A deploy that another replaces need never come into force.
     touched: Touched,
     compared: Facts,
@@ -52,6 +56,9 @@ pub struct Publishing {
 impl Publishing {
     pub fn forget(&mut self) {
         (self.planned, self.sealed, self.outdated_at, self.is_of_another_build) = Default::default();
+        if !std::mem::take(&mut self.withheld).is_empty() {
+            self.published = None;
+        }
     }
 
     /// The controller is given only what has changed, unless a site has gone, or the lead has been won or lost.
@@ -75,7 +82,7 @@ impl Publishing {
 
     /// Whether this leader has given its controller the plan of that revision, or a later one, or has failed to make it.
     pub fn has_pushed(&self, revision: Revision) -> bool {
-        self.is_pushed && self.planned >= revision && !self.is_of_another_build
+        self.is_pushed && self.planned >= revision && !self.is_of_another_build && self.withheld.is_empty()
     }
 
     /// The save has begun once the controller has begun all up to this. It may have changed no slice.
@@ -190,13 +197,26 @@ impl Keeper {
         }
     }
 
+    /// A plan must not raise a device that it brings under an override, so it follows the piece that says so.
+    pub(super) fn release_a_plan(&mut self) -> bool {
+        let is_due =
+            self.desk.publishing.withheld.front().is_some_and(|&(deploy, _)| self.has_spread_overrides_for(deploy));
+        let plan = self.desk.publishing.withheld.pop_front_if(|_| is_due);
+        self.actions.extend(plan.map(|(_, plan)| plan));
+        is_due
+    }
+
     pub(super) fn hand_out(&mut self, revision: Revision, sealed: Sealed) {
         let push = self.is_leader();
         if !sealed.is_empty() {
+            // Only by offering its first plan does a keeper learn that it has lost later ones.
+            let deploy =
+                if self.desk.publishing.published.is_some() { last_deploy(self.ledger()) } else { Revision(0) };
             let slices = self.desk.publishing.publish(&sealed, push);
             let newest = &mut self.desk.publishing.newest_slice;
             *newest = slices.slices().iter().map(|slice| slice.label.revision).fold(*newest, Revision::max);
-            self.actions.push_back(Action::Publish { revision, slices, push });
+            self.desk.publishing.withheld.push_back((deploy, Action::Publish { revision, slices, push }));
+            while self.release_a_plan() {}
         }
         let publishing = &mut self.desk.publishing;
         (publishing.planned, publishing.sealed, publishing.is_pushed) = (revision, sealed, push);

@@ -47,7 +47,7 @@ pub struct OverrideDesk {
     unsaved: unsaved::UnsavedStops,
 }
 
-fn last_deploy(ledger: &Ledger) -> Revision {
+pub(crate) fn last_deploy(ledger: &Ledger) -> Revision {
     ledger.content.deploys.last().map_or(Revision(0), |deploy| deploy.revision)
 }
 

@@ -111,6 +111,13 @@ impl Keeper {
             && Arc::ptr_eq(&spreading.followed, &ledger.overrides)
     }
 
+    /// The same for this deploy, or else there is no hope of that.
+    pub(crate) fn has_spread_overrides_for(&self, deploy: Revision) -> bool {
+        let covers_it = |all: &Overrides| !all.in_force.values().any(|it| it.may_lack_devices_of(deploy));
+        covers_it(&self.ledger().overrides) && (self.outside.is_some() || covers_it(&self.overrides.spreading.followed))
+            || self.overrides.unreadable >= Some(deploy)
+    }
+
     /// Whether the controller has been given each piece that the ledger has.
     pub(crate) fn has_sealed_every_directive(&self) -> bool {
         let spreading = &self.overrides.spreading;

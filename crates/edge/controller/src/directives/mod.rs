@@ -16,6 +16,7 @@ use poletop_protocol::Message;
 use poletop_protocol::directives::catching_up::CatchingUp;
 use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, TURN, ask_for_lifts};
 use poletop_protocol::link::Sender;
+use poletop_protocol::timing::LEASE;
 use returning::Returning;
 
 use crate::outside::Outside;
@@ -41,6 +42,8 @@ pub struct Carrier {
     /// They are addressed at once and by themselves, since they may come by the thousand. All are reviewed at the next round.
     new_pieces: BTreeSet<DirectiveId>,
     has_had_new_pieces: bool,
+    /// Each peer whose slices or bundles wait for it to take its pieces, with the first and the last of its present run of replies.
+    awaited: BTreeMap<NodeId, Option<(Instant, Instant)>>,
     has_new_peers: bool,
     has_a_new_asker: bool,
 }
@@ -96,6 +99,7 @@ impl Default for Carrier {
             next_look: Instant::LONG_AGO,
             new_pieces: BTreeSet::new(),
             has_had_new_pieces: false,
+            awaited: BTreeMap::new(),
             has_new_peers: false,
             has_a_new_asker: false,
         }
@@ -165,6 +169,9 @@ impl Carrier {
             }
             return self.returning.hear(sender, talk, stock, out);
         }
+        if let (DirectiveTalk::Stock { .. }, Some(replies)) = (&talk, self.awaited.get_mut(&from)) {
+            *replies = Some((replies.map_or(out.now, |(first, _)| first), out.now));
+        }
         let Some(sealed) = self.directives.hear(from, talk, out.now, &mut out.links) else { return };
         let id = sealed.directive.id();
         if !id.is_a_lift() && out.memory.is_short() && self.directives.pieces().nth(PIECES_ALWAYS_TAKEN).is_some() {
@@ -183,6 +190,17 @@ impl Carrier {
 
     pub fn warning_for(&self, gateway: NodeId) -> Option<Message> {
         self.directives.owed_piece(gateway).map(|id| Message::Directives(DirectiveTalk::Owed(id)))
+    }
+
+    /// A slice or a bundle must not overtake an override that was saved before it. But a backlog of those holds nothing up for long.
+    pub fn holds_back_changes_to(&mut self, peer: NodeId, out: &Outside) -> bool {
+        if self.directives.owed_piece(peer).is_none() {
+            return false;
+        }
+        if !self.awaited.contains_key(&peer) || out.round.is_some() {
+            self.directives.hurry(peer, out.now);
+        }
+        self.awaited.entry(peer).or_default().is_none_or(|(first, last)| last < first + LEASE)
     }
 
     pub fn hear_headcount(&mut self, sender: Sender, talk: HeadcountTalk, stock: &Stock, out: &mut Outside) {
@@ -213,6 +231,10 @@ impl Carrier {
 
     pub fn advance(&mut self, stock: &Stock, courier: &Courier, out: &mut Outside) {
         self.renew_lifts(stock, out);
+        self.awaited.retain(|&peer, replies| {
+            replies.take_if(|&mut (_, last)| last + LEASE < out.now);
+            self.directives.owed_piece(peer).is_some()
+        });
         self.returning.advance(stock, courier, |it| self.directives.owed(it).is_some(), out);
         let due = self.directives.advance(out.now, &mut out.links);
         out.wake_by(due);

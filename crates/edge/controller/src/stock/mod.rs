@@ -213,6 +213,11 @@ impl Stock {
         self.is_pushing
     }
 
+    /// Until the next call, these peers are sent no slice.
+    pub fn hold_back(&mut self, must_wait: impl FnMut(NodeId) -> bool, out: &Outside) {
+        self.courier.hold_back(must_wait, out);
+    }
+
     pub fn pollers(&self) -> impl Iterator<Item = NodeId> {
         self.polled_with.keys().copied()
     }

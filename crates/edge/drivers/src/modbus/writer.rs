@@ -29,7 +29,6 @@ const LATELY: Duration = Duration::from_millis(500);
 const LONG_PATIENCE: Duration = Duration::from_secs(30);
 /// A value that keeps moving must not hide for longer than this that a slow device ignores it.
 const LONGEST_UNCHECKED: Duration = Duration::from_secs(10);
-const LEFT: &str = "it holds another value, which its gateway leaves until it has a permit";
 const NO_STEP: &str = "it cannot be set to any value that its overrides allow";
 const OUT_OF_RANGE: &str = "the value is beyond the range of its register, so it is sent the nearest";
 const ROUNDED_BEYOND: &str = "it rounds the value to beyond what its overrides allow";
@@ -395,7 +394,10 @@ impl Writer {
                     ledger.rouse(&name);
                 } else if let (Some(value), Sight::Holds(_)) = (ledger.presumed(&name), sight) {
                     let is_held = equipment.shows(&name.1, value) == Some(true) || equipment.is_near(&name.1, value);
-                    ledger.set_status(&name, if is_held { Status::Written } else { Status::Unsupported(LEFT.into()) });
+                    ledger.set_status(
+                        &name,
+                        if is_held { Status::Written } else { Status::Unsupported(crate::ledger::LEFT.into()) },
+                    );
                 }
             } else if let Some(write) = self.newest(equipment, &name).filter(|_| equipment.lacks(&name.1).is_none())
                 && let Some(status) = self.output(&name).judge(&write, ledger.has_arrived(&name), equipment, now())

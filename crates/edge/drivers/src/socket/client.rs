@@ -17,19 +17,22 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::Notify;
 
-use super::holding::Holding;
+use super::holding::{Holding, is_below};
 use super::protocol::ToClient;
 use crate::interface::OutputName;
-use crate::ledger::Ledger;
+use crate::ledger::{LEFT, Ledger};
 use crate::witness::Sight;
 use crate::{Source, Status, Write, now};
 
 /// Errors beyond this many bytes are dropped, for a client that causes them and does not read them.
 const MOST_UNSENT: usize = 64 << 10;
+/// A write that must not raise a limit gives a new client this long to say what that is.
+const FIRST_READING: Duration = Duration::from_secs(1);
 
 pub struct Client {
     pub socket: AsyncFd<Socket>,
     ledger: Rc<Ledger>,
+    connected: Duration,
     state: RefCell<State>,
     is_behind: Notify,
     is_due_sooner: Notify,
@@ -45,6 +48,9 @@ struct State {
     /// The outputs of which it has said anything, and whether that has included what they hold.
     spoken_of: BTreeMap<OutputName, bool>,
     holdings: BTreeMap<OutputName, Holding>,
+    /// What it last read back of each output, and the outputs whose writes are withheld because of that or for want of it.
+    last_read: BTreeMap<OutputName, Number>,
+    withheld: BTreeSet<OutputName>,
     /// The last write that it knows of for each output, and whether it has been sent that write yet. One that has not
     /// been sent was in force before it asked, and so is not new.
     known: BTreeMap<OutputName, (Write, bool)>,
@@ -77,6 +83,7 @@ impl Client {
         Ok(Client {
             socket: super::register(socket)?,
             ledger,
+            connected: now(),
             state: RefCell::default(),
             is_behind: Notify::new(),
             is_due_sooner: Notify::new(),
@@ -143,7 +150,24 @@ impl Client {
             if state.status(&output) != before {
                 self.ledger.set_status(&output, state.status(&output));
             }
+            state.last_read.insert(output.clone(), held);
+            if state.withheld.remove(&output) {
+                drop(state);
+                self.announce(&output);
+            }
         }
+    }
+
+    /// Whether the newest write must not raise the output, and would or could.
+    fn withholds(&self, state: &mut State, output: &OutputName) -> bool {
+        let Some((_, value)) = self.ledger.spared(output).filter(|(spared, _)| spared.lower) else { return false };
+        match state.last_read.get(output) {
+            Some(&held) if is_below(held, value) => self.ledger.settle(output, Status::Unsupported(LEFT.into())),
+            None if now() < self.connected + FIRST_READING => self.wake_by(state, self.connected + FIRST_READING),
+            _ => return false,
+        }
+        state.withheld.insert(output.clone());
+        true
     }
 
     fn wanted(&self, output: &OutputName) -> Option<Number> {
@@ -211,7 +235,8 @@ impl Client {
         loop {
             let wait = self.state.borrow().next_due.map_or(Duration::MAX, |next| next.saturating_sub(now()));
             if tokio::time::timeout(wait, self.is_due_sooner.notified()).await.is_err() {
-                self.take_the_lapsed().iter().for_each(|output| self.announce(output));
+                let withheld = std::mem::take(&mut self.state.borrow_mut().withheld);
+                self.take_the_lapsed().iter().chain(&withheld).for_each(|output| self.announce(output));
                 self.judge_holdings();
             }
         }
@@ -256,6 +281,9 @@ impl Client {
         }
         let has_arrived = self.ledger.has_arrived(output);
         if !state.accepts(output) && !state.is_watching || self.ledger.is_resting(output) && !has_arrived {
+            return Ok(());
+        }
+        if !has_arrived && state.accepts(output) && self.withholds(state, output) {
             return Ok(());
         }
         if let Some(holding) = state.holdings.get_mut(output) {

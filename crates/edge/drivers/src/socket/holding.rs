@@ -57,3 +57,7 @@ fn differs(output: &str, held: Number, wanted: Option<Number>) -> bool {
     let excess = wanted.map_or(0.0, |wanted| held.to_f64() - wanted.to_f64());
     excess > error(held) || output != LIMIT && -excess > error(held)
 }
+
+pub fn is_below(held: Number, value: Number) -> bool {
+    value.to_f64() - held.to_f64() > error(held)
+}

@@ -324,3 +324,22 @@ fn a_power_from_before_the_first_write_contradicts_it_too() {
     until(|| gateway.has_been(Contradicted) || gateway.has_been(Seen));
     assert!(!gateway.has_been(Seen));
 }
+
+#[test]
+fn a_failsafe_that_must_not_raise_a_limit_is_withheld_while_the_client_reads_a_lower_one() {
+    let (folder, mut gateway) = start();
+    let limit = |kw: f64| {
+        let power = json!({"device": "d/a", "input": "power", "values": {"kw": 0, "limit_kw": kw}});
+        json!({"type": "readings", "taken": now().as_secs_f64(), "readings": [power]})
+    };
+    gateway.drivers.write_unless_higher(unnumbered("a"));
+    gateway.await_status("a limit", "unreachable");
+    let offer = json!({"type": "offer", "devices": ["d/a"], "outputs": ["limit"]});
+    let mut client = Client::connect(&folder, json!({"type": "offer", "devices": []}));
+    client.send(format!("{offer}\n{}", limit(0.0)));
+    gateway.await_status("a limit", "unsupported: it holds another value");
+    client.send("nonsense");
+    assert_eq!(client.receive()["type"], "error", "the write came first");
+    client.send(limit(5.0));
+    assert_eq!(client.receive()["version"], 0);
+}

@@ -2,12 +2,13 @@
 
 use poletop_number::Number;
 use poletop_plan::schedule::{Booklet, Bundle, Edition, Entry, Row, ScheduleTalk, Timetable};
-use poletop_plan::{DeviceName, Revision};
+use poletop_plan::{DeviceName, Input, Revision};
 use poletop_protocol::Message;
 
-use crate::host::{GATEWAY, HOSTS, Plan, id, revocation, seal_of};
+use crate::host::{GATEWAY, HOSTS, Plan, id, input, leased, revocation, seal_of};
 use crate::leases::limited;
-use crate::rig::{Rig, START};
+use crate::overrides::{at_most, lift};
+use crate::rig::{Answer, Rig, START, ms, set};
 
 /// Each inverter with its kW.
 type Envelopes<'a> = &'a [(&'a str, f64)];
@@ -27,12 +28,16 @@ impl Rig {
     }
 
     fn hand_over(&mut self, sealer: &str, planned: u64, save: u64, booklet: Booklet) {
+        self.send_a_booklet(sealer, planned, save, booklet);
+        self.wait(START);
+    }
+
+    fn send_a_booklet(&mut self, sealer: &str, planned: u64, save: u64, booklet: Booklet) {
         let edition = Edition { generation: Revision(planned).generation(), save, planned: Revision(planned) };
         let (site, gateways, booklets) = (id(HOSTS[0]).home_site(), [id(GATEWAY)].into(), vec![booklet]);
         let bundle = Bundle { site, hosts: Vec::new(), depots: Vec::new(), gateways, booklets };
         let sealed = bundle.seal(edition, seal_of(sealer)).excerpt(0, self.hosts[0].booklet);
         self.say(0, Message::Schedules(ScheduleTalk::Booklet(Box::new(sealed))));
-        self.wait(START);
     }
 
     fn follows(&self, envelopes: Envelopes) -> bool {
@@ -74,4 +79,29 @@ fn a_malformed_timetable_is_not_taken_for_an_empty_one() {
     entries[0].timetables[0].1 = postcard::from_bytes(&[3, 0, 2, 1]).unwrap();
     rig.hand_over("keeper", 1, 21, Booklet::of(&entries));
     assert!(rig.follows(&[("i", 2.0)]));
+}
+
+#[test]
+fn a_stream_of_saves_holds_back_neither_a_return_nor_a_lift() {
+    for is_a_lift in [false, true] {
+        let inputs = vec![Input { is_scheduled: true, ..input("envelope", &["kw"]) }];
+        let mut rig = Rig::new(Plan { inputs, ..Plan::new(1, [leased("limit", 1.5)]) });
+        rig.answer(0, [set(5.0)]);
+        if is_a_lift {
+            rig.give(at_most(0.0));
+        } else {
+            rig.wait(2 * START);
+        }
+        let values = Vec::from_iter((1..10).map(|save| {
+            rig.send_a_booklet("keeper", 1, save, booklet(&[("i", save as f64)]));
+            if save == 1 {
+                rig.give(lift(1));
+            }
+            rig.answer(0, Answer { age: ms(900), ..[set(5.0)].into() });
+            rig.wait(ms(400));
+            rig.last().value.to_f64()
+        }));
+        assert!(values[2] < 5.0, "those readings are from before the first save: {values:?}");
+        assert_eq!(values[8], 5.0, "{values:?}");
+    }
 }

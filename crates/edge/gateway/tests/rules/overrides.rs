@@ -32,16 +32,16 @@ fn piece(subject: u64, (at_least, at_most): (Option<f64>, Option<f64>), device: 
     Directive { subject: Subject(subject), generation: 0, content }
 }
 
-fn at_most(value: f64) -> Directive {
+pub fn at_most(value: f64) -> Directive {
     piece(1, (None, Some(value)), "i")
 }
 
-fn lift(subject: u64) -> Directive {
+pub fn lift(subject: u64) -> Directive {
     Directive { subject: Subject(subject), generation: 0, content: Content::Lift }
 }
 
 impl Rig {
-    fn give(&mut self, directive: Directive) {
+    pub fn give(&mut self, directive: Directive) {
         self.give_as("keeper", directive);
     }
 

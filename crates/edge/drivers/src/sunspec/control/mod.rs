@@ -321,7 +321,8 @@ impl Control {
 
     /// Whether a lower value is in force, with no timer that would end it.
     pub fn stays_below(&self, value: Number) -> bool {
-        !self.is_vacant() && self.value() < value && self.layout.timer.is_none_or(|timer| self.holds(timer, 0))
+        let stays = self.layout.timer.is_none_or(|timer| self.holds(timer, 0)) || self.has_no_lease();
+        !self.is_vacant() && self.value() < value && stays
     }
 
     /// Whether a value is in force that needs no timer. No computed one is without that, and one whose timer has ended is at its
