@@ -9,6 +9,7 @@
 **Fix.** A `failsafe` tends no timer, so one that nobody has watched for 3 s is missing, and what tests it fails safe. Where the `failsafe` was right, that costs nothing: each test of a timer reads its atom too.
 
 A missing timer's own command is `failsafe`, since its rule for `next` reads it. But it is missing only in the present. The past that frames carry still has its row, and its gateway already runs the rules on that. It now takes the command of the newest moment.
+`why` blames such a timer only if it finds no missing sensor and no fault.
 
 **Tests.** The story `a_deaf_area_lifts_the_cut_of_its_timer`, and `a_timer_that_nobody_could_watch_is_missing_until_it_counts_again`.
 

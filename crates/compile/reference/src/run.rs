@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use poletop_language::{Kind, Number, Readings, RelationId, Row, Take};
+use poletop_language::{Kind, Number, Readings, RelationId, Role, Row, Take};
 
 use crate::derive::{Derivation, Faulted};
 use crate::table::{Cell, Tables};
@@ -72,6 +72,9 @@ impl<'p> Reference<'p> {
             }
         }
         marks.extend(derivation.faults.into_iter().map(Mark::Fault));
+        // A timer goes missing when its atom does, so it is the last thing to blame.
+        let is_a_timer = |input: &RelationId| self.program.relations[*input].role == Role::Timer;
+        marks.sort_by_key(|mark| matches!(mark, Mark::Missing { input, .. } if is_a_timer(input)));
         let marked = self.skeleton.spread(marks.iter().map(|mark| match mark {
             Mark::Missing { input, device } => self.skeleton.node(*input, &[Cell::Text(device)]),
             Mark::Fault(faulted) => self.skeleton.node(self.program.rules[faulted.rule].head, &faulted.head),

@@ -144,6 +144,14 @@ fn each_setpoint_has_an_explanation() {
 }
 
 #[test]
+fn a_missing_timer_is_blamed_only_if_nothing_is_wrong_with_its_atom() {
+    let rules = "hot(B) if must(B, X), 6 / X > 1. out(B, 1) if hot(B) for 5 s.";
+    let explain = |must| run(rules, must, "- - -", |_, run| run.explain("out", "a").unwrap()).unwrap();
+    assert!(matches!(explain("0 1 1"), Explanation::Fault { .. }));
+    assert!(matches!(explain("1 1 1"), Explanation::MissingReading { .. }));
+}
+
+#[test]
 fn a_run_shows_the_rows_of_any_view() {
     let rows = |program: &Program, run: &Run| run.rows(program.relation_named("zone").unwrap());
     let rows = run("zone(Z) if may(B, _), bus(B, _, Z, _).", "1 1 1", "1 1 -", rows).unwrap();
