@@ -29,7 +29,6 @@ pub fn at_a_start() -> PermitRequest {
         search: None,
         kept: None,
         follows: Vec::new(),
-        overrides: Vec::new(),
         inventory: None,
     }
 }

@@ -101,7 +101,7 @@ impl Cluster {
 fn request(gateway: &str, let_go: Option<LetGo>, stamp: u64) -> PermitRequests {
     let commands = vec![SentCommand { device: inverter(), output: "close".into(), stamp, in_force: None, later: Later::Lost }];
     let sent = Some(Box::new(SentCommands { commands, signature: Vec::new() }));
-    vec![(NodeId::of(gateway), PermitRequest { nonce: stamp, terms: None, let_go, sent, kept: None, follows: Vec::new(), overrides: Vec::new(), inventory: None, search: None })]
+    vec![(NodeId::of(gateway), PermitRequest { nonce: stamp, terms: None, let_go, sent, kept: None, follows: Vec::new(), inventory: None, search: None })]
 }
 
 fn inverter() -> DeviceName {

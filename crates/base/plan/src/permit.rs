@@ -155,8 +155,6 @@ pub struct PermitRequest {
     /// The digest of the terms that the gateway has. The leader does not answer while it would give the same again.
     pub terms: Option<u64>,
     pub let_go: Option<LetGo>,
-    /// Some of those that bound the devices which it has let go. The keepers may have lost them.
-    pub overrides: Vec<Subject>,
     /// Those that its last permit lacked.
     pub sent: Option<Box<SentCommands>>,
     pub kept: Option<Box<KeptRows>>,
@@ -203,6 +201,8 @@ pub struct LetGo {
     pub awaited: BTreeSet<DeviceName>,
     /// Those that it kept for such devices.
     pub states: Vec<SavedState>,
+    /// Some of those that bound such devices. The keepers may have lost them. They are not signed, and can only delay a move.
+    pub overrides: Vec<Subject>,
     /// The gateway's own, over [`LetGo::text`], since controllers carry it to the keepers.
     pub signature: Vec<u8>,
 }

@@ -665,7 +665,6 @@ fn a_gateway_is_sent_no_more_permits_than_it_has_asked_for() {
         sent: None,
         kept: None,
         follows: Vec::new(),
-        overrides: Vec::new(),
         inventory: None,
         search: None,
     };
@@ -688,7 +687,6 @@ fn a_pole_cannot_flood_a_keeper_with_requests_for_permits() {
             sent: None,
             kept: None,
             follows: Vec::new(),
-            overrides: Vec::new(),
             inventory: None,
             search: None,
         };
@@ -741,7 +739,6 @@ fn a_request_for_a_permit_is_passed_on_by_a_depot_or_for_a_gateway_that_hears_no
         sent: None,
         kept: None,
         follows: Vec::new(),
-        overrides: Vec::new(),
         inventory: None,
         search: None,
     });
@@ -782,7 +779,6 @@ fn a_holder_hands_over_thousands_of_kept_states() {
             sent: None,
             kept: None,
             follows: Vec::new(),
-            overrides: Vec::new(),
             inventory: None,
             search: None,
         },

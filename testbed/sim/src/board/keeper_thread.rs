@@ -92,7 +92,6 @@ mod tests {
             search: None,
             kept: None,
             follows: Vec::new(),
-            overrides: Vec::new(),
             inventory: None,
         };
         let batch = Vec::from_iter((0..50).map(|gateway| (NodeId(gateway), request.clone())));

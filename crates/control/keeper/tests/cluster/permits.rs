@@ -92,7 +92,6 @@ pub fn at_a_start() -> PermitRequest {
         sent: None,
         kept: None,
         follows: Vec::new(),
-        overrides: Vec::new(),
         inventory: None,
         search: None,
     }
@@ -246,7 +245,7 @@ fn a_holders_word_frees_a_moved_device_and_not_a_removed_one_that_it_still_waits
     let permit = cluster.permit(OLD);
     let awaited = permit.terms.removed();
     assert_eq!(Vec::from_iter(awaited.iter().map(|it| &*it.id)), ["extra"]);
-    let let_go = Some(LetGo { number: permit.number, awaited, states: Vec::new(), signature: OLD.into() });
+    let let_go = Some(LetGo { number: permit.number, awaited, signature: OLD.into(), ..LetGo::default() });
     cluster.ask(OLD, PermitRequest { let_go, ..at_a_start() });
     assert!(cluster.may_write(NEW));
     assert_eq!(cluster.holders(), ["bus/f1b5 inverter/extra"]);

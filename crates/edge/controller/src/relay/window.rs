@@ -97,7 +97,6 @@ mod tests {
             sent: None,
             kept: None,
             follows: Vec::new(),
-            overrides: Vec::new(),
             inventory: None,
             search: None,
         };
@@ -114,13 +113,7 @@ mod tests {
     }
 
     #[test]
-    fn a_keeper_that_answers_nothing_is_sent_little_and_one_that_answers_hears_of_every_gateway() {
-        assert_eq!((passed(false).0, passed(true).1), (17, 400));
-    }
-
-    #[test]
-    #[should_panic(expected = "left == right")]
-    fn known_issue_a_keeper_that_answers_nothing_hears_of_four_hundred_gateways_in_five_seconds() {
+    fn a_keeper_that_answers_nothing_is_sent_little_and_still_hears_of_every_gateway() {
         assert_eq!([passed(false), passed(true)], [(17, 400), (100, 400)]);
     }
 }

@@ -118,8 +118,8 @@ impl Keeper {
         let saved = &self.ledger().overrides;
         let is_known = |subject| saved.in_force.contains_key(subject) || saved.lifted.contains(subject);
         // The next gateway's permit must list each override of the device.
-        let said = batch.iter().filter(|it| it.request.overrides.iter().all(is_known));
-        let said = said.filter_map(|it| Some((it.gateway, it.request.let_go.as_ref()?)));
+        let said = batch.iter().filter_map(|it| Some((it.gateway, it.request.let_go.as_ref()?)));
+        let said = said.filter(|(_, let_go)| let_go.overrides.iter().all(is_known));
         let (mut obeyed, mut awaited) = (BTreeMap::new(), BTreeSet::new());
         for (gateway, let_go) in said {
             let Some((_, held)) = holders.get(&gateway).filter(|&&(since, _)| since < let_go.number) else { continue };
