@@ -22,7 +22,7 @@ The child's end is in [`protocol/src/edge`](../crates/edge/protocol/src/edge), a
    A host *calls* a child whose frame is overdue, and that child then sends it every frame for 1.2 s, or until its own twin is echoed. A host with no live answer echoes nothing. A child that has moved to a newer plan sends only when called.
 7. **A node holds one frame from each neighbour.** A later one from the same host replaces it. Another host's does if it is fuller, or else has more news, or else more moves, or else is younger, with 50 ms of favour for each place in the order of hosts.
    Moves count only between ages within 400 ms. A host also takes a frame that is merely as good if it is at first hand.
-   But each change of host delays the proofs of rule 8. So for 250 ms after a frame that covers a weak gateway or lacks several, a node changes only for one that is fuller, has more news or is 300 ms younger, or whose maker cannot use the answers to its twin's.
+   But each change of host delays the proofs of rule 8. So for 250 ms after a frame that covers a weak gateway or lacks several, and is not late, a node changes only for one that is fuller, has more news or is 300 ms younger, or whose maker cannot use the answers to its twin's.
    It then goes back to a better host as soon as that is proved to have no older reading.
    Nothing less full replaces a frame until that is *late*: so old that one of its readings could have been given up. Then anything younger does.
    A frame is less full if it lacks a branch that the other has. Children that are 32 places apart count as one branch, and then the frame that lacks more gateways is the less full.

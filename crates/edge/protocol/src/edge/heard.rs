@@ -43,7 +43,7 @@ impl Heard {
             if new.rank < self.rank && new.has_reached(self) && frame.fullness_beside(held).is_ge() {
                 return true;
             }
-            if self.is_worth_keeping_to(new) {
+            if held.oldest >= late && self.is_worth_keeping_to(new) {
                 return false;
             }
         }

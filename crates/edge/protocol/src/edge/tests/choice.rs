@@ -29,8 +29,6 @@ struct Choosing {
     /// Whether a frame may have changes from after its oldest reading, as in a calm scope.
     is_calm: bool,
     rule: Rule,
-    /// How often every frame is heard again, two steps apart, before the freshest must be held.
-    rounds: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -174,24 +172,15 @@ impl Model for Choosing {
             }),
             Property::<Self>::always(FRESHER_WINS, |model, state| {
                 let mut state = state.clone();
-                for round in 0..model.rounds {
-                    state.hear_all(state.now() + LATE + 2 * round, model.rule);
-                }
+                state.hear_all(state.now() + LATE, model.rule);
                 state.held.map(|(held, _)| held.taken) == state.made.iter().map(|made| made.taken).max()
             }),
         ]
     }
 }
 
-const SMALL: Choosing = Choosing {
-    hosts: 2,
-    steps: 3,
-    frames: 2,
-    changes: Changes::News,
-    is_calm: false,
-    rule: Heard::yields_to,
-    rounds: 3,
-};
+const SMALL: Choosing =
+    Choosing { hosts: 2, steps: 3, frames: 2, changes: Changes::News, is_calm: false, rule: Heard::yields_to };
 
 fn assert_holds(choosing: Choosing) {
     let checker = choosing.checker().threads(2).spawn_bfs().join();
@@ -214,12 +203,6 @@ fn the_choice_holds_between_two_hosts_of_a_calm_scope() {
     for changes in [Changes::News, Changes::Moves] {
         assert_holds(Choosing { steps: 4, changes, is_calm: true, ..SMALL });
     }
-}
-
-#[test]
-#[should_panic(expected = "a late frame gives way to the freshest")]
-fn known_issue_a_late_frame_gives_way_to_the_freshest_at_once() {
-    assert_holds(Choosing { steps: 4, is_calm: true, rounds: 1, ..SMALL });
 }
 
 #[test]
