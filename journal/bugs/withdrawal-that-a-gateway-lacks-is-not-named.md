@@ -6,4 +6,10 @@
 
 **Cause.** `SavedSchedules::list` counts only the devices that still have rows.
 
-**Not fixed.** The story `withdrawal_that_a_gateway_lacks_is_not_named` shows it.
+**Fix.** Every device of the schedule's table is awaited until its gateway has its booklet, whether or not it has rows now. A declared schedule with no rows is listed while any are. `--clear` waits and names them, as a save does.
+
+Remembering whose rows were withdrawn would name fewer. In memory that is lost at a restart, just when it matters, and on disk it needs a new format.
+
+**Tests.** `a_device_whose_rows_were_withdrawn_is_awaited_until_its_gateway_has_heard`, and the story `withdrawal_that_a_gateway_lacks_is_not_named`.
+
+**Cost.** A silent gateway's devices are named even if they never had a row.

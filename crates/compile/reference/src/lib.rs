@@ -7,6 +7,7 @@
 
 mod aggregate;
 mod binding;
+mod ceiling;
 mod clause;
 mod command;
 mod depends;

@@ -2,22 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use poletop_language::{Expr, Kind, Model, Number, Program, RelationId, Rule, RuleId, Take, Term};
+use poletop_language::{HeadTerm, Kind, Model, Number, Program, RelationId, Rule, RuleId, Take, Term};
 
+use crate::ceiling::{Ceiling, is_known};
 use crate::clause::Clause;
 use crate::derive::Derivation;
 use crate::limits::Limits;
 use crate::prepare::static_views;
 
 /// With the rows of the fact some rule can give the device this value, and without them that rule does not give it so little.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Restraint {
     pub fact: String,
     pub device: String,
     pub value: Number,
 }
 
-/// The least that each rule gives each device.
+/// The lowest ceiling that each rule gives each device.
 type Candidates = BTreeMap<(String, RuleId), Number>;
 
 pub fn restraints(program: &Program, mut model: Model, output: RelationId) -> Vec<Restraint> {
@@ -30,14 +31,14 @@ pub fn restraints(program: &Program, mut model: Model, output: RelationId) -> Ve
     let can_withdraw = own().any(|(_, rule)| !rule.failsafe && rule.negated.iter().any(|it| is_static(it.relation)));
     let (mut cut_down, mut rules) = (program.clone(), Vec::new());
     for (id, rule) in own().filter(|(_, rule)| can_withdraw || !rule.failsafe) {
-        if let Some(rule) = without_readings(program, rule) {
+        if let Some((rule, ceiling)) = without_readings(program, rule) {
             cut_down.rules[id] = rule;
-            rules.push(id);
+            rules.push((id, ceiling));
         }
     }
     for rule in program.unfoldings().iter().filter(|rule| rule.head == output) {
-        if let Some(rule) = without_readings(program, rule) {
-            rules.push(cut_down.rules.len());
+        if let Some((rule, ceiling)) = without_readings(program, rule) {
+            rules.push((cut_down.rules.len(), ceiling));
             cut_down.rules.push(rule);
         }
     }
@@ -66,28 +67,28 @@ pub fn restraints(program: &Program, mut model: Model, output: RelationId) -> Ve
     found
 }
 
-/// The rule as if all that it asks of readings were so. `None` if its device or its value comes from them.
-fn without_readings(program: &Program, rule: &Rule) -> Option<Rule> {
+/// The rule as if all that it asks of readings were so. Its head has the device, and the columns of its ceiling.
+///
+/// `None` if its device comes from readings.
+fn without_readings(program: &Program, rule: &Rule) -> Option<(Rule, Ceiling)> {
     let mut rule = rule.clone();
     rule.atoms.retain(|atom| !program.relations[atom.relation].live);
     let variable = |term: &Term| if let Term::Variable(variable) = term { Some(*variable) } else { None };
     let mut bound = BTreeSet::from_iter(rule.atoms.iter().flat_map(|atom| &atom.terms).filter_map(variable));
-    rule.assignments.retain(|it| is_known(&it.value, &bound) && bound.insert(it.variable));
+    let live = rule.assignments.extract_if(.., |it| !(is_known(&it.value, &bound) && bound.insert(it.variable)));
+    let live = Vec::from_iter(live.map(|it| (it.variable, it.value)));
     rule.comparisons.retain(|it| is_known(&it.left, &bound) && is_known(&it.right, &bound));
     rule.negated.retain(|atom| {
         !program.relations[atom.relation].live && atom.terms.iter().filter_map(variable).all(|it| bound.contains(&it))
     });
-    rule.terms.iter().all(|term| is_known(term.expr(), &bound)).then_some(rule)
+    let ceiling = Ceiling::of(rule.terms[1].expr(), &live, rule.variables.len(), &bound);
+    rule.terms.truncate(1);
+    rule.terms.extend(ceiling.columns.iter().cloned().map(HeadTerm::Expr));
+    is_known(rule.terms[0].expr(), &bound).then_some((rule, ceiling))
 }
 
-fn is_known(expr: &Expr, bound: &BTreeSet<usize>) -> bool {
-    let mut is_known = true;
-    expr.each_variable(&mut |variable| is_known &= bound.contains(&variable));
-    is_known
-}
-
-fn relations_behind(program: &Program, rules: &[RuleId]) -> BTreeSet<RelationId> {
-    let (mut reached, mut pending) = (BTreeSet::new(), Vec::from_iter(rules.iter().map(|&id| &program.rules[id])));
+fn relations_behind(program: &Program, rules: &[(RuleId, Ceiling)]) -> BTreeSet<RelationId> {
+    let (mut reached, mut pending) = (BTreeSet::new(), Vec::from_iter(rules.iter().map(|&(id, _)| &program.rules[id])));
     while let Some(rule) = pending.pop() {
         for atom in rule.reads().filter(|atom| reached.insert(atom.relation)) {
             pending.extend(program.rules.iter().filter(|rule| rule.head == atom.relation));
@@ -97,17 +98,24 @@ fn relations_behind(program: &Program, rules: &[RuleId]) -> BTreeSet<RelationId>
 }
 
 /// There are none if the views beneath the rules cannot be run.
-fn least_candidates(program: &Program, model: &Model, rules: &[RuleId], behind: &BTreeSet<RelationId>) -> Candidates {
+fn least_candidates(
+    program: &Program,
+    model: &Model,
+    rules: &[(RuleId, Ceiling)],
+    behind: &BTreeSet<RelationId>,
+) -> Candidates {
     let strata = Vec::from_iter(program.strata.iter().filter(|stratum| behind.contains(&stratum.relations[0])));
     let (limits, mut least) = (Limits::of_grid(model), Candidates::new());
     let Ok(mut tables) = static_views(program, model, &strata, &BTreeMap::new(), limits) else { return least };
-    let clauses = Vec::from_iter(rules.iter().map(|&rule| Clause::whole(program, rule)));
+    let clauses = Vec::from_iter(rules.iter().map(|&(rule, _)| Clause::whole(program, rule)));
     clauses.iter().for_each(|clause| clause.index(&mut tables));
     let mut derivation = Derivation::bounded(limits, tables);
-    for (clause, &rule) in clauses.iter().zip(rules) {
+    for (clause, (rule, ceiling)) in clauses.iter().zip(rules) {
         derivation.each_head(clause, &clause.join, 0, |row, _| {
-            let known = least.entry((row[0].text().to_owned(), rule)).or_insert(row[1].number());
-            *known = row[1].number().min(*known);
+            if let Some(most) = ceiling.given(row[1..].iter().map(|cell| cell.number())) {
+                let known = least.entry((row[0].text().to_owned(), *rule)).or_insert(most);
+                *known = most.min(*known);
+            }
             false
         });
     }

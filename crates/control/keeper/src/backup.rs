@@ -4,7 +4,6 @@
 
 use std::sync::Arc;
 
-use poletop_language::belonging::ids_of;
 use poletop_plan::permit::in_batches;
 use poletop_schedule::Upload;
 use rayon::prelude::*;
@@ -108,21 +107,22 @@ impl Backup {
     /// those again, each of about that size at most. `name` is the file's.
     pub fn split_off_schedules(&mut self, bytes: usize, name: &str) -> Result<Vec<Change>, String> {
         let BackupDraft(mut ledger, mark) = self.open()?;
+        if ledger.schedules.bytes() <= bytes {
+            return Ok(Vec::new());
+        }
+        let (programs, grid) = ledger.content.open_with_shadow().map_err(|errors| errors.to_string())?;
         let (schedules, mut later) = (Arc::make_mut(&mut ledger.schedules), Vec::new());
+        // No save could bring these back, so they go with the restore itself.
+        let orphans = schedules.orphans(&programs, &grid);
         let spans = || schedules.all.values().flat_map(|it| it.timetables.values()).map(|it| it.span());
         let (first, mut horizon) =
             (spans().map(|it| it.start).min().unwrap_or(0), spans().map(|it| it.end).max().unwrap_or(0));
-        while schedules.bytes() > bytes {
+        while schedules.bytes() > bytes && horizon > first {
             horizon = first + (horizon - first) * 3 / 4;
-            later.extend(schedules.split_off(horizon));
+            later.extend(schedules.split_off(horizon, &orphans));
         }
-        if later.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (grid, mut changes) = (self.grid_model()?, Vec::new());
-        for ((relation, table), mut rows) in later.into_iter().rev() {
-            let devices = FxHashSet::from_iter(ids_of(&grid, &table));
-            rows.retain(|row| devices.contains(&*row.device));
+        let mut changes = Vec::new();
+        for ((relation, _), rows) in later.into_iter().rev() {
             for batch in in_batches(rows, bytes) {
                 let (relation, name, text) = (relation.to_string(), name.to_owned(), Upload(batch).pack());
                 changes.push(Change::Schedule { relation, name, text, packed: true, beneath: true, unix_s: Some(0) });

@@ -100,15 +100,34 @@ impl Upload {
         all.is_sorted_by(|one, next| one.device < next.device).then_some(Upload(all)).ok_or(Unread::Damaged)
     }
 
-    /// Against the declaration and the grid model, either of which may have changed since the file was read.
-    pub fn check(&self, file: &str, declared: Declared, grid: &Grid) -> Result<(), String> {
-        let (Declared { program, relation, .. }, table) = (declared, declared.table());
-        let sheet = grid.sheets.get(table).and_then(|sheet| Some((sheet, sheet.column("id")?)));
+    /// The devices that the grid model lacks, or that have a row which the declaration does not allow.
+    pub fn misfits(&self, declared: Declared, grid: &Grid) -> Vec<&Uploaded> {
+        let sheet = grid.sheets.get(declared.table()).and_then(|sheet| Some((sheet, sheet.column("id")?)));
         let known = sheet.map_or_else(FxHashSet::default, |(sheet, id)| {
             let rows = sheet.rows_among(id, self.0.iter().map(|it| &*it.device));
             rows.into_iter().map(|row| sheet.cell(row, id)).collect()
         });
-        let key = &relation.columns[0];
+        self.0.par_iter().filter(|it| !known.contains(&*it.device) || it.flaw(declared).is_some()).collect()
+    }
+
+    /// Against the declaration and the grid model, either of which may have changed since the file was read.
+    pub fn check(&self, file: &str, declared: Declared, grid: &Grid) -> Result<(), String> {
+        let (Declared { program, relation, .. }, table) = (declared, declared.table());
+        let (key, mut bad) = (&relation.columns[0], self.misfits(declared, grid));
+        bad.sort_by_key(|it| it.line);
+        let mistake = |it: &&Uploaded| {
+            let unknown = || bad_value(program, key, &it.device, belonging::ids_of(grid, table));
+            on_line(file, it.line, it.flaw(declared).unwrap_or_else(unknown))
+        };
+        let rest = bad.len().saturating_sub(MOST_MISTAKES);
+        let more = (rest > 0).then(|| Diagnostic::error(format!("the same goes for {rest} more of its devices")));
+        if bad.is_empty() { Ok(()) } else { Err(render(bad.iter().take(MOST_MISTAKES).map(mistake).chain(more))) }
+    }
+}
+
+impl Uploaded {
+    fn flaw(&self, declared: Declared) -> Option<Diagnostic> {
+        let relation = declared.relation;
         let of_row = |row: Row| {
             let fits = |it: Declared| row.columns.iter().map(|it| &**it).eq(it.value_columns());
             let widest = declared.widened_if(fits);
@@ -123,20 +142,10 @@ impl Upload {
                 })
             })
         };
-        let of_rows = |it: &Uploaded| match it.timetable.is_malformed() {
-            false => it.timetable.each_row().find_map(of_row),
+        match self.timetable.is_malformed() {
+            false => self.timetable.each_row().find_map(of_row),
             true => Some(Diagnostic::error("its rows are malformed")),
-        };
-        let mut bad: Vec<_> =
-            self.0.par_iter().filter(|it| !known.contains(&*it.device) || of_rows(it).is_some()).collect();
-        bad.sort_by_key(|it| it.line);
-        let mistake = |it: &&Uploaded| {
-            let unknown = || bad_value(program, key, &it.device, belonging::ids_of(grid, table));
-            on_line(file, it.line, of_rows(it).unwrap_or_else(unknown))
-        };
-        let rest = bad.len().saturating_sub(MOST_MISTAKES);
-        let more = (rest > 0).then(|| Diagnostic::error(format!("the same goes for {rest} more of its devices")));
-        if bad.is_empty() { Ok(()) } else { Err(render(bad.iter().take(MOST_MISTAKES).map(mistake).chain(more))) }
+        }
     }
 }
 

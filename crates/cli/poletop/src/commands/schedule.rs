@@ -40,7 +40,7 @@ pub struct Schedule {
     #[arg(long, requires = "from", value_name = "TIME", value_parser = each)]
     each: Option<jiff::Span>,
     /// End as soon as it is saved, without waiting for the gateways to have it
-    #[arg(long, requires = "from")]
+    #[arg(long, requires = "what", conflicts_with = "of")]
     no_wait: bool,
     /// Withdraw all its rows
     #[arg(long, requires = "name", group = "what")]
@@ -95,7 +95,7 @@ impl Schedule {
             };
         }
         if self.clear {
-            return self.saving.save(Change::ClearSchedule { relation });
+            return self.save(&client, Change::ClearSchedule { relation });
         }
         let mut all = client.schedules(self.most_named())?;
         all.schedules.retain(|it| self.name.as_ref().is_none_or(|name| *name == it.name));
@@ -153,7 +153,7 @@ impl Schedule {
         Ok(exit_code(&outcome, told.and(cluster.print(&shown, |it| it.schedule.iter().flat_map(describe).collect()))))
     }
 
-    /// Waits for the gateways to have it. `None` if it has no rows.
+    /// Waits for the gateways to have it. `None` if it has no rows, and they all know that.
     fn follow(&self, client: &Client) -> anyhow::Result<Option<ScheduleInForce>> {
         let look = |most| {
             anyhow::Ok(client.schedules(most)?.schedules.into_iter().find(|it| Some(&it.name) == self.name.as_ref()))
@@ -196,15 +196,21 @@ fn describe(it: &ScheduleInForce) -> Vec<String> {
     let ScheduleInForce { name, table, revision, devices, confirmed, awaited, unconfirmed, .. } = it;
     let [from, until] = [it.from_unix_s, it.until_unix_s].map(|time| local_time(time * 1_000));
     let (rows, all) = (counted(it.rows, "row"), counted(*devices, "device"));
-    let mut lines = vec![
-        format!("{name}: {rows} for {all}, from {from} until {until}, as of revision {revision}"),
-        format!(
-            "The gateways of {confirmed} of {all} have it{}",
-            if *awaited > 0 { ". Those of these do NOT:" } else { "" }
-        ),
-    ];
+    let mut lines = match devices {
+        0 => {
+            vec![format!("{name} has no rows. The gateways of these do NOT know that, and may follow withdrawn ones:")]
+        }
+        _ => vec![
+            format!("{name}: {rows} for {all}, from {from} until {until}, as of revision {revision}"),
+            format!(
+                "The gateways of {confirmed} of {all} have it{}",
+                if *awaited > 0 { ". Those of these do NOT:" } else { "" }
+            ),
+        ],
+    };
     lines.extend(unconfirmed.iter().map(|id| format!("  {table}/{id}")));
-    let (unnamed, idle) = (awaited.saturating_sub(unconfirmed.len()), devices.saturating_sub(confirmed + awaited));
+    let (unnamed, idle) =
+        (awaited.saturating_sub(unconfirmed.len()), (devices + it.without_rows).saturating_sub(confirmed + awaited));
     lines.extend((unnamed > 0).then(|| format!("  and {unnamed} more, which --json lists")));
     lines.extend(
         (idle > 0).then(|| format!("The other {idle} have left the grid, or the program gives their gateways no work")),

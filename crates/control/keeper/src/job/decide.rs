@@ -10,6 +10,7 @@ use poletop_plan::{Contact, KeyGeneration, Revision, SignedRevocation};
 use crate::change::Terms;
 use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, puts, spelt, stack_of};
 use crate::ledger::{Content, Deploy, Edit, Fact, GridModel};
+use crate::overrides::Outline;
 use crate::{Change, Request, signing_again, spell};
 
 /// How a delete names the grid model's own row.
@@ -17,6 +18,7 @@ const OF_THE_MODEL: Revision = Revision(0);
 
 pub struct Judge<'a> {
     pub content: &'a Content,
+    pub overrides: &'a [Outline],
     /// What the change would be saved as.
     pub revision: Revision,
     /// On the keepers' clock.
@@ -33,7 +35,7 @@ impl Judge<'_> {
         super::addresses::check(self.content, &edit, self.revision)?;
         let deploy = super::leaving::settle(self.content, edit, self.revision, &leave)?;
         super::stranding::check(self.content, &deploy, self.revision)?;
-        super::shelving::check(self.content, &deploy, self.revision, &shelve)?;
+        super::shelving::check(self.content, self.overrides, &deploy, self.revision, &shelve)?;
         super::moving::note_moves(self.content, deploy, self.revision)
     }
 

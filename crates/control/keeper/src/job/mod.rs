@@ -67,7 +67,7 @@ pub struct Job {
     /// For a restore: the leader's calendar, and as much of its history as is needed, oldest first.
     pub(crate) unix_s: u64,
     pub(crate) history: Vec<crate::Record>,
-    /// Those that a deploy could give more devices.
+    /// Those that a deploy could give more devices, or set against a fact.
     pub(crate) overrides: Vec<Outline>,
 }
 
@@ -217,7 +217,7 @@ impl Job {
     fn decide(&self, changes: Vec<Request>) -> Result<Vec<Edit>, Diagnostics> {
         let mut edits: Vec<Edit> = Vec::new();
         for (change, revision) in changes.into_iter().zip(self.revisions()) {
-            let judge = Judge { content: &self.after(&edits), revision, time: self.time };
+            let judge = Judge { content: &self.after(&edits), overrides: &self.overrides, revision, time: self.time };
             match judge.decide(change) {
                 Ok(edit) if edits.iter().all(|earlier| earlier.key() != edit.key()) => edits.push(edit),
                 Err(refusal) if edits.is_empty() => return Err(refusal),

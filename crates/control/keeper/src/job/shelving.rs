@@ -13,6 +13,7 @@ use poletop_plan::Revision;
 
 use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, stacks};
 use crate::ledger::{Content, Edit};
+use crate::overrides::{Outline, overruled_anew};
 use crate::spell;
 
 /// Rows of one fact that lose their effect, or patches of one file that are undone.
@@ -25,6 +26,7 @@ pub struct Shelved {
 
 pub(super) fn check(
     before: &Content,
+    overrides: &[Outline],
     deploy: &Edit,
     revision: Revision,
     allowed: &[String],
@@ -34,7 +36,8 @@ pub(super) fn check(
     }
     let mut after = before.clone();
     after.edit(deploy.clone(), revision);
-    consent_to(shelved(before, &after), allowed)
+    let overruled = overruled_anew(overrides, before, &after);
+    consent_to(shelved(before, &after).into_iter().chain(overruled).collect(), allowed)
 }
 
 /// Refuses those that the operator has not allowed.

@@ -29,6 +29,11 @@ impl PartialEq for Bounds {
 }
 
 impl Bounds {
+    /// One for each piece.
+    pub(crate) fn outlines(&self) -> Vec<crate::overrides::Outline> {
+        self.pieces.iter().map(|(_, piece)| crate::overrides::Outline::of_a_piece(piece)).collect()
+    }
+
     /// Each comes once.
     pub fn overrides_of(&self, device: &DeviceName, output: &str) -> Vec<&Override> {
         let by_id = self.by_id.get_or_init(|| self.index());

@@ -339,6 +339,13 @@ impl Content {
         Ok((deploy.checked()?, model.grid()?))
     }
 
+    /// The program in force, and then any shadow.
+    pub fn open_with_shadow(&self) -> Result<(Vec<Program>, Grid), Diagnostics> {
+        let (program, grid) = self.open()?;
+        let shadow = self.shadow.as_ref().and_then(|(_, it)| poletop_language::check(&it.name, &it.text).ok());
+        Ok(([program].into_iter().chain(shadow).collect(), grid))
+    }
+
     /// The program alone, without the cost of reading the grid.
     pub fn program(&self) -> Option<Program> {
         self.deploys.last()?.checked().ok()

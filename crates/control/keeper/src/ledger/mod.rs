@@ -40,7 +40,7 @@ use poletop_plan::{AnyRevocation, Contact, DeviceName, NodeId, OperatorRevocatio
 pub use recovery::{Past, Recovery, add_operator_revocations};
 pub use roll_call::{Account, RollCallNews};
 pub use roster::{Roster, RosterChange};
-pub use schedules::{ScheduleEdit, ScheduleStep, Schedules};
+pub use schedules::{Schedule, ScheduleEdit, ScheduleStep, Schedules};
 pub use seats::{Incarnation, Seat, Seats};
 use serde::{Deserialize, Serialize};
 pub use snapshot::{FactRow, Record, Snapshot};

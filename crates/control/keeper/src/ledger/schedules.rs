@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use imbl::OrdMap;
+use poletop_language::{Grid, Program};
 use poletop_plan::DeviceName;
 use poletop_plan::schedule::{Booklet, Edition, Entry, Timetable};
-use poletop_schedule::{Upload, Uploaded};
+use poletop_schedule::{Declared, Upload, Uploaded};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -163,11 +164,24 @@ impl Schedules {
         both
     }
 
-    /// Takes out the rows that begin at this time or later.
-    pub fn split_off(&mut self, time: i64) -> Vec<(Key, Vec<Uploaded>)> {
+    /// For each schedule, the devices whose rows could not be saved now. A deploy has removed them, or their declaration.
+    pub fn orphans(&self, programs: &[Program], grid: &Grid) -> BTreeMap<Key, BTreeSet<Arc<str>>> {
+        let of_schedule = |(key @ (name, table), schedule): (&Key, &Schedule)| {
+            let all = schedule.timetables.clone().into_iter();
+            let all = Upload(all.map(|(device, timetable)| Uploaded { device, line: 0, timetable }).collect());
+            let declared = Declared::find(programs, name).ok().filter(|it| it.table() == &**table);
+            let orphans = declared.map_or_else(|| Vec::from_iter(&all.0), |it| all.misfits(it, grid));
+            (key.clone(), orphans.into_iter().map(|it| it.device.clone()).collect())
+        };
+        self.all.iter().map(of_schedule).collect()
+    }
+
+    /// Takes out the rows that begin at this time or later, but for those of the devices that are to `stay`.
+    pub fn split_off(&mut self, time: i64, stay: &BTreeMap<Key, BTreeSet<Arc<str>>>) -> Vec<(Key, Vec<Uploaded>)> {
         let of_schedule = |(key, schedule): (&Key, &mut Schedule)| {
             let mut later = Vec::new();
-            for (device, timetable) in schedule.timetables.clone() {
+            for (device, timetable) in schedule.timetables.clone().into_iter().filter(|(it, _)| !stay[key].contains(it))
+            {
                 let rows = Vec::from_iter(timetable.each_row());
                 let (kept, rest) = rows.split_at(rows.partition_point(|row| row.from < time));
                 later.extend(Timetable::of(rest).map(|timetable| Uploaded {

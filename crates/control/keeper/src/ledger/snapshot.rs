@@ -172,7 +172,7 @@ impl Snapshot {
     /// change that passes here may still be refused for its plan.
     pub fn after(&self, change: Change) -> Result<Snapshot, Diagnostics> {
         let (revision, time) = (Revision(self.revision.0 + 1), self.time);
-        let judge = Judge { content: &self.content, revision, time };
+        let judge = Judge { content: &self.content, overrides: &self.overrides.outlines(), revision, time };
         let edit = judge.decide(Request::unsigned("", change))?;
         let mut content = Content::clone(&self.content);
         content.edit(edit, revision);
@@ -209,7 +209,8 @@ impl Snapshot {
 
     /// The facts with rows that had an effect then, and have lost it.
     pub fn shelved_since(&self, earlier: &Snapshot) -> Vec<Shelved> {
-        crate::job::shelved(&earlier.content, &self.content)
+        let overruled = crate::overrides::overruled_anew(&self.overrides.outlines(), &earlier.content, &self.content);
+        crate::job::shelved(&earlier.content, &self.content).into_iter().chain(overruled).collect()
     }
 
     /// A sentence for each schedule that this program heeds less than the earlier one. Only the leader knows if it has rows to come.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use poletop_plan::overrides::Override;
+use poletop_plan::overrides::{Override, Piece};
 use serde::{Deserialize, Serialize};
 
 use super::covering::{Finder, open};
@@ -11,12 +11,20 @@ use crate::Keeper;
 use crate::footprint::Size;
 use crate::ledger::Content;
 
-/// An override that is on some rows, without its devices.
+/// An override, without its devices.
 #[derive(Serialize, Deserialize)]
 pub struct Outline {
-    terms: Arc<Override>,
-    rows: BTreeSet<Arc<str>>,
+    pub(super) terms: Arc<Override>,
+    /// With none it is for every device.
+    pub(super) rows: BTreeSet<Arc<str>>,
     size: Size,
+}
+
+impl Outline {
+    pub(crate) fn of_a_piece(piece: &Piece) -> Outline {
+        let rows = piece.covers().iter().map(|cover| cover.row.clone()).collect();
+        Outline { terms: piece.of.clone(), rows, size: Size::default() }
+    }
 }
 
 impl Keeper {
@@ -26,7 +34,7 @@ impl Keeper {
             rows: saved.pieces.iter().flat_map(|piece| piece.covers()).map(|cover| cover.row.clone()).collect(),
             size: self.sizes.of(subject, &saved.pieces),
         });
-        all.filter(|outline| !outline.rows.is_empty()).collect()
+        all.filter(|outline| !outline.rows.is_empty() || outline.terms.allowed.at_least.is_some()).collect()
     }
 }
 

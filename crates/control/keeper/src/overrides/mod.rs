@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, VecDeque};
 pub use covering::{Census, CensusJob, CoverJob, Covered};
 pub use growing::{Outline, growth};
 pub use listing::OverrideInForce;
-pub use overruling::HOW_TO_OVERRULE;
+pub use overruling::{HOW_TO_OVERRULE, overruled_anew};
 use poletop_plan::Revision;
 use poletop_plan::directive::{Directive, DirectiveId};
 

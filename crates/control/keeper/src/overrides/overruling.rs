@@ -7,7 +7,10 @@ use poletop_language::{Grid, Model, Program, counted};
 use poletop_plan::overrides::{Override, Reach};
 use poletop_reference::{Restraint, restraints};
 
-use crate::ledger::{Edit, Facts, Pieces, facts, terms_of};
+use super::Outline;
+use super::covering::{Finder, open};
+use crate::job::Shelved;
+use crate::ledger::{Content, Edit, Facts, Pieces, facts, terms_of};
 use crate::{Keeper, printable};
 
 /// It ends each such refusal, so that a client can ask its operator.
@@ -35,25 +38,67 @@ impl<'a> Restraints<'a> {
     }
 
     pub fn objection_to(&mut self, pieces: &Pieces, shelve: &[String]) -> Option<String> {
-        let (terms, program) = (terms_of(pieces), self.program);
-        let least = terms.allowed.at_least.filter(|_| shelve.iter().all(|it| it != ALL_OTHERS))?;
+        if shelve.iter().any(|it| it == ALL_OTHERS) {
+            return None;
+        }
+        let (is_covered, below) = (coverage(pieces), self.below(&terms_of(pieces)));
+        let overruled = below.into_iter().filter(|it| is_covered(&it.device) && !shelve.contains(&it.fact));
+        Some(format!("it would {}\n{HOW_TO_OVERRULE}", raising(&Vec::from_iter(overruled))?))
+    }
+
+    /// Those that it would overrule, if it covered every device.
+    fn below(&mut self, terms: &Override) -> Vec<&Restraint> {
+        let (Some(least), program) = (terms.allowed.at_least, self.program) else { return Vec::new() };
         let find = || {
             let grid = facts::apply(program, self.grid.clone(), self.facts).ok()?;
             Some(restraints(program, Model::bind(program, &grid).ok()?, program.relation_named(&terms.output)?))
         };
         let all = self.by_output.entry(terms.output.clone()).or_insert_with(|| find().unwrap_or_default());
-        let is_covered = coverage(pieces);
-        let overruled = Vec::from_iter(
-            all.iter().filter(|it| it.value < least && is_covered(&it.device) && !shelve.contains(&it.fact)),
-        );
-        let Restraint { fact, device, value } = overruled.first()?;
-        let others = match BTreeSet::from_iter(overruled.iter().map(|it| &it.device)).len() - 1 {
-            0 => String::new(),
-            more => format!(", and {} that facts hold", counted(more, "other device")),
-        };
-        let (device, value) = (printable(device), value.short());
-        Some(format!("it would raise {device}, which the fact `{fact}` holds at {value}{others}\n{HOW_TO_OVERRULE}"))
+        all.iter().filter(|it| it.value < least).collect()
     }
+}
+
+/// `None` if there are none.
+fn raising(overruled: &[&Restraint]) -> Option<String> {
+    let Restraint { fact, device, value } = overruled.first()?;
+    let others = match BTreeSet::from_iter(overruled.iter().map(|it| &it.device)).len() - 1 {
+        0 => String::new(),
+        more => format!(", and {} that facts hold", counted(more, "other device")),
+    };
+    Some(format!("raise {}, which the fact `{fact}` holds at {}{others}", printable(device), value.short()))
+}
+
+/// What the overrides overrule, by the fact and the device. Each has the name of one that does so.
+fn overruled<'a>(overrides: &[&'a Outline], content: &Content) -> BTreeMap<(String, String), (&'a str, Restraint)> {
+    let mut all = BTreeMap::new();
+    let Some((program, grid)) = open(content) else { return all };
+    let (mut finder, mut restraints) = (Finder::new(&program, &grid), Restraints::new(&program, &grid, &content.facts));
+    for Outline { terms, rows, .. } in overrides {
+        let members = rows.iter().flat_map(|row| finder.members_of(row).into_iter().flatten());
+        let ids = BTreeSet::from_iter(members.map(|(.., id)| id));
+        for it in restraints.below(terms).into_iter().filter(|it| rows.is_empty() || ids.contains(&*it.device)) {
+            all.insert((it.fact.clone(), it.device.clone()), (&*terms.name, it.clone()));
+        }
+    }
+    all
+}
+
+/// The facts that overrides in force would overrule after a deploy, at devices where they do not now.
+pub fn overruled_anew(overrides: &[Outline], before: &Content, after: &Content) -> Vec<Shelved> {
+    let overrides = Vec::from_iter(overrides.iter().filter(|it| it.terms.allowed.at_least.is_some()));
+    if overrides.is_empty() {
+        return Vec::new();
+    }
+    let ([old, new], mut by_cause) =
+        ([before, after].map(|it| overruled(&overrides, it)), BTreeMap::<_, Vec<_>>::new());
+    for (_, (name, restraint)) in new.iter().filter(|(key, _)| !old.contains_key(key)) {
+        by_cause.entry((&restraint.fact, *name)).or_default().push(restraint);
+    }
+    let shelved = |((fact, name), overruled): ((&String, &str), Vec<_>)| {
+        let what = format!("the override {} would {}", printable(name), raising(&overruled)?);
+        Some(Shelved { fact: fact.clone(), what })
+    };
+    by_cause.into_iter().filter_map(shelved).collect()
 }
 
 impl Keeper {

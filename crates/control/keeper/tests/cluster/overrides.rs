@@ -8,7 +8,7 @@ use poletop_plan::permit::{ForGateways, PermitRequest};
 use poletop_plan::{DeviceName, NodeId};
 
 use crate::bench::{Cluster, seconds};
-use crate::operator::{CURTAIL, deploy, grid_with, put};
+use crate::operator::{CURTAIL, deploy, grid, grid_with, put};
 use crate::permits::{NEW, OLD, at_a_start};
 use crate::restoring::{backed_up, restore};
 
@@ -409,6 +409,9 @@ fn an_at_least_overrules_a_fact_only_with_leave() {
         "out(I) if tag(I), power(I, _, _). off(I) if out(I). limit(I, 0) if off(I).",
         "cap(I, min 0) if tag(I). cap(I, min P) if power(I, P, _). limit(I, Kw) if cap(I, Kw).",
         "out(B) if tag(I), inverter(I, B, _). limit(I, 0 * R) if out(B), inverter(I, B, R).",
+        "limit(I, min(0, 9 - P)) if tag(I), power(I, P, _).",
+        "limit(I, Kw) if tag(I), inverter(I, _, R), power(I, P, _), Share = clamp(P, 0, 1), Kw = (R - R) * Share.",
+        "limit(I, 0 - abs(P) / 2) if tag(I), power(I, P, _).",
     ] {
         let mut cluster = Cluster::of(3);
         cluster.save(deploy("tags.rules", &format!("{CURTAIL} fact tag(inverter) at inverter. {rule}")));
@@ -418,6 +421,35 @@ fn an_at_least_overrules_a_fact_only_with_leave() {
         cluster.save(support("feeder/f2", ""));
         let answer = cluster.try_change(put("tag inverter=f2i1"));
         assert!(matches!(answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("at least 4 at f2i1")));
+    }
+}
+
+#[test]
+fn an_at_least_needs_no_leave_for_a_fact_that_readings_can_outweigh() {
+    let mut cluster = Cluster::of(3);
+    let rule = "limit(I, max(0, 9 - P)) if tag(I), power(I, P, _).";
+    cluster.save(deploy("tags.rules", &format!("{CURTAIL} fact tag(inverter) at inverter. {rule}")));
+    cluster.save(put("tag inverter=f1i1"));
+    cluster.save(support("feeder/f1", ""));
+}
+
+#[test]
+fn a_deploy_sets_an_at_least_against_a_fact_only_with_leave() {
+    let rules =
+        |kw| deploy("tags.rules", &format!("{CURTAIL} fact tag(inverter) at inverter. limit(I, {kw}) if tag(I)."));
+    let bus = grid().find("inverter", "id", "f1i0").map(|(sheet, row)| sheet.named_row(row)["bus"].clone()).unwrap();
+    let moving = Change::patch_grid([("inverter".into(), format!("id,bus\nf2i1,{bus}\n"))].into(), Default::default());
+    for (kw, tagged, change) in [(0, "f2i1", moving), (5, "f1i1", rules(0))] {
+        let mut cluster = Cluster::of(3);
+        cluster.save(rules(kw));
+        cluster.save(put(&format!("tag inverter={tagged}")));
+        cluster.save(support("feeder/f1", ""));
+        let before = cluster.read();
+        assert_eq!(before.after(change.clone().shelving_all()).unwrap().shelved_since(&before)[0].fact, "tag");
+        let refusal = format!("the override feeder/f1 would raise {tagged}, which the fact `tag` holds at 0");
+        cluster.assert_refuses(change.clone(), &refusal);
+        cluster.save(change.shelving(vec!["tag".into()]));
+        cluster.save(rules(1));
     }
 }
 

@@ -8,7 +8,7 @@ use poletop_language::Number;
 use poletop_language::belonging::ids_of;
 use poletop_plan::SiteId;
 use poletop_plan::permit::ForGateways;
-use poletop_plan::schedule::{Edition, Row, Timetable};
+use poletop_plan::schedule::{Edition, Row, Timetable, Uptake};
 use poletop_schedule::{Upload, Uploaded};
 
 use crate::bench::{Cluster, Links, STANDARD, seconds};
@@ -82,6 +82,26 @@ fn a_save_needs_no_compile_reaches_only_its_sites_and_outlasts_a_rollback_and_a_
 }
 
 #[test]
+fn a_device_whose_rows_were_withdrawn_is_awaited_until_its_gateway_has_heard() {
+    let mut cluster = Cluster::with_a_schedule();
+    cluster.save(Change::ClearSchedule { relation: "envelope".into() });
+    cluster.run_for(seconds(5));
+    let mut uptake = BTreeMap::new();
+    for sent in cluster.for_gateways.drain(..) {
+        let ForGateways::Bundles(all) = sent else { continue };
+        for (site, sealed) in all.into_iter().filter_map(|(site, sealed)| Some((site, sealed?))) {
+            let mut taken = Uptake::none(sealed.mark().digest, sealed.bundle.gateways.len());
+            (0..sealed.bundle.gateways.len()).for_each(|place| taken.add(place));
+            uptake.insert(site, taken);
+        }
+    }
+    let schedules = cluster.read().schedules;
+    let [listed] = &schedules.list(&BTreeMap::new(), usize::MAX)[..] else { panic!("it is not listed") };
+    assert!(listed.unconfirmed.contains(&"f1i0".into()) && listed.awaited == listed.without_rows);
+    assert_eq!(schedules.list(&uptake, usize::MAX), []);
+}
+
+#[test]
 fn a_bad_file_changes_nothing_and_a_repeat_is_applied_once() {
     let mut cluster = Cluster::of(3);
     cluster.assert_refuses(hours("f1i0", 0..1, 1.0), "no schedule `envelope`");
@@ -152,6 +172,22 @@ fn restore_in_parts(cluster: &mut Cluster, backup: &str, bytes: usize) -> usize 
         assert!(matches!(cluster.try_as(&format!("{id}-{:?}", cluster.now), &change), Some(Answer::Saved { .. })));
     }
     later.overlaid.len()
+}
+
+#[test]
+fn a_restore_in_several_requests_brings_rows_that_could_no_longer_be_saved() {
+    let narrowed = deploy("narrow.rules", &rules().replace("0..100", "0..1"));
+    let removed = Change::patch_grid(BTreeMap::new(), [("inverter".into(), "id\nf1i1\n".into())].into());
+    for change in [deploy("curtail.rules", CURTAIL), narrowed, removed] {
+        let mut cluster = Cluster::with_a_schedule();
+        cluster.save(hours("f1i0", 0..200, 1.0));
+        cluster.save(hours("f1i1", 0..200, 2.0));
+        cluster.save(change.shelving_all());
+        let backup = cluster.backup();
+        cluster.lose_every_disk(seconds(5));
+        restore_in_parts(&mut cluster, &backup, 100);
+        assert_eq!(["f1i0", "f1i1"].map(|it| cluster.envelopes(it)), ["1", "2"].map(|kw| kw.repeat(200)));
+    }
 }
 
 #[test]

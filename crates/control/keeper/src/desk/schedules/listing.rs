@@ -3,20 +3,22 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use poletop_language::Role;
 use poletop_plan::SiteId;
-use poletop_plan::schedule::{Entry, SealedBundle, Uptake};
+use poletop_plan::schedule::{SealedBundle, Uptake};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::Cut;
 use crate::Keeper;
-use crate::ledger::Schedules;
+use crate::ledger::{Content, Schedule, Schedules};
 
 /// It shares its memory with the ledger. Working through it is for another thread than the keeper's.
 #[derive(Clone, Default)]
 pub struct SavedSchedules {
     saved: Arc<Schedules>,
+    content: Arc<Content>,
     /// `None` until this keeper has cut just those.
     cut: Option<Arc<Cut>>,
 }
@@ -26,7 +28,7 @@ pub struct ScheduleInForce {
     pub name: String,
     /// That of its devices.
     pub table: String,
-    /// Of its last save.
+    /// Of its last save, or 0 if it has no rows.
     pub revision: u64,
     pub rows: usize,
     /// When its first row begins, and its last ends.
@@ -38,7 +40,10 @@ pub struct ScheduleInForce {
     pub confirmed: usize,
     /// How many have gateways that have yet to. The rest have gateways that the program gives no work, or have left the grid.
     pub awaited: usize,
-    /// The ids of the first of those.
+    /// How many of the awaited have no row, and may be following withdrawn ones.
+    #[serde(default)]
+    pub without_rows: usize,
+    /// The ids of the first of the awaited.
     pub unconfirmed: Vec<String>,
 }
 
@@ -53,7 +58,7 @@ pub struct ListedRow {
 impl Keeper {
     pub(crate) fn saved_schedules(&self) -> SavedSchedules {
         let cut = self.desk.cutter.cut.clone().filter(|cut| cut.edition == self.ledger().edition());
-        SavedSchedules { saved: self.ledger().schedules.clone(), cut }
+        SavedSchedules { saved: self.ledger().schedules.clone(), content: self.ledger().content.clone(), cut }
     }
 }
 
@@ -61,26 +66,34 @@ impl SavedSchedules {
     /// `uptake` is what the controller on this board has heard. At most so many devices of each are named.
     pub fn list(&self, uptake: &BTreeMap<SiteId, Uptake>, most: usize) -> Vec<ScheduleInForce> {
         let bundles = Vec::from_iter(self.cut.iter().flat_map(|cut| cut.bundles.values()));
-        let of_site = |sealed: &SealedBundle, name: &str, table: &str| {
+        // Nothing records whose rows were withdrawn. So any device whose gateway lacks its booklet may be following some.
+        let of_site = |sealed: &SealedBundle, schedule: &Schedule, table: &str| {
             let uptake = uptake.get(&sealed.bundle.site).filter(|it| it.digest == sealed.mark().digest);
             let (mut confirmed, mut unconfirmed) = (0, Vec::new());
-            for (place, booklet) in sealed.bundle.booklets.iter().enumerate() {
-                let has_it = |it: &Entry| *it.device.table == *table && it.timetables.iter().any(|it| *it.0 == *name);
-                let devices = booklet.entries().into_iter().filter(has_it).map(|entry| entry.device.id);
+            for (place, &gateway) in sealed.bundle.gateways.iter().enumerate() {
+                let devices = self.cut.iter().flat_map(|cut| cut.basis.directory.devices_of(gateway));
+                let devices = devices.filter(|it| *it.table == *table).map(|it| it.id);
                 match uptake.is_some_and(|uptake| uptake.has(place)) {
-                    true => confirmed += devices.count(),
+                    true => confirmed += devices.filter(|id| schedule.timetables.contains_key(id)).count(),
                     false => unconfirmed.extend(devices),
                 }
             }
             (confirmed, unconfirmed)
         };
-        let mut all = Vec::new();
-        for ((name, table), schedule) in &self.saved.all {
+        let (mut all, none) = (Vec::new(), Schedule::default());
+        let mut schedules = BTreeMap::from_iter(self.declared().into_iter().map(|key| (key, &none)));
+        schedules.extend(self.saved.all.iter().map(|(key, schedule)| (key.clone(), schedule)));
+        for ((name, table), schedule) in schedules {
             let (confirmed, unconfirmed): (Vec<_>, Vec<_>) =
-                bundles.par_iter().map(|it| of_site(it, name, table)).unzip();
+                bundles.par_iter().map(|it| of_site(it, schedule, &table)).unzip();
             let (mut unconfirmed, timetables) =
                 (Vec::from_iter(unconfirmed.into_iter().flatten()), || schedule.timetables.values());
+            let without_rows = unconfirmed.iter().filter(|id| !schedule.timetables.contains_key(*id)).count();
             let awaited = if self.cut.is_some() { unconfirmed.len() } else { schedule.timetables.len() };
+            if schedule.timetables.is_empty() && awaited == 0 {
+                continue;
+            }
+            unconfirmed.sort_by_key(|id| !schedule.timetables.contains_key(id));
             unconfirmed.truncate(most);
             unconfirmed.sort();
             all.push(ScheduleInForce {
@@ -93,10 +106,19 @@ impl SavedSchedules {
                 devices: schedule.timetables.len(),
                 confirmed: confirmed.into_iter().sum(),
                 awaited,
+                without_rows,
                 unconfirmed: unconfirmed.iter().map(ToString::to_string).collect(),
             });
         }
         all
+    }
+
+    /// The name and the table of each schedule of the program in force.
+    fn declared(&self) -> Vec<(Arc<str>, Arc<str>)> {
+        let Some(program) = self.content.program() else { return Vec::new() };
+        let schedules = program.relations.iter().filter(|it| it.role == Role::Schedule);
+        let name = |table: usize| program.relations[table].name.as_str().into();
+        schedules.filter_map(|it| Some((it.name.as_str().into(), name(it.device_table()?)))).collect()
     }
 
     pub fn rows(&self, name: &str, device: &str) -> Vec<ListedRow> {

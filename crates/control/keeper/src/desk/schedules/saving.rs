@@ -125,9 +125,7 @@ fn decide(
     saved: &Schedules,
     memory: Memory,
 ) -> Result<(ScheduleEdit, String), String> {
-    let (program, grid) = content.open().map_err(|errors| errors.to_string())?;
-    let shadow = content.shadow.as_ref().and_then(|(_, it)| poletop_language::check(&it.name, &it.text).ok());
-    let programs = Vec::from_iter([program].into_iter().chain(shadow));
+    let (programs, grid) = content.open_with_shadow().map_err(|errors| errors.to_string())?;
     let Change::Schedule { relation, name: file, text, packed, beneath, unix_s } = change else {
         let Change::ClearSchedule { relation } = change else { unreachable!("it is of a schedule") };
         let mut warnings = String::new();
