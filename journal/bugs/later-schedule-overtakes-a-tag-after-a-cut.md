@@ -6,4 +6,13 @@
 
 **Cause.** By reading: rows and slices travel and take effect apart. Only a lift waits for the changes that were saved before it.
 
-**Not fixed.** The story `later_schedule_overtakes_a_tag_after_a_cut` shows it.
+**Fix.** A bundle is sealed with the revision of its site's slice. A gateway takes its booklet only once it has that assignment, so its fail-safes are those of the tag. From then on, a plan that the assignment replaces raises nothing, not even its own fail-safe. Without that last part, one cut in eight still gave 1.5 kW for an instant.
+The first booklet that waits is kept. If each later one took its place, streams of facts and rows together could keep them all out.
+
+Holding the bundle back at the keepers until the plan had begun was rejected. It does nothing for an area that is cut off.
+
+**Tests.** `rows_wait_for_a_change_that_was_saved_before_them_and_the_plan_that_it_replaces_raises_nothing`, `rows_that_are_saved_just_after_a_tag_raise_neither_its_inverter_nor_that_ones_failsafe`, and the story `later_schedule_overtakes_a_tag_after_a_cut`.
+
+**Cost.** Rows that are saved just after a fact wait for that fact's plan to begin, which takes up to 1.5 s while a host is dead. A bundle has one more number.
+
+**Left.** The other order is [a bug of its own](a-deleted-tag-overtakes-a-lower-schedule.md).

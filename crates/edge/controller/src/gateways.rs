@@ -1,7 +1,7 @@
 //! What a controller does for gateways besides control: it hands each its assignment.
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use poletop_plan::{
@@ -93,15 +93,30 @@ pub struct Gateways {
     has_new_claims: bool,
     /// See [`Message::LastStamp`].
     stamps: BTreeMap<NodeId, u64>,
+    joined: BTreeMap<NodeId, Joined>,
     atoms: Atoms,
     pub deposits: Deposits,
 }
 
-/// The ages of a slice's change, and of those before it. The gateway may have moved from the `former` site.
-fn ages(label: &Label, former: Option<SiteId>, stock: &Stock, now: Instant) -> Vec<(Revision, Age)> {
-    let sites = former.filter(|&site| site != label.site).into_iter().chain([label.site]);
-    let earlier = sites.flat_map(|site| stock.ages.before(site, label.revision, now));
+/// The ages of a slice's change, and of those before it that the gateway may have missed. It may have moved from the `former` site.
+fn ages(
+    label: &Label,
+    former: Option<SiteId>,
+    joined: Option<&Joined>,
+    stock: &Stock,
+    now: Instant,
+) -> Vec<(Revision, Age)> {
+    let before = |site| stock.ages.before(site, label.revision, now);
+    let was_elsewhere = joined.filter(|it| it.site == label.site && former != Some(label.site)).map(|it| it.after);
+    let here = before(label.site).filter(|&(revision, _)| Some(revision) > was_elsewhere);
+    let earlier = former.filter(|&site| site != label.site).into_iter().flat_map(before).chain(here);
     earlier.chain([(label.revision, stock.ages.of((label.site, label.revision), now))]).collect()
+}
+
+/// A gateway came to this site after that slice of it, which did not have the gateway.
+struct Joined {
+    site: SiteId,
+    after: Revision,
 }
 
 impl Gateways {
@@ -120,11 +135,16 @@ impl Gateways {
         let before = stock.current().find(|kept| kept.label.site == slice.label.site);
         let rank = slice.label.hosts.iter().position(|&host| host == out.me).unwrap_or_default();
         self.atoms.follow(slice);
+        if let Some(before) = before {
+            let had = BTreeSet::from_iter(before.gateways.iter());
+            let joined = |&gateway| (gateway, Joined { site: before.label.site, after: before.label.revision });
+            self.joined.extend(sealed.gateways.iter().filter(|it| !had.contains(it)).map(joined));
+        }
         if rank == 0 && slice.bytes_to_assign() <= out.memory.spare() {
-            let ages = ages(&sealed.label, None, stock, out.now);
             for (gateway, excerpt) in Assignments::of(slice).excerpts(sealed) {
+                let ages = ages(&sealed.label, None, self.joined.get(&gateway), stock, out.now);
                 let narrowed = self.atoms.narrowings(&slice.label, gateway, self.reported.get(&gateway).copied());
-                out.links.send(gateway, Message::Assignment(Box::new(excerpt), Vec::new(), ages.clone(), narrowed));
+                out.links.send(gateway, Message::Assignment(Box::new(excerpt), Vec::new(), ages, narrowed));
             }
         }
         let at = out.now + REMINDER_GAP * (rank as u32 + 1);
@@ -169,7 +189,7 @@ impl Gateways {
         if let Some(sealed) = current.filter(|sealed| sealed.label.revision > check_in.revision) {
             let cached = self.cache.entry((sealed.label.site, sealed.label.revision));
             let excerpts = cached.or_insert_with(|| Excerpts::of(sealed, out.now, out.memory));
-            let ages = ages(&sealed.label, check_in.site, stock, out.now);
+            let ages = ages(&sealed.label, check_in.site, self.joined.get(&gateway), stock, out.now);
             let narrowed = self.atoms.narrowings(&sealed.label, gateway, Some(check_in.revision));
             // In a queue it has asked many times before the first answer can reach it.
             let is_queued =

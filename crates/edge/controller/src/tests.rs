@@ -627,6 +627,24 @@ fn a_changes_age_counts_its_time_in_a_queue_and_reaches_gateways_and_twins_that_
     assert_eq!(tenths(parcels[0].age), 20);
 }
 
+#[test]
+fn a_gateway_that_joins_a_site_has_missed_none_of_its_earlier_changes() {
+    let mut victim = Victim::new(false, 1);
+    let (me, place) = (victim.controller.out.me, victim.meet(victim.slice.label.hosts[0]));
+    for revision in [2, 3] {
+        victim.slice.label.revision = Revision(revision);
+        if revision == 3 {
+            Arc::make_mut(&mut victim.slice.parts[0]).gateways[0].name = "bus/b3".into();
+        }
+        let parcels = vec![Parcel { age: Duration::ZERO.into(), ..sealed(&victim.slice).into() }];
+        victim.peers[place].1.send(me, Message::Slices(SliceTalk::Sent(encode(&parcels))));
+        victim.wait(Duration::from_secs(2));
+    }
+    let told = victim.say(victim.gateway(), Message::CheckIn(check_in(0)));
+    let ages = told.iter().find_map(|it| if let Message::Assignment(_, _, ages, _) = it { Some(ages) } else { None });
+    assert_eq!(Vec::from_iter(ages.unwrap().iter().map(|&(revision, _)| revision.0)), [3]);
+}
+
 fn after_two_revocations() -> Victim {
     let mut victim = Victim::new(false, 1);
     let mut newer = Slice { revocations: vec![signed("one"), signed("two")], ..victim.slice.clone() };

@@ -2,13 +2,13 @@
 //!
 //! The disk may be old, and a device may have only just come. So a permit names the booklet, and so does a host that has
 //! a newer one. No output enters service, or returns to it, on readings from before the gateway had that. Nor does a leaf begin
-//! to send rows that may have been replaced.
+//! to send rows that may have been replaced. Rows also wait for any change to the site that was saved before them.
 
 use std::time::Duration;
 
-use poletop_plan::NodeId;
 use poletop_plan::permit::Permit;
-use poletop_plan::schedule::{Edition, Mark, ScheduleTalk, SealedBooklet};
+use poletop_plan::schedule::{Booklet, Edition, Mark, ScheduleTalk, SealedBooklet};
+use poletop_plan::{KeyId, NodeId, Revision};
 use poletop_protocol::Message;
 use poletop_protocol::timing::LEASE;
 
@@ -33,6 +33,8 @@ pub struct Fetching {
     /// When the timetables last changed.
     since: Instant,
     asked: Option<(NodeId, Instant)>,
+    /// The first that has come ahead of its assignment. If later ones replaced it, a stream of changes could keep them all out.
+    early: Option<Opened>,
     /// What the latest permit named, if the grid has schedules, and when it came. `None` until one has come that knew the
     /// gateway to have work.
     named: Option<(Option<Mark>, Instant)>,
@@ -40,6 +42,14 @@ pub struct Fetching {
     owed: Option<(Mark, Instant)>,
     /// Whether the assignment reads any schedule.
     pub is_needed: bool,
+}
+
+struct Opened {
+    from: NodeId,
+    edition: Edition,
+    after: Revision,
+    booklet: Booklet,
+    sealer: KeyId,
 }
 
 impl Default for Fetching {
@@ -51,6 +61,7 @@ impl Default for Fetching {
             next_word: Instant::LONG_AGO,
             since: Instant::LONG_AGO,
             asked: None,
+            early: None,
             named: None,
             owed: None,
             is_needed: false,
@@ -147,7 +158,7 @@ impl Gateway {
         if !self.out.links.may_show_a_seal(from) {
             return;
         }
-        let (me, edition, own) = (NodeId::of(&self.out.name), sealed.edition, self.saved_rows());
+        let (me, edition, after, own) = (NodeId::of(&self.out.name), sealed.edition, sealed.after, self.saved_rows());
         let known = own.as_ref().map(|own| &own.booklet);
         let Some((booklet, sealer)) = sealed.open(me, known, (&*self.signatures, &self.revocations)) else {
             // It may only follow a revocation that the gateway has yet to hear of. The host offers it again.
@@ -158,9 +169,25 @@ impl Gateway {
             self.out.counters.malformed += 1;
             return self.out.links.note_forgery(from);
         }
-        let digest = booklet.digest(me);
+        let opened = Opened { from, edition, after, booklet, sealer };
+        if after <= self.assigned() {
+            self.take_booklet(opened);
+        } else {
+            self.booklet.early.get_or_insert(opened);
+        }
+    }
+
+    fn assigned(&self) -> Revision {
+        self.assignment.as_ref().map_or(Revision(0), |own| own.revision)
+    }
+
+    fn take_booklet(&mut self, Opened { from, edition, after, booklet, sealer }: Opened) {
+        let digest = booklet.digest(NodeId::of(&self.out.name));
+        if digest != self.booklet.held.digest {
+            self.devices.outputs.rows_follow = after;
+        }
         let mut rows = Rows::as_sealed(edition, booklet, Some(sealer), digest);
-        if let Some(own) = own {
+        if let Some(own) = self.saved_rows() {
             rows = own.followed_by(rows, &self.revocations);
         }
         self.out.disk.change(|saved| saved.booklet = Some(rows.for_disk()));
@@ -177,6 +204,11 @@ impl Gateway {
 
     /// Call it before anything is read.
     pub(crate) fn advance_schedules(&mut self) {
+        let (assigned, Fetching { early, held, .. }) = (self.assigned(), &mut self.booklet);
+        early.take_if(|it| it.edition <= held.edition || self.revocations.bars(it.sealer));
+        if let Some(due) = early.take_if(|it| it.after <= assigned) {
+            self.take_booklet(due);
+        }
         let Gateway { booklet, devices, leaves, hosts, out, .. } = self;
         if booklet.is_of_a_lost_save() && out.has_come(booklet.next_word) {
             booklet.next_word = out.now + WORD_GAP;
@@ -191,7 +223,8 @@ impl Gateway {
             (Some((None, _)), None) => Currency::NoneSaved,
             _ => Currency::Current,
         };
-        leaves.iter_mut().for_each(|leaf| leaf.follow_schedules(devices, out));
+        // The newest plan's fail-safes can bound the others'.
+        leaves.iter_mut().rev().for_each(|leaf| leaf.follow_schedules(devices, out));
         let must_wait = lacks_rows || booklet.named.is_none();
         devices.outputs.earliest_first_lease =
             booklet.is_needed.then(|| if must_wait { Instant::NEVER } else { booklet.since + LEASE });

@@ -165,3 +165,21 @@ fn a_failsafe_follows_its_rows_while_a_new_plan_has_yet_to_answer() {
         assert!((-0.1..0.1).contains(&late), "deployed at {deployed}, the row came {late} s late");
     }
 }
+
+/// The tag's plan must wait for a dead gateway, and the rows need not.
+#[test]
+fn rows_that_are_saved_just_after_a_tag_raise_neither_its_inverter_nor_that_ones_failsafe() {
+    for saved in [6.1, 6.3, 6.6] {
+        let mut stage = Stage::with_envelopes(11.0).schedule(0.5, &[(0, 59, "0")]);
+        stage.0.program.text += "
+            fact tag(inverter) at inverter.
+            input voltage(bus; pu: number) at bus.
+            limit(I, 0) if tag(I).
+            limit(I, 5 * V) if inverter(I, _, _), voltage(\"f1b5\", V).";
+        let tag = Request::Put { relation: "tag".into(), row: [("inverter".into(), "f1i0".into())].into() };
+        let outcome = with_fault(stage, 0.5, KILL, 10.5).ask(6.0, tag).schedule(saved, &[(0, 59, "5")]).play();
+        let mut later = outcome.writes("limit", "f1i0").filter(|it| outcome.seconds(it.at) > 5.0);
+        assert_eq!(later.find(|it| it.value.to_f64() > 0.0), None, "saved at {saved}");
+        assert!(outcome.writes("limit", "f1i1").last().unwrap().value.to_f64() > 0.0);
+    }
+}

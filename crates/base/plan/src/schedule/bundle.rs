@@ -60,6 +60,8 @@ pub struct Bundle {
 pub struct SealedBundle {
     pub bundle: Bundle,
     pub edition: Edition,
+    /// The revision of the site's slice then. What that brought was saved first, and these rows must not overtake it.
+    after: Revision,
     tree: HashTree,
     seal: Arc<[u8]>,
 }
@@ -70,6 +72,7 @@ pub struct SentBundle {
     heading: Bundle,
     booklets: Vec<Option<Booklet>>,
     pub edition: Edition,
+    after: Revision,
     seal: Arc<[u8]>,
 }
 
@@ -77,6 +80,8 @@ pub struct SentBundle {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SealedBooklet {
     pub edition: Edition,
+    /// No plan from before this revision is to act on its rows.
+    pub after: Revision,
     /// `None` if it is the one that the gateway has.
     booklet: Option<Booklet>,
     path: Vec<Hash>,
@@ -146,9 +151,15 @@ impl Bundle {
         self.depots.iter().chain(self.hosts.iter().filter(|host| !self.depots.contains(host))).copied()
     }
 
-    pub fn seal(self, edition: Edition, sign: impl FnOnce(&[u8]) -> Vec<u8>) -> SealedBundle {
+    pub fn seal(self, edition: Edition, after: Revision, sign: impl FnOnce(&[u8]) -> Vec<u8>) -> SealedBundle {
         let tree = self.tree();
-        SealedBundle { seal: sign(&text(edition, self.heading(), tree.root())).into(), bundle: self, edition, tree }
+        SealedBundle {
+            seal: sign(&text(edition, after, self.heading(), tree.root())).into(),
+            bundle: self,
+            edition,
+            after,
+            tree,
+        }
     }
 
     fn tree(&self) -> HashTree {
@@ -179,6 +190,7 @@ impl SealedBundle {
             heading: Bundle { site, hosts, depots, gateways, booklets: Vec::new() },
             booklets: booklets.into_iter().enumerate().map(unless_known).collect(),
             edition: self.edition,
+            after: self.after,
             seal: self.seal.clone(),
         }
     }
@@ -187,6 +199,7 @@ impl SealedBundle {
     pub fn excerpt(&self, place: usize, known: u64) -> SealedBooklet {
         SealedBooklet {
             edition: self.edition,
+            after: self.after,
             booklet: (known != self.digest_at(place)).then(|| self.bundle.booklets[place].clone()),
             path: self.tree.path(place),
             heading: self.bundle.heading(),
@@ -202,13 +215,13 @@ impl SentBundle {
 
     /// `None` unless a keeper that may be believed has sealed just this. `known` is the receiver's bundle.
     pub fn open(self, known: Option<&Bundle>, trust: (&dyn Signatures, &Revocations)) -> Option<SealedBundle> {
-        let SentBundle { heading, booklets, edition, seal } = self;
+        let SentBundle { heading, booklets, edition, after, seal } = self;
         let or_known = |(place, sent): (usize, Option<_>)| sent.or_else(|| known?.booklets.get(place).cloned());
         let booklets: Vec<_> = booklets.into_iter().enumerate().map(or_known).collect::<Option<_>>()?;
         let bundle = (booklets.len() == heading.gateways.len()).then_some(Bundle { booklets, ..heading })?;
         let tree = bundle.tree();
-        believed_sealer(edition, text(edition, bundle.heading(), tree.root()), &seal, trust)?;
-        Some(SealedBundle { bundle, edition, tree, seal })
+        believed_sealer(edition, text(edition, after, bundle.heading(), tree.root()), &seal, trust)?;
+        Some(SealedBundle { bundle, edition, after, tree, seal })
     }
 }
 
@@ -222,13 +235,19 @@ impl SealedBooklet {
     ) -> Option<(Booklet, KeyId)> {
         let booklet = self.booklet.or_else(|| known.cloned())?;
         let root = HashTree::root_above(booklet.leaf(gateway), &self.path);
-        Some((booklet, believed_sealer(self.edition, text(self.edition, self.heading, root), &self.seal, trust)?))
+        Some((
+            booklet,
+            believed_sealer(self.edition, text(self.edition, self.after, self.heading, root), &self.seal, trust)?,
+        ))
     }
 }
 
 /// What the seal is a signature of.
-fn text(edition: Edition, heading: Hash, root: Hash) -> Hash {
-    blake3::derive_key("poletop 1 bundle", &postcard::to_stdvec(&(edition, heading, root)).expect("it always encodes"))
+fn text(edition: Edition, after: Revision, heading: Hash, root: Hash) -> Hash {
+    blake3::derive_key(
+        "poletop 1 bundle",
+        &postcard::to_stdvec(&(edition, after, heading, root)).expect("it always encodes"),
+    )
 }
 
 fn believed_sealer(

@@ -34,6 +34,10 @@ impl Outputs {
         let Port { scheduled, assigned, owed, floor, last, .. } = &mut self.ports[port];
         let oldest = last.as_ref().map_or(*floor, |last| last.revision);
         scheduled.failsafes.retain(|&revision, _| revision >= oldest);
+        // Rows that were saved after a newer plan raise this one's no higher than that one's.
+        let newer = assigned.filter(|&(newest, _)| revision < newest.min(self.rows_follow)).and_then(|(_, it)| it);
+        let most = newer.zip(scheduled.failsafes.get(&revision)).map(|(newer, &own)| newer.max(own));
+        let failsafe = most.map_or(failsafe, |most| most.min(failsafe));
         scheduled.has_changed |= scheduled.failsafes.insert(revision, failsafe) != Some(failsafe);
         *assigned = assigned.map(|(revision, declared)| (revision, scheduled.failsafe(revision, declared)));
         *owed = owed.map(|owed| if owed.0 == revision { (revision, failsafe) } else { owed });

@@ -1,9 +1,11 @@
-//! Which rows a gateway follows when the keepers have lost the save that it has.
+//! Which rows a gateway follows, and from when.
 
+use poletop_gateway::Source;
 use poletop_number::Number;
 use poletop_plan::schedule::{Booklet, Bundle, Edition, Entry, Row, ScheduleTalk, Timetable};
 use poletop_plan::{DeviceName, Input, Revision};
 use poletop_protocol::Message;
+use poletop_protocol::timing::TICK;
 
 use crate::host::{GATEWAY, HOSTS, Plan, id, input, leased, revocation, seal_of};
 use crate::leases::limited;
@@ -24,19 +26,15 @@ fn booklet(envelopes: Envelopes) -> Booklet {
 
 impl Rig {
     fn hand(&mut self, sealer: &str, planned: u64, save: u64, envelopes: Envelopes) {
-        self.hand_over(sealer, planned, save, booklet(envelopes));
-    }
-
-    fn hand_over(&mut self, sealer: &str, planned: u64, save: u64, booklet: Booklet) {
-        self.send_a_booklet(sealer, planned, save, booklet);
+        self.hand_over(sealer, planned, save, 0, booklet(envelopes));
         self.wait(START);
     }
 
-    fn send_a_booklet(&mut self, sealer: &str, planned: u64, save: u64, booklet: Booklet) {
+    fn hand_over(&mut self, sealer: &str, planned: u64, save: u64, after: u64, booklet: Booklet) {
         let edition = Edition { generation: Revision(planned).generation(), save, planned: Revision(planned) };
         let (site, gateways, booklets) = (id(HOSTS[0]).home_site(), [id(GATEWAY)].into(), vec![booklet]);
         let bundle = Bundle { site, hosts: Vec::new(), depots: Vec::new(), gateways, booklets };
-        let sealed = bundle.seal(edition, seal_of(sealer)).excerpt(0, self.hosts[0].booklet);
+        let sealed = bundle.seal(edition, Revision(after), seal_of(sealer)).excerpt(0, self.hosts[0].booklet);
         self.say(0, Message::Schedules(ScheduleTalk::Booklet(Box::new(sealed))));
     }
 
@@ -77,7 +75,8 @@ fn a_malformed_timetable_is_not_taken_for_an_empty_one() {
     rig.hand("keeper", 1, 20, &[("i", 2.0)]);
     let mut entries = booklet(&[("i", 9.0)]).entries();
     entries[0].timetables[0].1 = postcard::from_bytes(&[3, 0, 2, 1]).unwrap();
-    rig.hand_over("keeper", 1, 21, Booklet::of(&entries));
+    rig.hand_over("keeper", 1, 21, 0, Booklet::of(&entries));
+    rig.wait(START);
     assert!(rig.follows(&[("i", 2.0)]));
 }
 
@@ -93,7 +92,7 @@ fn a_stream_of_saves_holds_back_neither_a_return_nor_a_lift() {
             rig.wait(2 * START);
         }
         let values = Vec::from_iter((1..10).map(|save| {
-            rig.send_a_booklet("keeper", 1, save, booklet(&[("i", save as f64)]));
+            rig.hand_over("keeper", 1, save, 0, booklet(&[("i", save as f64)]));
             if save == 1 {
                 rig.give(lift(1));
             }
@@ -104,4 +103,27 @@ fn a_stream_of_saves_holds_back_neither_a_return_nor_a_lift() {
         assert!(values[2] < 5.0, "those readings are from before the first save: {values:?}");
         assert_eq!(values[8], 5.0, "{values:?}");
     }
+}
+
+#[test]
+fn rows_wait_for_a_change_that_was_saved_before_them_and_the_plan_that_it_replaces_raises_nothing() {
+    let mut rig = limited();
+    rig.hand("keeper", 1, 20, &[("i", 0.0)]);
+    for _ in 0..10 {
+        rig.answer(0, [set(0.0)]);
+        rig.wait(TICK);
+    }
+    rig.written();
+    rig.hand_over("keeper", 2, 21, 2, booklet(&[("i", 5.0)]));
+    rig.hand_over("keeper", 3, 22, 3, booklet(&[("i", 6.0)]));
+    rig.wait(TICK);
+    assert!(rig.follows(&[("i", 0.0)]));
+    rig.deploy(Plan::new(2, [leased("limit", 0.0)]));
+    rig.wait(TICK);
+    assert!(rig.follows(&[("i", 5.0)]));
+    rig.answer(0, Answer { revision: Some(1), ..[set(5.0)].into() });
+    assert_eq!(rig.written(), []);
+    rig.wait(TICK);
+    rig.answer(0, [set(3.0)]);
+    assert_eq!(rig.written(), [(3.0, Source::Rule)]);
 }
