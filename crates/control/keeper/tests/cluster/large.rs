@@ -42,6 +42,7 @@ impl Fleet {
         let request = |(&id, (name, last)): (&NodeId, &(String, Option<Permit>))| {
             let Some(last) = last else { return (id, at_a_start()) };
             let let_go = (!last.terms.held.is_empty()).then(|| LetGo {
+                overrides: Vec::new(),
                 awaited: Default::default(),
                 number: last.number,
                 states: Vec::new(),
