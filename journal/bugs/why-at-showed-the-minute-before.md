@@ -11,4 +11,7 @@ and the dead keepers held the second up. In plain use, `why --at 14:30` answered
 
 **Cost.** Up to 0.5 s before a gateway's stop can be called a gap.
 
-**Test.** `what_is_shown_for_a_time_does_not_change_when_the_next_period_is_collected`. The story is unchanged.
+**Test.** `what_is_shown_for_a_time_does_not_change_when_the_next_period_is_collected`.
+
+**The story's judge.** In 24 more runs no minute was lost, but two failed for showing limits that an inverter did not have. In the one that was traced, a gateway had restarted just before the keepers were killed, so the historian first reached it after 18.5 s. Its first period was that long, and said so.
+Its least, most and last limits were all true, but the judge looked for each within 4 s of the time that was asked about. For a gateway's first period, and no other, it now looks within that period too.

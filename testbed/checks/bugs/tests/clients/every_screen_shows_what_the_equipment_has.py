@@ -47,6 +47,10 @@ def faults(c: Cluster, units: dict[str, Unit]) -> Iterator[str]:
     c.start("s1", "s3")
 
 
+def limits_in(account: Any) -> list[float]:
+    return [row[it] for row in account.get("setpoints", []) for it in ("least", "most", "value") if row[it] is not None]
+
+
 def longest_run(claims: list[tuple[float, bool]]) -> float:
     """Of false ones, in seconds."""
     runs = [[at for at, _ in run] for is_false, run in groupby(claims, lambda it: it[1]) if is_false]
@@ -59,11 +63,19 @@ def story(poletop: str) -> Iterator[str]:
     c.historian()
     screens, began, to_unix = Screens(c), now(), time.time() - now()
 
-    def past(inverter: str, at: float) -> list[Any]:
-        rows = screens.answer(f"why {inverter} --at {datetime.fromtimestamp(at + to_unix, timezone.utc).isoformat()}")
-        return [
-            row[it] for row in rows.get("setpoints", []) for it in ("least", "most", "value") if row[it] is not None
-        ]
+    def account(inverter: str, at: float) -> Any:
+        return screens.answer(f"why {inverter} --at {datetime.fromtimestamp(at + to_unix, timezone.utc).isoformat()}")
+
+    def past(inverter: str, at: float) -> list[float]:
+        return limits_in(account(inverter, at))
+
+    def is_misremembered(inverter: str, at: float) -> bool:
+        rows, begin, end = account(inverter, at), at - 4, at + 4
+        # A gateway's first period lasts until the historian has reached it, and says so.
+        for first in (it for it in rows.get("measured", []) if it["period"] == 1):
+            opened = first["began"] / 1000 - to_unix
+            begin, end = min(begin, opened), max(end, opened + first["seconds"])
+        return not all(has_held(units[inverter], kw, begin, end) for kw in limits_in(rows))
 
     minutes, events = {}, []
     for words in faults(c, units):
@@ -88,9 +100,7 @@ def story(poletop: str) -> Iterator[str]:
             for name, shown in screens.shown.items()
         }
         times = [began + second for second in range(0, int(now() - began), 2)]
-        claims["the history"] = [
-            (at, not all(has_held(units[it], kw, at - 4, at + 4) for kw in past(it, at))) for at in times
-        ]
+        claims["the history"] = [(at, is_misremembered(it, at)) for at in times]
         print(it, {name: round(longest_run(its), 1) for name, its in claims.items()})
         for name, its in claims.items():
             if longest_run(its) > NOTICE_S:
