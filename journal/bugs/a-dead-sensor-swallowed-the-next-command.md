@@ -14,7 +14,7 @@ It takes another only if it turns just as something returns. So a name goes only
 - While a fault is still moving it, a follower says that it *drifts*, and nobody concludes that they can do without it. That replaces the special case for a timer's end.
 - Being afresh and following are separate, since an integrator that never rests can be both.
 
-**Tests.** `sim/delays.rs` plays five stories on nine kinds of delay, alone and beside integrators. Before the fix, four of the stories failed, each on several. The story is `a_dead_sensor_swallows_the_next_hold_command`.
+**Tests.** `sim/delays.rs` plays five stories on eleven kinds of delay, alone and beside integrators. Before the fix, four of the stories failed, each on several. The story is `a_dead_sensor_swallows_the_next_hold_command`.
 
 **Cost.** Two more bytes in a frame for each follower. States that a dead sensor has moved stay named until it is mended.
 

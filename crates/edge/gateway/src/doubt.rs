@@ -4,13 +4,14 @@
 //! A state *turns* when it jumps, or sets off in another direction. One rule holds for timers, ramps and latches alike:
 //!
 //! - If it turns on an answer that lacks something new, it *follows* that lack. It keeps that name for as long as the lack lasts, whatever else moves it.
-//! - If a follower turns just as something returns, it is *afresh* under a new name until it rests, like one that has restarted.
+//! - If it turns just as something returns, it is *afresh* under a new name until it rests, like one that has restarted.
 //!
 //! Take three timers in a chain. The first starts afresh, and the others are reset by answers that name it, and so follow.
 //! When the first ends, the second begins to count just as that name goes, and so is afresh in its turn. And so on, for any depth.
 //!
 //! A follower may see only other followers, and two of them could keep each other in doubt for ever. So each says how far it is
 //! from a cause, which is one more than the nearest that it sees. With no cause left those counts rise with each answer, until they give up.
+//! One that sees none counts too, since what has just returned may have set a delay running that it waits for.
 
 use std::cmp::Ordering;
 
@@ -38,8 +39,9 @@ pub struct Doubt {
     /// What the last answer lacked, and what it did.
     last: Unread,
     motion: Option<Motion>,
-    /// Which way a ramp that was afresh has last turned it, and what that answer lacked.
-    raised: Option<(Heading, Unread)>,
+    /// Which way it last turned for something's return, what that answer lacked, and whether that was its last turn.
+    release: Option<(Heading, Unread)>,
+    was_released: bool,
 }
 
 /// What a command does to a state.
@@ -81,7 +83,8 @@ impl Doubt {
             lacked: Unread::default(),
             last: Unread::default(),
             motion: None,
-            raised: None,
+            release: None,
+            was_released: false,
         }
     }
 
@@ -106,6 +109,7 @@ impl Doubt {
 
     pub fn start_afresh(&mut self) {
         (self.is_afresh, self.name, self.distance, self.drifts) = (true, self.name.wrapping_add(1), None, false);
+        self.was_released = false;
     }
 
     /// It has made good whatever it had lost.
@@ -123,16 +127,17 @@ impl Doubt {
         };
         let mut follows = self.distance.is_some();
         if let Some(heading) = turn {
-            let is_released = follows && self.is_released(heading, &unread, rests_on_a_ramp);
+            let is_released = self.is_released(heading, &unread, rests_on_a_ramp);
             // Or two that drift would keep each other at it.
-            let known = if is_released || self.drifts { self.last.clone() } else { self.last.settled() };
-            let is_displaced = unread.beyond(&known).next().is_some();
+            let known = if self.drifts { self.last.clone() } else { self.last.settled() };
+            let is_displaced = !is_released && unread.beyond(&known).next().is_some();
             if is_released {
                 self.start_afresh();
+                self.release = Some((heading, unread.clone()));
             } else if !follows && is_displaced {
                 self.lacked = known;
             }
-            follows = is_displaced || follows && !is_released;
+            (follows, self.was_released) = (is_displaced || follows && !is_released, is_released);
             self.faults = self.faults.wrapping_add(is_displaced.into());
             self.drifts = is_displaced || self.drifts && self.motion == Some(motion);
             self.is_afresh &= is_released || !matches!(motion, Motion::Resets(_));
@@ -141,9 +146,9 @@ impl Doubt {
             follows |= self.is_afresh;
             (self.is_afresh, self.drifts) = (false, false);
         }
-        let nearest = unread.beyond(&self.lacked).map(Absence::distance).min();
+        let nearest = unread.beyond(&self.lacked).map(Absence::distance).min().or(self.distance);
         self.distance = nearest.filter(|&it| follows && it < FURTHEST).map(|it| it + 1);
-        if self.drifts && self.distance.is_none() {
+        if self.distance.is_none() && std::mem::take(&mut self.drifts) && !self.is_timer {
             self.start_afresh();
         }
         if self.absences() == [None; 2] {
@@ -152,15 +157,17 @@ impl Doubt {
         (self.last, self.motion) = (unread, Some(motion));
     }
 
-    /// Whether a follower may be turning only because something has returned. A ramp keeps its name while it makes good its loss, and
-    /// that can raise the state one way only.
-    fn is_released(&mut self, heading: Heading, unread: &Unread, rests_on_a_ramp: bool) -> bool {
-        let goes_back = self.raised.as_ref().is_some_and(|(way, on)| *way != heading && !unread.has_a_ramp_beyond(on));
-        let is_raised = rests_on_a_ramp && unread.has_a_ramp_beyond(&self.lacked) && !goes_back;
-        if is_raised {
-            self.raised = Some((heading, unread.clone()));
-        }
-        is_raised || self.last.back_in(unread).next().is_some()
+    /// Whether it may be turning only because something has returned. A ramp keeps its name while it makes good its loss, and that
+    /// can raise the state one way only. What other states do just after a release is its own echo, or a ring would never be sure.
+    fn is_released(&self, heading: Heading, unread: &Unread, rests_on_a_ramp: bool) -> bool {
+        let goes_back = |(way, lacking): &(Heading, Unread)| {
+            *way != heading && (self.was_released || !unread.has_a_ramp_beyond(lacking))
+        };
+        rests_on_a_ramp
+            && self.distance.is_some()
+            && unread.has_a_ramp_beyond(&self.lacked)
+            && !self.release.as_ref().is_some_and(goes_back)
+            || self.last.back_in(unread).any(|absence| !(absence.is_state() && self.was_released))
     }
 }
 

@@ -7,7 +7,7 @@ use crate::stage::{Stage, seconds};
 use crate::states::{commands, cut_off_f1b5, holding, mute, swell};
 
 /// Each has `limit` give its value from soon after a voltage is high, and withdraw it some seconds after none is.
-const DELAYS: [&str; 9] = [
+const DELAYS: [&str; 11] = [
     "state on(inverter; x: 0..1 starts 0) at inverter.
      next on(I, 1) if hot(I). next on(I, 0) if cold(I) for 2 s. limit(I, 0) if on(I, 1).",
     "state off(inverter; x: 0..1 starts 0) at inverter kept.
@@ -27,6 +27,12 @@ const DELAYS: [&str; 9] = [
     "state level(inverter; x: 0..3 starts 3) at inverter.
      rate level(I, 3) if hot(I). rate level(I, -0.5) if cold(I). low(I) if level(I, X), X < 2.5.
      off(I) if low(I) for 2 s. limit(I, 0) if inverter(I, _), not off(I).",
+    // The delay that sets each of these rests until the reading is back.
+    "state on(inverter; x: 0..1 starts 0) at inverter. limit(I, 0) if on(I, 1).
+     setting(I) if on(I, 0), hot(I). resetting(I) if on(I, 1), cold(I).
+     next on(I, 1) if setting(I) for 2 s. next on(I, 0) if resetting(I) for 2 s.",
+    "state on(inverter; x: 0..1 starts 0) at inverter. limit(I, 0) if on(I, 1).
+     setting(I) if on(I, 0), hot(I). next on(I, 1) if setting(I) for 2 s. next on(I, 0) if cold(I).",
     // Other gateways keep the states.
     "state on(bus; x: 0..1 starts 0) at bus. warm(B) if bus(B, F, _), peak(F, V), V > 1.2. cool(B) if bus(B, _, _), not warm(B).
      next on(B, 1) if warm(B). next on(B, 0) if cool(B) for 2 s. limit(I, 0) if inverter(I, _), on(\"f1b2\", 1).",
@@ -97,6 +103,43 @@ fn no_delay_swallows_a_command_while_all_is_well() {
     assert_commands_behind_any_delay(3, (6.0, 28.0), |stage| {
         swell_elsewhere(swell_elsewhere(stage, 12.0, 5.0), 23.0, 99.0)
     });
+}
+
+/// Each gives a command every 4 s or so while the voltage is high, and none of its states rests for long.
+const PULSES: [&str; 3] = [
+    "low(I) if on(I, 0), hot(I). up(I) if on(I, 1). next on(I, 1) if low(I) for 2 s. next on(I, 0) if up(I) for 2 s.",
+    "state level(inverter; x: -9..9 starts 0) at inverter. rate level(I, 1) if on(I, 0), hot(I). rate level(I, -1) if on(I, 1).
+     next on(I, 1) if level(I, X), X > 2. next on(I, 0) if level(I, X), X < 0.",
+    "state level(inverter; x: 0..9 starts 0) at inverter. rate level(I, 1) if on(I, 0), hot(I). next level(I, 0) if on(I, 1).
+     up(I) if on(I, 1). next on(I, 1) if level(I, X), X > 2. next on(I, 0) if up(I) for 2 s.",
+];
+
+/// `lamp` counts the pulses. The one that an outage has put off may be taken for the one before.
+#[test]
+fn no_doubt_goes_round_a_ring_of_states_for_ever() {
+    let mut counts = Vec::new();
+    for (ring, beside) in PULSES.into_iter().flat_map(|ring| [(ring, ""), (ring, BYSTANDERS)]) {
+        let rules = format!(
+            "state on(inverter; x: 0..1 starts 0) at inverter. cold(I) if inverter(I, _), not hot(I).
+             limit(I, 0) if on(I, 1). {ring} {beside}
+             output lamp(inverter; x: number) at inverter. failsafe lamp(I, 0) if inverter(I, _). lamp(I, X) if on(I, X)."
+        );
+        // With the low threshold, the ring runs from the moment of its deploy.
+        for (threshold, outage) in [("V > 0.5", 0.0), ("V > 1.2", 0.0), ("V > 1.2", 5.0)] {
+            let mut stage = shrunk(holding("optional", &rules, 32.0));
+            stage.0.program.text = stage.0.program.text.replace("V > 1.2", threshold);
+            if outage > 0.0 {
+                mute(&mut stage, "f1b5", 5.0, outage);
+            }
+            let outcome = stage.play();
+            let pulses = outcome.writes("lamp", "f1i2").filter(|it| it.value.to_f64() == 1.0).count();
+            counts.push((pulses, usize::from(outage > 0.0), commands(&outcome, "f1i2")));
+        }
+    }
+    assert!(
+        counts.iter().all(|&(pulses, spared, given)| pulses > 5 && (pulses - spared..=pulses).contains(&given)),
+        "{counts:?}"
+    );
 }
 
 /// With eight buses of one feeder, since each story is played many times.

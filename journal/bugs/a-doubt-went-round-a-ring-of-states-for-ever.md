@@ -1,0 +1,13 @@
+# A doubt went round a ring of states for ever, and swallowed its commands
+
+**Found by** the author of [the one rule for all states](a-dead-sensor-swallowed-the-next-command.md), a model, whose rule caused it.
+
+**How it showed.** Two timers set and reset a latch in turn, to give a command every 4 s. With no fault at all, only the first was written.
+
+**Cause.** Each state starts afresh at its deploy. Its end made the next one afresh, and that the next, all the way round. The earlier cases had let no reset do so, which broke most rings by luck.
+
+**Fix.** A state whose last turn was a release is not released by other states on its next. Whatever has gone round a ring comes back to such a one. A reading's return always counts.
+
+**Test.** `no_doubt_goes_round_a_ring_of_states_for_ever`.
+
+**Cost.** None.
