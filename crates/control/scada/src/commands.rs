@@ -136,10 +136,31 @@ impl Commands {
                 Verdict::Saved
             }
             _ if point.kind == Kind::Toggle => self.set_toggle(point, change, &mut last, master, deadline),
-            _ => match self.basis_of(point, &change, &mut last, arrived + points.save_within / 2) {
-                Ok(newest) => self.put((point, change, Some(newest)), &mut last, master, deadline),
-                Err(why) => refuse(master, &change, why),
-            },
+            _ => self.set_number((point, change), &mut last, master, arrived + points.save_within / 2, deadline),
+        }
+    }
+
+    /// A put that crosses with another, as with a twin outstation's, is judged again in the light of that.
+    fn set_number(
+        &self,
+        (point, put): (&Point, Change),
+        last: &mut Last,
+        master: SocketAddr,
+        mut read_by: Instant,
+        deadline: Instant,
+    ) -> Verdict {
+        let mut refused = None;
+        loop {
+            let newest = match self.basis_of(point, &put, last, read_by) {
+                Ok(newest) if Some(newest) > refused => Some(newest),
+                Ok(_) => return Verdict::Refused,
+                Err(why) => return refuse(master, &put, why),
+            };
+            let verdict = self.put((point, put.clone(), newest), last, master, deadline);
+            if verdict != Verdict::Refused || Instant::now() >= deadline {
+                return verdict;
+            }
+            (refused, read_by) = (newest, deadline);
         }
     }
 

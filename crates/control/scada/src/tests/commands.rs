@@ -446,3 +446,29 @@ fn after_a_restart_a_scan_leaves_a_crews_row_however_little_can_be_read_and_a_ne
         assert_eq!(keepers.0.lock().unwrap().1.len(), usize::from(is_new));
     }
 }
+
+/// A twin outstation's put is saved just before the first of this one's.
+struct Crossed(Layered);
+
+impl Keepers for Crossed {
+    fn save(&self, change: Change, deadline: Instant) -> Outcome {
+        if self.0.revisions() == [1] {
+            self.0.save_marked("", change.clone(), deadline);
+        }
+        match change {
+            Change::Put { based_on: Some(..2), .. } => Outcome::Refused { reason: "a later row".into() },
+            _ => self.0.save(change, deadline),
+        }
+    }
+
+    fn fact(&self, name: &str, deadline: Instant) -> Option<(Relation, Vec<FactRow>)> {
+        self.0.fact(name, deadline)
+    }
+}
+
+#[test]
+fn a_new_number_that_crosses_with_a_twins_is_saved() {
+    let keepers = Layered::with("1.01");
+    let station = station_with(&POINTS.replace("0.5", "60"), Crossed(keepers.clone()));
+    assert_eq!((station.execute(0, 1.05, just_now()), keepers.revisions()), (Verdict::Saved, vec![1, 2, 3]));
+}
