@@ -6,7 +6,7 @@
 
 **Cause.** Gaps were let pass if any two rows met, on the guess that such an author knows what `until` means. But 23:59 is how people write the end of a day.
 
-**Fix.** An end that is written as 23:59, or as a month's last date, refuses the file if the next row begins just after. A week that ends on its last date is not caught, since to leave Sundays out looks the same.
+**Fix.** An end that is written as 23:59, or as a month's last date in a row of over a week, refuses the file if the next row begins a minute or a day later. At first a row of any length did, and a second tester (a model) showed that this refused a day off. A week that ends on its last date is not caught, since to leave Sundays out looks the same.
 
 **Cost.** A gap of that kind which is meant needs a row of `none`.
 

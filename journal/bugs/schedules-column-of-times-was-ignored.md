@@ -6,6 +6,6 @@
 
 **Cause.** Columns that are not needed are ignored, and a bare date means midnight.
 
-**Fix.** A row is refused if it has a bare date, and a time of day in a column that is not read, whatever that is called. To refuse a second column with one of the names for `from` would have missed `from time`, and refused sound files.
+**Fix.** A row is refused if it starts with a bare date, and has a time of day in a column that is not read, and whose name suggests one. At first any name would do, which refused a column `duration`. To refuse a second column with one of the names for `from` would have missed `from time`, and refused sound files.
 
 **Cost.** None. **Tests.** `a_time_of_day_in_a_column_of_its_own_is_not_ignored`, and the story `schedules_column_of_times_is_ignored`.

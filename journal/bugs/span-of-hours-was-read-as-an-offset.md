@@ -6,8 +6,10 @@
 
 **Cause.** `-12:30` is well formed as an offset from UTC.
 
-**Fix.** An offset west of UTC that no zone has is refused. So is a file in which every time could be a span, if their offsets differ from each other or from `--zone`. To refuse each such time was weighed, but `04:00-06:00` is how a file from Chicago writes its mornings.
+**Fix.** An offset west of UTC that no zone has is refused. So is a file in which every start could be a span as long as `--each`, if their offsets are not those of `--zone`, or with none differ. To refuse each such time was weighed, but `04:00-06:00` is how a file from Chicago writes its mornings.
 
-**Cost.** A file with nothing but early hours of several zones must write their seconds. With no `--zone`, one lone span that ends on a whole hour of the morning still reads as a time, which it equally is.
+**A regression.** At first any early hour counted, whatever the rows' length. A second tester (a model) showed that daily rows across a change of the clocks were then refused. See `sound_files_that_look_a_little_like_those_mistakes_are_saved`.
+
+**Cost.** With no `--zone`, one lone span that ends on a whole hour of the morning still reads as a time, which it equally is.
 
 **Tests.** `a_span_of_hours_is_not_taken_for_a_time_with_an_offset`, and the story `span_of_hours_is_read_as_an_offset`.

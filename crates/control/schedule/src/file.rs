@@ -36,6 +36,8 @@ struct Layout {
     from: usize,
     end: End,
     values: Vec<usize>,
+    /// Those that are not read, though their names suggest a row's times.
+    unread_times: Vec<usize>,
 }
 
 enum End {
@@ -57,8 +59,8 @@ struct Line {
     number: u64,
     /// Where its values begin, unless it is a withdrawal.
     values: Option<u32>,
-    /// As [`Times::falls_short_by`].
-    falls_short_by: u32,
+    /// As [`Times::ends_with_the_last`].
+    ends_with_the_last: bool,
 }
 
 struct Reader<'p> {
@@ -153,16 +155,18 @@ impl Layout {
                 return Err(Diagnostic::error(both).into());
             }
         };
-        Ok(Layout { width: header.len(), device: values.remove(0), from, end, values })
+        let is_read =
+            |at: usize| at == from || matches!(end, End::Column(until) if until == at) || values.contains(&at);
+        let is_a_time =
+            |name: &str| FROM.iter().chain(&["hour", "until", "end"]).any(|it| name.to_lowercase().contains(it));
+        let unread_times = (0..header.len()).filter(|&at| !is_read(at) && is_a_time(&header[at])).collect();
+        Ok(Layout { width: header.len(), device: values.remove(0), from, end, values, unread_times })
     }
 
-    /// One in a column that is not read, beside a start or an end that is only a date.
+    /// One in a column that is not read, beside a start that is only a date.
     fn stray_time_of_day<'r>(&self, record: &'r csv::StringRecord) -> Option<&'r str> {
-        let times = [self.from, if let End::Column(until) = self.end { until } else { self.from }];
-        let is_unread = |at: &usize| *at != self.device && !times.contains(at) && !self.values.contains(at);
-        let has_a_bare_date = times.iter().any(|&at| !record[at].contains(':'));
-        let unread = (0..self.width).take_while(|_| has_a_bare_date).filter(is_unread);
-        unread.map(|at| &record[at]).find(|cell| is_a_time_of_day(cell))
+        let unread = self.unread_times.iter().map(|&at| &record[at]);
+        unread.take_while(|_| !record[self.from].contains(':')).find(|cell| is_a_time_of_day(cell))
     }
 }
 
@@ -181,12 +185,12 @@ impl Reader<'_> {
             return Err(error.help("write a date and its time of day in one cell, as in 2027-01-09 14:05").into());
         }
         let from = self.times.read(&record[layout.from])?;
-        let (until, falls_short_by) = match layout.end {
+        let (until, ends_with_the_last) = match layout.end {
             End::Column(column) => {
                 let until = self.times.read(&record[column])?;
-                (until, self.times.falls_short_by(&record[column], until))
+                (until, self.times.ends_with_the_last(&record[column], from, until))
             }
-            End::After(span) => (self.times.after(&record[layout.from], span)?, 0),
+            End::After(span) => (self.times.after(&record[layout.from], span)?, false),
         };
         if until <= from {
             let error = Diagnostic::error("this row does not end after it begins");
@@ -208,7 +212,7 @@ impl Reader<'_> {
                 self.first_point.get_or_insert_with(|| (line, cell.to_owned()));
             }
         }
-        gathered.lines.push(Line { from, until, number: line, values, falls_short_by });
+        gathered.lines.push(Line { from, until, number: line, values, ends_with_the_last });
         Ok(())
     }
 
@@ -257,7 +261,8 @@ impl Reader<'_> {
 /// A row that ends as in 12:29 or 12:29:59, where the next begins at 12:30, with the gap. There is none if any two rows meet,
 /// since then the file's author knows what `until` means. But even such authors end a day at 23:59.
 fn ends_just_short(lines: &[Line]) -> Option<(u64, i64)> {
-    let is_short = |[one, next]: &&[Line; 2]| (1..=one.falls_short_by.into()).contains(&(next.from - one.until));
+    let is_a_minute_or_a_day = |gap: i64| (1..=60).contains(&gap) || (23 * 3_600..=25 * 3_600).contains(&gap);
+    let is_short = |[one, next]: &&[Line; 2]| one.ends_with_the_last && is_a_minute_or_a_day(next.from - one.until);
     if let Some([one, next]) = lines.array_windows().find(is_short) {
         return Some((one.number, next.from - one.until));
     }

@@ -175,7 +175,7 @@ fn an_open_quote_swallows_no_row() {
 fn a_span_of_hours_is_not_taken_for_a_time_with_an_offset() {
     let is_refused = |times: &[&str]| {
         let rows = String::from_iter(times.iter().map(|time| format!("i1,2027-01-19 {time},1\n")));
-        read(&format!("inverter,from,kw\n{rows}"), Some("30m")).is_err_and(|error| error.contains("may be a span"))
+        read(&format!("inverter,from,kw\n{rows}"), Some("1h")).is_err_and(|error| error.contains("may be a span"))
     };
     let spans: [&[&str]; 6] = [
         &["12:00-12:30"],
@@ -211,4 +211,19 @@ fn a_time_of_day_in_a_column_of_its_own_is_not_ignored() {
     let error = |row: &str| read(&format!("inverter,start,time,kw\ni1,{row},3"), Some("2h")).err();
     assert!(error("2027-01-19,12:00").unwrap().contains("would be ignored"));
     assert_eq!([error("2027-01-19 12:00,12:00"), error("2027-01-19,2027-01-18 09:00")], [None, None]);
+}
+
+#[test]
+fn sound_files_that_look_a_little_like_those_mistakes_are_saved() {
+    for (text, each) in [
+        ("inverter,from,until,kw\ni1,2027-11-07T00:00-05:00,2027-11-08T00:00-06:00,1", None),
+        ("inverter,from,until,kw\ni1,2027-11-07 01:00 -05:00,2027-11-07 01:00 -06:00,1", None),
+        ("inverter,from,kw\ni1,2027-11-07T00:00-05:00,1\ni1,2027-11-08T00:00-06:00,1", Some("1d")),
+        ("inverter,from,kw\ni1,2027-01-19 00:00 -08:00,1", Some("1d")),
+        ("inverter,from,until,kw\ni1,2027-06-29,2027-06-30,1\ni1,2027-07-01,2027-07-02,1", None),
+        ("inverter,from,until,kw\ni1,2027-06-01,2027-06-30,1\ni1,2027-06-30 06:00,2027-06-30 18:00,1", None),
+        ("inverter,from,until,kw,issued,duration\ni1,2027-06-28,2027-06-29,1,14:05,24:00", None),
+    ] {
+        assert_eq!(read(text, each).err(), None, "{text}");
+    }
 }

@@ -1,7 +1,7 @@
 //! Times as people and spreadsheets write them. Nothing is guessed: a time that could mean two moments is refused.
 
 use jiff::civil::{Date, DateTime, Time};
-use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
+use jiff::tz::{AmbiguousOffset, TimeZone};
 use jiff::{SignedDuration, Span, Timestamp};
 use poletop_language::Diagnostic;
 use poletop_plan::schedule::Row;
@@ -36,10 +36,10 @@ pub struct Times {
     /// The order that an earlier date could only have been in.
     shown: Option<Dates>,
     cache: FxHashMap<Box<str>, i64>,
-    /// Whether any time has been read that cannot be a span of the day, as `06:00-06:30` can.
+    /// Whether any row's start cannot be its whole span.
     has_a_plain_time: bool,
-    /// The first that can, with its offset, and whether that differs from a later one's or from the zone's.
-    first_span: Option<(String, Offset, bool)>,
+    /// The first that can, with its offset, and whether any such offset is not the zone's, or with no zone the first's.
+    first_span: Option<(String, i32, bool)>,
 }
 
 type Reading<T> = Result<T, Box<Diagnostic>>;
@@ -60,34 +60,30 @@ impl Times {
                 Diagnostic::error(format!("`{cell}` is not a whole second between the years 1970 and 9000")).into()
             );
         }
-        self.look_for_a_span(cell.trim(), time)?;
+        if seconds_west(cell).is_some_and(|it| it > 12 * 3_600 || it % 3_600 != 0 && !HALF_HOURS_WEST.contains(&it)) {
+            return Err(like_a_span(cell).into());
+        }
         if self.cache.len() < MOST_CACHED {
             self.cache.insert(cell.into(), time.as_second());
         }
         Ok(time.as_second())
     }
 
-    /// The end of a span reads as an offset. One that no zone has gives it away at once.
-    fn look_for_a_span(&mut self, cell: &str, time: Timestamp) -> Reading<()> {
-        let (_, start, end) = split(cell);
-        let offset =
-            offset_zone(end).filter(|_| end.starts_with('-') && end.contains(':')).map(|it| it.to_offset(time));
-        let end_s = offset.map_or(0, |offset| -offset.seconds());
-        if end_s > 12 * 3_600 || end_s % 3_600 != 0 && !HALF_HOURS_WEST.contains(&end_s) {
-            return Err(like_a_span(cell).into());
-        }
-        let start_s = at(Date::ZERO, start).map_or(0, |it| it.time().duration_since(Time::midnight()).as_secs());
-        let Some(offset) = offset.filter(|_| start.len() <= "00:00".len() && (start_s < end_s.into() || end_s == 0))
-        else {
+    /// Notes whether a row's start could be its whole span, as `06:00-06:30` could for one of half an hour.
+    fn look_for_a_span(&mut self, cell: &str, from: Timestamp, until: i64) {
+        let start = at(Date::ZERO, split(cell).1).filter(|_| split(cell).1.len() <= "00:00".len());
+        let start_s = start.map(|it| it.time().duration_since(Time::midnight()).as_secs());
+        let ends_then =
+            |end_s: &i32| start_s.is_some_and(|it| (it + until - from.as_second()) % 86_400 == i64::from(*end_s));
+        let Some(end_s) = seconds_west(cell).filter(ends_then) else {
             self.has_a_plain_time = true;
-            return Ok(());
+            return;
         };
-        let (_, first, is_odd) = self.first_span.get_or_insert_with(|| (cell.to_owned(), offset, false));
-        *is_odd |= offset != *first || self.zone.as_ref().is_some_and(|zone| zone.to_offset(time) != offset);
-        Ok(())
+        let (_, first_s, is_odd) = self.first_span.get_or_insert_with(|| (cell.to_owned(), end_s, false));
+        *is_odd |= self.zone.as_ref().map_or(*first_s, |zone| -zone.to_offset(from).seconds()) != end_s;
     }
 
-    /// Refuses a file in which every time could be a span, unless those all agree on their offset.
+    /// Refuses a file in which every start could be a span, unless their offsets make sense.
     pub fn finish(&self) -> Reading<()> {
         match &self.first_span {
             Some((cell, _, true)) if !self.has_a_plain_time => Err(like_a_span(cell).into()),
@@ -95,15 +91,14 @@ impl Times {
         }
     }
 
-    /// If a row's end is written as the last minute of a day or the last date of a month, the longest gap that it may leave by mistake.
-    pub fn falls_short_by(&self, cell: &str, until: i64) -> u32 {
+    /// Whether a row ends with the last minute of a day, or a long one with the last date of a month.
+    pub fn ends_with_the_last(&self, cell: &str, from: i64, until: i64) -> bool {
         if cell.contains(':') {
             let is_the_last = |it: DateTime| (it.hour(), it.minute()) == (23, 59);
-            return 60
-                * u32::from(cell.contains(":59") && at(Date::ZERO, split(cell.trim()).1).is_some_and(is_the_last));
+            return cell.contains(":59") && at(Date::ZERO, split(cell.trim()).1).is_some_and(is_the_last);
         }
         let local = self.zone.as_ref().zip(Timestamp::from_second(until).ok()).map(|(zone, it)| zone.to_datetime(it));
-        25 * 3_600 * u32::from(local.is_some_and(|it| it.date() == it.date().last_of_month()))
+        until - from > 7 * 86_400 && local.is_some_and(|it| it.date() == it.date().last_of_month())
     }
 
     /// The end of a row that begins then. Days are those of the zone in its brackets, or else of the file's, unless the cell has an offset that is not the zone's.
@@ -120,7 +115,11 @@ impl Times {
             let zone = named.or(self.zone.clone()).filter(agrees).or(own).unwrap_or(TimeZone::UTC);
             until = from.to_zoned_datetime(zone).checked_add(span).map(|until| until.timestamp());
         }
-        Ok(until.map_or(Row::LATEST, |until| until.as_second().min(Row::LATEST)))
+        let until = until.map_or(Row::LATEST, |until| until.as_second().min(Row::LATEST));
+        if !self.has_a_plain_time {
+            self.look_for_a_span(cell.trim(), from, until);
+        }
+        Ok(until)
     }
 
     fn moment(&mut self, cell: &str) -> Reading<Timestamp> {
@@ -232,6 +231,12 @@ fn offset_zone(offset: &str) -> Option<TimeZone> {
     let offset = offset.trim_start_matches("UTC").trim_start_matches("GMT");
     let by = |form| jiff::fmt::strtime::parse(form, offset).ok()?.offset();
     ["%:z", "%z", "%:::z"].into_iter().find_map(by).map(TimeZone::fixed)
+}
+
+/// Of an offset that could also be the end of a span, as in `12:00-12:30`.
+fn seconds_west(cell: &str) -> Option<i32> {
+    let offset = Some(split(cell.trim()).2).filter(|it| it.starts_with('-') && it.contains(':'))?;
+    Some(-offset_zone(offset)?.to_offset(Timestamp::UNIX_EPOCH).seconds())
 }
 
 fn like_a_span(cell: &str) -> Diagnostic {
