@@ -18,8 +18,10 @@ Its test showed another fault. A silent device whose entry and row were removed 
 | Always write a fail-safe that lowers a limit | A replacement that is running would have two writers. |
 | Compare serial numbers | A register map has none. |
 
-**Cost.** A late fail-safe waits for a poll, which is up to 2 s. Equipment that has reset itself to a value of its own gets none. Nor does a `limit` whose fail-safe is higher, in the two cases above.
+**A regression.** At first a limit that had risen was left alone too. A second tester (a model) showed that a removed inverter which has lost its power, and comes back at its default, then ran at full power for good. That is far likelier than a replacement, so such a limit is now lowered.
 
-**What cannot be cured.** Modbus does not say who answers. A replacement that cannot be read, or that holds the very value which was left, can still be written one fail-safe.
+**Cost.** A late fail-safe waits for a poll, which is up to 2 s. An output other than a `limit` that has reset itself gets none. Nor does a `limit` whose fail-safe is higher, in the two cases above.
 
-**Tests.** `a_late_failsafe_replaces_only_what_its_gateway_left`, and the story `a_removed_inverters_failsafe_lands_on_its_replacement`.
+**What cannot be cured.** Modbus does not say who answers. A replacement that cannot be read, or that holds the very value which was left, can still be written one fail-safe. One with a higher limit can be lowered once.
+
+**Tests.** `a_late_failsafe_replaces_only_what_its_gateway_left_or_a_limit_that_has_been_reset`, and the story `a_removed_inverters_failsafe_lands_on_its_replacement`.

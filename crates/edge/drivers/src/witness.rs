@@ -82,7 +82,7 @@ impl Witness {
             (Sight::Hidden, _) => (Standing::Acknowledged, sent),
             (Sight::StuckAt(value), at) if at >= arrived => (Standing::Acknowledged, value),
             (Sight::Holds(value), at) if at >= arrived && self.alive.is_some_and(|alive| alive < arrived) => {
-                (Standing::Acknowledged, value)
+                (Standing::Unknown, value)
             }
             (Sight::Holds(value), at) if at >= arrived => (Standing::Seen, value),
             _ => return Evidence::default(),

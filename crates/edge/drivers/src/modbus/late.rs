@@ -2,6 +2,7 @@
 //!
 //! Whatever answers at that address now may be a replacement, which another gateway writes to. So the fail-safe is sent only
 //! if the output shows what this gateway left there, or no setpoint at all. Where that cannot be told, it raises no limit.
+//! It also lowers a limit that has risen, since equipment that has lost its power mostly comes back with none.
 
 use poletop_number::Number;
 use poletop_plan::overrides::LIMIT;
@@ -50,7 +51,8 @@ impl Left {
             (_, Some(false)) => return Verdict::Wait,
             (Sight::Holds(held), _) => {
                 let is_held = |value: &f64| (held.to_f64() - value).abs() <= ROUNDING * value.abs();
-                self.0.iter().chain([&failsafe]).any(is_held) || self.0.is_empty() && !raises(held.to_f64())
+                let may_have_been_reset = self.0.iter().all(|&left| output == LIMIT && left < held.to_f64());
+                self.0.iter().chain([&failsafe]).any(is_held) || may_have_been_reset && !raises(held.to_f64())
             }
             _ => self.0.is_empty() || !self.0.iter().all(|&left| raises(left)),
         };

@@ -156,12 +156,18 @@ fn a_silent_device_that_nobody_wants_is_waited_for_until_it_has_its_failsafe_or_
     }
 }
 
-/// A device that is limited to 0.5 kW is silent for longer than its farewell, and then answers with `kw` in force. Says whether
+/// A device that is limited to `left_kw` is silent for longer than its farewell, and then answers with `kw` in force. Says whether
 /// it is then written its fail-safe.
-fn is_written_late((entry, register, per_kw): Kind, kw: f64, is_still_configured: bool, restarts: bool) -> bool {
+fn is_written_late(
+    (entry, register, per_kw): Kind,
+    [left_kw, kw]: [f64; 2],
+    is_still_configured: bool,
+    restarts: bool,
+) -> bool {
     let (device, mut gateway, (_, failsafe)) = listed((entry, register, per_kw));
-    gateway.drivers.write(rule("a", "limit", 0.5, LONG));
-    device.await_value(register, per_kw / 2);
+    gateway.drivers.write(rule("a", "limit", left_kw, LONG));
+    let steps = |kw: f64| (kw * f64::from(per_kw)) as u16;
+    device.await_value(register, steps(left_kw));
     gateway.await_more("a", 4);
     device.state().hang_ups = u32::MAX;
     let config = if is_still_configured { entry(&device, "a", "") } else { String::new() };
@@ -177,19 +183,22 @@ fn is_written_late((entry, register, per_kw): Kind, kw: f64, is_still_configured
         gateway = gateway.restart(&config);
         let_go(&gateway, unnumbered("a"));
     }
-    device.set(register, (kw * f64::from(per_kw)) as u16);
+    device.set(register, steps(kw));
     device.state().hang_ups = 0;
     until(|| !gateway.drain().let_go.is_empty());
     device.written(register).contains(&failsafe)
 }
 
 #[test]
-fn a_late_failsafe_replaces_only_what_its_gateway_left() {
+fn a_late_failsafe_replaces_only_what_its_gateway_left_or_a_limit_that_has_been_reset() {
+    let (written, spared) = ([[0.5, 0.5], [3.0, 5.0]], [[0.5, 0.0], [0.5, 1.0], [3.0, 2.0]]);
     std::thread::scope(|scope| {
-        for (kind, kw) in KINDS.into_iter().flat_map(|kind| [0.0, 0.5, 3.0].map(|kw| (kind, kw))) {
+        for (kind, kws) in
+            KINDS.into_iter().flat_map(|kind| written.into_iter().chain(spared).map(move |it| (kind, it)))
+        {
             for case @ (is_still_configured, restarts) in [(true, false), (true, true), (false, false), (false, true)] {
-                let is_written = move || is_written_late(kind, kw, is_still_configured, restarts);
-                scope.spawn(move || assert_eq!(is_written(), kw == 0.5, "register {} at {kw} kW, {case:?}", kind.1));
+                let is_written = move || is_written_late(kind, kws, is_still_configured, restarts);
+                scope.spawn(move || assert_eq!(is_written(), written.contains(&kws), "{} {kws:?} {case:?}", kind.1));
             }
         }
     });

@@ -263,10 +263,11 @@ fn a_logger_whose_registers_stand_still_confirms_no_stop_until_they_move() {
     device.state().is_frozen = true;
     gateway.await_trouble("a", "stand still");
     gateway.give_the_stop();
-    until(|| gateway.has_been(Acknowledged) || gateway.has_been(Seen));
+    device.await_value(PERCENT, 0);
     let asked = device.state().asked.len();
-    until(|| device.state().asked.len() > asked + 10);
+    until(|| device.state().asked.len() > asked + 20);
     assert!(!gateway.has_been(Seen));
     device.state().is_frozen = false;
     until(|| gateway.has_been(Seen));
+    assert!(!gateway.has_been(Acknowledged), "the stop would not have waited for its next measurement");
 }
