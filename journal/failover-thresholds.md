@@ -44,6 +44,6 @@ Tries and copies are for lost packets, so a node whose packets are only late cut
 | queue | sign | what changes |
 | --- | --- | --- |
 | any, between gateways and hosts | The latest round trips on a quick link take over twice its own. | Echoes and frames are awaited for up to 500 ms longer. |
-| short | Five round trips in a row, to two peers, take 100 ms over twice the link's own. | Tries are a round trip apart, nothing is repeated, and a frame goes to two hosts at most. On a quick link between controllers, parts then send no copies for 4 s, and mirrors go once a tick with no proofs. |
+| short | Five round trips in a row, to two peers, take 100 ms over twice the link's own. | Tries are a round trip apart, nothing is repeated, and a frame goes to two hosts at most. On a quick link between controllers, parts then send no copies for 4 s, or for 32 s if it has filled again, and mirrors go once a tick with no proofs. |
 | full | That wait is 200 ms within 6 s of a change of plan, or a start has filled a link that is not lossy. | Renewals go twice a second to one host, tries to two, and mirrors once a tick. Only the best host at work calls. |
 | long | They take 500 ms over the link's own, or the node keeps running 100 ms late. | Renewals go twice a second to one host, tries once a second to two, and calls once a second. News is not held back. On a link that is both slow and lossy, a queue never counts as long. |

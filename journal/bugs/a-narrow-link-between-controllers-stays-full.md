@@ -29,4 +29,25 @@ and in 3 of 4 with that form and proofs. As it stands it did in none of 4.
 
 **Cost.** For 4 s after such a queue, twins' tables are up to 100 ms older, and a change of host waits for younger readings.
 
-A pause of every controller is taken for a full link: `known_issue_controllers_that_are_all_held_up_together_go_on_as_before`. Discounting round trips that span a node's own pause cured that, but the swamped pole then failed safe again.
+## The link was tried again every four seconds
+
+That test still ended in fail-safe in three draws of eight, so any change of timing could break it. Each time that the mark ran out, the link filled again. And a pause of every controller was taken for a full link,
+which had standbys serve for 2 s and broke `controllers_that_are_all_held_up_together_go_on_as_before`.
+
+**Fix.** A round trip counts only if the node was not held up itself during it. A link that fills again within 32 s is spared for 32 s. A single queue costs 4 s, as before.
+
+| eight draws of that test | fail-safes in 7 s between stalls | in the last 2 s | draws that end in one |
+| --- | --- | --- | --- |
+| before | 249 | 497 | 3 |
+| pauses discounted | 184 | 451 | 4 |
+| and mirrors every second tick | 223 | 255 | 2 |
+| and always spared for 20 s | 17 | 160 | 1 |
+| spared twice as long each time | 86 | 470 | 4 |
+| four times as long | 22 | 287 | 3 |
+| **32 s from the second time** | **22** | **31** | **0** |
+
+The last four rows have pauses discounted, and mirrors once a tick. The last three are of a slightly later commit.
+
+**Tests.** `a_link_that_fills_again_is_spared_for_longer_and_a_pause_does_not_count`, and the two above.
+
+**Cost.** After two queues within half a minute, the cost above lasts for 32 s.

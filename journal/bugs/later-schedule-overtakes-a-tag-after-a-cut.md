@@ -6,7 +6,8 @@
 
 **Cause.** By reading: rows and slices travel and take effect apart. Only a lift waits for the changes that were saved before it.
 
-**Fix.** A bundle is sealed with the revision of its site's slice. A gateway takes its booklet only once it has that assignment, so its fail-safes are those of the tag. From then on, a plan that the assignment replaces raises nothing, not even its own fail-safe. Without that last part, one cut in eight still gave 1.5 kW for an instant.
+**Fix.** A bundle is sealed with the revision of its site's slice. A gateway takes its booklet only once it has that assignment, so its fail-safes are those of the tag. From then on, a plan that the assignment replaces raises nothing. If the rows would raise its fail-safe above the new plan's, the output moves on to the new plan at once.
+Without that last part, one cut in eight still gave 1.5 kW for an instant. Keeping the old fail-safe under the old revision was tried, and is no value that the reference gives.
 The first booklet that waits is kept. If each later one took its place, streams of facts and rows together could keep them all out.
 
 Holding the bundle back at the keepers until the plan had begun was rejected. It does nothing for an area that is cut off.

@@ -57,25 +57,19 @@ fn packets_that_are_held_back_cause_no_fail_safe() {
 }
 
 /// As when controllers share a machine that is short of time. Each wakes to find that all the others have been silent.
-fn held_up_together(lasting: f64) -> crate::outcome::Outcome {
-    let pause =
-        |stage: Stage, turn| stage.fault(1.0 + (lasting + 0.45) * f64::from(turn), Fault::Pause, Who::All, lasting);
-    (0..5).fold(Stage::village("probe", 22.0), pause).play()
-}
-
 #[test]
-fn controllers_that_are_all_held_up_together_fail_nothing_safe() {
-    for lasting in [0.35, 0.6] {
-        held_up_together(lasting).assert_no_failsafe();
-    }
-}
-
-#[test]
-#[should_panic(expected = "standbys served")]
-fn known_issue_controllers_that_are_all_held_up_together_go_on_as_before() {
-    // A pause of 3.5 s is longer than the time allowed, so only what follows the last one can be judged.
-    for (lasting, from) in [(0.35, 0.0), (0.6, 0.0), (3.5, 0.55 + (3.5 + 0.45) * 5.0)] {
-        assert_at_home(&held_up_together(lasting), &POLES, from);
+fn controllers_that_are_all_held_up_together_go_on_as_before() {
+    for lasting in [0.35, 0.6, 3.5] {
+        let pause =
+            |stage: Stage, turn| stage.fault(1.0 + (lasting + 0.45) * f64::from(turn), Fault::Pause, Who::All, lasting);
+        let outcome = (0..5).fold(Stage::village("probe", 22.0), pause).play();
+        if lasting < 1.0 {
+            outcome.assert_no_failsafe();
+            assert_at_home(&outcome, &POLES, 0.0);
+        } else {
+            // A pause is longer than the time allowed, so only what follows the last one can be judged.
+            assert_at_home(&outcome, &POLES, 0.55 + (lasting + 0.45) * 5.0);
+        }
     }
 }
 

@@ -173,7 +173,7 @@ fn rows_that_are_saved_just_after_a_tag_raise_neither_its_inverter_nor_that_ones
         let mut stage = Stage::with_envelopes(11.0).schedule(0.5, &[(0, 59, "0")]);
         stage.0.program.text += "
             fact tag(inverter) at inverter.
-            input voltage(bus; pu: number) at bus.
+            input voltage(bus; pu: number) at bus optional.
             limit(I, 0) if tag(I).
             limit(I, 5 * V) if inverter(I, _, _), voltage(\"f1b5\", V).";
         let tag = Request::Put { relation: "tag".into(), row: [("inverter".into(), "f1i0".into())].into() };

@@ -14,6 +14,8 @@ pub struct Scheduled {
     /// Under each plan that has such a bound.
     failsafes: BTreeMap<Revision, Number>,
     has_changed: bool,
+    /// Rows that were saved after the newest plan would raise an older one's above its own. So the output leaves the older.
+    is_overtaken: bool,
     /// Until then the device's rows may be on their way.
     awaited_until: Option<Instant>,
 }
@@ -34,10 +36,11 @@ impl Outputs {
         let Port { scheduled, assigned, owed, floor, last, .. } = &mut self.ports[port];
         let oldest = last.as_ref().map_or(*floor, |last| last.revision);
         scheduled.failsafes.retain(|&revision, _| revision >= oldest);
-        // Rows that were saved after a newer plan raise this one's no higher than that one's.
         let newer = assigned.filter(|&(newest, _)| revision < newest.min(self.rows_follow)).and_then(|(_, it)| it);
-        let most = newer.zip(scheduled.failsafes.get(&revision)).map(|(newer, &own)| newer.max(own));
-        let failsafe = most.map_or(failsafe, |most| most.min(failsafe));
+        if newer.zip(scheduled.failsafes.get(&revision)).is_some_and(|(newer, &own)| failsafe > newer.max(own)) {
+            scheduled.is_overtaken = true;
+            return;
+        }
         scheduled.has_changed |= scheduled.failsafes.insert(revision, failsafe) != Some(failsafe);
         *assigned = assigned.map(|(revision, declared)| (revision, scheduled.failsafe(revision, declared)));
         *owed = owed.map(|owed| if owed.0 == revision { (revision, failsafe) } else { owed });
@@ -54,6 +57,11 @@ impl Port {
 
     /// Gives the write in force its present fail-safe, unless an answer has just done so.
     pub(super) fn follow_schedules(&mut self, number: u64, out: &mut Outside) {
+        if std::mem::take(&mut self.scheduled.is_overtaken)
+            && let Some((revision, failsafe)) = self.assigned
+        {
+            self.move_on(revision, failsafe, out.now);
+        }
         if !self.awaits_its_rows(out)
             && std::mem::take(&mut self.scheduled.has_changed)
             && let Some(last) = &self.last

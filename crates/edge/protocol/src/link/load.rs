@@ -29,6 +29,9 @@ const BACKLOG: Duration = Duration::from_millis(100);
 /// A node that stops for long more often than this is overloaded.
 const PAUSES_APART: Duration = Duration::from_secs(10);
 
+/// A link that fills again within this long is narrow, and is spared for as long. Each new try of it costs fail-safes.
+const NARROW: Duration = Duration::from_secs(32);
+
 pub struct Load {
     /// Until when its queue counts as short, and as long.
     queued_until: Instant,
@@ -36,6 +39,7 @@ pub struct Load {
     long_queue_at: Instant,
     /// See [`Post::is_narrow`](crate::edge::Post::is_narrow).
     pub narrow_until: Instant,
+    has_relapsed: bool,
     /// Until when a change of plan may be the cause of any delay.
     pub changing_until: Instant,
     /// The round trip, when it is empty, of the link that last showed a long one.
@@ -44,6 +48,8 @@ pub struct Load {
     pub quickest_ever: Duration,
     /// The last time that it was late for.
     missed: Instant,
+    /// When it came round to that.
+    woke: Instant,
     /// One pause, however long, is over when it is noticed. Only a node that is late again and again is short of time.
     hiccups: Budget<2, 500>,
     /// When it last came out of a long pause. What was waiting for it then is late, though there is no queue.
@@ -98,7 +104,9 @@ impl Load {
         changing_until: Instant::LONG_AGO,
         long_queue_at: Instant::LONG_AGO,
         narrow_until: Instant::LONG_AGO,
+        has_relapsed: false,
         missed: Instant::LONG_AGO,
+        woke: Instant::LONG_AGO,
         hiccups: Budget::FULL,
         resumed: Instant::LONG_AGO,
         strained_until: Instant::LONG_AGO,
@@ -114,6 +122,7 @@ impl Load {
     /// `due` is when the node had asked to be woken.
     pub fn note_turn(&mut self, now: Instant, due: Instant) {
         if now - due > OVERLOADED && std::mem::replace(&mut self.missed, due) != due {
+            self.woke = now;
             self.note_delay(now, now - due);
             self.caught_up = self.caught_up.max(now + ((now - due) * 2).min(STRAIN));
             if now - due >= LATE && due - self.resumed > PAUSES_APART {
@@ -182,8 +191,12 @@ impl Load {
         if any.is_telling(QUEUED_IN_A_ROW, queue != Queue::None) {
             self.queued_until = now + STRAIN;
             // It drains as soon as less is sent, and would fill again at once. A lease on a long link hangs on its copies.
-            if !is_gateway && quickest < SHORT_QUEUE {
-                self.narrow_until = now + LEASE * 2;
+            // A round trip in which the node itself was held up says nothing of its link.
+            if !is_gateway && quickest < SHORT_QUEUE && now - took >= self.woke {
+                if now >= self.narrow_until {
+                    self.has_relapsed = now - self.narrow_until < NARROW;
+                }
+                self.narrow_until = now + if self.has_relapsed { NARROW } else { LEASE * 2 };
             }
         }
         if long.is_telling(QUEUED_IN_A_ROW, false) || queue == Queue::Long && any.is_telling(LATE_IN_A_ROW, true) {
@@ -301,6 +314,19 @@ mod tests {
         assert_eq!(after(NOW + STRAIN, 2, LATE), Queue::Long);
         assert_eq!(after(NOW + LEASE, 2, LATE / 8), Queue::Long);
         assert_eq!(after(NOW + STRAIN + LEASE, 2, LATE / 8), Queue::None);
+    }
+
+    #[test]
+    fn a_link_that_fills_again_is_spared_for_longer_and_a_pause_does_not_count() {
+        let spared_for = |load: &mut Load, now| {
+            let sample = Sample { took: LATE, mean: LATE, timeout: LATE, late: LATE, quickest: LATE / 8 };
+            (0..10).for_each(|peer| load.note_round_trip(now, NodeId(peer), false, sample));
+            load.narrow_until - now
+        };
+        let mut load = Load::NONE;
+        load.note_turn(NOW, NOW - LATE);
+        let spans = [0, 1, 2, 5, 50].map(|leases| spared_for(&mut load, NOW + LEASE * leases));
+        assert_eq!(spans, [Duration::ZERO, LEASE * 2, LEASE * 2, NARROW, LEASE * 2]);
     }
 
     #[test]
