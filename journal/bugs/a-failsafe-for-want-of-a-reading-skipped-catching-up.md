@@ -13,6 +13,10 @@ States are left as they were, since one that waited would miss the reading that 
 
 **Tests.** `an_output_that_has_lacked_a_reading_catches_up_first_and_one_that_had_no_candidate_need_not`, `a_hold_command_that_ends_and_comes_again_during_that_wait_is_sent_after_it`, and the story `failsafe_for_want_of_a_reading_skips_catching_up`.
 
-**Cost.** After a reading or a schedule's row has been missing for 0.7 s, its outputs return later by a round trip to the leader, or by up to 15 s with no leader.
+**Cost.** After a reading or a schedule's row has been missing for 0.7 s, its outputs return later by a round trip to the leader, or by 2 s with no leader.
 
 **What is left.** An output that has no candidate for want of an `optional` reading is in service, so it does not wait.
+And an uplink that returns over 2 s after the sensors finds an island that is running by what it has.
+
+**A tester of this fix** (a model) found that with no leader the wait was the full 15 s, so that a cut and a `hold` command of 6 s were never written. An output whose hosts have answered throughout now waits 2 s.
+The test is `with_no_leader_it_waits_only_two_seconds_unless_its_hosts_were_silent_too`.

@@ -6,6 +6,7 @@ A tester (a model) who wrote none of the code found it with the outside check, i
 
 **Cause.** Controllers keep lifts only in memory. After a restart they take a piece from a gateway as they would from the keepers, and give it to the others at once. Those obey it even if it raises an output. So does the old disk's gateway, though its permit does not list it.
 
-**Fix.** Not fixed.
+**Fix.** Not fixed. A design was not built: a lower bound that comes from below would go only up, until a keeper had sent it down again. That spares the neighbour.
+The old disk's own gateway would have to drop a bound that its permit does not list, and a permit does not say whether the keepers lifted that or lost it.
 
 **Test.** The story `a_neighbours_old_disk_brings_a_lifted_override_back`.

@@ -16,5 +16,16 @@ Writing the bound under today's revision was rejected: a client of the socket wo
 
 **Cost.** A controller writes one small file at most twice a second while claims change. After an old disk, a lift does not free a dropped output.
 
-**What is left.** If no host has a later claim, nothing shows that the disk is old. Of 66 seeds that had failed, 7 still did, such as 77500177. In 77600488 a second restart forgot that the disk had been old.
-That count is from before claims were sent less often. Seed 70000180 passed then, and has failed again since, untraced.
+**What is left.** If no host has a later claim, nothing shows that the disk is old. Of 66 seeds that had failed, 7 still did, such as 77500177. That count is from before claims were sent less often.
+
+## Three more seeds
+
+These were shrunk and traced. Seeds 4390603 and 27500401, which had failed too, now pass.
+
+| seed | what happened | outcome |
+| --- | --- | --- |
+| 77600488 | A second restart, within the first one's silence, forgot that a host had shown the disk to be old. It wrote that disk's fail-safe over a later one. | Fixed. Such debts are listed in the gateway's file `doubted`. The test is `nor_does_a_second_restart_forget_that_it_was`. |
+| 70000180 | With no permit, a gateway wrote its old fail-safe to a device that had moved. It then learned of the stop, and wrote 0 under the old revision. | Open. To leave the second write out would leave the stop undone by the first. |
+| 77600362 | The same first write undid an `--at-least`, at a device that had moved and then been removed. No gateway writes that device again, and the piece does not name the old one. | Open, as `known_issue_an_old_disk_undoes_no_override_at_a_device_that_has_moved_and_been_removed`. The gateway sees just what it would in a start that owes the write. |
+
+Writing only over a value that has a timer was considered for both, wherever a host has a later slice without the gateway. But a model 123 inverter whose timer had ended would then stay at full power.

@@ -58,6 +58,8 @@ pub struct Clearance {
 pub enum Returner {
     Leased,
     Hold,
+    /// Either of those, if it has lacked only a reading. Its area may never have stopped running, so with no leader it soon goes on.
+    Unread,
     State,
 }
 
@@ -146,7 +148,11 @@ impl Clearance {
             is_cleared: false,
         });
         (wait.latest, wait.until) = (now, wait.until.max(until));
-        let patience = if kind == Returner::Hold || self.heard >= Some(wait.since) { ISLAND } else { FORSAKEN };
+        let patience = match kind {
+            Returner::Hold => ISLAND,
+            Returner::Leased if self.heard >= Some(wait.since) => ISLAND,
+            _ => FORSAKEN,
+        };
         let is_an_island = match kind {
             Returner::State => wait.since + FOR_A_STATE <= now,
             _ => wait.since + FORSAKEN <= now && self.time_with_no_leader(wait) >= patience,

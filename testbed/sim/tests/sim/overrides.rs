@@ -79,6 +79,18 @@ fn an_old_disk_lifts_an_override_only_at_equipment_that_cannot_be_read_and_the_j
 }
 
 #[test]
+#[should_panic(expected = "in spite of the override tag")]
+fn known_issue_an_old_disk_undoes_no_override_at_a_device_that_has_moved_and_been_removed() {
+    let stage = Stage::village("probe", 20.0);
+    let moved = edited(&stage.0.grid, "inverter", "f1i1,f1b5,", "f1i1,f1b9,");
+    let removed = edited(&moved, "inverter", "f1i1,f1b9,5\n", "");
+    let mut floor = Override { output: "edition".into(), ..tag("feeder/f1") };
+    (floor.allowed.at_least, floor.allowed.at_most) = (Some(Number::from_f64(50.0)), None);
+    let stage = remodel(remodel(stage, 1.0, moved).impose(4.0, floor), 6.0, removed);
+    with_fault(with_fault(stage, 9.0, Fault::Kill { disk: Disk::Old }, 0.5), 9.0, CUT, 4.0).play();
+}
+
+#[test]
 fn the_judges_find_an_override_that_is_exceeded_lost_or_never_lifted() {
     let honest = Stage::generous(12.0).impose(1.0, tag("feeder/f1")).lift(10.0, "tag").play().record;
     let broken = |spoil: &dyn Fn(&mut Record)| {

@@ -44,7 +44,7 @@ impl<T: Clone + Default + PartialEq + Serialize + DeserializeOwned> Apart<T> {
     }
 }
 
-type Parts = (Apart<BTreeSet<u32>>, Apart<Vec<OperatorRevocation>>, Apart<Vec<Owed>>);
+type Parts = (Apart<BTreeSet<u32>>, Apart<Vec<OperatorRevocation>>, Apart<Vec<Owed>>, Apart<Vec<Owed>>);
 
 /// Where each controller was last met.
 pub type Meetings = BTreeMap<NodeId, SocketAddr>;
@@ -91,6 +91,7 @@ impl StateFile {
             Apart::read_into(&mut saved.silent, data.join("silent"), b"poletop silent 1\n"),
             Apart::read_into(&mut saved.revoked_operators, data.join("revoked"), b"poletop revoked 1\n"),
             Apart::read_into(&mut saved.left, data.join("dropped"), b"poletop dropped 1\n"),
+            Apart::read_into(&mut saved.doubted, data.join("doubted"), b"poletop doubted 1\n"),
         );
         let upgraded = upgraded(&path, secret).unwrap_or_default();
         saved.departed = upgraded.departed();
@@ -201,12 +202,13 @@ impl Shared {
     }
 
     fn write_all(&self, path: &Path, mut upgraded: Upgraded, parts: Parts, waker: &Waker) {
-        let (mut silent, mut revoked, mut left) = parts;
+        let (mut silent, mut revoked, mut left, mut doubted) = parts;
         while let Some(job) = self.next() {
             match job {
                 Job::State(edition, saved) => {
                     self.write_state(path, edition, saved.stored(&mut upgraded), waker);
                     left.write(saved.left);
+                    doubted.write(saved.doubted);
                     silent.write(saved.silent);
                     revoked.write(saved.revoked_operators);
                 }

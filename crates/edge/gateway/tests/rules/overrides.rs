@@ -485,6 +485,23 @@ fn no_override_or_lift_brings_back_the_failsafe_of_a_disk_that_a_host_has_shown_
     assert_eq!(rig.written(), []);
 }
 
+#[test]
+fn nor_does_a_second_restart_forget_that_it_was() {
+    let mut rig = limited();
+    let old = rig.disk.clone();
+    rig.deploy(Plan::new(2, [leased("limit", 0.5)]));
+    rig.give(at_most(2.0));
+    rig.keepers.directives = vec![at_most(2.0).id()];
+    rig.deploy(Plan::new(3, []));
+    rig.wait(3 * LEASE);
+    rig.restart(old);
+    rig.give(at_most(2.0));
+    rig.wait(LEASE / 2);
+    rig.restart(rig.disk.clone());
+    rig.wait(2 * START);
+    assert_eq!((rig.equipment()[0], rig.only_ends_a_lease), (1.5, true));
+}
+
 impl Rig {
     fn hosts_reply(&mut self, reply: fn(u64) -> Option<CatchingUp>) {
         self.hosts.iter_mut().for_each(|host| host.reply_to_a_question = reply);
@@ -569,6 +586,18 @@ fn an_output_that_has_lacked_a_reading_catches_up_first_and_one_that_had_no_cand
         assert_eq!(rig.after_answers_for(3), value);
         rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None)));
         assert_eq!(rig.after_answers_for(2), 5.0);
+    }
+}
+
+#[test]
+fn with_no_leader_it_waits_only_two_seconds_unless_its_hosts_were_silent_too() {
+    for (silence, value) in [(ms(0), 5.0), (2 * LEASE, 1.5)] {
+        let mut rig = long_limited_to(5.0);
+        rig.hosts_reply(|_| Some(CatchingUp::NoLeader));
+        rig.answer_for_two_seconds(Command::Failsafe);
+        rig.wait(silence);
+        rig.answer_for_two_seconds(Command::Failsafe);
+        assert_eq!([2, 1].map(|seconds| rig.after_answers_for(seconds)), [1.5, value]);
     }
 }
 

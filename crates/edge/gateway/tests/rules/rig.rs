@@ -90,6 +90,8 @@ pub struct Rig {
     pub is_driven: bool,
     /// Whether the last write is withheld from a device that has a lower value.
     pub must_not_raise: bool,
+    /// Whether it is withheld from one whose timer shows that its value was meant to stay.
+    pub only_ends_a_lease: bool,
     pub takes_writes: bool,
     /// Whether the driver has been told to let go, and has yet to say that it has.
     pub is_letting_go: bool,
@@ -146,6 +148,7 @@ impl Rig {
             if_vacant: None,
             is_driven: false,
             must_not_raise: false,
+            only_ends_a_lease: false,
             takes_writes: true,
             shown: 0,
             due: now,
@@ -244,6 +247,7 @@ impl Rig {
     }
 
     fn carry_out(&mut self, action: Action) {
+        let only_ends_a_lease = matches!(action, Action::EndLease { .. });
         match action {
             Action::Datagram(datagram) => {
                 self.bytes_sent += datagram.bytes.len() + 28;
@@ -256,13 +260,13 @@ impl Rig {
             }
             Action::WriteUnlessHigher(write) | Action::EndLease { write, may_raise: false } => {
                 self.carry_out(Action::Write(write));
-                self.must_not_raise = true;
+                (self.must_not_raise, self.only_ends_a_lease) = (true, only_ends_a_lease);
             }
             Action::Watch { device, output } if self.takes_writes => {
                 self.gateway.handle_evidence(&device, &output, Evidence::seen(self.last().value));
             }
             Action::Write(write) | Action::EndLease { write, .. } => {
-                self.must_not_raise = false;
+                (self.must_not_raise, self.only_ends_a_lease) = (false, only_ends_a_lease);
                 let is_same_output = |(_, it): &&(Instant, Write)| it.output == write.output && !it.is_unnumbered();
                 if let Some((_, last)) = self.writes.iter().rfind(is_same_output).filter(|_| !write.is_unnumbered()) {
                     let is_in_order =
