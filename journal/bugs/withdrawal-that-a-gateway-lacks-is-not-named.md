@@ -12,4 +12,7 @@ Remembering whose rows were withdrawn would name fewer. In memory that is lost a
 
 **Tests.** `a_device_whose_rows_were_withdrawn_is_awaited_until_its_gateway_has_heard`, and the story `withdrawal_that_a_gateway_lacks_is_not_named`.
 
-**Cost.** A silent gateway's devices are named even if they never had a row.
+**Cost.** `schedule` and `status` name a silent gateway's devices even if they never had a row.
+
+**A tester of this fix** (a model) found that each save then waited 8 s for such a gateway, and said that it lacked the rows. Those devices now have a sentence of their own, and only a save that withdraws something waits for them.
+The story checks that too.

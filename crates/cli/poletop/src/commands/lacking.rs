@@ -24,17 +24,21 @@ pub fn lacking(client: &Client, status: &Status) -> Vec<String> {
         };
         let asked = Vec::from_iter(status.overrides.iter().map(ask));
         let of_schedules = match another().schedules(MOST_NAMED) {
-            Ok(all) => all.schedules.iter().filter_map(of_a_schedule).collect(),
+            Ok(all) => all.schedules.iter().flat_map(of_a_schedule).collect(),
             Err(error) => vec![format!("which gateways have their schedules is not known: {error}")],
         };
         asked.into_iter().filter_map(|it| it.join().expect("it does not panic")).chain(of_schedules).collect()
     })
 }
 
-fn of_a_schedule(ScheduleInForce { name, table, awaited, unconfirmed, .. }: &ScheduleInForce) -> Option<String> {
-    let example = unconfirmed.first().map(|id| format!(", such as {table}/{id},")).unwrap_or_default();
-    let devices = counted(*awaited, "device");
-    (*awaited > 0).then(|| format!("schedule {name}: the gateways of {devices}{example} have not taken its last rows"))
+fn of_a_schedule(it @ ScheduleInForce { name, table, .. }: &ScheduleInForce) -> Vec<String> {
+    let troubles = ["have not taken its last rows", "are silent, and may follow any rows that were withdrawn"];
+    let sentence = |((awaited, ids), trouble): ((usize, &[String]), _)| {
+        let example = ids.first().map(|id| format!(", such as {table}/{id},")).unwrap_or_default();
+        (awaited > 0)
+            .then(|| format!("schedule {name}: the gateways of {}{example} {trouble}", counted(awaited, "device")))
+    };
+    it.awaited_apart().into_iter().zip(troubles).filter_map(sentence).collect()
 }
 
 fn of_an_override(client: &Client, OverrideInForce { id, name, .. }: &OverrideInForce) -> Option<String> {

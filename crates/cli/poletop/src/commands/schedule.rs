@@ -90,12 +90,12 @@ impl Schedule {
         let (client, relation) = (self.saving.client()?, self.name.clone().unwrap_or_default());
         if let Some(path) = &self.from {
             return match self.read(&client, relation, path) {
-                Ok(change) => self.save(&client, change),
+                Ok((change, withdraws)) => self.save(&client, change, withdraws),
                 Err(error) => self.saving.give_up(error),
             };
         }
         if self.clear {
-            return self.save(&client, Change::ClearSchedule { relation });
+            return self.save(&client, Change::ClearSchedule { relation }, true);
         }
         let mut all = client.schedules(self.most_named())?;
         all.schedules.retain(|it| self.name.as_ref().is_none_or(|name| *name == it.name));
@@ -122,7 +122,8 @@ impl Schedule {
         if self.saving.cluster.json { u32::MAX as usize } else { MOST_NAMED }
     }
 
-    fn read(&self, client: &Client, relation: String, path: &Path) -> anyhow::Result<Change> {
+    /// With whether it withdraws any span.
+    fn read(&self, client: &Client, relation: String, path: &Path) -> anyhow::Result<(Change, bool)> {
         let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
         let programs = programs(client)?;
         let declared = Declared::find(&programs, &relation).map_err(as_error)?;
@@ -134,19 +135,22 @@ impl Schedule {
         let options = Options { zone: self.zone.clone(), dates, each: self.each };
         let bar = progress(file.metadata()?.len(), "Reading {wide_bar} {bytes}/{total_bytes}");
         let upload = Upload::read(&name, BufReader::with_capacity(1 << 20, bar.wrap_read(file)), declared, options);
-        let (text, unix_s) = (upload.map_err(as_error)?.pack(), Some(jiff::Timestamp::now().as_second()));
-        Ok(Change::Schedule { relation, name, text, packed: true, beneath: false, unix_s })
+        let upload = upload.map_err(as_error)?;
+        let withdraws = upload.0.iter().any(|it| it.timetable.each_row().any(|row| row.columns.is_empty()));
+        let (text, unix_s) = (upload.pack(), Some(jiff::Timestamp::now().as_second()));
+        Ok((Change::Schedule { relation, name, text, packed: true, beneath: false, unix_s }, withdraws))
     }
 
-    fn save(&self, client: &Client, change: Change) -> anyhow::Result<ExitCode> {
+    fn save(&self, client: &Client, change: Change, withdraws: bool) -> anyhow::Result<ExitCode> {
         let (Saving { cluster, id, .. }, what) = (&self.saving, change.to_string());
         let spinner = progress(0, "Saving {spinner} {elapsed}");
         let outcome = client.submit(id.clone().unwrap_or_else(new_request_id), change, id.is_some());
         drop(spinner);
         let told =
             if cluster.json { Ok(true) } else { cluster.print(&(), |()| Vec::from_iter(tell(&outcome, &what, true))) };
-        let followed =
-            (matches!(outcome, Outcome::Saved { .. }) && !self.no_wait).then(|| self.follow(client)).transpose();
+        let followed = (matches!(outcome, Outcome::Saved { .. }) && !self.no_wait)
+            .then(|| self.follow(client, withdraws))
+            .transpose();
         let followed =
             followed.inspect_err(|why| remark(&format!("warning: which gateways have it is not known: {why}")));
         let shown = Shown { outcome: &outcome, schedule: followed.ok().flatten().flatten() };
@@ -154,9 +158,10 @@ impl Schedule {
     }
 
     /// Waits for the gateways to have it. `None` if it has no rows, and they all know that.
-    fn follow(&self, client: &Client) -> anyhow::Result<Option<ScheduleInForce>> {
+    fn follow(&self, client: &Client, withdraws: bool) -> anyhow::Result<Option<ScheduleInForce>> {
         let look = |most| {
-            anyhow::Ok(client.schedules(most)?.schedules.into_iter().find(|it| Some(&it.name) == self.name.as_ref()))
+            let found = client.schedules(most)?.schedules.into_iter().find(|it| Some(&it.name) == self.name.as_ref());
+            anyhow::Ok(found.map(|it| if withdraws { it } else { of_those_with_rows(it) }))
         };
         let (bar, mut progressed) = (progress(0, "In force {wide_bar} {pos}/{len} devices"), Instant::now());
         loop {
@@ -176,6 +181,12 @@ impl Schedule {
     }
 }
 
+/// A save that withdraws nothing is no concern of the others.
+fn of_those_with_rows(all: ScheduleInForce) -> ScheduleInForce {
+    let [(awaited, ids), _] = all.awaited_apart();
+    ScheduleInForce { awaited, without_rows: 0, unconfirmed: ids.to_vec(), ..all }
+}
+
 /// The one in force, and then the shadow.
 fn programs(client: &Client) -> anyhow::Result<Vec<Program>> {
     let texts = client.programs()?;
@@ -193,27 +204,34 @@ fn cells(ListedRow { from_unix_s, until_unix_s, values }: &ListedRow) -> Vec<Str
 }
 
 fn describe(it: &ScheduleInForce) -> Vec<String> {
-    let ScheduleInForce { name, table, revision, devices, confirmed, awaited, unconfirmed, .. } = it;
+    let ScheduleInForce { name, table, revision, devices, confirmed, .. } = it;
     let [from, until] = [it.from_unix_s, it.until_unix_s].map(|time| local_time(time * 1_000));
     let (rows, all) = (counted(it.rows, "row"), counted(*devices, "device"));
+    let [lacking @ (awaited, _), silent] = it.awaited_apart();
+    let named = |(count, ids): (usize, &[String])| {
+        let rest = (count > ids.len()).then(|| format!("  and {} more, which --json lists", count - ids.len()));
+        Vec::from_iter(ids.iter().map(|id| format!("  {table}/{id}")).chain(rest))
+    };
     let mut lines = match devices {
-        0 => {
-            vec![format!("{name} has no rows. The gateways of these do NOT know that, and may follow withdrawn ones:")]
-        }
+        0 => vec![format!("{name} has no rows")],
         _ => vec![
             format!("{name}: {rows} for {all}, from {from} until {until}, as of revision {revision}"),
             format!(
                 "The gateways of {confirmed} of {all} have it{}",
-                if *awaited > 0 { ". Those of these do NOT:" } else { "" }
+                if awaited > 0 { ". Those of these do NOT:" } else { "" }
             ),
         ],
     };
-    lines.extend(unconfirmed.iter().map(|id| format!("  {table}/{id}")));
-    let (unnamed, idle) =
-        (awaited.saturating_sub(unconfirmed.len()), (devices + it.without_rows).saturating_sub(confirmed + awaited));
-    lines.extend((unnamed > 0).then(|| format!("  and {unnamed} more, which --json lists")));
+    lines.extend(named(lacking));
+    let idle = devices.saturating_sub(confirmed + awaited);
     lines.extend(
         (idle > 0).then(|| format!("The other {idle} have left the grid, or the program gives their gateways no work")),
     );
+    if it.without_rows > 0 {
+        lines.push(
+            "These have no rows, and their gateways are silent. Any that were withdrawn may still be followed:".into(),
+        );
+        lines.extend(named(silent));
+    }
     lines
 }

@@ -3,7 +3,6 @@ names the device, which goes on at the withdrawn value. With --without the row i
 """
 
 import time
-from time import sleep
 
 from rig.grids.town import HEAD, Town
 from rig.links import drop
@@ -18,8 +17,8 @@ def story(poletop):
     c.configure("bus/b1", listen="127.0.0.1:17500")
     c.up(wait=False)
 
-    def save(kw):
-        write("rows.csv", "inverter,from,until,kw", f"i1,{stamp(began - 60)},{stamp(began + 3600)},{kw}")
+    def save(kw, inverter="i1"):
+        write("rows.csv", "inverter,from,until,kw", f"{inverter},{stamp(began - 60)},{stamp(began + 3600)},{kw}")
         return c.show("schedule envelope --from rows.csv").said
 
     began = time.time()
@@ -27,9 +26,10 @@ def story(poletop):
     needs(lambda: c.record.computed("inverter/i1") == 5, "the envelope")
     drop(f"udp sport {CUT_OFF} udp dport != {CUT_OFF}", f"udp dport {CUT_OFF} udp sport != {CUT_OFF}")
     said = save(1 if WITHOUT else "none") + c.show("schedule").said
-    sleep(5)
-    c.show("status")
-    return c.record.computed("inverter/i1") == 5 and "i1" not in said and "i1 follows its withdrawn row, and is not named"
+    if not WITHOUT and "i1" in save(2, "i2"):
+        yield "a save for i2 says that i1, which has no rows, lacks it"
+    if c.record.computed("inverter/i1") == 5 and not ("i1" in said and "inverter/i1" in c.show("status").said):
+        yield "i1 follows its withdrawn row, and is not named"
 
 
 main(story)

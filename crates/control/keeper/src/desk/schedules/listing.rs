@@ -43,7 +43,7 @@ pub struct ScheduleInForce {
     /// How many of the awaited have no row, and may be following withdrawn ones.
     #[serde(default)]
     pub without_rows: usize,
-    /// The ids of the first of the awaited.
+    /// The ids of the first of the awaited. Those with no row come last.
     pub unconfirmed: Vec<String>,
 }
 
@@ -53,6 +53,15 @@ pub struct ListedRow {
     pub until_unix_s: i64,
     /// Each is a number, by its column's name.
     pub values: BTreeMap<String, String>,
+}
+
+impl ScheduleInForce {
+    /// How many of the awaited have rows, with the ids that are given of those. And the same of those that have none.
+    pub fn awaited_apart(&self) -> [(usize, &[String]); 2] {
+        let with_rows = self.awaited.saturating_sub(self.without_rows);
+        let (first, last) = self.unconfirmed.split_at(with_rows.min(self.unconfirmed.len()));
+        [(with_rows, first), (self.without_rows, last)]
+    }
 }
 
 impl Keeper {
@@ -95,7 +104,7 @@ impl SavedSchedules {
             }
             unconfirmed.sort_by_key(|id| !schedule.timetables.contains_key(id));
             unconfirmed.truncate(most);
-            unconfirmed.sort();
+            unconfirmed.sort_by_key(|id| (!schedule.timetables.contains_key(id), id.clone()));
             all.push(ScheduleInForce {
                 name: name.to_string(),
                 table: table.to_string(),
