@@ -17,3 +17,5 @@ And a member left a second cluster only if it had applied the record of a loss. 
 **Tests.** `what_a_second_cluster_has_set_aside_is_listed_by_the_first` and `a_member_of_a_second_cluster_that_has_ended_returns_to_the_first`.
 
 **Cost.** A change that a restore has given a new revision may be listed though the history has it.
+
+**The trials since.** With these fixes and [that of the sixth seed](a-second-restore-left-out-records-in-mid-history.md), none of 20,000 new seeds failed: `KEEPER_SEEDS=400000..420000`.

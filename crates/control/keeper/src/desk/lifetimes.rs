@@ -50,8 +50,8 @@ impl Keeper {
             self.desk.lifetimes = Lifetimes::default();
             return false;
         }
-        let wait = |put| if self.awaits_its_turn(put) { LONGEST_WAIT } else { Duration::ZERO };
-        let is_over = |&(ends, put): &(Duration, Revision)| ends.saturating_add(wait(put)) <= self.clock.time;
+        let is_spared = |ends: Duration, put| self.clock.time - ends < LONGEST_WAIT && self.awaits_its_turn(put);
+        let is_over = |&(ends, put): &(Duration, Revision)| ends <= self.clock.time && !is_spared(ends, put);
         let (over, running): (Vec<_>, Vec<_>) = mortal.into_iter().partition(is_over);
         let over: Vec<_> = over.into_iter().map(|(_, revision)| revision).collect();
         let case = (ledger.content.planned, over);
