@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use poletop_number::Number;
+use poletop_plan::overrides::Allowed;
 
 use super::Equipment;
 use super::late::Left;
@@ -24,7 +25,7 @@ pub struct Output {
     refused: [Option<(Number, Duration)>; 2],
     /// It has refused a value, and is to have its fail-safe before any other is tried.
     is_falling_back: bool,
-    /// The value and the fail-safe of the last write that arrived, less any that it has refused since.
+    /// The fail-safe and the value of the last write that arrived, less any that have been ruled out since.
     taken: Vec<Number>,
     /// The last value that it was read back holding, unless it has held one of its own since.
     confirmed: Option<Number>,
@@ -78,17 +79,25 @@ impl Output {
 
     /// For a device that takes neither the value nor the fail-safe of an override: the nearest of those that it had before, with
     /// no timer. Its timer would otherwise end that, and take it further from the override.
-    pub fn stopgap(&self, write: &Write) -> Option<Write> {
-        let (lease, distance) = (write.lease?, |it: &Number| it.millionths().abs_diff(write.value.millionths()));
-        let value = self.taken.iter().copied().min_by_key(distance)?;
-        Some(Write { value, lease: Some(Lease { failsafe: value, ..lease }), ..write.clone() })
+    pub fn stopgap(&self, write: &Write, allowed: Allowed, device: &impl Equipment, now: Duration) -> Option<Write> {
+        let excess = |value: Number| value.millionths().abs_diff(allowed.bound(value).millionths());
+        let (lease, value) = (write.lease?, self.taken.iter().copied().min_by_key(|&it| excess(it))?);
+        let would_hold = device.would_hold(&write.output, value).unwrap_or(value);
+        let is_worse = matches!(device.sight(&write.output), Sight::Holds(held) if excess(held) < excess(would_hold));
+        let may_try = !is_worse && self.refusal_of(value).is_none_or(|again| again <= now);
+        may_try.then(|| Write { value, lease: Some(Lease { failsafe: value, ..lease }), ..write.clone() })
+    }
+
+    /// The device has called this value illegal. Any other refusal may pass in a moment.
+    pub fn rule_out(&mut self, value: Number) {
+        self.taken.retain(|&taken| taken != value);
     }
 
     /// The device needs nothing more for this, which `wanted` gave.
     pub fn note_arrival(&mut self, write: &Write, now: Duration) {
         self.is_falling_back = false;
         self.taken.clear();
-        self.taken.extend(write.failsafe().map(|failsafe| [write.value_at(now), failsafe]).into_iter().flatten());
+        self.taken.extend(write.failsafe().map(|failsafe| [failsafe, write.value_at(now)]).into_iter().flatten());
     }
 
     /// Called before each write too, so that the first one is seen to move the device.
@@ -145,7 +154,6 @@ impl Output {
 
     pub fn note_refused(&mut self, write: &Write, value: Number, now: Duration) {
         self.is_falling_back = write.failsafe().is_some_and(|failsafe| failsafe != value);
-        self.taken.retain(|&taken| taken != value);
         let other = self.refused.into_iter().flatten().find(|&(refused, _)| refused != value);
         self.refused = [Some((value, now + AFTER_REFUSAL)), other];
     }

@@ -145,6 +145,9 @@ impl Writer {
                 Some(ExceptionCode::ServerDeviceBusy) => self.note_busy(&name)?,
                 Some(code) => {
                     self.output(&name).note_refused(&write, value, now());
+                    if code == ExceptionCode::IllegalDataValue {
+                        self.output(&name).rule_out(value);
+                    }
                     self.give_up(&name, Status::Unsupported(format!("it refused the write: {code}")));
                     self.last_served = Some(name);
                 }
@@ -322,7 +325,9 @@ impl Writer {
         let is_overridden = ledger.allowed(name) != Allowed::ANYTHING && !ledger.is_resting(name);
         let output = self.outputs.get(name).filter(|_| is_overridden && !ledger.roster.is_late(unit))?;
         let newest = self.newest(equipment, name).filter(|_| equipment.lacks(&name.1).is_none())?;
-        output.stopgap(&newest).filter(|_| output.wanted(newest, false, now()).is_none())
+        output
+            .stopgap(&newest, ledger.allowed(name), equipment, now())
+            .filter(|_| output.wanted(newest, false, now()).is_none())
     }
 
     /// Neither an older write nor a fail-safe that stands in for the newest is the newest's arrival.
