@@ -6,7 +6,11 @@ A tester (a model) who wrote none of the code found it with the outside check, i
 
 **Cause.** Controllers keep lifts only in memory. After a restart they take a piece from a gateway as they would from the keepers, and give it to the others at once. Those obey it even if it raises an output. So does the old disk's gateway, though its permit does not list it.
 
-**Fix.** Not fixed. A design was not built: a lower bound that comes from below would go only up, until a keeper had sent it down again. That spares the neighbour.
-The old disk's own gateway would have to drop a bound that its permit does not list, and a permit does not say whether the keepers lifted that or lost it.
+**Fix.** A piece with a lower bound that a controller has only from below goes up at once, and nowhere else, until it is offered from above or sent by the board's own keeper. The controller asks for that offer twice a second.
+A gateway that starts shows its hosts such pieces at once, so their lifts usually come within its silence. Upper bounds, and so the stop, spread as before.
 
-**Test.** The story `a_neighbours_old_disk_brings_a_lifted_override_back`.
+**Tests.** `a_lower_bound_from_one_gateway_goes_to_no_other_until_a_keeper_has_sent_it_too`, `hosts_that_have_an_at_least_back_from_a_gateway_give_it_to_one_that_has_lost_its_disk`, and the story `a_neighbours_old_disk_brings_a_lifted_override_back`.
+
+**Cost.** Controllers that have restarted, and reach no keeper, give no `--at-least` to a gateway that missed it.
+
+**What is left.** The old disk's own gateway keeps the bound until the lift reaches it, so with no leader its fail-safe is raised. It cannot tell a lifted override from one in force.

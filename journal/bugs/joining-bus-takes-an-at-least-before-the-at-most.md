@@ -8,4 +8,5 @@ That took no fault. It showed in 11 of 15 moves on standard links, and in none o
 The cause, from reading: `finish_covering` in the keeper logs one entry for each override that gains devices, in the order of their subjects. Each is spread
 when it commits. A controller holds a lower bound back only behind an upper one that it already has.
 
-Not fixed. The story `a_joining_bus_takes_an_at_least_before_the_at_most` shows it.
+Those entries are now logged in the order of their lower bounds, with none first, and before any new override of the same job. That costs nothing.
+The story `a_joining_bus_takes_an_at_least_before_the_at_most` tests it.

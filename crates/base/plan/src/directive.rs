@@ -139,6 +139,10 @@ impl Directive {
         if let Content::Override(piece) = &self.content { Some(piece) } else { None }
     }
 
+    pub fn has_a_lower_bound(&self) -> bool {
+        self.piece().is_some_and(|piece| piece.of.allowed.at_least.is_some())
+    }
+
     pub fn is_a_stop(&self) -> bool {
         self.piece().is_some_and(|piece| piece.of.name == crate::overrides::STOP)
     }

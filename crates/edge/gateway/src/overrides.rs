@@ -14,7 +14,7 @@ use poletop_plan::overrides::{Allowed, Override, Piece};
 use poletop_plan::permit::Inventory;
 use poletop_plan::{Contact, DeviceName, NodeId, Revision, Revocations};
 use poletop_protocol::Message;
-use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, ask_for_lifts};
+use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, TURN, ask_for_lifts};
 use poletop_protocol::timing::LEASE;
 
 use crate::clearance::OthersRows;
@@ -306,9 +306,12 @@ impl Gateway {
         if std::mem::take(&mut overrides.has_new_bounds) {
             devices.outputs.bound(|port| overrides.of(port).into_iter().cloned().collect(), out);
         }
-        let pieces = Vec::from_iter(overrides.directives.pieces().map(|(id, _)| id));
+        // The disk may be old, and a lower bound's lift should come before the silence ends.
+        let wait =
+            |piece: &Directive| if piece.has_a_lower_bound() && overrides.listed.is_none() { TURN } else { LAST_TURN };
+        let pieces = Vec::from_iter(overrides.directives.pieces().map(|(id, piece)| (id, wait(piece))));
         for host in assignment.iter().flat_map(|it| &it.hosts).map(Contact::id) {
-            pieces.iter().for_each(|&id| overrides.directives.owe(host, id, LAST_TURN, out.now));
+            pieces.iter().for_each(|&(id, wait)| overrides.directives.owe(host, id, wait, out.now));
         }
     }
 

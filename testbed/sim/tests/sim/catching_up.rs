@@ -133,6 +133,21 @@ fn a_bus_that_joins_an_override_is_not_raised_by_the_plan_that_moves_it() {
     }
 }
 
+fn at_least_5(name: &str, row: &str) -> Override {
+    let mut floor = Override { name: name.into(), on: vec![row.into()], ..Override::stop() };
+    (floor.allowed.at_least, floor.allowed.at_most) = (Some(Number::from_f64(5.0)), None);
+    floor
+}
+
+#[test]
+fn hosts_that_have_an_at_least_back_from_a_gateway_give_it_to_one_that_has_lost_its_disk() {
+    let stage = envelope(stage(24.0)).impose(1.0, at_least_5("floor", "bus/f1b5")).fault(10.0, KILL, named(&AREA), 0.5);
+    let outcome =
+        with_fault(stage.fault(10.0, CUT, named(&AREA), 5.0), 17.0, Fault::Kill { disk: Disk::Empty }, 0.5).play();
+    let last = outcome.record.plant.writes["limit"]["f1i1"].last().unwrap();
+    assert_eq!((last.value.to_f64(), last.source), (5.0, Source::Rule));
+}
+
 /// The area's own links are back so many seconds before its way to the leader.
 fn with_a_late_uplink(late_by: f64) -> Outcome {
     let [began, _, back] = TIMES;

@@ -152,6 +152,21 @@ impl Keeper {
         let Some(Covered { as_of, new, gained }) = self.overrides.covered.take() else { return false };
         // If this keeper has been out of office meanwhile, that deploy may never have been saved.
         let is_void = !self.is_in_office() || as_of > last_deploy(self.ahead());
+        self.overrides.unreadable = gained.is_none().then_some(as_of);
+        if gained.is_none() && self.ahead().overrides.in_force.values().any(|it| it.may_lack_devices_of(as_of)) {
+            self.alarm_once(UNREADABLE.to_owned());
+        }
+        // Each is spread as it is saved, and a lower bound must follow the upper ones that it yields to.
+        let mut gained = Vec::from_iter(gained.into_iter().flatten().filter(|_| !is_void));
+        gained.sort_by_key(|(subject, _)| {
+            self.ahead().overrides.in_force.get(subject).map(|it| it.terms.allowed.at_least)
+        });
+        for (subject, pieces) in gained {
+            if let Some(saved) = self.ahead().overrides.in_force.get(&subject) {
+                let more = SavedOverride { terms: saved.terms.clone(), pieces, as_of, ..**saved };
+                self.log_override(Vec::new(), OverrideStep::Add(subject, more, None));
+            }
+        }
         for (asked, outcome) in self.overrides.covering.take().into_iter().flatten().zip(new) {
             let (is_void, (ticket, request)) = (is_void || self.is_too_late(&asked), asked);
             match outcome.and_then(|pieces| self.lack_of_room_for_an_override(&pieces).map_or(Ok(pieces), Err)) {
@@ -160,16 +175,6 @@ impl Keeper {
                 }
                 Ok(pieces) => self.log_new(ticket, &request, pieces, as_of),
                 Err(reason) => self.refuse((ticket, request), reason),
-            }
-        }
-        self.overrides.unreadable = gained.is_none().then_some(as_of);
-        if gained.is_none() && self.ahead().overrides.in_force.values().any(|it| it.may_lack_devices_of(as_of)) {
-            self.alarm_once(UNREADABLE.to_owned());
-        }
-        for (subject, pieces) in gained.into_iter().flatten().filter(|_| !is_void) {
-            if let Some(saved) = self.ahead().overrides.in_force.get(&subject) {
-                let more = SavedOverride { terms: saved.terms.clone(), pieces, as_of, ..**saved };
-                self.log_override(Vec::new(), OverrideStep::Add(subject, more, None));
             }
         }
         true

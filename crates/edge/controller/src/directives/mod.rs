@@ -14,7 +14,9 @@ use poletop_plan::directive::{Directive, DirectiveId, FromTheField, Headcount, S
 use poletop_plan::{KeyId, Label, NodeId, SealedSlice, Signatures};
 use poletop_protocol::Message;
 use poletop_protocol::directives::catching_up::CatchingUp;
-use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, TURN, ask_for_lifts};
+use poletop_protocol::directives::{
+    DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, MOST_OFFERED, TURN, ask_for_lifts,
+};
 use poletop_protocol::link::Sender;
 use poletop_protocol::timing::LEASE;
 use returning::Returning;
@@ -34,6 +36,8 @@ pub struct Carrier {
     pub returning: Returning,
     /// Those that the keeper on this board may not know of.
     found: BTreeSet<DirectiveId>,
+    /// Pieces with a lower bound that have come only from below. An old disk's may have been lifted, so they go only up.
+    unvouched: BTreeSet<DirectiveId>,
     /// On a keeper's board, the peers that did not answer at the last look.
     silent: BTreeSet<NodeId>,
     next_look: Instant,
@@ -94,6 +98,7 @@ impl Default for Carrier {
             headcounts,
             returning: Returning::default(),
             found: BTreeSet::new(),
+            unvouched: BTreeSet::new(),
             silent: BTreeSet::new(),
             sought: BTreeSet::new(),
             next_look: Instant::LONG_AGO,
@@ -112,6 +117,7 @@ impl Carrier {
         for sealed in all {
             let id = sealed.directive.id();
             self.found.remove(&id);
+            self.unvouched.remove(&id);
             self.new_pieces.extend((!id.is_a_lift()).then_some(id));
             let sealer = KeyId { holder: out.me, generation: sealed.key_generation(seals) };
             self.directives.add(Held { sealed, sealer }, None, out.now);
@@ -147,7 +153,7 @@ impl Carrier {
         self.returning.handle_connected(peer);
         self.has_new_peers |= !is_gateway;
         let its = self.directives.pieces().filter(|(_, piece)| is_gateway && piece.is_for(peer));
-        for id in Vec::from_iter(its.map(|(id, _)| id)) {
+        for id in Vec::from_iter(its.map(|(id, _)| id).filter(|id| !self.unvouched.contains(id))) {
             self.directives.owe(peer, id, LAST_TURN / 2, out.now);
         }
     }
@@ -172,6 +178,10 @@ impl Carrier {
         if let (DirectiveTalk::Stock { .. }, Some(replies)) = (&talk, self.awaited.get_mut(&from)) {
             *replies = Some((replies.map_or(out.now, |(first, _)| first), out.now));
         }
+        let is_from_above = !sender.is_gateway
+            && stock.published().next().is_none()
+            && (!stock.sources.is_depot() || stock.sources.keepers().contains(&from));
+        self.hear_of_lower_bounds(sender, &talk, is_from_above, out);
         let Some(sealed) = self.directives.hear(from, talk, out.now, &mut out.links) else { return };
         let id = sealed.directive.id();
         if !id.is_a_lift() && out.memory.is_short() && self.directives.pieces().nth(PIECES_ALWAYS_TAKEN).is_some() {
@@ -184,8 +194,40 @@ impl Carrier {
         if !id.is_a_lift() || self.directives.pieces_of(id.subject).next().is_some() {
             self.found.insert(id);
         }
+        self.unvouched.extend((!is_from_above && held.sealed.directive.has_a_lower_bound()).then_some(id));
         self.directives.add(held, Some(from), out.now);
         self.new_pieces.extend((!id.is_a_lift()).then_some(id));
+    }
+
+    /// An offer from above vouches for one. A controller asks for that by saying that it lacks the piece.
+    fn hear_of_lower_bounds(&mut self, from: Sender, talk: &DirectiveTalk, is_from_above: bool, out: &mut Outside) {
+        match talk {
+            DirectiveTalk::Offer(ids) if is_from_above => {
+                self.new_pieces.extend(ids.iter().filter(|id| self.unvouched.remove(id)));
+            }
+            DirectiveTalk::Stock { lacks, .. } if !from.is_gateway => {
+                let is_sound = |id: &DirectiveId| {
+                    self.directives.get(*id).is_some_and(Directive::has_a_lower_bound) && !self.unvouched.contains(id)
+                };
+                let asked = lacks.iter().copied().filter(|id| !self.directives.owes(from.id, id.subject));
+                let sound = Vec::from_iter(asked.filter(is_sound));
+                if !sound.is_empty() {
+                    out.links.send(from.id, Message::Directives(DirectiveTalk::Offer(sound)));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn ask_about_lower_bounds(&mut self, stock: &Stock, out: &mut Outside) {
+        self.unvouched.retain(|&id| self.directives.get(id).is_some());
+        let lacks = Vec::from_iter(self.unvouched.iter().copied().take(MOST_OFFERED));
+        let sources = stock.sources.upstream().iter().chain(stock.sources.keepers());
+        for peer in
+            BTreeSet::from_iter(sources.copied().filter(|&it| !lacks.is_empty() && out.links.heard(it).is_some()))
+        {
+            out.links.send(peer, Message::Directives(DirectiveTalk::Stock { has: Vec::new(), lacks: lacks.clone() }));
+        }
     }
 
     pub fn warning_for(&self, gateway: NodeId) -> Option<Message> {
@@ -231,6 +273,9 @@ impl Carrier {
 
     pub fn advance(&mut self, stock: &Stock, courier: &Courier, out: &mut Outside) {
         self.renew_lifts(stock, out);
+        if out.round.is_some() {
+            self.ask_about_lower_bounds(stock, out);
+        }
         self.awaited.retain(|&peer, replies| {
             replies.take_if(|&mut (_, last)| last + LEASE < out.now);
             self.directives.owed_piece(peer).is_some()
@@ -272,8 +317,10 @@ impl Carrier {
         if all.is_empty() {
             return all_strangers;
         }
-        let (me, addressed) =
-            (out.me, Addressed::of(all.iter().filter_map(|&id| Some((id, self.directives.get(id)?)))));
+        let (me, addressed) = (
+            out.me,
+            Addressed::of(all.difference(&self.unvouched).filter_map(|&id| Some((id, self.directives.get(id)?)))),
+        );
         let mut owe = |peers: &[NodeId], ids: &BTreeSet<DirectiveId>, wait| {
             for &peer in peers.iter().filter(|&&peer| peer != me) {
                 ids.iter().for_each(|&id| self.directives.owe(peer, id, wait, out.now));
@@ -301,6 +348,7 @@ impl Carrier {
         }
         // Those that poll a keeper's board are the depots, even before it has a plan, and the poles that have lost theirs.
         owe(&Vec::from_iter(stock.pollers()), &addressed.to(&[]), LAST_TURN / 2);
+        owe(stock.sources.upstream(), &(&all & &self.unvouched), Duration::ZERO);
         owe(stock.sources.upstream(), &all, LAST_TURN);
         let in_touch = stock.sources.keepers().iter().copied().filter(|&keeper| out.links.heard(keeper).is_some());
         owe(&Vec::from_iter(in_touch), &all, LAST_TURN);

@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use peer::MOST_OFFERED;
 use peer::Peer;
 use poletop_plan::directive::{Confirmation, Directive, DirectiveId, Headcount, SealedDirective, Subject};
 use poletop_plan::evidence::Standing;
