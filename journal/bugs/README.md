@@ -427,7 +427,8 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [An inverter's timer that could not be switched off undid a stop](a-timer-that-cannot-be-stopped-undid-a-stop.md)
 - [A timer that ran only for a fault repeated a `hold` command](a-timer-that-ran-for-a-fault-repeated-a-command.md)
 - [A dead sensor swallowed the next `hold` command](a-dead-sensor-swallowed-the-next-command.md)
-- [A doubt went round a ring of states for ever, and swallowed its commands](a-doubt-went-round-a-ring-of-states-for-ever.md)
+- [A doubt went round a ring of states for ever, and swallowed its commands](a-doubt-went-round-a-ring-of-states-for-ever.md) **Partly open.**
+- [A value that returned on calm readings was taken for the old command](a-value-on-calm-readings-was-taken-for-the-old-command.md)
 - [A latch with two delays repeated its command](a-latch-with-two-delays-repeated-its-command.md)
 - [An unrelated integrator had a `hold` command repeated](an-unrelated-integrator-had-a-command-repeated.md)
 - [A ramp that a missing reading ran down repeated a `hold` command](a-ramp-that-a-fault-ran-down-repeated-a-command.md)

@@ -7,7 +7,11 @@
 **Cause.** Each state starts afresh at its deploy. Its end made the next one afresh, and that the next, all the way round. The earlier cases had let no reset do so, which broke most rings by luck.
 
 **Fix.** A state whose last turn was a release is not released by other states on its next. Whatever has gone round a ring comes back to such a one. A reading's return always counts.
+One pulse was still lost when a name happened to fade just as the latch turned. So a gap that falls out of a timer's past, or a follower that has counted most of its way out, is no return.
 
 **Test.** `no_doubt_goes_round_a_ring_of_states_for_ever`.
 
 **Cost.** None.
+
+**Still open.** Where many gateways share one ring, their states turn an answer or two apart, and a late one's end releases an early one on its next turn. Some commands after a deploy or a fault are then swallowed, as they were before that rule.
+`known_issue_no_doubt_goes_round_a_ring_that_many_gateways_share` shows it. Each name would have to carry the fault that it comes from, so that no state is released twice by one. That has not been built.

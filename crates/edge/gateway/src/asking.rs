@@ -34,8 +34,8 @@ pub struct Asking {
     /// If answers since then have had no value but lacked more: what the last of them lacked, and when the first came.
     gap: Option<(Lack, Instant)>,
     leftover: Leftover,
-    /// Whether the last answer would have changed `asked`, but for the age of its readings.
-    is_waiting: bool,
+    /// If the last answer would have begun or ended a command, but for the age of its readings: how young they must be.
+    awaited: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -98,7 +98,7 @@ impl Asking {
             sure_until: now,
             gap: None,
             leftover: Leftover::Any,
-            is_waiting: false,
+            awaited: None,
         }
     }
 
@@ -115,7 +115,7 @@ impl Asking {
 
     /// If it cannot go on until it has an answer from younger readings: how young.
     pub fn awaits(&self) -> Option<Instant> {
-        self.is_waiting.then_some(self.changed)
+        self.awaited
     }
 
     /// The output has been written under a lease, so no earlier command is in force.
@@ -143,22 +143,27 @@ impl Asking {
                 Absence::Ramp(_) => grant.rests_on_a_ramp,
                 _ => absence.is_state(),
             });
-        self.is_waiting = !is_young
-            && match *command {
-                Command::Set(value) => self.asked != Some(Asked::Value(value)),
-                Command::Hold => self.asked.is_some(),
-                _ => false,
-            };
+        let is_a_change = match *command {
+            Command::Set(value) => self.asked != Some(Asked::Value(value)),
+            Command::Hold => self.asked.is_some(),
+            _ => false,
+        };
+        self.awaited = (is_a_change && !is_young).then_some(self.changed);
         let is_any = self.asked == Some(Asked::Any) && is_young;
         match *command {
             Command::Set(value) if is_any || self.asked == Some(Asked::Value(value)) => {
                 // Nothing has come back, so the gap was not for want of one.
-                let had_ended = self.gap.as_ref().is_some_and(|(gap, since)| {
-                    let is_explained = gap.has_more_readings_missing_than(&lack)
+                let is_explained = |gap: &Lack| {
+                    gap.has_more_readings_missing_than(&lack)
                         || gap.has_more_states_unsure_than(&lack)
-                        || grant.rests_on_a_ramp && lack.unread.has_a_ramp_beyond(&self.lacked.unread);
-                    !is_explained && oldest > *since
-                });
+                        || grant.rests_on_a_ramp && lack.unread.has_a_ramp_beyond(&self.lacked.unread)
+                };
+                let ended = self.gap.as_ref().filter(|(gap, _)| !is_explained(gap)).map(|&(_, since)| since);
+                if ended >= Some(oldest) {
+                    self.awaited = ended;
+                    return None;
+                }
+                let had_ended = ended.is_some();
                 self.changed = if had_ended || is_any { now } else { self.changed };
                 self.note_value(value, grant);
                 Some(if had_ended { Effect::Begins { value, may_be_in_force: true } } else { Effect::Continues })

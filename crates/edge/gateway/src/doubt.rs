@@ -17,10 +17,6 @@ use std::cmp::Ordering;
 
 use poletop_protocol::{Absence, Following, Unread};
 
-/// A name is seen in all the tree below the highest part that needs it, so a follower of a real cause is no further than a tree is deep.
-/// Counting this far takes longer than a lease, in which the next state of a chain has had an answer.
-const FURTHEST: u8 = 16;
-
 #[derive(Clone)]
 pub struct Doubt {
     /// Frames call the state this. It is new each time that it starts afresh, and the earlier ones may still be about.
@@ -147,7 +143,7 @@ impl Doubt {
             (self.is_afresh, self.drifts) = (false, false);
         }
         let nearest = unread.beyond(&self.lacked).map(Absence::distance).min().or(self.distance);
-        self.distance = nearest.filter(|&it| follows && it < FURTHEST).map(|it| it + 1);
+        self.distance = nearest.filter(|&it| follows && it < Following::FURTHEST).map(|it| it + 1);
         if self.distance.is_none() && std::mem::take(&mut self.drifts) && !self.is_timer {
             self.start_afresh();
         }
@@ -195,6 +191,6 @@ mod tests {
             chain.iter().flat_map(absence).count()
         };
         assert!((0..100).all(|_| round(&mut chain, Some(Absence::Timer(0))) == 3));
-        assert!((0..=FURTHEST + 1).any(|_| round(&mut chain, None) == 0));
+        assert!((0..=Following::FURTHEST + 1).any(|_| round(&mut chain, None) == 0));
     }
 }

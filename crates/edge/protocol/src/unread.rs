@@ -21,6 +21,8 @@ pub enum Absence {
     Ramp(u32),
     /// A state that may have its row only because of another absence. It keeps its name until something that it lacked returns.
     Follower(u32, Following),
+    /// An optional reading that is there, and was missing in the past that a timer reads.
+    Gap(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,14 +35,19 @@ pub struct Following {
     pub drifts: bool,
 }
 
+impl Following {
+    /// A name is seen in all the tree below the highest part that needs it, so a follower of a real cause is no further than a tree is deep.
+    /// Counting this far takes longer than a lease, in which the next state of a chain has had an answer.
+    pub const FURTHEST: u8 = 16;
+}
+
 impl Absence {
     pub fn of_reading(Input { device, name, .. }: &Input) -> Absence {
         Absence::Optional(NodeId::of(&format!("{name} {device}")).0 as u32)
     }
 
-    /// The reading is there, and was missing in the past that a timer reads.
     pub fn of_gap_in(input: &Input) -> Absence {
-        Absence::Optional(!Absence::of_reading(input).name())
+        Absence::Gap(Absence::of_reading(input).name())
     }
 
     pub fn of_site(site: SiteId) -> Absence {
@@ -48,11 +55,15 @@ impl Absence {
     }
 
     pub fn is_state(self) -> bool {
-        !matches!(self, Absence::Optional(_))
+        !matches!(self, Absence::Optional(_) | Absence::Gap(_))
     }
 
     pub fn name(self) -> u32 {
-        let (Absence::Optional(name) | Absence::Timer(name) | Absence::Ramp(name) | Absence::Follower(name, _)) = self;
+        let (Absence::Optional(name)
+        | Absence::Gap(name)
+        | Absence::Timer(name)
+        | Absence::Ramp(name)
+        | Absence::Follower(name, _)) = self;
         name
     }
 
@@ -73,6 +84,7 @@ impl Absence {
         let name = self.name().wrapping_add(other.name());
         match self {
             Absence::Optional(_) => Absence::Optional(name),
+            Absence::Gap(_) => Absence::Gap(name),
             Absence::Timer(_) => Absence::Timer(name),
             Absence::Ramp(_) => Absence::Ramp(name),
             Absence::Follower(_, own) => {
@@ -110,9 +122,14 @@ impl Unread {
         self.0.iter().map(|it| it.1).filter(move |&absence| !is_old(absence))
     }
 
-    /// What this lacks and a `later` one has back.
+    /// What this lacks and a `later` one has back. A gap only falls out of the past, and a follower that is far from any cause gives up.
     pub fn back_in(&self, later: &Unread) -> impl Iterator<Item = Absence> {
-        self.0.iter().map(|it| it.1).filter(|&absence| later.0.iter().all(|it| !it.1.is(absence)))
+        let fades =
+            |absence: Absence| matches!(absence, Absence::Gap(_)) || absence.distance() > Following::FURTHEST * 3 / 4;
+        self.0
+            .iter()
+            .map(|it| it.1)
+            .filter(move |&absence| !fades(absence) && later.0.iter().all(|it| !it.1.is(absence)))
     }
 
     pub fn has_a_ramp_beyond(&self, other: &Unread) -> bool {

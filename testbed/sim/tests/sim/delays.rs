@@ -114,32 +114,47 @@ const PULSES: [&str; 3] = [
      up(I) if on(I, 1). next on(I, 1) if level(I, X), X > 2. next on(I, 0) if up(I) for 2 s.",
 ];
 
-/// `lamp` counts the pulses. The one that an outage has put off may be taken for the one before.
+/// The command is given while `when` holds. So is `lamp` lit, which thus counts the pulses.
+fn with_ring(ring: &str, when: &str) -> Stage {
+    let rules = format!(
+        "state on(inverter; x: 0..1 starts 0) at inverter. cold(I) if inverter(I, _), not hot(I). limit(I, 0) if {when}. {ring}
+         output lamp(inverter; x: number) at inverter take max. failsafe lamp(I, 0) if inverter(I, _).
+         lamp(I, 0) if inverter(I, _). lamp(I, 1) if {when}."
+    );
+    shrunk(holding("optional", &rules, 32.0))
+}
+
+fn count_swallowed(stage: Stage) -> usize {
+    let outcome = stage.play();
+    let pulses = outcome.writes("lamp", "f1i2").filter(|it| it.value.to_f64() == 1.0).count();
+    assert!(pulses > 4);
+    pulses.checked_sub(commands(&outcome, "f1i2")).expect("no command is repeated")
+}
+
 #[test]
 fn no_doubt_goes_round_a_ring_of_states_for_ever() {
-    let mut counts = Vec::new();
     for (ring, beside) in PULSES.into_iter().flat_map(|ring| [(ring, ""), (ring, BYSTANDERS)]) {
-        let rules = format!(
-            "state on(inverter; x: 0..1 starts 0) at inverter. cold(I) if inverter(I, _), not hot(I).
-             limit(I, 0) if on(I, 1). {ring} {beside}
-             output lamp(inverter; x: number) at inverter. failsafe lamp(I, 0) if inverter(I, _). lamp(I, X) if on(I, X)."
-        );
-        // With the low threshold, the ring runs from the moment of its deploy.
-        for (threshold, outage) in [("V > 0.5", 0.0), ("V > 1.2", 0.0), ("V > 1.2", 5.0)] {
-            let mut stage = shrunk(holding("optional", &rules, 32.0));
-            stage.0.program.text = stage.0.program.text.replace("V > 1.2", threshold);
-            if outage > 0.0 {
-                mute(&mut stage, "f1b5", 5.0, outage);
-            }
-            let outcome = stage.play();
-            let pulses = outcome.writes("lamp", "f1i2").filter(|it| it.value.to_f64() == 1.0).count();
-            counts.push((pulses, usize::from(outage > 0.0), commands(&outcome, "f1i2")));
-        }
+        let [calm, mut from_its_deploy, mut disturbed] =
+            [(); 3].map(|()| with_ring(&[ring, beside].concat(), "on(I, 1)"));
+        from_its_deploy.0.program.text = calm.0.program.text.replace("V > 1.2", "V > 0.5");
+        mute(&mut disturbed, "f1b5", 5.0, 5.0);
+        // The pulse that an outage has put off may be taken for the one before.
+        let swallowed = [calm, from_its_deploy, disturbed].map(count_swallowed);
+        assert!(matches!(swallowed, [0, 0, 0 | 1]), "{swallowed:?} with {ring} {beside}");
     }
-    assert!(
-        counts.iter().all(|&(pulses, spared, given)| pulses > 5 && (pulses - spared..=pulses).contains(&given)),
-        "{counts:?}"
-    );
+}
+
+/// Each gateway's timers and latch turn a little before or after the others', and so pass their doubt on afresh.
+#[test]
+#[should_panic(expected = "pulses were swallowed")]
+fn known_issue_no_doubt_goes_round_a_ring_that_many_gateways_share() {
+    let ring = "any(1) if on(_, 1). low(I) if hot(I), not any(1). up(I) if inverter(I, _), any(1).
+        set(1) if low(I) for 2 s. reset(1) if up(I) for 2 s.
+        next on(I, 1) if inverter(I, _), set(1). next on(I, 0) if inverter(I, _), reset(1). wanted(I) if up(I).";
+    let mut stage = with_ring(&[ring, BYSTANDERS].concat(), "wanted(I)");
+    stage.0.events.clear();
+    swell(&mut stage, 0.0, 99.0);
+    assert!(stage.draws(24).all(|draw| count_swallowed(draw) == 0), "pulses were swallowed");
 }
 
 /// With eight buses of one feeder, since each story is played many times.

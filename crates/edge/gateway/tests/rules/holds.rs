@@ -142,6 +142,16 @@ fn an_optional_reading_that_is_lost_for_good_swallows_no_command() {
     assert_eq!(writes_after([(Command::Hold, 1), (set(3.0), 1), (set(3.0), 1)]), 1);
 }
 
+#[test]
+fn a_value_that_returns_on_readings_from_before_its_gap_waits_for_younger_ones() {
+    let mut rig = asked_under(with_optional_input());
+    rig.wait(ms(1_000));
+    for (command, age, writes) in [(Command::Hold, 0, 0), (set(3.0), 600, 0), (set(3.0), 0, 1)] {
+        answer(&mut rig, Answer { unread: 1, age: ms(age), ..[command].into() });
+        assert_eq!(rig.written().len(), writes);
+    }
+}
+
 /// The same, where each answer lacks these.
 fn writes_after_lacking<const N: usize>(plan: Plan, answers: [(Command, Vec<Absence>); N]) -> usize {
     let mut rig = asked_under(plan);
