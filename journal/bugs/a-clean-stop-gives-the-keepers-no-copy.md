@@ -13,4 +13,7 @@ A copy whenever a rate comes to rest was considered. A noisy ramp would then cos
 
 **Tests.** The story `a_clean_stop_gives_the_keepers_no_copy`, and `a_clean_stop_leaves_the_keepers_what_a_rate_has_added_and_then_writes_nothing`.
 
-**Cost.** Such a stop takes two round trips to the leader. With no leader it takes 3 s, and the log says to keep the data folder.
+**Cost.** Such a stop takes two round trips to the leader. If no permit comes in about 0.6 s it gives up, and the log says so. A gateway with many thousands of rows may be answered later than that.
+
+**What failed.** It first waited 3 s. Another tester found that a plain restart with no leader then had the gateway given up, which lifted the cuts of its `optional` latch for 4 s.
+See `a_stop_that_no_leader_answers_is_over_before_hosts_would_give_the_gateway_up`.

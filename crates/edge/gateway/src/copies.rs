@@ -26,6 +26,9 @@ const FOLLOWING_PERIOD: Duration = Duration::from_secs(3);
 const BUSY_MS: u64 = 10_000;
 /// A start's rows wait this long if they are as their copies, so that after a blackout every first permit goes before them.
 const UNHURRIED: Duration = Duration::from_secs(5);
+/// With two round trips to a host, how long a gateway that has stopped waits for a sign of a leader. It sends no readings meanwhile,
+/// and a plain restart must not have it given up.
+const LAST_PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
 pub struct Copies {
@@ -41,6 +44,8 @@ pub struct Copies {
     is_asking: bool,
     /// It has skipped to this revision, so an earlier permit will not do.
     skipped_to: Option<Revision>,
+    /// When the gateway stopped, until a permit comes.
+    stopped: Option<Instant>,
     /// It is signed when it is first sent.
     word: Option<KeptRows>,
     /// Bounds what all the rows together can cost the keepers.
@@ -100,6 +105,7 @@ impl Copies {
         ready_at: Instant::NEVER,
         is_asking: false,
         skipped_to: None,
+        stopped: None,
         word: None,
         budget: Budget::FULL,
         summonses: Budget::FULL,
@@ -110,7 +116,7 @@ impl Copies {
     pub fn follow(&mut self, permit: &Permit, states: &States, out: &mut Outside) {
         self.theirs = Some(permit.states.iter().map(|(_, row)| row.clone()).collect());
         self.is_asking = self.skipped_to.take().is_some_and(|revision| permit.revision < revision);
-        self.word = None;
+        (self.word, self.stopped) = (None, None);
         self.follow_the_departed(permit, out);
         self.review(states, out);
         if self.ready_at.max(self.budget.ready_at()) <= out.now {
@@ -165,6 +171,7 @@ impl Copies {
     pub fn stop(&mut self, states: &States, out: &mut Outside) {
         self.rows.values_mut().for_each(|row| (row.budget, row.waits_until) = (Budget::FULL, out.now));
         (self.budget, self.is_asking, self.skipped_to) = (Budget::FULL, false, None);
+        self.stopped = Some(out.now);
         self.review(states, out);
     }
 
@@ -234,18 +241,24 @@ impl Copies {
 
 impl Gateway {
     /// After [`Gateway::stop`], has the keepers copy its last rows, since its board may be about to be replaced. Says when to call
-    /// again, until they have them. They may have no leader, so the driver must give up in time.
+    /// again, until they have them or seem to have no leader. The driver must still give up in time, since that may fall meanwhile.
     pub fn leave_copies(&mut self, now: Instant) -> Option<Instant> {
         self.set_time(now);
         self.out.wake = Instant::NEVER;
         self.permits.copies.advance(&self.devices.states, &mut self.out);
         self.out.disk.catch_up();
         self.out.save_if_due();
-        self.permits.copies.needs_a_permit().then(|| {
-            self.check_in();
-            self.out.links.flush();
-            self.due = self.out.wake.min(self.out.links.next_timer());
-            self.due
-        })
+        if !self.permits.copies.needs_a_permit() {
+            return None;
+        }
+        let round_trip = self.hosts.ids().map(|host| self.out.links.round_trip(host)).min().unwrap_or_default();
+        if self.permits.copies.stopped.is_some_and(|at| self.out.has_come(at + LAST_PATIENCE + 2 * round_trip)) {
+            self.out.notice("no leader answers, so its last `kept` rows are only in its data folder".into());
+            return None;
+        }
+        self.check_in();
+        self.out.links.flush();
+        self.due = self.out.wake.min(self.out.links.next_timer());
+        Some(self.due)
     }
 }

@@ -129,6 +129,16 @@ fn a_stop_waits_for_no_leader_if_the_copies_are_up_to_date() {
 }
 
 #[test]
+fn a_stop_that_no_leader_answers_is_over_before_hosts_would_give_the_gateway_up() {
+    let mut rig = tripped();
+    rig.keepers.has_leader = false;
+    command(&mut rig, next(2.0), Command::Hold);
+    let stopped = rig.now;
+    rig.stop();
+    assert!(rig.leave_copies() && rig.now - stopped <= ms(600));
+}
+
+#[test]
 fn a_copy_puts_no_save_in_the_way_of_the_next_jump() {
     let mut rig = tripped();
     rig.keepers.has_leader = false;
