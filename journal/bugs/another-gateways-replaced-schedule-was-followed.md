@@ -17,6 +17,6 @@ For a gateway that stays silent that is 5 s after its bundle last moved, when it
 
 **Tests.** `an_area_that_returns_raises_nothing_under_another_gateways_new_envelope`, `a_lift_does_not_overtake_another_gateways_new_envelope`, `a_return_and_a_lift_wait_for_other_gateways_rows_only_if_the_answer_rests_on_such`, and the story `another_gateways_replaced_schedule_is_followed`.
 
-**Cost.** In scopes that share rows, a frame is up to 3 bytes longer. Just after a save their returns and lifts wait until it has spread, and for 5 s more if some gateway of a changed site is dark. The protocol has a new reply.
+**Cost.** In scopes that share rows, a frame is up to 3 bytes longer. Just after a save their returns and lifts wait until it has spread, and for 5 s more if some gateway of a changed site is dark. With one dead, a tester (a model) saw a lift take 5.7 s where it had taken 0.2 s. The protocol has a new reply.
 
 **What is left.** The 5 s are a duration. An area that is still cut off from the leader gives its old rows to any scope that reaches it, as an island does. An output's first answer after a start waits only for its own gateway's rows.

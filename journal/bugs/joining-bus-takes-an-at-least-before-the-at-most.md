@@ -9,4 +9,4 @@ The cause, from reading: `finish_covering` in the keeper logs one entry for each
 when it commits. A controller holds a lower bound back only behind an upper one that it already has.
 
 Those entries are now logged in the order of their lower bounds, with none first, and before any new override of the same job. That costs nothing.
-The story `a_joining_bus_takes_an_at_least_before_the_at_most` tests it.
+The tests are `a_bus_that_joins_overrides_takes_no_at_least_before_the_at_most`, and the story `a_joining_bus_takes_an_at_least_before_the_at_most`.

@@ -118,15 +118,28 @@ fn a_lift_overtakes_nothing_in_an_area_that_returns() {
     }
 }
 
-#[test]
-fn a_bus_that_joins_an_override_is_not_raised_by_the_plan_that_moves_it() {
+/// The rules hold f1i1 at 0 until its bus is moved to a feeder where a crew does.
+fn joining_a_crews_feeder() -> Stage {
     let mut stage = stage(16.0);
     stage.0.program.text = PROGRAM.replace("bus(id; ", "bus(id; feeder, ")
         + "table feeder(id; controller) at controller.
         limit(I, 0) if inverter(I, B), bus(B, \"f1\", _).";
     let moved = edited(&stage.0.grid, "bus", "f1b5,f1,", "f1b5,f2,");
     let stage = stage.impose(1.0, Override { name: "crew".into(), on: vec!["feeder/f2".into()], ..Override::stop() });
-    let stage = remodel(stage, TIMES[1], moved);
+    remodel(stage, TIMES[1], moved)
+}
+
+#[test]
+fn a_bus_that_joins_overrides_takes_no_at_least_before_the_at_most() {
+    let floor = |stage: Stage, n| stage.impose(2.0, at_least_5(&format!("floor-{n}"), "feeder/f2"));
+    for stage in (0..12).fold(joining_a_crews_feeder(), floor).draws(2) {
+        assert_never_raised(&stage.play());
+    }
+}
+
+#[test]
+fn a_bus_that_joins_an_override_is_not_raised_by_the_plan_that_moves_it() {
+    let stage = joining_a_crews_feeder();
     for leader_dies_after in [None, Some(0.1), Some(0.15), Some(0.2), Some(0.25), Some(0.3)] {
         let kill = |stage: Stage, after| stage.fault(TIMES[1] + after, KILL, Who::Leader, 3.0);
         assert_never_raised(&leader_dies_after.into_iter().fold(Stage(stage.0.clone()), kill).play());
