@@ -4,7 +4,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from ..cluster import Cluster
-from ..story import stamp
+from ..equipment import Equipment, equip
+from ..story import needs, stamp
 
 _BEGAN = time.time()
 
@@ -21,6 +22,17 @@ limit(I, Kw) if cap(I, Kw).
 """
 
 
+ENVELOPED = f"""{capped(failsafe_kw=0)}\
+schedule envelope(inverter; kw: 0..1000) at inverter optional.
+limit(I, Kw) if envelope(I, Kw).
+"""
+LATCHED = f"""{capped(failsafe_kw=0)}\
+state trip(inverter; x: 0..1 starts 0) at inverter kept.
+next trip(I, 1) if power(I, P), P > 50.
+limit(I, 1) if trip(I, X), X > 0.5.
+"""
+
+
 def save_many(cluster: Cluster, count: int) -> None:
     with ThreadPoolExecutor(6) as pool:
         list(pool.map(lambda n: cluster.must(f"put cap inverter=i2 kw={n}"), range(count)))
@@ -34,3 +46,33 @@ def trust_clocks(cluster: Cluster, *gateways: str) -> None:
 def span(first_hour: int, last_hour: int, began: float = _BEGAN) -> str:
     """The cells `from` and `until` of a schedule's row."""
     return ",".join(stamp(began + 3600 * it) for it in (first_hour, last_hour))
+
+
+def one_bus(poletop: str, program: str, *inverters: str, trust_clock: bool = False) -> tuple[Cluster, Equipment]:
+    """Runs the program with these inverters at `bus/a`."""
+    cluster = Cluster(poletop)
+    cluster.init(bus=["id,controller", "a,p1"], inverter=["id,bus", *(f"{it},a" for it in inverters)])
+    if trust_clock:
+        trust_clocks(cluster, "bus/a")
+    cluster.start(*cluster.controllers, "bus/a")
+    equipment = equip(cluster, "bus/a", list(inverters))
+    cluster.deploy(program)
+    return cluster, equipment
+
+
+def two_buses(poletop: str) -> Cluster:
+    """Lays out i1 and i2 at `bus/a`, and i3 at `bus/b`. It starts nothing."""
+    cluster = Cluster(poletop)
+    cluster.init(bus=["id,controller", "a,p1", "b,p2"], inverter=["id,bus", "i1,a", "i2,a", "i3,b"])
+    return cluster
+
+
+def change_build(cluster: Cluster, build: str, a: Equipment) -> None:
+    """Restarts all of `two_buses` on that build. `a` is the equipment at `bus/a`."""
+    cluster.stop("bus/a", "bus/b")
+    cluster.stop(*cluster.controllers)
+    cluster.poletop = build
+    cluster.start(*cluster.controllers)
+    cluster.await_leader()
+    cluster.start("bus/a", "bus/b")
+    needs(lambda: a.computed("inverter/i2") == 100, "control under that build")

@@ -1,10 +1,14 @@
 """A co-operative's pilot, set up as the manual says, with the operators ann and bob."""
 
+import signal
+from collections.abc import Callable
 from pathlib import Path
+from time import sleep
 
 from ..cluster import Cluster
+from ..links import drop, heal
 from ..modbus import Device
-from ..story import needs, write
+from ..story import Void, needs, write
 
 OPERATORS = "--operator ann=operate --operator bob=operate"
 RULES = """table feeder(id; controller)              at controller.
@@ -84,3 +88,31 @@ def plant(poletop: str, buses_per_pole: int) -> Cluster:
     cluster.spawn("plant", "plant plant.toml")
     _take_control(cluster, 2, 45)
     return cluster
+
+
+def lift_after_a_later_stop(poletop: str, lift: str, repeat: Callable[[str], str], is_settled: bool) -> str:
+    """The leader is cut off as `lift` arrives. Gives what went wrong when it was repeated after a new stop.
+
+    `repeat` makes the second command from what the first said. With `is_settled` it also runs before the new stop.
+    """
+    cluster, units = bench(poletop)
+    cluster.must("stop --reason 'a storm'", "ann")
+    leader = cluster.leader()
+    port = cluster.addresses[leader].split(":")[1]
+    drop(*(f"udp {way} {port}" for way in ("sport", "dport")))
+    first = cluster.show(f"{lift} --timeout 1s", "ann")
+    if first.returncode != 3:
+        raise Void("the lift's outcome is known")
+    again = repeat(first.said)
+    cluster.send(signal.SIGSTOP, leader)
+    cluster.await_leader()
+    cluster.send(signal.SIGCONT, leader)
+    heal()
+    if is_settled:
+        cluster.must(again, "ann")
+    cluster.show("stop --reason 'a line is down'", "ann")
+    needs(lambda: units["i1"].kw == 0, "the stop")
+    cluster.show(again, "ann")
+    sleep(3)
+    stands = "a line is down" in cluster.show("overrides").said
+    return "" if stands else f"the later stop is gone, and i1 has {units['i1'].kw} kW"

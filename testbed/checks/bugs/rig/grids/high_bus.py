@@ -28,5 +28,11 @@ class HighBus(Network):
         )
         self.start(*self.controllers, *self.buses)
 
+    def deploy_the_cut(self) -> None:
+        """Gives each bus its meter first."""
+        for bus in self.buses:
+            self.equip(bus, [bus], {(bus, "voltage"): {"pu": 1.08 if bus == self.buses[-1] else 1}}.copy)
+        self.deploy(CUT)
+
     def await_the_cut(self) -> None:
         needs(lambda: all(1 < (self.record.computed(bus) or 0) <= 2 for bus in self.buses), "the cut")

@@ -1,9 +1,12 @@
 """Three buses whose inverters each have a `kept` latch. Things happen at the first."""
 
+import os
+import subprocess
 from time import sleep
 
+from ..cluster import Cluster
 from ..story import needs
-from .three_buses import ThreeBuses
+from .three_buses import TOLERANT_TABLES, ThreeBuses
 
 LATCH = """state trip(inverter; x: 0..1 starts 0) at inverter kept.
 output limit(inverter; kw: number) at inverter take min.
@@ -11,6 +14,14 @@ failsafe limit(I, 1) if inverter(I, _).
 next trip(I, 1) if inverter(I, B), voltage(B, V), V > 1.1.
 next trip(I, 0) if inverter(I, B), voltage(B, V), V < 0.9.
 limit(I, 5 - 5 * X) if trip(I, X).
+"""
+ANY_LATCH_CUTS_ALL = """state trip(inverter; x: 0..1 starts 0) at inverter optional kept.
+output limit(inverter; kw: number) at inverter take min.
+failsafe limit(I, 1) if inverter(I, _).
+next trip(I, 1) if inverter(I, B), voltage(B, V), V > 1.1.
+tripped(1) if trip(_, 1).
+limit(I, 5) if inverter(I, _).
+limit(I, 0) if inverter(I, _), tripped(1).
 """
 
 
@@ -35,3 +46,27 @@ class Latches(ThreeBuses):
         sleep(8)
         needs(lambda: self.record.computed("inverter/i0") is not None, "control again")
         return [f"{why_not}, and i0 has 5 kW by rule"] * (self.record.computed("inverter/i0") == 5)
+
+
+def slow_the_disk(cluster: Cluster, gateway: str, ms: int) -> None:
+    """Restarts the gateway, so that each of its syncs takes that long."""
+    calls = (f"int {it}(int fd) {{ usleep({ms}000); return syscall(SYS_{it}, fd); }}\n" for it in ("fsync", "fdatasync"))
+    source = "#include <unistd.h>\n#include <sys/syscall.h>\n" + "".join(calls)
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", "slow.so", "-x", "c", "-"], input=source, text=True, check=True)
+    cluster.stop(gateway)
+    os.environ["LD_PRELOAD"] = os.path.abspath("slow.so")
+    cluster.start(gateway)
+    del os.environ["LD_PRELOAD"]
+
+
+def held_device(poletop: str, program: str, is_moved: bool) -> ThreeBuses:
+    """Voltages are `optional`. b0 dies, and its inverter is moved to b1, where it waits to be released."""
+    cluster = ThreeBuses(poletop, program, [1.0] * 3, TOLERANT_TABLES)
+    needs(lambda: cluster.record.computed("inverter/i0") == 5, "control")
+    sleep(2)
+    cluster.kill("bus/b0")
+    sleep(4)
+    if is_moved:
+        cluster.move("i0", "b1")
+    sleep(12)
+    return cluster

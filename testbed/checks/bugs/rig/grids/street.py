@@ -3,12 +3,32 @@
 from collections.abc import Sequence
 
 from ..cluster import PORT, Cluster
+from ..equipment import Client
+from ..modbus import Device, mapped
+from ..story import needs
+from ..sunspec import Inverter
 
 STREET = """table feeder(id; controller) at controller.
 table bus(id; feeder, controller) at controller.
 table inverter(id; bus, rated_kw: number) at bus.
 input voltage(bus; pu: number) at bus.
 output limit(inverter; kw: number) at inverter take min.
+"""
+WITH_CAPS = f"""{STREET}fact cap(inverter; kw: number) at inverter.
+failsafe limit(I, 0) if inverter(I, _, _).
+limit(I, R) if inverter(I, B, R), voltage(B, _).
+limit(I, Kw) if cap(I, Kw), inverter(I, B, _), voltage(B, _).
+"""
+WITH_TAGS = f"""{STREET}fact tag(inverter) at inverter.
+failsafe limit(I, 2) if inverter(I, _, _).
+limit(I, R) if inverter(I, B, R), voltage(B, _).
+limit(I, 0) if tag(I).
+"""
+
+
+def rated(failsafe_kw: int) -> str:
+    return f"""{STREET}failsafe limit(I, {failsafe_kw}) if inverter(I, _, _).
+limit(I, R) if inverter(I, B, R), voltage(B, _).
 """
 
 
@@ -29,3 +49,23 @@ def street(poletop: str, count: int) -> Street:
         bus=["id,feeder,controller", *(f"b{n},f1,p{n % 3 + 1}" for n in numbers)],
         inverter=["id,bus,rated_kw", *(f"i{n},b{n},5" for n in numbers)],
     )
+
+
+def one_inverter(poletop: str, program: str, kind: int) -> tuple[Street, Inverter]:
+    """A SunSpec inverter of that kind, to which the program has given 5 kW."""
+    cluster, inverter = street(poletop, 1), Inverter(kind)
+    cluster.wire("bus/b1", inverter.entry("i1", "b1"))
+    cluster.start(*cluster.controllers, "bus/b1")
+    cluster.deploy(program)
+    needs(lambda: cluster.rows("limit") == {"i1": [5, "rule"]}, "control", gap=0.3)
+    return cluster, inverter
+
+
+def one_register(poletop: str, program: str) -> tuple[Street, Device]:
+    """An inverter whose register 0 is its limit in watts, at a bus that reads 1 pu."""
+    cluster, device = street(poletop, 1), Device()
+    cluster.wire("bus/b1", mapped("i1", device.place, "[output.limit]\naddress = 0\nscale = 0.001"))
+    Client(cluster, "bus/b1", {("bus/b1", "voltage"): {"pu": 1}})
+    cluster.start(*cluster.controllers, "bus/b1")
+    cluster.deploy(program)
+    return cluster, device

@@ -1,5 +1,6 @@
 """A few feeders with a few inverters on each bus. Every gateway is offered every inverter, so they can move."""
 
+import shutil
 from collections.abc import Iterable
 
 from ..cluster import Cluster, Tables
@@ -62,3 +63,19 @@ class Town(Cluster):
 
 def brief(writes: Iterable[Write], began: float) -> list[tuple[float, str, float, str]]:
     return [(round(it["at"] - began, 2), it["device"].split("/")[1], it["value"], it["source"]) for it in writes]
+
+
+def planned_move(poletop: str, by_cells: bool) -> Town:
+    """The grid in `next` moves i1 to b2, by renaming two columns or else by changing their cells."""
+    tables = small_grid()
+    rows = [
+        (*line.split(","), "b2" if line.startswith("i1,") else line.split(",")[1]) for line in tables["inverter"][1:]
+    ]
+    tables["inverter"] = ["id,bus,rated_kw,planned_bus", *map(",".join, rows)]
+    town = Town(poletop, RATED, tables).up()
+    shutil.copytree("cluster/grid", "next")
+    if by_cells:
+        write("next/inverter.csv", "id,bus,rated_kw,old_bus", *(f"{i},{new},{kw},{old}" for i, old, kw, new in rows))
+    else:
+        write("next/inverter.csv", "id,old_bus,rated_kw,bus", *map(",".join, rows))
+    return town

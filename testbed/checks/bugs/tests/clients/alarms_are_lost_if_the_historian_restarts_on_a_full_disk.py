@@ -8,16 +8,8 @@ import ctypes
 import os
 from time import sleep
 
-from rig.grids.street import STREET, street
+from rig.grids.street import one_inverter, rated
 from rig.story import WITHOUT, Void, main, needs
-from rig.sunspec import Inverter
-
-PROGRAM = (
-    STREET
-    + """failsafe limit(I, 0) if inverter(I, _, _).
-limit(I, R) if inverter(I, B, R), voltage(B, _).
-"""
-)
 
 
 def story(poletop):
@@ -25,11 +17,7 @@ def story(poletop):
         "mount --make-rprivate / && mkdir history && mount -t tmpfs -o size=8m none history"
     ):
         raise Void("no small disk can be mounted")
-    c, inverter = street(poletop, 1), Inverter(103)
-    c.wire("bus/b1", inverter.entry("i1", "b1"))
-    c.start(*c.controllers, "bus/b1")
-    c.deploy(PROGRAM)
-    needs(lambda: c.rows("limit") == {"i1": [5, "rule"]}, "control", gap=0.3)
+    c, inverter = one_inverter(poletop, rated(failsafe_kw=0), 103)
     c.historian()
     sleep(4)
 

@@ -6,11 +6,10 @@ long.
 from time import sleep
 
 from rig.dnp3 import Dnp3Master
-from rig.grids.street import STREET, street
+from rig.grids.street import STREET, one_inverter
 from rig.links import Proxy
 from rig.modbus import ModbusMaster
 from rig.story import WITHOUT, main, needs, now
-from rig.sunspec import Inverter
 
 PROGRAM = (
     STREET
@@ -23,11 +22,7 @@ high(B) if voltage(B, V), V > 1.1.
 
 
 def story(poletop):
-    c, inverter = street(poletop, 1), Inverter(103)
-    c.wire("bus/b1", inverter.entry("i1", "b1"))
-    c.start(*c.controllers, "bus/b1")
-    c.deploy(PROGRAM)
-    needs(lambda: c.rows("limit") == {"i1": [5, "rule"]}, "control", gap=0.3)
+    c, inverter = one_inverter(poletop, PROGRAM, 103)
     c.scada(
         'dnp3 = [{ listen = "127.0.0.1:20000" }]',
         'modbus = { listen = "127.0.0.1:5020" }',

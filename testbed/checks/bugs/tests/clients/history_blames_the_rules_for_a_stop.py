@@ -6,26 +6,12 @@ import time
 from datetime import datetime, timezone
 from time import sleep
 
-from rig.grids.street import STREET, street
-from rig.story import WITHOUT, Void, main, needs
-from rig.sunspec import Inverter
-
-PROGRAM = (
-    STREET
-    + """fact cap(inverter; kw: number) at inverter.
-failsafe limit(I, 0) if inverter(I, _, _).
-limit(I, R) if inverter(I, B, R), voltage(B, _).
-limit(I, Kw) if cap(I, Kw), inverter(I, B, _), voltage(B, _).
-"""
-)
+from rig.grids.street import WITH_CAPS, one_inverter
+from rig.story import WITHOUT, Void, main
 
 
 def story(poletop):
-    c, inverter = street(poletop, 1), Inverter(103)
-    c.wire("bus/b1", inverter.entry("i1", "b1"))
-    c.start(*c.controllers, "bus/b1")
-    c.deploy(PROGRAM)
-    needs(lambda: c.rows("limit") == {"i1": [5, "rule"]}, "control", gap=0.3)
+    c, inverter = one_inverter(poletop, WITH_CAPS, 103)
     c.historian("--period 10s")
     hold, free = (
         ("put cap inverter=i1 kw=0", "delete cap inverter=i1") if WITHOUT else ("stop --reason order", "lift stop")

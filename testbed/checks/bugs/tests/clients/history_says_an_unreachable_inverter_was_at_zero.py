@@ -5,25 +5,12 @@ fail-safe, and that its limit was from 0 to 0. With --without it is in reach, an
 from datetime import datetime, timezone
 from time import sleep
 
-from rig.equipment import Client
-from rig.grids.street import STREET, street
-from rig.modbus import Device, mapped
+from rig.grids.street import one_register, rated
 from rig.story import WITHOUT, Void, main, needs
-
-PROGRAM = (
-    STREET
-    + """failsafe limit(I, 0) if inverter(I, _, _).
-limit(I, R) if inverter(I, B, R), voltage(B, _).
-"""
-)
 
 
 def story(poletop):
-    c, device = street(poletop, 1), Device()
-    c.wire("bus/b1", mapped("i1", device.place, "[output.limit]\naddress = 0\nscale = 0.001"))
-    Client(c, "bus/b1", {("bus/b1", "voltage"): {"pu": 1}})
-    c.start(*c.controllers, "bus/b1")
-    c.deploy(PROGRAM)
+    c, device = one_register(poletop, rated(failsafe_kw=0))
     needs(lambda: device.registers.get(0) == 5000, "control")
     c.historian("--period 5s")
     device.is_on = WITHOUT

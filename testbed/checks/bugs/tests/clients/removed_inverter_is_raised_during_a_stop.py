@@ -5,9 +5,7 @@ before the removal.
 
 from time import sleep
 
-from rig.equipment import Client
-from rig.grids.street import STREET, street
-from rig.modbus import Device, mapped
+from rig.grids.street import STREET, one_register
 from rig.story import WITHOUT, Void, main, needs, now
 
 PROGRAM = (
@@ -19,11 +17,7 @@ limit(I, 2) if inverter(I, B, _), voltage(B, _).
 
 
 def story(poletop):
-    c, device = street(poletop, 1), Device()
-    c.wire("bus/b1", mapped("i1", device.place, "[output.limit]\naddress = 0\nscale = 0.001"))
-    Client(c, "bus/b1", {("bus/b1", "voltage"): {"pu": 1}})
-    c.start(*c.controllers, "bus/b1")
-    c.deploy(PROGRAM)
+    c, device = one_register(poletop, PROGRAM)
     needs(lambda: c.rows("limit") == {"i1": [2, "rule"]} and device.registers.get(0) == 2000, "control", gap=0.3)
     sleep(3)
     device.is_on = False

@@ -3,35 +3,16 @@ lift with its --id "to find out", as the command has told them to. That ends the
 --without the lift reaches the other keepers before the new stop.
 """
 
-import signal
-from time import sleep
 
-from rig.grids.coop import bench
-from rig.links import drop, heal
-from rig.story import WITHOUT, Void, main, needs
+from rig.grids.coop import lift_after_a_later_stop
+from rig.story import WITHOUT, main
 
 
 def story(poletop):
-    c, units = bench(poletop)
-    c.must("stop --reason 'a storm'", "ann")
-    leader = c.leader()
-    port = c.addresses[leader].split(":")[1]
-    drop(*(f"udp {way} {port}" for way in ("sport", "dport")))
-    first = c.show("lift stop --timeout 1s", "ann")
-    if first.returncode != 3:
-        raise Void("the lift's outcome is known")
-    again = f"lift stop --id {first.said.split('--id ')[1].split()[0]}"
-    c.send(signal.SIGSTOP, leader)
-    c.await_leader()
-    c.send(signal.SIGCONT, leader)
-    heal()
-    if WITHOUT:
-        c.must(again, "ann")
-    c.show("stop --reason 'a line is down'", "ann")
-    needs(lambda: units["i1"].kw == 0, "the stop")
-    c.show(again, "ann")
-    sleep(3)
-    return "a line is down" not in c.show("overrides").said and f"the later stop is gone, and i1 has {units['i1'].kw} kW"
+    def as_advised(said):
+        return f"lift stop --id {said.split('--id ')[1].split()[0]}"
+
+    return lift_after_a_later_stop(poletop, "lift stop", as_advised, is_settled=WITHOUT)
 
 
 main(story)

@@ -5,17 +5,10 @@ lifts the stop. With --without it does not restart.
 
 from time import sleep
 
-from rig.grids.street import STREET, street
+from rig.grids.street import one_inverter, rated
 from rig.modbus import ModbusMaster
 from rig.story import WITHOUT, Void, main, needs, until
-from rig.sunspec import Inverter
 
-PROGRAM = (
-    STREET
-    + """failsafe limit(I, 1) if inverter(I, _, _).
-limit(I, R) if inverter(I, B, R), voltage(B, _).
-"""
-)
 POINTS = (
     'modbus = { listen = "127.0.0.1:5020" }',
     'stop = [{ name = "panel button", modbus = 0 }, { name = "system operator", modbus = 1 }]',
@@ -23,11 +16,7 @@ POINTS = (
 
 
 def story(poletop):
-    c, inverter = street(poletop, 1), Inverter(701)
-    c.wire("bus/b1", inverter.entry("i1", "b1"))
-    c.start(*c.controllers, "bus/b1")
-    c.deploy(PROGRAM)
-    needs(lambda: c.rows("limit") == {"i1": [5, "rule"]}, "control", gap=0.3)
+    c, inverter = one_inverter(poletop, rated(failsafe_kw=1), 701)
     c.scada(*POINTS)
     scans = lambda: [(sleep(0.5), ModbusMaster().set_coil(0, False))[1] for _ in range(4)]
     print("scans before the stop:", scans())

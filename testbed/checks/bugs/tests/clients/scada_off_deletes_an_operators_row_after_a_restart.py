@@ -5,19 +5,11 @@ goes on writing off on each scan. The outstation restarts, and the next off dele
 
 from time import sleep
 
-from rig.grids.street import STREET, street
+from rig.grids.street import WITH_CAPS, street
 from rig.modbus import ModbusMaster
 from rig.story import WITHOUT, Void, main, needs, until
 from rig.sunspec import Inverter
 
-PROGRAM = (
-    STREET
-    + """fact cap(inverter; kw: number) at inverter.
-failsafe limit(I, 0) if inverter(I, _, _).
-limit(I, R) if inverter(I, B, R), voltage(B, _).
-limit(I, Kw) if cap(I, Kw), inverter(I, B, _), voltage(B, _).
-"""
-)
 POINTS = [
     'modbus = { listen = "127.0.0.1:5020" }',
     'toggle = [{ name = "shed", fact = "cap", row = { inverter = "i1", kw = "0" }, for_s = 600, modbus = 0 }]',
@@ -28,7 +20,7 @@ def story(poletop):
     c, inverter = street(poletop, 1), Inverter(701)
     c.wire("bus/b1", inverter.entry("i1", "b1"))
     c.start(*c.controllers, "bus/b1")
-    c.deploy(PROGRAM)
+    c.deploy(WITH_CAPS)
     c.must("put cap inverter=i1 kw=2")
     needs(lambda: c.rows("limit") == {"i1": [2, "rule"]}, "control", gap=0.3)
     c.scada(*POINTS)

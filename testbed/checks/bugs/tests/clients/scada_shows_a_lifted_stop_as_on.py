@@ -6,25 +6,13 @@ hears of the lift.
 from time import sleep
 
 from rig.cluster import KEEPERS
-from rig.grids.street import STREET, street
+from rig.grids.street import one_inverter, rated
 from rig.modbus import ModbusMaster
 from rig.story import WITHOUT, Void, main, needs, now, until
-from rig.sunspec import Inverter
-
-PROGRAM = (
-    STREET
-    + """failsafe limit(I, 0) if inverter(I, _, _).
-limit(I, R) if inverter(I, B, R), voltage(B, _).
-"""
-)
 
 
 def story(poletop):
-    c, inverter = street(poletop, 1), Inverter(701)
-    c.wire("bus/b1", inverter.entry("i1", "b1"))
-    c.start(*c.controllers, "bus/b1")
-    c.deploy(PROGRAM)
-    needs(lambda: c.rows("limit") == {"i1": [5, "rule"]}, "control", gap=0.3)
+    c, inverter = one_inverter(poletop, rated(failsafe_kw=0), 701)
     c.scada('modbus = { listen = "127.0.0.1:5020" }', 'stop = [{ name = "stop", modbus = 0 }]')
     master = ModbusMaster()
     needs(lambda: master.coil(0) == 0, "the stop point")

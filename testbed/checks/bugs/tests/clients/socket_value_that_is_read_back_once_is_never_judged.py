@@ -6,17 +6,8 @@ import json
 from time import sleep
 
 from rig.equipment import Bus
-from rig.grids.street import STREET, street
+from rig.grids.street import WITH_TAGS, street
 from rig.story import WITHOUT, background, main, needs
-
-PROGRAM = (
-    STREET
-    + """fact tag(inverter) at inverter.
-failsafe limit(I, 2) if inverter(I, _, _).
-limit(I, R) if inverter(I, B, R), voltage(B, _).
-limit(I, 0) if tag(I).
-"""
-)
 
 
 class Clamping(Bus):
@@ -36,7 +27,7 @@ def story(poletop):
     c = street(poletop, 1)
     inverter = Clamping(c, "bus/b1", ["inverter/i1"])
     c.start(*c.controllers, "bus/b1")
-    c.deploy(PROGRAM)
+    c.deploy(WITH_TAGS)
     needs(lambda: c.rows("limit") == {"i1": [5, "rule"]}, "control", gap=0.3)
     c.must("put tag inverter=i1")
     needs(lambda: inverter.value("inverter/i1") == 0, "the tag")

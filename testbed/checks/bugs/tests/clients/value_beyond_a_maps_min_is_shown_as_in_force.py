@@ -5,18 +5,10 @@
 from time import sleep
 
 from rig.equipment import Client
-from rig.grids.street import STREET, street
+from rig.grids.street import WITH_TAGS, street
 from rig.modbus import Device, ModbusMaster, mapped
 from rig.story import WITHOUT, main, needs
 
-PROGRAM = (
-    STREET
-    + """fact tag(inverter) at inverter.
-failsafe limit(I, 2) if inverter(I, _, _).
-limit(I, R) if inverter(I, B, R), voltage(B, _).
-limit(I, 0) if tag(I).
-"""
-)
 POINTS = """modbus = { listen = "127.0.0.1:5020" }
 measurement = [{ name = "i1", relation = "limit", key = ["i1"], column = "kw", modbus = 0 }]
 """
@@ -28,7 +20,7 @@ def story(poletop):
     c.wire("bus/b1", mapped("i1", inverter.place, register_map))
     Client(c, "bus/b1", {("bus/b1", "voltage"): {"pu": 1}})
     c.start(*c.controllers, "bus/b1")
-    c.deploy(PROGRAM)
+    c.deploy(WITH_TAGS)
     needs(lambda: c.rows("limit") == {"i1": [5, "rule"]}, "control", gap=0.3)
     c.must("put tag inverter=i1")
     sleep(8)

@@ -7,37 +7,10 @@ Its plan begins, and outputs are written under it, but the latch never trips.
 import sys
 from time import sleep
 
-from rig.grids.network import Network
+from rig.grids.three_buses import TOLERANT_TABLES, ThreeBuses
 from rig.story import WITHOUT, main, needs, now
 
-TABLES = """table bus(id; controller) at controller.
-table inverter(id; bus) at bus.
-"""
-INVERTERS = [f"inverter/i{n}" for n in range(6)]
-
-
-def up(poletop, program, pu):
-    """Three buses with two inverters each. `pu` has each bus's voltage, or None while its sensor is silent."""
-    nodes = {f"s{n}": "a,substation" for n in range(3)} | {"p0": "a,pole", "p1": "a,pole"}
-    cluster = Network(poletop, nodes, "clean")
-    cluster.init(
-        bus=["id,controller", "b0,p0", "b1,p0", "b2,p1"], inverter=["id,bus", *(f"i{n},b{n % 3}" for n in range(6))]
-    )
-    for n, bus in enumerate(["bus/b0", "bus/b1", "bus/b2"]):
-        cluster.start(bus)
-        cluster.equip(bus, [bus, *INVERTERS], lambda n=n, bus=bus: {(bus, "voltage"): {"pu": pu[n]}} if pu[n] else {})
-    cluster.start(*nodes)
-    cluster.deploy(TABLES + program)
-    return cluster
-
-
-def writes(cluster, device, since, output="limit"):
-    found = [it for it in cluster.record.of(device, output) if it["at"] > since]
-    return [(it["value"], it["source"], round(it["at"] - since, 2)) for it in found]
-
-
-PROGRAM = """input voltage(bus; pu: number) at bus optional.
-fact press(inverter) at inverter.
+PROGRAM = """fact press(inverter) at inverter.
 fact cap(inverter; kw: number) at inverter.
 state trip(inverter; x: 0..1 starts 0) at inverter.
 output limit(inverter; kw: number) at inverter take min.
@@ -51,9 +24,8 @@ limit(I, 0) if trip(I, 1).
 
 
 def story(poletop):
-    pu = [1.0] * 3
-    cluster = up(poletop, PROGRAM, pu)
-    needs(lambda: all(cluster.record.computed(it) == 5 for it in INVERTERS), "control")
+    cluster = ThreeBuses(poletop, PROGRAM, [1.0] * 3, TOLERANT_TABLES, inverters=6)
+    needs(lambda: all(cluster.record.computed(it) == 5 for it in cluster.inverters), "control")
     if not WITHOUT:
         cluster.kill("bus/b1")
     sleep(8)
@@ -63,8 +35,8 @@ def story(poletop):
         sleep(float(sys.argv[2]) if sys.argv[2:] and not WITHOUT else 0.5)
         cluster.must(f"delete press inverter=i{n}")
         sleep(6)
-        if cluster.record.computed(INVERTERS[n]) != 0:
-            yield f"i{n} was written {writes(cluster, INVERTERS[n], since)}"
+        if cluster.record.computed(cluster.inverters[n]) != 0:
+            yield f"i{n} was written {cluster.writes(cluster.inverters[n], since)}"
 
 
 main(story)

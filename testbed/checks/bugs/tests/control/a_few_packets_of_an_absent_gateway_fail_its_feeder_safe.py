@@ -6,7 +6,7 @@
 
 import time
 
-from rig.grids.high_bus import CUT, HighBus
+from rig.grids.high_bus import HighBus
 from rig.links import heal
 from rig.story import WITHOUT, main, now
 
@@ -14,10 +14,7 @@ from rig.story import WITHOUT, main, now
 def story(poletop):
     cluster = HighBus(poletop)
     buses = cluster.buses
-    for bus in buses:
-        pu = 1.08 if bus == buses[-1] else 1
-        cluster.equip(bus, [bus], lambda bus=bus, pu=pu: {(bus, "voltage"): {"pu": pu}})
-    cluster.deploy(CUT)
+    cluster.deploy_the_cut()
 
     failed = 0
     for trial in range(3):

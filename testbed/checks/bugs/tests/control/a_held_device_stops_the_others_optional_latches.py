@@ -6,8 +6,8 @@ healthy gateways never trip, and their inverters keep full power by `rule`.
 
 from time import sleep
 
-from rig.grids.three_buses import TOLERANT_TABLES, ThreeBuses
-from rig.story import WITHOUT, main, needs
+from rig.grids.latches import held_device
+from rig.story import WITHOUT, main
 
 PROGRAM = """state trip(inverter; x: 0..1 starts 0) at inverter optional kept.
 output limit(inverter; kw: number) at inverter take min.
@@ -18,15 +18,8 @@ limit(I, 5 - 5 * X) if trip(I, X).
 
 
 def story(poletop):
-    cluster = ThreeBuses(poletop, PROGRAM, [1.0] * 3, TOLERANT_TABLES)
+    cluster = held_device(poletop, PROGRAM, is_moved=not WITHOUT)
     record = cluster.record
-    needs(lambda: record.computed("inverter/i0") == 5, "control")
-    sleep(2)
-    cluster.kill("bus/b0")
-    sleep(4)
-    if not WITHOUT:
-        cluster.move("i0", "b1")
-    sleep(12)
     cluster.pu[2] = 1.2
     sleep(20)
     if record.computed("inverter/i2") == 5:

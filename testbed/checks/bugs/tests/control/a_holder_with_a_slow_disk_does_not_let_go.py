@@ -4,38 +4,19 @@ and the inverter stays in fail-safe.
 --without: the disk is fast.
 """
 
+import sys
 from time import sleep
 
-from rig.grids.three_buses import ThreeBuses
+from rig.grids.latches import Latches, slow_the_disk
 from rig.story import WITHOUT, main, needs, until
-
-PROGRAM = """state trip(inverter; x: 0..1 starts 0) at inverter kept.
-output limit(inverter; kw: number) at inverter take min.
-failsafe limit(I, 1) if inverter(I, _).
-next trip(I, 1) if inverter(I, B), voltage(B, V), V > 1.1.
-next trip(I, 0) if inverter(I, B), voltage(B, V), V < 0.9.
-limit(I, 5 - 5 * X) if trip(I, X).
-"""
 
 
 def story(poletop):
-    cluster = ThreeBuses(poletop, PROGRAM, [1.0] * 3)
+    cluster = Latches(poletop)
     record = cluster.record
-    needs(lambda: record.computed("inverter/i0") == 5, "control")
-    sleep(2)
-    import os
-    import subprocess
-    import sys
-
     cluster.must("grid put inverter id=i3 bus=b0")
     ms = 0 if WITHOUT else int(sys.argv[-1]) if sys.argv[-1].isdigit() else 300
-    calls = "".join(f"int {it}(int fd) {{ usleep({ms}000); return syscall(SYS_{it}, fd); }}\n" for it in ("fsync", "fdatasync"))
-    source = "#include <unistd.h>\n#include <sys/syscall.h>\n" + calls
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", "slow.so", "-x", "c", "-"], input=source, text=True, check=True)
-    cluster.stop("bus/b0")
-    os.environ["LD_PRELOAD"] = os.path.abspath("slow.so")
-    cluster.start("bus/b0")
-    del os.environ["LD_PRELOAD"]
+    slow_the_disk(cluster, "bus/b0", ms)
     sleep(10)
     needs(lambda: record.computed("inverter/i0") == 5, "control")
     permits = cluster.log("bus/b0").count("has permit")

@@ -6,17 +6,14 @@ host is then restarted cleanly. They get full power for good, though its three t
 
 import time
 
-from rig.grids.high_bus import CUT, HighBus
+from rig.grids.high_bus import HighBus
 from rig.story import WITHOUT, main
 
 
 def story(poletop):
     cluster = HighBus(poletop)
     buses = cluster.buses
-    for bus in buses:
-        pu = 1.08 if bus == buses[-1] else 1
-        cluster.equip(bus, [bus], lambda bus=bus, pu=pu: {(bus, "voltage"): {"pu": pu}})
-    cluster.deploy(CUT)
+    cluster.deploy_the_cut()
 
     cluster.await_the_cut()
     time.sleep(3)

@@ -7,35 +7,13 @@ row. So for a moment every bus is given room that is not there.
 
 import time
 
-from rig.grids.network import Network
-from rig.story import WITHOUT, main, needs, now, stamp, write
-
-PROGRAM = """table bus(id; controller) at controller.
-table inverter(id; bus) at bus.
-schedule envelope(inverter; kw: 0..1000) at inverter optional.
-output room(bus; kw: number) at bus.
-failsafe room(B, 0) if bus(B, _).
-promised(sum Kw) if envelope(_, Kw).
-room(B, 100 - Kw) if bus(B, _), promised(Kw).
-"""
-COUNT = 4
+from rig.grids.room import COUNT, OPTIONAL_ROOM, Room
+from rig.story import WITHOUT, main, needs, now
 
 
 def story(poletop):
-    controllers = {"s0": "a,substation", "s1": "a,substation", "s2": "b,substation", "p0": "a,pole", "p1": "b,pole"}
-    cluster = Network(poletop, controllers, "standard")
-    buses, record = [f"bus/b{n}" for n in range(COUNT)], cluster.record
-    cluster.init(
-        bus=["id,controller", *(f"b{n},p{n // 2}" for n in range(COUNT))],
-        inverter=["id,bus", *(f"i{n},b{n}" for n in range(COUNT))],
-    )
-    cluster.start(*cluster.controllers, *buses)
-    for bus in buses:
-        cluster.equip(bus, [bus], dict)
-    cluster.deploy(PROGRAM)
-    span = f"{stamp(time.time() - 60)},{stamp(time.time() + 3600)}"
-    write("envelopes.csv", "inverter,from,until,kw", *(f"i{n},{span},20" for n in range(COUNT)))
-    cluster.must("schedule envelope --from envelopes.csv")
+    cluster = Room(poletop, OPTIONAL_ROOM)
+    buses, record = cluster.buses, cluster.record
     for turn in range(1, 9):
         needs(lambda: all(record.computed(it, "room") == 20 for it in buses), "control")
         began, bus = now(), f"b{turn % COUNT}"

@@ -6,21 +6,12 @@ full power is renewed by `rule` without it.
 
 from time import sleep
 
-from rig.grids.latches import Latches
+from rig.grids.latches import ANY_LATCH_CUTS_ALL, Latches
 from rig.story import WITHOUT, main
-
-PROGRAM = """state trip(inverter; x: 0..1 starts 0) at inverter optional kept.
-output limit(inverter; kw: number) at inverter take min.
-failsafe limit(I, 1) if inverter(I, _).
-next trip(I, 1) if inverter(I, B), voltage(B, V), V > 1.1.
-tripped(1) if trip(_, 1).
-limit(I, 5) if inverter(I, _).
-limit(I, 0) if inverter(I, _), tripped(1).
-"""
 
 
 def story(poletop):
-    cluster = Latches(poletop, PROGRAM)
+    cluster = Latches(poletop, ANY_LATCH_CUTS_ALL)
     cluster.kill("s0", "s1")
     sleep(4)
     if not WITHOUT:

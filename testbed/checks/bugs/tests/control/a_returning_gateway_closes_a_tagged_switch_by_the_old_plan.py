@@ -8,34 +8,16 @@ each tagged `hold` switch is closed, and stays so.
 
 import time
 
-from rig.grids.network import Network
+from rig.grids.tagged import Switches
 from rig.links import heal
 from rig.story import WITHOUT, main, needs, now, write
 
-PROGRAM = """table bus(id; controller) at controller.
-fact tag(bus) at bus.
-input voltage(bus; pu: number) at bus.
-output limit(bus; kw: number) at bus take min.
-output close(bus; on: 0..1) at bus hold.
-failsafe limit(B, 0) if bus(B, _).
-limit(B, 10) if voltage(B, V), V < 1.05.
-limit(B, 0) if tag(B).
-close(B, 0) if voltage(B, V), V > 0.99, not tag(B).
-close(B, 1) if voltage(B, V), V < 0.97, not tag(B).
-"""
 COUNT = 12
 
 
 def story(poletop):
-    cluster = Network(
-        poletop, {f"s{n}": "a,substation" for n in range(3)} | {f"p{n}": "a,pole" for n in range(2)}, "standard"
-    )
-    buses, pu = [f"bus/b{n}" for n in range(COUNT)], [1.0]
-    cluster.init(bus=["id,controller", *(f"b{n},p0" for n in range(COUNT))])
-    cluster.start(*cluster.controllers, *buses)
-    for bus in buses:
-        cluster.equip(bus, [bus], lambda bus=bus: {(bus, "voltage"): {"pu": pu[0]}})
-    cluster.deploy(PROGRAM)
+    cluster = Switches(poletop, COUNT)
+    buses = cluster.buses
     write("tags.csv", "bus", *(f"b{n}" for n in range(COUNT)))
 
     def all_have(output, held):
@@ -51,7 +33,7 @@ def story(poletop):
         said = cluster.must("put tag --from tags.csv").strip()
         saved = now()
         time.sleep(4.7)
-        pu[0] = 0.95
+        cluster.pu = 0.95
         time.sleep(10.3 if WITHOUT else 0.5)
         cluster.start("p0")
         heal()
@@ -69,7 +51,7 @@ def story(poletop):
         )
         if raised or closed:
             return True
-        pu[0] = 1.0
+        cluster.pu = 1.0
         for n in range(COUNT):
             cluster.must(f"delete tag bus=b{n}")
     return False

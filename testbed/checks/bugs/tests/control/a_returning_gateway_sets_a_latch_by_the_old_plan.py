@@ -8,7 +8,7 @@ from 0 to -10 kW for a moment.
 
 import time
 
-from rig.grids.network import Network
+from rig.grids.tagged import Switches
 from rig.links import heal
 from rig.story import WITHOUT, main, needs, now, write
 
@@ -29,22 +29,15 @@ COUNT = 12
 
 
 def story(poletop):
-    cluster = Network(
-        poletop, {f"s{n}": "a,substation" for n in range(3)} | {f"p{n}": "a,pole" for n in range(2)}, "standard"
-    )
-    buses, pu, record = [f"bus/b{n}" for n in range(COUNT)], [1.0], cluster.record
-    cluster.init(bus=["id,controller", *(f"b{n},p0" for n in range(COUNT))])
-    cluster.start(*cluster.controllers, *buses)
-    for bus in buses:
-        cluster.equip(bus, [bus], lambda bus=bus: {(bus, "voltage"): {"pu": pu[0]}})
-    cluster.deploy(PROGRAM)
+    cluster = Switches(poletop, COUNT, PROGRAM)
+    buses, record = cluster.buses, cluster.record
     needs(lambda: all(record.computed(it, "generator") == 0 for it in buses), "control")
     time.sleep(2)
     cluster.cut(cluster.controllers, buses, both_ways=WITHOUT)
     time.sleep(3)
     write("tags.csv", "bus", *(f"b{n}" for n in range(COUNT)))
     cluster.must("put tag --from tags.csv")
-    saved, pu[0] = now(), 0.95
+    saved, cluster.pu = now(), 0.95
     time.sleep(15 if WITHOUT else 5.4)
     heal()
     needs(lambda: all(record.computed(it, "battery") == 0 for it in buses), "the tags in force")

@@ -4,12 +4,10 @@ costs further saves, for its permits, so the next jump is overdue and the invert
 --without: the disk is fast.
 """
 
-import os
-import subprocess
 import sys
 from time import sleep
 
-from rig.grids.latches import Latches
+from rig.grids.latches import Latches, slow_the_disk
 from rig.story import WITHOUT, main
 
 
@@ -17,13 +15,7 @@ def story(poletop):
     cluster = Latches(poletop)
     record = cluster.record
     ms = 0 if WITHOUT else int(sys.argv[-1]) if sys.argv[-1].isdigit() else 300
-    calls = "".join(f"int {it}(int fd) {{ usleep({ms}000); return syscall(SYS_{it}, fd); }}\n" for it in ("fsync", "fdatasync"))
-    source = "#include <unistd.h>\n#include <sys/syscall.h>\n" + calls
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", "slow.so", "-x", "c", "-"], input=source, text=True, check=True)
-    cluster.stop("bus/b0")
-    os.environ["LD_PRELOAD"] = os.path.abspath("slow.so")
-    cluster.start("bus/b0")
-    del os.environ["LD_PRELOAD"]
+    slow_the_disk(cluster, "bus/b0", ms)
     sleep(8)
     cluster.await_limit(5)
     before = len(record.of("inverter/i0"))

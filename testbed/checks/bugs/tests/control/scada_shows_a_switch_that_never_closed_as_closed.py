@@ -4,25 +4,14 @@ read-back says open. With --without it closes, and opens by itself afterwards.
 """
 from time import sleep
 
-from rig.cluster import Cluster
-from rig.modbus import Device, ModbusMaster, mapped
+from rig.grids.switch import POINTS, one_switch
+from rig.modbus import ModbusMaster
 from rig.story import WITHOUT, main, needs
 
-RULES = """table bus(id; controller) at controller.
-table switch(id; bus) at bus.
-fact order(switch; on: number) at switch.
-output close(switch; on: number) at switch hold.
-close(S, On) if order(S, On).
-"""
 
 def story(poletop):
-    c, switch = Cluster(poletop, poles=[]), Device({0: 0})
-    switch.ignores = not WITHOUT
-    c.init(bus=["id,controller", "b,s1"], switch=["id,bus", "w,b"])
-    c.wire("bus/b", mapped("w", switch.place, "output.close = { address = 0 }", "switch"))
-    c.start(*c.controllers, "bus/b")
-    c.deploy(RULES)
-    c.scada('modbus = { listen = "127.0.0.1:5020" }', 'indication = [{ name = "w", relation = "close", key = ["w"], column = "on", modbus = 0 }]')
+    c, switch = one_switch(poletop, ignores=not WITHOUT)
+    c.scada(*POINTS)
     c.must("put order switch=w on=1")
     needs(lambda: switch.writes, "the command")
     sleep(7)
@@ -33,5 +22,6 @@ def story(poletop):
     sleep(15)
     c.show("why w")
     return ModbusMaster().indication(0) == 1 and "SCADA gives a switch that never closed as closed and valid"
+
 
 main(story)

@@ -4,9 +4,8 @@ no question, since only static views are searched for facts.
 --without: the view takes no reading.
 """
 
-from rig.cluster import Cluster
-from rig.equipment import equip
-from rig.story import WITHOUT, main, needs, until
+from rig.grids.lone_inverter import at_least_over_a_tag
+from rig.story import WITHOUT, main
 
 PROGRAM = """table bus(id; controller) at controller.
 table inverter(id; bus) at bus.
@@ -23,15 +22,7 @@ TRIP = "barred(I) if inverter(I, _), power(I, P), P > 50.\n"
 
 
 def story(poletop):
-    cluster = Cluster(poletop)
-    cluster.init(bus=["id,controller", "b,p1"], inverter=["id,bus", "i1,b"])
-    cluster.start(*cluster.controllers, "bus/b")
-    equipment = equip(cluster, "bus/b", ["i1"])
-    cluster.deploy(PROGRAM + ("" if WITHOUT else TRIP))
-    cluster.must("put tag inverter=i1")
-    needs(lambda: equipment.computed("inverter/i1") == 0, "the tag")
-    cluster.show("override support limit --at-least 4 --reason peak", "operate")
-    return until(lambda: equipment.held("inverter/i1") > 0, 2) and "the tagged i1 runs, and nothing was asked"
+    return at_least_over_a_tag(poletop, PROGRAM + ("" if WITHOUT else TRIP))
 
 
 main(story)

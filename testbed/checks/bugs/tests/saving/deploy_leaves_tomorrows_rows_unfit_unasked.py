@@ -6,29 +6,18 @@ take each for missing. Nothing is asked or said, and `schedule` still says that 
 
 import time
 
-from rig.cluster import Cluster
-from rig.equipment import equip
-from rig.grids.capped import capped, span, trust_clocks
+from rig.grids.capped import ENVELOPED, one_bus, span
 from rig.story import WITHOUT, main, needs, until, write
 
-PROGRAM = capped(failsafe_kw=0)
-PROGRAM += """schedule envelope(inverter; kw: 0..1000) at inverter optional.
-limit(I, Kw) if envelope(I, Kw).
-"""
-WIDER = PROGRAM.replace("0..1000", "0..1000, kvar: number").replace("envelope(I, Kw)", "envelope(I, Kw, _)")
+WIDER = ENVELOPED.replace("0..1000", "0..1000, kvar: number").replace("envelope(I, Kw)", "envelope(I, Kw, _)")
 
 
 def story(poletop):
-    cluster = Cluster(poletop)
-    cluster.init(bus=["id,controller", "a,p1"], inverter=["id,bus", "i1,a"])
-    trust_clocks(cluster, "bus/a")
-    cluster.start(*cluster.controllers, "bus/a")
-    a = equip(cluster, "bus/a", ["i1"])
-    cluster.deploy(PROGRAM)
+    cluster, a = one_bus(poletop, ENVELOPED, "i1", trust_clock=True)
     needs(lambda: a.computed("inverter/i1") == 100, "control")
     write("tomorrow.csv", "inverter,from,until,kw", f"i1,{span(0, 1, time.time() + 12)},2")
     cluster.must("schedule envelope --from tomorrow.csv")
-    write("next.rules", PROGRAM if WITHOUT else WIDER)
+    write("next.rules", ENVELOPED if WITHOUT else WIDER)
     if cluster.show("deploy next.rules").returncode == 0 and not until(lambda: a.computed("inverter/i1") == 2, 20):
         print(cluster.must("schedule"), cluster.must("status"), sep="")
         yield f"the saved row says 2 kW, and the inverter has {a.computed('inverter/i1')}"

@@ -4,26 +4,15 @@ the device, though the old one, which is paused, has not let go. That one then w
 With --without, the same move is made by changing the cells.
 """
 
-import shutil
 import signal
 from time import sleep
 
-from rig.grids.town import RATED, Town, small_grid
-from rig.story import WITHOUT, Void, main, now, until, write
+from rig.grids.town import planned_move
+from rig.story import WITHOUT, Void, main, now, until
 
 
 def story(poletop):
-    tables = small_grid()
-    rows = [
-        (*line.split(","), "b2" if line.startswith("i1,") else line.split(",")[1]) for line in tables["inverter"][1:]
-    ]
-    tables["inverter"] = ["id,bus,rated_kw,planned_bus", *map(",".join, rows)]
-    c = Town(poletop, RATED, tables).up()
-    shutil.copytree("cluster/grid", "next")
-    if WITHOUT:
-        write("next/inverter.csv", "id,bus,rated_kw,old_bus", *(f"{i},{new},{kw},{old}" for i, old, kw, new in rows))
-    else:
-        write("next/inverter.csv", "id,old_bus,rated_kw,bus", *map(",".join, rows))
+    c = planned_move(poletop, by_cells=WITHOUT)
     c.send(signal.SIGSTOP, "bus/b1")
     began = now()
     c.must("deploy --grid next --yes")

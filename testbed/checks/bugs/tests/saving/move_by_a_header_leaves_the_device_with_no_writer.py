@@ -4,24 +4,13 @@ permit.
 With --without, the same move is made by changing the cells.
 """
 
-import shutil
 
-from rig.grids.town import RATED, Town, small_grid
+from rig.grids.town import RATED, planned_move
 from rig.story import WITHOUT, main, now, until, write
 
 
 def story(poletop):
-    tables = small_grid()
-    rows = [
-        (*line.split(","), "b2" if line.startswith("i1,") else line.split(",")[1]) for line in tables["inverter"][1:]
-    ]
-    tables["inverter"] = ["id,bus,rated_kw,planned_bus", *map(",".join, rows)]
-    c = Town(poletop, RATED, tables).up()
-    shutil.copytree("cluster/grid", "next")
-    if WITHOUT:
-        write("next/inverter.csv", "id,bus,rated_kw,old_bus", *(f"{i},{new},{kw},{old}" for i, old, kw, new in rows))
-    else:
-        write("next/inverter.csv", "id,old_bus,rated_kw,bus", *map(",".join, rows))
+    c = planned_move(poletop, by_cells=WITHOUT)
     write("second.rules", RATED + "// The next edition.")
     began = now()
     c.must("deploy second.rules --grid next --yes")

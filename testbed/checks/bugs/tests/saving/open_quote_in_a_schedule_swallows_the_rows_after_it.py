@@ -4,24 +4,12 @@
 `--without` closes the quote.
 """
 
-from rig.cluster import Cluster
-from rig.equipment import equip
-from rig.grids.capped import capped, span, trust_clocks
+from rig.grids.capped import ENVELOPED, one_bus, span
 from rig.story import WITHOUT, main, needs, until, write
-
-PROGRAM = capped(failsafe_kw=0)
-PROGRAM += """schedule envelope(inverter; kw: 0..1000) at inverter optional.
-limit(I, Kw) if envelope(I, Kw).
-"""
 
 
 def story(poletop):
-    cluster = Cluster(poletop)
-    cluster.init(bus=["id,controller", "a,p1"], inverter=["id,bus", "i1,a", "i2,a"])
-    trust_clocks(cluster, "bus/a")
-    cluster.start(*cluster.controllers, "bus/a")
-    a = equip(cluster, "bus/a", ["i1", "i2"])
-    cluster.deploy(PROGRAM)
+    cluster, a = one_bus(poletop, ENVELOPED, "i1", "i2", trust_clock=True)
     needs(lambda: a.computed("inverter/i2") == 100, "control")
     note = '"Mill Lane' + '"' * WITHOUT
     write("today.csv", "inverter,from,until,kw,note", f"i1,{span(-1, 5)},2,{note}", f"i2,{span(-1, 5)},2,")

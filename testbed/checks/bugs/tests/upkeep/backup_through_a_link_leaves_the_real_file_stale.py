@@ -7,16 +7,14 @@ there stays old for good.
 import os
 from pathlib import Path
 
-from rig.cluster import Cluster
-from rig.grids.capped import capped
+from rig.grids.capped import capped, two_buses
 from rig.story import WITHOUT, main
 
 PROGRAM = capped(failsafe_kw=0)
 
 
 def story(poletop):
-    cluster = Cluster(poletop)
-    cluster.init(bus=["id,controller", "a,p1", "b,p2"], inverter=["id,bus", "i1,a", "i2,a", "i3,b"])
+    cluster = two_buses(poletop)
     cluster.start(*cluster.controllers)
     cluster.deploy(PROGRAM)
     os.mkdir("nas")

@@ -5,17 +5,16 @@ Once the history is next trimmed those count as this log's, so saving one again 
 `--without` loses the archives too.
 """
 
-from rig.cluster import KEEPERS, Cluster
+from rig.cluster import KEEPERS
 from rig.equipment import equip
-from rig.grids.capped import capped, save_many
+from rig.grids.capped import capped, save_many, two_buses
 from rig.story import WITHOUT, main, needs, until
 
 PROGRAM = capped(failsafe_kw=0)
 
 
 def story(poletop):
-    cluster = Cluster(poletop)
-    cluster.init(bus=["id,controller", "a,p1", "b,p2"], inverter=["id,bus", "i1,a", "i2,a", "i3,b"])
+    cluster = two_buses(poletop)
     cluster.start(*cluster.controllers, "bus/a")
     equipment = equip(cluster, "bus/a", ["i1", "i2"])
     cluster.deploy(PROGRAM)

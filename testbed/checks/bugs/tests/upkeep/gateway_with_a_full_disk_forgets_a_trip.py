@@ -10,14 +10,8 @@ import time
 
 from rig.cluster import Cluster
 from rig.equipment import equip
-from rig.grids.capped import capped
+from rig.grids.capped import LATCHED
 from rig.story import WITHOUT, Void, main, needs, until
-
-PROGRAM = capped(failsafe_kw=0)
-PROGRAM += """state trip(inverter; x: 0..1 starts 0) at inverter kept.
-next trip(I, 1) if power(I, P), P > 50.
-limit(I, 1) if trip(I, X), X > 0.5.
-"""
 
 
 def story(poletop):
@@ -28,7 +22,7 @@ def story(poletop):
         raise Void("no small disk can be mounted")
     cluster.start(*cluster.controllers, "bus/a")
     a = equip(cluster, "bus/a", ["i1"], power)
-    cluster.deploy(PROGRAM)
+    cluster.deploy(LATCHED)
     needs(lambda: a.computed("inverter/i1") == 100, "control")
     time.sleep(1)
     with contextlib.suppress(OSError), (data / "filler").open("ab", buffering=0) as filler:

@@ -6,44 +6,26 @@ old gateway's again, and gets full power. The earlier release is ca7f9eb1.
 
 import time
 
-from rig.cluster import Cluster
 from rig.equipment import equip
-from rig.grids.capped import capped
+from rig.grids.capped import LATCHED, change_build, two_buses
 from rig.story import WITHOUT, earlier_build, main, needs, until
-
-PROGRAM = capped(failsafe_kw=0)
-PROGRAM += """state trip(inverter; x: 0..1 starts 0) at inverter kept.
-next trip(I, 1) if power(I, P), P > 50.
-limit(I, 1) if trip(I, X), X > 0.5.
-"""
 
 
 def story(poletop):
-    cluster, power = Cluster(earlier_build()), {}
-    cluster.init(bus=["id,controller", "a,p1", "b,p2"], inverter=["id,bus", "i1,a", "i2,a", "i3,b"])
+    cluster, power = two_buses(earlier_build()), {}
     cluster.start(*cluster.controllers, "bus/a", "bus/b")
     a, b = equip(cluster, "bus/a", ["i1", "i2"], power), equip(cluster, "bus/b", ["i1", "i3"])
-    cluster.deploy(PROGRAM)
+    cluster.deploy(LATCHED)
     needs(lambda: a.computed("inverter/i1") == 100, "control")
     power["i1"] = 60
     needs(lambda: a.computed("inverter/i1") == 1, "the trip")
     power.clear()
-
-    def change_to(build):
-        cluster.stop("bus/a", "bus/b")
-        cluster.stop(*cluster.controllers)
-        cluster.poletop = build
-        cluster.start(*cluster.controllers)
-        cluster.await_leader()
-        cluster.start("bus/a", "bus/b")
-        needs(lambda: a.computed("inverter/i2") == 100, "control under that build")
-
-    change_to(poletop)
+    change_build(cluster, poletop, a)
     if not WITHOUT:
         cluster.must("grid put inverter id=i1 bus=b --yes")
         needs(lambda: b.computed("inverter/i1") == 1, "the latch at the new gateway")
     time.sleep(5)
-    change_to(earlier_build())
+    change_build(cluster, earlier_build(), a)
     if until(lambda: a.computed("inverter/i1") == 100, 8):
         yield "the tripped inverter is given 100 kW"
 

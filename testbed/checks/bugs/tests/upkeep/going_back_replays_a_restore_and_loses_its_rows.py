@@ -9,13 +9,8 @@ import time
 
 from rig.cluster import Cluster
 from rig.equipment import equip
-from rig.grids.capped import capped, span, trust_clocks
+from rig.grids.capped import ENVELOPED, span, trust_clocks
 from rig.story import WITHOUT, earlier_build, main, needs, until, write
-
-PROGRAM = capped(failsafe_kw=0)
-PROGRAM += """schedule envelope(inverter; kw: 0..1000) at inverter optional.
-limit(I, Kw) if envelope(I, Kw).
-"""
 
 
 def story(poletop):
@@ -25,7 +20,7 @@ def story(poletop):
     cluster.poletop = poletop
     cluster.start(*cluster.controllers, "bus/a")
     a = equip(cluster, "bus/a", ["i1", "i2"])
-    cluster.deploy(PROGRAM)
+    cluster.deploy(ENVELOPED)
 
     def save(inverter, kw):
         write("rows.csv", "inverter,from,until,kw", f"{inverter},{span(-1, 5)},{kw}")

@@ -3,21 +3,10 @@
 The earlier release is 88f3375. `--without` restarts the earlier build, with no upgrade in between.
 """
 
-import time
 
 from rig.cluster import Cluster
-from rig.equipment import Equipment
+from rig.grids.lone_inverter import trip_the_latch
 from rig.story import WITHOUT, earlier_build, main, needs, now, until
-
-PROGRAM = """table bus(id; controller) at controller.
-table inverter(id; bus) at bus.
-input fault(inverter; on: number) at inverter.
-state tripped(inverter; on: 0..1 starts 0) at inverter kept.
-output limit(inverter; kw: number) at inverter take min.
-failsafe limit(I, 0) if inverter(I, _).
-next tripped(I, 1) if fault(I, 1).
-limit(I, 100 - 100 * T) if tripped(I, T).
-"""
 
 
 def story(poletop):
@@ -26,14 +15,7 @@ def story(poletop):
     cluster.init(bus=["id,controller", "a,p1"], inverter=["id,bus", "i1,a"])
     nodes = [*cluster.controllers, "bus/a"]
     cluster.start(*nodes)
-    fault = {"on": 0}
-    equipment = Equipment(cluster, "bus/a", ["inverter/i1"], lambda: {("inverter/i1", "fault"): dict(fault)})
-    cluster.deploy(PROGRAM)
-    needs(lambda: equipment.computed("inverter/i1") == 100, "control")
-    fault["on"] = 1
-    needs(lambda: equipment.computed("inverter/i1") == 0, "the latch trip")
-    fault["on"] = 0
-    time.sleep(2)
+    equipment = trip_the_latch(cluster)
 
     for step, build in [
         ("after the upgrade", before if WITHOUT else poletop),

@@ -7,24 +7,17 @@ with no envelope at all.
 
 import time
 
-from rig.cluster import Cluster
 from rig.equipment import equip
-from rig.grids.capped import capped, span, trust_clocks
+from rig.grids.capped import ENVELOPED, span, trust_clocks, two_buses
 from rig.story import WITHOUT, main, needs, until, write
-
-PROGRAM = capped(failsafe_kw=0)
-PROGRAM += """schedule envelope(inverter; kw: 0..1000) at inverter optional.
-limit(I, Kw) if envelope(I, Kw).
-"""
 
 
 def story(poletop):
-    cluster = Cluster(poletop)
-    cluster.init(bus=["id,controller", "a,p1", "b,p2"], inverter=["id,bus", "i1,a", "i2,a", "i3,b"])
+    cluster = two_buses(poletop)
     trust_clocks(cluster, "bus/a", "bus/b")
     cluster.start(*cluster.controllers, "bus/a", "bus/b")
     a, b = equip(cluster, "bus/a", ["i1", "i2"]), equip(cluster, "bus/b", ["i1", "i3"])
-    cluster.deploy(PROGRAM)
+    cluster.deploy(ENVELOPED)
     write("today.csv", "inverter,from,until,kw", *[f"{it},{span(-1, 5)},2" for it in ("i1", "i2", "i3")])
     cluster.must("schedule envelope --from today.csv")
     needs(lambda: a.computed("inverter/i1") == 2 == b.computed("inverter/i3"), "the envelopes")

@@ -4,17 +4,15 @@ hand. The restore then takes none of the backup's history, and says nothing of t
 `--without` has 100 changes.
 """
 
-from rig.cluster import Cluster
 from rig.equipment import equip
-from rig.grids.capped import capped, save_many
+from rig.grids.capped import capped, save_many, two_buses
 from rig.story import WITHOUT, main, needs, until
 
 PROGRAM = capped(failsafe_kw=0)
 
 
 def story(poletop):
-    cluster = Cluster(poletop)
-    cluster.init(bus=["id,controller", "a,p1", "b,p2"], inverter=["id,bus", "i1,a", "i2,a", "i3,b"])
+    cluster = two_buses(poletop)
     cluster.start(*cluster.controllers, "bus/a")
     equipment = equip(cluster, "bus/a", ["i1", "i2"])
     cluster.deploy(PROGRAM)

@@ -7,9 +7,7 @@ its off is refused. One new keeper does the same whenever it leads.
 
 import time
 
-from rig.cluster import Cluster
-from rig.equipment import equip
-from rig.grids.capped import capped
+from rig.grids.capped import capped, one_bus
 from rig.modbus import ModbusMaster
 from rig.story import WITHOUT, main, needs
 
@@ -17,11 +15,7 @@ POINTS = ('modbus = { listen = "127.0.0.1:5020" }', 'stop = [{ name = "button", 
 
 
 def story(poletop):
-    cluster = Cluster(poletop)
-    cluster.init(bus=["id,controller", "a,p1"], inverter=["id,bus", "i1,a"])
-    cluster.start(*cluster.controllers, "bus/a")
-    a = equip(cluster, "bus/a", ["i1"])
-    cluster.deploy(capped(failsafe_kw=0))
+    cluster, a = one_bus(poletop, capped(failsafe_kw=0), "i1")
     needs(lambda: a.computed("inverter/i1") == 100, "control")
     cluster.scada(*POINTS)
 

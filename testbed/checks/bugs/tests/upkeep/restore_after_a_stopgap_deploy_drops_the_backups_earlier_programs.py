@@ -3,17 +3,15 @@
 `--without` restores with no deploy before it.
 """
 
-from rig.cluster import Cluster
 from rig.equipment import equip
-from rig.grids.capped import capped
+from rig.grids.capped import capped, two_buses
 from rig.story import WITHOUT, main, needs, until
 
 PROGRAM = capped(failsafe_kw=0)
 
 
 def story(poletop):
-    cluster = Cluster(poletop)
-    cluster.init(bus=["id,controller", "a,p1", "b,p2"], inverter=["id,bus", "i1,a", "i2,a", "i3,b"])
+    cluster = two_buses(poletop)
     cluster.start(*cluster.controllers, "bus/a")
     equipment = equip(cluster, "bus/a", ["i1", "i2"])
     cluster.deploy(PROGRAM.replace("100", "95"))

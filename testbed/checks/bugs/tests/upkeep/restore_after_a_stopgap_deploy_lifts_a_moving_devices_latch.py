@@ -7,30 +7,22 @@ latch is thrown away.
 
 import time
 
-from rig.cluster import Cluster
 from rig.equipment import equip
-from rig.grids.capped import capped
+from rig.grids.capped import LATCHED, two_buses
 from rig.story import WITHOUT, main, needs
-
-PROGRAM = capped(failsafe_kw=0)
-PROGRAM += """state trip(inverter; x: 0..1 starts 0) at inverter kept.
-next trip(I, 1) if power(I, P), P > 50.
-limit(I, 1) if trip(I, X), X > 0.5.
-"""
 
 
 def story(poletop):
-    cluster = Cluster(poletop)
-    cluster.init(bus=["id,controller", "a,p1", "b,p2"], inverter=["id,bus", "i1,a", "i2,a", "i3,b"])
+    cluster = two_buses(poletop)
     cluster.start(*cluster.controllers, "bus/a")
     power = {}
     old, new = equip(cluster, "bus/a", ["i1", "i2"], power), equip(cluster, "bus/b", ["i1", "i3"])
-    cluster.deploy(PROGRAM)
+    cluster.deploy(LATCHED)
     needs(lambda: old.computed("inverter/i1") == 100, "control")
     power["i1"] = 60
     needs(lambda: old.computed("inverter/i1") == 1, "the trip")
     cluster.init(inverter=["id,bus", "i1,b", "i2,a", "i3,b"])
-    cluster.deploy(PROGRAM)
+    cluster.deploy(LATCHED)
     needs(lambda: not cluster.ask("status")["held"], "the old gateway let go")
     time.sleep(5)
     cluster.must("backup night.backup")

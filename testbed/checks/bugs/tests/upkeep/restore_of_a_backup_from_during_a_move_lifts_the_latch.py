@@ -7,24 +7,16 @@ move, so the tripped inverter gets full power.
 
 import time
 
-from rig.cluster import Cluster
 from rig.equipment import equip
-from rig.grids.capped import capped
+from rig.grids.capped import LATCHED, two_buses
 from rig.story import WITHOUT, main, needs, until
-
-PROGRAM = capped(failsafe_kw=0)
-PROGRAM += """state trip(inverter; x: 0..1 starts 0) at inverter kept.
-next trip(I, 1) if power(I, P), P > 50.
-limit(I, 1) if trip(I, X), X > 0.5.
-"""
 
 
 def story(poletop):
-    cluster, power = Cluster(poletop), {}
-    cluster.init(bus=["id,controller", "a,p1", "b,p2"], inverter=["id,bus", "i1,a", "i2,a", "i3,b"])
+    cluster, power = two_buses(poletop), {}
     cluster.start(*cluster.controllers, "bus/a", "bus/b")
     a, b = equip(cluster, "bus/a", ["i1", "i2"]), equip(cluster, "bus/b", ["i1", "i3"], power)
-    cluster.deploy(PROGRAM)
+    cluster.deploy(LATCHED)
     needs(lambda: a.computed("inverter/i1") == 100, "control")
     cluster.stop("bus/a")
     cluster.must("grid put inverter id=i1 bus=b --yes")

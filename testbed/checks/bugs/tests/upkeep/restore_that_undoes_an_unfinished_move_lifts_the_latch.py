@@ -8,24 +8,16 @@ the latch starts afresh, with no release, no alarm, and no gateway's disk lost.
 import signal
 import time
 
-from rig.cluster import Cluster
 from rig.equipment import equip
-from rig.grids.capped import capped
+from rig.grids.capped import LATCHED, two_buses
 from rig.story import WITHOUT, main, needs, until
-
-PROGRAM = capped(failsafe_kw=0)
-PROGRAM += """state trip(inverter; x: 0..1 starts 0) at inverter kept.
-next trip(I, 1) if power(I, P), P > 50.
-limit(I, 1) if trip(I, X), X > 0.5.
-"""
 
 
 def story(poletop):
-    cluster, power = Cluster(poletop), {"i1": 60}
-    cluster.init(bus=["id,controller", "a,p1", "b,p2"], inverter=["id,bus", "i1,a", "i2,a", "i3,b"])
+    cluster, power = two_buses(poletop), {"i1": 60}
     cluster.start(*cluster.controllers, "bus/a", "bus/b")
     a, _ = equip(cluster, "bus/a", ["i1", "i2"], power), equip(cluster, "bus/b", ["i1", "i3"])
-    cluster.deploy(PROGRAM)
+    cluster.deploy(LATCHED)
     needs(lambda: a.computed("inverter/i1") == 1, "the trip")
     power.clear()
     cluster.must("backup night.backup")

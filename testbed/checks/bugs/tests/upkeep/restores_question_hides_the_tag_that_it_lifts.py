@@ -5,20 +5,15 @@ twenty, which it does not. It leaves out the cap, which is all that it does undo
 """
 
 from rig.cluster import Cluster
-from rig.grids.capped import capped, span
+from rig.grids.capped import ENVELOPED, span
 from rig.story import WITHOUT, main, write
-
-PROGRAM = capped(failsafe_kw=0)
-PROGRAM += """schedule envelope(inverter; kw: 0..1000) at inverter optional.
-limit(I, Kw) if envelope(I, Kw).
-"""
 
 
 def story(poletop):
     cluster = Cluster(poletop)
     cluster.init(bus=["id,controller", "a,p1"], inverter=["id,bus", "i1,a"])
     cluster.start(*cluster.controllers)
-    cluster.deploy(PROGRAM)
+    cluster.deploy(ENVELOPED)
     cluster.must("backup night.backup")
     cluster.must("put cap inverter=i1 kw=0")
     for hour in range(2 if WITHOUT else 20):

@@ -4,18 +4,12 @@ gateway lets go of it, though no such gateway has ever run.
 `--without` leaves out the restore.
 """
 
-from rig.cluster import Cluster
-from rig.equipment import equip
-from rig.grids.capped import capped
+from rig.grids.capped import capped, one_bus
 from rig.story import WITHOUT, main, needs, until
 
 
 def story(poletop):
-    cluster = Cluster(poletop)
-    cluster.init(bus=["id,controller", "a,p1"], inverter=["id,bus", "i1,a"])
-    cluster.start(*cluster.controllers, "bus/a")
-    a = equip(cluster, "bus/a", ["i1"])
-    cluster.deploy(capped(failsafe_kw=0))
+    cluster, a = one_bus(poletop, capped(failsafe_kw=0), "i1")
     needs(lambda: a.computed("inverter/i1") == 100, "control")
     if not WITHOUT:
         cluster.must("backup night.backup")

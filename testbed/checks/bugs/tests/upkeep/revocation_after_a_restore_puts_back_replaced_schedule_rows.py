@@ -6,25 +6,18 @@ the restore, "until the next save". But revoking an unused gateway, which saves 
 
 import time
 
-from rig.cluster import Cluster
 from rig.equipment import equip
-from rig.grids.capped import capped, span, trust_clocks
+from rig.grids.capped import ENVELOPED, span, trust_clocks, two_buses
 from rig.story import WITHOUT, main, needs, until, write
-
-PROGRAM = capped(failsafe_kw=0)
-PROGRAM += """schedule envelope(inverter; kw: 0..1000) at inverter optional.
-limit(I, Kw) if envelope(I, Kw).
-"""
 
 
 def story(poletop):
-    cluster = Cluster(poletop)
-    cluster.init(bus=["id,controller", "a,p1", "b,p2"], inverter=["id,bus", "i1,a", "i2,a", "i3,b"])
+    cluster = two_buses(poletop)
     cluster.init(bus=["id,controller", "a,p1", "b,p2", "spare,p1"])
     trust_clocks(cluster, "bus/a")
     cluster.start(*cluster.controllers, "bus/a")
     a = equip(cluster, "bus/a", ["i1", "i2"])
-    cluster.deploy(PROGRAM)
+    cluster.deploy(ENVELOPED)
     for kw in 9, 2:
         write("today.csv", "inverter,from,until,kw", f"i1,{span(-1, 5)},{kw}")
         cluster.must("schedule envelope --from today.csv")

@@ -7,28 +7,21 @@ inverter runs with no envelope.
 
 import time
 
-from rig.cluster import Cluster
 from rig.equipment import equip
-from rig.grids.capped import capped, span, trust_clocks
+from rig.grids.capped import ENVELOPED, span, trust_clocks, two_buses
 from rig.story import WITHOUT, Void, main, needs, until, write
-
-PROGRAM = capped(failsafe_kw=0)
-PROGRAM += """schedule envelope(inverter; kw: 0..1000) at inverter optional.
-limit(I, Kw) if envelope(I, Kw).
-"""
 
 
 def story(poletop):
-    cluster = Cluster(poletop)
-    cluster.init(bus=["id,controller", "a,p1", "b,p2"], inverter=["id,bus", "i1,a", "i2,a", "i3,b"])
+    cluster = two_buses(poletop)
     trust_clocks(cluster, "bus/a", "bus/b")
     cluster.start(*cluster.controllers, "bus/a", "bus/b")
     a, b = equip(cluster, "bus/a", ["i1", "i2"]), equip(cluster, "bus/b", ["i3"])
-    cluster.deploy(PROGRAM)
+    cluster.deploy(ENVELOPED)
     needs(lambda: a.computed("inverter/i1") == 100 == b.computed("inverter/i3"), "control")
     write(
         "next.rules",
-        PROGRAM.replace("0..1000)", "0..1000, share: 0..1)").replace(
+        ENVELOPED.replace("0..1000)", "0..1000, share: 0..1)").replace(
             "Kw) if envelope(I, Kw)", "Kw * S) if envelope(I, Kw, S)"
         ),
     )

@@ -5,24 +5,12 @@
 
 import signal
 
-from rig.cluster import Cluster
-from rig.equipment import equip
-from rig.grids.capped import capped, span, trust_clocks
+from rig.grids.capped import ENVELOPED, one_bus, span
 from rig.story import WITHOUT, main, needs, until, write
-
-PROGRAM = capped(failsafe_kw=0)
-PROGRAM += """schedule envelope(inverter; kw: 0..1000) at inverter optional.
-limit(I, Kw) if envelope(I, Kw).
-"""
 
 
 def story(poletop):
-    cluster = Cluster(poletop)
-    cluster.init(bus=["id,controller", "a,p1"], inverter=["id,bus", "i1,a"])
-    trust_clocks(cluster, "bus/a")
-    cluster.start(*cluster.controllers, "bus/a")
-    a = equip(cluster, "bus/a", ["i1"])
-    cluster.deploy(PROGRAM)
+    cluster, a = one_bus(poletop, ENVELOPED, "i1", trust_clock=True)
     needs(lambda: a.computed("inverter/i1") == 100, "control")
     if not WITHOUT:
         cluster.send(signal.SIGSTOP, "bus/a")

@@ -9,21 +9,11 @@ as root.
 import os
 import shutil
 import subprocess
-import time
 
 from rig.cluster import Cluster
-from rig.equipment import Equipment
+from rig.grids.lone_inverter import trip_the_latch
 from rig.story import WITHOUT, Void, main, needs, now, until
 
-PROGRAM = """table bus(id; controller) at controller.
-table inverter(id; bus) at bus.
-input fault(inverter; on: number) at inverter.
-state tripped(inverter; on: 0..1 starts 0) at inverter kept.
-output limit(inverter; kw: number) at inverter take min.
-failsafe limit(I, 0) if inverter(I, _).
-next tripped(I, 1) if fault(I, 1).
-limit(I, 100 - 100 * T) if tripped(I, T).
-"""
 USER = 65534
 
 
@@ -44,14 +34,7 @@ def story(poletop):
 
     cluster.start(*cluster.controllers)
     service()
-    fault = {"on": 0}
-    equipment = Equipment(cluster, "bus/a", ["inverter/i1"], lambda: {("inverter/i1", "fault"): dict(fault)}, port=7500)
-    cluster.deploy(PROGRAM)
-    needs(lambda: equipment.computed("inverter/i1") == 100, "control")
-    fault["on"] = 1
-    needs(lambda: equipment.computed("inverter/i1") == 0, "the latch trip")
-    fault["on"] = 0
-    time.sleep(2)
+    equipment = trip_the_latch(cluster, port=7500)
     print("the latch has tripped, and the limit is", equipment.computed("inverter/i1"))
 
     cluster.stop("bus/a")

@@ -7,13 +7,8 @@ inverter gets the backup's 30 kW, with no word anywhere. The earlier release is 
 
 from rig.cluster import Cluster
 from rig.equipment import equip
-from rig.grids.capped import capped, span, trust_clocks
+from rig.grids.capped import ENVELOPED, span, trust_clocks
 from rig.story import WITHOUT, earlier_build, main, needs, until, write
-
-PROGRAM = capped(failsafe_kw=0)
-PROGRAM += """schedule envelope(inverter; kw: 0..1000) at inverter optional.
-limit(I, Kw) if envelope(I, Kw).
-"""
 
 
 def story(poletop):
@@ -22,7 +17,7 @@ def story(poletop):
     trust_clocks(cluster, "bus/a")
     cluster.start(*cluster.controllers, "bus/a")
     a = equip(cluster, "bus/a", ["i1"])
-    cluster.deploy(PROGRAM)
+    cluster.deploy(ENVELOPED)
 
     def save(kw):
         write("rows.csv", "inverter,from,until,kw", f"i1,{span(-1, 5)},{kw}")
