@@ -67,6 +67,15 @@ def two_buses(poletop: str) -> Cluster:
     return cluster
 
 
+def first_of_two_buses(poletop: str, program: str) -> tuple[Cluster, Equipment]:
+    """Runs the program on `two_buses`, with no gateway at `bus/b`."""
+    cluster = two_buses(poletop)
+    cluster.start(*cluster.controllers, "bus/a")
+    equipment = equip(cluster, "bus/a", ["i1", "i2"])
+    cluster.deploy(program)
+    return cluster, equipment
+
+
 def change_build(cluster: Cluster, build: str, a: Equipment) -> None:
     """Restarts all of `two_buses` on that build. `a` is the equipment at `bus/a`."""
     cluster.stop("bus/a", "bus/b")

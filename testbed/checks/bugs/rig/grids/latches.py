@@ -25,6 +25,21 @@ limit(I, 0) if inverter(I, _), tripped(1).
 """
 
 
+def pressed(trips: str) -> str:
+    """A program in which these rules trip a latch. They can read the fact `press` and the highest voltage, `top`."""
+    return f"""fact press(inverter) at inverter.
+fact cap(inverter; kw: number) at inverter.
+state trip(inverter; x: 0..1 starts 0) at inverter.
+output limit(inverter; kw: number) at inverter take min.
+failsafe limit(I, 1) if inverter(I, _).
+top(max V) if voltage(_, V).
+{trips}
+limit(I, 5) if inverter(I, _), top(V), V < 2.
+limit(I, K) if cap(I, K).
+limit(I, 0) if trip(I, 1).
+"""
+
+
 class Latches(ThreeBuses):
     def __init__(self, poletop: str, program: str = LATCH, limit: int = 5) -> None:
         super().__init__(poletop, program, [1.0] * 3)

@@ -51,6 +51,16 @@ def street(poletop: str, count: int) -> Street:
     )
 
 
+def shared_bus(poletop: str) -> Street:
+    """Inverters i1 and i2, of 5 kW, are both on b1."""
+    return Street(
+        poletop,
+        feeder=["id,controller", "f1,s1"],
+        bus=["id,feeder,controller", "b1,f1,p1"],
+        inverter=["id,bus,rated_kw", "i1,b1,5", "i2,b1,5"],
+    )
+
+
 def one_inverter(poletop: str, program: str, kind: int) -> tuple[Street, Inverter]:
     """A SunSpec inverter of that kind, to which the program has given 5 kW."""
     cluster, inverter = street(poletop, 1), Inverter(kind)

@@ -6,7 +6,7 @@ starts.
 
 from time import sleep
 
-from rig.grids.street import STREET, Street
+from rig.grids.street import STREET, shared_bus
 from rig.modbus import Device
 from rig.story import WITHOUT, main, needs
 from rig.sunspec import Inverter, plain
@@ -43,12 +43,7 @@ class TwoModels(Inverter):
 
 
 def story(poletop):
-    c = Street(
-        poletop,
-        feeder=["id,controller", "f1,s1"],
-        bus=["id,feeder,controller", "b1,f1,p1"],
-        inverter=["id,bus,rated_kw", "i1,b1,5", "i2,b1,5"],
-    )
+    c = shared_bus(poletop)
     odd, neighbour = TwoModels(), Inverter(103)
     c.wire("bus/b1", odd.entry("i1", "b1"), neighbour.entry("i2"))
     c.start(*c.controllers, "bus/b1")

@@ -6,7 +6,7 @@
 import itertools
 from time import sleep
 
-from rig.grids.street import STREET, Street
+from rig.grids.street import STREET, shared_bus
 from rig.story import WITHOUT, main, needs
 from rig.sunspec import Inverter
 
@@ -20,12 +20,7 @@ limit(I, 1) if inverter(I, B, _), voltage(B, V), V > 1.05.
 
 
 def story(poletop):
-    c = Street(
-        poletop,
-        feeder=["id,controller", "f1,s1"],
-        bus=["id,feeder,controller", "b1,f1,p1"],
-        inverter=["id,bus,rated_kw", "i1,b1,5", "i2,b1,5"],
-    )
+    c = shared_bus(poletop)
     high, low = Inverter(701, 1.08), Inverter(701, 1.02)
     low.delay = 0.01
     c.wire("bus/b1", high.entry("i1", "b1"), low.entry("i2", None if WITHOUT else "b1"))

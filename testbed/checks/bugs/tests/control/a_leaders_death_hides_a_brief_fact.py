@@ -5,21 +5,12 @@
 
 from time import sleep
 
+from rig.grids.latches import pressed
 from rig.grids.three_buses import TOLERANT_TABLES, ThreeBuses
 from rig.story import WITHOUT, main, needs, now
 
-PROGRAM = """fact press(inverter) at inverter.
-fact cap(inverter; kw: number) at inverter.
-state trip(inverter; x: 0..1 starts 0) at inverter.
-output limit(inverter; kw: number) at inverter take min.
-failsafe limit(I, 1) if inverter(I, _).
-top(max V) if voltage(_, V).
-next trip(I, 1) if press(I).
-next trip(I, 1) if inverter(I, _), top(V), V > 1.1.
-limit(I, 5) if inverter(I, _), top(V), V < 2.
-limit(I, K) if cap(I, K).
-limit(I, 0) if trip(I, 1).
-"""
+PROGRAM = pressed("""next trip(I, 1) if press(I).
+next trip(I, 1) if inverter(I, _), top(V), V > 1.1.""")
 
 
 def story(poletop):

@@ -8,16 +8,9 @@ import random
 import time
 
 from rig.equipment import Bus
-from rig.grids.farm import Farm
+from rig.grids.farm import SCHEDULED, Farm
 from rig.story import WITHOUT, Void, main, needs, time_until, write
 
-RULES = """table bus(id; controller) at controller.
-table inverter(id; bus, rated_kw: number) at bus.
-schedule envelope(inverter; kw: 0..1000) at inverter.
-output limit(inverter; kw: number) at inverter.
-failsafe limit(I, 1) if inverter(I, _, _).
-limit(I, min(R, K)) if inverter(I, _, R), envelope(I, K).
-"""
 BUSES, EACH = 3, 100
 
 
@@ -33,7 +26,7 @@ def story(poletop):
     c.start(*c.keepers, *c.poles, *gateways)
     every = [f"inverter/i{b}_{n}" for b in range(BUSES) for n in range(EACH)]
     equipment = [Bus(c, it, every) for it in gateways]
-    c.deploy(RULES)
+    c.deploy(SCHEDULED)
     first = int(time.time()) // 300 * 300 - 600
     times = [
         time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(first + 300 * k)) for k in range(288 * (2 if WITHOUT else 14))

@@ -4,20 +4,14 @@ is refused.
 `--without` leaves the addresses alone.
 """
 
-from rig.cluster import Cluster
-from rig.equipment import Equipment
-from rig.grids.capped import capped
+from rig.grids.capped import capped, one_bus
 from rig.story import WITHOUT, main, needs
 
 PROGRAM = capped(failsafe_kw=1)
 
 
 def story(poletop):
-    cluster = Cluster(poletop)
-    cluster.init(bus=["id,controller", "a,p1"], inverter=["id,bus", "i1,a"])
-    cluster.start(*cluster.controllers, "bus/a")
-    equipment = Equipment(cluster, "bus/a", ["inverter/i1"], lambda: {("inverter/i1", "power"): {"kw": 3}})
-    cluster.deploy(PROGRAM)
+    cluster, equipment = one_bus(poletop, PROGRAM, "i1")
     cluster.must("put cap inverter=i1 kw=40")
     needs(lambda: equipment.computed("inverter/i1") == 40, "control")
     print(cluster.must("backup night.backup").strip())

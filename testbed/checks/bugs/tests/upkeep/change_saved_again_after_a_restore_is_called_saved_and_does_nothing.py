@@ -6,18 +6,14 @@ Once the history is next trimmed those count as this log's, so saving one again 
 """
 
 from rig.cluster import KEEPERS
-from rig.equipment import equip
-from rig.grids.capped import capped, save_many, two_buses
+from rig.grids.capped import capped, first_of_two_buses, save_many
 from rig.story import WITHOUT, main, needs, until
 
 PROGRAM = capped(failsafe_kw=0)
 
 
 def story(poletop):
-    cluster = two_buses(poletop)
-    cluster.start(*cluster.controllers, "bus/a")
-    equipment = equip(cluster, "bus/a", ["i1", "i2"])
-    cluster.deploy(PROGRAM)
+    cluster, equipment = first_of_two_buses(poletop, PROGRAM)
     cluster.must("backup night.backup")
     save_many(cluster, 20)
     cluster.must("put cap inverter=i1 kw=0 --id wo-12")

@@ -8,7 +8,7 @@ archived.
 from concurrent.futures import ThreadPoolExecutor
 
 from rig.cluster import Cluster
-from rig.equipment import Equipment
+from rig.equipment import equip
 from rig.grids.capped import capped
 from rig.story import WITHOUT, earlier_build, main, needs, until
 
@@ -22,12 +22,7 @@ def story(poletop):
     cluster.init(bus=["id,controller", "a,p1"], inverter=["id,bus", "i1,a", "i2,a"])
     nodes = [*cluster.controllers, "bus/a"]
     cluster.start(*nodes)
-    equipment = Equipment(
-        cluster,
-        "bus/a",
-        ["inverter/i1", "inverter/i2"],
-        lambda: {(f"inverter/i{n}", "power"): {"kw": 3} for n in (1, 2)},
-    )
+    equipment = equip(cluster, "bus/a", ["i1", "i2"])
     cluster.deploy(PROGRAM)
 
     def restart_all(build):

@@ -4,18 +4,14 @@ hand. The restore then takes none of the backup's history, and says nothing of t
 `--without` has 100 changes.
 """
 
-from rig.equipment import equip
-from rig.grids.capped import capped, save_many, two_buses
+from rig.grids.capped import capped, first_of_two_buses, save_many
 from rig.story import WITHOUT, main, needs, until
 
 PROGRAM = capped(failsafe_kw=0)
 
 
 def story(poletop):
-    cluster = two_buses(poletop)
-    cluster.start(*cluster.controllers, "bus/a")
-    equipment = equip(cluster, "bus/a", ["i1", "i2"])
-    cluster.deploy(PROGRAM)
+    cluster, equipment = first_of_two_buses(poletop, PROGRAM)
     cluster.must("put cap inverter=i1 kw=7")
     needs(lambda: equipment.computed("inverter/i1") == 7, "control")
     cluster.must("backup night.backup")

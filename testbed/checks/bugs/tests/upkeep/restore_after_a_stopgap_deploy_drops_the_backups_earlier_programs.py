@@ -3,18 +3,14 @@
 `--without` restores with no deploy before it.
 """
 
-from rig.equipment import equip
-from rig.grids.capped import capped, two_buses
+from rig.grids.capped import capped, first_of_two_buses
 from rig.story import WITHOUT, main, needs, until
 
 PROGRAM = capped(failsafe_kw=0)
 
 
 def story(poletop):
-    cluster = two_buses(poletop)
-    cluster.start(*cluster.controllers, "bus/a")
-    equipment = equip(cluster, "bus/a", ["i1", "i2"])
-    cluster.deploy(PROGRAM.replace("100", "95"))
+    cluster, equipment = first_of_two_buses(poletop, PROGRAM.replace("100", "95"))
     cluster.deploy(PROGRAM)
     needs(lambda: equipment.computed("inverter/i1") == 100, "control")
     cluster.must("backup night.backup")

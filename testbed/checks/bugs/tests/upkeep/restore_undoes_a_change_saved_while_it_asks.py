@@ -9,7 +9,7 @@ import pty
 import subprocess
 
 from rig.cluster import Cluster
-from rig.equipment import Equipment
+from rig.equipment import equip
 from rig.grids.capped import capped
 from rig.story import WITHOUT, Void, main, needs, until, write
 
@@ -24,12 +24,7 @@ def story(poletop):
         inverter=["id,bus", "i1,a", "i2,a"],
     )
     cluster.start(*cluster.controllers, "bus/a")
-    equipment = Equipment(
-        cluster,
-        "bus/a",
-        ["inverter/i1", "inverter/i2"],
-        lambda: {(f"inverter/i{n}", "power"): {"kw": 3} for n in (1, 2)},
-    )
+    equipment = equip(cluster, "bus/a", ["i1", "i2"])
     cluster.deploy(PROGRAM)
     cluster.must("backup night.backup")
     cluster.must("put cap inverter=i2 kw=50")

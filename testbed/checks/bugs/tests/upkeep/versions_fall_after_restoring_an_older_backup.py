@@ -4,8 +4,7 @@ versions fall.
 `--without` leaves out those two restores.
 """
 
-from rig.cluster import Cluster
-from rig.equipment import Equipment
+from rig.grids.capped import one_bus
 from rig.story import WITHOUT, main, needs, now
 
 PROGRAM = """table bus(id; controller) at controller.
@@ -18,11 +17,7 @@ limit(I, 100) if power(I, _).
 
 
 def story(poletop):
-    cluster = Cluster(poletop)
-    cluster.init(bus=["id,controller", "a,p1"], inverter=["id,bus", "i1,a"])
-    cluster.start(*cluster.controllers, "bus/a")
-    equipment = Equipment(cluster, "bus/a", ["inverter/i1"], lambda: {("inverter/i1", "power"): {"kw": 3}})
-    cluster.deploy(PROGRAM)
+    cluster, equipment = one_bus(poletop, PROGRAM, "i1")
 
     def restart_gateway(disk=lambda *_: None):
         cluster.stop("bus/a")
