@@ -25,8 +25,11 @@ impl Gateway {
         narrowed: &[Narrowing],
     ) {
         // Each host that was asked sends a copy, and a seal is dear to check.
-        if revocations.is_empty() && self.out.disk.saved().assignment.as_ref() == Some(&sealed) {
-            return;
+        if self.out.disk.saved().assignment.as_ref() == Some(&sealed) {
+            self.doubt_atoms(narrowed);
+            if revocations.is_empty() {
+                return;
+            }
         }
         let Some((assignment, sealer)) = sealed.open(&*self.signatures).filter(|(it, _)| it.gateway == self.out.name)
         else {
@@ -43,24 +46,34 @@ impl Gateway {
         // If it follows a revocation that is not known here, the host's reminder will bring a check-in, and then both.
         if is_newer && self.revocations.admits(sealer, assignment.revision) {
             self.out.disk.change(|saved| saved.assignment = Some(sealed));
-            self.doubt_atoms(&assignment, narrowed);
+            self.leave_atoms();
             self.take_up(assignment, ages);
+            self.doubt_atoms(narrowed);
         } else if is_newer && !self.revocations.bars(sealer) {
             // Leaving a host trusts nobody new. A standby can then renew the leases before the revocation ends them.
             self.leaves.iter_mut().for_each(|leaf| leaf.keep_only(&assignment.hosts));
         }
     }
 
-    /// Timers must not count through the changes before this assignment that were missed, or whose plans never commanded them.
-    fn doubt_atoms(&mut self, assignment: &Assignment, narrowed: &[Narrowing]) {
+    /// The assignment is about to be replaced, and its plans may never have commanded the timers.
+    fn leave_atoms(&mut self) {
         let Some(own) = &self.assignment else { return };
-        let (states, timers) = (&mut self.devices.states, Output::timers(outputs_of(assignment)));
         for timer in outputs_of(own).filter(|output| output.atom() == Some(&TimedAtom::NEVER)) {
-            states.doubt_atom(timer, true, self.out.now);
+            self.devices.states.doubt_atom(timer, true, self.out.now);
         }
-        for missed in narrowed.iter().filter(|it| it.revision > own.revision) {
+        self.replaced = Some((own.revision, self.out.now));
+    }
+
+    /// Timers must not count through the changes that were missed before the present assignment. The first copy of that may come
+    /// from a depot, or from a host that has restarted, and neither can tell of them.
+    fn doubt_atoms(&mut self, narrowed: &[Narrowing]) {
+        let is_missed = |before: Revision, change: &Narrowing| change.revision > before;
+        let replaced = self.replaced.take_if(|it| narrowed.iter().any(|change| is_missed(it.0, change)));
+        let Some(((before, at), own)) = replaced.zip(self.assignment.as_ref()) else { return };
+        let timers = Output::timers(outputs_of(own));
+        for missed in narrowed.iter().filter(|change| is_missed(before, change)) {
             for timer in missed.timers.iter().filter_map(|&place| timers.get(place as usize)) {
-                states.doubt_atom(timer, missed.is_certain, self.out.now);
+                self.devices.states.doubt_atom(timer, missed.is_certain, at);
             }
         }
     }

@@ -485,6 +485,26 @@ fn a_missed_change_restarts_only_its_own_timers_and_takes_an_end_back_only_if_ce
 }
 
 #[test]
+fn a_missed_change_is_heeded_once_though_the_first_copy_of_the_assignment_does_not_tell_of_it() {
+    let plan = |revision, end| {
+        declaring_as(StateKind::TimerOf(TimedAtom { digest: 1, thresholds: Vec::new() }), revision, "s", "y", end)
+    };
+    for (end, is_certain) in [(4.0, true), (1_000.0, false)] {
+        let mut rig = Rig::new(plan(1, end));
+        command(&mut rig, 0, [Command::Next(numbers(&[2.0, 0.0]))]);
+        let since = rig.now;
+        hold(&mut rig, since, 22);
+        rig.deploy(plan(3, end));
+        for (tenths, expected) in [(2, 2.0), (12, 3.0)] {
+            let missed = vec![Narrowing { revision: Revision(2), is_certain, timers: vec![0] }];
+            rig.say(1, Message::Assignment(Box::new(plan(3, end).sealed()), Vec::new(), Vec::new(), missed));
+            hold(&mut rig, since, tenths);
+            assert_eq!(x(&rig), expected, "{end}");
+        }
+    }
+}
+
+#[test]
 fn a_timer_allows_for_its_spell_having_been_dated_too_early() {
     let mut rig = with_timer();
     let since = rig.now;
