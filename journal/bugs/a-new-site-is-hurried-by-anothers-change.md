@@ -6,6 +6,9 @@ A tester (a model) who wrote none of the code found it with the outside check, i
 
 **Cause.** An assignment carries the ages of its site's earlier changes, and a gateway must have each that it missed in force within 5 s. Those of a site that it has only now joined count too, though it had no part in them. One that is 4.5 s old leaves the new plan no time to answer.
 
-**Fix.** A host notes the last slice of a site that lacked a gateway. The changes up to that one are not among those that the gateway is told it may have missed.
+**Fix.** A host notes the last slice of a site that lacked a gateway. The changes up to that one are not among those that the gateway is told it may have missed. It is told those of its former site instead.
+
+The first form did that even at a host that did not know the former site. A deploy to both sites was then in force 0.4 s late, and `a_change_is_in_force_in_five_seconds_after_many_faults` failed.
+So a feeder that moves to hosts which are all new to it can still be hurried.
 
 **Tests.** `a_gateway_that_joins_a_site_has_missed_none_of_its_earlier_changes`, and the story `a_feeder_that_changes_its_pole_is_hurried_by_anothers_fact`.

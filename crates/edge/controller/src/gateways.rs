@@ -93,6 +93,8 @@ pub struct Gateways {
     has_new_claims: bool,
     /// See [`Message::LastStamp`].
     stamps: BTreeMap<NodeId, u64>,
+    /// The site that each gateway last left.
+    left: BTreeMap<NodeId, SiteId>,
     joined: BTreeMap<NodeId, Joined>,
     atoms: Atoms,
     pub deposits: Deposits,
@@ -107,14 +109,17 @@ fn ages(
     now: Instant,
 ) -> Vec<(Revision, Age)> {
     let before = |site| stock.ages.before(site, label.revision, now);
-    let was_elsewhere = joined.filter(|it| it.site == label.site && former != Some(label.site)).map(|it| it.after);
-    let here = before(label.site).filter(|&(revision, _)| Some(revision) > was_elsewhere);
+    // If its former site is not known here, that may have had each of this one's changes too.
+    let joined = joined.filter(|it| it.site == label.site && former.is_none_or(|former| former == it.from));
+    let former = former.or(joined.map(|it| it.from));
+    let here = before(label.site).filter(|&(revision, _)| joined.is_none_or(|it| revision > it.after));
     let earlier = former.filter(|&site| site != label.site).into_iter().flat_map(before).chain(here);
     earlier.chain([(label.revision, stock.ages.of((label.site, label.revision), now))]).collect()
 }
 
-/// A gateway came to this site after that slice of it, which did not have the gateway.
+/// A gateway came from one site of this controller's to another, after that slice of the second.
 struct Joined {
+    from: SiteId,
     site: SiteId,
     after: Revision,
 }
@@ -136,9 +141,7 @@ impl Gateways {
         let rank = slice.label.hosts.iter().position(|&host| host == out.me).unwrap_or_default();
         self.atoms.follow(slice);
         if let Some(before) = before {
-            let had = BTreeSet::from_iter(before.gateways.iter());
-            let joined = |&gateway| (gateway, Joined { site: before.label.site, after: before.label.revision });
-            self.joined.extend(sealed.gateways.iter().filter(|it| !had.contains(it)).map(joined));
+            self.note_moves(before, sealed, stock);
         }
         if rank == 0 && slice.bytes_to_assign() <= out.memory.spare() {
             for (gateway, excerpt) in Assignments::of(slice).excerpts(sealed) {
@@ -152,6 +155,20 @@ impl Gateways {
             let (revision, due, _) =
                 self.reminders.entry(gateway).or_insert((slice.label.revision, at, at + REMINDER_PERIOD));
             (*revision, *due) = (slice.label.revision.max(*revision), at.min(*due));
+        }
+    }
+
+    /// The slices of a move's two sites may begin in either order.
+    fn note_moves(&mut self, before: &SealedSlice, next: &SealedSlice, stock: &Stock) {
+        let Label { site, revision: after, .. } = before.label;
+        let [had, has] = [before, next].map(|it| BTreeSet::from_iter(it.gateways.iter().copied()));
+        self.left.extend(had.difference(&has).map(|&gateway| (gateway, site)));
+        for &gateway in has.difference(&had) {
+            let still_in = stock.current().find(|it| it.gateways.contains(&gateway)).map(|it| it.label.site);
+            match still_in.or(self.left.remove(&gateway)).filter(|&from| from != site) {
+                Some(from) => self.joined.insert(gateway, Joined { from, site, after }),
+                None => self.joined.remove(&gateway),
+            };
         }
     }
 

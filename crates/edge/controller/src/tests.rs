@@ -629,20 +629,28 @@ fn a_changes_age_counts_its_time_in_a_queue_and_reaches_gateways_and_twins_that_
 
 #[test]
 fn a_gateway_that_joins_a_site_has_missed_none_of_its_earlier_changes() {
-    let mut victim = Victim::new(false, 1);
-    let (me, place) = (victim.controller.out.me, victim.meet(victim.slice.label.hosts[0]));
-    for revision in [2, 3] {
-        victim.slice.label.revision = Revision(revision);
-        if revision == 3 {
-            Arc::make_mut(&mut victim.slice.parts[0]).gateways[0].name = "bus/b3".into();
+    for (is_its_former_site_known, missed) in [(true, &[2, 4][..]), (false, &[3, 4])] {
+        let mut victim = Victim::new(false, 1);
+        let (me, place) = (victim.controller.out.me, victim.meet(victim.slice.label.hosts[0]));
+        let mut slices = [2, 3, 4].map(|revision| {
+            let mut slice = victim.slice.clone();
+            slice.label.revision = Revision(revision);
+            if revision != 3 {
+                Arc::make_mut(&mut slice.parts[0]).gateways[0].name = "bus/b3".into();
+            }
+            slice
+        });
+        slices[0].label.site = NodeId::of("former").home_site();
+        for slice in &slices[usize::from(!is_its_former_site_known)..] {
+            let parcels = vec![Parcel { age: Duration::ZERO.into(), ..sealed(slice).into() }];
+            victim.peers[place].1.send(me, Message::Slices(SliceTalk::Sent(encode(&parcels))));
+            victim.wait(Duration::from_secs(1));
         }
-        let parcels = vec![Parcel { age: Duration::ZERO.into(), ..sealed(&victim.slice).into() }];
-        victim.peers[place].1.send(me, Message::Slices(SliceTalk::Sent(encode(&parcels))));
-        victim.wait(Duration::from_secs(2));
+        let told = victim.say(NodeId::of("bus/b3"), Message::CheckIn(check_in(0)));
+        let ages =
+            told.iter().find_map(|it| if let Message::Assignment(_, _, ages, _) = it { Some(ages) } else { None });
+        assert_eq!(Vec::from_iter(ages.unwrap().iter().map(|&(revision, _)| revision.0)), missed);
     }
-    let told = victim.say(victim.gateway(), Message::CheckIn(check_in(0)));
-    let ages = told.iter().find_map(|it| if let Message::Assignment(_, _, ages, _) = it { Some(ages) } else { None });
-    assert_eq!(Vec::from_iter(ages.unwrap().iter().map(|&(revision, _)| revision.0)), [3]);
 }
 
 fn after_two_revocations() -> Victim {
