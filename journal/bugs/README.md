@@ -638,7 +638,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [What no driver can do for slow, frozen or disobedient equipment](slow-frozen-and-disobedient-equipment.md)
 - [With no leader, a socket client that reconnects gets no fail-safe](socket-client-that-reconnects-gets-no-failsafe-without-a-leader.md)
 - [A socket client's value that was read back once was never judged](socket-value-that-was-read-back-once-was-never-judged.md)
-- [A span of hours in a schedule was read as an offset](span-of-hours-was-read-as-an-offset.md)
+- [A span of hours in a schedule was read as an offset](span-of-hours-was-read-as-an-offset.md) **Partly open.**
 - [`status` did not count the devices that lacked a schedule or a stop](status-did-not-count-a-lacking-schedule-or-stop.md)
 - [The stop was confirmed by devices that had ignored it](stop-confirmed-by-devices-that-ignored-it.md)
 - [A stop was called saved because another operator had used its id](stop-is-called-saved-for-another-operators-id.md)

@@ -12,4 +12,6 @@
 
 **Cost.** With no `--zone`, one lone span that ends on a whole hour of the morning still reads as a time, which it equally is.
 
+**Still open.** Since that change, spans of another length than `--each` are read as offsets again. `known_issue_spans_of_hours_are_refused_whatever_the_length_of_a_row` shows it.
+
 **Tests.** `a_span_of_hours_is_not_taken_for_a_time_with_an_offset`, and the story `span_of_hours_is_read_as_an_offset`.

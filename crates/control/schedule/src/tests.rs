@@ -192,6 +192,13 @@ fn a_span_of_hours_is_not_taken_for_a_time_with_an_offset() {
 }
 
 #[test]
+#[should_panic(expected = "read as times with offsets")]
+fn known_issue_spans_of_hours_are_refused_whatever_the_length_of_a_row() {
+    let text = "inverter,from,kw\ni1,2027-01-19 05:00-06:00,1\ni1,2027-01-19 06:00-07:00,1\n";
+    assert!(read(text, Some("30m")).is_err(), "they were read as times with offsets");
+}
+
+#[test]
 fn a_row_that_ends_with_the_last_minute_of_its_day_or_the_last_date_of_its_month_is_refused_though_others_meet() {
     let error = |until: &str, next: &str| {
         let rows = format!("i1,2027-01-01,2027-01-09,1\ni1,2027-01-09,2027-{until},1\ni1,2027-{next},2027-03-01,2");

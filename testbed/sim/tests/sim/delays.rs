@@ -127,7 +127,7 @@ fn with_ring(ring: &str, when: &str) -> Stage {
 fn count_swallowed(stage: Stage) -> usize {
     let outcome = stage.play();
     let pulses = outcome.writes("lamp", "f1i2").filter(|it| it.value.to_f64() == 1.0).count();
-    assert!(pulses > 4);
+    assert!(pulses > 5);
     pulses.checked_sub(commands(&outcome, "f1i2")).expect("no command is repeated")
 }
 

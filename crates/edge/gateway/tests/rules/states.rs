@@ -290,8 +290,6 @@ fn a_new_program_keeps_a_state_of_the_same_name_and_columns_and_clamps_it() {
         rig.deploy(declaring(2, "s", second, high, kept));
         assert_eq!(x(&rig), expected);
         if kept {
-            // Until a new program has commanded the state, it copies the old one's.
-            command(&mut rig, 0, [Command::Hold]);
             rig.deploy(declaring(3, "s", second, 1_000.0, kept));
             rig.restart(rig.disk.clone());
             assert_eq!(x(&rig), expected, "what was reported was not saved");

@@ -74,7 +74,9 @@ def story(poletop: str) -> Iterator[str]:
         # A gateway's first period lasts until the historian has reached it, and says so.
         for first in (it for it in rows.get("measured", []) if it["period"] == 1):
             opened = first["began"] / 1000 - to_unix
-            begin, end = min(begin, opened), max(end, opened + first["seconds"])
+            closed = opened + first["seconds"]
+            if opened <= at <= closed:
+                begin, end = min(begin, opened), max(end, closed)
         return not all(has_held(units[inverter], kw, begin, end) for kw in limits_in(rows))
 
     minutes, events = {}, []
