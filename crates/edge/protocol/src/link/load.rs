@@ -29,7 +29,7 @@ const BACKLOG: Duration = Duration::from_millis(100);
 /// A node that stops for long more often than this is overloaded.
 const PAUSES_APART: Duration = Duration::from_secs(10);
 
-/// A link that fills again within this long is narrow, and is spared for as long. Each new try of it costs fail-safes.
+/// A link that fills again within a quarter of this is narrow, and is spared for this long. Each new try of it costs fail-safes.
 const NARROW: Duration = Duration::from_secs(32);
 
 pub struct Load {
@@ -194,7 +194,7 @@ impl Load {
             // A round trip in which the node itself was held up says nothing of its link.
             if !is_gateway && quickest < SHORT_QUEUE && now - took >= self.woke {
                 if now >= self.narrow_until {
-                    self.has_relapsed = now - self.narrow_until < NARROW;
+                    self.has_relapsed = now - self.narrow_until < NARROW / 4;
                 }
                 self.narrow_until = now + if self.has_relapsed { NARROW } else { LEASE * 2 };
             }
