@@ -312,11 +312,17 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A clean stop gives the keepers no copy](a-clean-stop-gives-the-keepers-no-copy.md)
 - [A crowded root called every standby at its start](a-crowded-root-calls-every-standby-at-its-start.md)
 - [A day always had 24 hours](a-day-always-had-24-hours.md)
+- [A dead sensor swallowed the next `hold` command](a-dead-sensor-swallowed-the-next-command.md)
+- [An area that could send but not receive lifted the cut of its timer](a-deaf-area-lifted-the-cut-of-its-timer.md)
+- [A deaf area's timer did without readings that the others had](a-deaf-areas-timer-did-without-living-readings.md)
 - [A gateway that could not hear fed its replaced rows to the others](a-deaf-gateway-fed-a-replaced-schedule.md)
 - [A delete of no row said only that it was saved](a-delete-of-no-row-said-only-saved.md)
+- [A deleted tag overtakes a lower schedule](a-deleted-tag-overtakes-a-lower-schedule.md)
 - [A deploy stranded a covered row](a-deploy-stranded-a-covered-row.md)
 - [A deploy that changed only a header was saved, and took no effect](a-deploy-that-changed-only-a-header-took-no-effect.md)
 - [A deploy voided a schedule's rows to come](a-deploy-voided-rows-to-come.md)
+- [A doubt went round a ring of states for ever, and swallowed its commands](a-doubt-went-round-a-ring-of-states-for-ever.md)
+- [A dropped shadow's rows stop the restore of a large schedule](a-dropped-shadows-rows-stop-the-restore-of-a-large-schedule.md)
 - [A dropped state comes back at a gateway that was down](a-dropped-state-comes-back-at-a-gateway-that-was-down.md)
 - [A dropped state's copy comes back on an empty disk](a-dropped-states-copy-comes-back-on-an-empty-disk.md)
 - [Each fact stalled a large gateway until its leases lapsed](a-fact-stalls-a-large-gateway.md)
@@ -341,18 +347,23 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A host's restart lifts the cut of a gateway that is still heard](a-hosts-restart-lifts-the-cut-of-a-gateway-that-is-still-heard.md)
 - [A keeper that had just started took an overtaken change as begun](a-keeper-that-started-took-an-overtaken-change-as-begun.md)
 - [A large backup could not be restored](a-large-backup-could-not-be-restored.md)
+- [A large patch has a rollback lose a `grid put`](a-large-patch-has-a-rollback-lose-a-grid-put.md)
 - [A restore of a large schedule brought withdrawn rows back](a-large-restore-brought-withdrawn-rows-back.md)
 - [A restore of a large schedule took later rows from the gateways](a-large-restore-took-later-rows-from-the-gateways.md)
+- [A latch with two delays repeated its command](a-latch-with-two-delays-repeated-its-command.md)
 - [A removed inverter's late fail-safe landed on its replacement](a-late-failsafe-landed-on-a-replacement.md)
+- [A late frame was kept because its host was still sending](a-late-frame-was-kept-for-its-host.md)
+- [A late restore lifts a latch that a new gateway has tripped](a-late-restore-lifts-a-latch-that-a-new-gateway-has-tripped.md)
 - [A lift overtakes a tag that was saved before it](a-lift-overtakes-the-tag-that-was-saved-before-it.md)
 - [A lift that a link held back ended a stop that was given meanwhile](a-lift-that-was-held-back-ended-a-later-stop.md)
-- [A lifted `--at-least` raised an inverter as the stop ended](a-lifted-at-least-raised-an-inverter.md)
 - [A lift waited behind overrides that were sealed afresh](a-lift-waited-behind-overrides-that-were-sealed-afresh.md)
+- [A lifted `--at-least` raised an inverter as the stop ended](a-lifted-at-least-raised-an-inverter.md)
 - [A limit was shown as in force, though its socket client read back another](a-limit-that-its-client-read-back-otherwise.md)
 - [A long chain of views took minutes to place](a-long-chain-of-views-took-minutes-to-place.md)
 - [A lost schedule went unnoticed once the controllers had restarted](a-lost-schedule-goes-unnoticed-once-controllers-restart.md)
 - [A malformed timetable was read as empty](a-malformed-timetable-was-read-as-empty.md)
 - [A view that merged an order with a sensor hid that order](a-merged-view-bounded-no-failsafe.md)
+- [A missed fact restarted timers that did not read it](a-missed-fact-restarted-unrelated-timers.md)
 - [A move overfilled a gateway's schedules](a-move-overfilled-a-gateways-schedules.md)
 - [A move restarted other devices' ended timers](a-move-restarts-other-devices-ended-timers.md)
 - [A moved device stepped back on an older reading](a-moved-device-steps-back-on-an-older-reading.md)
@@ -362,6 +373,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A narrow link between controllers stayed full](a-narrow-link-between-controllers-stays-full.md)
 - [A narrowed rule drops a row's effect unasked](a-narrowed-rule-drops-a-rows-effect-unasked.md)
 - [A new field shut out the last release's state](a-new-field-shut-out-the-last-releases-state.md)
+- [A feeder that changes its site is hurried by another's change](a-new-site-is-hurried-by-anothers-change.md)
 - [A new state waited for ever for a gateway that could not get the plan](a-new-state-waited-for-a-deaf-gateway.md)
 - [A patch was known only by its whole row](a-patch-was-known-only-by-its-whole-row.md)
 - [A patch of the grid model was said to overtake the console's draft](a-patch-was-said-to-overtake-a-draft.md)
@@ -370,9 +382,11 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A phase that was lost before its gateway started was ignored](a-phase-lost-before-the-start-was-ignored.md)
 - [A pole that had lost time never answered a gateway](a-pole-that-lost-time-never-answered.md)
 - [A product of two zeros had no band](a-product-at-zero-had-no-band.md)
+- [A program with another key forgets a `grid put`](a-program-with-another-key-forgets-a-grid-put.md)
 - [A put hid doubtful thousands](a-put-hid-doubtful-thousands.md)
 - [A question hid a voided schedule](a-question-hid-a-voided-schedule.md)
 - [A queue of saves on harsh links converges late](a-queue-of-saves-on-harsh-links-converges-late.md)
+- [A ramp that a missing reading ran down repeated a `hold` command](a-ramp-that-a-fault-ran-down-repeated-a-command.md)
 - [Model 702's rating hid model 121's maximum power](a-rating-hid-the-older-models-maximum.md)
 - [A stop's reason forged a line in another operator's terminal](a-reason-forged-a-line.md)
 - [A released device that was moved back lost its latch](a-released-device-that-is-moved-back-loses-its-latch.md)
@@ -382,6 +396,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A leader whose successor was down gave no permits, and could not see the grid](a-replaced-leader-gave-no-permits.md)
 - [A restart beside a silent inverter failed the feeder safe](a-restart-beside-a-silent-inverter-fails-the-feeder-safe.md)
 - [A restarted gateway is given up while it talks, and its cut lifts](a-restarted-gateway-is-given-up-while-it-talks-and-its-cut-lifts.md)
+- [A restarted gateway's `optional` latch was done without](a-restarted-gateways-optional-latch-is-done-without.md)
 - [A restore took the keepers' own records out of the history](a-restore-dropped-the-keepers-own-records.md)
 - [A restore held a device that no lost change had touched](a-restore-held-a-device-that-no-lost-change-touched.md)
 - [A restore lifted a tag without asking, though the keepers knew of later revisions](a-restore-lifted-a-lost-tag-unasked.md)
@@ -389,13 +404,13 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A restore that moved a device lifted its override](a-restore-that-moved-a-device-lifted-its-override.md)
 - [A restore undid what others saved while it waited for its answer](a-restore-undid-what-was-saved-while-it-asked.md)
 - [A restored output did not wait for its override](a-restored-output-did-not-wait-for-its-override.md)
+- [A restored override is listed though the field has its lift](a-restored-override-is-listed-though-the-field-has-its-lift.md)
 - [A restored stop was listed as in force, though the field had its lift](a-restored-stop-was-listed-though-lifted.md)
 - [A gateway that returns from a cut closes a tagged switch by the old plan](a-returning-gateway-closes-a-tagged-switch-by-the-old-plan.md)
 - [A gateway that was back from a restart took a timer's end back](a-returning-gateway-took-a-timers-end-back.md)
 - [A rollback kept a cell that was once put](a-rollback-kept-a-cell-that-was-once-put.md)
 - [A rollback lost a later patch](a-rollback-lost-a-later-patch.md)
 - [A rollback moved a device unasked](a-rollback-moved-a-device-unasked.md)
-- [A restarted gateway's `optional` latch was done without](a-restarted-gateways-optional-latch-is-done-without.md)
 - [A row at its start has no copy](a-row-at-its-start-has-no-copy.md)
 - [A row could not end as the clocks went forward](a-row-could-not-end-as-the-clocks-went-forward.md)
 - [A state that never rested swallowed each `hold` command after a fact](a-running-state-swallowed-commands-after-a-fact.md)
@@ -411,10 +426,9 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A slow gateway came and went, and each time the others' leases ran out](a-slow-gateway-comes-and-goes.md)
 - [A slow pole kept its gateways from every new plan](a-slow-pole-keeps-its-gateways-from-a-new-plan.md)
 - [A state that got no commands was reported as a sound reading](a-state-with-no-commands-was-a-sound-reading.md)
-- [An area that could send but not receive lifted the cut of its timer](a-deaf-area-lifted-the-cut-of-its-timer.md)
-- [A deaf area's timer did without readings that the others had](a-deaf-areas-timer-did-without-living-readings.md)
 - [A stop that was given with no leader was dated by the next](a-stop-with-no-leader-was-misdated.md)
 - [A restore after a stopgap deploy dropped the backup's `kept` states and earlier programs](a-stopgap-deploy-cost-the-backups-states.md)
+- [A stream of schedules holds a lift back](a-stream-of-schedules-holds-a-lift-back.md)
 - [A swapped float that spelt a number in range was saved](a-swapped-float-in-range-was-saved.md)
 - [A switch that never closed was shown as closed](a-switch-that-never-closed-was-shown-as-closed.md)
 - [A tagged inverter was said not to exist](a-tagged-inverter-was-said-not-to-exist.md)
@@ -422,17 +436,10 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A timed override ended early under a new leader](a-timed-override-ended-early.md)
 - [A timer blinks after a cut](a-timer-blinks-after-a-cut.md)
 - [A timer missed a dip that two facts made](a-timer-missed-a-dip-that-facts-made.md)
-- [A missed fact restarted timers that did not read it](a-missed-fact-restarted-unrelated-timers.md)
-- [A timer that had ended ran on through a tag that its gateway missed](an-ended-timer-ran-on-through-a-missed-tag.md) **Partly open.**
 - [An inverter's timer that could not be switched off undid a stop](a-timer-that-cannot-be-stopped-undid-a-stop.md)
 - [A timer that ran only for a fault repeated a `hold` command](a-timer-that-ran-for-a-fault-repeated-a-command.md)
-- [A dead sensor swallowed the next `hold` command](a-dead-sensor-swallowed-the-next-command.md)
-- [A doubt went round a ring of states for ever, and swallowed its commands](a-doubt-went-round-a-ring-of-states-for-ever.md) **Partly open.**
-- [A value that returned on calm readings was taken for the old command](a-value-on-calm-readings-was-taken-for-the-old-command.md)
-- [A latch with two delays repeated its command](a-latch-with-two-delays-repeated-its-command.md)
-- [An unrelated integrator had a `hold` command repeated](an-unrelated-integrator-had-a-command-repeated.md)
-- [A ramp that a missing reading ran down repeated a `hold` command](a-ramp-that-a-fault-ran-down-repeated-a-command.md)
 - [A tripped inverter gets full power from its new gateway](a-tripped-inverter-gets-full-power-from-its-new-gateway.md)
+- [A value that returned on calm readings was taken for the old command](a-value-on-calm-readings-was-taken-for-the-old-command.md)
 - [A viewer that read no answers filled the leader's memory](a-viewer-that-did-not-read-filled-the-leader.md)
 - [A stop was confirmed while the gateway read full power](a-withheld-power-confirmed-a-stop.md)
 - [A gateway that had just started sent no copies on harsh links, and was given up](a-young-gateway-drops-its-copies-on-harsh-links.md)
@@ -447,9 +454,13 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [An area that returned from an outage ran under a stop, and closed tagged switches](an-area-that-returned-ran-by-what-it-had.md)
 - [An `--at-least` overtook an earlier `--at-most`](an-at-least-overtook-an-earlier-at-most.md)
 - [`--at-least` started a tagged inverter unasked](an-at-least-started-a-tagged-inverter.md)
+- [A gateway with an empty disk cannot find the hosts that remember it](an-empty-disk-cannot-find-its-hosts.md)
 - [An ended timer forgave a real dip](an-ended-timer-forgave-a-real-dip.md)
+- [A timer that had ended ran on through a tag that its gateway missed](an-ended-timer-ran-on-through-a-missed-tag.md)
 - [An id became a formula in `report --csv`](an-id-became-a-formula.md)
+- [An idle request for a permit grew by a byte](an-idle-request-for-a-permit-grew.md)
 - [An old disk beats a copy with the same number](an-old-disk-beats-a-copy-with-the-same-number.md)
+- [An old disk brings a lifted override back](an-old-disk-brings-a-lifted-override-back.md)
 - [An old disk's fail-safe was written over a later program's value](an-old-disks-debt-was-paid-again.md)
 - [An old disk's fail-safe followed a later one, at a device that was leaving](an-old-disks-failsafe-at-a-device-that-is-leaving.md)
 - [An old disk's fail-safe was written after later plans](an-old-disks-failsafe-outlived-later-plans.md)
@@ -467,6 +478,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [The judge took an override's write for the time of an answer](an-overrides-write-misdated-an-answer.md)
 - [An unfolding's fault refused a program that had been saved](an-unfoldings-fault-refused-a-saved-program.md)
 - [A gateway wrote over a state file that it could not read, and lifted a latch](an-unreadable-state-was-overwritten.md)
+- [An unrelated integrator had a `hold` command repeated](an-unrelated-integrator-had-a-command-repeated.md)
 - [An unrelated reading swallowed a `hold` command](an-unrelated-reading-swallowed-a-command.md)
 - [After an upgrade the keepers could not read their grid, and nothing could replace it](an-upgrade-could-not-read-a-stored-grid.md)
 - [The upgrade from 88f3375 took a saved row out of force](an-upgrade-took-a-saved-row-out-of-force.md)
@@ -475,9 +487,11 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Any move gave up a removed inverter's fail-safe](any-move-gave-up-a-removed-inverters-failsafe.md)
 - [Any new model forgot the patches](any-new-model-forgot-the-patches.md)
 - [After going back a release, archived changes had no line, and were later called saved](archived-changes-were-not-set-aside.md)
+- [An `--at-least` beats a cap that is combined with a reading](at-least-beats-a-cap-that-is-combined-with-a-reading.md)
 - [Bands went only once round a recursion](bands-went-once-round-a-recursion.md)
 - [Brief facts were saved, and missed their latches](brief-facts-missed-their-latches.md)
 - [If `voltage` is declared for inverters, a bus over its ceiling raises no alarm](bus-meter-raises-no-alarm-if-voltage-is-an-inverters.md)
+- [A bus that joins an override is raised first](bus-that-joins-an-override-is-raised-first.md)
 - [A model 704 that was always busy kept a working model 123 from being used](busy-model-704-blocks-model-123.md)
 - [Catching up failed by chance](catching-up-fails-on-busy-cores.md)
 - [A space before a number makes the historian ignore a ceiling](ceiling-with-a-space-raises-no-alarm.md)
@@ -530,8 +544,11 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [`init` leaves a returning board its retired key](init-hands-a-returning-board-a-retired-key.md)
 - [An inverter that is moved after a restore runs with no envelope](inverter-moved-after-a-restore-runs-with-no-envelope.md)
 - [An inverter over its limit is said to be in fail-safe](inverter-over-its-limit-is-called-failsafe.md)
+- [A joining bus takes an at-least before the at-most](joining-bus-takes-an-at-least-before-the-at-most.md)
 - [A keeper that was down hid what going back had set aside](keeper-that-was-down-hides-what-going-back-set-aside.md)
 - [A late restore leaves out the backup's whole history](late-restore-leaves-out-the-backups-whole-history.md)
+- [A later schedule overtakes a tag after a cut](later-schedule-overtakes-a-tag-after-a-cut.md)
+- [A later schedule overtakes the stop after a cut](later-schedule-overtakes-the-stop-after-a-cut.md)
 - [A lifted stop came back with a gateway that had been off](lifted-stop-comes-back.md)
 - [A stop that was sent again after its lift was called saved, with no warning](lifted-stop-is-called-saved-when-sent-again.md)
 - [A fail-safe that was left in model 123 holds an inverter at 0](limit-left-in-model-123-holds-the-inverter-at-zero.md)
@@ -550,6 +567,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [No alarm about the grid was raised while no keeper led](no-alarm-is-raised-while-no-keeper-leads.md)
 - [Nothing warned that a tag lets go](nothing-warned-that-a-tag-lets-go.md)
 - [An off at a paused outstation ended a later stop](off-at-a-paused-outstation-ends-a-later-stop.md)
+- [An old disk raises a limit that it can read back](old-disk-raises-a-limit-that-it-can-read-back.md)
 - [An old disk undid a stop at a limit that was dropped or declared `hold`](old-disk-undoes-a-stop-at-a-dropped-limit.md)
 - [With 80 `alarm` views, one dead gateway leaves a healthy bus's alarms unraised](one-dead-gateway-blinds-a-historian-with-many-alarm-views.md)
 - [One lost call gave a living gateway up](one-lost-call-gives-a-living-gateway-up.md)
@@ -592,6 +610,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [`report` counts the energy of a power that is outside its declared range](report-counts-a-power-that-is-out-of-range.md)
 - [A restart of the outstation lifts a confirmed stop](restart-of-the-outstation-lifts-a-confirmed-stop.md)
 - [Restarting one gateway failed its whole feeder safe](restarting-a-gateway-fails-its-feeder-safe.md)
+- [A restore after a stopgap deploy forgets the `grid put`s](restore-after-a-stopgap-deploy-forgets-the-grid-puts.md)
 - [A restore asked nothing if only schedules were lost](restore-does-not-ask-about-a-lost-schedule.md)
 - [A restore holds a running device for a gateway that is revoked](restore-holds-a-running-device-for-a-revoked-gateway.md)
 - [After 256 revocations, one more since the backup has the restore refused](restore-is-refused-once-a-grid-has-had-256-revocations.md)
@@ -627,6 +646,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [SCADA showed a lifted stop as on, and confirmed a new one that it never sent](scada-shows-a-lifted-stop-as-on.md)
 - [The SCADA stop waited behind another command](scada-stop-waits-behind-another-command.md)
 - [A master that wrote off on each scan could never read the stop point](scanned-off-keeps-the-stop-point-invalid.md)
+- [A schedule after a fact lapses healthy leases](schedule-after-a-fact-lapses-healthy-leases.md)
 - [A schedule whose days ended at 23:59 was saved with gaps](schedule-whose-days-end-at-2359-had-gaps.md)
 - [A schedule's column of times of day was ignored](schedules-column-of-times-was-ignored.md)
 - [A second offer of a device ends its first outputs in silence](second-offer-silently-ends-the-first.md)
@@ -638,7 +658,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [What no driver can do for slow, frozen or disobedient equipment](slow-frozen-and-disobedient-equipment.md)
 - [With no leader, a socket client that reconnects gets no fail-safe](socket-client-that-reconnects-gets-no-failsafe-without-a-leader.md)
 - [A socket client's value that was read back once was never judged](socket-value-that-was-read-back-once-was-never-judged.md)
-- [A span of hours in a schedule was read as an offset](span-of-hours-was-read-as-an-offset.md) **Partly open.**
+- [A span of hours in a schedule was read as an offset](span-of-hours-was-read-as-an-offset.md)
 - [`status` did not count the devices that lacked a schedule or a stop](status-did-not-count-a-lacking-schedule-or-stop.md)
 - [The stop was confirmed by devices that had ignored it](stop-confirmed-by-devices-that-ignored-it.md)
 - [A stop was called saved because another operator had used its id](stop-is-called-saved-for-another-operators-id.md)
@@ -648,6 +668,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A SCADA stop takes effect after its off was confirmed](stop-takes-effect-after-its-off-was-confirmed.md)
 - [The stop waited behind overrides that were sealed afresh](stop-waits-behind-overrides-that-are-sealed-afresh.md)
 - [The stop was confirmed by a logger that had lost its inverter](stop-was-confirmed-by-a-frozen-logger.md)
+- [A tagged inverter that joins an `--at-least` is started](tagged-inverter-that-joins-an-at-least-is-started.md)
 - [Some simulated tests pass only by their seeds](tests-that-pass-by-their-seeds.md)
 - [Six tests were loosened when twins came](tests-were-loosened-with-twins.md)
 - [The console had no stop once the keepers had lost their disks](the-console-had-no-stop-once-the-keepers-were-empty.md)
@@ -678,6 +699,8 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [An under-voltage alarm clears when its meter stops giving `lowest_pu`](under-voltage-clears-when-its-phase-is-no-longer-read.md)
 - [A gateway that distrusted its clock ignored its schedules in silence](untrusted-clock-is-silent.md)
 - [An inverter that could not be written was said to be in fail-safe](unwritten-called-failsafe.md)
+- [After the upgrade, a second `grid put` forgets the first](upgrade-has-a-second-grid-put-forget-the-first.md)
+- [The upgrade refuses a saved program whose live rule faults on a fact](upgrade-refuses-a-saved-program-whose-live-rule-faults-on-a-fact.md)
 - [The upgrade replayed a restore with another meaning](upgrade-replays-a-restore-and-replaces-a-saved-row.md)
 - [`UTC+10` was ten hours behind](utc-plus-ten-was-behind.md)
 - [A value beyond a register map's `min` was shown as in force](value-beyond-a-maps-min-was-shown-as-in-force.md)
@@ -689,4 +712,5 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [`why` asked a gateway through a host that could not reach it](why-asked-through-a-host-that-could-not-reach.md)
 - [`why --at` drops the offset of a time of day](why-at-ignores-the-offset-of-a-time-of-day.md)
 - [`why --at` showed the minute before, until the right one was collected](why-at-showed-the-minute-before.md)
+- [A withdrawal that a gateway lacks is not named](withdrawal-that-a-gateway-lacks-is-not-named.md)
 - [A `hold` command that was withheld was reported as the one before](withheld-hold-command-reported-as-the-old-one.md)
