@@ -404,7 +404,6 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A restore that moved a device lifted its override](a-restore-that-moved-a-device-lifted-its-override.md)
 - [A restore undid what others saved while it waited for its answer](a-restore-undid-what-was-saved-while-it-asked.md)
 - [A restored output did not wait for its override](a-restored-output-did-not-wait-for-its-override.md)
-- [A restored override is listed though the field has its lift](a-restored-override-is-listed-though-the-field-has-its-lift.md)
 - [A restored stop was listed as in force, though the field had its lift](a-restored-stop-was-listed-though-lifted.md)
 - [A gateway that returns from a cut closes a tagged switch by the old plan](a-returning-gateway-closes-a-tagged-switch-by-the-old-plan.md)
 - [A gateway that was back from a restart took a timer's end back](a-returning-gateway-took-a-timers-end-back.md)
@@ -700,7 +699,6 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A gateway that distrusted its clock ignored its schedules in silence](untrusted-clock-is-silent.md)
 - [An inverter that could not be written was said to be in fail-safe](unwritten-called-failsafe.md)
 - [After the upgrade, a second `grid put` forgets the first](upgrade-has-a-second-grid-put-forget-the-first.md)
-- [The upgrade refuses a saved program whose live rule faults on a fact](upgrade-refuses-a-saved-program-whose-live-rule-faults-on-a-fact.md)
 - [The upgrade replayed a restore with another meaning](upgrade-replays-a-restore-and-replaces-a-saved-row.md)
 - [`UTC+10` was ten hours behind](utc-plus-ten-was-behind.md)
 - [A value beyond a register map's `min` was shown as in force](value-beyond-a-maps-min-was-shown-as-in-force.md)

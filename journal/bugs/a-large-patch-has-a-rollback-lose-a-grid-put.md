@@ -6,4 +6,4 @@
 
 **Cause.** The keepers remember only the last 1,000 marks of patches (`PATCHED_ROWS_KEPT` in `keeper/src/ledger/content.rs`), and an added row has one for each cell and one for its key. `job/undoing.rs` takes a change with no mark for a deploy's.
 
-**Not fixed.** The story `a_large_patch_has_a_rollback_lose_a_grid_put` shows it.
+**Fixed** [with three others of its kind](patches-were-forgotten.md), which has the fix and its cost. The story `a_large_patch_has_a_rollback_lose_a_grid_put` tests it.

@@ -6,4 +6,4 @@
 
 **Cause.** The marks in `keeper/src/job/undoing.rs` hash a row's key as the program of that time gives it, and are looked for by the key of the program in force. With no declaration that is the first column.
 
-**Not fixed.** The story `a_program_with_another_key_forgets_a_grid_put` shows it.
+**Fixed** [with three others of its kind](patches-were-forgotten.md), which has the fix and its cost. The story `a_program_with_another_key_forgets_a_grid_put` tests it.

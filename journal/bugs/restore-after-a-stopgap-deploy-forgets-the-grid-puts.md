@@ -6,4 +6,4 @@
 
 **Cause.** When the keepers have a later deploy than the backup, `recovery` in `keeper/src/job/restoring.rs` begins from their own content. It takes the backup's deploys and models, but not its marks of patches.
 
-**Not fixed.** The story `restore_after_a_stopgap_deploy_forgets_the_grid_puts` shows it.
+**Fixed** [with three others of its kind](patches-were-forgotten.md), which has the fix and its cost. The story `restore_after_a_stopgap_deploy_forgets_the_grid_puts` tests it.

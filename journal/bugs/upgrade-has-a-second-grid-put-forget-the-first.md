@@ -6,4 +6,4 @@
 
 **Cause.** That release marked a patch by a hash of its whole row, and `patches_lacking_from` in `keeper/src/job/undoing.rs` knows it only while the row is unchanged. A new patch marks only the cells that it changes.
 
-**Not fixed.** The story `upgrade_has_a_second_grid_put_forget_the_first` shows it.
+**Fixed** [with three others of its kind](patches-were-forgotten.md), which has the fix and its cost. The story `upgrade_has_a_second_grid_put_forget_the_first` tests it.
