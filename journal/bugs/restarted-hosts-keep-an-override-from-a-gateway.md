@@ -1,0 +1,17 @@
+# Restarted hosts keep an override with two bounds from a gateway
+
+**Found by** a tester (a model) who wrote none of the code, on reading the fix of [the old disk's lifted override](an-old-disk-brings-a-lifted-override-back.md). It is a regression of that fix, 8fe5162a.
+
+**How it showed.** A gateway was cut off while `--at-most 2 --at-least 0.5` was saved. Its area's controllers restarted, and its link returned.
+
+| the keepers | before that fix | after it |
+| --- | --- | --- |
+| are dead | 2 kW | 8 kW by rule, and it stays, in 3 plays of 3 |
+| were cut off, and return with the gateway | 2 kW in 8 turns of 8 | 8 kW for 0.06 to 0.31 s, in 4 turns of 24 |
+
+**Cause.** `Carrier::hear` holds back the whole of a piece that comes from below with a lower bound, and so its upper bound too. Such a piece is owed to no gateway, so `Returning` tells one that it has missed nothing.
+By the code, a depot does not offer a piece that the host has shown to it, so the leader's reply can come before the host's next question about that piece. The second case should then need only an `--at-least`; that was not played.
+
+**Not fixed.** To try: hold back only pieces with no upper bound, and give a gateway no reply while one that is for it is held back.
+
+**Test.** The story `restarted_hosts_keep_an_override_with_two_bounds_from_a_gateway`, and its `--leader`. With only the upper bound it passes.
