@@ -373,7 +373,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A narrow link between controllers stayed full](a-narrow-link-between-controllers-stays-full.md)
 - [A narrowed rule drops a row's effect unasked](a-narrowed-rule-drops-a-rows-effect-unasked.md)
 - [A new field shut out the last release's state](a-new-field-shut-out-the-last-releases-state.md)
-- [A feeder that changes its site is hurried by another's change](a-new-site-is-hurried-by-anothers-change.md)
+- [A feeder that changes its site is hurried by another's change](a-new-site-is-hurried-by-anothers-change.md) **Partly open.**
 - [A new state waited for ever for a gateway that could not get the plan](a-new-state-waited-for-a-deaf-gateway.md)
 - [A patch was known only by its whole row](a-patch-was-known-only-by-its-whole-row.md)
 - [A patch of the grid model was said to overtake the console's draft](a-patch-was-said-to-overtake-a-draft.md)
