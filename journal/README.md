@@ -172,6 +172,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Later changes to tests in the last round, reviewed](test-changes-last-round-2.md) | A record |
 | [The last changes to tests, reviewed](test-changes-last-round-3.md) | A record |
 | [The final changes to tests, reviewed](test-changes-last-round-4.md) | A record |
+| [The closing changes to tests, and the judge's new excuses, reviewed](test-changes-last-round-5.md) | A record |
 | [Changes to tests, reviewed](test-changes.md) | A record |
 
 ## How it is measured

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use poletop_plan::Revision;
-use poletop_record::{Answer, FaultKind, HistoryEntry, Operation, OverrideRequest, Source, Write};
+use poletop_record::{Answer, FaultKind, HistoryEntry, Operation, OverrideRequest, Saved, Source, Write};
 use poletop_scenario::{Override, Overriding};
 use poletop_verify::{times_in_force, verify};
 
@@ -15,10 +15,16 @@ fn ignoring(from: &str, to: &str) -> Story {
     let mut story = Story::new();
     let mut saved = story.record.revisions[&Revision(1)].clone();
     saved.program.text = saved.program.text.replace(from, to);
-    story.record.revisions.insert(Revision(2), saved);
-    story.record.operator.push(operation("second", ms(2_000), Answer::Saved(Revision(2))));
-    story.record.run.history.as_mut().unwrap().push(HistoryEntry { revision: Revision(2), request: "second".into() });
+    save(&mut story, 2, 2_000, saved);
     story
+}
+
+/// It is acknowledged 100 ms after it is sent.
+fn save(story: &mut Story, revision: u64, sent: u64, saved: Saved) {
+    let (request, revision) = (revision.to_string(), Revision(revision));
+    story.record.revisions.insert(revision, saved);
+    story.record.operator.push(operation(&request, ms(sent), Answer::Saved(revision)));
+    story.record.run.history.as_mut().unwrap().push(HistoryEntry { revision, request });
 }
 
 fn ignoring_a_stop() -> Story {
@@ -58,6 +64,22 @@ fn a_poles_outage_is_in_the_way_only_of_a_gateway_that_can_reach_no_other_contro
     }
 }
 
+/// The violations if the lamp is written under the first revision at 8 s.
+fn written_again_amid_a_lift(mut story: Story, output: &str, lifted: u64, source: Source) -> u64 {
+    story.last_write().expires = ms(3_000);
+    let again = Write { at: ms(8_000), version: 6, source, expires: ms(9_900), ..*story.last_write() };
+    story.writes().push(again);
+    let terms = Override { name: "work".into(), output: output.into(), on: vec!["lamp/l".into()], ..Override::stop() };
+    for (sent, asked) in [(500, Overriding::Override(terms)), (lifted, Overriding::Lift { name: "work".into() })] {
+        let operation =
+            Operation { verb: "override".into(), ..operation("work", ms(sent), Answer::Saved(Revision(1))) };
+        story.record.run.overrides.push(OverrideRequest { operation, asked });
+    }
+    let mut record = story.finish();
+    (record.traces, record.plant.traces) = (Vec::new(), Vec::new());
+    verify(&record).violations.in_force
+}
+
 #[test]
 fn an_old_failsafe_may_be_written_again_only_as_an_override_changes_on_an_output_that_is_leased_no_more() {
     let dropping: fn() -> Story = || ignoring("glow", "shine");
@@ -69,19 +91,18 @@ fn an_old_failsafe_may_be_written_again_only_as_an_override_changes_on_an_output
         (ignoring_a_stop, "glow", 7_900, Source::Failsafe, 1),
     ];
     for (case, (story, output, lifted, source, violations)) in cases.into_iter().enumerate() {
-        let mut story = story();
-        story.last_write().expires = ms(3_000);
-        let again = Write { at: ms(8_000), version: 6, source, expires: ms(9_900), ..*story.last_write() };
-        story.writes().push(again);
-        let terms =
-            Override { name: "work".into(), output: output.into(), on: vec!["lamp/l".into()], ..Override::stop() };
-        for (sent, asked) in [(500, Overriding::Override(terms)), (lifted, Overriding::Lift { name: "work".into() })] {
-            let operation =
-                Operation { verb: "override".into(), ..operation("work", ms(sent), Answer::Saved(Revision(1))) };
-            story.record.run.overrides.push(OverrideRequest { operation, asked });
-        }
-        let mut record = story.finish();
-        (record.traces, record.plant.traces) = (Vec::new(), Vec::new());
-        assert_eq!(verify(&record).violations.in_force, violations, "case {case}");
+        assert_eq!(written_again_amid_a_lift(story(), output, lifted, source), violations, "case {case}");
     }
+}
+
+#[test]
+fn a_change_that_leases_the_output_again_ends_that_excuse_once_it_is_due() {
+    let violations = |restored| {
+        let mut story = ignoring("glow", "shine");
+        let first = story.record.revisions[&Revision(1)].clone();
+        save(&mut story, 3, restored, first);
+        written_again_amid_a_lift(story, "glow", 7_900, Source::Failsafe)
+    };
+    assert_eq!(violations(2_950), 0);
+    assert_ne!(violations(2_850), 0);
 }

@@ -115,6 +115,12 @@ impl Story {
         self.record.plant.readings.get_mut("level").unwrap().devices.entry(bus.into()).or_default()
     }
 
+    /// Gives a bus another level in each round.
+    pub fn resample(&mut self, bus: &str, level: impl Fn(u64) -> u64) {
+        *self.series(bus) = Series::default();
+        (1..=ROUNDS).for_each(|round| self.series(bus).push(ms(200 * round), &[number(0), number(level(round))]));
+    }
+
     pub fn writes(&mut self) -> &mut Vec<Write> {
         self.record.plant.writes.entry("glow".into()).or_default().entry("l".into()).or_default()
     }

@@ -5,6 +5,7 @@ mod honest;
 mod omissions;
 mod overrides;
 mod reversals;
+mod schedules;
 mod second_edition;
 
 use std::time::Duration;

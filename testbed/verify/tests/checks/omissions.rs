@@ -5,7 +5,7 @@ use poletop_protocol::Trace;
 use poletop_record::{FaultKind, Source};
 use poletop_scenario::{Burst, Conditions, Member};
 
-use crate::honest::{Story, ms, number};
+use crate::honest::{Story, ms, number, sampled};
 use crate::{breaks, burst, fall_back, fault, override_last};
 
 fn make_levels_optional(story: &mut Story) {
@@ -179,4 +179,32 @@ fn a_gateway_that_stops_trying_is_not_excused() {
         let ended = Some(std::time::Duration::from_millis(9500));
         story.record.plant.field.silences = vec![Burst { ended, ..silence("bus/b", 8, 8000, 8008) }];
     });
+}
+
+/// Bus `b` is sampled at 0.2 s and then once in each period, and a gateway is paused for 144 ms.
+#[test]
+fn a_short_pause_excuses_only_a_slow_meter_whose_latest_samples_it_took() {
+    for (period, gateway, paused, is_excused) in [
+        (1_000, "bus/b", 8_150, true),
+        (1_000, "bus/b", 8_210, false),
+        (1_000, "bus/b", 8_050, false),
+        (1_000, "bus/b", 6_150, false),
+        (1_000, "bus/b", 10_150, false),
+        (1_000, "bus/a", 8_150, false),
+        (400, "bus/b", 8_150, false),
+    ] {
+        let mut story = Story::new();
+        without_b(&mut story, 5);
+        *story.series("b") = Default::default();
+        (200..13_000).step_by(period).for_each(|at| story.series("b").push(ms(at), &[number(0), number(10)]));
+        for (rounds, trace) in (0..).zip(&mut story.b[1..]) {
+            let Trace::Read { readings, .. } = trace else { panic!("not a reading") };
+            readings[0] = sampled(ms(200 + 200 * rounds / period as u64 * period as u64));
+        }
+        fault(&mut story, paused, FaultKind::Pause, gateway);
+        fault(&mut story, paused + 144, FaultKind::Resume, gateway);
+        let verdict = poletop_verify::verify(&story.finish());
+        assert!(verdict.checked.omission > 0);
+        assert_eq!(verdict.violations.omission == 0, is_excused, "{period} {gateway} {paused}");
+    }
 }

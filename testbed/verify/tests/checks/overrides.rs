@@ -1,12 +1,12 @@
 //! An override excuses only what it can have caused.
 
-use poletop_plan::Revision;
+use poletop_plan::{Command, Revision};
 use poletop_protocol::Trace;
-use poletop_record::{Answer, HistoryEntry, OverrideRequest, Source, Write};
+use poletop_record::{Answer, HistoryEntry, OverrideRequest, Promises, Source, Write};
 use poletop_scenario::{Override, Overriding};
 
 use crate::breaks;
-use crate::honest::{Story, ms, operation};
+use crate::honest::{Story, ms, number, operation};
 
 fn ask(story: &mut Story, millis: u64, request: &str, asked: Overriding) {
     let operation = operation(request, ms(millis), Answer::Saved(Revision(1)));
@@ -16,11 +16,15 @@ fn ask(story: &mut Story, millis: u64, request: &str, asked: Overriding) {
 
 /// It is asked for at the start, and the lamp has confirmed it by the given time.
 pub fn cap(story: &mut Story, most: i64, confirmed_ms: u64) {
+    cap_from(story, 0, most, confirmed_ms);
+}
+
+fn cap_from(story: &mut Story, asked_ms: u64, most: i64, confirmed_ms: u64) {
     let (name, output) = ("cap".into(), "glow".into());
     let mut terms =
         Override { name, output, allowed: Default::default(), on: vec!["lamp/l".parse().unwrap()], for_s: None };
     terms.allowed.at_most = Some(most.to_string().parse().unwrap());
-    ask(story, 0, "capping", Overriding::Override(terms));
+    ask(story, asked_ms, "capping", Overriding::Override(terms));
     story.record.plant.obedience.confirmed.insert("capping".into(), [("l".into(), ms(confirmed_ms))].into());
 }
 
@@ -94,4 +98,40 @@ fn an_old_disk_may_undo_an_override_only_until_that_must_have_come_again() {
         poletop_verify::verify(&story.finish()).violations.overrides
     };
     assert_eq!([30, 40].map(undone_until), [0, 1]);
+}
+
+/// From this round on the rules give 16, and the gateway only renews the 15 that the lamp has.
+fn renew_with_more(story: &mut Story, from: u64) {
+    story.resample("a", |round| if round < from { round.min(5) } else { 6 });
+    for trace in &mut story.a[2 * from as usize..] {
+        if let Trace::Served { outputs, .. } = trace {
+            outputs[0].2 = Command::Set(number(16));
+        }
+    }
+}
+
+#[test]
+fn a_greater_value_renews_a_write_only_under_an_override_that_bounds_it_to_that() {
+    let violations = |from, most, asked, lifted: Option<u64>| {
+        let mut story = Story::new();
+        renew_with_more(&mut story, from);
+        cap_from(&mut story, asked, most, asked + 150);
+        lifted.into_iter().for_each(|at| lift(&mut story, at));
+        poletop_verify::verify(&story.finish()).violations
+    };
+    assert_eq!(violations(30, 15, 2_000, None), Promises::default());
+    for (why, violations) in [
+        ("another bound", violations(30, 16, 2_000, None)),
+        ("lifted long before", violations(45, 15, 2_000, Some(2_500))),
+        ("asked for after the lease", violations(30, 15, 12_000, None)),
+    ] {
+        assert_ne!(violations.stale, 0, "{why}");
+    }
+    for (why, violations) in [
+        ("asked for long after the first renewal", violations(30, 15, 9_000, None)),
+        ("lifted long before the last", violations(15, 15, 2_000, Some(2_500))),
+        ("asked for after the write", violations(5, 15, 1_100, None)),
+    ] {
+        assert_ne!(violations.stale + violations.phantom, 0, "{why}");
+    }
 }

@@ -9,6 +9,7 @@ use poletop_language::Grid;
 use poletop_plan::{Command, NodeId, OutputKind, Revision, StateColumn, StateKind, StateSpec};
 use poletop_protocol::{Reading, Trace};
 use poletop_record::{Answer, CommandSpell, FaultKind, HistoryEntry, InputRecord, Promises, Source, Time, Write};
+use poletop_verify::verify;
 
 use crate::honest::{ROUNDS, Story, device, input, instant, lamps, ms, number, operation, remote, sampled};
 use crate::story_breaks;
@@ -295,28 +296,67 @@ fn an_output_that_is_declared_hold_is_not_set_again_unless_the_rules_have_let_it
     });
 }
 
-/// The tap has no value in the last round but one, which is made without bus `b`. Then it is given 515 again, which the device has.
+/// The tap is written 515 at 1.26 s, has no value in one round, and is written 515 again in the next.
 #[test]
-fn a_command_that_is_given_again_when_an_optional_reading_comes_back_is_a_duplicate() {
-    let without_b = |story: &mut Story, round: u64| {
-        let children = story.head.iter_mut().filter_map(|trace| match trace {
-            Trace::Chose { choice, children, .. } if *choice == 2 * round + 1 => Some(children),
+fn an_answer_that_expires_early_lets_a_command_go_only_if_its_readings_are_from_after_that() {
+    let duplicates = |round: u64, version| {
+        let mut story = story();
+        let servings = story.a.iter_mut().filter_map(|trace| match trace {
+            Trace::Served { outputs, expires, .. } => Some((&mut outputs[0], expires)),
             _ => None,
         });
-        children.for_each(|children| children.truncate(1));
+        let mut servings = servings.skip(round as usize - 2);
+        let (release, expires) = servings.next().unwrap();
+        (*release, *expires) = ((0, version, Command::Hold), instant(ms(3_190)));
+        servings.for_each(|(output, _)| output.1 = 7);
+        let again = Write { at: ms(200 * round + 260), version: 7, ..taps(&mut story)[4] };
+        taps(&mut story).push(again);
+        verify(&story.finish()).violations.duplicate
     };
-    let interrupt = |story: &mut Story, version| {
-        let saved = story.record.revisions.values_mut().next().unwrap();
-        saved.program.text = PROGRAM.replace("tap(L, X + D) if", "tap(L, X + D) if X > 10,");
-        without_b(story, ROUNDS - 2);
-        let [Trace::Served { outputs: held, .. }, _, Trace::Served { outputs: last, .. }] =
-            story.a.last_chunk_mut().unwrap()
-        else {
-            panic!("not served")
-        };
-        *held = vec![(0, 6, Command::Hold)];
-        last[0].1 = version;
+    assert_eq!(duplicates(8, 6), 0);
+    assert_eq!(duplicates(7, 6), 1, "its levels are from 1.2 s");
+    assert_eq!(duplicates(8, 5), 1, "it ended another command");
+}
+
+/// The tap has no value in the last round but one, which is made without bus `b`. Then it is given 515 again, which the device has.
+fn interrupt(story: &mut Story, version: u64) {
+    let saved = story.record.revisions.values_mut().next().unwrap();
+    saved.program.text = PROGRAM.replace("tap(L, X + D) if", "tap(L, X + D) if X > 10,");
+    let children = story.head.iter_mut().filter_map(|trace| match trace {
+        Trace::Chose { choice, children, .. } if *choice == 2 * (ROUNDS - 2) + 1 => Some(children),
+        _ => None,
+    });
+    children.for_each(|children| children.truncate(1));
+    let [Trace::Served { outputs: held, .. }, _, Trace::Served { outputs: last, .. }] =
+        story.a.last_chunk_mut().unwrap()
+    else {
+        panic!("not served")
     };
+    *held = vec![(0, 6, Command::Hold)];
+    last[0].1 = version;
+}
+
+#[test]
+fn a_command_that_is_given_again_when_an_optional_reading_comes_back_is_a_duplicate() {
     breaks(&[], |story| interrupt(story, 6));
     breaks(&["duplicate"], |story| interrupt(story, 7));
+}
+
+/// The levels of `a` and `b` add up to 15 for both commands. In between `a` dips, and a total of 10 gives no value.
+#[test]
+fn it_is_none_only_if_the_command_would_have_ended_with_either_value_of_that_reading() {
+    for (b_before, dip, b_after, expected) in
+        [(10, 0, 10, &[][..]), (10, 1, 10, &["duplicate"]), (11, 0, 10, &["duplicate"]), (10, 0, 11, &["duplicate"])]
+    {
+        breaks(expected, |story| {
+            interrupt(story, 7);
+            let b = |round| match ROUNDS - round {
+                3 => b_before,
+                1 => b_after,
+                _ => 10,
+            };
+            story.resample("b", b);
+            story.resample("a", |round| if round == ROUNDS - 2 { dip } else { round.min(15 - b(round)) });
+        });
+    }
 }
