@@ -192,6 +192,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 
 | entry | does it stand? |
 | --- | --- |
+| [What the fixes since a79917ef cost](what-the-fixes-since-a79917ef-cost.md) | A record |
 | [The baseline of the third round](baseline-of-the-third-round.md) | A record |
 | [The keepers' baseline](baseline-of-the-keepers.md) | A record |
 | [What the fixes cost](costs-of-the-last-round.md) | A record |

@@ -1,6 +1,6 @@
 # An ordinary day sent four times the bytes, and once collapsed
 
-**Found by** the benchmark that [sets the fixes beside `a79917ef`](../../docs/performance.md#what-the-fixes-since-a79917ef-cost).
+**Found by** the benchmark that [sets the fixes beside `a79917ef`](../what-the-fixes-since-a79917ef-cost.md#part-of-the-way-b66a5aa5).
 
 **How it showed.** In one of three runs of `ordinary-day` on `b66a5aa5`, only 43% of inverters were answered within a second, and 10% of the time was spent in fail-safe. The run's record was not kept.
 
