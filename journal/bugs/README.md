@@ -310,11 +310,12 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A capital M meant months](a-capital-m-meant-months.md)
 - [A case passed with a misspelt file](a-case-passed-with-a-misspelt-file.md)
 - [A clean stop gives the keepers no copy](a-clean-stop-gives-the-keepers-no-copy.md)
+- [A controller with a new key is unreachable for half a minute](a-controller-with-a-new-key-is-unreachable-for-half-a-minute.md) **Open.**
 - [A crowded root called every standby at its start](a-crowded-root-calls-every-standby-at-its-start.md)
 - [A day always had 24 hours](a-day-always-had-24-hours.md)
 - [A dead sensor swallowed the next `hold` command](a-dead-sensor-swallowed-the-next-command.md)
 - [An area that could send but not receive lifted the cut of its timer](a-deaf-area-lifted-the-cut-of-its-timer.md)
-- [A deaf area's timer did without readings that the others had](a-deaf-areas-timer-did-without-living-readings.md)
+- [A deaf area's timer did without readings that the others had](a-deaf-areas-timer-did-without-living-readings.md) **Partly open.**
 - [A gateway that could not hear fed its replaced rows to the others](a-deaf-gateway-fed-a-replaced-schedule.md)
 - [A delete of no row said only that it was saved](a-delete-of-no-row-said-only-saved.md)
 - [A deleted tag overtakes a lower schedule](a-deleted-tag-overtakes-a-lower-schedule.md)
@@ -353,7 +354,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A latch with two delays repeated its command](a-latch-with-two-delays-repeated-its-command.md)
 - [A removed inverter's late fail-safe landed on its replacement](a-late-failsafe-landed-on-a-replacement.md)
 - [A late frame was kept because its host was still sending](a-late-frame-was-kept-for-its-host.md)
-- [A late restore lifts a latch that a new gateway has tripped](a-late-restore-lifts-a-latch-that-a-new-gateway-has-tripped.md)
+- [A late restore lifts a latch that a new gateway has tripped](a-late-restore-lifts-a-latch-that-a-new-gateway-has-tripped.md) **Partly open.**
 - [A lift overtakes a tag that was saved before it](a-lift-overtakes-the-tag-that-was-saved-before-it.md)
 - [A lift that a link held back ended a stop that was given meanwhile](a-lift-that-was-held-back-ended-a-later-stop.md)
 - [A lift waited behind overrides that were sealed afresh](a-lift-waited-behind-overrides-that-were-sealed-afresh.md)
@@ -451,6 +452,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [An abandoned log's changes were not listed](an-abandoned-logs-changes-were-not-listed.md)
 - [An added row's cells were not guarded](an-added-rows-cells-were-not-guarded.md)
 - [An area that returned from an outage ran under a stop, and closed tagged switches](an-area-that-returned-ran-by-what-it-had.md)
+- [An `--at-least` blames a fact for a value of the grid model](an-at-least-blames-a-fact-for-a-value-of-the-grid-model.md) **Open.**
 - [An `--at-least` overtook an earlier `--at-most`](an-at-least-overtook-an-earlier-at-most.md)
 - [`--at-least` started a tagged inverter unasked](an-at-least-started-a-tagged-inverter.md)
 - [A gateway with an empty disk cannot find the hosts that remember it](an-empty-disk-cannot-find-its-hosts.md)
@@ -460,6 +462,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [An idle request for a permit grew by a byte](an-idle-request-for-a-permit-grew.md)
 - [An old disk beats a copy with the same number](an-old-disk-beats-a-copy-with-the-same-number.md)
 - [An old disk brings a lifted override back](an-old-disk-brings-a-lifted-override-back.md)
+- [Control returns late after many faults on good links](control-returns-late-after-many-faults-on-good-links.md) **Open.**
 - [Restarted hosts keep an override with two bounds from a gateway](restarted-hosts-keep-an-override-from-a-gateway.md) **Open.**
 - [An old disk's fail-safe was written over a later program's value](an-old-disks-debt-was-paid-again.md)
 - [An old disk's fail-safe followed a later one, at a device that was leaving](an-old-disks-failsafe-at-a-device-that-is-leaving.md)
@@ -679,6 +682,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [The first delay of a deploy multiplied its traffic](the-first-delay-of-a-deploy-multiplied-its-traffic.md)
 - [The historian took UTC in silence](the-historian-took-utc-in-silence.md)
 - [The history lacked a saved stop while a deploy compiled](the-history-lacked-a-saved-stop.md)
+- [The judge fails a fail-safe whose rows change in that instant](the-judge-fails-a-failsafe-whose-rows-change-in-that-instant.md) **Open.**
 - [The judge saw only exact returns to a value](the-judge-saw-only-exact-returns.md)
 - [The right backup's schedules were left out after a wrong one was restored](the-right-backups-schedules-were-left-out.md)
 - [The search could not see most of the worst bugs](the-search-could-not-see-a-lifted-cut.md)

@@ -12,3 +12,5 @@ its gateway's disk was lost too, and the backup may have its trip. So the number
 **Test.** The story `a_late_restore_lifts_a_latch_that_a_new_gateway_has_tripped`.
 
 **Cost.** None.
+
+**Open.** The story `a_late_restore_trips_a_latch_that_was_reset` shows that last case.

@@ -28,6 +28,6 @@ These were shrunk and traced. Seeds 4390603 and 27500401, which had failed too, 
 | 70000180 | With no permit, a gateway wrote its old fail-safe to a device that had moved. It then learned of the stop, and wrote 0 under the old revision. | Open. To leave the second write out would leave the stop undone by the first. |
 | 77600362 | The same first write undid an `--at-least`, at a device that had moved and then been removed. No gateway writes that device again, and the piece does not name the old one. | Open, as `known_issue_an_old_disk_undoes_no_override_at_a_device_that_has_moved_and_been_removed`. The gateway sees just what it would in a start that owes the write. |
 
-Of 130 new seeds from 77,500,100 on, none failed `order` or `overrides`. One, 77500161, failed `duplicate`. Its gateway was killed 0.2 s after a lift, came back with the stop, and changed the reversion value a second time.
+Of 130 new seeds from 77,500,100 on, none failed `order` or `overrides`. One, 77500161, failed `duplicate`. Its gateway was killed 0.2 s after a lift, came back with the stop, and changed the reversion value a second time. On `d9db07aa` it passes, as do ten other draws of it. No fix was aimed at it, so its timing may only have moved.
 
 Writing only over a value that has a timer was considered for both, wherever a host has a later slice without the gateway. But a model 123 inverter whose timer had ended would then stay at full power.

@@ -19,6 +19,8 @@ reach a gateway, so two lost packets are enough. The planner refuses such a scop
 Those counts are from before [brisk edges](n-harsh-links-end-leases-early.md), and before [wrong values](n-value-without-a-living-gateway.md) became fail-safes. [T3](t03-harsh-links-were-let-off.md) says what is left to try.
 `with_harsh_links_only_a_long_run_of_loss_ends_a_lease` showed it, and has passed since [repeats](../giving-up.md).
 
+Flat trees relapse too, for about 0.1 s: 50000027, 50000040, and the third draw of 50000021. They were not traced, and `known_issue_c16_a_flat_tree_on_harsh_links_has_no_relapse` plays them.
+
 Five other seeds converge late in the first place, by 0.3 to 15 s of fail-safe: 9000679, 23000027, 23000304, 24000721 and 24000959. Each has 85 to 204 controllers on harsh links, and each failed on d39087b too.
 `known_issue_c16_a_large_grid_on_harsh_links_converges_in_time` shows one.
 

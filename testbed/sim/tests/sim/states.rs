@@ -577,7 +577,11 @@ fn with_a_grid_wide_timer(clause: &str, [timed, high]: [&str; 2], fault: Fault, 
         "over(B) if bus(B, _, _), B = \"{timed}\", voltage(_, V), V > 1.2. long(B) if over(B) for 2 s.
          limit(I, 5) if inverter(I, _). limit(I, 0) if inverter(I, _), long(_)."
     );
-    let mut stage = village(&rules, 18.0);
+    with_a_failing_area(&rules, clause, high, fault, area)
+}
+
+fn with_a_failing_area(rules: &str, clause: &str, high: &str, fault: Fault, area: &str) -> Outcome {
+    let mut stage = village(rules, 18.0);
     stage.0.program.text = stage.0.program.text.replace("number) at bus.", &format!("number) at bus {clause}."));
     let (buses, period) = (vec![high.into()], seconds(1.0));
     let swell = PlantEvent::Oscillate { buses, centre_pu: 1.3, amplitude_pu: 0.0, period, lasting: None };
@@ -595,6 +599,23 @@ fn an_area_that_can_send_but_not_receive_lifts_no_cut_of_its_timer_elsewhere() {
             Vec::from_iter(outcome.writes("limit", "f3i0").map(|it| (outcome.seconds(it.at), it.value.to_f64())));
         let is_lifted = writes.iter().any(|&(at, value)| (5.0..13.0).contains(&at) && value == 5.0);
         assert!(!is_lifted && writes.last().unwrap().1 == 0.0, "{area} was deaf, and {writes:?}");
+    }
+}
+
+/// The first cut reads the voltages too, which puts it in the scope of the state's commands.
+#[test]
+#[should_panic(expected = "lifted in another scope")]
+fn known_issue_an_area_that_can_send_but_not_receive_lifts_no_cut_of_its_state_in_another_scope() {
+    for (scope, also) in [("the same", ", top(_)"), ("another", "")] {
+        let rules = format!(
+            "state high(bus; x: 0..1 starts 0) at bus. top(max V) if voltage(_, V).
+             next high(\"f1b5\", 1) if top(V), V > 1.2. next high(\"f1b5\", 0) if top(V), V <= 1.2.
+             limit(I, 5) if inverter(I, _). limit(I, 0) if inverter(I, _), high(_, X), X > 0.5{also}."
+        );
+        let outcome = with_a_failing_area(&rules, "optional", "f3b1", Fault::Deafness, "s1");
+        assert!(cuts(&outcome, "f3i0")[0] < 5.0);
+        let lift = outcome.writes("limit", "f3i0").find(|it| outcome.seconds(it.at) > 5.0 && it.value.to_f64() == 5.0);
+        assert_eq!(lift, None, "lifted in {scope} scope");
     }
 }
 

@@ -433,6 +433,22 @@ fn an_at_least_needs_no_leave_for_a_fact_that_readings_can_outweigh() {
     cluster.save(support("feeder/f1", ""));
 }
 
+/// The 2 is the inverter's rating, which the first rule gives with no fact.
+#[test]
+#[should_panic(expected = "which the fact `gain` holds at 2")]
+fn known_issue_an_at_least_needs_no_leave_for_a_value_of_the_grid_model() {
+    let mut cluster = Cluster::of(3);
+    let rules = "limit(I, R) if inverter(I, _, R), power(I, _, _).
+        limit(I, min(R, G - P)) if inverter(I, _, R), gain(I, G), power(I, P, _).";
+    cluster.save(deploy("gain.rules", &format!("{CURTAIL} fact gain(inverter; kw: number) at inverter. {rules}")));
+    cluster.save(put("gain inverter=f1i1 kw=100"));
+    cluster.save(support("feeder/f1", ""));
+    let rate =
+        |id| Change::patch_grid([("inverter".into(), format!("id,rated_kw\n{id},2\n"))].into(), Default::default());
+    assert!(matches!(cluster.try_change(rate("f1i0")), Some(Answer::Saved { .. })), "one with no fact is refused");
+    cluster.save(rate("f1i1"));
+}
+
 #[test]
 fn a_deploy_sets_an_at_least_against_a_fact_only_with_leave() {
     let rules =

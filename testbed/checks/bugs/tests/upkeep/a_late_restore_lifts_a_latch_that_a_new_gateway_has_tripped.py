@@ -4,47 +4,16 @@ and the latch trips. The restore then gives the running gateway the backup's row
 `--without` leaves the gateway its disk.
 """
 
-from time import sleep
-
-from rig.cluster import Cluster
-from rig.equipment import equip
-from rig.grids.capped import capped
-from rig.story import WITHOUT, main, needs, until
-
-PROGRAM = capped(failsafe_kw=0)
-PROGRAM += """state trip(inverter; x: 0..1 starts 0) at inverter kept.
-next trip(I, 1) if power(I, P), P > 50.
-next trip(I, 0) if power(I, P), P < 0.
-limit(I, 1) if trip(I, X), X > 0.5.
-"""
+from rig.grids.latched import Latched
+from rig.story import WITHOUT, main, until
 
 
 def story(poletop):
-    cluster, power = Cluster(poletop), {}
-    cluster.init(bus=["id,controller", "a,p1", "b,p2"], inverter=["id,bus", "i1,a", "i2,b"])
-    cluster.start(*cluster.controllers, "bus/a", "bus/b")
-    a, _ = equip(cluster, "bus/a", ["i1"], power), equip(cluster, "bus/b", ["i2"])
-    cluster.deploy(PROGRAM)
-
-    def jump(kw, limit):
-        power["i1"] = kw
-        needs(lambda: a.computed("inverter/i1") == limit, f"a limit of {limit}")
-        power.clear()
-        sleep(1.5)
-
-    for _ in range(3):
-        jump(60, 1)
-        jump(-1, 100)
-    cluster.must("backup night.backup")
-    cluster.kill("bus/a")
-    cluster.wipe(*[] if WITHOUT else ["bus/a"])
-    cluster.lose_every_keeper()
-    cluster.start("bus/a")
-    cluster.deploy(PROGRAM)
-    jump(3, 100)
-    jump(60, 1)
+    cluster = Latched(poletop)
+    cluster.go_on_under_a_stopgap(with_an_empty_gateway=not WITHOUT)
+    cluster.trip()
     cluster.must("restore night.backup --yes")
-    if until(lambda: a.computed("inverter/i1") == 100, 10):
+    if until(lambda: cluster.limit() == 100, 10):
         yield "the tripped inverter is given 100 kW"
 
 
