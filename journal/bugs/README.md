@@ -463,7 +463,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [An old disk beats a copy with the same number](an-old-disk-beats-a-copy-with-the-same-number.md)
 - [An old disk brings a lifted override back](an-old-disk-brings-a-lifted-override-back.md)
 - [Control returns late after many faults on good links](control-returns-late-after-many-faults-on-good-links.md) **Open.**
-- [Restarted hosts keep an override with two bounds from a gateway](restarted-hosts-keep-an-override-from-a-gateway.md) **Open.**
+- [Restarted hosts keep an override with two bounds from a gateway](restarted-hosts-keep-an-override-from-a-gateway.md)
 - [An old disk's fail-safe was written over a later program's value](an-old-disks-debt-was-paid-again.md)
 - [An old disk's fail-safe followed a later one, at a device that was leaving](an-old-disks-failsafe-at-a-device-that-is-leaving.md)
 - [An old disk's fail-safe was written after later plans](an-old-disks-failsafe-outlived-later-plans.md)
@@ -668,7 +668,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [The stop was confirmed between two readings of full power](stop-is-confirmed-between-two-readings.md)
 - [The stop missed a limit that was left unwritten](stop-misses-a-limit-that-was-left-unwritten.md)
 - [The stop sent an inverter that refuses 0% to full power](stop-sent-an-inverter-that-refuses-zero-to-full-power.md)
-- [The stop raises an inverter that refuses 0% as a failure](stop-raises-an-inverter-that-refuses-zero-as-a-failure.md) **Open.**
+- [The stop raises an inverter that refuses 0% as a failure](stop-raises-an-inverter-that-refuses-zero-as-a-failure.md)
 - [A SCADA stop takes effect after its off was confirmed](stop-takes-effect-after-its-off-was-confirmed.md)
 - [The stop waited behind overrides that were sealed afresh](stop-waits-behind-overrides-that-are-sealed-afresh.md)
 - [The stop was confirmed by a logger that had lost its inverter](stop-was-confirmed-by-a-frozen-logger.md)

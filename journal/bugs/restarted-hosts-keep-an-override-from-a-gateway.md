@@ -12,6 +12,8 @@
 **Cause.** `Carrier::hear` holds back the whole of a piece that comes from below with a lower bound, and so its upper bound too. Such a piece is owed to no gateway, so `Returning` tells one that it has missed nothing.
 By the code, a depot does not offer a piece that the host has shown to it, so the leader's reply can come before the host's next question about that piece. The second case should then need only an `--at-least`; that was not played.
 
-**Not fixed.** To try: hold back only pieces with no upper bound, and give a gateway no reply while one that is for it is held back.
+**Fix.** Only a piece with no upper bound is held back, and a gateway gets no leader's reply while one that is for it is.
+
+**Left.** An old disk can again bring back a lifted override that has both bounds, as it could before 8fe5162a. That is the lesser harm. With no leader, a returning gateway lacks a plain `--at-least` that its restarted hosts hold back.
 
 **Test.** The story `restarted_hosts_keep_an_override_with_two_bounds_from_a_gateway`, and its `--leader`. With only the upper bound it passes.

@@ -6,6 +6,6 @@
 
 **Cause.** Only exception 3 rules a value out. So `Output::stopgap` keeps choosing the refused fail-safe, and never the 2 kW that the inverter took. Nothing renews its timer.
 
-**Not fixed.** To try: choose the best value that is not sitting out a refusal, and is no worse than what the device holds.
+**Fix.** The stopgap is the best value that is not sitting out a refusal, and is no worse than what the device holds.
 
 **Test.** The story `stop_raises_an_inverter_that_refuses_zero_as_a_failure`. With exception 3 it passes.

@@ -143,6 +143,11 @@ impl Directive {
         self.piece().is_some_and(|piece| piece.of.allowed.at_least.is_some())
     }
 
+    /// Such a piece can only raise an output.
+    pub fn has_no_upper_bound(&self) -> bool {
+        self.piece().is_some_and(|piece| piece.of.allowed.at_most.is_none())
+    }
+
     pub fn is_a_stop(&self) -> bool {
         self.piece().is_some_and(|piece| piece.of.name == crate::overrides::STOP)
     }

@@ -36,7 +36,7 @@ pub struct Carrier {
     pub returning: Returning,
     /// Those that the keeper on this board may not know of.
     found: BTreeSet<DirectiveId>,
-    /// Pieces with a lower bound that have come only from below. An old disk's may have been lifted, so they go only up.
+    /// Pieces with only a lower bound that have come only from below. An old disk's may have been lifted, so they go only up.
     unvouched: BTreeSet<DirectiveId>,
     /// On a keeper's board, the peers that did not answer at the last look.
     silent: BTreeSet<NodeId>,
@@ -194,7 +194,7 @@ impl Carrier {
         if !id.is_a_lift() || self.directives.pieces_of(id.subject).next().is_some() {
             self.found.insert(id);
         }
-        self.unvouched.extend((!is_from_above && held.sealed.directive.has_a_lower_bound()).then_some(id));
+        self.unvouched.extend((!is_from_above && held.sealed.directive.has_no_upper_bound()).then_some(id));
         self.directives.add(held, Some(from), out.now);
         self.new_pieces.extend((!id.is_a_lift()).then_some(id));
     }
@@ -207,7 +207,7 @@ impl Carrier {
             }
             DirectiveTalk::Stock { lacks, .. } if !from.is_gateway => {
                 let is_sound = |id: &DirectiveId| {
-                    self.directives.get(*id).is_some_and(Directive::has_a_lower_bound) && !self.unvouched.contains(id)
+                    self.directives.get(*id).is_some_and(Directive::has_no_upper_bound) && !self.unvouched.contains(id)
                 };
                 let asked = lacks.iter().copied().filter(|id| !self.directives.owes(from.id, id.subject));
                 let sound = Vec::from_iter(asked.filter(is_sound));
@@ -280,7 +280,9 @@ impl Carrier {
             replies.take_if(|&mut (_, last)| last + LEASE < out.now);
             self.directives.owed_piece(peer).is_some()
         });
-        self.returning.advance(stock, courier, |it| self.directives.owed(it).is_some(), out);
+        let held_back = || self.unvouched.iter().filter_map(|&id| self.directives.get(id));
+        let is_owed = |peer| self.directives.owed(peer).is_some() || held_back().any(|it| it.is_for(peer));
+        self.returning.advance(stock, courier, is_owed, out);
         let due = self.directives.advance(out.now, &mut out.links);
         out.wake_by(due);
         self.headcounts.advance(&self.directives, out);

@@ -81,11 +81,14 @@ impl Output {
     /// no timer. Its timer would otherwise end that, and take it further from the override.
     pub fn stopgap(&self, write: &Write, allowed: Allowed, device: &impl Equipment, now: Duration) -> Option<Write> {
         let excess = |value: Number| value.millionths().abs_diff(allowed.bound(value).millionths());
-        let (lease, value) = (write.lease?, self.taken.iter().copied().min_by_key(|&it| excess(it))?);
-        let would_hold = device.would_hold(&write.output, value).unwrap_or(value);
-        let is_worse = matches!(device.sight(&write.output), Sight::Holds(held) if excess(held) < excess(would_hold));
-        let may_try = !is_worse && self.refusal_of(value).is_none_or(|again| again <= now);
-        may_try.then(|| Write { value, lease: Some(Lease { failsafe: value, ..lease }), ..write.clone() })
+        let may_try = |&value: &Number| {
+            let would_hold = device.would_hold(&write.output, value).unwrap_or(value);
+            let is_worse =
+                matches!(device.sight(&write.output), Sight::Holds(held) if excess(held) < excess(would_hold));
+            !is_worse && self.refusal_of(value).is_none_or(|again| again <= now)
+        };
+        let (lease, value) = (write.lease?, self.taken.iter().copied().filter(may_try).min_by_key(|&it| excess(it))?);
+        Some(Write { value, lease: Some(Lease { failsafe: value, ..lease }), ..write.clone() })
     }
 
     /// The device has called this value illegal. Any other refusal may pass in a moment.
