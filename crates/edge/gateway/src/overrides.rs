@@ -50,6 +50,10 @@ pub struct Overrides {
     edition: u64,
     /// Those that the latest permit lists, and when it came.
     listed: Option<(Vec<DirectiveId>, Instant)>,
+    /// The disk's overrides that can only raise an output, and that no permit has listed. The disk may be from before their lifts.
+    /// So from the first permit they bound nothing, until those lifts have had time to come. After that the keepers have lost them.
+    doubted: BTreeSet<Subject>,
+    doubted_until: Option<Instant>,
     /// The pieces with barred seals that the keepers are being told of, and those that a permit has weighed since the last revocation.
     told: Vec<DirectiveId>,
     weighed: BTreeSet<DirectiveId>,
@@ -67,7 +71,10 @@ impl Overrides {
         let mut directives = Directives::new(SEALED_LIFTS_KEPT);
         directives.restore(saved, now);
         let (waiting, told, weighed) = Default::default();
+        let raising = directives.pieces().filter(|(_, piece)| piece.has_no_upper_bound());
         Overrides {
+            doubted: raising.map(|(id, _)| id.subject).collect(),
+            doubted_until: None,
             directives,
             waiting,
             edition: 0,
@@ -88,6 +95,8 @@ impl Overrides {
     pub fn note_permit(&mut self, listed: &[DirectiveId], now: Instant) {
         (self.listed, self.has_news, self.has_new_bounds) = (Some((listed.to_vec(), now)), true, true);
         self.weighed.extend(self.told.drain(..));
+        listed.iter().for_each(|id| _ = self.doubted.remove(&id.subject));
+        self.doubted_until.get_or_insert(now + PATIENCE);
     }
 
     pub fn handle_connected(&mut self, peer: NodeId, now: Instant) {
@@ -132,7 +141,9 @@ impl Overrides {
 
     /// Those that bound one output, each once.
     fn of(&self, port: &Port) -> Vec<&Arc<Override>> {
-        let its = self.pieces().filter(|(_, piece)| piece.bounds(&port.device, &port.name));
+        let is_doubted = |subject| self.doubted_until.is_some() && self.doubted.contains(&subject);
+        let its =
+            self.pieces().filter(|&(subject, piece)| piece.bounds(&port.device, &port.name) && !is_doubted(subject));
         let mut found = Vec::from_iter(its.map(|(subject, piece)| (subject, &piece.of)));
         found.dedup_by_key(|(subject, _)| *subject);
         found.into_iter().map(|(_, terms)| terms).collect()
@@ -360,6 +371,13 @@ impl Gateway {
             leaves.iter_mut().for_each(|leaf| leaf.serve_again());
         }
         devices.outputs.is_owed_an_override = overrides.owed.is_some();
+        if !overrides.doubted.is_empty()
+            && overrides.doubted_until.is_some_and(|until| out.has_come(until))
+            && overrides.doubted.extract_if(.., |it| !overrides.waiting.contains_key(it)).count() > 0
+        {
+            (overrides.has_news, overrides.has_new_bounds) = (true, true);
+            out.wake_by(out.now);
+        }
         let hosts = assignment.as_ref().map_or(&[][..], |it| &it.hosts);
         if let Some((lifts, tries)) = overrides.directives.poll_void_lifts(out.now)
             && !hosts.is_empty()

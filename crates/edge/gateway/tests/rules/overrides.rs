@@ -680,6 +680,25 @@ fn the_lift_of_a_stop_does_not_overtake_that_of_an_at_least() {
 }
 
 #[test]
+fn a_disks_at_least_that_the_permit_does_not_list_raises_nothing_until_its_lift_is_overdue() {
+    for (is_listed, is_lifted, expected) in
+        [(true, false, [9.0, 9.0]), (false, true, [5.0, 5.0]), (false, false, [5.0, 9.0])]
+    {
+        let (mut rig, floor) = (limited(), piece(2, (Some(9.0), None), "i"));
+        rig.give(floor.clone());
+        rig.keepers.directives = Vec::from_iter(is_listed.then(|| floor.id()));
+        rig.restart(rig.disk.clone());
+        rig.wait(START);
+        rig.compute(5.0);
+        let first = rig.last().value.to_f64();
+        if is_lifted {
+            rig.give(lift(2));
+        }
+        assert_eq!([first, rig.after_answers_for(3)], expected, "listed: {is_listed}, lifted: {is_lifted}");
+    }
+}
+
+#[test]
 fn a_period_names_only_the_overrides_that_held_an_output_though_they_have_been_lifted() {
     let mut rig = stopped();
     rig.give(piece(2, (None, Some(9.0)), "i"));
