@@ -699,6 +699,17 @@ fn a_disks_at_least_that_the_permit_does_not_list_raises_nothing_until_its_lift_
 }
 
 #[test]
+#[should_panic(expected = "raised by a lifted override")]
+fn known_issue_an_old_disks_override_with_both_bounds_raises_nothing_once_a_permit_has_left_it_out() {
+    let mut rig = limited();
+    rig.give(piece(2, (Some(8.0), Some(9.0)), "i"));
+    rig.restart(rig.disk.clone());
+    rig.wait(START);
+    rig.compute(5.0);
+    assert_eq!(rig.last().value.to_f64(), 5.0, "raised by a lifted override");
+}
+
+#[test]
 fn a_period_names_only_the_overrides_that_held_an_output_though_they_have_been_lifted() {
     let mut rig = stopped();
     rig.give(piece(2, (None, Some(9.0)), "i"));
