@@ -1,10 +1,38 @@
 # What the fixes since a79917ef cost
 
-The correctness fixes left reaction times about where they were, and cost traffic: three to four times the bytes between controllers, and 70% more for a calm gateway.
+The correctness fixes left reaction times about where they were, and cost traffic: 2.6 to four times the bytes between controllers, twice as many at the busiest board, and 70% more for a calm gateway.
 A bad day has five or six times as much fail-safe, though under 0.002%. [The manual](../docs/performance.md) has the current figures, and this entry has every run.
 
 In each comparison the builds took turns, `a79917ef` first, on an idle machine with 32 cores. A cell lists its runs in order, and all have the same seed.
 The busiest board's bytes are those on all its links, unless stated.
+
+## 1,000 controllers: 3c171e06
+
+```sh
+benches/run --size 1000 --seed 8604 --seconds 16 field-faults field
+```
+
+`field` ran only on the new build. None was void, none had a fail-safe, and every offered episode was answered within 1 s.
+
+| | `field-faults`, `a79917ef` | `field-faults`, `3c171e06` | `field`, `3c171e06` |
+| --- | --- | --- | --- |
+| healthy feeders' median, ms | 50.9, 50.9, 50.9 | 51.2, 51.0, 51.2 | 51.1, 51.3, 51.2 |
+| their p99 | 56.9, 57.2, 56.6 | 58.3, 57.7, 58.0 | 57.2, **66.9**, 58.4 |
+| their slowest | 94.1, 98.2, 64.5 | 103, 94.2, 113 | 83.0, 222, 96.5 |
+| p99 of feeders that a fault hit | 60.5, 60.7, 58.7 | 62.7, 63.7, 58.7 | |
+| episodes in which a host failed | 94, 88, 89 | 93, 88, 90 | |
+| their p99, which is also their slowest | 56.4, 60.7, 57.0 | 59.9, 59.2, 56.9 | |
+| a gateway, B/s | 797, 791, 791 | 1,044, 1,043, 1,038 | 941, 950, 952 |
+| the busiest board, kB/s | 155, 156, 155 | 310, 309, 315 | 281, 275, 288 |
+| traffic between controllers, MB | 235, 235, 235 | 608, 607, 605 | 301, 303, 305 |
+| the median controller, % of a core | 0.46, 0.45, 0.45 | 0.64, 0.62, 0.63 | 0.53, 0.55, 0.53 |
+| its MB | 10.8, 10.8, 10.7 | 11.5, 11.5, 11.5 | 11.4, 11.5, 11.5 |
+| CPU for a packet, µs | 53.9, 52.6, 52.3 | 57.7, 56.1, 57.2 | 56.2, 57.6, 56.2 |
+| the plant's lag, p99 in ms | 2.0, 2.0, 2.0 | 3.0, 2.5, 2.7 | 2.2, 5.1, 2.5 |
+
+The second run of `field` missed the target of 60 ms. The plant lagged twice as much in it, but the cause was not traced.
+The busiest board now misses its target of 200 kB/s, which it used to meet.
+The README's earlier 67 to 101 ms through failures was of `field-first-hosts`, so it is not to be compared with `field-faults` here.
 
 ## A calm day and a bad day: 8fe5162a
 
@@ -76,6 +104,10 @@ These were on three seeds in a row.
 
 | p99 in ms, unless stated | scenario | controllers | target | measured | |
 | --- | --- | --- | --- | --- | --- |
+| healthy feeders | `field` | 1,000 | 60 | 57, 57, 56 | met |
+| the busiest board, kB/s | the same | 1,000 | 200 | 138, 141, 132 | met |
+| CPU for a packet, µs | the same | 1,000 | 25 | 52, 53, 52 | **missed** |
+| the median controller, MB | the same | 1,000 | 10 | 10.7 | **missed** |
 | episodes within 1 s, by inverters; time in fail-safe | `bad-day` | 300 | 99%; 0.5% | 100, 100, 99.4%; 0.0008% at most | met twice. **The third is void:** three cases did not converge. |
 | a calm gateway, B/s | `calm` | 1,000 | 200 | 230, 239, 244 | **missed** |
 | the busiest board, kB/s | `bad-day` | 300 | 200 | 256 to 276 | **missed** |
