@@ -23,6 +23,23 @@ Twenty ranges took turns, ten seeds at a time. They began at 0.5, 1.5, 6.5, 27.5
 
 No seed failed `phantom`, `mixed_revision` or `lost_save`. The second build has only some of the fixes below, and no new seeds were tried after it.
 
+## On the last code
+
+`3c171e06` had 8,090 more seeds, in 13 minutes on about half of the machine. Fourteen ranges took turns, from 0.8, 1.8, 6.8, 27.8, 37.8, 47.8, 57.8, 77.8, 77.9, 79.8, 117.8, 118.8, 137.8 and 140.8 million.
+That makes 27,590 of the 100,000. **139 failed,** and there was no time to trace them. Some were played again on `9f92d875`, to tell old bugs from new.
+
+| check | seeds | on `9f92d875` | what is known |
+| --- | --- | --- | --- |
+| a relapse | 74 | not played | Of the 580 seeds from 79,800,000, 11 relapsed. That is 19 in 1,000, where under 2 are wanted. |
+| late | 43 | 37800371 fails, and 118800427 passes | Those two were 15 s and 10 s late. They were not sorted by their links. |
+| a needless fail-safe | 2 | 57800249 fails | |
+| `order` | 14 | 12 fail; 77900247 and 79800290 pass | Each is a fail-safe with no version after a numbered write, like [the old disk's](bugs/an-old-disks-failsafe-outlived-later-plans.md). |
+| `stale` | 4 | 3 fail; 118800339 passes | Each is a fail-safe under a schedule. In 118800302 and 118800423 it is replaced in the same instant, as in 118500833. In 118800339 and 118800468 the printed writes do not show that. |
+| `overrides` | 1 | fails | 79800493: a `tap` was beyond an override, just after the controllers had restarted. |
+| `in_force` | 1 | fails | 79800085: a fail-safe was written under revision 25, though 29 had been in reach for 32 s. |
+
+No seed failed `reversal`, `duplicate`, `omission`, `phantom`, `mixed_revision`, `lost_save` or `schedules` first. The rest of this entry is of the earlier builds.
+
 ## Wrong answers
 
 | check | cause | seeds | outcome |
