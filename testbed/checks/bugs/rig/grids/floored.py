@@ -1,5 +1,6 @@
 """A model 123 inverter of 5 kW that refuses any limit under 5%. The rules hold it at 2 kW."""
 
+from collections.abc import Sequence
 from time import sleep
 
 from ..equipment import Client
@@ -14,7 +15,7 @@ class Floored(Inverter):
 
     exception: int | None = None
 
-    def write(self, address, words):
+    def write(self, address: int, words: Sequence[int]) -> None:
         if self.exception and dict(enumerate(words, address)).get(self.value, 500) < 500:
             raise Refusal(self.exception)
         super().write(address, words)

@@ -27,7 +27,7 @@ def returns_without_it(poletop: str, bounds: str, kw: float, hosts_restart: bool
     cluster.init(f"--keepers {','.join(KEEPERS)}", bus=["id,controller", "away,p0", "sound,p0"])
     cluster.start(*cluster.controllers, *buses)
     for bus in buses:
-        cluster.equip(bus, [bus], lambda bus=bus: {(bus, "voltage"): {"pu": 1.0}})
+        cluster.equip(bus, [bus], {(bus, "voltage"): {"pu": 1.0}}.copy)
     cluster.deploy(PROGRAM)
     for _ in range(8 if HAS_A_LEADER else 1):
         needs(lambda: all(record.computed(it) == 8 for it in buses), "8 kW")

@@ -19,7 +19,7 @@ limit(B, Kw) if bus(B, F, _), peak(F, _), cap(F, Kw).
 MOVING = [f"f{n}" for n in range(4)]
 
 
-def buses_with(pole):
+def buses_with(pole: str) -> list[str]:
     return ["id,feeder,controller", "g0,g,p1", "h0,h,p2", *(f"{it},f,{pole}" for it in MOVING)]
 
 
@@ -31,7 +31,7 @@ def lapses_at_moves(poletop: str, poles: int, gaps: Sequence[float]) -> Iterator
     cluster.init(feeder=["id,controller", "f,s1", "g,s1", "h,s1"], bus=buses_with("p2"))
     cluster.start(*cluster.controllers, *buses)
     for bus in buses:
-        cluster.equip(bus, [bus], lambda bus=bus: {(bus, "voltage"): {"pu": 1.0}})
+        cluster.equip(bus, [bus], {(bus, "voltage"): {"pu": 1.0}}.copy)
     cluster.deploy(PROGRAM)
     needs(lambda: all(record.computed(it) == 10 for it in buses), "control")
     time.sleep(5)
