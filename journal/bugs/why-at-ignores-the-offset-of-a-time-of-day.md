@@ -9,3 +9,5 @@
 **Fix.** A time of day with an offset is the last such moment.
 
 **Test.** `a_past_minute_has_its_rule_or_the_cause_of_its_failsafe_or_is_a_gap`, and the story `why_at_ignores_the_offset_of_a_time_of_day`, in `testbed/checks/bugs`.
+
+That story was void in the first hour of a day in UTC, which failed CI then. It took any refusal for a fix, and in that hour the bug can show as one. It now needs the right answer, at any hour.

@@ -1,6 +1,5 @@
 """`why --at 03:59:10-05:00` ("A time may also be 14:30, or have an offset") drops the offset in silence, and answers
-for another time. With --without the same time has its date. A refusal that names the offset or the form counts as a
-fix.
+for another time. With --without the same time has its date.
 """
 
 import json
@@ -9,7 +8,7 @@ from datetime import datetime, timedelta, timezone
 from time import sleep
 
 from rig.grids.street import STREET, street
-from rig.story import WITHOUT, Void, main
+from rig.story import WITHOUT, main
 from rig.sunspec import Inverter
 
 PROGRAM = (
@@ -28,14 +27,11 @@ def story(poletop):
     c.historian()
     sleep(14)
     then = int(time.time()) - 6
-    if then % 86400 < 3600:
-        raise Void("it cannot be played in the first hour of a day in UTC")
     local = datetime.fromtimestamp(then, timezone(timedelta(hours=-1)))
     at = local.isoformat() if WITHOUT else local.timetz().isoformat()
     done = c.run(f"why i1 --at {at} --json")
     if done.returncode and not done.stdout:
-        print(done.stderr)
-        return []
+        return [f"--at {at} is refused: {done.stderr}"]
     said = json.loads(done.stdout)
     off = said["at_ms"] / 1000 - then
     return [f"--at {at} is answered for a time {off:.0f} s away: {said['summary']}"] if off else []
