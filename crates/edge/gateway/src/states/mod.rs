@@ -4,17 +4,6 @@
 //! and a command is ignored unless every reading behind it was taken after the last jump. So one reading causes at most
 //! one jump, however many hosts answer.
 //!
-//! A timer has no rate of its own. Each answer says since when its atom has held, and on how young readings, and the timer
-//! shows the whole seconds between those. So it counts nothing that has not been seen.
-//!
-//! A state whose commands do not reach it is *untended*: its row may no longer be what the rules would make it. It is then missing for
-//! any rule that requires it. One that is `optional` keeps its row, since no rule is to do without a reading that is alive.
-//! A `failsafe` tends no timer, since its host may be the only one that cannot see the atom. While a timer is missing it has no other command,
-//! so it goes by the answer's past, which still has its row.
-//!
-//! A change that could have made a timer's atom false starts it again, unless it has ended. It then stays so while the new atom holds,
-//! unless a change in between has left the atom no way to hold.
-//!
 //! A state that a deploy drops stays for the plans from before that deploy, which serve until the new ones are whole. So does each
 //! earlier *form* of one whose declaration it changes. The newest form that its plan has commanded leads, and the others copy it.
 //!
@@ -26,6 +15,9 @@
 //! row is kept *in doubt* until a permit that is as new. If that still names the device, the row is emptied, and then stands for the starts.
 //! So is one whose state was dropped and declared again in revisions that the gateway has skipped, which its copy shows.
 
+mod commands;
+mod timer;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,14 +26,15 @@ use poletop_number::Number;
 use poletop_plan::permit::{SavedState, Terms};
 use poletop_plan::{
     Command, DeviceName, Input, NodeId, Output, OutputKind, PlanName, Revision, StateColumn, StateKind, StateSpec,
-    TimedAtom,
 };
+use poletop_protocol::Absence;
 use poletop_protocol::leaf::Values;
-use poletop_protocol::timing::{DATING_ERROR, LEASE, REMEMBERED, TICK, UNWATCHED};
-use poletop_protocol::{Absence, Unread};
+use poletop_protocol::timing::UNWATCHED;
 
+pub use self::commands::Evidence;
+use self::timer::Timer;
 use crate::by_device::{ByDevice, OfDevice};
-use crate::doubt::{Doubt, Heading, Motion};
+use crate::doubt::{Doubt, Motion};
 use crate::leaf::OVERLAP;
 use crate::outside::Outside;
 use crate::recent::{Recent, Stay};
@@ -57,42 +50,6 @@ const LONGEST_SAVE: Duration = Duration::from_secs(1);
 const LONGEST_HAND_OVER: Duration = Duration::from_secs(5);
 /// A value is held in millionths of its last place. A rate times microseconds is a whole number of those.
 const FINE: i128 = 1_000_000;
-
-/// What an answer says of the readings behind a command.
-#[derive(Clone, Copy)]
-pub struct Evidence<'a> {
-    /// When the oldest of them was taken, at the latest.
-    pub oldest: Instant,
-    /// When the answer's lease ends.
-    pub expires: Instant,
-    /// For a timer: since when its atom has held, as far back as the answer could see.
-    pub held_since: Option<Instant>,
-    /// Whether it was seen to be false just before.
-    pub follows_a_dip: bool,
-    /// When the answer's plan came. Other rules or facts applied before then.
-    pub planned: Instant,
-    /// When a gateway that the command could depend on has just started. Its readings may be unknown until then.
-    pub restarted: Option<Instant>,
-    /// How many gateways the answer lacks that the command could depend on.
-    pub missing: u32,
-    pub unread: &'a Unread,
-    /// Whether the command could depend on any ramp among those.
-    pub rests_on_a_ramp: bool,
-    /// False for a fail-safe that stands in for a command which was withheld, or could not come.
-    pub is_the_rules_own: bool,
-    /// If the command could depend on sites that the answer lacks: its plan, and how many gateways those have.
-    pub unreached: Option<(PlanName, u32)>,
-    /// For a timer: its command in the newest moment of the answer's past, unless that lacks the living.
-    pub latest: Option<&'a Command>,
-}
-
-impl Evidence<'_> {
-    /// The latest that a spell can really have begun, which this answer dates from `since`. No reading was taken after now, so
-    /// none is dated too early by more than the answer's age.
-    fn begun_by(&self, since: Instant, now: Instant) -> Instant {
-        now.min(since + (now - self.oldest))
-    }
-}
 
 pub struct States {
     states: ByDevice<State>,
@@ -126,8 +83,6 @@ struct State {
     has_been_commanded: bool,
     /// The oldest reading of the last command that it was free to follow. `None` once that is too old.
     tended: Option<Instant>,
-    /// For a timer: it had ended when it was last watched, and may be about to again. To show less would lift its cut for a moment.
-    is_catching_up: bool,
     /// As in the [`Evidence`] that it last obeyed.
     unreached: Option<(PlanName, u32)>,
     fine: Vec<i128>,
@@ -137,28 +92,9 @@ struct State {
     rate: Option<(Values, Instant)>,
     /// For a timer, this is also from when it counts.
     jumped: Instant,
-    /// For a timer that is counting: its atom has held on every reading until this.
-    held_until: Option<Instant>,
     /// Whether the last command would have moved it, and was ignored for the age of its readings.
     is_waiting: bool,
-    /// For a timer: how much later than `jumped` its spell may really have begun.
-    dating_error: Duration,
-    /// For a timer: how many gateways the last answer that it counted on lacked.
-    missing: u32,
-    /// For a timer: when that number last rose.
-    lost_a_gateway: Instant,
-    /// For a timer: when the plan of that answer came.
-    planned: Instant,
-    /// For a timer: the atom that it counts on.
-    atom: Option<TimedAtom>,
-    /// For a timer: each plan that came from then on follows one that could have made that false, and that may never command it.
-    atom_doubted: Option<Instant>,
-    /// For a timer: until when the old atom was seen to hold, before the last plan that could have made it false.
-    atom_narrowed: Instant,
-    /// For a timer: when an answer first showed that atom to hold, if it has had another. `NEVER` until then.
-    atom_seen: Instant,
-    /// For a timer: the spell that a dip has just broken off.
-    broken: Option<Broken>,
+    timer: Timer,
     doubt: Doubt,
     /// Its row came from the disk or the keepers, without what a rate had lately added. The doubt of that, and by when it will have made that good.
     regains: Option<(Absence, Instant)>,
@@ -187,19 +123,6 @@ struct Unsaved {
     is_overdue: bool,
     /// What the state is to have once it has jumped.
     doubt: Doubt,
-}
-
-/// An answer joins readings of different ages, so it can show a dip that never was: one reading has fallen, and a calm
-/// gateway has yet to say that another had risen before. Once every reading is younger than the dip, the past tells.
-#[derive(Clone, Copy)]
-struct Broken {
-    /// These are as the timer had them.
-    jumped: Instant,
-    held_until: Instant,
-    dating_error: Duration,
-    planned: Instant,
-    /// When the latest dip was first heard of.
-    at: Instant,
 }
 
 struct Dropped {
@@ -254,9 +177,9 @@ impl States {
             let name = (output.device.clone(), output.name.clone());
             let stays = old.get(&name).is_some_and(|it| row_for(&it.to_saved(), spec).is_some());
             self.states.push(match stays.then(|| old.remove(&name)).flatten() {
-                Some(state) if state.spec.declares_the_same(spec) => {
-                    let is_narrowed = state.atom.as_ref().zip(spec.atom()).is_some_and(|(old, new)| !old.implies(new));
-                    State { atom_doubted: state.atom_doubted.or(is_narrowed.then_some(out.now)), ..state }
+                Some(mut state) if state.spec.declares_the_same(spec) => {
+                    state.timer.expect(spec, out.now);
+                    state
                 }
                 // A jump that was waiting for the disk has not been reported, so it is never made.
                 Some(state) => {
@@ -293,16 +216,6 @@ impl States {
         self.review_ownership(out);
         self.assigned = (revision, out.now);
         self.edition += 1;
-    }
-
-    /// This timer may have missed a change that could have made its atom false. If it `was_false` for certain, even its end is taken back.
-    pub fn doubt_atom(&mut self, Output { device, name, .. }: &Output, was_false: bool, before: Instant) {
-        self.edition += u64::from(was_false);
-        match self.states.find_mut(device, |state| state.is_timer() && state.name == *name) {
-            Some(timer) if was_false => timer.start_again(before),
-            Some(timer) => timer.atom_doubted = Some(before),
-            None => {}
-        }
     }
 
     /// The disk has a new permit. `gained` has the rows of any devices that have come with it. It `is_current` unless it is
@@ -428,11 +341,6 @@ impl States {
         self.find(input, as_of).is_some()
     }
 
-    /// Whether this input is a state that rules require, and must not have.
-    pub fn is_untended(&self, input: &Input, as_of: Revision) -> bool {
-        !input.is_optional && self.find(input, as_of).is_some_and(State::is_untended)
-    }
-
     /// `None` if there is no such state, or it lacks a column, or it is missing.
     pub fn read(&self, input: &Input, as_of: Revision) -> Option<Values> {
         let state = self.find(input, as_of).filter(|state| !state.is_missing())?;
@@ -443,11 +351,6 @@ impl States {
     /// The same over the last few seconds, newest first, whether or not it was tended.
     pub fn read_recent(&self, input: &Input, as_of: Revision, now: Instant) -> Vec<Stay> {
         self.find(input, as_of).map_or(Vec::new(), |state| state.recent.read(&input.columns, now))
-    }
-
-    /// How frames are to name this input, if it is a state whose row is in doubt.
-    pub fn absences(&self, input: &Input, as_of: Revision) -> [Option<Absence>; 2] {
-        self.find(input, as_of).map_or([None; 2], |state| state.doubt.absences())
     }
 
     /// For [`Strays`](poletop_protocol::Strays). Another plan's count may be of another scope, and so says nothing.
@@ -461,40 +364,16 @@ impl States {
         self.states.find(device, |state| state.name == *name).is_some_and(|state| state.unreached.is_some())
     }
 
-    /// If this input is a timer that shows its end: until when its atom has been seen to hold, by a plan that came no
-    /// earlier than `planned`.
-    pub fn ended_as_of(&self, input: &Input, as_of: Revision, planned: Instant) -> Option<Instant> {
-        let state = self.find(input, as_of).filter(|state| state.has_ended())?;
-        state.held_until.map(|until| if state.planned < planned { until - REMEMBERED } else { until })
-    }
-
     pub fn note_rows(&mut self, now: Instant) {
         for state in self.states.iter_mut().chain(self.dropped.iter_mut().map(|it| &mut it.state)) {
             state.recent.note_coarsely(now, &state.columns, (!state.is_missing()).then(|| state.row().collect()));
         }
     }
 
-    /// If this output is a state that cannot go on until it has an answer from younger readings: how young.
-    pub fn awaits(&self, Output { device, name, .. }: &Output) -> Option<Instant> {
-        let state = self.states.find(device, |state| state.name == *name).filter(|_| !self.is_frozen)?;
-        let last_needed = state.ends() - TICK;
-        let to_end = state.held_until.filter(|&until| until < last_needed).map(|_| last_needed);
-        let to_mend = state.held_until.and(state.broken).map(|broken| broken.at);
-        if state.is_waiting { Some(state.jumped) } else { to_mend.or(to_end) }
-    }
-
     /// The device, name, declaration and row of each state that is not missing.
     pub fn rows(&self) -> impl Iterator<Item = (&DeviceName, &Arc<str>, &StateSpec, Values)> {
         let present = self.states.iter().filter(|state| !state.is_missing());
         present.map(|state| (&state.device, &state.name, &*state.spec, state.row().collect()))
-    }
-
-    /// A state loses nothing by a command that would not move it, even if that is withheld. While it is missing, none shows that.
-    pub fn tend_if_at_rest(&mut self, output: &Output, command: &Command, oldest: Instant) {
-        let is_at_rest = |it: &State| it.is_commanded_by(output) && it.motion(command) == Some(Motion::Rests);
-        if let Some(state) = self.states.find_mut(&output.device, is_at_rest) {
-            state.tended = state.tended.map(|tended| tended.max(oldest));
-        }
     }
 
     /// Says whether it was obeyed.
@@ -556,10 +435,7 @@ impl States {
     pub fn void_rates(&mut self, now: Instant) {
         for state in self.states.iter_mut().chain(self.dropped.iter_mut().map(|it| &mut it.state)) {
             state.rate = None;
-            if state.is_timer() {
-                (state.jumped, state.held_until) = (now, state.held_until.and(Some(Instant::LONG_AGO)));
-                state.broken = None;
-            }
+            state.void_spell(now);
         }
     }
 
@@ -572,7 +448,7 @@ impl States {
     pub fn advance(&mut self, out: &mut Outside) {
         for state in self.states.iter_mut().chain(self.dropped.iter_mut().map(|it| &mut it.state)) {
             state.rate.take_if(|_| self.is_frozen);
-            self.edition += u64::from(self.is_frozen && std::mem::take(&mut state.is_catching_up));
+            self.edition += u64::from(self.is_frozen && std::mem::take(&mut state.timer.is_catching_up));
             state.integrate(out.now);
             let has_counted = !self.is_frozen && state.follow_spell(out);
             let is_left = state.tended.take_if(|&mut tended| out.has_come(tended + UNWATCHED)).is_some();
@@ -666,23 +542,13 @@ impl State {
             made_under: since,
             has_been_commanded: false,
             tended: Some(now),
-            is_catching_up: false,
             unreached: None,
             fine: Vec::new(),
             integrated: now,
             rate: None,
             jumped: now,
-            held_until: None,
             is_waiting: false,
-            dating_error: Duration::ZERO,
-            missing: 0,
-            lost_a_gateway: Instant::LONG_AGO,
-            planned: Instant::LONG_AGO,
-            atom: spec.atom().cloned(),
-            atom_doubted: None,
-            atom_narrowed: Instant::LONG_AGO,
-            atom_seen: Instant::LONG_AGO,
-            broken: None,
+            timer: Timer::new(spec),
             doubt: Doubt::new(name, spec.is_timer(), earlier.is_none()),
             regains: None,
             columns: spec.columns.iter().map(|column| column.name.clone()).collect(),
@@ -728,7 +594,7 @@ impl State {
         let value = |column: &StateColumn| leader.row().nth(leader.columns.iter().position(|it| *it == column.name)?);
         let row: Values = self.spec.columns.iter().filter_map(value).collect();
         let jumps = leader.jumped >= self.jumped && !self.has_row(&row);
-        (self.rate, self.held_until, self.tended) = (None, None, self.tended.max(leader.tended));
+        (self.rate, self.timer.held_until, self.tended) = (None, None, self.tended.max(leader.tended));
         self.doubt.clone_from(&leader.doubt);
         self.set(&row);
         if jumps {
@@ -784,218 +650,6 @@ impl State {
         self.is(&output.device, &output.name) && is_declared_so()
     }
 
-    /// Commands now come from the plan of this output, which came at that time. Returns true if it has started again.
-    fn follow_atom(&mut self, output: &Output, planned: Instant) -> bool {
-        let OutputKind::State(spec) = &output.kind else { return false };
-        let was_narrowed = self.atom_doubted.take_if(|from| *from <= planned).is_some();
-        if spec.atom() == self.atom.as_ref() && !was_narrowed {
-            return false;
-        }
-        let old = std::mem::replace(&mut self.atom, spec.atom().cloned());
-        self.atom_seen = Instant::NEVER;
-        if old.zip(spec.atom()).is_some_and(|(old, new)| old.implies(new)) && !was_narrowed {
-            return false;
-        }
-        (self.atom_narrowed, self.broken) = (self.held_until.map_or(planned, |until| planned.min(until)), None);
-        if self.has_ended() {
-            return false;
-        }
-        self.start_again(planned);
-        true
-    }
-
-    /// A timer counts nothing from before then.
-    fn start_again(&mut self, from: Instant) {
-        self.set(&self.starts());
-        (self.jumped, self.held_until, self.broken) = (self.jumped.max(from), None, None);
-    }
-
-    fn is_untended(&self) -> bool {
-        self.tended.is_none() || self.is_catching_up
-    }
-
-    /// The answer's own command, unless that can have failed for want of this very timer.
-    fn heeded<'a>(&self, command: &'a Command, evidence: Evidence<'a>) -> &'a Command {
-        evidence.latest.filter(|_| self.is_untended() && *command == Command::Failsafe).unwrap_or(command)
-    }
-
-    /// A command has reached it. Returns true if it was untended until then.
-    fn tend(&mut self, command: &Command, evidence: Evidence) -> bool {
-        let tends = if self.is_timer() { *command != Command::Failsafe } else { evidence.is_the_rules_own };
-        let was_untended = self.is_untended();
-        self.tended = self.tended.max(tends.then_some(evidence.oldest));
-        self.is_catching_up &= !matches!(command, Command::Next(_));
-        was_untended && !self.is_untended()
-    }
-
-    /// Whether the readings behind a command are young enough. Any are for a timer, unless it would jump.
-    fn admits(&mut self, command: &Command, oldest: Instant) -> bool {
-        let would_move = match command {
-            Command::Next(row) => !self.has_row(row),
-            Command::Rate(_) => !self.is_timer(),
-            _ => false,
-        };
-        self.is_waiting = would_move && oldest <= self.jumped;
-        let is_admitted = oldest > self.jumped || self.is_timer() && !would_move;
-        self.has_been_commanded |= is_admitted && *command != Command::Failsafe;
-        is_admitted
-    }
-
-    /// Returns true if it has jumped, or what frames say of it has changed.
-    fn obey(&mut self, command: &Command, evidence: Evidence, now: Instant) -> bool {
-        let jumps = matches!(command, Command::Next(row) if !self.has_row(row));
-        let (before, doubt) = (self.doubt.absences(), self.doubt_after(command, evidence));
-        let is_disturbed = self.doubt.is_disturbed_by(evidence.unread);
-        self.rate = None;
-        if matches!(command, Command::Next(_)) && self.is_timer() {
-            self.break_spell(now);
-        }
-        match command {
-            Command::Next(row) if jumps => self.jump(row, now),
-            Command::Next(_) if self.is_timer() => {
-                (self.jumped, self.held_until) = (self.jumped.max(evidence.oldest), None);
-            }
-            Command::Next(row) => self.set(row),
-            Command::Rate(_) if self.is_timer() => {}
-            Command::Rate(rate) => self.rate = Some((rate.clone(), evidence.expires)),
-            _ => {}
-        }
-        self.doubt = doubt;
-        if matches!(command, Command::Rate(_)) && self.is_timer() {
-            self.lengthen_spell(evidence, is_disturbed, now);
-        }
-        let unreached_before = std::mem::replace(&mut self.unreached, evidence.unreached);
-        jumps || self.doubt.absences() != before || self.unreached != unreached_before
-    }
-
-    /// `None` if the rules could not say.
-    fn motion(&self, command: &Command) -> Option<Motion> {
-        let step = |((value, rate), column): ((&i128, &Number), &StateColumn)| {
-            within(column, value + i128::from(rate.millionths())).cmp(value)
-        };
-        let leap = |row: &Values| row.iter().zip(self.row()).map(|(new, old)| new.cmp(&old)).collect();
-        Some(match command {
-            Command::Next(row) if self.has_row(row) => Motion::Rests,
-            Command::Next(row) if *row == self.starts() => Motion::Resets(leap(row)),
-            Command::Next(row) => Motion::Jumps(leap(row)),
-            Command::Rate(rate) => match self.fine.iter().zip(rate).zip(&self.spec.columns).map(step).collect() {
-                Heading::NONE => Motion::Rests,
-                heading => Motion::Runs(heading),
-            },
-            Command::Hold => Motion::Rests,
-            Command::Failsafe | Command::Set(_) => return None,
-        })
-    }
-
-    fn doubt_after(&self, command: &Command, evidence: Evidence) -> Doubt {
-        let mut doubt = self.doubt.clone();
-        self.motion(command).into_iter().for_each(|it| doubt.follow(it, evidence.unread, evidence.rests_on_a_ramp));
-        doubt
-    }
-
-    fn has_ended(&self) -> bool {
-        self.is_timer() && self.row().next() == self.spec.columns.first().map(|column| column.high)
-    }
-
-    /// A timer starts again from the first moment that the answer shows, unless earlier answers have covered that. They
-    /// have not covered what a gateway that they lacked now tells, nor what a new plan makes of the past. A dip may be a
-    /// fault's doing if the answer `is_disturbed`, and a deploy's if it is from before the plan.
-    fn lengthen_spell(&mut self, evidence: Evidence, is_disturbed: bool, now: Instant) {
-        let Evidence { oldest, held_since: Some(since), follows_a_dip, planned, restarted, missing, .. } = evidence
-        else {
-            return;
-        };
-        // What a new atom makes of the time before it takes no end back. Nor does a reading that a plan adds or moves, for having no past.
-        self.atom_seen = if planned > self.planned { now } else { self.atom_seen.min(now) };
-        let is_from_before = since <= self.atom_narrowed || !follows_a_dip && since <= self.atom_seen + DATING_ERROR;
-        let since = if self.has_ended() && is_from_before { since.min(self.jumped) } else { since };
-        self.mend_spell(evidence.begun_by(since, now).max(since + DATING_ERROR), evidence);
-        // A new plan may date the dip that the spell began with a little later, which is no reason to take an end back.
-        let is_another_dip = !self.has_ended() || since > self.jumped + DATING_ERROR;
-        if missing > self.missing {
-            self.lost_a_gateway = now;
-        }
-        // A new plan has not heard what a gateway read before it died or restarted, so its dips from then are no news.
-        let unheard = restarted.max(Some(self.lost_a_gateway).filter(|_| missing > 0));
-        let is_found_anew = planned > self.planned && is_another_dip && Some(since) > unheard;
-        // A gateway that is back from a restart has nothing to tell of the time before, so that takes no end back.
-        let has_returned = missing < self.missing && (!self.has_ended() || Some(since) > restarted);
-        let is_told_late = follows_a_dip && (has_returned || is_found_anew);
-        let start = match self.held_until {
-            // To a host that never heard it, a gateway is silent in all the past, though another may have heard it until now.
-            None if missing > 0 => now,
-            None => since.max(planned).max(restarted.unwrap_or(since)),
-            Some(until) if since + DATING_ERROR > until || is_told_late => since,
-            Some(_) => self.jumped,
-        };
-        if start > self.jumped + DATING_ERROR && follows_a_dip {
-            self.break_spell(now);
-        }
-        (self.missing, self.planned) = (missing, planned);
-        let dating_error = evidence.begun_by(since, now) - start.max(self.jumped);
-        if start > self.jumped || self.held_until.is_none() {
-            self.dating_error = dating_error;
-        } else if missing == 0 && self.held_until <= Some(oldest) {
-            self.dating_error = self.dating_error.min(dating_error);
-        }
-        if start > self.jumped && self.has_ended() && (is_disturbed || !follows_a_dip || since <= planned) {
-            self.doubt.start_afresh();
-        }
-        (self.jumped, self.held_until) = (self.jumped.max(start), self.held_until.max(Some(oldest)));
-    }
-
-    /// A timer has heard of a dip. A spell that lacked a gateway is not kept, since that one may tell of an earlier dip.
-    fn break_spell(&mut self, at: Instant) {
-        // The same dip is told in each answer until it ends. To ask anew each time would use up the budget for asking.
-        if self.held_until.is_none() {
-            return;
-        }
-        let State { jumped, dating_error, planned, .. } = *self;
-        let whole = self.held_until.filter(|_| self.missing == 0);
-        let spell = self.broken.or(whole.map(|held_until| Broken { jumped, held_until, dating_error, planned, at }));
-        self.broken = spell.map(|spell| Broken { at, ..spell });
-    }
-
-    /// Goes on with the broken spell if the atom has held all along, once an answer is young enough to say. A gateway
-    /// that has restarted has forgotten the readings that may have broken it.
-    fn mend_spell(&mut self, begun_by: Instant, Evidence { oldest, missing, planned, restarted, .. }: Evidence) {
-        let Some(broken) = self.broken.take_if(|broken| oldest > broken.at) else { return };
-        if missing == 0 && planned == broken.planned && restarted.max(Some(begun_by)) <= Some(broken.held_until) {
-            (self.jumped, self.held_until, self.dating_error) = (broken.jumped, Some(oldest), broken.dating_error);
-        }
-    }
-
-    /// When a timer will have counted to its end.
-    fn ends(&self) -> Instant {
-        let micros = self.spec.columns.first().map_or(0, |it| it.high.millionths() - it.start.millionths());
-        Instant(self.jumped.0.saturating_add(micros))
-    }
-
-    /// Has a timer show the whole seconds of its spell, in which the last readings stand for their tick. Nobody can say
-    /// that the atom has held while nobody watched. Returns true if its row has changed.
-    fn follow_spell(&mut self, out: &mut Outside) -> bool {
-        let Some(until) = self.held_until else { return false };
-        let before = (self.fine.clone(), self.is_untended());
-        if out.has_come(until + UNWATCHED) {
-            if self.has_ended() {
-                self.doubt.start_afresh();
-                self.is_catching_up = true;
-            }
-            self.set(&self.starts());
-            (self.held_until, self.tended) = (None, None);
-        } else if let Some(column) = self.spec.columns.first() {
-            let whole = |end: Instant| Duration::from_secs((end - self.jumped).as_secs());
-            let has_passed = out.has_come(self.jumped + self.dating_error + whole(until + TICK));
-            let counted = if has_passed { until + TICK } else { out.now - self.dating_error };
-            self.fine[0] = within(column, fine(column.start) + whole(counted).as_micros() as i128 * FINE);
-            self.is_catching_up &= !self.has_ended() && self.ends() <= out.now + LEASE;
-        }
-        if self.has_ended() {
-            self.doubt.end();
-        }
-        self.fine != before.0 || self.is_untended() != before.1
-    }
-
     fn must_save(&self, row: &[Number]) -> bool {
         self.is_kept() && (self.is_foreign || !self.has_row(row))
     }
@@ -1049,7 +703,7 @@ impl State {
 
     fn jump(&mut self, row: &[Number], now: Instant) {
         self.set(row);
-        (self.jumped, self.held_until) = (now, None);
+        (self.jumped, self.timer.held_until) = (now, None);
         self.doubt.end();
     }
 

@@ -1,0 +1,162 @@
+//! How a state takes a command.
+//!
+//! A state whose commands do not reach it is *untended*: its row may no longer be what the rules would make it. It is then missing for
+//! any rule that requires it. One that is `optional` keeps its row, since no rule is to do without a reading that is alive.
+//! A `failsafe` tends no timer, since its host may be the only one that cannot see the atom. While a timer is missing it has no other command,
+//! so it goes by the answer's past, which still has its row.
+
+use poletop_number::Number;
+use poletop_plan::{Command, Input, Output, PlanName, Revision, StateColumn};
+use poletop_protocol::leaf::Values;
+use poletop_protocol::{Absence, Unread};
+
+use super::{State, States, within};
+use crate::Instant;
+use crate::doubt::{Doubt, Heading, Motion};
+
+/// What an answer says of the readings behind a command.
+#[derive(Clone, Copy)]
+pub struct Evidence<'a> {
+    /// When the oldest of them was taken, at the latest.
+    pub oldest: Instant,
+    /// When the answer's lease ends.
+    pub expires: Instant,
+    /// For a timer: since when its atom has held, as far back as the answer could see.
+    pub held_since: Option<Instant>,
+    /// Whether it was seen to be false just before.
+    pub follows_a_dip: bool,
+    /// When the answer's plan came. Other rules or facts applied before then.
+    pub planned: Instant,
+    /// When a gateway that the command could depend on has just started. Its readings may be unknown until then.
+    pub restarted: Option<Instant>,
+    /// How many gateways the answer lacks that the command could depend on.
+    pub missing: u32,
+    pub unread: &'a Unread,
+    /// Whether the command could depend on any ramp among those.
+    pub rests_on_a_ramp: bool,
+    /// False for a fail-safe that stands in for a command which was withheld, or could not come.
+    pub is_the_rules_own: bool,
+    /// If the command could depend on sites that the answer lacks: its plan, and how many gateways those have.
+    pub unreached: Option<(PlanName, u32)>,
+    /// For a timer: its command in the newest moment of the answer's past, unless that lacks the living.
+    pub latest: Option<&'a Command>,
+}
+
+impl Evidence<'_> {
+    /// The latest that a spell can really have begun, which this answer dates from `since`. No reading was taken after now, so
+    /// none is dated too early by more than the answer's age.
+    pub(super) fn begun_by(&self, since: Instant, now: Instant) -> Instant {
+        now.min(since + (now - self.oldest))
+    }
+}
+
+impl States {
+    /// Whether this input is a state that rules require, and must not have.
+    pub fn is_untended(&self, input: &Input, as_of: Revision) -> bool {
+        !input.is_optional && self.find(input, as_of).is_some_and(State::is_untended)
+    }
+
+    /// How frames are to name this input, if it is a state whose row is in doubt.
+    pub fn absences(&self, input: &Input, as_of: Revision) -> [Option<Absence>; 2] {
+        self.find(input, as_of).map_or([None; 2], |state| state.doubt.absences())
+    }
+
+    /// If this output is a state that cannot go on until it has an answer from younger readings: how young.
+    pub fn awaits(&self, Output { device, name, .. }: &Output) -> Option<Instant> {
+        let state = self.states.find(device, |state| state.name == *name).filter(|_| !self.is_frozen)?;
+        if state.is_waiting { Some(state.jumped) } else { state.timer_awaits() }
+    }
+
+    /// A state loses nothing by a command that would not move it, even if that is withheld. While it is missing, none shows that.
+    pub fn tend_if_at_rest(&mut self, output: &Output, command: &Command, oldest: Instant) {
+        let is_at_rest = |it: &State| it.is_commanded_by(output) && it.motion(command) == Some(Motion::Rests);
+        if let Some(state) = self.states.find_mut(&output.device, is_at_rest) {
+            state.tended = state.tended.map(|tended| tended.max(oldest));
+        }
+    }
+}
+
+impl State {
+    pub(super) fn is_untended(&self) -> bool {
+        self.tended.is_none() || self.timer.is_catching_up
+    }
+
+    /// The answer's own command, unless that can have failed for want of this very timer.
+    pub(super) fn heeded<'a>(&self, command: &'a Command, evidence: Evidence<'a>) -> &'a Command {
+        evidence.latest.filter(|_| self.is_untended() && *command == Command::Failsafe).unwrap_or(command)
+    }
+
+    /// A command has reached it. Returns true if it was untended until then.
+    pub(super) fn tend(&mut self, command: &Command, evidence: Evidence) -> bool {
+        let tends = if self.is_timer() { *command != Command::Failsafe } else { evidence.is_the_rules_own };
+        let was_untended = self.is_untended();
+        self.tended = self.tended.max(tends.then_some(evidence.oldest));
+        self.timer.is_catching_up &= !matches!(command, Command::Next(_));
+        was_untended && !self.is_untended()
+    }
+
+    /// Whether the readings behind a command are young enough. Any are for a timer, unless it would jump.
+    pub(super) fn admits(&mut self, command: &Command, oldest: Instant) -> bool {
+        let would_move = match command {
+            Command::Next(row) => !self.has_row(row),
+            Command::Rate(_) => !self.is_timer(),
+            _ => false,
+        };
+        self.is_waiting = would_move && oldest <= self.jumped;
+        let is_admitted = oldest > self.jumped || self.is_timer() && !would_move;
+        self.has_been_commanded |= is_admitted && *command != Command::Failsafe;
+        is_admitted
+    }
+
+    /// Returns true if it has jumped, or what frames say of it has changed.
+    pub(super) fn obey(&mut self, command: &Command, evidence: Evidence, now: Instant) -> bool {
+        let jumps = matches!(command, Command::Next(row) if !self.has_row(row));
+        let (before, doubt) = (self.doubt.absences(), self.doubt_after(command, evidence));
+        let is_disturbed = self.doubt.is_disturbed_by(evidence.unread);
+        self.rate = None;
+        if matches!(command, Command::Next(_)) && self.is_timer() {
+            self.break_spell(now);
+        }
+        match command {
+            Command::Next(row) if jumps => self.jump(row, now),
+            Command::Next(_) if self.is_timer() => {
+                (self.jumped, self.timer.held_until) = (self.jumped.max(evidence.oldest), None);
+            }
+            Command::Next(row) => self.set(row),
+            Command::Rate(_) if self.is_timer() => {}
+            Command::Rate(rate) => self.rate = Some((rate.clone(), evidence.expires)),
+            _ => {}
+        }
+        self.doubt = doubt;
+        if matches!(command, Command::Rate(_)) && self.is_timer() {
+            self.lengthen_spell(evidence, is_disturbed, now);
+        }
+        let unreached_before = std::mem::replace(&mut self.unreached, evidence.unreached);
+        jumps || self.doubt.absences() != before || self.unreached != unreached_before
+    }
+
+    /// `None` if the rules could not say.
+    pub(super) fn motion(&self, command: &Command) -> Option<Motion> {
+        let step = |((value, rate), column): ((&i128, &Number), &StateColumn)| {
+            within(column, value + i128::from(rate.millionths())).cmp(value)
+        };
+        let leap = |row: &Values| row.iter().zip(self.row()).map(|(new, old)| new.cmp(&old)).collect();
+        Some(match command {
+            Command::Next(row) if self.has_row(row) => Motion::Rests,
+            Command::Next(row) if *row == self.starts() => Motion::Resets(leap(row)),
+            Command::Next(row) => Motion::Jumps(leap(row)),
+            Command::Rate(rate) => match self.fine.iter().zip(rate).zip(&self.spec.columns).map(step).collect() {
+                Heading::NONE => Motion::Rests,
+                heading => Motion::Runs(heading),
+            },
+            Command::Hold => Motion::Rests,
+            Command::Failsafe | Command::Set(_) => return None,
+        })
+    }
+
+    pub(super) fn doubt_after(&self, command: &Command, evidence: Evidence) -> Doubt {
+        let mut doubt = self.doubt.clone();
+        self.motion(command).into_iter().for_each(|it| doubt.follow(it, evidence.unread, evidence.rests_on_a_ramp));
+        doubt
+    }
+}
