@@ -184,7 +184,7 @@ impl Gateway {
     fn take_booklet(&mut self, Opened { from, edition, after, booklet, sealer }: Opened) {
         let digest = booklet.digest(NodeId::of(&self.out.name));
         if digest != self.booklet.held.digest {
-            self.devices.outputs.rows_follow = after;
+            self.devices.outputs.saves.rows_follow = after;
         }
         let mut rows = Rows::as_sealed(edition, booklet, Some(sealer), digest);
         if let Some(own) = self.saved_rows() {
@@ -226,7 +226,7 @@ impl Gateway {
         // The newest plan's fail-safes can bound the others'.
         leaves.iter_mut().rev().for_each(|leaf| leaf.follow_schedules(devices, out));
         let must_wait = lacks_rows || booklet.named.is_none();
-        devices.outputs.earliest_first_lease =
+        devices.outputs.saves.earliest_first_lease =
             booklet.is_needed.then(|| if must_wait { Instant::NEVER } else { booklet.since + LEASE });
         out.awaits_the_leader |= booklet.is_needed
             && booklet.named.is_none_or(|(_, at)| booklet.lacks_what_is_named() && out.has_come(at + PATIENCE));

@@ -49,7 +49,7 @@ impl Inspection {
 
     /// Its value, if it has been read back with another than it was last written.
     fn moved_to(&self, port: &Port) -> Option<Number> {
-        let last = port.last.as_ref().filter(|last| last.hold.is_some())?;
+        let last = port.last().filter(|last| last.hold.is_some())?;
         let &(version, value) = self.moved.get(&(port.device.clone(), port.name.clone()))?;
         (version == last.version).then_some(value)
     }
@@ -140,7 +140,7 @@ impl Gateway {
     /// How many outputs of the assignment have their fail-safe.
     pub fn outputs_in_failsafe(&self) -> usize {
         let assigned = self.devices.outputs.ports().iter().filter(|port| port.control(self.out.now).is_some());
-        assigned.filter(|port| port.last.as_ref().is_some_and(|last| last.source != Source::Rule)).count()
+        assigned.filter(|port| port.last().is_some_and(|last| last.source != Source::Rule)).count()
     }
 
     pub(crate) fn hear_question(&mut self, from: NodeId, bytes: &[u8]) {
@@ -214,7 +214,7 @@ impl Gateway {
             let output = OutputReport {
                 device: port.device.id.clone(),
                 // The driver may have spared a command that was in force.
-                written: port.last.as_ref().filter(|last| !(port.is_hold && last.is_unnumbered())).map(written),
+                written: port.last().filter(|last| !(port.is_hold && last.is_unnumbered())).map(written),
                 obeyed: obeyed.map(|it| Obeyed { answer: it.answer.filter(|_| wants_answers), ..it }),
                 failure: self.inspection.failure(port).cloned(),
                 overrides: self.overrides.reported_for(port, wants_answers),

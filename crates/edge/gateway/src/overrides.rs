@@ -234,11 +234,11 @@ impl Gateway {
                 return false;
             }
             let after = *lift.after.get_or_insert(assigned);
-            let present = outputs.earliest_first_lease.unwrap_or(Instant::LONG_AGO);
+            let present = outputs.saves.earliest_first_lease.unwrap_or(Instant::LONG_AGO);
             lift.fresh_from = lift.fresh_from.or(Some(present).filter(|&it| !lacks_rows && it < Instant::NEVER));
             let lacks_rows = lacks_rows && lift.fresh_from.is_none();
             let fresh_from =
-                if outputs.doubts_its_permit { Instant::NEVER } else { lift.fresh_from.unwrap_or(present) };
+                if outputs.saves.doubts_its_permit { Instant::NEVER } else { lift.fresh_from.unwrap_or(present) };
             let is_behind = |port: &&Port| {
                 let may_rest_on_old_rows =
                     port.obeyed.is_some() && now < port.basis.expires && port.basis.expires < fresh_from;
@@ -370,7 +370,7 @@ impl Gateway {
         {
             leaves.iter_mut().for_each(|leaf| leaf.serve_again());
         }
-        devices.outputs.is_owed_an_override = overrides.owed.is_some();
+        devices.outputs.saves.is_owed_an_override = overrides.owed.is_some();
         if !overrides.doubted.is_empty()
             && overrides.doubted_until.is_some_and(|until| out.has_come(until))
             && overrides.doubted.extract_if(.., |it| !overrides.waiting.contains_key(it)).count() > 0

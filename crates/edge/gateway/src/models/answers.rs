@@ -136,7 +136,8 @@ impl Model for Answers {
                     expires,
                 };
                 let command = value.map_or(Command::Failsafe, Command::Set);
-                if state.outputs.admit(0, &command, &grant, now) || self.0 == Some(Flaw::ObeysWhatIsNotAdmitted) {
+                if state.outputs.admit(0, &command, &grant, now).is_ok() || self.0 == Some(Flaw::ObeysWhatIsNotAdmitted)
+                {
                     state.outputs.obey(0, &kind, &command, &grant, &mut out);
                     // Leaving a held value as it is is also an answer, and has its time like any other.
                     allowed = Some(expires).filter(|_| value.is_some() || kind == HOLD);

@@ -215,7 +215,7 @@ impl Story {
                     expires: NOW + LEASE,
                 };
                 let is_in_service = gateway.outputs.ports().first()?.right.covers(&kind);
-                (is_in_service && gateway.outputs.admit(0, &Command::Failsafe, &grant, NOW)).then_some(())?;
+                (is_in_service && gateway.outputs.admit(0, &Command::Failsafe, &grant, NOW).is_ok()).then_some(())?;
                 gateway.outputs.obey(0, &kind, &Command::Set(Number::ONE), &grant, out);
             }
             Step::DriverLetsGo(_) => {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use poletop_number::Number;
 use poletop_plan::Revision;
 
-use super::{Outputs, Port};
+use super::{Outputs, Port, Writer};
 use crate::Instant;
 use crate::outside::Outside;
 
@@ -33,10 +33,11 @@ impl Outputs {
 
     /// From now on it takes the place of the fail-safe that the plan of this revision declares.
     pub fn schedule_failsafe(&mut self, port: usize, revision: Revision, failsafe: Number) {
-        let Port { scheduled, assigned, owed, floor, last, .. } = &mut self.ports[port];
+        let Port { scheduled, assigned, floor, writer: Writer { owed, last, .. }, .. } = &mut self.ports[port];
         let oldest = last.as_ref().map_or(*floor, |last| last.revision);
         scheduled.failsafes.retain(|&revision, _| revision >= oldest);
-        let newer = assigned.filter(|&(newest, _)| revision < newest.min(self.rows_follow)).and_then(|(_, it)| it);
+        let newer =
+            assigned.filter(|&(newest, _)| revision < newest.min(self.saves.rows_follow)).and_then(|(_, it)| it);
         if newer.zip(scheduled.failsafes.get(&revision)).is_some_and(|(newer, &own)| failsafe > newer.max(own)) {
             scheduled.is_overtaken = true;
             return;
@@ -50,13 +51,14 @@ impl Outputs {
 impl Port {
     /// A device that has just come is at its last gateway's fail-safe, which its rows bounded. No lease or override waits for them.
     pub(super) fn awaits_its_rows(&self, out: &mut Outside) -> bool {
-        let is_free =
-            self.owed.is_none() && self.running_lease().is_none() && self.bounding.allowed == Default::default();
+        let is_free = self.writer.owed.is_none()
+            && self.writer.running_lease().is_none()
+            && self.bounding.allowed == Default::default();
         self.scheduled.awaited_until.is_some_and(|until| is_free && !out.has_come(until))
     }
 
     /// Gives the write in force its present fail-safe, unless an answer has just done so.
-    pub(super) fn follow_schedules(&mut self, number: u64, out: &mut Outside) {
+    pub(super) fn follow_schedules(&mut self, out: &mut Outside) {
         if std::mem::take(&mut self.scheduled.is_overtaken)
             && let Some((revision, failsafe)) = self.assigned
         {
@@ -64,14 +66,14 @@ impl Port {
         }
         if !self.awaits_its_rows(out)
             && std::mem::take(&mut self.scheduled.has_changed)
-            && let Some(last) = &self.last
+            && let Some(last) = &self.writer.last
             && let Some(&failsafe) = self.scheduled.failsafes.get(&last.revision)
         {
             // It has left that plan, so the next one's fail-safe is due at once.
             if std::mem::replace(&mut self.bounding.unbounded.1, failsafe) != failsafe && last.revision < self.floor {
                 self.basis.expires = self.basis.expires.min(out.now);
             }
-            self.write_within_bounds(number, out);
+            self.write_within_bounds(out);
         }
     }
 }

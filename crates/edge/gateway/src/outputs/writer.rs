@@ -1,0 +1,133 @@
+//! The writes to one output of one device. It numbers them, and remembers the one that is in force.
+
+use std::sync::Arc;
+
+use poletop_number::Number;
+use poletop_plan::permit::VERSIONS_IN_A_PERMIT;
+use poletop_plan::{DeviceName, NodeId, Revision};
+
+use super::Grant;
+use crate::outside::Outside;
+use crate::{Action, Hold, Instant, Lease, Source, Write};
+
+#[derive(Clone, Debug)]
+pub struct Writer {
+    pub device: DeviceName,
+    pub name: Arc<str>,
+    pub last: Option<Write>,
+    /// What its versions now begin with.
+    pub number: u64,
+    /// That of its last numbered write in this start, or 0.
+    pub version: u64,
+    /// Each host that has asked for `last`, and until when. The lease is the longest of these.
+    pub backers: Vec<(Arc<str>, Instant)>,
+    /// The fail-safe that the driver has for if the device is vacant, while there is no `last`.
+    pub if_vacant: Option<Number>,
+    /// Whether the driver has been told not to keep `last` in force.
+    pub is_left_alone: bool,
+    /// The revision and the fail-safe of a lease that an earlier start may have left in force.
+    pub owed: Option<(Revision, Number)>,
+}
+
+/// For how long a write is good.
+pub enum Term {
+    Lease(Lease),
+    Hold(Hold),
+}
+
+impl Writer {
+    pub fn new(device: DeviceName, name: Arc<str>, number: u64) -> Writer {
+        let backers = Vec::new();
+        Writer {
+            device,
+            name,
+            last: None,
+            number,
+            version: 0,
+            backers,
+            if_vacant: None,
+            is_left_alone: false,
+            owed: None,
+        }
+    }
+
+    /// The next write, with its version.
+    pub fn numbered(&mut self, (value, source): (Number, Source), whose: (Revision, Arc<str>), term: Term) -> Write {
+        self.version = self.version.max(self.number * VERSIONS_IN_A_PERMIT) + 1;
+        self.backers.clear();
+        let (device, output, version, (revision, host)) = (self.device.clone(), self.name.clone(), self.version, whose);
+        let (lease, hold) = match term {
+            Term::Lease(lease) => (Some(lease), None),
+            Term::Hold(hold) => (None, Some(hold)),
+        };
+        Write { device, output, value, source, revision, version, host, lease, hold }
+    }
+
+    pub fn unnumbered(&self, revision: Revision, failsafe: Number, out: &Outside) -> Write {
+        let (device, output, host) = (self.device.clone(), self.name.clone(), out.name.clone());
+        let (value, lease) = (failsafe, Some(Lease { failsafe, expires: out.now }));
+        Write { device, output, value, source: Source::Lapse, revision, version: 0, host, lease, hold: None }
+    }
+
+    pub fn send(&mut self, write: Write, out: &mut Outside) {
+        out.actions.push_back(Action::Write(write.clone()));
+        self.note_sent(write);
+    }
+
+    pub fn note_sent(&mut self, write: Write) {
+        (self.last, self.owed, self.if_vacant, self.is_left_alone) = (Some(write), None, None, false);
+    }
+
+    /// A renewal never shortens what was granted.
+    pub fn renew(&mut self, expires: Instant, out: &mut Outside) {
+        if self.last.as_ref().is_some_and(|last| last.granted_until() < Some(expires)) {
+            out.counters.renewals += 1;
+            self.move_the_end(expires, out);
+        }
+    }
+
+    /// Of the lease or the hold of the last write.
+    pub fn move_the_end(&mut self, expires: Instant, out: &mut Outside) {
+        if let Some(last) = &mut self.last {
+            last.renew(expires);
+            out.actions.push_back(Action::Renew { device: self.device.clone(), output: self.name.clone(), expires });
+        }
+    }
+
+    pub fn note_backer(&mut self, grant: &Grant) {
+        match self.backers.iter_mut().find(|(host, _)| host == grant.host) {
+            Some((_, until)) => *until = grant.expires.max(*until),
+            None => self.backers.push((grant.host.clone(), grant.expires)),
+        }
+    }
+
+    /// If any of these hosts backed the last write, gives the time until which the others do.
+    pub fn forget_backers(&mut self, is_void: impl Fn(NodeId) -> bool, now: Instant) -> Option<Instant> {
+        let voided = self.backers.extract_if(.., |(host, _)| is_void(NodeId::of(host))).count();
+        (voided > 0).then(|| self.backers.iter().map(|&(_, until)| until).fold(now, Instant::max))
+    }
+
+    pub fn running_lease(&self) -> Option<Lease> {
+        self.last.as_ref().filter(|last| last.source != Source::Lapse)?.lease
+    }
+
+    pub fn end_lease_by(&mut self, end: Instant) {
+        if let Some(Write { lease: Some(lease), .. }) = &mut self.last {
+            lease.expires = lease.expires.min(end);
+        }
+    }
+
+    pub fn end_lease(&mut self, out: &mut Outside) {
+        self.end_lease_by(out.now);
+        self.lapse_if_due(out);
+    }
+
+    pub fn lapse_if_due(&mut self, out: &mut Outside) {
+        let has_ended = self.running_lease().is_some_and(|lease| lease.expires <= out.now);
+        if let Some(last) = self.last.as_mut().filter(|_| has_ended) {
+            last.lapse();
+            out.counters.lapses += 1;
+            out.actions.push_back(Action::Write(last.clone()));
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! How current the gateway's copy of the saved changes is, and what must wait until it is.
+
+use poletop_plan::Revision;
+use poletop_protocol::Reason;
+use poletop_protocol::timing::LEASE;
+
+use crate::Instant;
+
+/// All that the decision to write knows of plans, overrides and schedules that may be on their way.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Saves {
+    /// Whether the permit lists an override that has yet to come. No output enters service meanwhile.
+    pub lacks_an_override: bool,
+    /// Whether a host has one that has yet to come. No output is raised meanwhile, or returns to service.
+    pub is_owed_an_override: bool,
+    /// When a host last spoke of a newer assignment, and whether one has come since. That word has no seal, so it soon ends.
+    outdated: Option<(Instant, bool)>,
+    /// The first answer of an output that is not in service must last until then at least, or it may rest on a schedule that has been replaced.
+    pub earliest_first_lease: Option<Instant>,
+    /// Whether nothing is to return to service yet, for fear that the permit is out of date.
+    pub doubts_its_permit: bool,
+    /// The schedules' rows were saved after this revision, so a plan that it has replaced raises nothing.
+    pub rows_follow: Revision,
+}
+
+impl Saves {
+    /// An old plan may then keep an output in service, but brings back none that has lapsed, nor any state.
+    pub fn note_a_newer_assignment(&mut self, now: Instant) {
+        self.outdated = Some((now, false));
+    }
+
+    pub fn note_assignment(&mut self) {
+        self.outdated = self.outdated.map(|(at, _)| (at, true));
+    }
+
+    /// What keeps an output from entering service, on an answer of its newest plan or of an older.
+    pub fn bars_entry(&self, is_the_newest: bool, now: Instant) -> Option<Reason> {
+        if self.outdated.is_some_and(|(at, has_come)| now < at + LEASE && !(has_come && is_the_newest)) {
+            Some(Reason::NewerPlan)
+        } else if self.is_owed_an_override {
+            Some(Reason::LacksAnOverride)
+        } else {
+            self.doubts_its_permit.then_some(Reason::PermitInDoubt)
+        }
+    }
+
+    /// What keeps an answer under this revision from raising an output.
+    pub fn bars_a_raise(&self, revision: Revision, is_the_newest: bool) -> Option<Reason> {
+        if self.is_owed_an_override {
+            Some(Reason::LacksAnOverride)
+        } else {
+            (!is_the_newest && revision < self.rows_follow).then_some(Reason::LacksRows)
+        }
+    }
+}
