@@ -14,6 +14,7 @@ mod frame;
 mod hash_tree;
 mod keys;
 mod limit;
+pub mod manifest;
 mod memory;
 mod names;
 pub mod overrides;
