@@ -109,7 +109,8 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [A keeper that does not grow with age](bounded-history.md) | Yes |
 | [Keepers on slow links](keeper-links.md) | In part: see [bounded-history](bounded-history.md) |
 | [A queue of changes, and a keeper's memory](saves.md) | In part: see [compiler-processes](compiler-processes.md) |
-| [Stored formats: numbers, frozen readers and fixtures](stored-formats.md) | Yes |
+| [Stored formats: numbers, frozen readers and fixtures](stored-formats.md) | In part: see [freezing-format-4](freezing-format-4.md) |
+| [Format 5, and the end of going back](freezing-format-4.md) | Yes |
 | [Recovering from a stolen substation controller](stolen-sealer.md) | Yes |
 
 ## The control room

@@ -45,6 +45,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         _ => input.to_vec(),
     };
     // Otherwise the target would no longer reach the code that it is for.
-    assert!(input != b"g" || Saved::read(3, &bytes).is_some());
-    (1..=Saved::FIRST_PART).filter_map(|heading| Saved::read(heading, &bytes)).for_each(|(saved, _)| start(saved));
+    assert!(input != b"g" || Saved::read(3, &bytes, |_, _| None).is_some());
+    (1..=Saved::FORMAT)
+        .filter_map(|heading| Saved::read(heading, &bytes, |_, _| None))
+        .for_each(|(saved, _)| start(saved));
 });

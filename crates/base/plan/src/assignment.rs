@@ -17,8 +17,8 @@ use crate::{
 const HEADING_BYTES: usize = 512;
 /// It is encoded into a buffer that grows by doubling, and then copied to be sent.
 const COPIES: usize = 3;
-/// What an encoded assignment begins with: a zero, and its format. Those of earlier releases begin with the length of a name.
-const FORMAT: [u8; 2] = [0, 4];
+/// What an encoded assignment begins with: a zero, and its format.
+const FORMAT: [u8; 2] = [0, 5];
 /// What comes before one that is deflated, as those are that are longer than [`LONGEST_PLAIN`]. The seal is of what it inflates to.
 const DEFLATED: [u8; 2] = [0, 0];
 const LONGEST_PLAIN: usize = 10_000;
@@ -176,6 +176,13 @@ impl Assignments {
                 if bytes.len() > LONGEST_PLAIN { [&DEFLATED[..], &deflate(bytes)].concat() } else { bytes.clone() };
             (*gateway, SealedAssignment { bytes, path, slice, seal: sealed.seal.clone() })
         })
+    }
+}
+
+impl From<poletop_earlier::gateway::SealedAssignment> for SealedAssignment {
+    /// Only a keeper can seal an assignment, so it is kept as it is, and upgraded as it is opened.
+    fn from(old: poletop_earlier::gateway::SealedAssignment) -> SealedAssignment {
+        SealedAssignment { bytes: old.bytes, path: old.path, slice: old.slice, seal: old.seal.into() }
     }
 }
 

@@ -174,6 +174,11 @@ impl Directive {
 }
 
 impl SealedDirective {
+    /// As a gateway's disk had it. The seal is not checked.
+    pub fn as_stored(directive: Directive, seal: Vec<u8>) -> SealedDirective {
+        SealedDirective { directive, seal: seal.into() }
+    }
+
     /// A seal is a signature of so many bytes, and then the sealer's certificate.
     const SIGNATURE_BYTES: usize = 64;
 

@@ -164,9 +164,7 @@ impl Backup {
     pub(crate) fn open(&self) -> Result<BackupDraft, String> {
         let open = || {
             let record = miniz_oxide::inflate::decompress_to_vec_with_limit(&self.ledger, LARGEST_LEDGER).ok()?;
-            let records = [record];
-            let migrated = crate::migrate(&records, "").map(|migrated| [migrated.record]);
-            let found = disk::load(&migrated.unwrap_or(records), Vec::new(), poletop_plan::NodeId(0));
+            let found = disk::load(&[crate::migration::of_a_backup(record)], Vec::new(), poletop_plan::NodeId(0));
             Some(BackupDraft(found.remnant, found.mark?)).filter(|_| found.unreadable == 0)
         };
         let draft = open().ok_or("has a ledger of a later release, which these keepers cannot read")?;

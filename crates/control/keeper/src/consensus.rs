@@ -317,11 +317,7 @@ impl Keeper {
     }
 
     /// False if the entry leaves this incarnation without a seat.
-    fn follow(&mut self, Applied { change, is_loss, has_a_new_meaning }: Applied) -> bool {
-        // If operators go back to a79917ef, that would replay the entry with another meaning.
-        if has_a_new_meaning {
-            self.disk.compact_next();
-        }
+    fn follow(&mut self, Applied { change, is_loss }: Applied) -> bool {
         self.note_applied(self.ledger().tip.index);
         self.archive_old_records();
         if let Some(loss) = self.ledger().loss.filter(|_| is_loss) {
@@ -338,16 +334,11 @@ impl Keeper {
 struct Applied {
     change: Option<ConfChangeV2>,
     is_loss: bool,
-    has_a_new_meaning: bool,
 }
 
 fn apply(ledger: &mut Ledger, entry: &Entry) -> Applied {
     let step = Step::decode(&entry.context);
-    let applied = Applied {
-        change: conf_change(&ledger.seats, &step),
-        is_loss: matches!(step, Step::Lose { .. }),
-        has_a_new_meaning: step.is_a_restore() || matches!(step, Step::Recall { .. }),
-    };
+    let applied = Applied { change: conf_change(&ledger.seats, &step), is_loss: matches!(step, Step::Lose { .. }) };
     ledger.apply(entry.term, entry.index, step);
     applied
 }

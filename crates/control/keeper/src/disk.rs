@@ -18,10 +18,10 @@ use crate::log::Log;
 use crate::wire::{Entry, Question};
 use crate::{Action, Keeper, TICK};
 
-/// Raise it, with [`KEY`], in each release that changes the form or the meaning of a ledger or a step. See `formats`.
-pub const DISK_FORMAT: u32 = 4;
+/// Raise it, with [`KEY`], in each release that changes the form or the meaning of a ledger or a step. See `migration`.
+pub const DISK_FORMAT: u32 = 5;
 /// Of the checksum that ends each record.
-const KEY: &str = "poletop keeper disk 4";
+const KEY: &str = "poletop keeper disk 5";
 /// How soon a disk that has failed is tried again. Gateways that have started may be waiting for the keepers.
 const RETRY: Duration = Duration::from_secs(1);
 /// The log is compacted once it is longer than the ledger, and than this. So a byte is written about twice at most.
@@ -89,20 +89,15 @@ pub fn load(records: &[Vec<u8>], first_keepers: Vec<Contact>, me: NodeId) -> Fou
     Found { remnant, promised, mark, unreadable }
 }
 
-/// Whether a disk has the record of the request with this id, among those that it has not archived.
-pub fn has_request(records: &[Vec<u8>], keeper: &str, id: &str) -> bool {
-    load(records, Vec::new(), NodeId::of(keeper)).remnant.record_of(id).is_some()
-}
-
 /// A whole disk in one record.
 pub fn record_of(ledger: &Ledger, promised: u64, mark: Option<Mark>) -> Vec<u8> {
     DiskRecord { promised, mark, ledger: Some(ledger.encode()), entries: Vec::new() }.encode()
 }
 
-/// A record without its checksum, if that is right under this key.
-pub fn checked<'a>(key: &str, record: &'a [u8]) -> Option<&'a [u8]> {
+/// A record without its checksum, if that is right.
+fn checked(record: &[u8]) -> Option<&[u8]> {
     let (body, checksum) = record.split_last_chunk()?;
-    (blake3::derive_key(key, body) == *checksum).then_some(body)
+    (blake3::derive_key(KEY, body) == *checksum).then_some(body)
 }
 
 impl DiskRecord {
@@ -113,7 +108,7 @@ impl DiskRecord {
     }
 
     fn decode(bytes: &[u8]) -> Option<DiskRecord> {
-        postcard::from_bytes(checked(KEY, bytes)?).ok()
+        postcard::from_bytes(checked(bytes)?).ok()
     }
 }
 

@@ -22,14 +22,13 @@ mod divergence;
 mod driver;
 mod drivers;
 mod footprint;
-mod formats;
 mod founding;
-mod going_back;
 mod job;
 mod keys;
 mod later_rows;
 mod ledger;
 mod log;
+mod migration;
 mod overrides;
 mod recalling;
 mod rollout;
@@ -37,6 +36,7 @@ mod room;
 mod routing;
 mod seating;
 mod sending;
+mod set_aside;
 mod signing_again;
 mod standing;
 mod status;
@@ -52,15 +52,14 @@ pub use backup::{Backup, BackupDraft};
 pub use change::{Change, ProgramText, Request, spell};
 pub use chores::{Chore, Done};
 pub use desk::{ListedRow, SavedSchedules, ScheduleInForce};
-pub use disk::{DISK_FORMAT, has_request};
+pub use disk::DISK_FORMAT;
 pub use driver::{Action, Administrator, Answer, Config, Seal, Signer, Ticket, Unavailable};
 pub use drivers::cannot_write;
-pub use formats::{Migrated, migrate};
-pub use going_back::{TwoLogs, setting_aside};
 pub use job::{Compiled, Job, Planner, Sealed, Shelved, Transfer, Work, check_central_run};
 pub use keys::{KeyReader, RetiredKeys};
 pub use later_rows::LaterRows;
 pub use ledger::{Bounds, DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
+pub use migration::{EarlierLogs, Migrated, Unmigrated};
 pub use overrides::{Census, CensusJob, CoverJob, Covered, HOW_TO_OVERRULE, OverrideInForce};
 use poletop_controller::Instant;
 use poletop_plan::{Contact, Memory, NodeId, Revision, SealedSlice};
@@ -135,7 +134,7 @@ pub struct Keeper {
     /// The same, of the controller on this board alone.
     seen_here: Revision,
     recalled: Recalled,
-    unlisted: going_back::Unlisted,
+    unlisted: set_aside::Unlisted,
     /// The keepers, by the slice of the controller on this board.
     rumoured: Vec<NodeId>,
     /// The driver's archive lacks no record before this that it could still get.
@@ -191,7 +190,7 @@ impl Keeper {
             clock: Clock::new(now, wall, found.mark),
             raft: consensus::member(Incarnation::draw(&mut random), Log::default()),
             random,
-            unlisted: going_back::Unlisted::of(&found.remnant),
+            unlisted: set_aside::Unlisted::of(&found.remnant),
             outside: Some(Outside::new(found.remnant)),
             founding: None,
             could_found_since: None,

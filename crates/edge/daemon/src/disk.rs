@@ -17,7 +17,7 @@ use poletop_plan::{SealedSlice, SiteId};
 use crate::stored;
 
 /// Begins each file, so that another build's is taken as absent.
-const SLICE_FORMAT: &[u8] = b"poletop slice 6\n";
+const SLICE_FORMAT: &[u8] = b"poletop slice 7\n";
 const SHELF: &str = "slices/shelf";
 const EVIDENCE: &str = "slices/evidence";
 const CLAIMS: &str = "slices/claims";

@@ -34,4 +34,4 @@ pub use traces::TraceFile;
 pub const BUILD: &str = env!("POLETOP_BUILD");
 
 /// Changes whenever nodes of two builds could no longer understand each other. Both kinds of handshake depend on it.
-pub const PROTOCOL: &[u8] = b"poletop/8";
+pub const PROTOCOL: &[u8] = b"poletop/9";

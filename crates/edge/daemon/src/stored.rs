@@ -63,11 +63,14 @@ pub fn open(path: &Path, kind: &str) -> io::Result<Option<Contents>> {
 
 /// For a file that can be fetched again. One that is of no use is moved aside, so that nothing is written over it.
 pub fn read<T: DeserializeOwned>(path: &Path, heading: &[u8]) -> Option<T> {
+    postcard::from_bytes(&read_bytes(path, heading)?).ok().or_else(|| damaged(path))
+}
+
+/// The same, not yet decoded.
+pub fn read_bytes(path: &Path, heading: &[u8]) -> Option<Vec<u8>> {
     let (kind, own) = parse_heading(heading).expect("a heading is a kind and a number");
     match open(path, kind).transpose()? {
-        Ok(Contents { format, body }) if format == own => {
-            body.and_then(|body| postcard::from_bytes(&body).ok()).or_else(|| damaged(path))
-        }
+        Ok(Contents { format, body }) if format == own => body.or_else(|| damaged(path)),
         Ok(Contents { format, .. }) => set_aside(path, &aside(path, format), "is of another format"),
         // Nothing can be written over a folder.
         Err(error) if error.kind() == ErrorKind::IsADirectory => None,

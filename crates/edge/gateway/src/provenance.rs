@@ -9,7 +9,7 @@ use poletop_plan::schedule::{Booklet, Edition, Entry};
 use poletop_plan::{DeviceName, KeyId, Revocations};
 use serde::{Deserialize, Serialize};
 
-/// Where a gateway's rows are from. On the disk it follows them, so that a79917ef can still read that.
+/// Where a gateway's rows are from. On the disk it follows them.
 #[derive(Serialize, Deserialize)]
 pub struct Provenance {
     pub save: u64,

@@ -1,4 +1,4 @@
-"""What was saved outlasts an upgrade, a return to the build before, and a restore. `POLETOP_BEFORE` names an earlier build."""
+"""What was saved outlasts an upgrade and a restore. `POLETOP_BEFORE` names an earlier build."""
 import os
 import random
 import signal
@@ -79,7 +79,7 @@ class Lived(Bench):
 
 def upgrade(poletop: str, how: str) -> Findings:
     bench = Lived(os.environ["POLETOP_BEFORE"], puts=1100 * (how == "archive"))
-    before, history, since = bench.poletop, bench.history(), now()
+    history, since = bench.history(), now()
     bench.poletop = poletop
     if how in ("rolling", "gateways_first"):
         for node in bench.nodes[::1 if how == "rolling" else -1]:
@@ -95,19 +95,6 @@ def upgrade(poletop: str, how: str) -> Findings:
             sleep(random.uniform(0, 0.25))
             bench.kill(*bench.nodes)
         bench.start(*bench.nodes)
-    if how == "and_back":
-        needs(lambda: bench.run("facts").returncode == 0, "a leader")
-        bench.must("put cap relay=capped kw=40 --id upgraded")
-        for binary in (before, poletop):
-            sleep(10)
-            bench.kill(*bench.nodes, how=signal.SIGTERM)
-            bench.poletop = binary
-            bench.start(*bench.nodes)
-            if binary == before:
-                is_saved = bench.run("put cap relay=capped kw=40 --id meanwhile --timeout 15s").returncode == 0
-        ids, status = str(bench.history()), bench.run("status").stdout
-        yield "what the earlier build saved meanwhile is kept", not is_saved or '"meanwhile"' in ids, f"saved: {is_saved}"
-        yield "what was saved before going back is kept, or its loss is told", '"upgraded"' in ids or ("SET ASIDE" in status and "SET ASIDE" in ids), status
     yield from bench.is_whole(history, since)
 
 
@@ -159,4 +146,4 @@ CASES: dict[str, Case] = {
     **{f"restore_revoked_{field}": partial(restore, keepers="lost", field=field, revokes=True) for field in ("on", "off")},
 } | {
     f"upgrade_{how}": partial(upgrade, how=how)
-    for how in ("at_once", "rolling", "gateways_first", "one_disk_lost", "interrupted", "archive", "and_back") if "POLETOP_BEFORE" in os.environ}
+    for how in ("at_once", "rolling", "gateways_first", "one_disk_lost", "interrupted", "archive") if "POLETOP_BEFORE" in os.environ}

@@ -4,14 +4,16 @@
 
 use std::sync::Arc;
 
-use super::{all, assignment3 as old, device, node, number, whole};
+use poletop_earlier::assignment as old;
+
+use super::{all, device, node, number};
 use crate::{
     Assignment, Contact, Duty, Input, Output, OutputKind, PlanName, Revision, RevokedDigest, StateColumn, StateKind,
     StateSpec, TimedAtom,
 };
 
 pub fn read(bytes: &[u8]) -> Option<Assignment> {
-    let old: old::Assignment = whole(bytes)?;
+    let old = old::read(bytes)?;
     Some(Assignment {
         gateway: old.gateway.into(),
         site: node(old.site).home_site(),
@@ -35,14 +37,14 @@ fn duty(old: old::Duty) -> Option<Duty> {
 
 fn input(old: old::Input) -> Input {
     Input {
+        name: old.name().into(),
+        is_scheduled: old.is_scheduled(),
         device: device(old.device),
-        name: old.name.into(),
         columns: old.columns.into_iter().map(Arc::from).collect(),
         lane: 0,
         is_optional: false,
         is_timed: false,
         is_held: false,
-        is_scheduled: false,
     }
 }
 

@@ -3,19 +3,55 @@
 //! A function gives `None` for a number that no build could have written.
 
 pub(crate) mod assignment;
-mod assignment3;
-pub mod format3;
 
+use poletop_earlier::format4 as old;
 use poletop_number::Number;
-use serde::Deserialize;
 
-use self::format3 as old;
+use crate::directive::Subject;
+use crate::overrides::{Allowed, Cover, Override, Piece, Reach};
 use crate::permit::{Later, SavedState, SentCommand};
 use crate::write::{Delivery, Sending};
-use crate::{DeviceName, NodeId, SignedRevocation};
+use crate::{DeviceName, KeyGeneration, KeyId, NodeId, OperatorRevocation, SignedRevocation};
 
-pub fn revocation(old::Revocation { name, request, signature }: old::Revocation) -> SignedRevocation {
-    SignedRevocation { name, request, signature, below: None }
+pub fn revocation(old::Revocation { name, request, signature, below }: old::Revocation) -> SignedRevocation {
+    SignedRevocation { name, request, signature, below: below.map(KeyGeneration) }
+}
+
+pub fn operator_revocation(old: old::OperatorRevocation) -> OperatorRevocation {
+    OperatorRevocation { operator: old.name, request: old.request, signature: old.signature }
+}
+
+pub fn key((holder, generation): old::KeyId) -> KeyId {
+    KeyId { holder: node(holder), generation: KeyGeneration(generation) }
+}
+
+pub fn subject(old: old::Subject) -> Subject {
+    Subject(u64::from_le_bytes(old))
+}
+
+pub fn terms(
+    old::Override { name, owner, reason, output, at_least, at_most, until_unix_s }: old::Override,
+) -> Option<Override> {
+    let [at_least, at_most] = [at_least, at_most].map(|bound| bound.map_or(Some(None), |it| number(it).map(Some)));
+    Some(Override {
+        name,
+        owner,
+        reason,
+        output,
+        allowed: Allowed { at_least: at_least?, at_most: at_most? },
+        until_unix_s,
+    })
+}
+
+pub fn piece(old: old::Piece) -> Option<Piece> {
+    let cover = |old::Cover { row, gateway, table, ids }| Cover {
+        row: row.into(),
+        gateway: node(gateway),
+        table: table.into(),
+        ids: ids.into_iter().map(Into::into).collect(),
+    };
+    let reach = old.covers.map_or(Reach::Everywhere, |covers| Reach::Devices(covers.into_iter().map(cover).collect()));
+    Some(Piece { of: terms(old.of)?.into(), reach })
 }
 
 pub fn state(old: old::State) -> Option<SavedState> {
@@ -30,6 +66,7 @@ pub fn command(old: old::Command) -> Option<SentCommand> {
                 old::Delivery::Unknown => Delivery::Unknown,
                 old::Delivery::Acknowledged => Delivery::Acknowledged,
                 old::Delivery::Failed => Delivery::Failed,
+                old::Delivery::Pending => Delivery::Pending,
             };
             Some((number(value)?, Sending { delivery, place }, node(sender)))
         }
@@ -40,7 +77,11 @@ pub fn command(old: old::Command) -> Option<SentCommand> {
         output: old.output.into(),
         stamp: old.stamp,
         in_force,
-        later: Later::None,
+        later: match old.later {
+            old::Later::None => Later::None,
+            old::Later::OnDiskOf(gateway) => Later::OnDiskOf(node(gateway)),
+            old::Later::Lost => Later::Lost,
+        },
     })
 }
 
@@ -62,9 +103,4 @@ pub fn all<Old, New, All: FromIterator<New>>(
     upgrade: impl FnMut(Old) -> Option<New>,
 ) -> Option<All> {
     old.into_iter().map(upgrade).collect()
-}
-
-/// Bytes that are left over would mean another format.
-pub fn whole<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
-    postcard::take_from_bytes(bytes).ok().and_then(|(value, rest)| rest.is_empty().then_some(value))
 }

@@ -109,6 +109,10 @@ impl Booklet {
         Booklet(postcard::to_stdvec(entries).expect("entries always encode").into())
     }
 
+    pub fn as_stored(bytes: Vec<u8>) -> Booklet {
+        Booklet(bytes.into())
+    }
+
     pub fn entries(&self) -> Vec<Entry> {
         postcard::from_bytes(&self.0).unwrap_or_default()
     }

@@ -158,6 +158,10 @@ impl Timetable {
         Some(Timetable(append(&(heading, unit, runs), Vec::new()).into_iter().chain(body).collect()))
     }
 
+    pub fn as_stored(bytes: Vec<u8>) -> Timetable {
+        Timetable(bytes.into())
+    }
+
     /// In order.
     pub fn each_row(&self) -> Rows<'_> {
         let Ok(((Heading { from: time, .. }, unit, runs_left), bytes)) = postcard::take_from_bytes(&self.0) else {

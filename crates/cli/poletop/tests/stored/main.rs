@@ -145,30 +145,47 @@ fn the_stores_of_ca7f9eb1_open_whole() {
 
 #[test]
 fn the_stores_of_a79917ef_open_whole() {
-    let fixture = upgraded("a79917ef");
+    assert_those_of_format_4_open_whole("a79917ef");
+}
+
+#[test]
+fn the_stores_of_1dd232bf_open_whole() {
+    assert_those_of_format_4_open_whole("1dd232bf");
+}
+
+fn assert_those_of_format_4_open_whole(commit: &str) {
+    let fixture = upgraded(commit);
     assert_the_same_rows_and_overrides(&fixture);
     assert_the_others_have_it_all(fixture, [5.5, 7.5, 0.0]);
 }
 
 #[test]
-fn a_backup_of_a79917ef_is_restored_whole() {
-    let mut fixture = Fixture::of("a79917ef");
-    for keeper in ["s1", "s2", "s3"] {
-        std::fs::remove_dir_all(fixture.path(&format!("cluster/controllers/{keeper}/data"))).unwrap();
-        fixture.start(&[keeper]);
+fn an_earlier_backup_is_restored_whole() {
+    for commit in ["a79917ef", "1dd232bf"] {
+        let mut fixture = Fixture::of(commit);
+        for keeper in ["s1", "s2", "s3"] {
+            std::fs::remove_dir_all(fixture.path(&format!("cluster/controllers/{keeper}/data"))).unwrap();
+            fixture.start(&[keeper]);
+        }
+        fixture.json("restore night.backup");
+        assert_the_history_goes_on(&fixture);
+        assert_the_same_is_in_force(&fixture);
+        assert_the_same_rows_and_overrides(&fixture);
     }
-    fixture.json("restore night.backup");
-    assert!(has_first(&list(&fixture.json("history -n 1000")["records"]), &list(&fixture.said("history")["records"])));
-    assert_the_same_is_in_force(&fixture);
-    assert_the_same_rows_and_overrides(&fixture);
 }
 
 #[test]
-fn the_restores_in_a_log_of_a79917ef_add_up_to_what_they_did() {
-    let mut fixture = Fixture::of("a79917ef-restored");
-    fixture.start(&["s1", "s2", "s3"]);
+fn the_restores_in_an_earlier_log_add_up_to_what_they_did() {
+    for name in ["a79917ef-restored", "1dd232bf-restored"] {
+        let mut fixture = Fixture::of(name);
+        fixture.start(&["s1", "s2", "s3"]);
+        assert_the_history_goes_on(&fixture);
+        assert_the_same_rows_and_overrides(&fixture);
+    }
+}
+
+fn assert_the_history_goes_on(fixture: &Fixture) {
     assert!(has_first(&list(&fixture.json("history -n 1000")["records"]), &list(&fixture.said("history")["records"])));
-    assert_the_same_rows_and_overrides(&fixture);
 }
 
 fn assert_the_same_rows_and_overrides(fixture: &Fixture) {

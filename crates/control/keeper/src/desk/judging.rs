@@ -217,7 +217,7 @@ impl Keeper {
         }
         let before = self.newest_plan().filter(|_| self.ahead().roster.planned == self.ahead().content.planned);
         let roster = slices.as_ref().map(|slices| self.ahead().roster.change_to(slices, before));
-        let saving = Saving { roster, changes, lineage, keepers, warned, is_unmarked: false };
+        let saving = Saving { roster, changes, lineage, keepers, warned };
         self.propose_for(answers, Step::Save(Box::new(saving)), slices);
     }
 

@@ -164,12 +164,6 @@ impl Custody {
         }
     }
 
-    pub fn note_rows_taken(&mut self, devices: &[DeviceName]) {
-        for device in devices {
-            self.states.remove(device);
-        }
-    }
-
     /// The gateway that holds it, if any does.
     pub fn holder_of(&self, device: &DeviceName) -> Option<NodeId> {
         self.holds.get(device).map(|hold| NodeId::of(&hold.gateway))

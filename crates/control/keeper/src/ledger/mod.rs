@@ -5,7 +5,6 @@ mod content;
 mod custody;
 mod dropped;
 mod drops;
-mod earlier_restores;
 mod fact_store;
 pub mod facts;
 mod joining;
@@ -143,8 +142,6 @@ pub enum Step {
     },
     /// Drops the commands and states of these devices, which are long gone.
     Forget(Vec<DeviceName>),
-    /// Drops the copies of these devices' states. Only a79917ef logged it.
-    RowsTaken(Vec<DeviceName>),
     RollCall(RollCallNews),
     Override(Box<OverrideStep>),
     /// Brings the roster up to the plan in force.
@@ -166,9 +163,6 @@ pub struct Saving {
     pub keepers: Vec<Contact>,
     /// For a deploy, the titles of all its warnings.
     pub warned: Vec<String>,
-    /// Whether any restore in it is one of a79917ef's: see `earlier_restores`.
-    #[serde(skip)]
-    pub is_unmarked: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -305,7 +299,6 @@ impl Ledger {
             Step::Sent(sent) => Arc::make_mut(&mut self.custody).note_sent(sent),
             Step::Kept(words) => Arc::make_mut(&mut self.custody).note_kept(words),
             Step::Forget(devices) => Arc::make_mut(&mut self.custody).forget(&devices),
-            Step::RowsTaken(devices) => Arc::make_mut(&mut self.custody).note_rows_taken(&devices),
             Step::Roster(change) => self.roster.apply(change, self.content.planned),
             Step::RollCall(news) => {
                 self.raise_permits_above(&news.accounts);
@@ -316,7 +309,7 @@ impl Ledger {
         }
     }
 
-    fn save(&mut self, Saving { changes, lineage, roster, keepers, warned, is_unmarked }: Saving) {
+    fn save(&mut self, Saving { changes, lineage, roster, keepers, warned }: Saving) {
         let (had_a_loss, in_force) = (self.loss.is_some(), self.content.deploys.last().cloned());
         // During a loss the leader plans again only if a restore has answered it.
         self.loss.take_if(|_| changes.iter().any(|change| matches!(change.edit, Edit::Replan)));
@@ -326,8 +319,7 @@ impl Ledger {
         for Saved { id, mut record, edit } in changes {
             if let Edit::Recover(recovery) = &edit {
                 record.what += &format!("{}{}", joining::A_BACKUP_OF, recovery.backup_of);
-                let recover = if is_unmarked { Ledger::recover_as_a79917ef_did } else { Ledger::recover };
-                recover(self, recovery, had_a_loss);
+                self.recover(recovery, had_a_loss);
             }
             let record = Record { previous: self.revision.0, ..record };
             self.revision = Revision(record.revision);
@@ -458,13 +450,7 @@ fn hash_of(statement: &str) -> String {
 
 impl Step {
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_stdvec(self).expect("a step always encodes");
-        bytes.extend(self.is_a_restore().then_some(earlier_restores::MARK));
-        bytes
-    }
-
-    pub fn is_a_restore(&self) -> bool {
-        matches!(self, Step::Save(saving) if saving.changes.iter().any(|it| matches!(it.edit, Edit::Recover(_))))
+        postcard::to_stdvec(self).expect("a step always encodes")
     }
 
     /// Of an encoded step. However short such a one is, it may take long to apply.
@@ -474,11 +460,7 @@ impl Step {
 
     /// Raft's own entry at the start of each term is empty.
     pub fn decode(bytes: &[u8]) -> Step {
-        let (mut step, rest) = postcard::take_from_bytes(bytes).unwrap_or((Step::Mark, &[]));
-        if let Step::Save(saving) = &mut step {
-            saving.is_unmarked = rest.is_empty();
-        }
-        step
+        postcard::from_bytes(bytes).unwrap_or(Step::Mark)
     }
 }
 

@@ -123,7 +123,7 @@ impl Ledger {
         rows.filter(has_moved).map(|row| (row.device.clone(), row.declaration())).collect()
     }
 
-    pub(super) fn call_the_roll_after(&mut self, recovery: &Recovery, had_a_loss: bool) {
+    fn call_the_roll_after(&mut self, recovery: &Recovery, had_a_loss: bool) {
         // A gateway that is running asks for no new permit, so nothing else would show that it has had one.
         if had_a_loss || recovery.past.is_some() {
             let custody = Arc::make_mut(&mut self.custody);

@@ -11,6 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
+use poletop_earlier::keeper::format4 as old;
+use poletop_plan::earlier::{device, node};
 use poletop_plan::{DeviceName, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +70,27 @@ pub struct RollCallNews {
     /// Devices that have been given to gateways since those answered, and are not accounted for.
     pub added: Vec<DeviceName>,
     pub is_over: bool,
+}
+
+impl From<old::RollCall> for RollCall {
+    fn from(old: old::RollCall) -> RollCall {
+        let devices = |old: Vec<_>| old.into_iter().map(device).collect();
+        let account = |(id, old::Account { gateway, number, is_from_disk, expected, unexpected, lacking })| {
+            let [expected, unexpected, lacking] = [expected, unexpected, lacking].map(devices);
+            (node(id), Account { gateway: gateway.into(), number, is_from_disk, expected, unexpected, lacking })
+        };
+        let why = |old| if old == old::Missing::Taken { Missing::Taken } else { Missing::Unknown };
+        RollCall {
+            era: old.era,
+            stage: if old.stage == old::Stage::Calling { Stage::Calling } else { Stage::Over },
+            known_to: old.known_to,
+            answered: old.answered.into_iter().map(node).collect(),
+            released: old.released.into_iter().map(node).collect(),
+            deferred: old.deferred.into_iter().map(account).collect(),
+            accounted_for: old.accounted_for.into_iter().map(device).collect(),
+            missing: old.missing.into_iter().map(|(name, old)| (device(name), why(old))).collect(),
+        }
+    }
 }
 
 impl RollCall {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use imbl::OrdMap;
+use poletop_earlier::keeper::format4 as old;
 use poletop_language::{Grid, Program};
 use poletop_plan::DeviceName;
 use poletop_plan::schedule::{Booklet, Edition, Entry, Timetable};
@@ -68,6 +69,20 @@ pub struct ScheduleEdit {
     pub revision: u64,
     pub unix_ms: u64,
     pub era: Incarnation,
+}
+
+impl From<old::Schedules> for Schedules {
+    fn from(old::Schedules { all, first_save, last_save, era, swept_to }: old::Schedules) -> Schedules {
+        let schedule = |((name, table), old): ((String, String), old::Schedule)| {
+            let mut schedule = Schedule { revision: old.revision, ..Schedule::default() };
+            for (device, timetable) in old.timetables {
+                schedule.set(device.into(), Some(Timetable::as_stored(timetable)));
+            }
+            ((name.into(), table.into()), schedule)
+        };
+        let era = Incarnation(u64::from_le_bytes(era));
+        Schedules { all: all.into_iter().map(schedule).collect(), first_save, last_save, era, swept_to }
+    }
 }
 
 impl Schedule {

@@ -72,7 +72,7 @@ pub enum Body {
     Alarms(Vec<String>),
     /// The history's line for a stop that its author has passed on.
     UnsavedStop(crate::Record),
-    /// To a leader: lines that its history lacks. See `going_back`.
+    /// To a leader: lines that its history lacks. See `set_aside`.
     SetAside(Vec<String>),
 }
 

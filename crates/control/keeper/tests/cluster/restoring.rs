@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use poletop_keeper::{Answer, Backup, Change, Role, setting_aside};
+use poletop_keeper::{Answer, Backup, Change, Role};
 use poletop_plan::{AnyRevocation, Memory, Revision};
 
 use crate::bench::{Cluster, NAMES, seconds};
@@ -225,58 +225,6 @@ fn a_bad_backup_is_refused_with_the_reason_and_so_is_an_administrator_whom_it_re
     let ticket = cluster.send_as("bob", cluster.with_role(Role::Leader)[0], restore(&backup));
     cluster.run_for(seconds(5));
     assert!(matches!(&cluster.answers[&ticket], Answer::Refused { reason } if reason.contains("bob is revoked")));
-}
-
-#[test]
-fn a_log_that_is_set_aside_leaves_its_revocations_and_a_record_of_each_change() {
-    sets_a_log_aside(None);
-}
-
-#[test]
-fn it_does_so_whichever_keeper_had_missed_a_change() {
-    (0..3).map(Some).for_each(sets_a_log_aside);
-}
-
-fn sets_a_log_aside(down: Option<usize>) {
-    let mut cluster = Cluster::of(3);
-    let disks = |cluster: &Cluster| Vec::from_iter(cluster.boards[..3].iter().map(|board| board.disk.clone()));
-    let start_with = |cluster: &mut Cluster, disks: Vec<Vec<Vec<u8>>>| {
-        cluster.crash(0..3);
-        // A packet that is still on its way would show the next keepers a loss.
-        cluster.run_for(seconds(1));
-        cluster
-            .boards
-            .iter_mut()
-            .zip(disks)
-            .for_each(|(board, disk)| (board.disk, board.published) = (disk, Revision(0)));
-        cluster.plans.clear();
-        // No message of one release reaches the other.
-        cluster.run_for(seconds(1));
-        cluster.start(0..3);
-        cluster.settle(3);
-    };
-    let at_the_upgrade = disks(&cluster);
-    cluster.save(Change::Revoke { controller: POLE.into() });
-    let permit = Vec::from_iter((0..30).map(|_| cluster.permit(OLD).number))[29];
-    cluster.settle(3);
-    cluster.crash(down);
-    let last = cluster.save(put(LATER));
-    let set_aside = disks(&cluster);
-    start_with(&mut cluster, at_the_upgrade);
-    cluster.save(put(BEFORE));
-    let joined = disks(&cluster).into_iter().zip(set_aside).zip(NAMES);
-    let joined = joined.map(|((own, other), name)| vec![setting_aside(&own, &other, name)]).collect();
-    start_with(&mut cluster, joined);
-    assert!(cluster.run_until(seconds(10), |cluster| !cluster.plans.is_empty()));
-
-    assert!(cluster.has(BEFORE) && !cluster.has(LATER));
-    assert_eq!(cluster.revoked_by_slices_above(last), 1);
-    assert!(cluster.permit(OLD).number > permit);
-    cluster.run_for(seconds(5));
-    assert_eq!(
-        cluster.history().iter().filter(|what| what.starts_with("SET ASIDE") && what.ends_with(LATER)).count(),
-        1
-    );
 }
 
 #[test]

@@ -1,20 +1,18 @@
 //! The gateway's files, written by a thread of their own so that a lease never waits for a disk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex};
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result};
 use mio::Waker;
-use poletop_gateway::{Owed, Saved, Upgraded};
-use poletop_plan::{NodeId, OperatorRevocation};
+use poletop_gateway::Saved;
+use poletop_plan::NodeId;
 use poletop_protocol::history::Page;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
 use crate::stored::{self, Contents};
 
@@ -23,28 +21,6 @@ const HISTORY_FILE: &str = "history";
 const HISTORY_HEADING: &[u8] = b"poletop history 1\n";
 const MEETINGS_FILE: &str = "addresses";
 const MEETINGS_HEADING: &[u8] = b"poletop addresses 1\n";
-
-/// A part of the state that has a file of its own, so that earlier releases can read the rest. It may be lost.
-struct Apart<T> {
-    path: PathBuf,
-    heading: &'static [u8],
-    on_disk: T,
-}
-
-impl<T: Clone + Default + PartialEq + Serialize + DeserializeOwned> Apart<T> {
-    fn read_into(part: &mut T, path: PathBuf, heading: &'static [u8]) -> Apart<T> {
-        *part = stored::read(&path, heading).unwrap_or_default();
-        Apart { path, heading, on_disk: part.clone() }
-    }
-
-    fn write(&mut self, part: T) {
-        if part != self.on_disk && stored::replace(&self.path, self.heading, &part).is_ok() {
-            self.on_disk = part;
-        }
-    }
-}
-
-type Parts = (Apart<BTreeSet<u32>>, Apart<Vec<OperatorRevocation>>, Apart<Vec<Owed>>, Apart<Vec<Owed>>);
 
 /// Where each controller was last met.
 pub type Meetings = BTreeMap<NodeId, SocketAddr>;
@@ -83,21 +59,10 @@ enum Job {
 
 impl StateFile {
     /// With what it holds. That is nothing if it is absent or damaged. `waker` is woken after each save.
-    /// `secret` is [`Upgraded::SECRET`].
-    pub fn open(data: &Path, secret: [u8; 32], waker: Arc<Waker>) -> Result<(StateFile, Saved)> {
+    pub fn open(data: &Path, waker: Arc<Waker>) -> Result<(StateFile, Saved)> {
         let (lock, path, shared) = (stored::lock(data, "gateway")?, data.join("state"), Arc::<Shared>::default());
-        let (mut saved, theirs) = (read(&path)?.unwrap_or_default(), shared.clone());
-        let parts = (
-            Apart::read_into(&mut saved.silent, data.join("silent"), b"poletop silent 1\n"),
-            Apart::read_into(&mut saved.revoked_operators, data.join("revoked"), b"poletop revoked 1\n"),
-            Apart::read_into(&mut saved.left, data.join("dropped"), b"poletop dropped 1\n"),
-            Apart::read_into(&mut saved.doubted, data.join("doubted"), b"poletop doubted 1\n"),
-        );
-        let upgraded = upgraded(&path, secret).unwrap_or_default();
-        saved.departed = upgraded.departed();
-        let writer = std::thread::Builder::new()
-            .name("disk".into())
-            .spawn(move || theirs.write_all(&path, upgraded, parts, &waker))?;
+        let (saved, theirs) = (read(&path)?.unwrap_or_default(), shared.clone());
+        let writer = std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&path, &waker))?;
         let meetings = stored::read(&data.join(MEETINGS_FILE), MEETINGS_HEADING).unwrap_or_default();
         Ok((StateFile { shared, meetings, writer: Some(writer), _lock: lock }, saved))
     }
@@ -150,10 +115,11 @@ fn read(path: &Path) -> Result<Option<Saved>> {
         )
     })?;
     let Some(Contents { format, body }) = contents else { return Ok(None) };
-    if body.is_none() && format <= Saved::FIRST_PART {
+    if body.is_none() && format <= Saved::FORMAT {
         return Ok(stored::damaged(path));
     }
-    let (saved, format) = body.and_then(|body| Saved::read(format, &body)).with_context(|| {
+    let beside = |name: &str, heading: &[u8]| stored::read_bytes(&path.with_file_name(name), heading);
+    let (saved, format) = body.and_then(|body| Saved::read(format, &body, beside)).with_context(|| {
         format!(
             "{} is of another format, of a later release. It is not damaged, and has not been changed. Start the release \
              that wrote it, or a later one. To start this one without the gateway's `kept` states, move the file away",
@@ -168,14 +134,6 @@ fn read(path: &Path) -> Result<Option<Saved>> {
         }
     }
     Ok(Some(saved))
-}
-
-/// From the copy that the last migration left, if there is one.
-fn upgraded(path: &Path, secret: [u8; 32]) -> Option<Upgraded> {
-    let open = |path: &Path| stored::open(path, KIND).ok()?.and_then(|it| Some((it.format, it.body?)));
-    let (format, then) = (1..Saved::FORMAT).rev().find_map(|format| open(&stored::aside(path, format)))?;
-    let (heading, now) = open(path)?;
-    Some(Upgraded::new(format, Saved::read(format, &then)?.0, (heading, &now), secret))
 }
 
 impl Drop for StateFile {
@@ -201,17 +159,10 @@ impl Shared {
         state.or_else(|| work.meetings.take().map(Job::Meetings)).or_else(|| work.history.take().map(Job::History))
     }
 
-    fn write_all(&self, path: &Path, mut upgraded: Upgraded, parts: Parts, waker: &Waker) {
-        let (mut silent, mut revoked, mut left, mut doubted) = parts;
+    fn write_all(&self, path: &Path, waker: &Waker) {
         while let Some(job) = self.next() {
             match job {
-                Job::State(edition, saved) => {
-                    self.write_state(path, edition, saved.stored(&mut upgraded), waker);
-                    left.write(saved.left);
-                    doubted.write(saved.doubted);
-                    silent.write(saved.silent);
-                    revoked.write(saved.revoked_operators);
-                }
+                Job::State(edition, saved) => self.write_state(path, edition, &saved, waker),
                 Job::History(pages) => {
                     if let Err(error) = stored::replace(&path.with_file_name(HISTORY_FILE), HISTORY_HEADING, &pages) {
                         tracing::warn!(%error, "cannot save the history that has yet to be collected");
@@ -227,9 +178,9 @@ impl Shared {
     }
 
     /// A save that fails is not tried again here, because the gateway asks again.
-    fn write_state(&self, path: &Path, edition: u64, (format, stored): (u32, impl Serialize), waker: &Waker) {
-        let heading = format!("{KIND} {format}\n");
-        let outcome = stored::commit(path, heading.as_bytes(), &stored);
+    fn write_state(&self, path: &Path, edition: u64, saved: &Saved, waker: &Waker) {
+        let heading = format!("{KIND} {}\n", Saved::FORMAT);
+        let outcome = stored::commit(path, heading.as_bytes(), saved);
         self.is_failing.store(outcome.is_err(), Ordering::Relaxed);
         match outcome {
             Ok(()) => {
@@ -265,7 +216,7 @@ mod tests {
     fn where_a_controller_was_last_met_outlasts_a_restart() {
         let (data, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
         let waker = Arc::new(Waker::new(poll.registry(), mio::Token(0)).unwrap());
-        let open = || StateFile::open(data.path(), [0; 32], waker.clone()).unwrap().0;
+        let open = || StateFile::open(data.path(), waker.clone()).unwrap().0;
         for address in [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port))) {
             open().note_meeting(NodeId(7), address);
             assert_eq!(*open().meetings(), Meetings::from([(NodeId(7), address)]));

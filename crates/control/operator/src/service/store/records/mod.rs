@@ -1,15 +1,16 @@
 //! The keeper's list of records, in `keeper.redb`.
 //!
-//! Each format has a table of its own. A migration adds today's in one transaction, and never touches the one that it is
-//! from. So one that is cut off loses nothing, and an earlier release still finds its records, and cannot harm these.
+//! Each format has a table of its own. A migration adds today's in one transaction, so one that is cut off loses nothing.
+//! The earlier tables are then neither read nor changed.
 
 #[cfg(test)]
 mod tests;
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 
-use poletop_keeper::{DISK_FORMAT, Migrated, TwoLogs, has_request, migrate};
+use poletop_keeper::{DISK_FORMAT, EarlierLogs, Migrated, Record, Unmigrated};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
 use super::{Store, of_another_format, rows};
@@ -17,97 +18,64 @@ use crate::service::archive::Archive;
 
 type Records = TableDefinition<'static, u64, &'static [u8]>;
 
-const _: () = assert!(DISK_FORMAT == 4, "name the tables for the new format");
-const RECORDS: Records = TableDefinition::new("records 4");
+const _: () = assert!(DISK_FORMAT == 5, "name the table for the new format");
+const RECORDS: Records = TableDefinition::new("records 5");
+const FORMAT4: Records = TableDefinition::new("records 4");
 /// Of formats 2 and 3.
-const EARLIER: Records = TableDefinition::new("records");
-/// The id of the last change that was in [`EARLIER`] when that was last looked at.
-const MIGRATED: TableDefinition<(), &str> = TableDefinition::new("migrated to 4");
-/// What [`RECORDS`] had before operators went back to an earlier release, and saved other changes there.
+const BEFORE: Records = TableDefinition::new("records");
+/// See [`EarlierLogs::last_seen`].
+const LAST_SEEN: TableDefinition<(), &str> = TableDefinition::new("migrated to 4");
+/// A log that a release of format 4 replaced. The history lists its changes.
 const SET_ASIDE: Records = TableDefinition::new("records 4, set aside");
 
 pub struct RecordStore {
     file: Store,
-    /// Whether reading it has set today's records aside, in favour of an earlier release's.
+    /// Whether its migration has found two logs that had parted, and has set one aside.
     pub has_set_aside: bool,
 }
 
 #[derive(Default)]
-struct Found {
-    records: Vec<Vec<u8>>,
-    earlier: Vec<Vec<u8>>,
-    migrated: Option<String>,
+enum Found {
+    #[default]
+    Nothing,
+    Todays(Vec<Vec<u8>>),
+    /// An error is the archive's, and says nothing against this file.
+    Earlier(io::Result<Migrated>),
 }
 
 impl RecordStore {
     pub fn new(folder: &Path) -> RecordStore {
-        let tables = super::names(&[&RECORDS, &EARLIER, &MIGRATED, &SET_ASIDE]);
+        let tables = super::names(&[&RECORDS, &FORMAT4, &BEFORE, &LAST_SEEN, &SET_ASIDE]);
         RecordStore { file: Store::at(folder.join("keeper.redb"), tables), has_set_aside: false }
     }
 
     /// In today's format. `keeper` is the name of the controller whose store it is.
     pub fn read(&mut self, keeper: &str, alarm: impl Fn(String)) -> io::Result<Vec<Vec<u8>>> {
-        let read = |database: &Database| {
-            let Found { records, earlier, migrated } = find(database)?;
-            if earlier.is_empty() {
-                return Ok((records, None, migrated));
-            }
-            let unknown = || of_another_format("its records are of a format that this build does not know");
-            Ok((records, Some(migrate(&earlier, keeper).ok_or_else(unknown)?), migrated))
+        let folder = self.file.path.parent().expect("it is in a data folder").to_owned();
+        let archive = || {
+            let mut archive = Archive::open(&folder)?;
+            archive.take_alarms().into_iter().for_each(&alarm);
+            io::Result::Ok(archive)
         };
-        let (records, earlier, migrated) = self.file.first_read(read, &alarm)?;
-        let is_news = |earlier: &Migrated| earlier.last_request.is_some() && earlier.last_request != migrated;
-        let Some(earlier) = earlier else { return Ok(records) };
-        if !records.is_empty() && !is_news(&earlier) {
-            return self.keep_todays(earlier.record, records, keeper, alarm);
-        }
-        let Migrated { from_format, mut record, last_request, unreadable } = earlier;
-        // Under the earlier release this keeper may only have caught up with changes that it has in both formats.
-        if last_request.as_ref().is_some_and(|id| has_request(&records, keeper, id)) {
-            self.file.with_database(|database| adopt(database, None, last_request.as_deref()))?;
-            return self.keep_todays(record, records, keeper, alarm);
-        }
-        let mut to_drop = None;
-        if !records.is_empty() {
-            let (logs, mut archive) = (TwoLogs::read(&[record], &records, keeper), self.archive(&alarm)?);
-            let [own, other] = logs.histories_begin().map(|begins| begins.0);
-            let mut archived = archive.newest(own.min(other)..u64::MAX, usize::MAX, usize::MAX)?;
-            archived.reverse();
-            (record, to_drop) = (logs.go_on_from_the_earlier(&archived), Some((archive, own..u64::MAX)));
-        }
-        self.file.with_database(|database| adopt(database, Some(&record), last_request.as_deref()))?;
-        if let Some((mut archive, revisions)) = to_drop {
-            self.has_set_aside = true;
-            archive.remove(revisions)?;
-        }
-        tracing::info!("the keeper's store has been migrated from format {from_format} to format {DISK_FORMAT}");
+        let archived =
+            |revisions| Ok(archive()?.newest(revisions, usize::MAX, usize::MAX)?.into_iter().rev().collect());
+        let Migrated { record, unreadable, set_aside_from } =
+            match self.file.first_read(|database| find(database, keeper, archived), &alarm)? {
+                Found::Nothing => return Ok(Vec::new()),
+                Found::Todays(records) => return Ok(records),
+                Found::Earlier(migrated) => migrated?,
+            };
         if unreadable > 0 {
             alarm(format!("the last {unreadable} records that an earlier release left on its disk could not be read"));
         }
-        Ok(vec![record])
-    }
-
-    /// No operator has saved anything under the earlier release, but it may have used some revisions.
-    fn keep_todays(
-        &mut self,
-        earlier: Vec<u8>,
-        records: Vec<Vec<u8>>,
-        keeper: &str,
-        alarm: impl Fn(String),
-    ) -> io::Result<Vec<Vec<u8>>> {
-        let logs = TwoLogs::read(&[earlier], &records, keeper);
-        let Some(last) = logs.unshared_record() else { return Ok(records) };
-        if self.archive(&alarm)?.newest(last.revision..last.revision + 1, 1, 0)?.contains(last) {
-            return Ok(records);
+        let Some(record) = record else { return Ok(Vec::new()) };
+        self.file.with_database(|database| write(database, &record, true))?;
+        if let Some(first) = set_aside_from {
+            self.has_set_aside = true;
+            archive()?.remove(first..u64::MAX)?;
         }
-        let record = logs.go_on_from_todays();
-        self.write(&record, true, alarm).map(|()| vec![record])
-    }
-
-    fn archive(&self, alarm: impl Fn(String)) -> io::Result<Archive> {
-        let mut archive = Archive::open(self.file.path.parent().expect("it is in a data folder"))?;
-        archive.take_alarms().into_iter().for_each(alarm);
-        Ok(archive)
+        tracing::info!("the keeper's store has been migrated to format {DISK_FORMAT}");
+        Ok(vec![record])
     }
 
     /// Returns once it is synced.
@@ -116,39 +84,43 @@ impl RecordStore {
         if replace && self.file.database.is_none() {
             self.file.first_read(|_| Ok(()), alarm)?;
         }
-        self.file.with_database(|database| {
-            let transaction = database.begin_write()?;
-            if replace {
-                transaction.delete_table(RECORDS)?;
-            }
-            let mut table = transaction.open_table(RECORDS)?;
-            let next = table.last()?.map_or(0, |(last, _)| last.value() + 1);
-            table.insert(next, record)?;
-            drop(table);
-            Ok(transaction.commit()?)
-        })
+        self.file.with_database(|database| write(database, record, replace))
     }
 }
 
-fn find(database: &Database) -> Result<Found, redb::Error> {
+fn write(database: &Database, record: &[u8], replace: bool) -> Result<(), redb::Error> {
+    let transaction = database.begin_write()?;
+    if replace {
+        transaction.delete_table(RECORDS)?;
+    }
+    let mut table = transaction.open_table(RECORDS)?;
+    let next = table.last()?.map_or(0, |(last, _)| last.value() + 1);
+    table.insert(next, record)?;
+    drop(table);
+    Ok(transaction.commit()?)
+}
+
+fn find(
+    database: &Database,
+    keeper: &str,
+    archived: impl FnOnce(Range<u64>) -> io::Result<Vec<Record>>,
+) -> Result<Found, redb::Error> {
+    let records = rows(&database.begin_read()?, RECORDS, |_, record| record.to_vec())?;
+    if !records.is_empty() {
+        return Ok(Found::Todays(records));
+    }
+    match earlier_logs(database)?.migrate(keeper, archived) {
+        Ok(migrated) => Ok(Found::Earlier(Ok(migrated))),
+        Err(Unmigrated::Archive(error)) => Ok(Found::Earlier(Err(error))),
+        Err(Unmigrated::UnknownFormat) => {
+            Err(of_another_format("its records are of a format that this build does not know"))
+        }
+    }
+}
+
+fn earlier_logs(database: &Database) -> Result<EarlierLogs, redb::Error> {
     let transaction = database.begin_read()?;
     let records = |table: Records| rows(&transaction, table, |_, record| record.to_vec());
-    let migrated = rows(&transaction, MIGRATED, |(), id| id.to_owned())?.pop();
-    Ok(Found { records: records(RECORDS)?, earlier: records(EARLIER)?, migrated })
-}
-
-/// Notes how far the earlier records go, and with a `record` makes that the only one of today's.
-fn adopt(database: &Database, record: Option<&Vec<u8>>, last_request: Option<&str>) -> Result<(), redb::Error> {
-    let transaction = database.begin_write()?;
-    if let Some(id) = last_request {
-        transaction.open_table(MIGRATED)?.insert((), id)?;
-    }
-    if let Some(record) = record {
-        if transaction.open_table(RECORDS)?.last()?.is_some() {
-            transaction.delete_table(SET_ASIDE)?;
-            transaction.rename_table(RECORDS, SET_ASIDE)?;
-        }
-        transaction.open_table(RECORDS)?.insert(0, &record[..])?;
-    }
-    Ok(transaction.commit()?)
+    let last_seen = rows(&transaction, LAST_SEEN, |(), id| id.to_owned())?.pop();
+    Ok(EarlierLogs { format4: records(FORMAT4)?, before: records(BEFORE)?, last_seen })
 }

@@ -1,7 +1,6 @@
 use std::fs;
 use std::process::Command;
 
-use poletop_keeper::{Record, migrate, setting_aside};
 use tempfile::TempDir;
 
 use super::*;
@@ -20,8 +19,8 @@ fn read(folder: &TempDir) -> io::Result<Vec<Vec<u8>>> {
     RecordStore::new(folder.path()).read("s1", |alarm| panic!("{alarm}"))
 }
 
-fn found(folder: &TempDir) -> Found {
-    find(&Database::open(folder.path().join("keeper.redb")).unwrap()).unwrap()
+fn found(folder: &TempDir) -> EarlierLogs {
+    earlier_logs(&Database::open(folder.path().join("keeper.redb")).unwrap()).unwrap()
 }
 
 /// As another release would.
@@ -37,21 +36,21 @@ fn replace_table(file: &Path, table: Records, records: &[Vec<u8>]) {
 
 #[test]
 fn a_migration_that_is_cut_off_after_any_write_loses_nothing() {
-    for commit in ["88b231a", "ca7f9eb1"] {
+    for commit in ["88b231a", "ca7f9eb1", "1dd232bf"] {
         let folder = data_of(commit, "s1");
         let file = folder.path().join("keeper.redb");
-        let (bytes, earlier) = (fs::read(&file).unwrap(), found(&folder).earlier);
-        let Migrated { record, last_request, .. } = migrate(&earlier, "s1").unwrap();
+        let (bytes, earlier) = (fs::read(&file).unwrap(), found(&folder));
+        let record = earlier.migrate("s1", |_| Ok(Vec::new())).unwrap().record.unwrap();
         for count in 0.. {
             fs::write(&file, &bytes).unwrap();
             let backend = HeldBack::new(CheckedFile::open(&file).unwrap());
             let database = Database::builder().create_with_backend(backend.clone()).unwrap();
-            adopt(&database, Some(&record), last_request.as_deref()).unwrap();
+            write(&database, &record, true).unwrap();
             let is_all = backend.cut_off_after(count);
             drop((database, backend));
 
             assert!(read(&folder).unwrap() == [record.clone()], "{commit}, after {count} writes");
-            assert!(found(&folder).earlier == earlier);
+            assert!(found(&folder) == earlier);
             if is_all {
                 assert!(count > 5);
                 break;
@@ -62,13 +61,13 @@ fn a_migration_that_is_cut_off_after_any_write_loses_nothing() {
 
 #[test]
 fn a_file_of_an_unknown_format_is_refused_and_left_byte_for_byte() {
-    let later: Records = TableDefinition::new("records 5");
+    let later: Records = TableDefinition::new("records 6");
     for (name, table) in
-        [("keeper.redb", later), ("keeper.redb", EARLIER), ("history.redb", later), ("history.redb", EARLIER)]
+        [("keeper.redb", later), ("keeper.redb", BEFORE), ("history.redb", later), ("history.redb", BEFORE)]
     {
         let folder = data_of("ca7f9eb1", "s1");
         let file = folder.path().join(name);
-        if name == "history.redb" && table.to_string() == EARLIER.to_string() {
+        if name == "history.redb" && table.to_string() == BEFORE.to_string() {
             // The archive has a table of that name too, with other types.
             fs::copy(folder.path().join("keeper.redb"), &file).unwrap();
         }
@@ -89,7 +88,7 @@ fn a_file_of_an_unknown_format_is_refused_and_left_byte_for_byte() {
 fn a_store_of_a_later_release_is_not_written_either() {
     let folder = data_of("ca7f9eb1", "s1");
     let file = folder.path().join("keeper.redb");
-    replace_table(&file, TableDefinition::new("records 5"), &[vec![7]]);
+    replace_table(&file, TableDefinition::new("records 6"), &[vec![7]]);
     let bytes = fs::read(&file).unwrap();
     for replace in [false, true] {
         assert!(RecordStore::new(folder.path()).write(&[1], replace, |alarm| panic!("{alarm}")).is_err());
@@ -97,49 +96,59 @@ fn a_store_of_a_later_release_is_not_written_either() {
     assert!(fs::read(&file).unwrap() == bytes);
 }
 
-#[test]
-fn after_going_back_a_release_the_records_that_were_last_saved_to_count() {
-    let (folder, later) = (data_of("ca7f9eb1", "s1"), found(&data_of("ca7f9eb1", "s1")).earlier);
-    let file = folder.path().join("keeper.redb");
-    replace_table(&file, EARLIER, &later[..later.len() / 2]);
-    let mut records = read(&folder).unwrap();
-    RecordStore::new(folder.path()).write(&[1], false, drop).unwrap();
-    records.push(vec![1]);
-    assert!(read(&folder).unwrap() == records, "it was migrated a second time");
+/// A store whose two logs have these fractions of one keeper's records.
+fn with_two_logs(before: usize, format4: usize) -> TempDir {
+    let folder = data_of("ca7f9eb1", "s1");
+    let (file, all) = (folder.path().join("keeper.redb"), found(&folder).before);
+    replace_table(&file, BEFORE, &all[..all.len() / before]);
+    replace_table(&file, FORMAT4, &all[..all.len() / format4]);
+    folder
+}
 
-    replace_table(&file, EARLIER, &later);
+fn sets_a_log_aside(folder: &TempDir) -> bool {
     let mut store = RecordStore::new(folder.path());
-    let now = store.read("s1", |alarm| panic!("{alarm}")).unwrap();
-    assert!(store.has_set_aside && now == [setting_aside(&[migrate(&later, "s1").unwrap().record], &records, "s1")]);
-    drop(store);
-    let set_aside = rows(&Database::open(&file).unwrap().begin_read().unwrap(), SET_ASIDE, |_, it| it.to_vec());
-    assert!(set_aside.unwrap() == records);
+    store.read("s1", |alarm| panic!("{alarm}")).unwrap();
+    store.has_set_aside
 }
 
 #[test]
-fn a_keeper_that_only_caught_up_under_the_earlier_release_keeps_todays_records() {
-    let (folder, later) = (data_of("ca7f9eb1", "s1"), found(&data_of("ca7f9eb1", "s1")).earlier);
-    let file = folder.path().join("keeper.redb");
-    replace_table(&file, EARLIER, &later[..later.len() / 2]);
-    read(&folder).unwrap();
-    let caught_up = vec![migrate(&later, "s1").unwrap().record, vec![1]];
-    replace_table(&file, RECORDS, &caught_up);
-    replace_table(&file, EARLIER, &later);
-    assert!(read(&folder).unwrap() == caught_up);
+fn a_store_is_migrated_only_once() {
+    let folder = data_of("1dd232bf", "s1");
+    let mut records = read(&folder).unwrap();
+    RecordStore::new(folder.path()).write(&[1], false, drop).unwrap();
+    records.push(vec![1]);
+    assert!(read(&folder).unwrap() == records);
+}
+
+#[test]
+fn of_two_logs_the_one_that_was_last_saved_to_goes_on() {
+    let whole = read(&data_of("ca7f9eb1", "s1")).unwrap();
+    for before in [1, 2] {
+        assert!(!sets_a_log_aside(&with_two_logs(before, 1)));
+        assert!(read(&with_two_logs(before, 1)).unwrap() == whole);
+    }
+    let folder = with_two_logs(1, 2);
+    let logs = found(&folder);
+    assert!(sets_a_log_aside(&folder) && found(&folder) == logs);
+    assert!(String::from_utf8_lossy(&read(&folder).unwrap()[0]).contains("revoke p3"));
+}
+
+#[test]
+fn a_log_of_format_4_that_is_damaged_from_its_start_counts_as_empty() {
+    let (folder, alarms) = (data_of("1dd232bf", "s1"), std::cell::RefCell::new(Vec::new()));
+    replace_table(&folder.path().join("keeper.redb"), FORMAT4, &[vec![7; 100]]);
+    assert!(RecordStore::new(folder.path()).read("s1", |it| alarms.borrow_mut().push(it)).unwrap().is_empty());
+    assert!(alarms.borrow()[0].contains("could not be read"));
 }
 
 #[test]
 fn archived_changes_of_a_log_that_is_set_aside_are_listed_and_can_be_saved_again() {
-    let (folder, later) = (data_of("ca7f9eb1", "s1"), found(&data_of("ca7f9eb1", "s1")).earlier);
-    let file = folder.path().join("keeper.redb");
-    replace_table(&file, EARLIER, &later[..later.len() / 2]);
-    read(&folder).unwrap();
+    let folder = with_two_logs(1, 2);
     let [operator, what, statement] = ["ann", "put tag inverter=i1", r#"["wo-17",{}]"#].map(String::from);
     let (revision, previous, signature) = (1_000_000_900, 1_000_000_899, Vec::new());
     let record = Record { revision, previous, unix_s: 0, operator, what, statement, signature };
     Archive::open(folder.path()).unwrap().add(vec![record]).unwrap();
 
-    replace_table(&file, EARLIER, &later);
     assert!(String::from_utf8_lossy(&read(&folder).unwrap()[0]).contains("by ann: put tag inverter=i1"));
     assert_eq!(Archive::open(folder.path()).unwrap().find("wo-17").unwrap(), None);
 }

@@ -1,4 +1,4 @@
-//! What the steps of format 3 did to holds, handed-over states and commands. **Frozen**.
+//! What the steps of format 3 did to holds, handed-over states and commands.
 
 use super::*;
 

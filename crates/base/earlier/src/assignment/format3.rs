@@ -1,8 +1,8 @@
-//! An assignment as commits 88b231a to ca7f9eb1 sealed it, with no rules. **Frozen**: see `docs/stored.md`.
+//! An assignment as commits 88b231a to ca7f9eb1 sealed it, with no rules.
 
 use serde::Deserialize;
 
-use super::format3::{Device, Millionths, NodeId};
+use crate::format3::{Device, Millionths, NodeId};
 
 #[derive(Deserialize)]
 pub struct Assignment {

@@ -1,8 +1,8 @@
-//! What each step of format 3 did to the ledger. **Frozen**, since an entry must keep the meaning that it was saved with.
+//! What each step of format 3 did to the ledger.
 
 use std::collections::BTreeSet;
 
-use poletop_language::Number;
+use poletop_number::Number;
 
 use super::*;
 
@@ -189,7 +189,7 @@ impl Fact {
 }
 
 impl Model {
-    fn patched(&self, patch: &Patch) -> Option<Model> {
+    pub(in crate::keeper) fn patched(&self, patch: &Patch) -> Option<Model> {
         let of_file = |(name, splices): (&String, &Vec<(Range<usize>, String)>)| {
             let mut text = self.files.get(name).cloned().unwrap_or_default();
             for (replaced, new) in splices.iter().rev() {

@@ -1,4 +1,4 @@
-//! What keepers' and gateways' disks of format 3, and those before, have in common. **Frozen**: see `docs/stored.md`.
+//! What keepers' and gateways' disks of format 3, and those before, have in common.
 
 use serde::Deserialize;
 
@@ -8,14 +8,14 @@ pub type Millionths = i64;
 pub type Device = (String, String);
 
 /// Of a controller, a gateway or an operator.
-#[derive(Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Revocation {
     pub name: String,
     pub request: String,
     pub signature: Vec<u8>,
 }
 
-#[derive(Clone, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct State {
     pub device: Device,
     pub name: String,

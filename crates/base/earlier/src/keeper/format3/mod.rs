@@ -1,4 +1,4 @@
-//! Format 3 of a keeper's disk, as commits 88f3375 to ca7f9eb1 wrote it. **Frozen**: see the module above.
+//! Format 3 of a keeper's disk, as commits 88f3375 to ca7f9eb1 wrote it.
 //!
 //! Postcard encodes a field by its place and a variant by its number, so the order of everything here is the format.
 
@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-pub use poletop_plan::earlier::format3::*;
-use poletop_plan::earlier::whole;
+pub use crate::format3::*;
+use crate::{node_id, whole};
 use serde::Deserialize;
 
 pub const KEY: &str = "poletop keeper disk 3";
@@ -94,7 +94,7 @@ pub struct Deploy {
     pub model: Hash,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Model {
     pub hash: Hash,
     pub files: BTreeMap<String, String>,
@@ -116,7 +116,7 @@ pub struct Fact {
     pub ends: Option<Duration>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct DroppedOutput {
     pub name: String,
     pub table: String,
@@ -126,7 +126,7 @@ pub struct DroppedOutput {
     pub devices: Vec<(String, NodeId, Millionths)>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Record {
     pub revision: Revision,
     pub previous: Revision,
@@ -138,7 +138,7 @@ pub struct Record {
     pub signature: Vec<u8>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Refusal {
     pub id: String,
     pub statement_hash: String,
@@ -237,8 +237,4 @@ pub fn ledger(bytes: &[u8]) -> Option<Ledger> {
 
 pub fn step(bytes: &[u8]) -> Option<Step> {
     whole(bytes)
-}
-
-fn node_id(name: &str) -> NodeId {
-    *blake3::hash(name.as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }

@@ -1,8 +1,8 @@
-//! Formats 1 to 3 of a gateway's disk, which commits 88f3375 to ca7f9eb1 wrote. **Frozen**: see `docs/stored.md`.
+//! Formats 1 to 3 of a gateway's disk, which commits 88f3375 to ca7f9eb1 wrote.
 
-use poletop_plan::earlier::format3::{Command, Device, Millionths, Revocation, State};
-use poletop_plan::earlier::whole;
-use serde::{Deserialize, Serialize};
+use crate::format3::{Command, Device, Millionths, Revocation, State};
+use crate::whole;
+use serde::Deserialize;
 
 #[derive(Default, Deserialize)]
 pub struct Saved {
@@ -41,12 +41,12 @@ pub struct Owed {
     pub failsafe: Millionths,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub struct SealedAssignment {
-    bytes: Vec<u8>,
-    path: Vec<[u8; 32]>,
-    slice: [u8; 32],
-    seal: Vec<u8>,
+    pub bytes: Vec<u8>,
+    pub path: Vec<[u8; 32]>,
+    pub slice: [u8; 32],
+    pub seal: Vec<u8>,
 }
 
 /// With any bytes that follow it.

@@ -1,10 +1,10 @@
-//! Format 2 of a keeper's disk, as commit 88b231a wrote it, and what it is in format 3. **Frozen**: see the module above.
+//! Format 2 of a keeper's disk, as commit 88b231a wrote it, and what it is in format 3.
 //!
 //! It kept only the name of whoever was revoked. But its history was never trimmed, and has each signed order.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use poletop_plan::earlier::whole;
+use crate::whole;
 use serde::Deserialize;
 
 use super::format3::{

@@ -1,0 +1,67 @@
+//! Reads a gateway's disk, whichever release wrote it. Mend `upgrade` when [`Saved`] changes.
+
+use poletop_earlier::{gateway as old, whole};
+use poletop_plan::Revision;
+use poletop_plan::directive::{Content, Directive, SealedDirective};
+use poletop_plan::earlier::{
+    all, command, device, key, number, operator_revocation, piece, revocation, state, subject,
+};
+use poletop_plan::schedule::{Booklet, Edition};
+use poletop_protocol::directives::Held;
+
+use crate::Saved;
+use crate::driver::Owed;
+
+impl Saved {
+    /// Raise it in each release that changes the form or the meaning of any field.
+    pub const FORMAT: u32 = 5;
+
+    /// From a file with this heading. Also gives the format that it was. `None` if this release cannot read it all.
+    ///
+    /// Earlier releases kept some parts in other files of the folder. `beside` reads one, by its name and its first line.
+    pub fn read(heading: u32, bytes: &[u8], beside: impl Fn(&str, &[u8]) -> Option<Vec<u8>>) -> Option<(Saved, u32)> {
+        if heading == Saved::FORMAT {
+            return Some((whole(bytes)?, heading));
+        }
+        let (saved, format) = old::read(heading, bytes, beside)?;
+        Some((upgrade(saved)?, format))
+    }
+}
+
+fn upgrade(old: old::Saved) -> Option<Saved> {
+    Some(Saved {
+        assignment: old.assignment.map(Into::into),
+        revocations: old.revocations.into_iter().map(revocation).collect(),
+        states: all(old.states, state)?,
+        number: old.number,
+        devices: old.devices.into_iter().map(device).collect(),
+        dropped_states: all(old.dropped_states, state)?,
+        owed: all(old.owed, debt)?,
+        commands: all(old.commands, command)?,
+        directives: all(old.directives, directive)?,
+        booklet: old.schedules.map(booklet),
+        silent: old.silent.into_iter().collect(),
+        left: all(old.left, debt)?,
+        doubted: all(old.doubted, debt)?,
+        departed: Vec::new(),
+        revoked_operators: old.revoked_operators.into_iter().map(operator_revocation).collect(),
+    })
+}
+
+fn debt(old: old::Owed) -> Option<Owed> {
+    let (name, revision) = (old.name.into(), Revision(old.revision));
+    Some(Owed { device: device(old.device), name, revision, failsafe: number(old.failsafe)? })
+}
+
+fn directive(old: old::Directive) -> Option<Held> {
+    let content = match old.piece {
+        Some(old) => Content::Override(piece(old)?.into()),
+        None => Content::Lift,
+    };
+    let directive = Directive { subject: subject(old.subject), generation: old.generation, content };
+    Some(Held { sealed: SealedDirective::as_stored(directive, old.seal), sealer: key(old.sealer) })
+}
+
+fn booklet(old::Schedules { generation, save, planned, booklet }: old::Schedules) -> (Edition, Booklet) {
+    (Edition { generation, save, planned: Revision(planned) }, Booklet::as_stored(booklet))
+}
