@@ -127,7 +127,7 @@ impl Keeper {
     }
 
     /// Whether it has just voted for another. That one may have won, though the last reports still say that nobody leads.
-    fn awaits_a_winner(&self) -> bool {
+    pub(crate) fn awaits_a_winner(&self) -> bool {
         let raft = &self.raft.raft;
         let has_voted = raft.state == StateRole::Follower && ![raft::INVALID_ID, raft.id].contains(&raft.vote);
         has_voted && raft.term > raft.raft_log.last_term() && raft.election_elapsed < ELECTION_TICKS.start

@@ -120,7 +120,8 @@ impl Keeper {
             let report = reports.get(&seat.keeper.id()).filter(|report| report.incarnation == seat.holder);
             report.is_some_and(|report| report.standing == Standing::Electing { stuck: false })
         };
-        let is_in_hand = reports.values().any(is_pledged) || applied.can_elect(can_vote);
+        let is_in_hand =
+            reports.values().any(is_pledged) || applied.can_elect(can_vote) || self.may_have_elected_another();
         if !is_possible || is_in_hand || self.is_dormant() || self.is_superseded() || self.waits_for_successors() {
             return None;
         }
@@ -135,6 +136,13 @@ impl Keeper {
             (true, false) => COURTESY,
             (false, _) => self.stagger(),
         })
+    }
+
+    /// If so, to pledge would leave the winner with no majority. A candidate that has since ended its incarnation has not won.
+    fn may_have_elected_another(&self) -> bool {
+        let candidate = Incarnation(self.raft.raft.vote);
+        let is_still_there = || self.reports().any(|(_, report)| report.incarnation == candidate);
+        self.awaits_a_winner() && is_still_there()
     }
 
     /// So that rivals neither begin nor give up at the same moment.
@@ -170,7 +178,8 @@ impl Keeper {
         }
         // With a better log than the founder's, its pledge would not count, and would cost it its vote.
         let would_count = era > self.promised && self.tip() <= call.tip;
-        let will_pledge = would_count && !self.has_leader() && self.disk.failure.is_none();
+        let will_pledge =
+            would_count && !self.has_leader() && !self.may_have_elected_another() && self.disk.failure.is_none();
         if will_pledge {
             self.pledge(from, Some(founder), era, AfterWrite::Answer { founder: from, question });
         }
