@@ -340,11 +340,15 @@ impl Keeper {
             Body::Apply(application) => self.receive_application(from, application),
             Body::Receipt(receipt) => self.parcels.handle_receipt(self.now, from, receipt),
             Body::WhatIsSaved(number) => self.read_for_follower(from, number),
-            Body::Saved { number, revision } => self.finish_following_read(from, number, revision),
+            Body::Saved { number, revision, overrides } => {
+                self.finish_following_read(from, number, revision, overrides)
+            }
             Body::Piece(piece) => self.receive_piece(from, piece),
             Body::Spare(bytes) => self.peers.entry(from).or_default().spare = Some((self.now, bytes)),
             Body::Alarms(alarms) => self.hear_alarms(from, &alarms),
             Body::UnsavedStop(line) => self.hear_of_a_stop(line),
+            Body::AnyStops(number) => self.answer_about_stops(from, number),
+            Body::NoStops(number) => self.hear_of_no_stops(from, number),
             Body::SetAside(lines) if self.knows(from) => self.list_as_set_aside(lines),
             Body::SetAside(_) => {}
             Body::NoRoom => self.hear_no_room(from),

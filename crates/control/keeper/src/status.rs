@@ -57,6 +57,9 @@ pub struct Status {
     pub overrides: Vec<OverrideInForce>,
     #[serde(default)]
     pub override_count: usize,
+    /// Why those may lack a stop, if they may. Only a leader's status can show that there is none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub overrides_in_doubt: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -194,6 +197,10 @@ impl Keeper {
             commands_in_doubt: in_doubt.collect(),
             overrides: self.overrides(OVERRIDES_SHOWN),
             override_count: self.overrides_in_force().len(),
+            overrides_in_doubt: match self.is_leader() {
+                true => self.doubt_of_overrides(),
+                false => Some(format!("{} is {}", self.name, self.role())),
+            },
             revoked: content.revoked_names().map(str::to_owned).collect(),
             retired_keys: content.revoked.iter().filter_map(RetiredKeys::by).collect(),
             to_sign_again: self.to_sign_again(ledger),

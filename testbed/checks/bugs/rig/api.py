@@ -52,6 +52,16 @@ class Api:
             raise Void(f"{str(change)[:200]} gave {code} {str(answer)[:500]}")
         return answer
 
+    def get(self, keeper: int, path: str) -> Any:
+        """The answer of the keeper at this place in the profile, or None."""
+        host, port = self.addresses[keeper]
+        link = http.client.HTTPSConnection(host, int(port), context=self.tls, timeout=4)
+        with contextlib.closing(link), contextlib.suppress(OSError, http.client.HTTPException):
+            link.request("GET", path)
+            answer = link.getresponse()
+            return json.load(answer) if answer.status == 200 else None
+        return None
+
     def _post(self, body: bytes) -> tuple[int, Any]:
         try:
             if self.link is None:

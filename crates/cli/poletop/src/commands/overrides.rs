@@ -177,7 +177,9 @@ impl Overrides {
         }
         self.cluster.print(&listed, |Listed { overrides, not_current }| {
             let mut lines = Vec::from_iter(not_current.iter().map(|why| format!("This may be out of date: {why}")));
-            lines.extend(overrides.is_empty().then(|| "No override is in force".to_owned()));
+            let none =
+                if not_current.is_some() { "Whether any is in force is NOT KNOWN" } else { "No override is in force" };
+            lines.extend(overrides.is_empty().then(|| none.to_owned()));
             for Confirmed { what, confirmations } in overrides {
                 lines.push(describe(what));
                 lines.extend(confirmations.iter().flat_map(confirmation_lines));

@@ -76,6 +76,7 @@ fn lines(Shown { status, sites, builds, overdue, outdated, lacking, troubles, ..
     lines.extend(status.overrides.iter().map(|it| format!("OVERRIDE  {}", super::overrides::describe(it))));
     let unlisted = status.override_count.saturating_sub(status.overrides.len());
     lines.extend((unlisted > 0).then(|| format!("OVERRIDE  {unlisted} more, which `poletop overrides` lists")));
+    lines.extend(status.overrides_in_doubt.iter().map(|why| format!("IN DOUBT  a stop may not be listed here: {why}")));
     lines.extend(status.keepers.iter().map(|keeper| format!("keeper    {}", seat(keeper))));
     lines.extend(status.compiling.iter().map(|job| format!("compiling {}, since {} s ago", job.what, job.for_s)));
     lines.extend(status.under_way.iter().map(|work| format!("under way {work}")));

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use poletop_plan::{Contact, NodeId, Revision};
 
+use crate::overrides::LeadersWord;
 use crate::wire::Body;
 use crate::{Action, Keeper, Role, Ticket, Unavailable};
 
@@ -71,8 +72,9 @@ impl Keeper {
         }
     }
 
-    pub(crate) fn finish_following_read(&mut self, from: NodeId, number: u64, saved: Revision) {
+    pub(crate) fn finish_following_read(&mut self, from: NodeId, number: u64, saved: Revision, word: LeadersWord) {
         let Some((ticket, ..)) = self.desk.reads.following.take_if(|it| (it.1, it.2) == (from, number)) else { return };
+        self.hear_leaders_word(word);
         let behind = || Unavailable { reason: format!("{} has yet to catch up", self.name), ..self.unavailable() };
         let result = if self.ledger().revision >= saved { Ok(self.snapshot()) } else { Err(behind()) };
         self.actions.push_back(Action::Read { ticket, result });
@@ -92,7 +94,7 @@ impl Keeper {
         match self.desk.reads.begun.remove(number) {
             Some(Reader::Own(ticket)) => self.actions.push_back(Action::Read { ticket, result: Ok(self.snapshot()) }),
             Some(Reader::Follower(to, number)) => {
-                self.send(to, Body::Saved { number, revision: self.ledger().revision })
+                self.send(to, Body::Saved { number, revision: self.ledger().revision, overrides: self.leaders_word() })
             }
             Some(Reader::Board(question)) => self.begin_vouching(question),
             None => {}

@@ -2,10 +2,11 @@
 //!
 //! `requests` judges and logs them, `lifting` says which a lift ends, `covering` finds their devices on another thread, and
 //! `spreading` seals what is saved for the controller on this board. `adopting` saves what only the field knows of,
-//! `reclaiming` does so where the seal no longer counts, and `listing` is for operators.
+//! `reclaiming` does so where the seal no longer counts, `listing` is for operators, and `assurance` says if that is whole.
 //! `growing` weighs what a deploy adds to them, and `overruling` finds the facts that they defeat.
 
 mod adopting;
+mod assurance;
 mod covering;
 mod growing;
 mod lifting;
@@ -19,6 +20,7 @@ mod unsaved;
 
 use std::collections::{BTreeMap, VecDeque};
 
+pub use assurance::LeadersWord;
 pub use covering::{Census, CensusJob, CoverJob, Covered};
 pub use growing::{Outline, growth};
 pub use listing::OverrideInForce;
@@ -45,6 +47,7 @@ pub struct OverrideDesk {
     spreading: Spreading,
     first_sent: lifting::FirstSent,
     unsaved: unsaved::UnsavedStops,
+    assurance: assurance::Assurance,
 }
 
 pub(crate) fn last_deploy(ledger: &Ledger) -> Revision {
@@ -64,6 +67,7 @@ impl Keeper {
         self.overrides.first_sent.forget_old(self.now);
         self.recall_late_stops();
         self.tell_of_unsaved_stops();
+        self.inquire_about_stops();
         let in_force = self.ahead().overrides.in_force.iter().filter(|_| self.is_in_office());
         let timed = Vec::from_iter(in_force.filter_map(|(&subject, it)| Some((it.ends?, subject, it.terms.clone()))));
         for (_, subject, terms) in Vec::from_iter(timed.iter().filter(|(ends, ..)| *ends <= self.clock.time)) {

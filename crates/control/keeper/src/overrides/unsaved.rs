@@ -7,6 +7,7 @@ use std::time::Duration;
 use poletop_controller::Instant;
 use poletop_plan::directive::Subject;
 
+use crate::standing::SILENCE;
 use crate::wire::Body;
 use crate::{Keeper, Record};
 
@@ -29,6 +30,11 @@ impl UnsavedStops {
         if self.own.len() < MOST {
             self.own.entry(subject).or_insert(line);
         }
+    }
+
+    /// Whether another keeper still tells of one.
+    pub fn is_told_of_one(&self, now: Instant) -> bool {
+        self.others.values().any(|(_, heard)| now - *heard < SILENCE)
     }
 
     pub fn first_line_of(&self, subject: Subject) -> Option<Record> {

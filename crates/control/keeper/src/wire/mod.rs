@@ -63,6 +63,7 @@ pub enum Body {
     Saved {
         number: u64,
         revision: Revision,
+        overrides: crate::overrides::LeadersWord,
     },
     /// To a leader: its author had no memory for an entry or a snapshot.
     NoRoom,
@@ -74,6 +75,9 @@ pub enum Body {
     UnsavedStop(crate::Record),
     /// To a leader: lines that its history lacks. See `set_aside`.
     SetAside(Vec<String>),
+    /// From a leader, with a number for the answer: has the receiver passed on a stop that is not saved?
+    AnyStops(u64),
+    NoStops(u64),
 }
 
 /// Comes back with the answer.

@@ -537,3 +537,52 @@ fn known_issue_a_thiefs_override_ends_with_its_revocation_though_the_keepers_hav
     cluster.save(restore(&backup));
     assert_eq!(cluster.tell_of(&[thiefs], OLD, OLD), 0, "a thief's override stands");
 }
+
+impl Cluster {
+    /// Whether this keeper, asked now, says with no doubt that there is no stop.
+    fn denies_a_stop(&mut self, at: usize) -> bool {
+        let ticket = Ticket(self.random.u64(..));
+        self.boards[at].keeper.as_mut().unwrap().read_anywhere(ticket);
+        self.drive(at);
+        self.run_until(seconds(1), |it| it.reads.contains_key(&ticket));
+        let keeper = self.boards[at].keeper.as_ref().unwrap();
+        let is_current = self.reads.get(&ticket).is_some_and(Result::is_ok) && keeper.doubt_of_overrides().is_none();
+        keeper.overrides(usize::MAX).is_empty() && (is_current || keeper.status().overrides_in_doubt.is_none())
+    }
+}
+
+#[test]
+fn keepers_that_resume_do_not_deny_a_stop_that_another_has_passed_on() {
+    let mut cluster = Cluster::of(3);
+    let leader = cluster.settle(3);
+    let (follower, third) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.run_for(seconds(1));
+    assert!((0..3).all(|at| cluster.denies_a_stop(at)));
+    for at in [leader, follower] {
+        cluster.boards[at].paused_until = cluster.now + seconds(14);
+    }
+    cluster.isolate(&[third]);
+    cluster.answer_to("ann", third, stop());
+    cluster.run_until(seconds(15), |it| it.now > it.boards[leader].paused_until);
+    // The link to the third comes back only after some seconds, and no controller has brought the stop yet.
+    for (step, at) in [leader, follower].repeat(100).into_iter().enumerate() {
+        if step == 30 {
+            cluster.cuts.clear();
+        }
+        assert!(!cluster.denies_a_stop(at), "at step {step}");
+        cluster.run_for(seconds(1) / 10);
+    }
+    cluster.show_them(&cluster.directives());
+    assert_eq!(cluster.overrides(), ["stop"]);
+}
+
+#[test]
+fn a_dead_keeper_leaves_a_new_leader_in_doubt_of_stops_only_for_a_while() {
+    let mut cluster = Cluster::of(3);
+    let dead = cluster.settle(3);
+    cluster.crash([dead]);
+    let leader = cluster.settle(2);
+    assert!(!cluster.denies_a_stop(leader));
+    cluster.run_for(seconds(10));
+    assert!(cluster.denies_a_stop(leader));
+}

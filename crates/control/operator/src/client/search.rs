@@ -125,6 +125,7 @@ mod tests {
             under_way: Vec::new(),
             overrides: Vec::new(),
             override_count: 0,
+            overrides_in_doubt: None,
             name: name.into(),
             role,
             leader: None,

@@ -7,7 +7,6 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
 use poletop_keeper::Census;
 use poletop_plan::directive::{Confirmation, Headcount, Subject};
 use poletop_plan::evidence::Standing;
@@ -52,16 +51,12 @@ pub struct Patience {
     most: Option<usize>,
 }
 
-/// The overrides in force, as far as this keeper knows. It answers even with no leader.
+/// The overrides in force, as far as this keeper knows. Unless a leader has just confirmed the list, it says `not_current`.
 #[utoipa::path(get, path = "/v1/overrides", responses((status = 200, body = Overrides), (status = 503, body = Answer)))]
-pub async fn overrides(State(api): State<Api>, _: Caller) -> Result<Response, Refusal> {
-    let list = async |_| {
-        api.ask(Input::Overrides)
-            .await
-            .map(|overrides| Json(Overrides { overrides, not_current: None }))
-            .into_response()
-    };
-    api.look(list).await
+pub async fn overrides(State(api): State<Api>, _: Caller) -> Result<Json<Overrides>, Refusal> {
+    let (_, doubt) = api.snapshot().await?;
+    let listed = api.ask(Input::Overrides).await?;
+    Ok(Json(Overrides { not_current: doubt.or(listed.not_current), ..listed }))
 }
 
 /// Asks the gateways which devices are seen with a value that an override allows. That takes up to 5 s.

@@ -206,9 +206,7 @@ impl Api {
         &self,
         answer: impl FnOnce(Snapshot) -> F,
     ) -> Result<Response, Refusal> {
-        let doubt = self.currency.doubt(self).await;
-        let snapshot = self.ask(Input::Snapshot).await?;
-        let (doubt, began) = (doubt.or_else(|| currency::doubt_after_a_loss(&snapshot)), Instant::now());
+        let ((snapshot, doubt), began) = (self.snapshot().await?, Instant::now());
         let answer = answer(snapshot).await;
         let doubt = match doubt {
             // A keeper that is cut off while it asks the grid finds all of it silent.
@@ -216,6 +214,14 @@ impl Api {
             doubt => doubt,
         };
         Ok(currency::mark(answer, doubt).await)
+    }
+
+    /// This keeper's own ledger, and why that may be out of date.
+    pub async fn snapshot(&self) -> Result<(Snapshot, currency::Doubt), Refusal> {
+        let doubt = self.currency.doubt(self).await;
+        let snapshot = self.ask(Input::Snapshot).await?;
+        let doubt = doubt.or_else(|| currency::doubt_after_a_loss(&snapshot));
+        Ok((snapshot, doubt))
     }
 
     /// Linearizable: it shows every change that was saved before the call.

@@ -12,8 +12,8 @@ use poletop_controller::inspect::Letter;
 use poletop_controller::{Canvass, Instant};
 use poletop_edge::keeper::LONG_TURN;
 use poletop_keeper::{
-    Action, Answer, BackupDraft, CensusJob, Chore, Compiled, Config, CoverJob, Covered, Done, Job, Keeper,
-    OverrideInForce, Record, Request, RetiredKeys, Snapshot, Status, Ticket, Unavailable,
+    Action, Answer, BackupDraft, CensusJob, Chore, Compiled, Config, CoverJob, Covered, Done, Job, Keeper, Record,
+    Request, RetiredKeys, Snapshot, Status, Ticket, Unavailable,
 };
 use poletop_plan::directive::{Directive, Headcount};
 use poletop_plan::permit::PermitRequests;
@@ -31,7 +31,7 @@ use super::server::Server;
 use super::store::RecordStore;
 use super::viewers::Inspectors;
 use super::{Caller, Output, ServiceConfig, heap, history};
-use crate::api::{History, HistoryQuery};
+use crate::api::{History, HistoryQuery, Overrides};
 
 const RETRY: Duration = Duration::from_secs(2);
 /// How often the log repeats that a store cannot be opened.
@@ -86,7 +86,7 @@ pub enum Input {
     Revocations(Vec<poletop_plan::AnyRevocation>),
     SaveSeen(u64),
     Question(u64),
-    Overrides(oneshot::Sender<Vec<OverrideInForce>>),
+    Overrides(oneshot::Sender<Overrides>),
     Headcount(Headcount, oneshot::Sender<Option<CensusJob>>),
     Stop,
 }
@@ -274,7 +274,11 @@ impl Worker {
                 let retired = || self.keeper.has_retired(key).then(|| RetiredKeys::refusal(&name));
                 drop(reply.send(self.keeper.bars(&name).or_else(retired)));
             }
-            Input::Status(reply) => drop(reply.send(self.keeper.status())),
+            Input::Status(reply) => {
+                // It must first learn if it has been paused.
+                self.settle();
+                drop(reply.send(self.keeper.status()));
+            }
             Input::Snapshot(reply) => drop(reply.send(self.keeper.snapshot())),
             Input::Backup(reply) => drop(reply.send(self.keeper.draft_backup())),
             Input::Replies { relay, replies } => self.inspectors.deliver(relay, &replies),
@@ -285,7 +289,10 @@ impl Worker {
             Input::Revocations(shown) => self.keeper.handle_shown_revocations(shown),
             Input::Question(number) => self.keeper.handle_question(number),
             Input::SaveSeen(save) => self.keeper.handle_save_seen(save),
-            Input::Overrides(reply) => drop(reply.send(self.keeper.overrides(usize::MAX))),
+            Input::Overrides(reply) => {
+                let (overrides, not_current) = (self.keeper.overrides(usize::MAX), self.keeper.doubt_of_overrides());
+                drop(reply.send(Overrides { not_current, overrides }));
+            }
             Input::Headcount(headcount, reply) => drop(reply.send(self.keeper.begin_headcount(headcount))),
             Input::Stop => return false,
         }
