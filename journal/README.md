@@ -156,6 +156,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Testing and model-checking the gateway and the edge](model-checks.md) | In part: see [twins](twins.md) |
 | [A model of site ownership and the device link](site-model.md) | No: see [model-checks](model-checks.md) |
 | [Planted bugs](planted-bugs.md) | A record |
+| [A test of cost counts instructions](counting-instead-of-timing.md) | Yes |
 | [Fuzzing the remaining decoders](fuzzing.md) | Yes |
 | [The promises, as an outsider listed them](promises-listed.md) | Yes |
 | [The outside check](outside-check.md) | Yes |

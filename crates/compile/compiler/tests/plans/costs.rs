@@ -1,13 +1,16 @@
 //! The planner makes programs cheap as they are written, and the cost model says truly what they cost.
 
+use std::sync::Arc;
+
 use poletop_compiler::Plan;
-use poletop_compiler::constants::{OPERATION_CPU_S, PACKET_OVERHEAD_BYTES};
+use poletop_compiler::constants::PACKET_OVERHEAD_BYTES;
 use poletop_compiler::explain::{LinkModel, Load, Report, Resource};
 use poletop_language::{Grid, Model, Program, Readings, check};
+use poletop_plan::Circuit;
 use poletop_reference::Reference;
 
 use crate::wired::Wired;
-use crate::{case_grid, example, lakeshore, plan, repository, suite, with_sheet};
+use crate::{case_grid, example, instructions, lakeshore, plan, repository, suite, with_sheet};
 
 /// A file with a row for each row of a table, which is given its number and id.
 fn file(grid: &Grid, table: &str, header: &str, row: impl Fn(usize, &str) -> String) -> String {
@@ -197,14 +200,8 @@ fn formula(random: &mut fastrand::Rng, operations: usize, balance: f64) -> Strin
     }
 }
 
-/// How long this thread has run, which waiting for a core does not add to.
-fn cpu_s() -> f64 {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
-}
-
-/// The time of each of many passes through these rules over 20 buses, as a multiple of the prediction. `None` if they are refused.
-fn passes(rules: &str) -> Option<impl Iterator<Item = f64> + use<>> {
+/// The gateway's circuit for these rules over 20 buses, and the operations that are predicted for it. `None` if they are refused.
+fn predicted(rules: &str) -> Option<(Arc<Circuit>, f64)> {
     let buses: String = (0..20).map(|bus| format!("b{bus},c,g\n")).collect();
     let files = [("controller", "id\nc\n".to_owned()), ("bus", format!("id,controller,gateway\n{buses}"))];
     let grid = Grid::parse(files.map(|(name, text)| (name.to_owned(), text))).unwrap();
@@ -213,41 +210,32 @@ fn passes(rules: &str) -> Option<impl Iterator<Item = f64> + use<>> {
         peak(max V) if voltage(_, V).\n";
     let program = check("random.rules", &(text.to_owned() + rules)).ok()?;
     let plan = poletop_compiler::compile(&program, &grid, &Default::default()).ok()?;
-    let predicted_s = report(&program, &plan).busiest_gateway?.operations * OPERATION_CPU_S;
-    let circuits = Vec::from_iter(plan.slices[0].parts.iter().map(|part| crate::wired::circuit_of(part, 0)));
-    Some((0..50).map(move |_| {
-        let began = cpu_s();
-        for circuit in &circuits {
-            let mut evaluator = poletop_engine::Evaluator::new(circuit.clone());
-            (0..circuit.optional.len())
-                .for_each(|input| evaluator.set_reading(input, Some(&["1.04".parse().unwrap()])));
-            evaluator.bands(&Default::default());
-        }
-        (cpu_s() - began) / predicted_s
-    }))
+    let [part] = &plan.slices[0].parts[..] else { panic!("the rules have one scope") };
+    Some((crate::wired::circuit_of(part, 0), report(&program, &plan).busiest_gateway?.operations))
 }
 
-/// The model's constants are for another machine and an optimised build, so a small and shallow program gives the scale.
+/// The model's constants are for an optimised build, so a small and shallow program gives the scale.
 #[test]
 fn a_random_program_of_deep_and_wide_formulas_is_refused_or_runs_in_about_its_predicted_time() {
+    if instructions::is_being_counted() {
+        return;
+    }
     let rule = |formula: String| format!("limit(B, {formula}) if voltage(B, V), peak(W).\n");
     let mut random = fastrand::Rng::with_seed(0);
     let shallow: String = (0..12).map(|_| rule(formula(&mut random, 15, 1.0))).collect();
-    let mut usual: Vec<_> = passes(&shallow).unwrap().collect();
-    let usual = *usual.select_nth_unstable_by(25, f64::total_cmp).1;
-    let mut accepted = 0;
-    for seed in 0..60 {
+    let drawn = (0..60).filter_map(|seed| {
         let mut random = fastrand::Rng::with_seed(seed);
         let (most, balance) = random.choice([(70, 0.0), (150, 0.1), (400, 1.0)]).unwrap();
         let operations = random.usize(10..most);
-        let rules: String = (0..1 + seed % 12).map(|_| rule(formula(&mut random, operations, balance))).collect();
-        let Some(passes) = passes(&rules) else { continue };
-        // A busy machine only adds time, so one pass that is quick enough will do.
-        let ratio = passes.map(|pass| pass / usual).find(|&ratio| ratio < 3.0);
-        println!("seed {seed}: {:.1} times as far from its prediction", ratio.expect("no pass was quick enough"));
-        accepted += 1;
-    }
-    assert!((20..60).contains(&accepted), "{accepted} were accepted");
+        predicted(&String::from_iter((0..1 + seed % 12).map(|_| rule(formula(&mut random, operations, balance)))))
+    });
+    let programs = Vec::from_iter([predicted(&shallow).unwrap()].into_iter().chain(drawn));
+    let counts = instructions::of_one_pass(&Vec::from_iter(programs.iter().map(|(circuit, _)| &**circuit)));
+    let each = Vec::from_iter(counts.iter().zip(&programs).map(|(count, (_, operations))| count / operations));
+    let ratios = Vec::from_iter(each[1..].iter().map(|it| it / each[0]));
+    println!("{:.1} instructions for each operation, and the others have so many times that: {ratios:.2?}", each[0]);
+    assert!(ratios.iter().all(|&ratio| ratio < 3.0));
+    assert!((20..60).contains(&ratios.len()), "{} were accepted", ratios.len());
 }
 
 /// A table of so many steps, at the first of these controllers.

@@ -8,6 +8,7 @@ mod costs;
 mod engine;
 mod explain;
 mod incremental;
+mod instructions;
 mod random;
 mod refusals;
 mod seats;
