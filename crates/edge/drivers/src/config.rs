@@ -1,5 +1,6 @@
 //! The part of `gateway.toml` that lists equipment, and the checks on it.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +10,7 @@ use poletop_plan::DeviceName;
 use poletop_plan::overrides::Allowed;
 use serde::{Deserialize, Serialize};
 
+use crate::identity::Accepted;
 use crate::interface::{OutputName, parse_device};
 use crate::map::RegisterMap;
 use crate::modbus::Medium;
@@ -40,6 +42,9 @@ pub struct DriverConfig {
     pub sunspec: Vec<EquipmentConfig>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub modbus: Vec<EquipmentConfig>,
+    /// By device, the identity that its equipment must give, where that is not to be the first that it gave.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub identities: BTreeMap<String, String>,
 }
 
 /// One Modbus unit. `docs/drivers.md` gives the defaults.
@@ -113,7 +118,13 @@ impl DriverConfig {
     /// Finds every mistake that can be found without opening a port or a socket. Paths are relative to `folder`.
     pub fn check(&self, folder: &Path) -> Result<()> {
         self.socket.as_deref().map(|text| socket::Address::parse(text, folder)).transpose()?;
+        self.accepted()?;
         self.units(folder).map(drop)
+    }
+
+    pub(crate) fn accepted(&self) -> Result<Accepted> {
+        let each = self.identities.iter().map(|(device, identity)| Ok((parse_device(device)?, identity.trim().into())));
+        each.collect::<Result<_>>().context("in [identities]")
     }
 
     pub(crate) fn units(&self, folder: &Path) -> Result<Vec<Unit>> {
@@ -122,6 +133,7 @@ impl DriverConfig {
         let mut units: Vec<Unit> = Vec::new();
         for (section, entry, map_text) in sunspec.chain(mapped) {
             let unit = map_text.and_then(|map_text| Entry { map_text, config: entry.clone() }.unit(folder));
+            let unit = unit.and_then(|unit| unit.check_that_it_is_read_safely(folder).map(|()| unit));
             let unit = unit.and_then(|unit| units.iter().try_for_each(|other| unit.fits_beside(other)).map(|()| unit));
             units.push(unit.with_context(|| format!("in the [[{section}]] entry for {}", entry.device))?);
         }
@@ -201,6 +213,19 @@ impl Unit {
         let register = if let Kind::Map(map) = &self.kind { map.register_of(output) } else { None };
         let (is_coil, address) = register.unwrap_or_default();
         poletop_plan::NodeId::of(&format!("{} {} {is_coil} {address}", self.link, self.id)).0
+    }
+
+    /// What its identity is kept under. Equipment that an operator has given another address is taken to be new.
+    pub fn identity_key(&self) -> String {
+        let labels = if let Kind::Map(map) = &self.kind { map.place_of_its_identity() } else { " sunspec".into() };
+        format!("{} {:x}", self.device, poletop_plan::NodeId::of(&format!("{} {}{labels}", self.link, self.id)).0)
+    }
+
+    /// An entry that is kept only for its fail-safes need not pass this, since its readings go nowhere.
+    fn check_that_it_is_read_safely(&self, folder: &Path) -> Result<()> {
+        let Kind::Map(map) = &self.kind else { return Ok(()) };
+        let path = self.entry.config.map_path(folder)?;
+        map.check_its_signs_of_life().with_context(|| format!("in the register map {}", path.display()))
     }
 
     fn gives_voltage_of(&self) -> impl Iterator<Item = &DeviceName> {

@@ -13,6 +13,7 @@ use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::timeout;
 
 use crate::config::{Kind, Unit};
+use crate::identity::Accepted;
 use crate::interface::OutputName;
 use crate::ledger::{LONGEST_FAREWELL, Ledger, Spared};
 use crate::map::MappedDevice;
@@ -40,7 +41,7 @@ pub enum Command {
     LeaveAlone(OutputName),
     LetGo(DeviceName),
     WaitForFailsafes(BTreeSet<DeviceName>),
-    Units(Vec<Unit>),
+    Units(Vec<Unit>, Accepted),
     Listen(Option<socket2::Socket>),
     /// Answered once every write has arrived or failed.
     Flush(std::sync::mpsc::Sender<()>),
@@ -120,7 +121,11 @@ impl Hub {
                 }
                 Command::LetGo(device) => self.let_go(device),
                 Command::WaitForFailsafes(devices) => _ = self.awaited.replace(devices),
-                Command::Units(units) => self.set_units(units),
+                Command::Units(units, accepted) => {
+                    self.ledger.roster.accept(accepted);
+                    self.set_units(units);
+                    self.server.review_strangers();
+                }
                 Command::Listen(socket) => {
                     self.server.disconnect_all();
                     self.listener = socket.map(|socket| Task::spawn(self.server.clone().accept(socket)));
@@ -169,7 +174,10 @@ impl Hub {
         match self.units.get(&name.0) {
             Some(running) => running.seat.changed.notify_one(),
             None if self.server.is_offered(&name.0) => {}
-            None => self.ledger.settle(name, Status::Unreachable(NO_DRIVER.into())),
+            None => {
+                let why = self.server.stranger_at(&name.0).map_or(NO_DRIVER.into(), |stranger| stranger.to_string());
+                self.ledger.settle(name, Status::Unreachable(why));
+            }
         }
     }
 
@@ -194,6 +202,7 @@ impl Hub {
             let _ = timeout(LONGEST_SILENCE, until(|| is_settled() || !is_awaited())).await;
             let is_modbus = is_modbus || removals.has(&device);
             ledger.forget(&device);
+            ledger.roster.note_offered_identity(&device, "");
             removals.give_up(|unit| unit.device == device);
             if let Some(seat) = seat {
                 seat.farewell_began.set(None);

@@ -29,6 +29,7 @@
 mod config;
 mod grid;
 mod hub;
+mod identity;
 mod interface;
 mod ledger;
 mod map;
@@ -117,7 +118,8 @@ impl Drivers {
     /// Gives the address of the socket.
     fn set_units(&self, config: &DriverConfig, folder: &Path) -> Result<Option<socket::Address>> {
         let socket = config.socket.as_deref().map(|text| socket::Address::parse(text, folder)).transpose()?;
-        self.send(Command::Units(config.units(folder)?));
+        let (units, accepted) = (config.units(folder)?, config.accepted()?);
+        self.send(Command::Units(units, accepted));
         Ok(socket)
     }
 

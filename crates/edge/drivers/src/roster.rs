@@ -2,7 +2,7 @@
 //!
 //! Only its entry says where a device is. So if that is taken out of the configuration while the gateway is down, the next
 //! start needs this copy to write the fail-safe. It also needs to know whose timers cannot show whether a lease was left running,
-//! and what was left at equipment whose fail-safes are late.
+//! what was left at equipment whose fail-safes are late, and the [identity](crate::identity) that each device has given.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use crate::config::{Entry, Unit};
+use crate::identity::{Accepted, Stranger};
 
 const FILE: &str = "equipment.toml";
 const FORMAT: u32 = 1;
@@ -29,6 +30,11 @@ struct Stored {
     shows_its_timer: BTreeMap<String, bool>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     left: BTreeMap<String, Vec<f64>>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    identities: BTreeMap<String, String>,
+    /// Those of the socket's devices.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    offered: BTreeMap<String, String>,
     #[serde(default)]
     equipment: Vec<Entry>,
 }
@@ -42,6 +48,10 @@ pub struct Roster {
     shows_its_timer: RefCell<BTreeMap<String, bool>>,
     /// For each output of a unit whose fail-safes are late, by [`key`]: the values that it may have been left with, if known.
     left: RefCell<BTreeMap<String, Vec<f64>>>,
+    /// By [`Unit::identity_key`], and by the name of a device of the socket.
+    identities: RefCell<BTreeMap<String, String>>,
+    offered: RefCell<BTreeMap<String, String>>,
+    accepted: RefCell<Accepted>,
     /// Whether the file lacks a change, and has not yet been tried with it.
     is_behind: Cell<bool>,
     changed: Notify,
@@ -91,10 +101,48 @@ impl Roster {
         }
     }
 
-    /// Drops what is known of the timers of devices that are neither among these nor listed.
+    pub fn accept(&self, accepted: Accepted) {
+        self.accepted.replace(accepted);
+    }
+
+    /// The identity that a unit must give. What has been accepted for its device is not for one that `is_leaving`.
+    pub fn identity_of(&self, unit: &Unit, is_leaving: bool) -> Option<String> {
+        let accepted = self.accepted.borrow().get(&unit.device).filter(|_| !is_leaving).cloned();
+        accepted.or_else(|| self.identities.borrow().get(&unit.identity_key()).cloned())
+    }
+
+    pub fn note_identity(&self, unit: &Unit, identity: &str) {
+        self.remember(&self.identities, unit.identity_key(), identity);
+    }
+
+    /// For a device of the socket.
+    pub fn stranger_at(&self, device: &DeviceName, identity: &str) -> Option<Stranger> {
+        let accepted = self.accepted.borrow().get(device).cloned();
+        Stranger::among(device, accepted.or_else(|| self.offered.borrow().get(&device.to_string()).cloned()), identity)
+    }
+
+    pub fn note_offered_identity(&self, device: &DeviceName, identity: &str) {
+        self.remember(&self.offered, device.to_string(), identity);
+    }
+
+    fn remember(&self, all: &RefCell<BTreeMap<String, String>>, key: String, identity: &str) {
+        let last = match identity {
+            "" => all.borrow_mut().remove(&key),
+            _ => all.borrow_mut().insert(key, identity.into()),
+        };
+        if last.unwrap_or_default() != identity {
+            self.note_change();
+        }
+    }
+
+    /// Drops what is known of the timers and identities of devices that are neither among these nor listed.
     pub fn forget_all_but(&self, present: &[Unit]) {
         let known = BTreeSet::from_iter(present.iter().chain(&*self.units.borrow()).map(|it| it.device.to_string()));
         if self.shows_its_timer.borrow_mut().extract_if(.., |device, _| !known.contains(device)).count() > 0 {
+            self.note_change();
+        }
+        let known = BTreeSet::from_iter(present.iter().chain(&*self.units.borrow()).map(Unit::identity_key));
+        if self.identities.borrow_mut().extract_if(.., |key, _| !known.contains(key)).count() > 0 {
             self.note_change();
         }
     }
@@ -149,7 +197,8 @@ impl Roster {
     fn stored(&self) -> Stored {
         let (shows_its_timer, left) = (self.shows_its_timer.borrow().clone(), self.left.borrow().clone());
         let equipment = self.units.borrow().iter().map(|unit| unit.entry.clone()).collect();
-        Stored { format: FORMAT, shows_its_timer, left, equipment }
+        let (identities, offered) = (self.identities.borrow().clone(), self.offered.borrow().clone());
+        Stored { format: FORMAT, shows_its_timer, left, identities, offered, equipment }
     }
 
     /// Saves each change on another thread, so that no device waits for the disk.
@@ -186,7 +235,8 @@ fn read(path: &Path, folder: &Path) -> Result<Roster> {
     ensure!(stored.format == FORMAT, "it is of format {}, which this build does not know", stored.format);
     let units: Vec<_> = stored.equipment.iter().map(|entry| entry.unit(folder)).collect::<Result<_>>()?;
     let (shows_its_timer, left) = (stored.shows_its_timer.into(), stored.left.into());
-    Ok(Roster { units: units.into(), shows_its_timer, left, ..Roster::default() })
+    let (identities, offered) = (stored.identities.into(), stored.offered.into());
+    Ok(Roster { units: units.into(), shows_its_timer, left, identities, offered, ..Roster::default() })
 }
 
 /// After a power cut the file is the old one or the new one.

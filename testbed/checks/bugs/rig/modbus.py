@@ -127,7 +127,7 @@ class StrictDevice(Device):
 
 def mapped(device: str, place: str, register_map: str, table: str = "inverter") -> str:
     """An entry of `gateway.toml` for a register map."""
-    write(f"{device}.map.toml", register_map)
+    write(f"{device}.map.toml", register_map if "signs_of_life" in register_map else f"signs_of_life = []\n{register_map}")
     return f'[[modbus]]\ndevice = "{table}/{device}"\n{place}\nmap = "{Path(device).resolve()}.map.toml"\n'
 
 

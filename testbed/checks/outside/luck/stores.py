@@ -34,7 +34,7 @@ class Lived(Bench):
         super().__init__(poletop)
         self.init(bus=["id,controller", "a,p1", "b,p2"], relay=["id,bus", *(f"{name},a" for name in RELAYS)], breaker=["id,bus", "k,b"], cap=["relay,kw", "freed,5", "modelled,60"])
         self.breaker, self.fault = Device(), 1
-        write("map.toml", "[input.flow]", "kw = { address = 9 }", "[output.close]", "address = 2", "read_back = false")
+        write("map.toml", "signs_of_life = []", "[input.flow]", "kw = { address = 9 }", "[output.close]", "address = 2", "read_back = false")
         self.wire("bus/b", "[[modbus]]", 'device = "breaker/k"', self.breaker.listen(), f'map = "{os.path.abspath("map.toml")}"')
         self.nodes = [*self.controllers, "bus/a", "bus/b"]
         self.start(*self.nodes)

@@ -34,7 +34,7 @@ class Yard(Bench):
         self.wire(f"bus/{name}", "[[sunspec]]", f'device = "inverter/{name}"', place or inverter.listen(), f"nominal_v = {nominal_v}", f'voltage_for = "bus/{name}"', more)
 
     def wire_map(self, name: str, place: str, register_map: str, gateway: str = "") -> None:
-        write(f"{name}.toml", register_map)
+        write(f"{name}.toml", register_map if "signs_of_life" in register_map else f"signs_of_life = []\n{register_map}")
         self.wire(f"bus/{gateway or name}", "[[modbus]]", f'device = "inverter/{name}"', place, f'map = "{Path(name).resolve()}.toml"')
 
 

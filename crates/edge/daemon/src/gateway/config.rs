@@ -1,5 +1,6 @@
 //! One gateway's configuration file. `docs/gateway.md` describes each field.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
@@ -46,6 +47,9 @@ pub struct Config {
     pub sunspec: Vec<EquipmentConfig>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub modbus: Vec<EquipmentConfig>,
+    /// By device, the identity that an operator has accepted for its equipment.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub identities: BTreeMap<String, String>,
 }
 
 impl Config {
@@ -82,7 +86,8 @@ impl Config {
     }
 
     pub fn equipment(&self) -> DriverConfig {
-        DriverConfig { socket: self.socket.clone(), sunspec: self.sunspec.clone(), modbus: self.modbus.clone() }
+        let Config { socket, sunspec, modbus, identities, .. } = self.clone();
+        DriverConfig { socket, sunspec, modbus, identities }
     }
 
     /// The addresses to try in turn. An IPv6 socket reaches IPv4 too, but not every system has one.

@@ -1,5 +1,6 @@
 //! Any Modbus device, described by a register map in a TOML file. `examples/` has a meter and a capacitor bank.
 
+mod identity;
 mod point;
 mod reads;
 
@@ -8,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use identity::Label;
 use point::{Point, Registers, WordOrder};
 use poletop_number::Number;
 use poletop_plan::DeviceName;
@@ -34,8 +36,9 @@ const LEAST_WAIT_FOR_A_HANG_UP: Duration = Duration::from_millis(200);
 #[serde(default, deny_unknown_fields)]
 pub struct RegisterMap {
     word_order: WordOrder,
-    /// Points of which at least one keeps changing while the device is measuring.
-    signs_of_life: Vec<Point>,
+    identity: Vec<Label>,
+    /// Points of which at least one keeps changing while the device is measuring. With none, every answer counts as new.
+    signs_of_life: Option<Vec<Point>>,
     /// Points that are all within their bounds while the device is measuring, such as its state.
     health: Vec<Point>,
     /// By input, and then by column.
@@ -60,12 +63,31 @@ impl RegisterMap {
                 anyhow::bail!("the outputs `{other}` and `{output}` write to the same address");
             }
         }
-        map.signs_of_life.iter().try_for_each(|point| point.check(false)).context("in `signs_of_life`")?;
+        identity::check(&map.identity).context("in `identity`")?;
+        map.signs_of_life().iter().try_for_each(|point| point.check(false)).context("in `signs_of_life`")?;
         map.health.iter().try_for_each(|point| point.check(false)).context("in `health`")?;
         if let Some(pu) = map.input.get_mut("voltage").and_then(|columns| columns.get_mut("pu")) {
             pu.bound_by_default(POSSIBLE_PU);
         }
         Ok(map)
+    }
+
+    /// A meter behind a logger is believed for ever without them, so a map must say that it means to have none.
+    pub fn check_its_signs_of_life(&self) -> Result<()> {
+        ensure!(
+            self.input.is_empty() || self.signs_of_life.is_some(),
+            "it has inputs, so it needs `signs_of_life` at its top. List points that keep changing while the device measures, as in \
+             `signs_of_life = [{{ address = 70 }}]`, or write `signs_of_life = []` if every answer is new, as a switch's position is"
+        );
+        Ok(())
+    }
+
+    fn signs_of_life(&self) -> &[Point] {
+        self.signs_of_life.as_deref().unwrap_or_default()
+    }
+
+    pub fn place_of_its_identity(&self) -> String {
+        identity::place(&self.identity)
     }
 
     pub fn has_the_outputs_of(&self, other: &RegisterMap) -> bool {
@@ -107,7 +129,7 @@ impl RegisterMap {
     }
 
     fn measured(&self) -> impl Iterator<Item = &Point> {
-        self.inputs().chain(&self.signs_of_life).chain(&self.health)
+        self.inputs().chain(self.signs_of_life()).chain(&self.health)
     }
 
     fn readable(&self) -> impl Iterator<Item = &Point> {
@@ -120,19 +142,24 @@ impl RegisterMap {
         let (mut reads, checks): (Vec<_>, _) =
             all.into_iter().partition(|read| self.measured().any(|it| covers(read, it)));
         // A value that was read before the signs of life may be from before a frozen device came back.
-        reads.sort_by_key(|read| (!self.signs_of_life.iter().any(|point| covers(read, point)), self.has_input(read)));
+        reads.sort_by_key(|read| (!self.signs_of_life().iter().any(|point| covers(read, point)), self.has_input(read)));
         (reads, checks)
     }
 
     /// Why nothing in these registers is a measurement, if so. A switch may well give only zeros, but it has no signs of life.
     fn why_void(&self, registers: &Registers) -> Option<&'static str> {
-        let points = self.inputs().chain(&self.signs_of_life);
+        let points = self.inputs().chain(self.signs_of_life());
         let words = Vec::from_iter(points.filter_map(|point| point.words(registers)).flatten());
-        if !self.signs_of_life.is_empty() && is_blank(&words) {
+        let has_no_sign = self.signs_of_life().iter().all(|point| self.lacks_a_value(point, registers));
+        if !self.signs_of_life().is_empty() && (is_blank(&words) || has_no_sign) {
             return Some("its measurements are blank");
         }
         let is_well = self.health.iter().all(|point| point.decode(registers, self.word_order).is_some());
         (!is_well).then_some("a point of its `health` is out of its bounds")
+    }
+
+    fn lacks_a_value(&self, point: &Point, registers: &Registers) -> bool {
+        point.words(registers).is_some_and(|words| point.has_no_value(&words, self.word_order))
     }
 
     fn has_input(&self, read: &Read) -> bool {
@@ -143,7 +170,9 @@ impl RegisterMap {
     fn signs(&self, reads: &[Read], registers: &Registers) -> Option<Signs> {
         let early = &reads[..reads.iter().position(|read| self.has_input(read)).map_or(reads.len(), |first| first + 1)];
         let mut signs = Signs::default();
-        for point in &self.signs_of_life {
+        // It is no sign of life that a point has lost its value.
+        for point in self.signs_of_life().iter().filter(|point| !self.lacks_a_value(point, registers)) {
+            signs.origin.push(point.address..point.address.saturating_add(point.length()));
             signs.words.extend(point.words(registers)?);
             signs.are_late.resize(signs.words.len(), !early.iter().any(|read| covers(read, point)));
         }
@@ -330,6 +359,10 @@ impl Equipment for MappedDevice {
         Ok(())
     }
 
+    async fn identify(&mut self, turn: &mut Turn<'_>, _: bool) -> Result<String> {
+        identity::read(&self.map.identity, turn).await
+    }
+
     /// A read that is refused costs only what needs those registers.
     async fn poll(&mut self, turn: &mut Turn<'_>, _: &Ledger, is_watching: bool) -> Result<Poll> {
         let (refusing_since, last) = (self.refusing_since.take(), self.registers.clone());
@@ -364,10 +397,10 @@ impl Equipment for MappedDevice {
         // Signs that move go first from now on, so that they vouch for the whole of their own poll.
         let has_moved = |point: &&Point| point.words(&last).is_some_and(|last| Some(last) != point.words(registers));
         self.reads
-            .sort_by_key(|read| !self.map.signs_of_life.iter().filter(has_moved).any(|point| covers(read, point)));
+            .sort_by_key(|read| !self.map.signs_of_life().iter().filter(has_moved).any(|point| covers(read, point)));
         for (input, columns) in &self.map.input {
             let Some(values) = columns.values().map(|point| point.decode(registers, order)).collect() else {
-                poll.withheld = Some("one of its values is out of its bounds");
+                poll.withheld = Some("one of its values is out of its bounds, or is its sign for having none");
                 continue;
             };
             let (device, input, columns) = (self.device.clone(), input.clone(), columns.keys().cloned().collect());
@@ -385,7 +418,8 @@ impl Equipment for MappedDevice {
 
     fn claimed_kw(&self) -> Option<Number> {
         let point = self.map.input.get("power")?.get("kw")?;
-        point.meaning(point.words(&self.registers).filter(|words| !means_none(words))?, self.map.word_order)
+        let is_given = |words: &Vec<u16>| !means_none(words) && !point.has_no_value(words, self.map.word_order);
+        point.meaning(point.words(&self.registers).filter(is_given)?, self.map.word_order)
     }
 
     fn unchecked_for(&self) -> Duration {
@@ -414,7 +448,11 @@ impl Equipment for MappedDevice {
         if !self.reads_back(output) {
             return Sight::Hidden;
         }
-        let held = self.read_back(output).and_then(|words| self.map.output[output].meaning(words, self.map.word_order));
+        let (point, order) = (&self.map.output[output], self.map.word_order);
+        let was_sent =
+            |words: &Vec<u16>| self.last_sent(output).is_some_and(|sent| self.encode(output, sent) == *words);
+        let words = self.read_back(output).filter(|words| !point.has_no_value(words, order) || was_sent(words));
+        let held = words.and_then(|words| point.meaning(words, order));
         held.map_or(Sight::Missed, Sight::Holds)
     }
 

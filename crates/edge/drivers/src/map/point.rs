@@ -14,6 +14,11 @@ use crate::modbus::{Table, Turn};
 /// A device can restart between two polls, or load its settings only after it has taken a write. Neither shows.
 const REFRESH_S: u32 = 10;
 
+/// SMA's sign for a state that is not known.
+const NO_STATE: u64 = 0x00ff_fffd;
+/// Some meters give the largest float, or one nearly as large, in place of a value.
+const LARGEST_FLOAT: f64 = 1e18;
+
 pub type Registers = BTreeMap<(Table, u16), u16>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
@@ -55,6 +60,8 @@ pub struct Point {
     /// A reading outside these is dropped, and a setpoint is brought within them.
     min: Option<f64>,
     max: Option<f64>,
+    /// What the registers hold while the device has no value, before `scale` and `offset`, if that is not as usual.
+    no_value: Option<Vec<f64>>,
     /// False for an output whose register does not show what was written.
     read_back: Option<bool>,
     /// How often a leased value is written again while it cannot be read back.
@@ -128,9 +135,44 @@ impl Point {
         self.addresses().map(|address| registers.get(&(self.table, address)).copied()).collect()
     }
 
-    /// `None` if the value is out of bounds or not a number, which is how many meters say that they have none.
+    /// `None` if the value is out of bounds, or there is none.
     pub fn decode(&self, registers: &Registers, order: WordOrder) -> Option<Number> {
-        self.decode_within(self.words(registers)?, order, self.bounds())
+        self.decode_within(
+            self.words(registers).filter(|words| !self.has_no_value(words, order))?,
+            order,
+            self.bounds(),
+        )
+    }
+
+    /// Whether these registers are the device's sign that it has no value. The usual ones are at the ends of each type.
+    pub fn has_no_value(&self, words: &[u16], order: WordOrder) -> bool {
+        let (bits, all) = (bits_of(words.to_vec(), order), u64::MAX >> (64 - 16 * self.length()));
+        let (number, sign) = (self.number(bits), all / 2 + 1);
+        if let Some(signs) = &self.no_value {
+            // A manual may give the bits of a signed value, as in 0x8000.
+            let is_it = |&it: &f64| {
+                it == number || it == bits as f64 || self.kind == Type::F32 && f64::from(it as f32) == number
+            };
+            return !number.is_finite() || signs.iter().any(is_it);
+        }
+        match self.kind {
+            _ if self.bit.is_some() => bits == all,
+            Type::F32 | Type::F64 => number.is_nan() || number.abs() >= LARGEST_FLOAT,
+            Type::I16 | Type::I32 | Type::I64 => (sign - 1..=sign + 1).contains(&bits),
+            Type::U16 => bits >= all - 1,
+            Type::U32 | Type::U64 => bits >= all - 1 || [sign - 1, sign, NO_STATE].contains(&bits),
+        }
+    }
+
+    fn number(&self, bits: u64) -> f64 {
+        match self.kind {
+            Type::U16 | Type::U32 | Type::U64 => bits as f64,
+            Type::I16 => (bits as i16).into(),
+            Type::I32 => (bits as i32).into(),
+            Type::I64 => bits as i64 as f64,
+            Type::F32 => f32::from_bits(bits as u32).into(),
+            Type::F64 => f64::from_bits(bits),
+        }
     }
 
     /// What these registers mean, even if that is out of bounds.
@@ -139,16 +181,8 @@ impl Point {
     }
 
     fn decode_within(&self, words: Vec<u16>, order: WordOrder, bounds: RangeInclusive<f64>) -> Option<Number> {
-        let bits = ordered(words, order).iter().fold(0, |bits, &word| bits << 16 | u64::from(word));
-        let raw = match (self.bit, self.kind) {
-            (Some(bit), _) => (bits >> bit & 1) as f64,
-            (None, Type::U16 | Type::U32 | Type::U64) => bits as f64,
-            (None, Type::I16) => (bits as i16).into(),
-            (None, Type::I32) => (bits as i32).into(),
-            (None, Type::I64) => bits as i64 as f64,
-            (None, Type::F32) => f32::from_bits(bits as u32).into(),
-            (None, Type::F64) => f64::from_bits(bits),
-        };
+        let bits = bits_of(words, order);
+        let raw = self.bit.map_or(self.number(bits), |bit| (bits >> bit & 1) as f64);
         let value = raw * self.scale.unwrap_or(1.0) + self.offset.unwrap_or(0.0);
         // As floats, 76 times 0.1 is above 7.6.
         let [least, most] = [bounds.start(), bounds.end()].map(|bound| Number::from_f64(bound.clamp(-1e12, 1e12)));
@@ -202,6 +236,10 @@ impl Point {
             _ => turn.write_registers(self.address, words).await,
         }
     }
+}
+
+fn bits_of(words: Vec<u16>, order: WordOrder) -> u64 {
+    ordered(words, order).iter().fold(0, |bits, &word| bits << 16 | u64::from(word))
 }
 
 /// Turns the device's order into high word first, or back.

@@ -13,6 +13,7 @@
 //! and [`Repeats`] says what more it takes after that.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use tokio_modbus::Request;
@@ -25,6 +26,7 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(100);
 pub const HURRIED_PATIENCE: Duration = Duration::from_millis(400);
 /// The longest wait for further late answers, once one has come.
 const LONGEST_DOUBT: Duration = Duration::from_secs(2);
+const RESTS: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(2);
 /// A unit is read with no marker once it has ignored so many, and has answered the read after each.
 const MOST_IGNORED_MARKERS: u8 = 3;
 
@@ -83,6 +85,8 @@ pub struct Answers {
     /// The addresses whose last reading was the same as the one before it.
     alike: BTreeSet<u16>,
     pub repeats: Repeats,
+    /// How many requests it has refused since it last took one, and how long that has held the line.
+    refusals: (u32, Duration),
 }
 
 /// What the next read is good for.
@@ -118,6 +122,8 @@ impl Answers {
         let (slowest, second) = (self.slowest[kind] * 15 / 16, self.second_slowest[kind] * 15 / 16);
         (self.slowest[kind], self.second_slowest[kind]) = (slowest.max(took), second.max(slowest.min(took)));
         self.last = Some(now);
+        let (count, wasted) = self.refusals;
+        self.refusals = if is_refusal { (count.saturating_add(1), wasted + took) } else { (0, Duration::ZERO) };
         // A refusal shows only the function.
         let is_alike = |other: &Shape| *other == shape || is_refusal && other.function == shape.function;
         let given_up = std::mem::take(&mut self.given_up);
@@ -200,6 +206,23 @@ impl Answers {
                 self.ignored_markers = 0;
             }
         }
+    }
+
+    /// For how long it should leave the line to others, if it has held that for long with nothing but refusals. That doubles with each,
+    /// as the wait of a silent unit does.
+    pub fn rest(&self) -> Option<Duration> {
+        let (count, wasted) = self.refusals;
+        let rest = || RESTS.start.saturating_mul(2u32.saturating_pow(count - 1) - 1).min(RESTS.end);
+        (wasted >= LEAST_PATIENCE).then(rest)
+    }
+
+    /// Whether it is reasonable to ask it for more registers than are wanted.
+    pub fn heeds_wider_reads(&self) -> bool {
+        self.ignored_markers == 0
+    }
+
+    pub fn note_ignored_wider_read(&mut self) {
+        self.ignored_markers = MOST_IGNORED_MARKERS;
     }
 
     /// Whether it has ever answered, and has answered its last question.

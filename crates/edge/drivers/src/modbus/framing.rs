@@ -117,15 +117,20 @@ impl Inner {
     }
 }
 
+/// Of an answer that begins with these two bytes, without its unit and its checksum.
+pub fn body_length(function: u8, next: u8) -> usize {
+    match function {
+        ..=LAST_READ => 2 + usize::from(next),
+        REFUSED.. => 2,
+        _ => 5,
+    }
+}
+
 /// The answer that ends with the last of these bytes.
 fn answer_at_the_end(heard: &[u8], [unit, function]: [u8; 2]) -> Option<&[u8]> {
     let is_answer = |frame: &&[u8]| {
         let [from, kind, bytes, ..] = **frame else { return false };
-        let length = match kind {
-            ..=LAST_READ => SHORTEST_ANSWER + usize::from(bytes),
-            REFUSED.. => SHORTEST_ANSWER,
-            _ => 8,
-        };
+        let length = 1 + body_length(kind, bytes) + size_of::<u16>();
         let is_wanted = from == unit && (function <= LAST_READ || kind & !REFUSED == function);
         // The checksum of a frame together with its own is 0.
         is_wanted && frame.len() == length && CHECKSUM.checksum(frame) == 0

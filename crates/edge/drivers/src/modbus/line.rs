@@ -7,9 +7,9 @@
 use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::io;
 use std::rc::Rc;
 use std::time::Duration;
-use std::{fmt, io};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use serde::Deserialize;
@@ -20,18 +20,22 @@ use tokio_modbus::slave::SlaveContext;
 use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
 use super::answers::{Answers, HURRIED_PATIENCE, Next, Shape, overdue_after};
+use super::bridge::{Bridge, Question};
 use super::cadence::{self, Cadence};
+use super::failures::{NoAnswer, has_hung_up, if_given, is_a_misfit, is_ignored, is_unanswered, refusal};
 use super::framing::Echoes;
 use super::medium::Connection;
 use super::{Medium, Seat};
 use crate::now;
 
-const WRONG_ANSWER: NoAnswer = NoAnswer::Other("its answer does not fit the question");
+const GAVE_WAY: NoAnswer = NoAnswer::Other("its answer was overdue, and an urgent write was waiting");
 const LOST: NoAnswer = NoAnswer::Other("the connection was lost");
 /// How long a unit waits for the line before it looks again.
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 /// How often a unit whose answer is overdue looks for an urgent one that is waiting.
 const GLANCE: Duration = Duration::from_millis(10);
+/// So many times running, a bridge may give a read the answer to another.
+const MOST_MISFITS: usize = 3;
 
 /// Modbus's four address spaces.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -42,81 +46,6 @@ pub enum Table {
     Input,
     Coil,
     Discrete,
-}
-
-/// A question got no answer that can be used.
-#[derive(Debug)]
-enum NoAnswer {
-    Within(Duration),
-    /// It has answered late, and is not read until then.
-    DoubtedUntil(Duration),
-    /// The bridge could not pass it on.
-    NoPath,
-    SilentBehindABridge,
-    HungUp,
-    /// There are signs that an answer came twice. The unit is well, and may be read again at once.
-    Distrusted,
-    Other(&'static str),
-}
-
-impl fmt::Display for NoAnswer {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            NoAnswer::Within(patience) => write!(f, "it did not answer within {} ms", patience.as_millis()),
-            NoAnswer::DoubtedUntil(_) => write!(f, "it has answered late, and its answers cannot be told apart yet"),
-            NoAnswer::HungUp => write!(f, "it hung up, or its answer was garbled"),
-            NoAnswer::Distrusted => write!(f, "one question got two answers"),
-            NoAnswer::NoPath => write!(f, "the bridge in front of it has no path to it"),
-            NoAnswer::SilentBehindABridge => write!(f, "the bridge in front of it gets no answer"),
-            NoAnswer::Other(reason) => reason.fmt(f),
-        }
-    }
-}
-
-impl std::error::Error for NoAnswer {}
-
-/// The exception, if the error is that the device heard the request and refused it.
-pub fn refusal(error: &anyhow::Error) -> Option<ExceptionCode> {
-    error.downcast_ref().copied()
-}
-
-/// Whether the device was not heard. Otherwise it answered, with a refusal or with something that makes no sense.
-pub fn is_unanswered(error: &anyhow::Error) -> bool {
-    error.is::<NoAnswer>()
-}
-
-/// Whether the device had the question and all its time, and gave no answer.
-pub fn is_ignored(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(NoAnswer::Within(_) | NoAnswer::SilentBehindABridge | NoAnswer::HungUp))
-}
-
-pub fn has_hung_up(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(NoAnswer::HungUp))
-}
-
-pub fn is_distrusted(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(NoAnswer::Distrusted))
-}
-
-/// Whether a write that failed with this error may have been carried out all the same.
-pub fn may_have_acted(error: &anyhow::Error) -> bool {
-    use ExceptionCode::*;
-    let is_refused =
-        matches!(refusal(error), Some(IllegalFunction | IllegalDataAddress | IllegalDataValue | ServerDeviceBusy));
-    !is_refused && !matches!(error.downcast_ref(), Some(NoAnswer::NoPath))
-}
-
-/// When to read the device again, if the error is that its answers may be late ones.
-pub fn doubted_until(error: &anyhow::Error) -> Option<Duration> {
-    if let NoAnswer::DoubtedUntil(until) = error.downcast_ref()? { Some(*until) } else { None }
-}
-
-/// For what the driver can do without: it is an error only if the device was not heard.
-pub fn if_given<T>(outcome: Result<T>) -> Result<Option<T>> {
-    match outcome {
-        Err(error) if is_unanswered(&error) => Err(error),
-        answered => Ok(answered.ok()),
-    }
 }
 
 fn request_to_read(table: Table, address: u16, count: u16) -> Request<'static> {
@@ -132,6 +61,9 @@ pub struct Line {
     link: Medium,
     echoes: Echoes,
     connection: Cell<Option<Connection>>,
+    /// When the newest was opened. Each may lead to other equipment than the last.
+    connected: Cell<Duration>,
+    bridge: RefCell<Bridge>,
     /// The unit that answered last, whose answer the link may yet repeat.
     last_heard: Cell<Option<u8>>,
     is_taken: Cell<bool>,
@@ -153,6 +85,8 @@ impl Line {
             link,
             echoes: Echoes::default(),
             connection,
+            connected: Cell::default(),
+            bridge: RefCell::default(),
             last_heard,
             is_taken,
             ended_in_silence,
@@ -165,18 +99,12 @@ impl Line {
 
     /// Waits for the units ahead.
     pub async fn turn<'a>(&'a self, seat: &'a Rc<Seat>) -> Turn<'a> {
-        self.waiting.borrow_mut().push(seat.clone());
-        let _waiting = Waiting { line: self, seat };
-        while self.is_taken.get() || !self.is_next(seat) {
-            // The order can change while the line is free, so the unit that has become next must look again.
-            let _ = timeout(LOOK_AGAIN, self.freed.notified()).await;
-        }
-        self.is_taken.set(true);
+        self.take(seat).await;
         let follows_silence = self.ended_in_silence.get() && self.with_answers(seat, |it| it.is_answering());
-        seat.was_held_up.set(false);
         Turn {
             line: self,
             seat,
+            has_the_line: true,
             connection: self.connection.take(),
             rank: self.rank(seat),
             follows_silence,
@@ -189,6 +117,21 @@ impl Line {
             must_send: false,
             was_deferred: false,
         }
+    }
+
+    async fn take(&self, seat: &Rc<Seat>) {
+        self.waiting.borrow_mut().push(seat.clone());
+        let _waiting = Waiting { line: self, seat };
+        while self.is_taken.get() || !self.is_next(seat) {
+            // The order can change while the line is free, so the unit that has become next must look again.
+            let _ = timeout(LOOK_AGAIN, self.freed.notified()).await;
+        }
+        self.is_taken.set(true);
+        seat.was_held_up.set(false);
+    }
+
+    fn units(&self) -> usize {
+        self.answers.borrow().len()
     }
 
     /// Whether a question that gets no answer costs the other units more than the wait for it.
@@ -239,7 +182,9 @@ impl Drop for Waiting<'_> {
 /// One unit's use of the line.
 pub struct Turn<'a> {
     line: &'a Line,
-    seat: &'a Seat,
+    seat: &'a Rc<Seat>,
+    /// It has not while it [rests](Turn::rest).
+    has_the_line: bool,
     connection: Option<Connection>,
     /// What it was when the turn began.
     rank: Rank,
@@ -263,19 +208,49 @@ pub struct Turn<'a> {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
+        self.free_the_line();
+    }
+}
+
+impl Turn<'_> {
+    fn free_the_line(&mut self) {
+        if !std::mem::take(&mut self.has_the_line) {
+            return;
+        }
+        let is_of_use = |it: &mut Answers| it.is_answering() && it.rest().is_none();
         self.line.ended_in_silence.set(!self.with_answers(|it| it.is_answering()));
-        if self.line.ended_in_silence.get() {
+        if !self.with_answers(is_of_use) {
             for seat in self.line.waiting.borrow().iter() {
-                seat.was_held_up.set(self.line.with_answers(seat, |it| it.is_answering()));
+                seat.was_held_up.set(self.line.with_answers(seat, is_of_use));
             }
         }
         self.line.connection.set(self.connection.take());
         self.line.is_taken.set(false);
         self.line.freed.notify_waiters();
     }
-}
 
-impl Turn<'_> {
+    /// After a refusal. A unit that gives nothing else gets no more of a shared line than one that is silent.
+    async fn rest(&mut self) {
+        let Some(rest) = self.with_answers(|it| it.rest()).filter(|_| self.line.units() > 1) else { return };
+        let end = now() + rest;
+        self.free_the_line();
+        while now() < end && !(self.rank == Rank::Ordinary && self.seat.is_urgent()) {
+            sleep(GLANCE).await;
+        }
+        self.line.take(self.seat).await;
+        (self.has_the_line, self.connection) = (true, self.line.connection.take());
+    }
+
+    /// When its connection was opened.
+    pub fn connected(&self) -> Duration {
+        self.line.connected.get()
+    }
+
+    /// About how long it takes to ask each unit on the line one question.
+    pub fn time_for_a_round(&self) -> Duration {
+        self.with_answers(|it| it.second_slowest[0]) * self.line.units() as u32
+    }
+
     /// Decide what to write only after this, as it can take long.
     pub async fn connect(&mut self) -> Result<()> {
         if self.with_answers(|it| it.doubted_until.take_if(|until| *until <= now())).is_some() {
@@ -284,9 +259,12 @@ impl Turn<'_> {
         }
         if self.connection.is_none() {
             let link = &self.line.link;
-            let opened = timeout(self.seat.unit.timeout, link.open(&self.line.echoes)).await;
+            let opened = timeout(self.seat.unit.timeout, link.open(&self.line.echoes, self.seat.unit.timeout)).await;
             let opened = opened.unwrap_or(Err(io::ErrorKind::TimedOut.into()));
             self.connection = Some(opened.with_context(|| format!("cannot open {link}"))?);
+            if let Medium::Tcp(_) = link {
+                self.line.connected.set(now());
+            }
         }
         Ok(())
     }
@@ -306,13 +284,17 @@ impl Turn<'_> {
 
     /// For several reads in a row. None of them may be believed before [`Turn::prove`].
     pub async fn read_unproven(&mut self, table: Table, address: u16, count: u16) -> Result<Vec<u16>> {
+        if let Medium::Tcp(_) = self.line.link {
+            let question = Question { unit: self.seat.unit.id, table, address, count };
+            return self.read_by_tcp(question).await.with_context(|| format!("cannot read address {address}"));
+        }
         // Bits come eight to a byte.
         let step = if matches!(table, Table::Coil | Table::Discrete) { 8 } else { 1 };
         let shape = Shape::of(&request_to_read(table, address, count));
         // Many devices refuse a read that splits a value of two registers.
         let wider = count + 2 * step;
         self.closing_marker = (table, address, wider);
-        while let Medium::Serial { .. } = self.line.link {
+        loop {
             self.check_doubt()?;
             let spoke_last = self.line.last_heard.get() == Some(self.seat.unit.id);
             let next = self.with_answers(|it| it.next_read(shape, address, spoke_last));
@@ -334,10 +316,56 @@ impl Turn<'_> {
             }
         }
         let answer = self.ask_for_a_reading(table, address, count).await?;
-        if let Medium::Serial { .. } = self.line.link {
-            self.note_reading(address, answer.as_ref().ok().cloned());
-        }
+        self.note_reading(address, answer.as_ref().ok().cloned());
         answer
+    }
+
+    /// See [`super::bridge`].
+    async fn read_by_tcp(&mut self, question: Question) -> Result<Vec<u16>> {
+        let shape = Shape::of(&request_to_read(question.table, question.address, question.count));
+        let mut words = self.ask_until_it_fits(question).await?;
+        if self.line.bridge.borrow().doubts(question, shape, &words) {
+            words = self.read_again(question).await?;
+        }
+        self.line.bridge.borrow_mut().believe(question, &words);
+        Ok(words)
+    }
+
+    /// If the wider read is refused, that refusal stands between this read's answer and any that it could be mistaken for.
+    async fn read_again(&mut self, question: Question) -> Result<Vec<u16>> {
+        let wider = self.line.bridge.borrow().wider(question);
+        if let Some(wider) = wider.filter(|_| self.with_answers(|it| it.heeds_wider_reads())) {
+            match self.ask_until_it_fits(wider).await {
+                Ok(words) => {
+                    self.line.bridge.borrow_mut().believe(wider, &words);
+                    return Ok(words[..question.count.into()].to_vec());
+                }
+                Err(error) if is_ignored(&error) => self.with_answers(Answers::note_ignored_wider_read),
+                Err(error) if is_unanswered(&error) => return Err(error),
+                Err(_) => {}
+            }
+            self.connect().await?;
+        }
+        let words = match self.ask_until_it_fits(question).await {
+            // Some devices hang up after a refusal.
+            Err(error) if has_hung_up(&error) => {
+                self.connect().await?;
+                self.ask_until_it_fits(question).await?
+            }
+            words => words?,
+        };
+        self.line.bridge.borrow_mut().note_in_step();
+        Ok(words)
+    }
+
+    async fn ask_until_it_fits(&mut self, Question { table, address, count, .. }: Question) -> Result<Vec<u16>> {
+        for _ in 1..MOST_MISFITS {
+            match self.ask(table, address, count).await {
+                Err(error) if is_a_misfit(&error) => {}
+                answer => return answer,
+            }
+        }
+        self.ask(table, address, count).await
     }
 
     /// For a read that the last question's answer would fit as well. See [`super::repeats`].
@@ -370,10 +398,8 @@ impl Turn<'_> {
         if answer.as_ref().is_err_and(is_unanswered) {
             return answer.map(Ok);
         }
-        if let Medium::Serial { .. } = self.line.link {
-            let words = answer.as_ref().ok().cloned();
-            self.with_answers(|it| it.repeats.note_answer((table, address), words, self.is_unproven));
-        }
+        let words = answer.as_ref().ok().cloned();
+        self.with_answers(|it| it.repeats.note_answer((table, address), words, self.is_unproven));
         Ok(answer)
     }
 
@@ -528,8 +554,8 @@ impl Turn<'_> {
         self.line.with_answers(self.seat, work)
     }
 
-    /// `accept` gives `None` for an answer that does not fit. The connection is put back only after one that does. So a
-    /// failure, or a task that is ended here, closes it.
+    /// `accept` gives `None` for an answer that does not fit. The connection is put back only if it is still of use. So a
+    /// task that is ended here closes it.
     async fn call<T>(
         &mut self,
         request: Request<'_>,
@@ -548,20 +574,38 @@ impl Turn<'_> {
         connection.context.set_slave(Slave(self.seat.unit.id));
         let link = &self.line.link;
         let on_the_wire = link.time_for(17 + 2 * words as u32);
-        let asked = now();
-        self.with_answers(|it| it.note_question(Shape::of(&request), asked));
-        let answer = match self.await_answer(connection.context.call(request), on_the_wire).await? {
-            Ok(Ok(response)) => Ok(accept(response).ok_or(WRONG_ANSWER)?),
-            Ok(Err(exception)) => Err(exception),
-            // When the device hangs up, the library gives whatever error this thread last had, so it is not shown.
-            Err(tokio_modbus::Error::Transport(_)) => bail!(NoAnswer::HungUp),
-            Err(_) => bail!(WRONG_ANSWER),
+        let (asked, shape) = (now(), Shape::of(&request));
+        self.with_answers(|it| it.note_question(shape, asked));
+        let answer = match self.await_answer(connection.context.call(request), on_the_wire).await {
+            Ok(Ok(Ok(response))) => accept(response).map(Ok).ok_or(NoAnswer::Misfit),
+            Ok(Ok(Err(exception))) => Ok(Err(exception)),
+            Ok(Err(tokio_modbus::Error::Transport(_))) => Err(NoAnswer::HungUp),
+            Ok(Err(_)) => Err(NoAnswer::Misfit),
+            Err(silence) => Err(silence),
         };
+        let answer = match answer {
+            Ok(answer) => answer,
+            Err(failure) => {
+                self.line.bridge.borrow_mut().note_unanswered(shape);
+                let is_of_use = match failure {
+                    NoAnswer::HungUp => false,
+                    NoAnswer::Misfit => matches!(link, Medium::Tcp(_)),
+                    _ => connection.outlives_silence(asked, self.line.units() > 1),
+                };
+                connection.was_slow_to_wake |= connection.heard.is_none();
+                self.connection = is_of_use.then_some(connection);
+                bail!(failure);
+            }
+        };
+        if answer.is_ok() {
+            self.line.bridge.borrow_mut().note_answer(shape);
+        }
+        connection.heard = Some(now());
         if let Medium::Serial { .. } = link {
             // RTU frames are told apart by a silence of 3.5 characters, and of at least 1.75 ms.
             sleep(link.time_for(4).max(Duration::from_millis(2))).await;
         }
-        connection.may_be_ending = answer.is_err() && matches!(link, Medium::Tcp(_));
+        connection.may_be_ending = answer.is_err() && matches!(link, Medium::Tcp(_)) && !connection.was_slow_to_wake;
         self.connection = Some(connection);
         match answer {
             Err(ExceptionCode::GatewayPathUnavailable) => bail!(NoAnswer::NoPath),
@@ -571,6 +615,9 @@ impl Turn<'_> {
         self.slowest_in_turn = self.slowest_in_turn.max(now() - asked);
         self.line.last_heard.set(Some(self.seat.unit.id));
         self.with_answers(|it| it.note_answer(now(), answer.is_err(), matches!(link, Medium::Tcp(_))));
+        if answer.is_err() {
+            self.rest().await;
+        }
         Ok(answer?)
     }
 
@@ -586,9 +633,7 @@ impl Turn<'_> {
             match outcome {
                 Ok(answer) => return Ok(answer),
                 Err(_) if now() >= sent + patience => return Err(NoAnswer::Within(patience)),
-                Err(_) if self.must_give_way() => {
-                    return Err(NoAnswer::Other("its answer was overdue, and an urgent write was waiting"));
-                }
+                Err(_) if self.must_give_way() => return Err(GAVE_WAY),
                 Err(_) => wait = GLANCE,
             }
         }
@@ -596,7 +641,7 @@ impl Turn<'_> {
 
     /// A bridge may still be busy with a question that was given up, so a unit that has been answering is not hurried after one.
     fn is_hurried(&self) -> bool {
-        let is_shared = self.line.answers.borrow().len() > 1;
+        let is_shared = self.line.units() > 1;
         let spares_others =
             self.seat.unit.may_be_hurried && is_shared && !self.follows_silence && !self.line.stays_busy.get();
         (spares_others || self.is_a_probe) && !self.is_firm

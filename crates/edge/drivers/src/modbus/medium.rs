@@ -12,7 +12,13 @@ use tokio::time::timeout;
 use tokio_modbus::client::{Context, rtu, tcp};
 
 use super::framing::{Echoes, Port};
-use crate::Parity;
+use super::stream::Stream;
+use crate::{Parity, now};
+
+/// Some devices ignore all that they are asked in the first seconds of each connection.
+const LONGEST_WAKING: Duration = Duration::from_secs(5);
+/// A bridge that has answered for one unit as lately as this is not to blame for another's silence.
+const LATELY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Medium {
@@ -37,9 +43,33 @@ pub struct Connection {
     _lock: Option<OwnedFd>,
     /// Some devices hang up after they have refused a request.
     pub may_be_ending: bool,
+    /// Its first question was ignored, so it is not replaced on a mere suspicion.
+    pub was_slow_to_wake: bool,
+    opened: Duration,
+    /// When it last brought an answer.
+    pub heard: Option<Duration>,
 }
 
 impl Connection {
+    fn new(context: Context, port: Option<Port>, lock: Option<OwnedFd>) -> Connection {
+        Connection {
+            context,
+            port,
+            _lock: lock,
+            may_be_ending: false,
+            was_slow_to_wake: false,
+            opened: now(),
+            heard: None,
+        }
+    }
+
+    /// Whether it is still of use after a question that was `asked` then has had no answer. A serial port is opened again, to
+    /// throw late answers away.
+    pub fn outlives_silence(&self, asked: Duration, is_shared: bool) -> bool {
+        let is_sound = |heard| is_shared && asked < heard + LATELY;
+        self.port.is_none() && self.heard.map_or(asked < self.opened + LONGEST_WAKING, is_sound)
+    }
+
     /// Throws away what has come on a serial line with no question, if that may have been an answer, and says whether it was.
     pub fn drain(&self) -> bool {
         self.port.as_ref().is_some_and(Port::drain)
@@ -73,14 +103,17 @@ impl Medium {
         resolved
     }
 
-    pub async fn open(&self, echoes: &Echoes) -> io::Result<Connection> {
+    /// What the other end has not received within `patience` is never delivered.
+    pub async fn open(&self, echoes: &Echoes, patience: Duration) -> io::Result<Connection> {
         match self {
             Medium::Tcp(address) => {
                 let stream = TcpStream::connect(address).await?;
                 stream.set_nodelay(true)?;
                 // Otherwise the kernel would go on trying to deliver a write long after it was given up.
                 socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
-                Ok(Connection { context: tcp::attach(stream), port: None, _lock: None, may_be_ending: false })
+                #[cfg(target_os = "linux")]
+                socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(patience))?;
+                Ok(Connection::new(tcp::attach(Stream::new(stream)), None, None))
             }
             Medium::Serial { path, baud, parity, stop_bits } => {
                 let lock = lock(path)?;
@@ -100,12 +133,7 @@ impl Medium {
                 // What is waiting there answers questions that were given up.
                 port.discard_buffers()?;
                 let port = Port::new(port, echoes.clone());
-                Ok(Connection {
-                    context: rtu::attach(port.clone()),
-                    port: Some(port),
-                    _lock: Some(lock),
-                    may_be_ending: false,
-                })
+                Ok(Connection::new(rtu::attach(port.clone()), Some(port), Some(lock)))
             }
         }
     }

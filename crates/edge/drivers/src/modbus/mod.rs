@@ -3,7 +3,10 @@
 //! One rule orders it all: **a fail-safe that is due goes first, and nothing else that has failed may stand in its way.**
 
 mod answers;
+mod bridge;
 mod cadence;
+mod checks;
+mod failures;
 mod framing;
 mod freshness;
 mod gate;
@@ -14,6 +17,7 @@ mod medium;
 mod output;
 mod repeats;
 mod session;
+mod stream;
 mod troubles;
 mod writer;
 
@@ -24,10 +28,9 @@ use std::time::Duration;
 use anyhow::Result;
 use cadence::Cadence;
 pub use cadence::HOPELESS;
+pub use failures::{changed, doubted_until, has_hung_up, if_given, is_ignored, is_unanswered, may_have_acted, refusal};
 pub use freshness::Signs;
-pub use line::{
-    Line, Table, Turn, doubted_until, has_hung_up, if_given, is_ignored, is_unanswered, may_have_acted, refusal,
-};
+pub use line::{Line, Table, Turn};
 pub use lines::{Lines, SharedLine};
 pub use medium::Medium;
 pub use output::lapse_of;
@@ -56,6 +59,10 @@ pub trait Equipment {
     async fn recognise(&mut self, _turn: &mut Turn<'_>) -> Result<bool> {
         Ok(false)
     }
+
+    /// Gives its [identity](crate::identity). It fails with [`changed`] if it is not as it was when it was opened. A poll shows
+    /// where the outputs are, so that is asked only `before_a_write`.
+    async fn identify(&mut self, turn: &mut Turn<'_>, before_a_write: bool) -> Result<String>;
 
     /// Reads the outputs back as far as there is [room](Turn::room), and then the inputs. The samples are dated by when that
     /// [began](Turn::begin_measurement). It `is_watching` if the poll is out of turn, to catch a measurement as it is made.

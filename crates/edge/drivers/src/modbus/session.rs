@@ -3,16 +3,19 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use poletop_number::Number;
+use poletop_plan::overrides::Allowed;
 use tokio::time::{sleep, timeout};
 
 use super::cadence::Cadence;
+use super::checks::Checks;
+use super::failures::{is_changed, is_distrusted};
 use super::freshness::Freshness;
-use super::line::is_distrusted;
 use super::troubles::Troubles;
 use super::writer::Writer;
-use super::{Equipment, Poll, Seat, SharedLine, Turn, doubted_until, is_unanswered};
+use super::{Equipment, Poll, Seat, SharedLine, Turn, changed, doubted_until, if_given, is_unanswered};
+use crate::identity::Stranger;
 use crate::ledger::{LONGEST_FAREWELL, MOST_FAILURES};
 use crate::witness::LEAST_POWER_ERROR_KW;
 use crate::{Status, now};
@@ -44,6 +47,9 @@ pub struct Session<E> {
     writer: Writer,
     freshness: Freshness,
     troubles: Troubles,
+    checks: Checks,
+    /// What overrides allowed its outputs when it last passed a check after a poll.
+    checked_under: Vec<Allowed>,
     /// Whether the next poll is out of turn, to catch a measurement as it is made.
     is_watching: bool,
     /// When it last said what it is. `None` if it must do so before anything else.
@@ -63,6 +69,8 @@ impl<E: Equipment> Session<E> {
             writer: Writer::new(seat.clone()),
             freshness: Freshness::new(seat.unit.steady),
             troubles: Troubles::default(),
+            checks: Checks::default(),
+            checked_under: Vec::new(),
             is_watching: false,
             next_probe: Duration::ZERO,
             opened: None,
@@ -146,10 +154,16 @@ impl<E: Equipment> Session<E> {
         if self.probe_due().is_some_and(|due| now() < due) {
             return;
         }
-        if self.reach(turn).await.is_ok() && self.write(turn).await.is_ok() && turn.has_answered_within(PROBE_GAP) {
-            self.next_poll = now();
-        }
+        let outcome = match self.reach(turn).await {
+            Ok(()) => self.write(turn).await,
+            Err(error) => Err(error),
+        };
         self.next_probe = now() + PROBE_GAP;
+        match outcome {
+            Ok(_) if turn.has_answered_within(PROBE_GAP) => self.next_poll = now(),
+            Ok(_) => {}
+            Err(error) => self.note_break(&error),
+        }
     }
 
     /// As [`Writer::write`]. A timer that it could not start again in time is not urgent twice.
@@ -167,22 +181,70 @@ impl<E: Equipment> Session<E> {
         turn.connect().await?;
         if self.opened.is_none() {
             if self.seat.misses_a_failsafe() && self.equipment.recognise(turn).await? {
+                self.check(turn, false).await?;
                 self.write(turn).await?;
             }
-            self.equipment.open(turn).await?;
-            self.opened = Some(now());
+            self.open(turn).await?;
+        }
+        let is_polled_first = now() >= self.next_poll && !self.is_poll_failing && !self.seat.is_urgent();
+        let has_time = if is_quick(turn) { !is_polled_first } else { turn.room() > 0 && !self.seat.is_urgent() };
+        if self.checks.is_needed(turn) || has_time && self.checks.is_due(turn) {
+            self.check(turn, self.checks.is_needed(turn) || is_quick(turn)).await?;
+        }
+        Ok(())
+    }
+
+    async fn open(&mut self, turn: &mut Turn<'_>) -> Result<()> {
+        self.checks.note_break();
+        self.equipment.open(turn).await?;
+        self.opened = Some(now());
+        Ok(())
+    }
+
+    /// Fails unless the device is the one that it was. Returns false if it has refused to say, which it may for a while.
+    async fn check(&mut self, turn: &mut Turn<'_>, before_a_write: bool) -> Result<bool> {
+        let seat = self.seat.clone();
+        let (roster, may_refuse) = (&seat.ledger.roster, !self.checks.is_late_by(STRANGE_AFTER, turn));
+        let expected = roster.identity_of(&seat.unit, seat.is_leaving.get() || seat.farewell_began.get().is_some());
+        let found = match self.equipment.identify(turn, before_a_write).await {
+            Err(error) if expected.as_ref().is_none_or(String::is_empty) => if_given(Err(error))?.unwrap_or_default(),
+            Err(error) if may_refuse && !is_unanswered(&error) => return Ok(false),
+            found => found.context("it does not give its identity")?,
+        };
+        // One garbled answer must not become the identity that all later ones are held to.
+        if expected.is_none() && !found.is_empty() {
+            ensure!(self.equipment.identify(turn, false).await? == found, changed());
+        }
+        if let Some(stranger) = Stranger::among(&seat.unit.device, expected, &found) {
+            self.freshness = Freshness::new(seat.unit.steady);
+            return Err(stranger.into());
+        }
+        roster.note_identity(&seat.unit, &found);
+        self.checks.note_pass();
+        Ok(true)
+    }
+
+    /// What a poll has read is another's if the device has just been swapped. So no override is confirmed without a check.
+    async fn check_after(&mut self, poll: &mut Poll, turn: &mut Turn<'_>) -> Result<()> {
+        let Seat { ledger, unit, .. } = &*self.seat;
+        let allowed = Vec::from_iter(ledger.outputs_of(&unit.device).iter().map(|name| ledger.allowed(name)));
+        let has_a_new_override = allowed != self.checked_under && allowed.iter().any(|&it| it != Allowed::ANYTHING);
+        let is_due = self.checks.is_needed(turn) || is_quick(turn) && self.checks.is_due(turn);
+        let is_checked = (is_due || has_a_new_override && poll.has_read_back) && self.check(turn, false).await?;
+        poll.has_read_back &= is_checked || !has_a_new_override;
+        if poll.has_read_back {
+            self.checked_under = allowed;
         }
         Ok(())
     }
 
     async fn poll(&mut self, turn: &mut Turn<'_>) -> Result<()> {
         self.next_poll = now() + POLL;
-        let mut poll = match self.read(turn).await {
+        let mut poll = match self.read_and_check(turn).await {
             Err(error) if is_distrusted(&error) => {
                 self.next_poll = now();
                 return Ok(());
             }
-            Err(error) if !is_unanswered(&error) => Poll { fault: Some(error), has_read_back: true, ..Poll::default() },
             poll => poll?,
         };
         if poll.samples.is_empty() && poll.fault.is_some() {
@@ -213,6 +275,19 @@ impl<E: Equipment> Session<E> {
         Ok(())
     }
 
+    async fn read_and_check(&mut self, turn: &mut Turn<'_>) -> Result<Poll> {
+        let mut poll = match self.read(turn).await {
+            Err(error) if !is_unanswered(&error) => Poll { fault: Some(error), has_read_back: true, ..Poll::default() },
+            poll => poll?,
+        };
+        self.check_after(&mut poll, turn).await?;
+        // A logger refuses reads while the device behind it is being updated or replaced.
+        if poll.samples.is_empty() && poll.fault.is_some() {
+            self.checks.note_break();
+        }
+        Ok(poll)
+    }
+
     /// A device that is starting may answer before it has all its parts, so it is asked again while any is missed.
     async fn read(&mut self, turn: &mut Turn<'_>) -> Result<Poll> {
         let Seat { ledger, unit, .. } = &*self.seat;
@@ -221,9 +296,9 @@ impl<E: Equipment> Session<E> {
         let period = if is_failing || turn.can_afford(4) { REOPEN } else { SLOW_REOPEN };
         if (is_failing || lacks_an_output()) && self.opened.is_some_and(|opened| now() >= opened + period) {
             self.opened = Some(now());
-            self.equipment.open(turn).await?;
+            self.open(turn).await?;
         }
-        self.equipment.poll(turn, ledger, std::mem::take(&mut self.is_watching)).await
+        self.equipment.poll(turn, &self.seat.ledger, std::mem::take(&mut self.is_watching)).await
     }
 
     /// Dates the samples and hands them over. Returns true if there are none because the registers have long stood still.
@@ -251,12 +326,19 @@ impl<E: Equipment> Session<E> {
         false
     }
 
+    fn note_break(&mut self, error: &anyhow::Error) {
+        self.checks.note_break();
+        self.opened.take_if(|_| is_changed(error));
+    }
+
     async fn note_failure(&mut self, error: &anyhow::Error) {
         self.equipment.note_lost_contact();
+        self.note_break(error);
         self.writer.has_read_back = false;
         let (Seat { ledger, unit, .. }, reason) = (&*self.seat, format!("{error:#}"));
         self.seat.with_cadence(Cadence::note_failure);
-        self.troubles.note(Some("it does not answer, or not in time"), &self.seat);
+        let is_silent = is_unanswered(error) || error.is::<std::io::Error>();
+        self.troubles.note(Some(if is_silent { "it does not answer, or not in time" } else { &reason }), &self.seat);
         if self.retry.is_none() {
             tracing::warn!(device = %unit.device, link = %unit.link, reason, "lost a Modbus device");
         }
@@ -298,6 +380,9 @@ impl<E: Equipment> Session<E> {
                 Err(error) => Err(error),
             };
             drop(turn);
+            if let Err(error) = &outcome {
+                self.note_break(error);
+            }
             (is_done, failures) = (matches!(outcome, Ok(true)), failures.saturating_add(outcome.is_err().into()));
             if !is_done {
                 sleep(self.writer.next_write.saturating_sub(now()).max(FIRST_RETRY)).await;
@@ -305,4 +390,9 @@ impl<E: Equipment> Session<E> {
         }
         is_done
     }
+}
+
+/// Whether its line has time to check it at each poll.
+fn is_quick(turn: &Turn<'_>) -> bool {
+    Checks::period(turn) <= POLL
 }

@@ -94,14 +94,7 @@ impl Client {
         self.state.borrow().devices.contains_key(device)
     }
 
-    /// It adds to any earlier offer of the device.
     pub fn offer(&self, device: DeviceName, outputs: Option<Arc<[Arc<str>]>>) {
-        let outputs = match self.state.borrow().devices.get(&device) {
-            Some(earlier) => earlier.as_ref().zip(outputs).map(|(earlier, more)| {
-                BTreeSet::from_iter(earlier.iter().chain(more.iter()).cloned()).into_iter().collect()
-            }),
-            None => outputs,
-        };
         self.state.borrow_mut().devices.insert(device.clone(), outputs);
         self.introduce(self.ledger.outputs_of(&device));
     }
@@ -112,8 +105,18 @@ impl Client {
     }
 
     pub fn withdraw(&self, device: &DeviceName, reason: &str) {
-        self.state.borrow_mut().devices.remove(device);
+        self.forget(device);
         self.say(&ToClient::Withdrawn { device: device.to_string(), reason });
+    }
+
+    /// What it has said of the device is not held to be so of whichever it offers by that name next.
+    pub fn forget(&self, device: &DeviceName) {
+        let state = &mut *self.state.borrow_mut();
+        state.devices.remove(device);
+        state.troubles.retain(|output, _| output.0 != *device);
+        state.spoken_of.retain(|output, _| output.0 != *device);
+        state.holdings.retain(|output, _| output.0 != *device);
+        state.last_read.retain(|output, _| output.0 != *device);
     }
 
     /// The client's own word on an output, which stands until it gives another.

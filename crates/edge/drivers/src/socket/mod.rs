@@ -24,10 +24,11 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 use crate::hub::Task;
+use crate::identity::{LONGEST_IDENTITY, Stranger, printable};
 use crate::interface::{OutputName, parse_device};
 use crate::ledger::Ledger;
-use crate::now;
 use crate::witness::Sight;
+use crate::{Event, Trouble, now};
 
 const MOST_CLIENTS: usize = 256;
 const LONGEST_LINE: usize = 4 << 20;
@@ -41,10 +42,19 @@ pub struct Server {
     ledger: Rc<Ledger>,
     /// Each client, with the tasks that read from it and write to it.
     clients: RefCell<Vec<(Rc<Client>, [Task; 3])>>,
-    /// The client that offers each device.
-    offers: RefCell<BTreeMap<DeviceName, Rc<Client>>>,
+    /// The newest of each device.
+    offers: RefCell<BTreeMap<DeviceName, Offer>>,
     /// The devices that Modbus drivers have, which no client may offer.
     reserved: RefCell<BTreeSet<DeviceName>>,
+}
+
+#[derive(Clone)]
+struct Offer {
+    client: Rc<Client>,
+    outputs: Option<Arc<[Arc<str>]>>,
+    identity: String,
+    /// If its identity is not the device's, the offer waits for an operator to accept that.
+    stranger: Option<Stranger>,
 }
 
 /// For the fuzz target `control_room`: reads a line as far as its samples.
@@ -64,7 +74,24 @@ impl Server {
     }
 
     pub fn is_offered(&self, device: &DeviceName) -> bool {
-        self.offers.borrow().contains_key(device)
+        self.offers.borrow().get(device).is_some_and(|offer| offer.stranger.is_none())
+    }
+
+    pub fn stranger_at(&self, device: &DeviceName) -> Option<Stranger> {
+        self.offers.borrow().get(device)?.stranger.clone()
+    }
+
+    /// After operators have said which identities they accept.
+    pub fn review_strangers(&self) {
+        let is_outdated = |(device, offer): &(&DeviceName, &Offer)| {
+            self.ledger.roster.stranger_at(device, &offer.identity) != offer.stranger
+        };
+        let outdated = Vec::from_iter(
+            self.offers.borrow().iter().filter(is_outdated).map(|(device, it)| (device.clone(), it.clone())),
+        );
+        for (device, offer) in outdated {
+            self.take_offer(device, offer);
+        }
     }
 
     pub fn announce(&self, output: &OutputName) {
@@ -73,8 +100,9 @@ impl Server {
 
     pub fn reserve(&self, devices: BTreeSet<DeviceName>) {
         for device in &devices {
-            if let Some(client) = self.offers.borrow_mut().remove(device) {
-                client.withdraw(device, "the gateway's configuration now lists it");
+            if let Some(offer) = self.offers.borrow_mut().remove(device) {
+                offer.client.withdraw(device, "the gateway's configuration now lists it");
+                self.end_offer(device, &offer, "the gateway's configuration has just listed it");
             }
         }
         *self.reserved.borrow_mut() = devices;
@@ -86,8 +114,16 @@ impl Server {
 
     fn disconnect(&self, client: &Rc<Client>) {
         self.clients.borrow_mut().retain(|(other, _)| !Rc::ptr_eq(other, client));
-        for (device, _) in self.offers.borrow_mut().extract_if(.., |_, other| Rc::ptr_eq(other, client)) {
-            self.ledger.set_unreachable(&device, "the client that offered it has disconnected");
+        for (device, offer) in self.offers.borrow_mut().extract_if(.., |_, it| Rc::ptr_eq(&it.client, client)) {
+            self.end_offer(&device, &offer, "the client that offered it has disconnected");
+        }
+    }
+
+    /// Nothing that its client has said confirms a value any longer.
+    fn end_offer(&self, device: &DeviceName, offer: &Offer, why: &str) {
+        self.ledger.set_unreachable(device, why);
+        if offer.stranger.is_some() {
+            self.ledger.report(Event::Trouble(device.clone(), None));
         }
     }
 
@@ -150,11 +186,12 @@ impl Server {
         }
         let offered = |text: &str| {
             let device = parse_device(text)?;
-            ensure!(client.offers(&device), "this client does not offer {device}");
+            let is_offered = self.offers.borrow().get(&device).is_some_and(|offer| Rc::ptr_eq(&offer.client, client));
+            ensure!(is_offered, "this client does not offer {device}");
             Ok(device)
         };
         match serde_json::from_slice(line)? {
-            FromClient::Offer { devices, outputs } => self.offer(client, &devices, outputs)?,
+            FromClient::Offer { devices, outputs, identities } => self.offer(client, &devices, outputs, &identities)?,
             FromClient::Watch {} => client.watch(),
             FromClient::Readings { taken, readings } => {
                 let taken = protocol::past_time(taken)?;
@@ -162,7 +199,8 @@ impl Server {
                     let device = offered(&reading.device)?;
                     reading.into_sample(device, taken)
                 });
-                let samples = samples.collect::<Result<Vec<_>>>()?;
+                let mut samples = samples.collect::<Result<Vec<_>>>()?;
+                samples.retain(|sample| client.offers(&sample.device));
                 for (device, kw) in samples.iter().filter_map(|it| Some((&it.device, it.power("kw")?))) {
                     self.ledger.note_power(device, kw, None);
                 }
@@ -177,25 +215,67 @@ impl Server {
             }
             FromClient::Status { device, output, status, reason, value } => {
                 ensure!(value.is_none_or(|value| value.abs() < 1e12), "`value` must be below 10^12 in size");
-                client.set_status((offered(&device)?, output), status.with(reason), value.map(Number::from_f64));
+                let device = offered(&device)?;
+                if client.offers(&device) {
+                    client.set_status((device, output), status.with(reason), value.map(Number::from_f64));
+                }
             }
         }
         Ok(())
     }
 
     /// The newest offer wins, so that a client that restarts need not wait for its old connection to be noticed dead.
-    fn offer(&self, client: &Rc<Client>, devices: &[String], outputs: Option<Arc<[Arc<str>]>>) -> Result<()> {
+    fn offer(
+        &self,
+        client: &Rc<Client>,
+        devices: &[String],
+        outputs: Option<Arc<[Arc<str>]>>,
+        identities: &BTreeMap<String, String>,
+    ) -> Result<()> {
+        let named = BTreeSet::from_iter(devices);
+        for (device, identity) in identities {
+            ensure!(named.contains(device), "{device} has an identity, and is not among the `devices`");
+            ensure!(identity.len() <= LONGEST_IDENTITY, "an identity may have {LONGEST_IDENTITY} bytes at most");
+        }
         let devices = devices.iter().map(|text| parse_device(text)).collect::<Result<Vec<_>>>()?;
         for device in &devices {
             ensure!(!self.reserved.borrow().contains(device), "{device} is a Modbus device of this gateway");
         }
         for device in devices {
-            let last = self.offers.borrow_mut().insert(device.clone(), client.clone());
-            if let Some(last) = last.filter(|last| !Rc::ptr_eq(last, client)) {
-                last.withdraw(&device, "another client has offered it");
-            }
-            client.offer(device, outputs.clone());
+            let own = self.offers.borrow().get(&device).filter(|it| Rc::ptr_eq(&it.client, client)).cloned();
+            let given = identities.get(&device.to_string()).map(|identity| printable(identity.as_bytes()));
+            let identity = given.or(own.as_ref().map(|own| own.identity.clone())).unwrap_or_default();
+            // It adds to any earlier offer of the device.
+            let outputs = match own {
+                Some(own) => own.outputs.zip(outputs.as_ref()).map(|(earlier, more)| {
+                    BTreeSet::from_iter(earlier.iter().chain(more.iter()).cloned()).into_iter().collect()
+                }),
+                None => outputs.clone(),
+            };
+            self.take_offer(device, Offer { client: client.clone(), outputs, identity, stranger: None });
         }
         Ok(())
+    }
+
+    fn take_offer(&self, device: DeviceName, offer: Offer) {
+        let offer = Offer { stranger: self.ledger.roster.stranger_at(&device, &offer.identity), ..offer };
+        if let Some(last) = self.offers.borrow_mut().insert(device.clone(), offer.clone()) {
+            if !Rc::ptr_eq(&last.client, &offer.client) {
+                last.client.withdraw(&device, "another client has offered it");
+                self.end_offer(&device, &last, "another client has offered it");
+            } else if (&last.identity, &last.stranger) != (&offer.identity, &offer.stranger) {
+                last.client.forget(&device);
+                self.end_offer(&device, &last, "its client has given it another identity");
+            }
+        }
+        let Some(why) = offer.stranger.map(|stranger| stranger.to_string()) else {
+            self.ledger.roster.note_offered_identity(&device, &offer.identity);
+            return offer.client.offer(device, offer.outputs);
+        };
+        self.ledger.set_unreachable(&device, &why);
+        offer
+            .client
+            .say(&ToClient::Error { line: None, message: &format!("{device} is neither read nor written: {why}") });
+        self.ledger.report(Event::Trouble(device, Some(Trouble { why: why.into(), is_too_slow: false })));
     }
 }

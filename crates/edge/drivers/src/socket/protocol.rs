@@ -18,10 +18,24 @@ const ROUNDING: Duration = Duration::from_millis(1);
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "lowercase", deny_unknown_fields)]
 pub enum FromClient {
-    Offer { devices: Vec<String>, outputs: Option<Arc<[Arc<str>]>> },
+    Offer {
+        devices: Vec<String>,
+        outputs: Option<Arc<[Arc<str>]>>,
+        #[serde(default)]
+        identities: BTreeMap<String, String>,
+    },
     Watch {},
-    Readings { taken: f64, readings: Vec<Reading> },
-    Status { device: String, output: Arc<str>, status: StatusName, reason: Option<String>, value: Option<f64> },
+    Readings {
+        taken: f64,
+        readings: Vec<Reading>,
+    },
+    Status {
+        device: String,
+        output: Arc<str>,
+        status: StatusName,
+        reason: Option<String>,
+        value: Option<f64>,
+    },
 }
 
 #[derive(Deserialize)]
@@ -29,16 +43,18 @@ pub enum FromClient {
 pub struct Reading {
     pub device: String,
     input: Arc<str>,
-    values: BTreeMap<Arc<str>, f64>,
+    /// A column that is `null` is left out.
+    values: BTreeMap<Arc<str>, Option<f64>>,
 }
 
 impl Reading {
     pub fn into_sample(self, device: DeviceName, taken: Duration) -> Result<Sample> {
-        for (column, value) in &self.values {
+        let given = BTreeMap::from_iter(self.values.into_iter().filter_map(|(column, value)| Some((column, value?))));
+        for (column, value) in &given {
             ensure!(value.abs() < 1e12, "`{column}` of {device} must be below 10^12 in size");
         }
-        let values = self.values.values().map(|&value| Number::from_f64(value)).collect();
-        let columns = self.values.into_keys().collect();
+        let values = given.values().map(|&value| Number::from_f64(value)).collect();
+        let columns = given.into_keys().collect();
         Ok(Sample { device, input: self.input, columns, values, taken, arrived: now() })
     }
 }

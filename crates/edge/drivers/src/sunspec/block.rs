@@ -53,6 +53,8 @@ pub struct Block {
     pub words: Vec<u16>,
     /// The offsets of each request, in their order.
     pub pieces: Vec<Range<u16>>,
+    /// Whether the registers before the first wanted point were read too, and any is not blank.
+    pub has_other_points: bool,
     /// The offsets of the wanted points that the device does not give.
     pub unread: BTreeSet<u16>,
     /// The offsets of the points that do not show what they hold, and may be written all the same.

@@ -69,6 +69,11 @@ impl Controls {
         self.each[place_of(output)?].as_mut().ok()
     }
 
+    /// Those that its controls are in.
+    pub fn models(&self) -> impl Iterator<Item = u16> {
+        self.each.iter().flatten().map(Control::model)
+    }
+
     /// Looks for each control in every model.
     pub async fn find(&mut self, reader: &mut Reader, turn: &mut Turn<'_>, ratings: &Ratings) -> Result<()> {
         self.scaled.clear();
@@ -149,7 +154,7 @@ impl Controls {
 
     /// Reads the first control in one request, and says whether it is still where it was.
     pub async fn find_again(&mut self, reader: &Reader, turn: &mut Turn<'_>, ratings: &Ratings) -> Result<bool> {
-        let Some(model) = self.each.iter().flatten().map(Control::model).next() else { return Ok(false) };
+        let Some(model) = self.models().next() else { return Ok(false) };
         let Some(block) = reader.find_again(turn, &layout::wanted(model)).await? else { return Ok(false) };
         self.take(block, ratings);
         Ok(true)

@@ -30,6 +30,8 @@ impl Field {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Scale {
     pub amount: Number,
+    /// What takes its place below 0.
+    pub amount_below_zero: Number,
     pub steps: i64,
     pub range: RangeInclusive<i64>,
 }
@@ -45,16 +47,26 @@ impl Scale {
     }
 
     fn unbounded_steps(&self, value: Number) -> i128 {
-        i128::from(value.millionths()) * i128::from(self.steps) / i128::from(self.amount.millionths())
+        i128::from(value.millionths()) * i128::from(self.steps)
+            / i128::from(self.amount_for(value < Number::ZERO).millionths())
+    }
+
+    fn amount_for(&self, is_negative: bool) -> Number {
+        if is_negative { self.amount_below_zero } else { self.amount }
     }
 
     pub fn to_value(&self, steps: i64) -> Number {
-        Number::from_f64(self.amount.to_f64() * steps.min(*self.range.end()) as f64 / self.steps as f64)
+        Number::from_f64(self.amount_for(steps < 0).to_f64() * steps.min(*self.range.end()) as f64 / self.steps as f64)
     }
 
     fn percent_of(amount: Option<Number>, factor: Option<i16>, is_signed: bool) -> Option<Scale> {
         let steps = 10i64.pow((2 - factor.filter(|factor| (-2..=1).contains(factor))?) as u32);
-        Some(Scale { amount: amount?, steps, range: if is_signed { -steps..=steps } else { 0..=steps } })
+        Some(Scale {
+            amount: amount?,
+            amount_below_zero: amount?,
+            steps,
+            range: if is_signed { -steps..=steps } else { 0..=steps },
+        })
     }
 
     /// It is kept within the inverter's size.
@@ -62,7 +74,7 @@ impl Scale {
         let factor = factor.filter(|factor| (-3..=6).contains(factor))?;
         let amount = Number::from_millionths(10i128.pow((3 + factor) as u32)).ok()?;
         let most = size.map_or(i64::MAX, |size| size.millionths() / amount.millionths()).min(i32::MAX.into());
-        Some(Scale { amount, steps: 1, range: -most..=most })
+        Some(Scale { amount, amount_below_zero: amount, steps: 1, range: -most..=most })
     }
 }
 
@@ -165,9 +177,12 @@ pub fn limit(block: &Block, max_kw: Option<Number>) -> Result<Layout, &'static s
     Ok(layout.ok_or(NO_LIMIT)?.with_the_write_only(block))
 }
 
-pub fn reactive(block: &Block, &Ratings { max_kw, max_kvar, size, .. }: &Ratings) -> Result<Layout, &'static str> {
-    let layout =
-        if block.model == 704 { reactive_704(block, max_kw, size) } else { reactive_123(block, max_kw, max_kvar) };
+pub fn reactive(block: &Block, ratings: &Ratings) -> Result<Layout, &'static str> {
+    let layout = if block.model == 704 {
+        reactive_704(block, ratings.max_kw, ratings.size)
+    } else {
+        reactive_123(block, ratings)
+    };
     Ok(layout.ok_or(NO_REACTIVE)?.with_the_write_only(block))
 }
 
@@ -224,14 +239,19 @@ fn reactive_704(block: &Block, max_kw: Option<Number>, size: Option<Number>) -> 
     })
 }
 
-/// As a percentage of the maximum active power if the device takes that, and otherwise of the maximum reactive power.
-fn reactive_123(block: &Block, max_kw: Option<Number>, max_kvar: Option<Number>) -> Option<Layout> {
+/// As a percentage of the maximum active power if the device takes that, and otherwise of the maximum reactive power
+/// in that direction. A device that gives only one such maximum is taken to have it for both.
+fn reactive_123(block: &Block, &Ratings { max_kw, max_kvar, max_absorbed_kvar, .. }: &Ratings) -> Option<Layout> {
     const W_MAX: i64 = 1;
     const VAR_MAX: i64 = 2;
     let percent_of = |amount| Scale::percent_of(amount, block.optional(Model123::V_AR_PCT_SF), true);
     let ((value, scale), mode) = match field(block, Model123::V_AR_W_MAX_PCT).zip(percent_of(max_kw)) {
         Some(found) => (found, W_MAX),
-        None => (field(block, Model123::V_AR_MAX_PCT).zip(percent_of(max_kvar))?, VAR_MAX),
+        None => {
+            let scale = percent_of(max_kvar)?;
+            let scale = Scale { amount_below_zero: max_absorbed_kvar.unwrap_or(scale.amount), ..scale };
+            ((field(block, Model123::V_AR_MAX_PCT)?, scale), VAR_MAX)
+        }
     };
     Some(Layout {
         switch: required_field(block, Model123::V_AR_PCT_ENA)?,

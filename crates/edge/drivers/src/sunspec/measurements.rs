@@ -66,7 +66,8 @@ impl Frame {
     }
 
     fn signed(&self, offset: u16) -> Option<i16> {
-        Some(self.word(offset) as i16).filter(|&value| value != i16::MIN && !self.block.unread.contains(&offset))
+        Some(self.word(offset) as i16)
+            .filter(|value| !matches!(*value, i16::MIN | i16::MAX) && !self.block.unread.contains(&offset))
     }
 
     fn float(&self, offset: u16) -> Option<f64> {
@@ -78,7 +79,7 @@ impl Frame {
     /// Devices mix up the two signs for "not implemented", too.
     fn volts(&self, point: u16) -> Option<f64> {
         let Some(factors) = self.form.factors else { return self.float(point) };
-        let word = Some(self.word(point)).filter(|word| !matches!(word, 0x8000 | 0xffff));
+        let word = Some(self.word(point)).filter(|word| !matches!(word, 0x7fff | 0x8000 | 0xffff));
         scaled(word, self.signed(factors.volts), 0).ok().flatten().map(Number::to_f64)
     }
 

@@ -1,6 +1,7 @@
 //! SunSpec inverters and meters, in the IEEE 1547 models (701, 702, 704) or the older ones (101 to 123, 201 to 214).
 
 mod block;
+mod common;
 mod control;
 mod controls;
 mod forms;
@@ -17,7 +18,8 @@ mod timer;
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
+use common::Common;
 use control::Control;
 use controls::Controls;
 use measurements::{Frame, KnownPhases};
@@ -56,6 +58,7 @@ pub struct Inverter {
     device: DeviceName,
     options: Options,
     reader: Reader,
+    common: Common,
     sensor: Sensor,
     ratings: Ratings,
     ratings_due: Duration,
@@ -75,6 +78,7 @@ impl Inverter {
         Inverter {
             device,
             reader: Reader::default(),
+            common: Common::default(),
             sensor: Sensor::default(),
             ratings: Ratings::default(),
             ratings_due: Duration::ZERO,
@@ -173,7 +177,12 @@ impl Inverter {
         if let Some(kw) = kw.filter(|_| !is_stumbling) {
             let write = ledger.newest(&(self.device.clone(), LIMIT.into()));
             let limit_kw = self.read_back(LIMIT).and_then(|limit| limit.in_force(write));
-            let columns = [("kw", Some(kw)), ("limit_kw", limit_kw), ("available_kw", available_kw.flatten())];
+            // One that produces with nothing available does not fill that point in.
+            let is_possible = |&it: &Number| {
+                (it > Number::ZERO || kw <= Number::ZERO) && self.ratings.exceeded_twice_by(it).is_none()
+            };
+            let available_kw = available_kw.flatten().filter(is_possible);
+            let columns = [("kw", Some(kw)), ("limit_kw", limit_kw), ("available_kw", available_kw)];
             poll.samples.push(sample(&self.device, "power", &columns, asked));
         }
         poll.withheld = (self.is_pressed && self.reader.has(122)).then_some(NO_TIME);
@@ -195,8 +204,8 @@ impl Inverter {
 
     fn believable_kw(&self, frame: &Frame) -> Result<Option<Number>> {
         let kw = frame.kw()?;
-        if let Some((kw, max_kw)) = kw.zip(self.ratings.max_kw) {
-            ensure!(kw.abs().to_f64() <= 2.0 * max_kw.to_f64(), "it claims over twice its maximum of {max_kw} kW");
+        if let Some(most) = kw.and_then(|kw| self.ratings.exceeded_twice_by(kw)) {
+            bail!("it claims over twice its maximum of {} kW", most.short());
         }
         Ok(kw)
     }
@@ -221,6 +230,12 @@ impl Equipment for Inverter {
 
     async fn recognise(&mut self, turn: &mut Turn<'_>) -> Result<bool> {
         self.controls.find_again(&self.reader, turn, &self.ratings).await
+    }
+
+    async fn identify(&mut self, turn: &mut Turn<'_>, before_a_write: bool) -> Result<String> {
+        let written = self.controls.models().filter(|_| before_a_write);
+        self.reader.check_headers(turn, written.collect()).await?;
+        self.common.serial_number(&mut self.reader, turn).await
     }
 
     /// The controls come first, so that they are known even if the measurements fail.

@@ -1,6 +1,9 @@
 //! Finds a device's models, and reads each in as few requests as the device allows.
+//!
+//! A model is read from its header on, which has its number and length. So each answer shows that the model has not moved.
+//! If the device will not give that in one piece, the header is [checked](Reader::check_headers) by itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -10,11 +13,14 @@ use tokio_modbus::ExceptionCode;
 
 use super::block::{Block, NOT_IMPLEMENTED, Wanted, span_of};
 use super::quirks::{Quirk, Quirks};
-use crate::modbus::{Table, Turn, doubted_until, if_given, is_ignored, is_unanswered, refusal};
+use crate::grid::is_blank;
+use crate::modbus::{Table, Turn, changed, doubted_until, if_given, is_ignored, is_unanswered, refusal};
 use crate::now;
 
 const BASES: [u16; 3] = [40_000, 0, 50_000];
 const END_OF_MODELS: u16 = 0xffff;
+/// In registers.
+const HEADER: u16 = 2;
 /// A broken device could make the list endless.
 const MOST_MODELS: usize = 64;
 /// A read that was ignored may only have been lost, so it is tried again. Each try costs a timeout, so the wait doubles.
@@ -35,6 +41,8 @@ pub struct Reader {
     /// By address and count: until when a read that was ignored is not tried, and how long that wait is.
     ignored: BTreeMap<(u16, u16), (Duration, Duration)>,
     pub quirks: Quirks,
+    /// The device has been seen to differ from `places`, or from what was learned with them.
+    has_changed: bool,
 }
 
 #[derive(Clone, Default)]
@@ -42,6 +50,8 @@ struct Plan {
     /// The offsets of each request. There are none until the device has given some of the model.
     pieces: Vec<Range<u16>>,
     review_due: Duration,
+    /// Its one request begins at the header.
+    has_header: bool,
 }
 
 impl Reader {
@@ -59,7 +69,7 @@ impl Reader {
             address = next;
         }
         let is_broken_off = !has_end && places.iter().all(|(model, place)| self.places.get(model) == Some(place));
-        let is_new = places != self.places && !is_broken_off;
+        let is_new = std::mem::take(&mut self.has_changed) || places != self.places && !is_broken_off;
         if is_new {
             (self.places, self.plans) = (places, BTreeMap::new());
             self.quirks = Quirks::from_iter((!has_end).then_some(Quirk::NoEndMarker));
@@ -124,6 +134,58 @@ impl Reader {
         self.places.contains_key(&model)
     }
 
+    pub fn has_room_for(&self, model: u16, end: u16) -> bool {
+        self.places.get(&model).is_some_and(|&(_, length)| end <= length)
+    }
+
+    /// Gives the error that has the device opened again, and taken for a new one.
+    pub fn note_change(&mut self) -> anyhow::Error {
+        self.has_changed = true;
+        changed()
+    }
+
+    /// Fails if one of these models has moved, or one that is read without its header. A refusal shows nothing.
+    pub async fn check_headers(&mut self, turn: &mut Turn<'_>, mut models: BTreeSet<u16>) -> Result<()> {
+        let is_unchecked = |plan: &Plan| !plan.has_header && !plan.pieces.is_empty();
+        models.extend(self.plans.iter().filter(|(_, plan)| is_unchecked(plan)).map(|(&model, _)| model));
+        for model in models {
+            let (address, length) = self.places[&model];
+            let header = if_given(self.try_read(turn, address - HEADER, HEADER).await)?.and_then(Result::ok);
+            if header.is_some_and(|header| header != [model, length]) {
+                return Err(self.note_change());
+            }
+        }
+        Ok(())
+    }
+
+    /// These offsets of a model that the device has.
+    pub async fn read_span(&self, turn: &mut Turn<'_>, model: u16, span: &Range<u16>) -> Result<Vec<u16>> {
+        turn.read(Table::Holding, self.places[&model].0 + span.start, span.end - span.start).await
+    }
+
+    /// The same, as [`Reader::try_read`] does it.
+    pub async fn try_span(&mut self, turn: &mut Turn<'_>, model: u16, span: &Range<u16>) -> Result<Result<Vec<u16>>> {
+        self.try_piece(turn, self.places[&model].0, span).await
+    }
+
+    /// The model's body up to `end`. `None` if the device has never given that with the header, and does not now.
+    async fn read_with_header(&mut self, turn: &mut Turn<'_>, model: u16, end: u16) -> Result<Option<Vec<u16>>> {
+        let (address, length) = self.places[&model];
+        let plan = self.plans.get(&model).cloned().unwrap_or_default();
+        if plan.has_header {
+            let words = turn.read(Table::Holding, address - HEADER, HEADER + end).await?;
+            return words
+                .strip_prefix(&[model, length])
+                .map(|body| Some(body.to_vec()))
+                .ok_or_else(|| self.note_change());
+        }
+        if !plan.pieces.is_empty() || now() < plan.review_due {
+            return Ok(None);
+        }
+        let words = self.try_read(turn, address - HEADER, HEADER + end).await?.unwrap_or_default();
+        Ok(words.strip_prefix(&[model, length]).map(<[u16]>::to_vec))
+    }
+
     pub fn models(&self) -> impl Iterator<Item = u16> {
         self.places.keys().copied()
     }
@@ -135,11 +197,21 @@ impl Reader {
         ensure!(whole.end <= length, "its model {model} is too short");
         let words = vec![NOT_IMPLEMENTED; whole.end.into()];
         let mut block = Block { model, address, words, pieces: vec![whole.clone()], ..Block::default() };
+        if let Some(body) = self.read_with_header(turn, model, whole.end).await? {
+            self.plans
+                .insert(model, Plan { pieces: block.pieces.clone(), review_due: Duration::MAX, has_header: true });
+            let (others, wanted) = body.split_at(whole.start.into());
+            block.words[others.len()..].copy_from_slice(wanted);
+            return Ok(Some(Block { has_other_points: !is_blank(others), ..block }));
+        }
         let mut plan = self.plans.get(&model).cloned().unwrap_or_default();
         if now() >= plan.review_due && (plan.pieces.is_empty() || turn.can_afford(plan.pieces.len() as u32 + 2)) {
             match self.try_piece(turn, address, &whole).await? {
                 Ok(words) => {
-                    self.plans.insert(model, Plan { pieces: block.pieces.clone(), review_due: Duration::MAX });
+                    self.plans.insert(
+                        model,
+                        Plan { pieces: block.pieces.clone(), review_due: Duration::MAX, has_header: false },
+                    );
                     block.words[whole.start.into()..].copy_from_slice(&words);
                     return Ok(Some(block));
                 }
@@ -177,7 +249,7 @@ impl Reader {
         // A try that is ignored would cost a device that is being read its readings.
         let is_costly = self.ignored.contains_key(&(address + wanted.whole().start, wanted.whole().len() as u16));
         let period = if is_costly && !pieces.is_empty() { RETRY.end } else { REVIEW };
-        Ok(Plan { pieces, review_due: now() + period })
+        Ok(Plan { pieces, review_due: now() + period, has_header: false })
     }
 
     /// Gives the longest run of points that the device will give, from the first that it gives at all, and so on to the last.
@@ -200,8 +272,10 @@ impl Reader {
     pub async fn find_again(&self, turn: &mut Turn<'_>, wanted: &Wanted) -> Result<Option<Block>> {
         let (model, whole) = (wanted.model, wanted.whole());
         let takes_any_read = [Quirk::ShortReads, Quirk::UnreadablePoints].iter().all(|it| !self.quirks.contains(it));
-        let Some(&(address, length)) = self.places.get(&model).filter(|_| takes_any_read) else { return Ok(None) };
-        let words = if_given(turn.read_despite_doubt(address - 2, whole.end + 2).await)?.unwrap_or_default();
+        let Some(&(address, length)) = self.places.get(&model).filter(|_| takes_any_read && !self.has_changed) else {
+            return Ok(None);
+        };
+        let words = if_given(turn.read_despite_doubt(address - HEADER, HEADER + whole.end).await)?.unwrap_or_default();
         let block = Block { model, address, pieces: vec![whole], ..Block::default() };
         Ok(words.strip_prefix(&[model, length]).map(|body| Block { words: body.to_vec(), ..block }))
     }

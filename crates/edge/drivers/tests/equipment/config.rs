@@ -34,6 +34,8 @@ fn each_mistake_is_named_with_its_place() {
         ("", "no [input.NAME]"),
         ("[input.v]\npu = {adress = 1}", "line 2"),
         ("[input.v]\npu = {address = 65535, type = 'f32'}", "column `pu` of the input `v`: it runs past"),
+        ("[input.v]\npu = {address = 1}", "it needs `signs_of_life`"),
+        ("identity = [{address = 1, length = 33}]\noutput.o.address = 0", "in `identity`: it may have 32"),
         ("[output.o]\ntable = 'input'\naddress = 1", "output `o`: only `holding` and `coil`"),
         ("[output.a]\naddress = 1\ntype = 'u32'\n[output.b]\naddress = 2", "`a` and `b` write to the same"),
     ] {

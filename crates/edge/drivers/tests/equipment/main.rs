@@ -2,10 +2,12 @@
 
 mod babble;
 mod belief;
+mod bridges;
 mod config;
 mod failsafes;
 mod hidden;
 mod holds;
+mod identity;
 mod leaving;
 mod map;
 mod models;

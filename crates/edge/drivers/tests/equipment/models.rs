@@ -70,7 +70,7 @@ fn a_limit_that_both_models_show_is_not_taken_for_one_that_was_left() {
 #[test]
 fn a_model_704_that_is_always_busy_gives_way_to_model_123() {
     let device = with_model_704();
-    device.state().objection = Some(|_, registers| (ADDED..ADDED + 65).contains(&registers.start).then_some(6));
+    device.state().objection = Some(|_, registers| (ADDED..ADDED + 65).contains(&(registers.end - 1)).then_some(6));
     let gateway = Gateway::start(&device.sunspec("a", ENTRY));
     gateway.drivers.write(rule("a", "limit", 3.0, LONG));
     device.await_value(PERCENT, 60);
@@ -98,4 +98,16 @@ fn a_setting_in_the_older_model_comes_before_a_rating_in_the_newer() {
     gateway.drivers.write(rule("a", "limit", 2.0, LONG));
     gateway.await_status("a limit", "written");
     assert_eq!(device.get(PERCENT), 50);
+}
+
+#[test]
+fn vars_are_a_share_of_the_maximum_in_their_own_direction() {
+    let (device, share) = (Device::over_tcp(), PERCENT + 11);
+    device.state().registers.extend([(MOST_WATTS + 6, 2_200), (MOST_WATTS + 9, -1_250i16 as u16), (share - 1, 0x8000)]);
+    let mut gateway = Gateway::start(&device.sunspec("a", ENTRY));
+    for (kvar, percent) in [(-1.0, -80i16), (1.1, 50)] {
+        gateway.drivers.write(rule("a", "reactive", kvar, LONG));
+        device.await_value(share, percent as u16);
+        gateway.await_status("a reactive", "written");
+    }
 }

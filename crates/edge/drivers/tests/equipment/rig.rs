@@ -96,7 +96,12 @@ impl Gateway {
 
     /// Whether its disk has an entry for any equipment.
     pub fn lists_equipment(&self) -> bool {
-        std::fs::read_to_string(self.data.path().join("equipment.toml")).is_ok_and(|text| text.contains("device"))
+        std::fs::read_to_string(self.roster()).is_ok_and(|text| text.contains("device"))
+    }
+
+    /// What it keeps on its disk of its equipment.
+    pub fn roster(&self) -> std::path::PathBuf {
+        self.data.path().join("equipment.toml")
     }
 
     fn start_with(config: &str, data: TempDir) -> Gateway {

@@ -15,6 +15,7 @@ use crate::rig::until;
 
 /// The register map. The limit is in tenths of a kW, and `pulse` cannot be read back.
 const MAP: &str = "
+    signs_of_life = []
     input.voltage.v = { address = 0 }
     input.power.kw = { address = 2 }
     output.limit = { address = 10, scale = 0.1 }
@@ -113,6 +114,15 @@ pub struct State {
     pub silence_time: Duration,
     pub write_time: Duration,
     pub connections: usize,
+    /// Over TCP, the other units get this exception, after the `silence_time`.
+    pub neighbours_refusal: Option<u8>,
+    /// Over TCP: for how long it ignores each new connection, and the length that each answer claims in its header.
+    pub waking_time: Duration,
+    pub claimed_length: Option<u8>,
+    /// Over TCP, each read that begins at the first of these gets the last answer to one that began at the second, so many times.
+    pub mix_up: Option<([u16; 2], u32)>,
+    /// Over TCP, each request gets the answer to the one before it.
+    pub is_behind: bool,
     /// On a serial line, the next answer with the voltage alone comes twice.
     pub repeats_next: bool,
     /// The repeat waits for the next answer, and the two arrive at once, as through an adapter that gathers bytes.
@@ -136,7 +146,14 @@ impl State {
         let (unit, function, [first, count]) = (request[0], request[1], words(&request[2..6]).try_into().unwrap());
         let exception = |code| Some(vec![unit, function | 0x80, code]);
         self.asked.push(unit);
-        self.begun.push(first);
+        // The read of a model begins at its header, and goes by the first point that the driver wants of it.
+        let points = [(MEASUREMENTS, 2), (MOST_WATTS, 2), (AVAILABLE_WATTS, 31), (PERCENT, 5)];
+        let point = points.into_iter().find(|&(point, offset)| function == 3 && first == point - offset && count > 2);
+        let point = point.map_or(first, |(point, _)| point);
+        self.begun.push(point);
+        if let Some(code) = self.neighbours_refusal.filter(|_| unit != 1) {
+            return exception(code);
+        }
         if unit != 1 || self.is_off || function == 3 && self.silent.range(first..first + count).count() > 0 {
             return None;
         }
@@ -152,19 +169,19 @@ impl State {
             if self.broken.range(first..first + count).count() > 0 {
                 return exception(4);
             }
-            if [LIMIT, PERCENT].contains(&first) && self.busy_reads > 0 {
+            if [LIMIT, PERCENT].contains(&point) && self.busy_reads > 0 {
                 self.busy_reads -= 1;
                 return exception(6);
             }
-            if self.busy_once.remove(&first) {
+            if self.busy_once.remove(&point) {
                 return exception(6);
             }
-            if let Some((_, changes)) = self.changes_before.take_if(|(at, _)| *at == first) {
+            if let Some((_, changes)) = self.changes_before.take_if(|(at, _)| *at == point) {
                 self.registers.extend(changes);
                 self.is_frozen &= self.busy_after_changes.is_some();
                 self.busy_once.extend(self.busy_after_changes);
             }
-            self.reads.push(first);
+            self.reads.push(point);
             if !self.is_frozen {
                 self.registers.insert(HERTZ, self.asked.len() as u16);
             }
@@ -268,7 +285,8 @@ impl Device {
     }
 
     pub fn set_map(&self, text: &str) {
-        std::fs::write(&self.map, text).unwrap();
+        let signs = if text.contains("signs_of_life") { "" } else { "signs_of_life = []\n" };
+        std::fs::write(&self.map, format!("{signs}{text}")).unwrap();
     }
 
     /// The same, as an inverter.
@@ -315,6 +333,7 @@ fn hangs_up_too_late(stream: TcpStream, last_hang_up: &mut Instant) -> bool {
 }
 
 fn serve_tcp(mut stream: TcpStream, shared: &Mutex<State>) -> io::Result<()> {
+    let (opened, mut answers, mut last) = (Instant::now(), BTreeMap::new(), None);
     loop {
         let mut header = [0; 6];
         stream.read_exact(&mut header)?;
@@ -325,14 +344,23 @@ fn serve_tcp(mut stream: TcpStream, shared: &Mutex<State>) -> io::Result<()> {
             state.hang_ups = state.hang_ups.saturating_sub(1);
             return Ok(());
         }
-        let answer = state.answer(&request);
+        if opened.elapsed() < state.waking_time {
+            continue;
+        }
+        let (first, mut answer) = (u16::from_be_bytes([request[2], request[3]]), state.answer(&request));
+        answers.insert(first, answer.clone());
+        let before = std::mem::replace(&mut last, answer.clone());
+        if let Some(([_, other], times)) = state.mix_up.as_mut().filter(|([at, _], times)| *at == first && *times > 0) {
+            (answer, *times) = (answers[other].clone(), *times - 1);
+        }
+        let (answer, claimed_length) = (if state.is_behind { before.or(answer) } else { answer }, state.claimed_length);
         let time = if request[1] == 3 { state.read_time } else { state.write_time };
-        let time = if answer.is_some() { time } else { state.silence_time };
+        let time = if answer.is_some() && request[0] == 1 { time } else { state.silence_time };
         drop(state);
         std::thread::sleep(time);
         until(|| !shared.lock().unwrap().holds_answers);
         let Some(answer) = answer else { continue };
-        header[5] = answer.len() as u8;
+        header[5] = claimed_length.unwrap_or(answer.len() as u8);
         stream.write_all(&[&header, &answer[..]].concat())?;
         if answer[1] >= 0x80 && shared.lock().unwrap().hangs_up_after_refusing {
             return Ok(());

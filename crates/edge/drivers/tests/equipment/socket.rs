@@ -343,3 +343,51 @@ fn a_failsafe_that_must_not_raise_a_limit_is_withheld_while_the_client_reads_a_l
     client.send(limit(5.0));
     assert_eq!(client.receive()["version"], 0);
 }
+
+#[test]
+fn a_device_that_is_offered_with_another_identity_is_neither_read_nor_written_until_it_is_accepted() {
+    let (folder, mut gateway) = start();
+    let offer = |identity| json!({"type": "offer", "devices": ["d/a", "d/b"], "identities": {"d/a": identity}});
+    let holds_zero = json!({"type": "status", "device": "d/a", "output": "limit", "status": "written", "value": 0});
+    gateway.drivers.write(with_failsafe_of_zero(rule("a", "limit", 0.0, LONG)));
+    gateway.drivers.watch(name("a"), "limit".into());
+    let mut client = Client::connect(&folder, offer("A1"));
+    assert_eq!(client.receive()["type"], "write");
+    client.send(&holds_zero);
+    until(|| gateway.drain().evidence.last().is_some_and(|it| it.at_best == Seen));
+
+    client.send(offer("B2"));
+    assert!(client.receive()["message"].as_str().unwrap().contains(r#"its identity is "B2", not "A1""#));
+    client.send(&holds_zero);
+    ["d/a", "d/b"].into_iter().for_each(|device| client.send(readings(device, now().as_secs_f64(), 1.0)));
+    gateway.await_sample("b power");
+    gateway.await_trouble("a", "other equipment answers");
+    assert!(gateway.count("a") == 0 && gateway.evidence.last().unwrap().at_best != Seen);
+
+    gateway.reconfigure(&format!("socket = '{}/s'\n[identities]\n'd/a' = 'B2'", folder.path().display()));
+    assert_eq!(client.receive()["type"], "write");
+    until(|| gateway.drain().evidence.last().is_some_and(|it| it.at_best == Sent));
+}
+
+#[test]
+fn what_one_client_read_back_confirms_nothing_for_the_client_that_replaces_it() {
+    let (folder, mut gateway) = start();
+    gateway.drivers.write(with_failsafe_of_zero(rule("a", "limit", 0.0, LONG)));
+    gateway.drivers.watch(name("a"), "limit".into());
+    let mut first = Client::offering(&folder, "d/a");
+    first.receive();
+    first.send(json!({"type": "status", "device": "d/a", "output": "limit", "status": "written", "value": 0}));
+    until(|| gateway.drain().evidence.last().is_some_and(|it| it.at_best == Seen));
+    let _second = Client::connect(&folder, json!({"type": "offer", "devices": ["d/a"], "outputs": []}));
+    gateway.await_status("a limit", "unsupported");
+    assert_ne!(gateway.evidence.last().unwrap().at_best, Seen);
+}
+
+#[test]
+fn a_column_that_is_null_is_left_out() {
+    let (folder, mut gateway) = start();
+    let reading = json!({"device": "d/a", "input": "power", "values": {"available_kw": null, "kw": 2}});
+    let mut client = Client::offering(&folder, "d/a");
+    client.send(json!({"type": "readings", "taken": now().as_secs_f64(), "readings": [reading]}));
+    gateway.await_sample("a power kw=2");
+}

@@ -48,7 +48,7 @@ def bench(
     """Three keepers and two gateways. Inverters of 8 kW: i1 and i2 on bus b1 (feeder f1), i3 on b2 (f2)."""
     cluster, units = Cluster(poletop, poles=["p1"] * pole), {name: Unit() for name in ("b1", "b2", "i1", "i2", "i3")}
     meter, inverter = Path("meter.toml").resolve(), Path("inverter.toml").resolve()
-    write(meter, "[input.voltage]", "pu = { address = 1, scale = 0.001 }")
+    write(meter, "signs_of_life = []", "[input.voltage]", "pu = { address = 1, scale = 0.001 }")
     write(inverter, "[output.limit]", "address = 0", "scale = 0.01")
     write("coop.rules", rules)
     bus_of = {"i1": "b1", "i2": "b1", "i3": "b2"}

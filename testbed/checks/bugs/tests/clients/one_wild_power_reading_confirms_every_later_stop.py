@@ -1,5 +1,5 @@
-"""An inverter shows the limit that it is sent and does not obey it. Its power register has once read 0xFFFFFFFF, as many do
-at night. From then on a stop is confirmed while it makes 4 kW. With --without it never read that.
+"""An inverter shows the limit that it is sent and does not obey it. Its power register has once read 0xFFFFFFF0, in a
+glitch. From then on a stop is confirmed while it makes 4 kW. With --without it never read that.
 """
 
 from time import sleep
@@ -27,7 +27,7 @@ def story(poletop):
     c.deploy(PROGRAM)
     needs(lambda: device.registers.get(0) == 5000, "control")
     if not WITHOUT:
-        device.registers.update({2: 0xFFFF, 3: 0xFFFF})
+        device.registers.update({2: 0xFFFF, 3: 0xFFF0})
     sleep(0.5)
     device.registers.update({2: 0, 3: 4000})
     sleep(4)

@@ -1,4 +1,4 @@
-"""For two seconds a mapped inverter's register of power reads 0xffff, which is 6,553.5 kW. The program declares
+"""For two seconds a mapped inverter's register of power reads 0xfff0, which is 6,552 kW. The program declares
 `kw: 0..10`, so that is a missing reading. `report` credits the customer with its energy. With --without it reads 3 kW.
 """
 
@@ -20,7 +20,7 @@ def story(poletop: str) -> str | None:
     c = Yard(poletop, {"pv1": mapped("pv1", device.place, MAP)}, PROGRAM)
     needs(lambda: device.registers.get(10) == 5, "control")
     c.historian()
-    device.registers[1] = 30 if WITHOUT else 0xFFFF
+    device.registers[1] = 30 if WITHOUT else 0xFFF0
     sleep(2)
     device.registers[1] = 30
     sleep(8)

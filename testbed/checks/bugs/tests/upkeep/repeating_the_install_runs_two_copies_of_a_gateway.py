@@ -28,7 +28,7 @@ def story(poletop):
     relay = Device({1: 0, 2: 0})
     cluster = Cluster(poletop)
     cluster.init(bus=["id,controller", "b3,p1"], relay=["id,bus,modbus,modbus_map", f"r1,b3,{relay.address},map.toml"])
-    write("cluster/gateways/bus/b3/map.toml", "[input.fault]", "on = { address = 1 }", "[output.limit]", "address = 2")
+    write("cluster/gateways/bus/b3/map.toml", "signs_of_life = []", "[input.fault]", "on = { address = 1 }", "[output.limit]", "address = 2")
     cluster.start(*cluster.controllers)
 
     def install():
