@@ -3,7 +3,9 @@
 //! Other hosts cover for a stuck controller, but nothing else would ever bring it back. The watchdog counts its own
 //! looks, and does not read a clock, so a process that was paused as a whole is not taken for stuck.
 
-use std::os::unix::net::UnixDatagram;
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -51,9 +53,21 @@ impl Watchdog {
 
 /// With `WatchdogSec`, systemd restarts a process in which even this thread has stopped.
 fn tell_systemd() {
-    if let (Some(path), Ok(socket)) = (std::env::var_os("NOTIFY_SOCKET"), UnixDatagram::unbound()) {
-        let _ = socket.set_nonblocking(true).and_then(|()| socket.send_to(b"WATCHDOG=1", path));
+    if let Some(name) = std::env::var_os("NOTIFY_SOCKET") {
+        let _ = feed(&name);
     }
+}
+
+/// A name that begins with `@` is in Linux's abstract namespace.
+fn feed(name: &OsStr) -> io::Result<usize> {
+    let address = match name.as_encoded_bytes() {
+        #[cfg(target_os = "linux")]
+        [b'@', name @ ..] => <SocketAddr as std::os::linux::net::SocketAddrExt>::from_abstract_name(name)?,
+        _ => SocketAddr::from_pathname(name)?,
+    };
+    let socket = UnixDatagram::unbound()?;
+    socket.set_nonblocking(true)?;
+    socket.send_to_addr(b"WATCHDOG=1", &address)
 }
 
 #[cfg(test)]
@@ -75,6 +89,16 @@ mod tests {
             assert_eq!(gave_up.recv_timeout(Duration::from_millis(10)), Err(RecvTimeoutError::Timeout));
         }
         assert_eq!(gave_up.recv_timeout(Duration::from_secs(60)), Ok(()));
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn systemd_is_told_at_an_abstract_socket_too() {
+        use std::os::linux::net::SocketAddrExt;
+        let name = format!("poletop-test-{}", rand::random::<u64>());
+        let systemd = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(&name).unwrap()).unwrap();
+        feed(format!("@{name}").as_ref()).unwrap();
+        assert_eq!(systemd.recv(&mut [0; 64]).unwrap(), "WATCHDOG=1".len());
     }
 
     #[test]

@@ -25,7 +25,7 @@ Element = namedtuple("Element", "name bus kw kvar connection")
 def main(master, out, feeder, controllers, solar, solar_kw, solar_on_primary, seed):
     model.load(master)
     loads = [_element(dss.Loads.kW(), dss.Loads.kvar()) for _ in model.each(dss.Loads)]
-    existing = [_element(min(dss.PVsystems.Pmpp(), dss.PVsystems.kVARated()), 0) for _ in model.each(dss.PVsystems)]
+    existing = [_element(_most_kw(), 0) for _ in model.each(dss.PVsystems)]
     radial = network.reduce({element.bus for element in loads + existing})
     model.load(master)
     buses = set(radial.buses)
@@ -72,6 +72,12 @@ def _element(kw, kvar):
     kv, conn = dss.Properties.Value("kv"), dss.Properties.Value("conn").strip()
     connection = f"bus1={terminal} phases={dss.CktElement.NumPhases()} kv={kv} conn={conn}"
     return Element(name, model.bus_of(terminal), kw, kvar, connection)
+
+
+def _most_kw() -> float:
+    """Of the active PV system."""
+    share = min(1, float(dss.Properties.Value("%Pmpp")) / 100)
+    return float(min(dss.PVsystems.Pmpp() * share, dss.PVsystems.kVARated()))
 
 
 def _on_the_primary(customer, radial):
@@ -144,6 +150,12 @@ def _tapped(radial):
     return names
 
 
+def _unknown_elements() -> list[str]:
+    """Those of kinds that are neither imported nor counted among what is left out."""
+    kinds = {"indmach012", "windgen", "upfc", "vccs", "vsconverter", "gicline", "gicsource", "fault"}
+    return [name for name in dss.Circuit.AllElementNames() if name.split(".")[0].lower() in kinds]
+
+
 def _warnings(radial, inverters):
     if radial.base_kv > network.MOST_PRIMARY_KV:
         yield f"the network forks or has a load at bus {radial.head}, so the feeder begins there, at {radial.base_kv:.4g} kV"
@@ -156,6 +168,7 @@ def _warnings(radial, inverters):
         "capacitors": dss.Capacitors,
         "generators": dss.Generators,
         "batteries": dss.Storages,
+        "current sources": dss.Isource,
     }
     if others := [f"{name} ({kind.Count()})" for name, kind in kinds.items() if kind.Count()]:
         yield (
@@ -164,6 +177,10 @@ def _warnings(radial, inverters):
         )
     if dss.Solution.LoadMult() != 1:
         yield f"the loads are as they are rated, without the model's `loadmult` of {dss.Solution.LoadMult():g}"
+    if dss.Solution.Year() != 0:
+        yield f"the loads are as they are rated, without the model's growth up to its `year` of {dss.Solution.Year()}"
+    if unknown := _unknown_elements():
+        yield f"the grid leaves out these elements, which draw or give power: {', '.join(unknown)}"
     if dss.Vsources.Count() > 1:
         yield f"a feeder has one source, so these were left out: {', '.join(dss.Vsources.AllNames()[1:])}"
     if tapped := _tapped(radial):
