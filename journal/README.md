@@ -79,7 +79,9 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Why versions went back, and what a restarted gateway now waits for](boot-records.md) | Yes |
 | [Overrides](overrides.md) | Yes |
 | [Schedules](schedules.md) | Yes |
-| [The gateway's drivers](drivers.md) | Yes |
+| [The gateway's drivers](drivers.md) | In part: see [equipment-identity](equipment-identity.md) |
+| [A driver knows whom it is talking to](equipment-identity.md) | Yes |
+| [Columns and spaces that change a row's meaning](ignored-columns.md) | Yes |
 | [The gateway: late writes, and the cost of leases](gateway.md) | No: see [gateway-versions](gateway-versions.md) |
 | [Stock inverters](sunspec.md) | No: see [drivers](drivers.md) |
 

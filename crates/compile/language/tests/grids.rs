@@ -253,3 +253,48 @@ fn every_case_binds_without_warnings() {
         }
     }
 }
+
+#[test]
+fn spaces_around_a_cell_that_is_put_are_no_part_of_it() {
+    let rows = |grid: Grid, fact: &str, text: &str| {
+        let file = poletop_language::Sheet::parse("a.csv".into(), text.into())?;
+        grid.rows_to_put(&program(), fact, &grid.trim_file(&program(), fact, file)?)
+    };
+    assert_eq!(rows(grid(), "step", "at_s, note\n1, off\u{a0}\n").unwrap()[0]["note"], "off");
+    assert_eq!(rows(grid(), "ceiling", "pu, bus\n1, south\n").unwrap()[0]["bus"], "south");
+    assert!(rows(grid(), "step", "at_s, note\n1, \"off\"\n").unwrap_err().to_string().contains("after a space"));
+    let padded = grid_with("bus", "id,controller\nnorth,c1\nsouth,c2\n south,c2\n").unwrap();
+    assert_eq!(rows(padded, "ceiling", "pu,bus\n1, south\n").unwrap()[0]["bus"], " south");
+    assert_eq!(grid().trim_row(&program(), "step", row(&[("note", " off ")])), row(&[("note", "off")]));
+}
+
+#[test]
+fn a_grid_gets_a_warning_for_spaces_around_a_text_and_for_a_column_that_qualifies_its_rows() {
+    let warnings = |name, text| Model::warnings_of(&program(), &grid_with(name, text).unwrap()).to_string();
+    assert!(warnings("step", "at_s,note\n1,on\n2, off\n").contains(r#"" off" has spaces around it"#));
+    assert!(warnings("controller", "id,kind\nc1,pole\nc2, pole\n").contains("has spaces around it"));
+    assert!(warnings("inverter", "id,bus,rated_kw,In Service\ni1,north,5,no\n").contains("does not count"));
+    assert_eq!(warnings("inverter", "id,bus,rated_kw,status,unit,note\ni1,north, 5,ok,kW, roof\n"), "");
+}
+
+#[test]
+fn a_file_is_not_put_if_a_column_that_is_not_read_qualifies_its_rows() {
+    let error = |column: &str, cell: &str| {
+        let file = poletop_language::Sheet::parse("a.csv".into(), format!("kw,{column}\n2,{cell}\n")).unwrap();
+        grid().rows_to_put(&program(), "cap", &file).err().map(|it| it.to_string())
+    };
+    for (column, cell) in [
+        ("unit", "MW"),
+        ("enabled", "FALSE"),
+        ("Status", "Cancelled"),
+        ("valid_until", "2027-01-09"),
+        ("scale", "1000"),
+    ] {
+        assert!(error(column, cell).unwrap().contains("is not read, and seems to say"), "{column}");
+    }
+    for (column, cell) in
+        [("unit", "kW"), ("enabled", "true"), ("status", "approved"), ("until", ""), ("from", "Ada"), ("note", "MW")]
+    {
+        assert_eq!(error(column, cell), None, "{column}");
+    }
+}

@@ -5,19 +5,19 @@ use std::sync::Arc;
 
 use jiff::Span;
 use jiff::tz::TimeZone;
-use poletop_language::conventions::{are_alike, bad_value, may_group_thousands, number, opening};
-use poletop_language::{Diagnostic, Number};
+use poletop_language::conventions::{bad_value, number, opening};
+use poletop_language::{Diagnostic, Number, Relation};
 use poletop_plan::schedule::{Columns, Row, Timetable};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use crate::times::{Dates, Times, is_a_time_of_day};
+use crate::columns::{Layout, Strays, lacks};
+use crate::decimals::Decimals;
+use crate::times::{Dates, Times, split_span};
 use crate::{Declared, MOST_MISTAKES, Upload, Uploaded, on_line, render};
 
 /// In each of a row's value cells, it withdraws what was saved for the row's span.
 const NONE: &str = "none";
-const FROM: [&str; 3] = ["from", "start", "time"];
-const UNTIL: [&str; 3] = ["until", "end", "to"];
 
 /// What a file may leave unsaid.
 #[derive(Clone, Default)]
@@ -27,22 +27,6 @@ pub struct Options {
     pub dates: Option<Dates>,
     /// How long each row lasts, if there is no column for its end.
     pub each: Option<Span>,
-}
-
-/// Which column of the file has what.
-struct Layout {
-    width: usize,
-    device: usize,
-    from: usize,
-    end: End,
-    values: Vec<usize>,
-    /// Those that are not read, though their names suggest a row's times.
-    unread_times: Vec<usize>,
-}
-
-enum End {
-    Column(usize),
-    After(Span),
 }
 
 /// One device's rows, as they came.
@@ -68,9 +52,9 @@ struct Reader<'p> {
     layout: Layout,
     times: Times,
     devices: FxHashMap<Arc<str>, Gathered>,
-    /// In a file with semicolons, until some number shows that a point is the decimal sign.
-    points_are_in_doubt: bool,
-    first_point: Option<(u64, String)>,
+    each: Option<Span>,
+    decimals: Decimals,
+    strays: Strays,
 }
 
 impl Upload {
@@ -105,68 +89,32 @@ impl Upload {
                     let declared = declared.widened_if(|it| Layout::of(&record, it, &options).is_ok());
                     let layout =
                         Layout::of(&record, declared, &options).map_err(|it| render([on_line(name, line, *it)]))?;
-                    let (times, devices) = (Times::new(options.zone.clone(), options.dates), FxHashMap::default());
+                    let (times, devices) = (Times::new(layout.zone.clone(), options.dates), FxHashMap::default());
                     reader = Some(Reader {
                         declared,
                         layout,
                         times,
                         devices,
-                        points_are_in_doubt: separator == b';',
-                        first_point: None,
+                        each: options.each,
+                        decimals: Decimals::new(separator),
+                        strays: Strays::default(),
                     });
                 }
             }
         }
         // What is wrong with every row is said once.
         mistakes.dedup_by(|one, before| one.help == before.help);
+        if let Some(reader) = reader.as_ref().filter(|it| it.devices.is_empty() && mistakes.is_empty())
+            && reader.layout.until.is_none()
+            && reader.each.is_none()
+        {
+            mistakes.push(on_line(name, skipped + 1, *lacks("until", reader.declared.relation)));
+        }
         match reader.filter(|reader| !reader.devices.is_empty()) {
             _ if !mistakes.is_empty() => Err(render(mistakes)),
             Some(reader) => reader.finish().map_err(|(line, mistake)| render([on_line(name, line, *mistake)])),
             None => Err(render([Diagnostic::error(format!("{name} has no rows"))])),
         }
-    }
-}
-
-impl Layout {
-    fn of(header: &csv::StringRecord, declared: Declared, options: &Options) -> Result<Layout, Box<Diagnostic>> {
-        let own = Vec::from_iter(declared.relation.columns.iter().map(|column| column.name.as_str()));
-        let expected = format!("begin the file with `{},from,until,{}`", own[0], own[1..].join(","));
-        let find = |name: &str| {
-            let mut alike = (0..header.len()).filter(|&at| are_alike(&header[at], name));
-            match (alike.next(), alike.next()) {
-                (first, None) => Ok(first),
-                _ => Err(Box::new(Diagnostic::error(format!("two columns are called `{name}`")))),
-            }
-        };
-        let any_of = |names: [&str; 3]| {
-            let mut free = names.into_iter().filter(|name| !own.iter().any(|own| are_alike(own, name)));
-            free.find_map(|name| find(name).transpose()).transpose()
-        };
-        let lacks = |name: &str| Diagnostic::error(format!("there is no column `{name}`")).help(&expected);
-        let places = own.iter().map(|name| find(name)?.ok_or_else(|| Box::new(lacks(name))));
-        let mut values = places.collect::<Result<Vec<_>, _>>()?;
-        let from = any_of(FROM)?.ok_or_else(|| lacks("from"))?;
-        let end = match (any_of(UNTIL)?, options.each) {
-            (Some(column), None) => End::Column(column),
-            (None, Some(span)) => End::After(span),
-            (None, None) => return Err(lacks("until").help("or say how long each row lasts, as in --each 5m").into()),
-            (Some(column), Some(_)) => {
-                let both = format!("both the column `{}` and --each say when a row ends", &header[column]);
-                return Err(Diagnostic::error(both).into());
-            }
-        };
-        let is_read =
-            |at: usize| at == from || matches!(end, End::Column(until) if until == at) || values.contains(&at);
-        let is_a_time =
-            |name: &str| FROM.iter().chain(&["hour", "until", "end"]).any(|it| name.to_lowercase().contains(it));
-        let unread_times = (0..header.len()).filter(|&at| !is_read(at) && is_a_time(&header[at])).collect();
-        Ok(Layout { width: header.len(), device: values.remove(0), from, end, values, unread_times })
-    }
-
-    /// One in a column that is not read, beside a start that is only a date.
-    fn stray_time_of_day<'r>(&self, record: &'r csv::StringRecord) -> Option<&'r str> {
-        let unread = self.unread_times.iter().map(|&at| &record[at]);
-        unread.take_while(|_| !record[self.from].contains(':')).find(|cell| is_a_time_of_day(cell))
     }
 }
 
@@ -180,23 +128,14 @@ impl Reader<'_> {
                 .help("write numbers with a decimal point, and put any cell that has a comma in quotes")
                 .into());
         }
-        if let Some(stray) = layout.stray_time_of_day(record) {
-            let error = Diagnostic::error(format!("`{stray}` has a column of its own, which would be ignored"));
-            return Err(error.help("write a date and its time of day in one cell, as in 2027-01-09 14:05").into());
-        }
-        let from = self.times.read(&record[layout.from])?;
-        let (until, ends_with_the_last) = match layout.end {
-            End::Column(column) => {
-                let until = self.times.read(&record[column])?;
-                (until, self.times.ends_with_the_last(&record[column], from, until))
-            }
-            End::After(span) => (self.times.after(&record[layout.from], span)?, false),
-        };
+        let (from, until, ends_with_the_last) = span_of(record, layout, self.each, &mut self.times, relation)?;
         if until <= from {
             let error = Diagnostic::error("this row does not end after it begins");
             return Err(error.help("one that lasts until midnight ends at 00:00 of the next day, or at 24:00").into());
         }
-        let device = &record[layout.device];
+        layout.check_the_unread(record, relation, &mut self.times, [from, until])?;
+        layout.look_for_strays(record, line, &mut self.times, [from, until], &mut self.strays);
+        let device = record[layout.device].trim();
         if !self.devices.contains_key(device) {
             self.devices.insert(device.into(), Gathered::default());
         }
@@ -204,24 +143,17 @@ impl Reader<'_> {
         let is_a_withdrawal = layout.values.iter().all(|&at| record[at].trim().eq_ignore_ascii_case(NONE));
         let values = (!is_a_withdrawal).then_some(gathered.values.len() as u32);
         for (column, &at) in relation.columns[1..].iter().zip(&layout.values).filter(|_| !is_a_withdrawal) {
-            let cell = &record[at];
+            let cell = &*self.decimals.read(&record[at], line);
             let value = number(cell).ok().filter(|&value| column.range.is_none_or(|range| range.contains(value)));
             gathered.values.push(value.ok_or_else(|| bad_value(program, column, cell, std::iter::empty()))?);
-            if self.points_are_in_doubt && cell.contains('.') {
-                self.points_are_in_doubt = may_group_thousands(cell);
-                self.first_point.get_or_insert_with(|| (line, cell.to_owned()));
-            }
         }
         gathered.lines.push(Line { from, until, number: line, values, ends_with_the_last });
         Ok(())
     }
 
     fn finish(self) -> Result<Upload, (u64, Box<Diagnostic>)> {
-        if let Some((line, cell)) = self.first_point.filter(|_| self.points_are_in_doubt) {
-            let error =
-                Diagnostic::error(format!("in a file with semicolons, the point in `{cell}` may group thousands"));
-            return Err((line, error.help("if it is a decimal point, add a zero after the last digit").into()));
-        }
+        self.decimals.finish()?;
+        self.strays.finish()?;
         let first_line = || self.devices.values().map(|it| it.lines[0].number).min().unwrap_or(1);
         self.times.finish().map_err(|mistake| (first_line(), mistake))?;
         let names = &self.declared.relation.columns[1..];
@@ -255,6 +187,42 @@ impl Reader<'_> {
         let mut all = Vec::from_iter(results.into_iter().flatten());
         all.par_sort_unstable_by(|one, other| one.device.cmp(&other.device));
         Ok(Upload(all))
+    }
+}
+
+/// When a row begins and ends, and what [`Times::ends_with_the_last`] says of that.
+fn span_of(
+    record: &csv::StringRecord,
+    layout: &Layout,
+    each: Option<Span>,
+    times: &mut Times,
+    relation: &Relation,
+) -> Result<(i64, i64, bool), Box<Diagnostic>> {
+    let [start, end] = [layout.from, layout.until].map(|column| column.map(|at| &record[at]));
+    let (start, end) = match start.filter(|_| end.is_none()).and_then(split_span) {
+        Some([start, end]) => (Some(start), Some(end)),
+        None => (start, end),
+    };
+    match (start, end, each) {
+        (Some(start), Some(end), each) => {
+            let (from, until) = (times.read(start)?, times.read(end)?);
+            times.look_for_a_span(start, from, None);
+            if each.map(|each| times.after(start, each)).transpose()?.is_some_and(|it| it != until) {
+                return Err(Diagnostic::error("this row's span is not as long as --each says").into());
+            }
+            Ok((from, until, times.ends_with_the_last(end, from, until)))
+        }
+        (Some(start), None, Some(each)) => {
+            let (from, until) = (times.read(start)?, times.after(start, each)?);
+            times.look_for_a_span(start, from, Some(until));
+            Ok((from, until, false))
+        }
+        (None, Some(end), Some(each)) => {
+            let (from, until) = (times.after(end, -each)?, times.read(end)?);
+            times.look_for_a_span(end, until, None);
+            Ok((from, until, times.ends_with_the_last(end, from, until)))
+        }
+        _ => Err(lacks("until", relation)),
     }
 }
 

@@ -1,8 +1,10 @@
 //! From a schedule's CSV file to an [`Upload`]: one timetable for each device that the file has.
 //!
 //! A day of envelopes for a large grid is hundreds of megabytes as text. So `file` reads it as a stream, where the file is,
-//! and the keepers are sent it packed. `times` reads each time.
+//! and the keepers are sent it packed. `columns` reads its header, `times` each time, and `decimals` each number.
 
+mod columns;
+mod decimals;
 mod file;
 #[cfg(test)]
 mod tests;

@@ -78,6 +78,7 @@ fn a_spreadsheets_file_is_read_in_any_order() {
     let Upload(all) = read(text, Some("5m")).unwrap();
     let rows = all[0].timetable.rows().unwrap();
     let shown = Vec::from_iter(rows.iter().map(|it| (it.from - rows[0].from, it.until - it.from, it.values.to_vec())));
+    assert!(read("from, kw, inverter\n2027-01-19 14:05, 2.5, i2", Some("5m")).is_ok());
     assert_eq!(shown, [(0, 300, vec!["2.5".parse().unwrap()]), (300, 300, Vec::new())]);
 }
 
@@ -191,11 +192,89 @@ fn a_span_of_hours_is_not_taken_for_a_time_with_an_offset() {
     assert_eq!(times.map(is_refused), [false; 4]);
 }
 
+/// The start and the length of each row of the first device, in seconds from 2027-01-19 20:00 UTC, and its value.
+fn rows(text: &str, zone: Option<TimeZone>, each: Option<&str>) -> Result<Vec<(i64, i64, f64)>, String> {
+    let programs = [poletop_language::check("a.rules", PROGRAM).unwrap()];
+    let options = Options { zone, dates: None, each: each.map(|it| it.parse().unwrap()) };
+    let Upload(all) = Upload::read("a.csv", text.as_bytes(), Declared::find(&programs, "envelope")?, options)?;
+    Ok(all[0]
+        .timetable
+        .each_row()
+        .map(|it| (it.from - 1_800_388_800, it.until - it.from, it.values[0].to_f64()))
+        .collect())
+}
+
 #[test]
-#[should_panic(expected = "read as times with offsets")]
-fn known_issue_spans_of_hours_are_refused_whatever_the_length_of_a_row() {
-    let text = "inverter,from,kw\ni1,2027-01-19 05:00-06:00,1\ni1,2027-01-19 06:00-07:00,1\n";
-    assert!(read(text, Some("30m")).is_err(), "they were read as times with offsets");
+fn spans_of_hours_are_refused_whatever_the_length_of_a_row() {
+    let spans: [&[&str]; 3] = [&["05:00-06:00", "06:00-07:00"], &["05:00 -06:00", "06:00 -07:00"], &["07:00-08:00"]];
+    for (times, zone) in spans.into_iter().flat_map(|times| [(times, chicago()), (times, None)]) {
+        let lines = String::from_iter(times.iter().map(|time| format!("i1,2027-01-19 {time},1\n")));
+        let error = rows(&format!("inverter,from,kw\n{lines}"), zone, Some("30m")).unwrap_err();
+        assert!(error.contains("may be a span"), "{error}");
+    }
+}
+
+#[test]
+fn ordinary_exports_are_read() {
+    for (text, zone, each) in [
+        ("inverter;from;until;kw\ni1;19.01.2027 14:00;19.01.2027 15:00;2,5", chicago(), None),
+        ("inverter,Start Time,End Time,kw\ni1,2027-01-19 14:00,2027-01-19 15:00,2.5", chicago(), None),
+        ("inverter,valid_from,valid_to,kw\ni1,2027-01-19 14:00,2027-01-19 15:00,2.5", chicago(), None),
+        ("inverter,intervalEnd,kw\ni1,2027-01-19 15:00,2.5", chicago(), Some("1h")),
+        ("inverter,timestamp,kw\ni1,1800388800,2.5", None, Some("1h")),
+        ("inverter,start_utc,end_utc,kw\ni1,2027-01-19 20:00,1800392400000,2.5", None, None),
+        ("inverter,MTU (CET/CEST),kw\ni1,19.01.2027 21:00 - 19.01.2027 22:00,2.5", None, None),
+        ("inverter,from,kw\ni1,19/01/2027 21:00:00 (CET) - 19/01/2027 22:00:00 (CET),2.5", None, Some("1h")),
+        ("inverter,period,kw\ni1,2027-01-19T20:00Z/2027-01-19T21:00Z,2.5", None, None),
+        (
+            "inverter,from,kw,hour,tz,zone,duration,unit,status\ni1,2027-01-19 14:00,2.5,15,CST,3,60,kW,ok",
+            chicago(),
+            Some("1h"),
+        ),
+    ] {
+        assert_eq!(rows(text, zone, each), Ok(vec![(0, 3_600, 2.5)]), "{text}");
+    }
+}
+
+#[test]
+fn a_number_whose_comma_or_point_may_group_thousands_is_refused() {
+    let read =
+        |one, other| rows(&format!("inverter;from;kw\ni1;1800388800;{one}\ni1;1800392400;{other}"), None, Some("1h"));
+    for (one, other) in [("1,500", "2"), ("1.500", "2,5"), ("1,500", "2.5"), ("1.500", "2")] {
+        assert!(read(one, other).unwrap_err().contains("may group thousands"), "{one} {other}");
+    }
+    assert_eq!(read("1,500", "2,5").unwrap()[0].2, 1.5);
+}
+
+#[test]
+fn no_column_that_changes_the_meaning_of_a_row_is_ignored() {
+    for (start, column, cell) in [
+        ("2027-01-19", "hour_ending", "14"),
+        ("2027-01-19", "HE", "HE14"),
+        ("2027-01-19", "interval_start", "2027-01-19 14:00"),
+        ("2027-01-19", "Settlement Period", "28"),
+        ("2027-01-19", "Stunde", "14"),
+        ("2027-01-19", "when", "2 PM"),
+        ("2027-01-19 00:00", "slot", "14:00-15:00"),
+        ("2027-01-19 14:00", "timezone", "UTC"),
+        ("2027-01-19 14:00", "utc_offset", "-5"),
+        ("2027-01-19 14:00", "duration", "PT30M"),
+        ("2027-01-19 14:00", "unit", "MW"),
+        ("2027-01-19 14:00", "direction", "Import"),
+        ("2027-01-19 14:00", "status", "cancelled"),
+    ] {
+        let error =
+            rows(&format!("inverter,from,kw,{column}\ni1,{start},1,{cell}"), chicago(), Some("1h")).unwrap_err();
+        assert!(error.contains(&format!("`{cell}` in the column `{column}` would be ignored")), "{error}");
+    }
+    for (text, why) in [
+        ("inverter,from,End Date,End Time,kw\ni1,2027-01-19 14:00,2027-01-20,15:00,1", "would be ignored"),
+        ("inverter,from,until,days,kw\ni1,2027-01-19,2027-03-19,Mon-Fri,1", "only on some days"),
+        ("inverter,from (UTC),until,kw\ni1,2027-01-19,2027-01-20,1", "in another zone"),
+        ("inverter,from,until,kw\ni1,2027011914,2027011915,1", "not a date"),
+    ] {
+        assert!(rows(text, chicago(), None).unwrap_err().contains(why), "{text}");
+    }
 }
 
 #[test]

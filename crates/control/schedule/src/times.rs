@@ -1,5 +1,7 @@
 //! Times as people and spreadsheets write them. Nothing is guessed: a time that could mean two moments is refused.
 
+use std::collections::BTreeSet;
+
 use jiff::civil::{Date, DateTime, Time};
 use jiff::tz::{AmbiguousOffset, TimeZone};
 use jiff::{SignedDuration, Span, Timestamp};
@@ -38,15 +40,25 @@ pub struct Times {
     cache: FxHashMap<Box<str>, i64>,
     /// Whether any row's start cannot be its whole span.
     has_a_plain_time: bool,
-    /// The first that can, with its offset, and whether any such offset is not the zone's, or with no zone the first's.
+    /// The first that can, with its offset, and whether any looks like a span and has an offset that nothing bears out.
     first_span: Option<(String, i32, bool)>,
+    /// Each of them as a time, with its offset in seconds.
+    offsets: BTreeSet<(Timestamp, i32)>,
 }
 
 type Reading<T> = Result<T, Box<Diagnostic>>;
 
 impl Times {
     pub fn new(zone: Option<TimeZone>, dates: Option<Dates>) -> Times {
-        Times { zone, dates, shown: None, cache: FxHashMap::default(), has_a_plain_time: false, first_span: None }
+        Times {
+            zone,
+            dates,
+            shown: None,
+            cache: FxHashMap::default(),
+            has_a_plain_time: false,
+            first_span: None,
+            offsets: BTreeSet::new(),
+        }
     }
 
     /// In seconds since 1970.
@@ -69,25 +81,82 @@ impl Times {
         Ok(time.as_second())
     }
 
-    /// Notes whether a row's start could be its whole span, as `06:00-06:30` could for one of half an hour.
-    fn look_for_a_span(&mut self, cell: &str, from: Timestamp, until: i64) {
-        let start = at(Date::ZERO, split(cell).1).filter(|_| split(cell).1.len() <= "00:00".len());
+    /// The same for a cell that may well be no time, and teaches nothing of the others.
+    pub fn peek(&mut self, cell: &str) -> Option<i64> {
+        let shown = self.shown;
+        let time = self.moment(cell).ok();
+        self.shown = shown;
+        time.map(Timestamp::as_second)
+    }
+
+    /// Whether it is a date alone, or has the time that a spreadsheet gives such a date.
+    pub fn is_midnight(cell: &str) -> bool {
+        unix_time(cell.trim()).is_none()
+            && at(Date::ZERO, split(cell.trim()).1).is_some_and(|it| it.time() == Time::midnight())
+    }
+
+    /// Whether `zone`, from the `column` beside a time that was `written` with no offset, is not the one that it was read in.
+    pub fn is_at_odds_with(&self, zone: &str, column: &str, written: &str, time: i64) -> bool {
+        let written = split_span(written).map_or(written, |[start, _]| start).trim();
+        let Some((used, time)) = self.zone.as_ref().zip(Timestamp::from_second(time).ok()) else { return false };
+        let used = used.to_offset_info(time);
+        if !split(written).2.is_empty()
+            || unix_time(written).is_some()
+            || used.abbreviation().eq_ignore_ascii_case(zone)
+        {
+            return false;
+        }
+        // A column that is only called `zone` may be of the network's zones.
+        let is_surely_of_time = !column.eq_ignore_ascii_case("zone");
+        let seconds = f64::from(used.offset().seconds());
+        match (zone.parse::<f64>(), zone_named(zone)) {
+            (_, Some(zone)) if zone.to_offset(time) == used.offset() => false,
+            (Ok(count), _) => is_surely_of_time && [1.0, 60.0, 3_600.0].iter().all(|unit| count * unit != seconds),
+            (_, Some(_)) => true,
+            _ => is_surely_of_time && !zone.eq_ignore_ascii_case("local"),
+        }
+    }
+
+    /// Notes whether a row's start could be its whole span, as `06:00-06:30` could. `until` is its end, if --each gave that.
+    pub fn look_for_a_span(&mut self, cell: &str, from: i64, until: Option<i64>) {
+        if self.has_a_plain_time {
+            return;
+        }
+        let (cell, (_, time_of_day, offset)) = (cell.trim(), split(cell.trim()));
+        let start = at(Date::ZERO, time_of_day).filter(|_| time_of_day.len() <= "00:00".len());
         let start_s = start.map(|it| it.time().duration_since(Time::midnight()).as_secs());
-        let ends_then =
-            |end_s: &i32| start_s.is_some_and(|it| (it + until - from.as_second()) % 86_400 == i64::from(*end_s));
-        let Some(end_s) = seconds_west(cell).filter(ends_then) else {
+        let span = start_s.zip(seconds_west(cell)).filter(|&(start_s, end_s)| end_s == 0 || start_s < end_s.into());
+        let Some(((start_s, end_s), time)) = span.zip(Timestamp::from_second(from).ok()) else {
             self.has_a_plain_time = true;
             return;
         };
+        // Neither ISO 8601 nor a space on one side only of the dash is how people write spans.
+        let is_written_as_one = !cell.contains('T') && cell.ends_with(&format!("{time_of_day}{offset}"));
+        let is_as_long =
+            until.is_some_and(|until| until - from < 86_400 && (start_s + until - from) % 86_400 == i64::from(end_s));
         let (_, first_s, is_odd) = self.first_span.get_or_insert_with(|| (cell.to_owned(), end_s, false));
-        *is_odd |= self.zone.as_ref().map_or(*first_s, |zone| -zone.to_offset(from).seconds()) != end_s;
+        let is_the_zones = match &self.zone {
+            Some(zone) => -zone.to_offset(time).seconds() == end_s,
+            None => *first_s == end_s && !is_written_as_one,
+        };
+        *is_odd |= !is_the_zones && (is_written_as_one || is_as_long);
+        if self.offsets.len() < MOST_CACHED {
+            self.offsets.insert((time, -end_s));
+        }
     }
 
-    /// Refuses a file in which every start could be a span, unless their offsets make sense.
+    /// Refuses a file in which every start could be a span, unless their offsets make sense and are those of one real zone.
     pub fn finish(&self) -> Reading<()> {
-        match &self.first_span {
-            Some((cell, _, true)) if !self.has_a_plain_time => Err(like_a_span(cell).into()),
-            _ => Ok(()),
+        let Some((cell, first_s, is_odd)) = self.first_span.as_ref().filter(|_| !self.has_a_plain_time) else {
+            return Ok(());
+        };
+        let fits = |zone: TimeZone| self.offsets.iter().all(|&(time, offset)| zone.to_offset(time).seconds() == offset);
+        let real = jiff::tz::db().available().filter_map(|name| TimeZone::get(name.as_str()).ok());
+        let is_fixed = self.offsets.iter().all(|&(_, offset)| offset == -first_s);
+        if !is_odd && (is_fixed || self.zone.clone().into_iter().chain(real).any(fits)) {
+            Ok(())
+        } else {
+            Err(like_a_span(cell).into())
         }
     }
 
@@ -115,15 +184,11 @@ impl Times {
             let zone = named.or(self.zone.clone()).filter(agrees).or(own).unwrap_or(TimeZone::UTC);
             until = from.to_zoned_datetime(zone).checked_add(span).map(|until| until.timestamp());
         }
-        let until = until.map_or(Row::LATEST, |until| until.as_second().min(Row::LATEST));
-        if !self.has_a_plain_time {
-            self.look_for_a_span(cell.trim(), from, until);
-        }
-        Ok(until)
+        Ok(until.map_or(Row::LATEST, |until| until.as_second().clamp(0, Row::LATEST)))
     }
 
     fn moment(&mut self, cell: &str) -> Reading<Timestamp> {
-        if let Ok(time) = cell.parse::<Timestamp>() {
+        if let Some(time) = cell.parse().ok().or_else(|| unix_time(cell)) {
             return Ok(time);
         }
         let (date, time_of_day, offset) = split(cell);
@@ -134,6 +199,9 @@ impl Times {
                     .help("say so, as in --zone America/Chicago, --zone UTC or --zone local, or write each offset, as in 14:05-06:00")
             })?,
             _ => offset_zone(offset).ok_or_else(|| {
+                if offset.starts_with(['-', '–']) && offset.contains(':') {
+                    return like_a_span(cell);
+                }
                 Diagnostic::error(format!("in `{cell}`, `{offset}` is not an offset from UTC"))
                     .help("an abbreviation can mean several zones. Write the offset, as in -06:00, or leave it out and give --zone")
             })?,
@@ -190,9 +258,46 @@ impl Times {
     }
 }
 
+/// Other than midnight, as `14:05` or `2 PM`. It may begin a span.
 pub fn is_a_time_of_day(cell: &str) -> bool {
     let (date, time_of_day, _) = split(cell.trim());
-    date.is_empty() && !time_of_day.is_empty() && at(Date::ZERO, time_of_day).is_some()
+    let hour =
+        ["am", "pm"].into_iter().find_map(|half| cell.to_lowercase().strip_suffix(half)?.trim().parse::<u8>().ok());
+    let time = at(Date::ZERO, time_of_day).filter(|_| date.is_empty());
+    hour.is_some() || time.is_some_and(|it| it.time() != Time::midnight())
+}
+
+/// Both ends of a span that has a date at each, as in `09.01.2027 14:00 - 09.01.2027 15:00` or ISO 8601's.
+pub fn split_span(cell: &str) -> Option<[&str; 2]> {
+    let has_a_date = |end: &&str| end.contains(':') && split(end.trim()).0.len() >= "1/9/27".len();
+    let ends =
+        |between: &str| cell.split_once(between).map(<[&str; 2]>::from).filter(|ends| ends.iter().all(has_a_date));
+    // Most cells are too short to need a look.
+    [" - ", " – ", "/"].into_iter().take_while(|_| cell.len() >= 2 * "1/9/27 14:00".len()).find_map(ends)
+}
+
+/// Seconds or milliseconds since 1970. Ten digits that could also be a date and an hour, as in 2027010914, are neither.
+fn unix_time(cell: &str) -> Option<Timestamp> {
+    let digits = Some(cell.strip_suffix(".0").unwrap_or(cell)).filter(|it| it.bytes().all(|it| it.is_ascii_digit()))?;
+    let is_a_date =
+        || digits.starts_with("20") && Date::strptime("%Y%m%d", &digits[..8]).is_ok() && &digits[8..] <= "24";
+    match digits.len() {
+        10 if !is_a_date() => Timestamp::from_second(digits.parse().ok()?).ok(),
+        13 => Timestamp::from_millisecond(digits.parse().ok()?).ok(),
+        _ => None,
+    }
+}
+
+/// The zone of a name that can mean only one, such as `UTC`, `+01:00`, `CET/CEST` or `America/Chicago`.
+pub fn zone_named(name: &str) -> Option<TimeZone> {
+    let rule = match name.trim() {
+        "WET/WEST" => "WET0WEST,M3.5.0/1,M10.5.0",
+        "CET/CEST" => "CET-1CEST,M3.5.0,M10.5.0/3",
+        "EET/EEST" => "EET-2EEST,M3.5.0/3,M10.5.0/4",
+        name if name.contains('/') => return TimeZone::get(name).ok(),
+        name => return offset_zone(&name.to_uppercase()),
+    };
+    TimeZone::posix(rule).ok()
 }
 
 /// The date, the time of day and the offset. The last two may be empty.
@@ -225,8 +330,13 @@ fn zone_in_brackets(notes: &str, cell: &str) -> Reading<Option<TimeZone>> {
 }
 
 fn offset_zone(offset: &str) -> Option<TimeZone> {
-    if ["Z", "UTC", "GMT"].contains(&offset) {
-        return Some(TimeZone::UTC);
+    // ENTSO-E marks the hour that comes twice so.
+    match offset {
+        "Z" | "UTC" | "GMT" | "(UTC)" | "(WET)" => return Some(TimeZone::UTC),
+        "(CET)" | "(WEST)" => return offset_zone("+01"),
+        "(CEST)" | "(EET)" => return offset_zone("+02"),
+        "(EEST)" => return offset_zone("+03"),
+        _ => {}
     }
     let offset = offset.trim_start_matches("UTC").trim_start_matches("GMT");
     let by = |form| jiff::fmt::strtime::parse(form, offset).ok()?.offset();

@@ -4,6 +4,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
+use super::spaces::is_padded;
 use crate::diagnostic::words::counted;
 use crate::{Diagnostic, Diagnostics, Source, Span};
 
@@ -40,6 +41,8 @@ pub struct Block {
     cell_starts: Vec<u32>,
     /// Where each record starts in the text.
     record_starts: Vec<u32>,
+    /// The records that have a cell with spaces around it.
+    pub padded: Vec<u32>,
     /// A Bloom filter of each column that has been searched.
     filters: Vec<OnceLock<Box<[u64]>>>,
 }
@@ -117,6 +120,9 @@ impl Block {
     }
 
     fn push_record(&mut self, start: usize, record: &csv::StringRecord) {
+        if record.iter().any(is_padded) {
+            self.padded.push(self.records() as u32);
+        }
         self.record_starts.push(start as u32);
         for cell in record {
             self.cells.push_str(cell);

@@ -63,6 +63,8 @@ impl Model {
         Model::warn_of_unknown_ids(program, grid, &mut warnings);
         Model::warn_of_misnamed_files(program, grid, &mut warnings);
         grid.warn_of_misnamed_columns(Some(program), &mut warnings);
+        grid.warn_of_qualifiers(program, &mut warnings);
+        grid.warn_of_spaces(program, &mut warnings);
         warnings
     }
 

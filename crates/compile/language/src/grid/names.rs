@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use rustc_hash::FxHashMap;
 
+use super::spaces::has_spaces;
 use super::{Grid, Sheet};
 use crate::diagnostic::words::closest;
 use crate::{Diagnostic, Diagnostics, Program};
@@ -24,6 +25,9 @@ const OF_DEVICES: &[&str] = &[
     "write_gap_ms",
     "opendss",
 ];
+
+/// Those of them whose cells are compared as they are written.
+const OF_NAMES: &[&str] = &["substation", "kind", "link", "bus", "controller", "gateway"];
 
 /// A shorter name, such as `bus`, is part of too many others for that to be a slip.
 const SHORTEST_TELLING: usize = 6;
@@ -65,7 +69,7 @@ pub fn of_file(file: &str) -> Option<String> {
 
 impl Grid {
     /// Warns of each column that nothing reads, and whose name is nearly that of an optional one which the file lacks.
-    /// Warns too of columns that are spelt alike.
+    /// Warns too of columns that are spelt alike, and of spaces around the optional ones' names of things.
     pub fn warn_of_misnamed_columns(&self, program: Option<&Program>, warnings: &mut Diagnostics) {
         for (table, sheet) in self.sheets.iter().filter(|(_, sheet)| sheet.column("id").is_some()) {
             let optional = if table == "controller" { OF_CONTROLLERS } else { OF_DEVICES };
@@ -73,6 +77,20 @@ impl Grid {
             let declared = declared.into_iter().flatten().map(|column| column.name.as_str());
             let read = Vec::from_iter(optional.iter().copied().chain(declared).filter_map(|name| sheet.column(name)));
             let spare = || sheet.header().enumerate().filter(|(at, _)| !read.contains(at)).map(|(_, name)| name);
+            let is_declared = |name| {
+                program
+                    .and_then(|it| it.relation_named(table).map(|id| &it.relations[id]))
+                    .is_some_and(|it| it.columns.iter().any(|it| it.name == name))
+            };
+            for column in OF_NAMES
+                .iter()
+                .filter(|&&name| optional.contains(&name) && !is_declared(name))
+                .filter_map(|name| sheet.column(name))
+            {
+                if let Some(row) = sheet.first_padded(column) {
+                    warnings.add(|| has_spaces(sheet, row, column));
+                }
+            }
             for name in optional.iter().filter(|name| sheet.column(name).is_none()) {
                 let longer = || spare().find(|spare| name.len() >= SHORTEST_TELLING && spare.contains(name));
                 if let Some(column) = closest(name, spare()).or_else(longer).and_then(|slip| sheet.column(slip)) {

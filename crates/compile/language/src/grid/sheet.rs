@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::block::{Block, Sought, spans};
+use super::spaces::is_padded;
 use super::{CsvText, NamedRow, names};
 use crate::{Diagnostic, Diagnostics, Relation, Source, Span};
 
@@ -152,6 +153,13 @@ impl Sheet {
     pub fn cell(&self, row: usize, column: usize) -> &str {
         let (block, record) = self.place(row + 1);
         self.blocks[block].cell(record, column)
+    }
+
+    /// The first row whose cell has spaces around it.
+    pub(super) fn first_padded(&self, column: usize) -> Option<usize> {
+        let blocks = self.blocks.iter().zip(&self.starts);
+        let records = blocks.flat_map(|(block, &(first, _))| block.padded.iter().map(move |&it| first + it as usize));
+        records.filter_map(|record| record.checked_sub(1)).find(|&row| is_padded(self.cell(row, column)))
     }
 
     /// The rows that have this cell, in order.

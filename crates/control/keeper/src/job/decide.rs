@@ -77,6 +77,7 @@ impl Judge<'_> {
             }
             Change::Put { relation, row, for_s, based_on } => {
                 let (program, model) = content.open()?;
+                let row = model.trim_row(&program, &relation, row);
                 model.check_put(&program, &relation, &row)?;
                 if let Some((base, fact)) = based_on.zip(declared_facts(&program).find(|it| it.name == relation)) {
                     let key = key_of(fact, &row);
@@ -94,6 +95,7 @@ impl Judge<'_> {
             Change::PutFile { relation, name, text, for_s } => {
                 let file = Sheet::parse(name, text)?;
                 let (program, model) = content.open()?;
+                let file = model.trim_file(&program, &relation, file)?;
                 Ok(self.put(&program, &relation, model.rows_to_put(&program, &relation, &file)?, for_s, &author))
             }
             Change::Delete { revision: Some(_), all: true, .. } => {

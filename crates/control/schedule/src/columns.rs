@@ -1,0 +1,261 @@
+//! Which column of a schedule's file has what, and whether one that is not read would change the meaning of a row.
+
+use csv::StringRecord;
+use jiff::tz::TimeZone;
+use jiff::{SignedDuration, Span};
+use poletop_language::conventions::{IF_A_REMARK, Qualifier, are_alike, plain, rank_as_a_bound};
+use poletop_language::{Diagnostic, Relation};
+
+use crate::times::{Times, is_a_time_of_day, zone_named};
+use crate::{Declared, Options};
+
+const FROM: &[&str] = &["from", "start", "begin"];
+const UNTIL: &[&str] = &["until", "end", "to"];
+/// Names for a row's start, or for its whole span, if no column has a plainer one.
+const WHEN: &[&str] = &["time", "timestamp", "datetime", "mtu", "date", "interval", "period"];
+/// Parts of the names of columns whose numbers count through a day.
+const WITHIN_A_DAY: &[&str] =
+    &["hour", "hr", "he", "hh", "minute", "min", "period", "interval", "slot", "position", "sp", "time"];
+/// Parts of the names of columns whose times are not those of their rows.
+const ASIDE: &[&str] =
+    &["note", "comment", "remark", "issue", "creat", "updat", "modif", "publish", "sent", "receiv", "generat", "run"];
+const DAY_S: i64 = 86_400;
+
+type Checked<T> = Result<T, Box<Diagnostic>>;
+
+pub struct Layout {
+    pub width: usize,
+    pub device: usize,
+    pub from: Option<usize>,
+    pub until: Option<usize>,
+    pub values: Vec<usize>,
+    /// That of times with no offset. A header such as `Start (UTC)` may give it.
+    pub zone: Option<TimeZone>,
+    unread: Vec<Unread>,
+}
+
+struct Unread {
+    at: usize,
+    name: String,
+    topic: Topic,
+}
+
+/// What a column that is not read seems to be about, by its name.
+#[derive(Clone, Copy)]
+enum Topic {
+    Qualifier(Qualifier),
+    Zone,
+    Length,
+    Days,
+    /// A row's start, or else its end, or a part of that.
+    Time {
+        is_the_end: bool,
+    },
+    Unknown,
+}
+
+/// Cells that would be a row's time of day, if its dates turn out to have none. The first is of starts, and the second of ends.
+#[derive(Default)]
+pub struct Strays {
+    first: [Option<(u64, Box<Diagnostic>)>; 2],
+    has_a_time_of_day: [bool; 2],
+}
+
+impl Layout {
+    pub fn of(header: &StringRecord, declared: Declared, options: &Options) -> Checked<Layout> {
+        let own = Vec::from_iter(declared.relation.columns.iter().map(|column| column.name.as_str()));
+        let mut values = Vec::new();
+        for name in &own {
+            let mut alike = (0..header.len()).filter(|&at| are_alike(&header[at], name));
+            values.push(alike.next().ok_or_else(|| lacks(name, declared.relation))?);
+            if alike.next().is_some() {
+                return Err(two_columns(name));
+            }
+        }
+        let names = Vec::from_iter(header.iter().map(without_zone));
+        let best = |rank: &dyn Fn(&str) -> Option<(usize, usize)>| {
+            let free = (0..header.len()).filter(|at| !values.contains(at));
+            let best = free.filter_map(|at| Some((rank(&names[at].0)?, at))).min().map(|(_, at)| at);
+            match best.filter(|&at| header.iter().filter(|name| are_alike(name, &header[at])).count() > 1) {
+                Some(at) => Err(two_columns(&header[at])),
+                None => Ok(best),
+            }
+        };
+        let until = best(&|name| rank_as_a_bound(name, UNTIL))?;
+        let when = || best(&|name| Some((0, WHEN.iter().position(|it| are_alike(it, name))?)));
+        let from = best(&|name| rank_as_a_bound(name, FROM))?.map_or_else(when, |from| Ok(Some(from)))?;
+        match (from, until, options.each) {
+            (None, None, _) | (None, _, None) => return Err(lacks("from", declared.relation)),
+            (Some(_), Some(column), Some(_)) => {
+                let both = format!("both the column `{}` and --each say when a row ends", &header[column]);
+                return Err(Diagnostic::error(both).into());
+            }
+            _ => {}
+        }
+        let zone = zone_of(from.into_iter().chain(until).map(|at| (&header[at], names[at].1.clone())), options)?;
+        let is_read = |at: &usize| [from, until].contains(&Some(*at)) || values.contains(at);
+        let unread = |at: usize| Some(Unread { at, name: header[at].trim().into(), topic: topic_of(&header[at])? });
+        let unread = (0..header.len()).filter(|at| !is_read(at)).filter_map(unread).collect();
+        Ok(Layout { width: header.len(), device: values.remove(0), from, until, values, zone, unread })
+    }
+
+    /// Refuses a row that a column which is not read gives another meaning than this span.
+    pub fn check_the_unread(
+        &self,
+        record: &StringRecord,
+        relation: &Relation,
+        times: &mut Times,
+        [from, until]: [i64; 2],
+    ) -> Checked<()> {
+        for column in &self.unread {
+            let cell = record[column.at].trim();
+            let verdict = match column.topic {
+                _ if cell.is_empty() => None,
+                Topic::Qualifier(qualifier) => qualifier.verdict(cell, relation),
+                Topic::Zone => {
+                    let written = &record[self.from.or(self.until).unwrap_or_default()];
+                    times
+                        .is_at_odds_with(cell, &column.name, written, from)
+                        .then_some("that its times are in another zone")
+                }
+                Topic::Length if self.until.is_none() => {
+                    is_another_length(cell, until - from).then_some("that it has another length")
+                }
+                Topic::Days => (until - from > DAY_S + 3_600).then_some("that it holds only on some days"),
+                Topic::Length | Topic::Time { .. } | Topic::Unknown => None,
+            };
+            if let Some(verdict) = verdict {
+                let title =
+                    format!("`{cell}` in the column `{}` would be ignored, and seems to say {verdict}", column.name);
+                return Err(Diagnostic::error(title).help(IF_A_REMARK).into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes the row's cells that may be the rest of its times.
+    pub fn look_for_strays(
+        &self,
+        record: &StringRecord,
+        line: u64,
+        times: &mut Times,
+        [from, until]: [i64; 2],
+        strays: &mut Strays,
+    ) {
+        for column in &self.unread {
+            let (is_named, is_the_end) = match column.topic {
+                Topic::Time { is_the_end } => (true, is_the_end && self.until.is_some()),
+                Topic::Unknown => (false, false),
+                _ => continue,
+            };
+            let side = usize::from(is_the_end);
+            let written = if is_the_end { self.until } else { self.from.or(self.until) };
+            strays.has_a_time_of_day[side] |= !written.is_some_and(|at| Times::is_midnight(&record[at]));
+            if strays.has_a_time_of_day[side] || strays.first[side].is_some() {
+                continue;
+            }
+            let (cell, bound) = (record[column.at].trim(), [from, until][side]);
+            let is_a_count = cell
+                .trim_start_matches(['H', 'E', 'h', 'e', ' '])
+                .parse::<f64>()
+                .is_ok_and(|it| it > 0.0 && it <= 2_400.0);
+            let mut is_later_that_day =
+                || times.peek(cell).is_some_and(|at| (bound + 1..bound + DAY_S).contains(&at) && at != until);
+            // A row that begins at midnight and lasts for less than a day has no other use for a bare count.
+            let may_count = is_named || until - from < DAY_S - 3_600 && self.until.is_none() && !cell.contains('.');
+            if is_a_time_of_day(cell) || is_a_count && may_count || is_named && is_later_that_day() {
+                let title = format!(
+                    "`{cell}` in the column `{}` would be ignored, and the dates have no time of day",
+                    column.name
+                );
+                let help = "write a date and its time of day in one cell, as in 2027-01-09 14:05. If this is only a remark, call it `note`";
+                strays.first[side] = Some((line, Diagnostic::error(title).help(help).into()));
+            }
+        }
+    }
+}
+
+impl Strays {
+    pub fn finish(self) -> Result<(), (u64, Box<Diagnostic>)> {
+        let mut sides = self.first.into_iter().zip(self.has_a_time_of_day);
+        sides.find_map(|(stray, is_harmless)| stray.filter(|_| !is_harmless)).map_or(Ok(()), Err)
+    }
+}
+
+pub fn lacks(name: &str, relation: &Relation) -> Box<Diagnostic> {
+    let own = Vec::from_iter(relation.columns.iter().map(|column| column.name.as_str()));
+    let expected = format!("begin the file with `{},from,until,{}`", own[0], own[1..].join(","));
+    let each = if name == "until" { ", or say how long each row lasts, as in --each 5m" } else { "" };
+    Diagnostic::error(format!("there is no column `{name}`")).help(expected + each).into()
+}
+
+fn two_columns(name: &str) -> Box<Diagnostic> {
+    Diagnostic::error(format!("two columns are called `{name}`")).into()
+}
+
+/// A name such as `Start (UTC)` or `start_utc`, apart from what it says of its zone, and that zone if it is beyond doubt.
+fn without_zone(name: &str) -> (String, Option<TimeZone>) {
+    if let Some((name, rest)) = name.split_once(['(', '[']) {
+        return (plain(name), zone_named(rest.trim_end().trim_end_matches([')', ']'])));
+    }
+    let name = plain(name);
+    let without = |suffix: &str| Some(name.strip_suffix(suffix)?.to_owned());
+    let in_utc = without("utc").or(without("gmt")).or(name.strip_prefix("utc").map(Into::into));
+    in_utc.map_or_else(|| (without("local").unwrap_or(name.clone()), None), |name| (name, Some(TimeZone::UTC)))
+}
+
+/// `columns` are those of the times, each with the zone that its name gives.
+fn zone_of<'a>(
+    columns: impl Iterator<Item = (&'a str, Option<TimeZone>)>,
+    options: &Options,
+) -> Checked<Option<TimeZone>> {
+    let mut zone = options.zone.clone();
+    for (name, own) in columns.filter_map(|(name, zone)| Some((name, zone?))) {
+        let seasons = ["2030-01-15T00:00Z", "2030-07-15T00:00Z"].map(|time| time.parse().expect("it is a time"));
+        let known = zone.get_or_insert(own.clone());
+        if seasons.into_iter().any(|time| known.to_offset(time) != own.to_offset(time)) {
+            let error = Diagnostic::error(format!(
+                "the column `{}` is in another zone than --zone or the other times",
+                name.trim()
+            ));
+            return Err(error.help("leave --zone out, or rename the column").into());
+        }
+    }
+    Ok(zone)
+}
+
+/// `None` for a remark.
+fn topic_of(name: &str) -> Option<Topic> {
+    let spaced = name.chars().zip([' '].into_iter().chain(name.chars())).flat_map(|(letter, before)| {
+        (letter.is_uppercase() && before.is_lowercase()).then_some(' ').into_iter().chain([letter])
+    });
+    let name = String::from_iter(spaced).to_lowercase();
+    let words = Vec::from_iter(name.split(|it: char| !it.is_alphabetic()).map(|word| word.trim_end_matches('s')));
+    let has = |any: &[&str]| words.iter().any(|word| any.contains(word));
+    let has_part = |any: &[&str]| any.iter().any(|part| name.contains(part));
+    let is_the_end = has(UNTIL) || has(&["ending"]);
+    Some(match Qualifier::named(&name).filter(|&it| it != Qualifier::Bound) {
+        Some(qualifier) => Topic::Qualifier(qualifier),
+        None if has_part(ASIDE) => return None,
+        None if has(&["tz", "timezone", "zone", "offset"]) => Topic::Zone,
+        None if has(&["duration", "length", "resolution"]) => Topic::Length,
+        None if has(&["weekday", "week", "dow", "daytype", "repeat", "recurrence", "season"])
+            || name.trim() == "days" =>
+        {
+            Topic::Days
+        }
+        None if is_the_end || has(FROM) || has(WITHIN_A_DAY) || has_part(&["hour", "time"]) => {
+            Topic::Time { is_the_end }
+        }
+        None => Topic::Unknown,
+    })
+}
+
+/// Whether the cell is a length, and is not so many seconds in any unit.
+fn is_another_length(cell: &str, seconds: i64) -> bool {
+    if let Ok(count) = cell.parse::<f64>() {
+        return [1, 60, 3_600, DAY_S].iter().all(|&unit| (count * unit as f64 - seconds as f64).abs() > 0.5);
+    }
+    let length = [cell.to_owned(), format!("{cell}:00")].iter().find_map(|it| it.parse::<Span>().ok());
+    length.and_then(|it| SignedDuration::try_from(it).ok()).is_some_and(|it| it.as_secs() != seconds)
+}

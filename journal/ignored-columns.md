@@ -1,0 +1,31 @@
+# Columns and spaces that were ignored, and changed a row's meaning
+
+## The problem
+
+`pv1, off` was saved as " off", and matched no rule. A schedule with a date and an `hour_ending` was saved at midnight. Spans such as `05:00-06:00` were read as offsets from UTC if `--each` gave another length. Meanwhile ordinary
+exports were refused: `Start Time`, decimal commas, Unix seconds and ENTSO-E's spans. A tester (a model) who wrote none of the code found these.
+
+## Spaces
+
+| option | outcome |
+| --- | --- |
+| Trim every cell as it is parsed. | No. Stored grids are parsed by the same code, so an upgrade could rename a device or merge two keys. |
+| Refuse a text with spaces around it. | No. A tag whose reason ends in a space would be refused when it is needed. |
+| Trim what is put, and warn of a grid's files. | **Chosen.** An id or a key that already has its spaces keeps them. A quote after a space is refused, since trimming would leave the quotes in the text. |
+
+Each chunk of a file notes its padded rows as it is read, so the warning walks no rows.
+
+## Columns
+
+To refuse every unknown column is the only complete rule, and would break each export that has a name or a remark beside its values. So a column is judged by its name together with its cell: `unit` is harmless with `kW`, and refused with `MW`.
+That list cannot be complete, and its names are English. For times the rule needs no name. If every start is at midnight, then a time of day in any other column is refused, and so is a small whole number beside rows that are shorter than a day.
+It is decided for the whole file, because a spreadsheet writes a bare date as midnight, and a sound file has one row a day that begins then.
+
+A grid only gets a warning, since stored grids are bound by the same code and must still open.
+
+## Spans
+
+A start could be a span if its offset, read as a time of day, is later than it. If that is so of every row, the offsets must be those of one real zone. That alone passes a file with one span, so a start that is written as
+spans are, with no `T` and no space before the dash, must also have the offset of `--zone`. `known_issue_spans_of_hours_are_refused_whatever_the_length_of_a_row` became `spans_of_hours_are_refused_whatever_the_length_of_a_row`, with more cases.
+
+Ten digits such as 2027011914 are a time in 2034 and also a date with its hour, so they are refused.
