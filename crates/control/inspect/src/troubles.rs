@@ -36,6 +36,7 @@ fn at_gateway<'a>(world: &'a Atlas, gateway: &'a Gateway, report: &'a Report) ->
         let mut inputs = gateway.inputs.iter().map(|(input, _)| input).filter(|input| input.device == *device);
         let [too_slow, over_its_limit] = [TroubleKind::TooSlow, TroubleKind::OverItsLimit].map(|it| it == trouble.kind);
         let matters = over_its_limit
+            || trouble.kind == TroubleKind::Stranger
             || [FAILING_DISK, LOST_SAVE].contains(&&*trouble.why)
             || inputs.any(|input| too_slow || is_missing(&world.program, report, input));
         matters.then(|| Trouble {

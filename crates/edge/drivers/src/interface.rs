@@ -75,8 +75,16 @@ impl Sample {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Trouble {
     pub why: Arc<str>,
+    pub kind: TroubleKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TroubleKind {
+    Unread,
     /// It measures too seldom for the promise of fresh inputs.
-    pub is_too_slow: bool,
+    TooSlow,
+    /// Other equipment answers for it.
+    Stranger,
 }
 
 /// Whether writes to an output are getting through. Each reason is a phrase for an operator.

@@ -49,7 +49,7 @@ use std::time::Duration;
 use anyhow::Result;
 pub use config::{DriverConfig, EquipmentConfig, Parity};
 use hub::{Command, Hub};
-pub use interface::{Event, Sample, Status, Trouble, Write, now};
+pub use interface::{Event, Sample, Status, Trouble, TroubleKind, Write, now};
 use ledger::{Ledger, Spared};
 use poletop_plan::DeviceName;
 use poletop_plan::overrides::Allowed;

@@ -129,6 +129,8 @@ pub enum TroubleKind {
     TooSlow,
     /// It holds its limit, and produces more.
     OverItsLimit,
+    /// Other equipment answers for it, so it is neither read nor written.
+    Stranger,
 }
 
 /// Of one output or state.

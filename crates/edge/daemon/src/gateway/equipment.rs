@@ -85,9 +85,12 @@ impl Equipment {
                 }
                 Event::Evidence { device, output, evidence } => gateway.handle_evidence(&device, &output, evidence),
                 Event::Trouble(device, trouble) => {
-                    let kind = |is_too_slow| if is_too_slow { TroubleKind::TooSlow } else { TroubleKind::Unread };
-                    gateway
-                        .handle_trouble(device, trouble.map(|it| Trouble { why: it.why, kind: kind(it.is_too_slow) }));
+                    let kind = |kind| match kind {
+                        poletop_drivers::TroubleKind::Unread => TroubleKind::Unread,
+                        poletop_drivers::TroubleKind::TooSlow => TroubleKind::TooSlow,
+                        poletop_drivers::TroubleKind::Stranger => TroubleKind::Stranger,
+                    };
+                    gateway.handle_trouble(device, trouble.map(|it| Trouble { why: it.why, kind: kind(it.kind) }));
                 }
                 Event::WriteOnly(outputs) => gateway.set_write_only(move |device, output| {
                     outputs.get(device).is_some_and(|outputs| outputs.iter().any(|it| **it == *output))

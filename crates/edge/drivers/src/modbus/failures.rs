@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use anyhow::Result;
 use tokio_modbus::ExceptionCode;
 
 /// A question got no answer that can be used.

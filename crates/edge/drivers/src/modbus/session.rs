@@ -18,7 +18,7 @@ use super::{Equipment, Poll, Seat, SharedLine, Turn, changed, doubted_until, if_
 use crate::identity::Stranger;
 use crate::ledger::{LONGEST_FAREWELL, MOST_FAILURES};
 use crate::witness::LEAST_POWER_ERROR_KW;
-use crate::{Status, now};
+use crate::{Status, TroubleKind, now};
 
 const POLL: Duration = Duration::from_millis(200);
 /// How often a device is polled while its next measurement is due.
@@ -271,7 +271,7 @@ impl<E: Equipment> Session<E> {
         }
         let (withheld, is_frozen) = (poll.withheld, self.report(poll));
         let frozen = is_frozen.then_some("its registers stand still, so it is too slow or has stopped measuring");
-        self.troubles.note(fault.as_deref().or(frozen).or(withheld), &self.seat);
+        self.troubles.note(fault.as_deref().or(frozen).or(withheld), TroubleKind::Unread, &self.seat);
         Ok(())
     }
 
@@ -338,7 +338,12 @@ impl<E: Equipment> Session<E> {
         let (Seat { ledger, unit, .. }, reason) = (&*self.seat, format!("{error:#}"));
         self.seat.with_cadence(Cadence::note_failure);
         let is_silent = is_unanswered(error) || error.is::<std::io::Error>();
-        self.troubles.note(Some(if is_silent { "it does not answer, or not in time" } else { &reason }), &self.seat);
+        let kind = if error.is::<Stranger>() { TroubleKind::Stranger } else { TroubleKind::Unread };
+        self.troubles.note(
+            Some(if is_silent { "it does not answer, or not in time" } else { &reason }),
+            kind,
+            &self.seat,
+        );
         if self.retry.is_none() {
             tracing::warn!(device = %unit.device, link = %unit.link, reason, "lost a Modbus device");
         }

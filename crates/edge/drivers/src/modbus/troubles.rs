@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Seat;
-use crate::{Event, Trouble, now};
+use crate::{Event, Trouble, TroubleKind, now};
 
 /// A reading outlasts any trouble that is much shorter.
 const LASTING: Duration = Duration::from_millis(800);
@@ -28,11 +28,12 @@ impl Troubles {
     }
 
     /// After each poll, or failure to make one.
-    pub fn note(&mut self, why: Option<&str>, seat: &Seat) {
+    pub fn note(&mut self, why: Option<&str>, kind: TroubleKind, seat: &Seat) {
         self.since = why.map(|_| self.since.unwrap_or_else(now));
         let lasting = why.filter(|_| self.since.is_some_and(|since| now() >= since + LASTING));
-        let slowness = (now() < self.too_slow_until).then(|| Trouble { why: STEADY.into(), is_too_slow: true });
-        let trouble = lasting.map(|why| Trouble { why: why.into(), is_too_slow: false }).or(slowness);
+        let slowness =
+            (now() < self.too_slow_until).then(|| Trouble { why: STEADY.into(), kind: TroubleKind::TooSlow });
+        let trouble = lasting.map(|why| Trouble { why: why.into(), kind }).or(slowness);
         if trouble == self.told && self.has_told {
             return;
         }

@@ -28,7 +28,7 @@ use crate::identity::{LONGEST_IDENTITY, Stranger, printable};
 use crate::interface::{OutputName, parse_device};
 use crate::ledger::Ledger;
 use crate::witness::Sight;
-use crate::{Event, Trouble, now};
+use crate::{Event, Trouble, TroubleKind, now};
 
 const MOST_CLIENTS: usize = 256;
 const LONGEST_LINE: usize = 4 << 20;
@@ -276,6 +276,6 @@ impl Server {
         offer
             .client
             .say(&ToClient::Error { line: None, message: &format!("{device} is neither read nor written: {why}") });
-        self.ledger.report(Event::Trouble(device, Some(Trouble { why: why.into(), is_too_slow: false })));
+        self.ledger.report(Event::Trouble(device, Some(Trouble { why: why.into(), kind: TroubleKind::Stranger })));
     }
 }

@@ -27,7 +27,7 @@ def story(poletop):
     first.registers, second.registers, first.writes, second.writes = second.registers, first.registers, [], []
     first.is_on = second.is_on = True
     if not until(lambda: '"inverter/pv1" = "B2"' in yard.run("status").said, 15):
-        return "`status` does not say that other equipment answers"
+        return f"`status` does not say that other equipment answers: {yard.run('status').said}"
     if yard.show("stop --reason fire").returncode == 0 or first.writes or second.writes:
         return "the inverters were written, or confirmed a stop, in each other's name"
     with yard.config("bus/pv1").open("a") as file:
