@@ -306,9 +306,10 @@ fn what_a_grid_cannot_hold_is_reported_and_a_missing_base_voltage_is_refused() {
                 new transformer.tapped buses=[school yard] kvs=[12.47 12.47] taps=[1 1.05]\ncalcvoltagebases";
     let said = String::from_utf8(import(&trial, more, &[]).stderr).unwrap();
     assert!(["`loadmult` of 0.5", "left out: second", "ratio: tapped"].iter().all(|it| said.contains(it)), "{said}");
+    // The model has 300 kW of its own.
     let more = "set %growth=2 year=3\nnew isource.i bus1=school amps=1\n\
                 new pvsystem.capped bus1=school kv=12.47 kva=50 pmpp=50 %pmpp=60\ncalcvoltagebases";
     let output = import(&trial, more, &[]);
     let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-    assert!(["`year` of 3", "current sources (1)", "of 30 kW"].iter().all(|it| said.contains(it)), "{said}");
+    assert!(["`year` of 3", "current sources (1)", "of 330 kW"].iter().all(|it| said.contains(it)), "{said}");
 }
