@@ -24,7 +24,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 
 | entry | does it stand? |
 | --- | --- |
-| [Finishing the model of twins](twins-model.md) | Yes |
+| [Finishing the model of twins](twins-model.md) | A record |
 | [Twins: the child's end, the wire and the gateway](twins.md) | Yes |
 | [The failover rules, with their exceptions and thresholds](failover-thresholds.md) | Yes |
 | [Hosts and mirrors](mirrors.md) | Yes |
@@ -135,7 +135,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | --- | --- |
 | [Enrolling boards and rotating keys](keys.md) | Yes |
 | [What must outlast a restore is signed again by a key that counts](rotation-and-restores.md) | Yes |
-| [Letting a later build add a field](added-fields.md) | Yes |
+| [Letting a later build add a field](added-fields.md) | No: see [mending-the-judges](mending-the-judges.md) |
 | [Packages](packages.md) | Yes |
 | [ARM boards, under QEMU](arm.md) | Yes |
 
@@ -147,6 +147,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Breaking the last build](breaking-the-last-build.md) | A record |
 | [The checks: believe the plant, and make the traces prove themselves](checks.md) | Yes |
 | [Judging values that lack an optional reading](judging-omissions.md) | Yes |
+| [Mending the judges, and bounding known issues](mending-the-judges.md) | Yes |
 | [The simulator](simulator.md) | Yes |
 | [The simulator at scale](simulator-at-scale.md) | Yes |
 | [The simulator's cost, with twins](simulator-with-twins.md) | Yes |

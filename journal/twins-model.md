@@ -4,7 +4,7 @@
 Up to 3% of failures cost a moment's fail-safe, and so did 15% of gateways that went dark under two levels. Four harsh hops were in fail-safe 3% of the time. Meters that measure once a
 second were not modelled. Nor were values, restarts, or a gateway's one radio. It also left open whether to send every frame to two hosts.
 
-**The outcome** is [a second model](../testbed/twins/README.md), whose page states its rules. All of this is a model: no real process has run it.
+**The outcome** is a second model, `testbed/twins`. No crate used it, so it has since been deleted; commit `1dd232bf` has it, with a page that states its rules. All of this is a model: no real process has run it.
 
 ## Against the first model
 

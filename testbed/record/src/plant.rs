@@ -62,6 +62,12 @@ pub struct FieldRecord {
     /// By gateway: the controller that it is wired to, or that is alone in its area. Most have no entry.
     #[serde(default)]
     pub only_controller: BTreeMap<String, String>,
+    /// By gateway: each area that a grid model puts it in.
+    #[serde(default)]
+    pub areas: BTreeMap<String, Vec<Arc<str>>>,
+    /// Whether the devices cannot be read back.
+    #[serde(default)]
+    pub is_write_only: bool,
     /// By controller, from second 0.
     pub traffic: BTreeMap<String, Traffic>,
     /// By controller: packets in and out, for each second since the plant started.
@@ -87,6 +93,8 @@ impl FieldRecord {
         self.bursts.extend(other.bursts);
         self.silences.extend(other.silences);
         self.only_controller.extend(other.only_controller);
+        self.areas.extend(other.areas);
+        self.is_write_only |= other.is_write_only;
         self.forwarded.extend(other.forwarded);
         self.gateways.extend(other.gateways);
         self.out_of_service.extend(other.out_of_service);

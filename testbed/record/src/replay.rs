@@ -52,6 +52,10 @@ impl Replay {
         self.in_force.as_ref().map(|(_, saved)| saved)
     }
 
+    pub fn program(&self) -> Option<&Program> {
+        self.in_force.as_ref().map(|(program, _)| program)
+    }
+
     fn add(&mut self, fact: Request) {
         if let Some((program, saved)) = &mut self.in_force {
             change(&fact, program, &mut saved.grid);

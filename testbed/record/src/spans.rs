@@ -34,8 +34,44 @@ impl Spans {
         self.0.iter().copied()
     }
 
+    pub fn contains(&self, at: Time) -> bool {
+        self.overlaps(at, at)
+    }
+
+    /// Whether any of them meets this stretch.
+    pub fn overlaps(&self, from: Time, to: Time) -> bool {
+        self.0.get(self.0.partition_point(|&(_, end)| end < from)).is_some_and(|&(start, _)| start <= to)
+    }
+
+    pub fn with(&self, others: &Spans) -> Spans {
+        self.iter().chain(others.iter()).collect()
+    }
+
+    /// What is left of these stretches without them.
+    pub fn outside(&self, stretches: &[(Time, Time)]) -> Vec<(Time, Time)> {
+        let mut left = Vec::new();
+        for &(mut from, to) in stretches {
+            for (start, end) in self.iter().take_while(|&(start, _)| start < to) {
+                left.extend((from < start).then_some((from, start)));
+                from = from.max(end);
+            }
+            left.extend((from < to).then_some((from, to)));
+        }
+        left
+    }
+
     /// How much of this stretch is in none of them.
     pub fn time_outside(&self, from: Time, to: Time) -> Duration {
         (to - from) - self.iter().map(|(start, end)| end.min(to) - start.max(from)).sum()
+    }
+}
+
+/// In any order.
+impl FromIterator<(Time, Time)> for Spans {
+    fn from_iter<T: IntoIterator<Item = (Time, Time)>>(stretches: T) -> Spans {
+        let (mut stretches, mut spans) = (Vec::from_iter(stretches), Spans::default());
+        stretches.sort_unstable();
+        stretches.into_iter().for_each(|(from, to)| spans.add(from, to));
+        spans
     }
 }

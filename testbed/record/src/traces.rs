@@ -4,6 +4,8 @@ use poletop_plan::NodeId;
 use poletop_protocol::Trace;
 use serde::{Deserialize, Serialize};
 
+use crate::Time;
+
 /// Few traces are longer.
 const USUAL_BYTES: usize = 1_024;
 
@@ -14,11 +16,13 @@ pub struct Traces {
     pub boot: u64,
     /// One postcard `Trace` after another. A kill may have cut the last one short.
     pub bytes: Vec<u8>,
+    /// When the plant saw its gateway emit each `Served`, in order. Unlike the rest, this is no claim.
+    pub served_at: Vec<Time>,
 }
 
 impl Traces {
     pub fn new(controller: NodeId, boot: u64) -> Traces {
-        Traces { controller, boot, bytes: Vec::new() }
+        Traces { controller, boot, bytes: Vec::new(), served_at: Vec::new() }
     }
 
     pub fn push(&mut self, trace: &Trace) {

@@ -88,7 +88,7 @@ fn a_record_comes_back_from_disk() {
     record.plant.totals.lag.add(Duration::from_millis(3), 5);
     record.run.relay_lag.add(Duration::from_millis(1), 2);
     record.faults.push(Fault { at: at(4.0), kind: FaultKind::PartitionDevices, controller: "q".into() });
-    record.traces.push(Traces { controller, boot: u64::MAX, bytes: vec![1, 2] });
+    record.traces.push(Traces { controller, boot: u64::MAX, bytes: vec![1, 2], served_at: vec![Time(7)] });
     let (verb, what, request) = ("put".into(), "cap kw=\"1\"".into(), "r1".into());
     record.operator.push(Operation {
         sent: at(1.0),
@@ -116,7 +116,12 @@ fn on_disk_the_faults_and_traces_of_gateways_join_those_of_controllers() {
     let mut record = record();
     let fault = |seconds, name: &str| Fault { at: at(seconds), kind: FaultKind::Kill, controller: name.into() };
     (record.faults, record.plant.faults) = (vec![fault(4.0, "q")], vec![fault(3.0, "bus/b")]);
-    record.plant.traces.push(Traces { controller: NodeId::of("bus/b"), boot: 1, bytes: vec![3] });
+    record.plant.traces.push(Traces {
+        controller: NodeId::of("bus/b"),
+        boot: 1,
+        bytes: vec![3],
+        served_at: Vec::new(),
+    });
     let folder = tempfile::tempdir().unwrap();
     record.save(folder.path()).unwrap();
     let back = Record::load(folder.path()).unwrap();
@@ -321,4 +326,14 @@ fn a_pole_pays_for_what_it_forwards_and_cpu_is_shared_over_all_packets() {
     assert_eq!((cores, cpu_us_per_packet), (Some(0.05), Some(1_000.0)));
     let GatewayBytes { mean, spread } = report.gateway_bytes_per_s;
     assert_eq!((mean, spread.median, spread.busiest.as_deref()), (Some(400.0), Some(200.0), Some("bus/c")));
+}
+
+#[test]
+fn a_refused_request_voids_a_run() {
+    for (answer, is_void) in [(Answer::Refused, true), (Answer::Unknown, false)] {
+        let mut record = Record::default();
+        let (verb, what, request) = ("schedule".into(), "envelope, 9 rows".into(), "first".into());
+        record.operator.push(Operation { sent: Time(0), answered: Time(1), verb, what, request, answer });
+        assert_eq!(Report::new(&record, Promises::default(), Promises::default()).void, is_void);
+    }
 }

@@ -13,6 +13,7 @@ use poletop_plan::Revision;
 use poletop_plant::{Facts, GridModel};
 use poletop_record::{Answer, HistoryEntry, Operation, Replay};
 use poletop_scenario::{Group, Happening, Request, Roster, Scenario, Who};
+use poletop_schedule::{Declared, Upload};
 
 use crate::clock::Clock;
 use crate::cluster::Cluster;
@@ -149,8 +150,9 @@ fn watch(desk: Weak<Desk>, learn: fn(&Desk)) {
 
 impl Desk {
     fn ask(&self, id: String, request: &Request) {
+        let change = self.packed(request.clone().into_change(&id));
         let mut operation = Operation::sent(self.clock.now(), request, id.clone());
-        let mut outcome = self.client.change_as(id.clone(), request.clone().into_change(&id));
+        let mut outcome = self.client.change_as(id.clone(), change);
         for _ in 1..if Operator::is_first(&operation) { FIRST_DEPLOY_TRIES } else { 1 } {
             if let Outcome::Unknown { reason, .. } = &outcome {
                 self.unanswered_tries.lock().expect("nothing panics holding it").push(reason.clone());
@@ -170,6 +172,19 @@ impl Desk {
             replay.apply(request).into_iter().for_each(|saved| self.tell(News::Facts(Facts::of(&saved.grid))));
         }
         self.tell(News::Answered { operation, complaint });
+    }
+
+    /// A schedule goes as `poletop schedule` sends it, since a day's text is more than the keepers take. One that the program
+    /// in force cannot read goes as it is, and they say why.
+    fn packed(&self, mut change: Change) -> Change {
+        if let Change::Schedule { relation, name, text, packed, .. } = &mut change {
+            let programs = Vec::from_iter(self.replay.lock().expect("nothing panics holding it").program().cloned());
+            let read = |declared| Upload::read(name, text.as_bytes(), declared, Default::default());
+            if let Ok(upload) = Declared::find(&programs, relation).and_then(read) {
+                (*text, *packed) = (upload.pack(), true);
+            }
+        }
+        change
     }
 
     fn learn_status(&self) {

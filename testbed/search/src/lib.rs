@@ -31,11 +31,16 @@ pub struct Outcome {
     pub seed: u64,
     /// How many cases each check looked at.
     pub checked: Promises,
-    /// What went wrong, told for a person, apart from a relapse.
+    /// What went wrong, told for a person, apart from a relapse and a bystander.
     pub failures: Vec<String>,
     /// The first, if there was [one](Violation::is_relapse). It fails the seed too. It is told apart since it comes and
     /// goes with the luck of the links, and would otherwise hide the other failures of a seed.
     pub relapse: Option<String>,
+    /// The first output that failed the check `bystanders`, if any did. That fails the seed too. It is told apart since it costs
+    /// energy and is no wrong value, and so should hide none.
+    pub bystander: Option<String>,
+    /// How many cases failed each check.
+    pub violations: Promises,
     /// Each fail-safe that lost packets account for.
     pub excused: Vec<String>,
     /// How many came out of order from a gateway with an old disk.
@@ -49,7 +54,7 @@ impl Outcome {
 
     /// Empty if the seed has passed.
     pub fn complaints(&self) -> Vec<&str> {
-        self.failures.iter().chain(&self.relapse).map(String::as_str).collect()
+        self.failures.iter().chain(&self.relapse).chain(&self.bystander).map(String::as_str).collect()
     }
 }
 
@@ -83,13 +88,16 @@ impl Trial {
         };
         let verdict = poletop_verify::verify_with(&record, Effort::Everything);
         let mut failures = demands::unmet(self, &record, &verdict);
-        failures.extend(verdict.examples.iter().find(|it| !it.is_relapse).map(ToString::to_string));
+        let (bystanders, others): (Vec<_>, Vec<_>) = verdict.examples.iter().partition(|it| it.check == "bystanders");
+        failures.extend(others.iter().find(|it| !it.is_relapse).map(ToString::to_string));
         let relapse = verdict.examples.iter().find(|it| it.is_relapse).map(ToString::to_string);
         Outcome {
             seed,
             checked: verdict.checked,
             failures,
             relapse,
+            bystander: bystanders.first().map(ToString::to_string),
+            violations: verdict.violations,
             excused: verdict.excused,
             late_failsafes: verdict.late_failsafes,
         }

@@ -35,7 +35,9 @@ impl Trial {
         let check = |failure: &String| failure.split([' ', '(']).next().unwrap_or_default().to_owned();
         let outcome = self.judge();
         let Some(wanted) = outcome.failures.last().map(check) else {
-            return outcome.relapse.map(|_| self.shrink_while(|trial| trial.judge().relapse.is_some()));
+            let relapsing = outcome.relapse.map(|_| self.shrink_while(|trial| trial.judge().relapse.is_some()));
+            let stranding = |_| self.shrink_while(|trial| trial.judge().bystander.is_some());
+            return relapsing.or_else(|| outcome.bystander.map(stranding));
         };
         Some(self.shrink_while(|trial| trial.judge().failures.iter().any(|failure| check(failure) == wanted)))
     }

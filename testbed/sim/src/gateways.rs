@@ -1,7 +1,5 @@
 //! What the plant's gateways are told at each start, and the made-up addresses by which boards know all other nodes.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
@@ -49,12 +47,10 @@ pub fn signer(_text: &[u8], signature: &[u8]) -> Option<NodeId> {
 }
 
 /// What `poletop init` would have written for each gateway.
-pub fn configure(areas: Arc<Areas>, trace: bool, restarts_upgrade: bool) -> Configure {
-    let started = RefCell::new(BTreeSet::new());
+pub fn configure(areas: Arc<Areas>, trace: bool) -> Configure {
     Box::new(move |GatewayInfo { name, controller, .. }, boot| {
         let contacts = areas.named(controller).into_iter().flat_map(|(home, area)| area.gateway_contacts(home));
         let id = NodeId::of(name);
-        let is_a_restart = !started.borrow_mut().insert(id);
         Config {
             name: name.clone(),
             boot,
@@ -65,10 +61,7 @@ pub fn configure(areas: Arc<Areas>, trace: bool, restarts_upgrade: bool) -> Conf
                 .collect(),
             trace,
             signatures: Box::new(Checksums),
-            security: crate::next_build::security(
-                Unsecured { me: id, is_gateway: true },
-                is_a_restart && restarts_upgrade,
-            ),
+            security: Box::new(Unsecured { me: id, is_gateway: true }),
         }
     })
 }

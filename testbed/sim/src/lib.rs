@@ -11,7 +11,6 @@ mod compiling;
 mod directory;
 mod gateways;
 mod machine;
-mod next_build;
 mod operator;
 mod region;
 mod story;
@@ -28,8 +27,6 @@ pub struct Options {
     pub time_controllers: bool,
     /// Pairs of controllers that never hear each other, though both hear everyone else. No scenario can say that.
     pub dead_links: &'static [[NodeId; 2]],
-    /// Whether a node that restarts comes back as a later build, which has added a field to every message.
-    pub restarts_upgrade: bool,
     /// At most how many parts of the grid run side by side. Left out, its size decides. Each count draws other chances.
     pub regions: Option<usize>,
     /// Whether keepers are spared the time that permits and compression take, which can stop a large grid from starting.

@@ -45,6 +45,15 @@ pub struct Summary {
     pub plans: [(Revision, PlanName); 2],
 }
 
+/// The readings of one lane of a cut. All the cuts that rest on one answer of a root share its layer.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Layer {
+    choice: Remote,
+    pub lane: Lane,
+    /// When the oldest and the newest were taken.
+    pub taken: (Time, Time),
+}
+
 /// A [`Summary`] of a choice, with the times kept apart by lane.
 #[derive(Clone)]
 pub struct Lanes {
@@ -128,14 +137,37 @@ impl<'a> Cuts<'a> {
     }
 
     /// Visits each reading of a cut whose origin is known.
-    pub fn visit(&self, cut: Remote, visit: &mut impl FnMut(&Part<'a>, &Reading)) {
-        if let Ok((_, answer)) = self.find(cut, |start| &start.answers) {
-            self.descend(cut, &answer.lanes(), visit);
-            answer.parent.into_iter().for_each(|parent| self.visit(parent, visit));
-        }
+    pub fn visit<'s>(&'s self, cut: Remote, visit: &mut impl FnMut(&'s Part<'a>, &Reading)) {
+        self.chain(cut).for_each(|(choice, lanes)| self.descend(choice, &lanes, visit));
     }
 
-    fn descend(&self, name: Remote, lanes: &RangeInclusive<Lane>, visit: &mut impl FnMut(&Part<'a>, &Reading)) {
+    /// Such a cut lane by lane, leaving out those with no reading.
+    pub fn layers(&self, cut: Remote) -> impl Iterator<Item = Layer> {
+        self.chain(cut).flat_map(|(choice, lanes)| lanes.map(move |lane| (choice, lane))).filter_map(
+            |(choice, lane)| {
+                let taken = self.lanes(choice, DEEPEST).ok()?.within(&(lane..=lane)).taken?;
+                Some(Layer { choice, lane, taken })
+            },
+        )
+    }
+
+    pub fn visit_layer<'s>(&'s self, layer: &Layer, visit: &mut impl FnMut(&'s Part<'a>, &Reading)) {
+        self.descend(layer.choice, &(layer.lane..=layer.lane), visit);
+    }
+
+    /// Each answer from this one up to the root, with the lanes that its choice gives.
+    fn chain(&self, cut: Remote) -> impl Iterator<Item = (Remote, RangeInclusive<Lane>)> {
+        let find = |name| Some((name, self.find(name, |start| &start.answers).ok()?.1));
+        let answers = std::iter::successors(find(cut), move |(_, answer): &(_, &Answer)| find(answer.parent?));
+        answers.map(|(name, answer)| (name, answer.lanes()))
+    }
+
+    fn descend<'s>(
+        &'s self,
+        name: Remote,
+        lanes: &RangeInclusive<Lane>,
+        visit: &mut impl FnMut(&'s Part<'a>, &Reading),
+    ) {
         if let Ok((start, choice)) = self.find(name, |start| &start.choices) {
             let Chosen { part, readings, children } = start.open(choice);
             let wanted = readings.iter().filter(|reading| lanes.contains(&part.inputs[reading.input].0.lane));

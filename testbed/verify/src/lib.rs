@@ -12,6 +12,7 @@ mod reach;
 mod revisions;
 mod starts;
 mod tally;
+mod troubles;
 mod verdict;
 mod withheld;
 
@@ -21,6 +22,7 @@ use poletop_plan::Revision;
 use poletop_record::{Record, Time};
 use rayon::prelude::*;
 
+use checks::bystanders::Bystanders;
 use checks::in_force::Changes;
 pub use checks::in_force::InForce;
 use checks::reversal::Reversals;
@@ -39,7 +41,7 @@ pub fn verify(record: &Record) -> Verdict {
 
 pub fn verify_with(record: &Record, effort: Effort) -> Verdict {
     let cuts = Cuts::new(record);
-    let mut tallies = check_devices(record, &cuts).merged(commands::check(&cuts));
+    let mut tallies = check_devices(record, &cuts, effort).merged(commands::check(&cuts));
     lost_save::check(record, &mut tallies.lost_save);
     checks::overrides::check(record, &cuts.overrides, &mut tallies.overrides);
     checks::schedules::check(record, &mut tallies.schedules);
@@ -66,9 +68,9 @@ pub fn overrides_at(record: &Record, at: Time, revision: Revision) -> Vec<poleto
 }
 
 /// All that can be told of each device's writes without running the program. Nothing here is sampled.
-fn check_devices(record: &Record, cuts: &Cuts) -> Tallies {
+fn check_devices(record: &Record, cuts: &Cuts, effort: Effort) -> Tallies {
     let (grants, probe, reversals) =
-        (Grants::new(cuts), probe::Probe::new(record, &cuts.overrides), Reversals::new(cuts));
+        (Grants::new(cuts), probe::Probe::new(record, &cuts.overrides), Reversals::new(cuts, effort));
     let histories: Vec<History> = History::all(record).collect();
     let check = |history: &History| {
         let mut tallies = Tallies::default();
@@ -92,15 +94,18 @@ fn check_devices(record: &Record, cuts: &Cuts) -> Tallies {
 fn check_against_reference(record: &Record, cuts: &Cuts, effort: Effort) -> Tallies {
     let (lulls, changes) = (convergence::Lulls::new(cuts), Changes::new(cuts));
     let (served, failsafes) = (phantom::Served::new(cuts), failsafe::Failsafes::new(cuts));
-    let needed = |revision| lulls.may_come_under(revision);
+    let bystanders = Bystanders::new(record, revisions::affordable_runs(record, effort));
+    let needed = |revision| lulls.may_come_under(revision) || bystanders.needs(revision);
     let mut tallies = revisions::judge_each(record, effort, &served.runs_wanted(), needed, |revision| {
         let mut tallies = Tallies::default();
         lulls.check(revision, &mut tallies.convergence);
         failsafes.check(revision, &mut tallies.stale);
         changes.note(revision);
+        bystanders.note(revision);
         tallies.merged(served.check(revision))
     });
     changes.check(&mut tallies.in_force);
+    bystanders.check(&mut tallies.bystanders);
     tallies.phantom.unchecked += served.count() - tallies.phantom.checked;
     tallies.stale.unchecked += failsafes.count() - tallies.stale.checked;
     tallies

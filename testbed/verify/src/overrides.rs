@@ -1,9 +1,10 @@
 //! When each override of a run may have been in force, when it must have been, and at which devices.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use poletop_language::belonging::Belonging;
 use poletop_language::{Gateways, Number, Role};
 use poletop_plan::Revision;
@@ -53,7 +54,7 @@ impl<'a> Overrides<'a> {
                 operation,
                 terms,
                 lifted: lifted(record, operation, terms),
-                members: deploys_since(record, operation.sent).map(|(it, saved)| (it, members(saved, terms))).collect(),
+                members: members_by_deploy(record, operation.sent, terms),
                 confirmed: record.plant.obedience.confirmed.get(&operation.request),
             }),
             _ => None,
@@ -73,8 +74,7 @@ impl<'a> Overrides<'a> {
 
     /// By when the device must have what the keepers knew of an override at this time.
     pub fn deadline(&self, imposed: &Imposed, device: &str, known: Time) -> Time {
-        let gateways = imposed.members.values().filter_map(|members| members.get(device));
-        gateways.map(|gateway| self.reach.deadline(gateway, known)).max().unwrap_or(Time::NEVER)
+        imposed.gateways_of(device).map(|gateway| self.reach.deadline(gateway, known)).max().unwrap_or(Time::NEVER)
     }
 
     pub fn unrest(&self) -> impl Iterator<Item = Unrest> {
@@ -113,9 +113,17 @@ impl Imposed<'_> {
         self.confirmed?.get(device).copied()
     }
 
-    /// The gateway of a device that belonged all along, and never had another.
-    pub fn only_gateway_of(&self, device: &str) -> Option<&String> {
-        itertools::Itertools::all_equal_value(&mut self.members.values().map(|members| members.get(device))).ok()?
+    /// The gateway of a device that still belongs under the last deploy, and the first of the deploys that have all given it that.
+    /// There is no such deploy if it has been there all along.
+    pub fn last_gateway_of(&self, device: &str) -> Option<(&String, Option<Revision>)> {
+        let gateway = self.members.values().next_back()?.get(device)?;
+        let unbroken = self.members.iter().rev().take_while(|(_, members)| members.get(device) == Some(gateway));
+        let (&since, _) = unbroken.last()?;
+        Some((gateway, self.members.range(..since).next().map(|_| since)))
+    }
+
+    pub fn gateways_of<'s>(&'s self, device: &'s str) -> impl Iterator<Item = &'s String> {
+        self.members.values().filter_map(move |members| members.get(device))
     }
 
     pub fn may_cover(&self, output: &str, device: &str) -> bool {
@@ -201,20 +209,46 @@ fn lifted(record: &Record, imposing: &Operation, terms: &Override) -> Span {
     (earliest, if is_saved(imposing) { latest } else { Time::NEVER })
 }
 
-/// The last that had been acknowledged by then, and all later ones.
-fn deploys_since(record: &Record, at: Time) -> impl Iterator<Item = (Revision, &Saved)> {
+/// Under the last deploy that had been acknowledged when it was sent, and all later ones.
+///
+/// A stop also covers a device whose output a deploy has dropped, for as long as it stays at the gateway that left it with a value.
+fn members_by_deploy(record: &Record, sent: Time, terms: &Override) -> BTreeMap<Revision, BTreeMap<String, String>> {
     let deploys = record.operator.iter().filter(|it| it.verb == "deploy");
-    let earlier = deploys.clone().filter(|it| it.answered < at && it.answer != Answer::Unknown);
+    let earlier = deploys.clone().filter(|it| it.answered < sent && it.answer != Answer::Unknown);
     let first = earlier.filter_map(|it| saved_as(record, it)).max();
-    let revisions = deploys.filter_map(|it| saved_as(record, it)).filter(move |&revision| Some(revision) >= first);
-    revisions.filter_map(|revision| Some((revision, record.revisions.get(&revision)?)))
+    let revisions = deploys.filter_map(|it| saved_as(record, it)).filter(|&it| terms.is_a_stop() || Some(it) >= first);
+    let (mut all, mut last) = (BTreeMap::new(), Members::default());
+    for (revision, saved) in revisions.sorted().filter_map(|it| Some((it, record.revisions.get(&it)?))) {
+        last = members(saved, terms)
+            .unwrap_or_else(|| if terms.is_a_stop() { last.still_in(saved) } else { Members::default() });
+        all.extend((Some(revision) >= first).then(|| (revision, last.gateways.clone())));
+    }
+    all
 }
 
-fn members(Saved { program, grid }: &Saved, terms: &Override) -> BTreeMap<String, String> {
-    let Ok(program) = poletop_language::check(&program.name, &program.text) else { return BTreeMap::new() };
-    let output = program.relation_named(&terms.output).map(|output| &program.relations[output]);
-    let table = output.filter(|it| it.has_setpoints() && it.role != Role::Hold).and_then(|it| it.device_table());
-    let Some(table) = table.map(|table| &*program.relations[table].name) else { return BTreeMap::new() };
+#[derive(Default)]
+struct Members {
+    table: String,
+    /// By device.
+    gateways: BTreeMap<String, String>,
+}
+
+impl Members {
+    fn still_in(mut self, Saved { grid, .. }: &Saved) -> Members {
+        let (now, ids) = (Gateways::of(grid), BTreeSet::from_iter(cells(grid, &self.table, ["id"]).concat()));
+        self.gateways.retain(|id, gateway| ids.contains(&**id) && now.name(&self.table, id) == *gateway);
+        self
+    }
+}
+
+/// `None` if the program has no such output.
+fn members(Saved { program, grid }: &Saved, terms: &Override) -> Option<Members> {
+    let program = poletop_language::check(&program.name, &program.text).ok()?;
+    let output = Some(&program.relations[program.relation_named(&terms.output)?]).filter(|it| it.has_setpoints())?;
+    let Some(table) = output.device_table().filter(|_| output.role != Role::Hold) else {
+        return Some(Members::default());
+    };
+    let table = &*program.relations[table].name;
     let ids = if terms.is_a_stop() {
         cells(grid, table, ["id"]).concat()
     } else {
@@ -223,5 +257,6 @@ fn members(Saved { program, grid }: &Saved, terms: &Override) -> BTreeMap<String
         rows.filter(|row| row.0 == table).map(|(_, id)| id).collect()
     };
     let gateways = Gateways::of(grid);
-    ids.into_iter().map(|id| (id.to_owned(), gateways.name(table, id))).collect()
+    let gateways = ids.into_iter().map(|id| (id.to_owned(), gateways.name(table, id))).collect();
+    Some(Members { table: table.to_owned(), gateways })
 }

@@ -69,7 +69,7 @@ impl<'a> Reach<'a> {
 }
 
 /// Any keeper that fails may have been the leader. Of several that are out together, none may be able to vote until the last is back.
-fn leaderless(record: &Record, outages: &BTreeMap<&str, Vec<Span>>) -> Vec<Span> {
+pub fn leaderless(record: &Record, outages: &BTreeMap<&str, Vec<Span>>) -> Vec<Span> {
     let membership = record.revisions.values().next().and_then(|first| Membership::of(&first.grid).ok());
     let keepers = membership.map(|it| it.keepers).unwrap_or_default();
     let out = keepers.iter().flat_map(|keeper| outages.get(keeper.as_str())).flatten();
@@ -94,14 +94,14 @@ fn without_depots(record: &Record, outages: &BTreeMap<&str, Vec<Span>>) -> Vec<S
     spans
 }
 
-fn on_hopeless_links(record: &Record) -> Vec<Span> {
+pub fn on_hopeless_links(record: &Record) -> Vec<Span> {
     let changes = record.run.links.iter().chain(&record.plant.field.links).map(|&(since, _)| since);
     let spans = changes.sorted().chain([Time::NEVER]).tuple_windows();
     spans.filter(|&(since, _)| worst_links(record, since, since) == LinkQuality::Hopeless).collect()
 }
 
 /// When at least so many of the spans overlap.
-fn overlaps(spans: impl Iterator<Item = Span>, at_least: usize) -> Vec<Span> {
+pub fn overlaps(spans: impl Iterator<Item = Span>, at_least: usize) -> Vec<Span> {
     let edges = spans.flat_map(|(start, end)| [(start, 1), (end, -1)]).sorted();
     let (mut open, mut found) = (0_usize, Vec::new());
     for ((at, step), (next, _)) in edges.tuple_windows() {

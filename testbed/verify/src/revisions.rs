@@ -93,6 +93,13 @@ impl Binding<'_> {
     }
 }
 
+/// Of the reference, on the whole grid.
+pub fn affordable_runs(record: &Record, effort: Effort) -> usize {
+    let inputs = record.plant.readings.values().map(|input| input.devices.len());
+    let devices: usize = inputs.chain(record.plant.writes.values().map(BTreeMap::len)).sum();
+    if effort == Effort::Bounded { BUDGET / devices.max(1) } else { usize::MAX }
+}
+
 /// `wanted` says how many runs it would take to check all of each revision's cuts. Those `needed` are never left out.
 pub fn judge_each(
     record: &Record,
@@ -101,9 +108,7 @@ pub fn judge_each(
     needed: impl Fn(Revision) -> bool,
     judge: impl Fn(&Prepared) -> Tallies + Sync,
 ) -> Tallies {
-    let inputs = record.plant.readings.values().map(|input| input.devices.len());
-    let devices: usize = inputs.chain(record.plant.writes.values().map(BTreeMap::len)).sum();
-    let runs = if effort == Effort::Bounded { BUDGET / devices.max(1) } else { usize::MAX };
+    let runs = affordable_runs(record, effort);
     let sample = thinned(record.revisions.keys().collect(), (runs / RUNS_FOR_A_REVISION).max(2));
     let revisions: Vec<_> = record.revisions.iter().filter(|(it, _)| sample.contains(it) || needed(**it)).collect();
     let wanted = |revision: &Revision| wanted.get(revision).copied().unwrap_or(0);

@@ -40,6 +40,8 @@ pub struct Serving {
     pub host: NodeId,
     /// The host's, or the gateway's own.
     pub answer: Remote,
+    /// When it was obeyed, as the plant saw. If the record lacks that, it is the latest that it can have been.
+    pub at: Time,
     pub expires: Time,
     /// Each output's index in the duty, ascending, with its version and command.
     pub outputs: Arc<[(u32, u64, Command)]>,
@@ -120,7 +122,7 @@ impl<'a> Start<'a> {
     pub fn read(record: &'a Record, traces: &'a Traces, name: Option<&'a str>) -> Self {
         let (name, parts, choices, answers) = (name.unwrap_or("a gateway"), Vec::new(), <_>::default(), <_>::default());
         let mut start = Start { node: traces.controller, name, boot: traces.boot, parts, choices, answers, traces };
-        let mut numbers = FxHashMap::default();
+        let (mut numbers, mut served_at) = (FxHashMap::default(), traces.served_at.iter().copied());
         for (place, (offset, trace)) in traces.since(0).enumerate() {
             match trace {
                 Trace::Started { part, plan, revision, inputs, outputs } => {
@@ -136,6 +138,7 @@ impl<'a> Start<'a> {
                 }
                 Trace::Answered { answer, lane, parent } => drop(start.answers.insert(answer, Answer { lane, parent })),
                 Trace::Served { part, host, answer, expires, mut outputs } => {
+                    let at = served_at.next().unwrap_or(time(expires));
                     let Some(part) = numbers.get(&part).map(|&part| &mut start.parts[part]) else { continue };
                     outputs.retain(|&(index, ..)| (index as usize) < part.outputs.len());
                     outputs.sort_by_key(|&(index, ..)| index);
@@ -147,6 +150,7 @@ impl<'a> Start<'a> {
                         order: (traces.boot, place),
                         host,
                         answer,
+                        at,
                         expires: time(expires),
                         outputs,
                         origin: Known::new(),

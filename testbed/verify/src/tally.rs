@@ -98,11 +98,12 @@ pub struct Tallies {
     pub omission: Tally,
     pub overrides: Tally,
     pub schedules: Tally,
+    pub bystanders: Tally,
 }
 
 impl Tallies {
     /// In the order of `Promises::named`.
-    pub fn each(&mut self) -> [&mut Tally; 12] {
+    pub fn each(&mut self) -> [&mut Tally; 13] {
         let Tallies {
             convergence,
             stale,
@@ -116,6 +117,7 @@ impl Tallies {
             omission,
             overrides,
             schedules,
+            bystanders,
         } = self;
         [
             convergence,
@@ -130,6 +132,7 @@ impl Tallies {
             omission,
             overrides,
             schedules,
+            bystanders,
         ]
     }
 

@@ -59,6 +59,7 @@ impl Verdict {
                 omission,
                 overrides,
                 schedules,
+                bystanders,
             ] = tallies.each().map(|it| of(it));
             Promises {
                 convergence,
@@ -73,6 +74,7 @@ impl Verdict {
                 omission,
                 overrides,
                 schedules,
+                bystanders,
             }
         };
         let (violations, checked, unchecked) =

@@ -7,10 +7,10 @@ use poletop_record::{CommandSpell, FaultKind, Record, Saved, Time};
 use crate::checks::convergence::saved_as;
 use crate::history::History;
 
-/// Those whose alarm was raised when the gateway could not know what the device had last been sent: between that and the
-/// alarm it had restarted, or the device had left a gateway.
+/// Those whose alarm was raised when the gateway could not know what the device had last been sent: the device cannot be read,
+/// and between that write and the alarm the gateway had restarted, or the device had left a gateway.
 pub fn with_cause<'a>(record: &'a Record, history: History<'a>) -> impl Iterator<Item = &'a CommandSpell> {
-    let alarms = record.plant.commands_in_doubt.iter();
+    let alarms = record.plant.commands_in_doubt.iter().filter(|_| record.plant.field.is_write_only);
     alarms.filter(move |it| it.line.0 == history.output && it.line.1 == history.device).filter(move |alarm| {
         let last = history.until(alarm.from).last();
         let later =

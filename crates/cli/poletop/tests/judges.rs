@@ -42,7 +42,7 @@ fn verify_passes_a_saved_record_until_a_setpoint_in_it_is_changed() {
         let [check, violations, checked, unchecked] = row.split_whitespace().collect::<Vec<_>>()[..] else {
             panic!("{row}")
         };
-        let has_no_case = matches!(check, "reversal" | "in_force" | "overrides" | "schedules");
+        let has_no_case = matches!(check, "reversal" | "in_force" | "overrides" | "schedules" | "bystanders");
         // The seconds after the first deploy are not judged for omissions.
         let is_whole = unchecked == "0" || check == "omission";
         assert!(violations == "0" && (checked == "0") == has_no_case && is_whole, "{verdict}");

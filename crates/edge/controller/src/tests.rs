@@ -518,11 +518,12 @@ fn a_backlog_of_history_is_not_slowed_by_those_who_watch_and_does_not_stop_them(
 }
 
 #[test]
-#[should_panic(expected = "each page waited for a look")]
 fn known_issue_a_large_gateways_backlog_of_history_is_not_slowed_by_those_who_watch() {
     let replies = replies_while_watched(true, true);
     assert!(replies.iter().filter(|&&it| it).count() >= 2, "the backlog was not fetched: {replies:?}");
-    assert!(replies.windows(2).any(|pair| pair == [true, true]), "each page waited for a look: {replies:?}");
+    let runs = replies.split(|&is_a_page| is_a_page).skip(1).map(<[_]>::len);
+    let fewest = runs.take(replies.iter().filter(|&&it| it).count() - 1).min().unwrap();
+    poletop_known::Issue { measure: "looks between two pages", right: 0.0, worst: 1.0 }.counts(fewest);
 }
 
 /// Whether a report of 60 kB is passed on, if its pieces come so far apart.
@@ -563,9 +564,10 @@ fn a_gateway_is_not_given_up_while_its_report_is_coming() {
 }
 
 #[test]
-#[should_panic(expected = "it was given up")]
 fn known_issue_a_report_that_takes_many_seconds_on_its_link_is_heard() {
-    assert!(is_a_long_report_heard(Duration::from_millis(150)), "it was given up");
+    let lost = [50, 75, 100, 125, 150].into_iter().filter(|&ms| !is_a_long_report_heard(Duration::from_millis(ms)));
+    poletop_known::Issue { measure: "paces of five at which it is given up", right: 0.0, worst: 4.0 }
+        .counts(lost.count());
 }
 
 #[test]

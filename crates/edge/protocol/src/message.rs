@@ -85,9 +85,6 @@ pub enum Message {
     /// From a site's first host to its first gateway, which answers with an empty one. After a loss, from there to any
     /// controller, and on to the keepers' boards.
     RevokedOperators(Vec<OperatorRevocation>),
-
-    /// What a later build has added: fields of the message that follows, or a message of a new kind. This build skips it.
-    Later(Vec<u8>),
 }
 
 /// How slices spread. See the controller's `stock`.

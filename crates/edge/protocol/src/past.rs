@@ -227,9 +227,14 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the dip was not seen")]
     fn known_issue_a_timer_sees_a_short_dip_between_two_noisy_readings() {
-        assert!(has_the_moment_between(TICK), "the dip was not seen");
+        let missed = (1..=5).filter(|&ticks| !has_the_moment_between(TICK * ticks));
+        poletop_known::Issue {
+            measure: "periods of one to five ticks with which it is missed",
+            right: 0.0,
+            worst: 1.0,
+        }
+        .counts(missed.count());
     }
 
     #[test]

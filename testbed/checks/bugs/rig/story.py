@@ -6,9 +6,9 @@ import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import NoReturn, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 T = TypeVar("T")
 
@@ -44,9 +44,9 @@ def until(holds: Callable[[], T], seconds: float, gap: float = 0.05) -> T:
     return result
 
 
-def time_until(holds: Callable[[], object], seconds: float) -> float | None:
+def time_until(holds: Callable[[], object], seconds: float, gap: float = 0.02) -> float | None:
     began = now()
-    return max(now() - began, 1e-3) if until(holds, seconds, 0.02) else None
+    return max(now() - began, 1e-3) if until(holds, seconds, gap) else None
 
 
 def needs(holds: Callable[[], T], what: str, seconds: float = 40, gap: float = 0.05) -> T:
@@ -60,6 +60,23 @@ def write(path: str | Path, *lines: str) -> None:
     draft.parent.mkdir(parents=True, exist_ok=True)
     draft.write_text("\n".join(lines).removesuffix("\n") + "\n")
     draft.replace(path)
+
+
+def size(figure: float) -> None:
+    """Says how bad an open bug was. `run` holds the greatest against the bound in stories.txt."""
+    print(f"size: {figure}")
+
+
+def longest_failsafe(writes: Iterable[Mapping[str, Any]]) -> float:
+    """In seconds, of any one device. One that has not ended counts until now."""
+    since: dict[str, float] = {}
+    longest = 0.0
+    for write in writes:
+        if write["source"] != "rule":
+            since.setdefault(write["device"], write["at"])
+        else:
+            longest = max(longest, write["at"] - since.pop(write["device"], write["at"]))
+    return max([longest, *(now() - it for it in since.values())])
 
 
 def earlier_build() -> str:

@@ -15,7 +15,7 @@ use rand::RngExt;
 
 use super::clock::Clock;
 use super::commands::CommandWatch;
-use super::obedience::{note_confirmations, note_rows, note_turns};
+use super::obedience::{Followed, note_confirmations, note_rows};
 use super::radio::Radio;
 use super::service::Service;
 use super::{Configure, GatewayInfo, Rival};
@@ -76,6 +76,7 @@ struct Process {
     backlog: Option<Vec<(SocketAddr, Vec<u8>)>>,
     /// A save, with its edition and when it will be synced.
     saving: Option<(Arc<Saved>, u64, Time)>,
+    followed: Followed,
 }
 
 impl FieldGateway {
@@ -134,6 +135,7 @@ impl FieldGateway {
             sensors: Vec::new(),
             backlog: None,
             saving: None,
+            followed: Followed::default(),
         }));
     }
 
@@ -308,7 +310,7 @@ impl FieldGateway {
         let due = process.gateway.advance(self.clock.at(now));
         self.commands.look(now, &process.gateway);
         note_confirmations(&mut self.obedience, now, &process.gateway);
-        note_turns(&mut self.obedience.rows.turns, now, process.started, &process.gateway);
+        process.followed.note_turns(&mut self.obedience.rows.turns, now, process.started, &process.gateway);
         let due = if due == Instant::NEVER { Time::NEVER } else { self.clock.time_of(due) };
         let due = process.saving.as_ref().map_or(due, |(.., synced)| due.min(*synced));
         self.wake_by(now, due)
@@ -381,14 +383,19 @@ impl FieldGateway {
         self.wake_by(now, now + SYNC)
     }
 
-    pub fn keep_trace(&mut self, mut trace: Trace) {
+    pub fn keep_trace(&mut self, now: Time, mut trace: Trace) {
+        let Some(traces) = self.traces.last_mut() else { return };
         let convert = |instant: &mut Instant| *instant = Instant(self.clock.time_of(*instant).0 as i64);
         match &mut trace {
             Trace::Read { readings, .. } => readings.iter_mut().flatten().for_each(|it| convert(&mut it.taken)),
-            Trace::Served { expires, .. } => convert(expires),
+            Trace::Served { expires, .. } => {
+                convert(expires);
+                poletop_record::make_room(&mut traces.served_at, 1);
+                traces.served_at.push(now);
+            }
             _ => {}
         }
-        self.traces.last_mut().into_iter().for_each(|traces| traces.push(&trace));
+        traces.push(&trace);
     }
 
     pub fn finish(self, record: &mut PlantRecord) {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use poletop_gateway::{Gateway, Source};
+use poletop_plan::Input;
 use poletop_record::{Obedience, RowSpell, RowTurn, ScheduledRows, Time, Watch};
 
 /// Between two turns of a gateway that was not paused meanwhile.
@@ -17,23 +18,33 @@ pub fn note_confirmations(obedience: &mut Obedience, now: Time, gateway: &Gatewa
     }
 }
 
-/// Call it whenever the gateway has run.
-pub fn note_turns(turns: &mut Vec<RowTurn>, now: Time, started: Time, gateway: &Gateway) {
-    let Some(assignment) = gateway.assignment() else { return };
-    for input in assignment.duties.iter().flat_map(|duty| duty.inputs.iter()).filter(|input| input.is_scheduled) {
-        let (schedule, device) = (input.name.clone(), input.device.id.clone());
-        let values = gateway.read_own(input).map(|values| values.to_vec());
-        match turns.iter_mut().rfind(|it| (&it.schedule, &it.device) == (&schedule, &device)) {
-            Some(last) if last.start.1 == started && last.values == values => last.to = now,
-            _ => turns.push(RowTurn {
-                schedule,
-                device,
-                start: (assignment.gateway.clone(), started),
-                from: now,
-                to: now,
-                values,
-            }),
+/// The schedules that can bound what one start of a gateway writes.
+#[derive(Default)]
+pub struct Followed(Vec<Input>);
+
+impl Followed {
+    /// Call it whenever the gateway has run.
+    pub fn note_turns(&mut self, turns: &mut Vec<RowTurn>, now: Time, started: Time, gateway: &Gateway) {
+        let Some(assignment) = gateway.assignment() else { return };
+        let assigned = assignment.duties.iter().flat_map(|duty| duty.inputs.iter()).filter(|input| input.is_scheduled);
+        let is_same = |one: &Input, other: &Input| (&one.name, &one.device) == (&other.name, &other.device);
+        let mut left = std::mem::replace(&mut self.0, assigned.cloned().collect());
+        left.retain(|old| !self.0.iter().any(|input| is_same(input, old)));
+        for input in self.0.iter().chain(&left) {
+            let (schedule, device) = (input.name.clone(), input.device.id.clone());
+            let values = gateway.read_own(input).map(|values| values.to_vec());
+            match turns.iter_mut().rfind(|it| (&it.schedule, &it.device) == (&schedule, &device)) {
+                Some(last) if last.start.1 == started && last.values == values => last.to = now,
+                _ => {
+                    let start = (assignment.gateway.clone(), started);
+                    turns.push(RowTurn { schedule, device, start, from: now, to: now, values })
+                }
+            }
         }
+        // A device that has left the assignment is still owed its fail-safe, under the row of that moment.
+        let is_leased =
+            |input: &Input| gateway.in_force().any(|it| it.device == input.device && it.source == Source::Rule);
+        self.0.extend(left.into_iter().filter(is_leased));
     }
 }
 

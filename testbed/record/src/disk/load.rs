@@ -23,7 +23,7 @@ impl Record {
         record.plant.readings = inputs.map(|(name, path)| Ok((name, input(&path)?))).collect::<Result<_>>()?;
         record.plant.writes = writes(&folder.join("writes.csv"))?;
         let starts = files(&folder.join("traces"))?;
-        record.traces = starts.iter().map(|(name, path)| traces(name, path)).collect::<Result<_>>()?;
+        record.traces = starts.iter().map(|(name, path)| traces(folder, name, path)).collect::<Result<_>>()?;
         Ok(record)
     }
 
@@ -181,9 +181,11 @@ fn saved(folder: &Path, revisions: Vec<RevisionFiles>) -> Result<BTreeMap<Revisi
     Ok(all)
 }
 
-fn traces(name: &str, path: &Path) -> Result<Traces> {
+fn traces(folder: &Path, name: &str, path: &Path) -> Result<Traces> {
     let hex = |digits| u64::from_str_radix(digits, 16).ok();
     let named = name.split_once('-').and_then(|(controller, boot)| Some((hex(controller)?, hex(boot)?)));
     let (controller, boot) = named.with_context(|| format!("{} is not named as a trace is", path.display()))?;
-    Ok(Traces { controller: NodeId(controller), boot, bytes: fs::read(path)? })
+    let times = folder.join("served").join(name);
+    let served_at = if times.exists() { postcard::from_bytes(&fs::read(times)?)? } else { Vec::new() };
+    Ok(Traces { controller: NodeId(controller), boot, bytes: fs::read(path)?, served_at })
 }

@@ -11,7 +11,7 @@ use super::spans::Extent;
 use super::{FAULTS, FaultRow, OPERATOR, OperatorRow, RevisionFiles, RunFile, WRITES, WriteRow};
 use crate::{Answer, InputRecord, Record, Time, Write};
 
-const FOLDERS: [&str; 3] = ["readings", "revisions", "traces"];
+const FOLDERS: [&str; 4] = ["readings", "revisions", "served", "traces"];
 
 impl Record {
     /// Fails unless the folder is new, empty, or holds a record that may be replaced.
@@ -39,8 +39,11 @@ impl Record {
         self.save_faults(folder)?;
         self.save_final(folder)?;
         for traces in self.all_traces() {
-            let name = format!("{:016x}-{:016x}.trace", traces.controller.0, traces.boot);
-            fs::write(folder.join("traces").join(name), &traces.bytes)?;
+            let name = format!("{:016x}-{:016x}", traces.controller.0, traces.boot);
+            fs::write(folder.join(format!("traces/{name}.trace")), &traces.bytes)?;
+            if !traces.served_at.is_empty() {
+                fs::write(folder.join("served").join(name), postcard::to_stdvec(&traces.served_at)?)?;
+            }
         }
         for (name, input) in &self.plant.readings {
             save_input(&folder.join(format!("readings/{name}.csv")), input)?;

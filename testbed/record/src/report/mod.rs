@@ -87,10 +87,11 @@ pub struct Promises {
     pub overrides: u64,
     #[serde(default)]
     pub schedules: u64,
+    pub bystanders: u64,
 }
 
 impl Promises {
-    pub fn named(&self) -> [(&'static str, u64); 12] {
+    pub fn named(&self) -> [(&'static str, u64); 13] {
         [
             ("convergence", self.convergence),
             ("stale", self.stale),
@@ -104,6 +105,7 @@ impl Promises {
             ("omission", self.omission),
             ("overrides", self.overrides),
             ("schedules", self.schedules),
+            ("bystanders", self.bystanders),
         ]
     }
 
@@ -213,6 +215,10 @@ fn void_reasons(record: &Record, violations: Promises, checked: Promises) -> Vec
     let mut reasons = record.run.errors.clone();
     if violations.total() > 0 {
         reasons.push("a promise was broken".to_owned());
+    }
+    let mut requests = record.operator.iter().chain(record.run.overrides.iter().map(|it| &it.operation));
+    if let Some(Operation { verb, what, .. }) = requests.find(|it| it.answer == Answer::Refused) {
+        reasons.push(format!("`{verb} {what}` was refused, so the scenario was not played as it is written"));
     }
     if record.run.ends_frozen && checked.convergence == 0 {
         reasons.push("its readings were frozen, but no lull came in which convergence could be checked".to_owned());

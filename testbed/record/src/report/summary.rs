@@ -135,8 +135,9 @@ impl Report {
             row(f, &format!("  {}", name.replace('_', " ")), [checked, broken])?;
         }
         writeln!(f)?;
-        // A run in which no value returns, nothing is changed or overridden, or no reading is optional has no case for these.
-        let is_always_due = |name| !matches!(name, "reversal" | "in_force" | "omission" | "overrides" | "schedules");
+        // A run in which no value returns, nothing is changed, overridden or fails safe, or no reading is optional has no case for these.
+        let is_always_due =
+            |name| !matches!(name, "reversal" | "in_force" | "omission" | "overrides" | "schedules" | "bystanders");
         let untested = self.checked.named().into_iter().filter(|&(name, checked)| checked == 0 && is_always_due(name));
         let untested: Vec<_> = untested.map(|(name, _)| name.replace('_', " ")).collect();
         match (self.violations.total(), &untested[..]) {

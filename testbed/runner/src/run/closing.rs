@@ -58,7 +58,7 @@ impl Run<'_> {
         for file in cluster.traces().read_dir()? {
             let TraceFile { controller, boot, bytes, is_abandoned } =
                 TraceFile::read(&file?.path()).context("cannot read a trace")?;
-            record.traces.push(Traces { controller, boot, bytes });
+            record.traces.push(Traces { bytes, ..Traces::new(controller, boot) });
             abandoned.extend(is_abandoned.then_some(controller));
         }
         if !abandoned.is_empty() {

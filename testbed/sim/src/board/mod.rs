@@ -136,13 +136,12 @@ impl Board {
             (around.agenda.now, &self.settings);
         self.clock.restart(&mut around.random);
         let (now, id, boot) = (self.clock.monotonic(time), NodeId::of(name), around.random.u64(..));
-        let is_upgraded = self.me.start > 0 && around.options.restarts_upgrade;
         let config = poletop_controller::Config {
             id,
             boot,
             contacts: contacts.clone(),
             keepers: keepers.clone(),
-            security: crate::next_build::security(Unsecured { me: id, is_gateway: false }, is_upgraded),
+            security: Box::new(Unsecured { me: id, is_gateway: false }),
             trace: *trace,
             check_seal: Box::new(Checksums),
             memory: poletop_plan::Memory::UNLIMITED,

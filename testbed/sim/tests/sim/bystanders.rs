@@ -7,7 +7,7 @@ use poletop_scenario::{Disk, Fault, Happening, PlantEvent, ProgramText, Request,
 use crate::field::with_fault;
 use crate::flat::counting_buses;
 use crate::half_delivered::{BUSES_OF_F1, counting, counting_village, value_at, with_grid};
-use crate::outcome::Outcome;
+use crate::outcome::{Outcome, simulate};
 use crate::stage::{CUT, KILL, Stage, named, seconds};
 
 /// Each inverter counts the buses of the whole grid, and area s3 is dark from second 1 to the end.
@@ -70,4 +70,24 @@ fn a_gateway_that_has_moved_while_its_only_host_lost_its_disk_soon_has_its_assig
     let stage = stage.fault(1.0, Fault::Kill { disk: Disk::Empty }, named(&["p2"]), 2.6);
     let outcome = stage.fault(3.5, CUT, named(&["p2"]), 1.0).play();
     assert_eq!(value_at(&outcome, "f1i1", 9.5), BUSES_OF_F1);
+}
+
+/// All readings are `optional`. One gateway has this fault from second 2 to 16, and a fact for its feeder may come at second 4.
+fn bystanders_of(fault: Fault, has_a_fact: bool) -> u64 {
+    let stage = with_fault(Stage::village("curtail-tolerant", 22.0).attached(Attachment::Standard), 2.0, fault, 14.0);
+    let Stage(scenario) = if has_a_fact { stage.put_ceiling(4.0, 1.049) } else { stage };
+    let Outcome { verdict, .. } = Outcome::unchecked(simulate(&scenario, Default::default()).unwrap());
+    assert!(verdict.checked.bystanders > 0 && verdict.violations.total() == verdict.violations.bystanders, "{verdict}");
+    verdict.violations.bystanders
+}
+
+#[test]
+fn a_dark_gateway_and_a_fact_or_a_deaf_one_alone_cost_the_others_no_failsafe() {
+    assert_eq!([bystanders_of(CUT, true), bystanders_of(Fault::Deafness, false)], [0, 0]);
+}
+
+#[test]
+fn known_issue_a_deaf_gateway_and_a_fact_cost_the_others_no_failsafe() {
+    poletop_known::Issue { measure: "inverters that stay in fail-safe", right: 0.0, worst: 99.0 }
+        .is(bystanders_of(Fault::Deafness, true) as f64);
 }

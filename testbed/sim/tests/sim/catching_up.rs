@@ -174,7 +174,11 @@ fn an_area_that_returns_before_its_uplink_waits_for_that() {
 }
 
 #[test]
-#[should_panic(expected = "it was raised")]
 fn known_issue_an_island_obeys_a_tag_that_it_cannot_hear_of() {
-    assert_never_raised(&with_a_late_uplink(20.0));
+    let outcome = with_a_late_uplink(20.0);
+    let writes = Vec::from_iter(outcome.writes("limit", "f1i1").filter(|it| outcome.seconds(it.at) > TIMES[1]));
+    let ends = writes.iter().skip(1).map(|next| next.at).chain([outcome.record.run.end]);
+    let raised =
+        writes.iter().zip(ends).filter(|(it, _)| it.value > Number::ZERO).map(|(it, end)| (end - it.at).as_secs_f64());
+    poletop_known::Issue { measure: "seconds for which it is raised", right: 0.0, worst: 8.0 }.is(raised.sum());
 }

@@ -56,9 +56,10 @@ fn traffic_stays_under_the_ceiling_whatever_fails_slows_or_oscillates() {
 
 /// Sites now prove to each other that a cut has no older reading.
 #[test]
-#[should_panic(expected = "as released")]
 fn known_issue_traffic_with_local_gateways_stays_under_the_last_releases_ceiling() {
-    assert_each_is_as_released(&under_todays_ceilings(Attachment::Local));
+    let loads = under_todays_ceilings(Attachment::Local).into_iter().map(|it| it.kbit_s / it.released);
+    poletop_known::Issue { measure: "times the ceiling as released", right: 1.0, worst: 1.8 }
+        .is(loads.fold(0.0, f64::max));
 }
 
 fn assert_each_is_as_released(loads: &[Load]) {

@@ -42,9 +42,11 @@ fn no_twin_computes_a_setpoint_while_no_packet_is_lost() {
 }
 
 #[test]
-#[should_panic(expected = "twins served")]
 fn known_issue_what_standard_links_lose_has_no_twin_compute_a_setpoint() {
-    no_twin_computes_a_setpoint(Stage::village("probe", 120.0));
+    let outcome = Stage::village("probe", 120.0).play();
+    let shares = POLES.map(|pole| 1.0 - outcome.share_of(outcome.inverters("controller", pole)[0], pole, 0.0));
+    poletop_known::Issue { measure: "twins' share of one pole's setpoints", right: 0.0, worst: 0.1 }
+        .is(shares.into_iter().fold(0.0, f64::max));
 }
 
 #[test]

@@ -93,18 +93,24 @@ fn changes_that_wait_for_a_dead_site_and_then_for_a_dead_gateway_cost_the_others
 
 /// Each fact is a plan, which runs beside the last for a while. The boards have time to spare for one, but not for a stream of them.
 #[test]
-#[should_panic(expected = "the stream caused a fail-safe")]
 fn known_issue_a_stream_of_facts_costs_no_failsafe_on_boards_with_little_time_to_spare() {
-    let fails_safe = |facts: u32| {
+    let failsafes = |facts: u32| {
         let mut stage = village("");
         (stage.0.length, stage.0.board_cores) = (seconds(20.0), 0.004);
         let stage = (1..=facts).fold(stage, |stage, mark| put_mark(stage, 3.0 + 0.45 * f64::from(mark), mark));
-        stage.draws(3).any(|stage| {
-            let record = crate::outcome::simulate(&stage.0, Default::default()).unwrap();
-            let mut writes = record.plant.writes["limit"].values().flatten();
-            writes.any(|write| write.at.seconds() > record.run.zero.seconds() + 3.0 && write.source != Source::Rule)
-        })
+        stage
+            .draws(3)
+            .map(|stage| {
+                let record = crate::outcome::simulate(&stage.0, Default::default()).unwrap();
+                let writes = record.plant.writes["limit"].values().flatten();
+                writes
+                    .filter(|write| {
+                        write.at.seconds() > record.run.zero.seconds() + 3.0 && write.source != Source::Rule
+                    })
+                    .count()
+            })
+            .sum::<usize>()
     };
-    assert!(!fails_safe(1), "even one fact is too much");
-    assert!(!fails_safe(31), "the stream caused a fail-safe");
+    assert_eq!(failsafes(1), 0, "even one fact is too much");
+    poletop_known::Issue { measure: "fail-safes in three draws", right: 0.0, worst: 9999.0 }.counts(failsafes(31));
 }

@@ -57,9 +57,9 @@ fn an_old_gateway_that_restarts_alone_writes_nothing_to_a_device_that_has_moved(
 }
 
 #[test]
-#[should_panic(expected = "it writes after the new gateway")]
 fn known_issue_e10_no_failsafe_comes_out_of_order_from_an_old_disk() {
-    assert_eq!(late_failsafes_after_a_move(Disk::Old), 0, "it writes after the new gateway");
+    poletop_known::Issue { measure: "writes after the new gateway", right: 0.0, worst: 9.0 }
+        .is(late_failsafes_after_a_move(Disk::Old) as f64);
 }
 
 /// The poles that host its site are restored from before the move, and it reaches only those. See E10 in the journal.

@@ -146,12 +146,16 @@ impl Outcome {
     #[track_caller]
     pub fn assert_undisturbed(&self) {
         self.assert_no_failsafe();
-        for outcome in self.and_flat() {
-            for device in outcome.record.plant.writes["oldest"].keys() {
-                let wait = outcome.slowest_reaction(device, 0.0..);
-                assert!(wait < 1.0, "{}: {device} waited {wait:.2} s", outcome.setting);
-            }
-        }
+        let wait = self.longest_wait();
+        assert!(wait < 1.0, "{}: a reading waited {wait:.2} s", self.setting);
+    }
+
+    /// The [`Outcome::slowest_reaction`] of any device from second 0 on, in either run.
+    pub fn longest_wait(&self) -> f64 {
+        let waits = self.and_flat().flat_map(|outcome| {
+            outcome.record.plant.writes["oldest"].keys().map(|device| outcome.slowest_reaction(device, 0.0..))
+        });
+        waits.fold(0.0, f64::max)
     }
 
     /// Under `probe.rules`: the longest run of setpoints that others computed for a pole, from this time on.

@@ -698,10 +698,10 @@ fn a_command_that_facts_end_and_give_again_is_given_anew_though_its_ramp_has_nev
 
 /// Nothing can say what row the ramp would have had. See the journal.
 #[test]
-#[should_panic(expected = "two commands were taken for one")]
 fn known_issue_a_command_that_ends_by_a_comparison_with_a_ramp_in_doubt_is_given_anew() {
     let rule = "limit(I, 0) if inverter(I, B), bus(B, F, _), peak(F, V), ramp(\"f1b5\", S), V > 1.2 + S / 1000.";
-    assert!(commands_while_a_ramp_is_in_doubt(rule) == 2, "two commands were taken for one");
+    poletop_known::Issue { measure: "commands of two that are lost", right: 0.0, worst: 1.0 }
+        .counts(commands_while_a_ramp_is_in_doubt(rule).abs_diff(2));
 }
 
 #[test]
@@ -872,13 +872,13 @@ fn known_issue_a_timer_runs_on_when_a_gateway_restarts_before_the_reading_that_t
 
 /// The standby cannot know that the gateway is not merely looking for it, and so waits 1.1 s.
 #[test]
-#[should_panic(expected = "a bystander failed safe")]
 fn known_issue_a_local_gateway_that_dies_as_its_pole_is_paused_costs_the_others_no_failsafe() {
     let mut stage = village("limit(I, 5 * V) if inverter(I, B), bus(B, F, _), peak(F, V).", 8.0);
     stage.0.program.text = stage.0.program.text.replace("number) at bus.", "number) at bus optional.");
-    for stage in kill_f1b5(stage, 2.2, 4.0).fault(2.4, Fault::Pause, named(&["p2"]), 3.0).draws(24) {
-        assert!(stage.play().writes("limit", "f1i0").all(|it| it.source == Source::Rule), "a bystander failed safe");
-    }
+    let draws = kill_f1b5(stage, 2.2, 4.0).fault(2.4, Fault::Pause, named(&["p2"]), 3.0).draws(24);
+    let draws =
+        draws.map(|stage| stage.play().writes("limit", "f1i0").filter(|it| it.source != Source::Rule).count() as f64);
+    poletop_known::Issue { measure: "a bystander's fail-safes", right: 0.0, worst: 9.0 }.is_on_average(8, draws);
 }
 
 /// Only the twins of the pole have its last readings.

@@ -145,16 +145,15 @@ fn a_feeder_of_small_poles_hardly_ever_ends_a_lease_on_harsh_links() {
 
 /// Their standbys are poles too, and so one full link could fill the next. That took over 8,000 packets a second.
 #[test]
-#[should_panic(expected = "packets a second")]
 fn known_issue_poles_with_many_gateways_do_not_keep_their_harsh_links_full() {
-    for seed in 1..=2 {
+    let draws = (1..=2).map(|seed| {
         let mut stage = lakeshore(20.0, seed);
         stage.0.device_links = Conditions::HARSH;
         let report = Report::new(&simulate(&stage), Default::default(), Default::default());
         let late = &report.controller.packets_by_second[8..];
-        let rate = late.iter().map(|&packets| packets as f64).sum::<f64>() / late.len() as f64;
-        assert!(rate < 5_500.0, "draw {seed}: {rate} packets a second");
-    }
+        late.iter().map(|&packets| packets as f64).sum::<f64>() / late.len() as f64
+    });
+    poletop_known::Issue { measure: "packets a second", right: 5500.0, worst: 99999.0 }.is_on_average(2, draws);
 }
 
 /// Each inverter follows its own bus.
@@ -278,14 +277,13 @@ fn a_dead_pole_costs_no_failsafe_where_links_to_gateways_are_long() {
 
 /// Each board has what it would if a hundred shared a third of a core. That is enough, once all are under control.
 #[test]
-#[should_panic(expected = "the start took")]
 fn known_issue_c17_a_cold_start_on_boards_with_no_time_to_spare_takes_under_ten_seconds() {
-    for seed in 1..=5 {
+    let draws = (1..=5).map(|seed| {
         let mut stage = lakeshore(1.0, seed);
         stage.0.board_cores = 0.003;
-        let took = simulate(&stage).run.zero.seconds();
-        assert!(took < 10.0, "the start took {took:.1} s or more");
-    }
+        simulate(&stage).run.zero.seconds()
+    });
+    poletop_known::Issue { measure: "seconds to start", right: 10.0, worst: 99.0 }.is_on_average(3, draws);
 }
 
 /// Leases lapse while the change is being learnt, so only later writes count. The links lose packets too, and a death just

@@ -74,17 +74,18 @@ impl<'a> Failsafes<'a> {
     }
 
     /// What each start of a gateway had last offered of the device's schedules, if its lease could have lasted until the write.
+    /// A row that came in the very instant of the write may have come before it or after.
     fn rows_behind(&self, device: &str, write: &Write) -> Vec<Rows<'a>> {
-        let mut by_start = BTreeMap::<_, BTreeMap<&str, _>>::new();
-        for turn in self
-            .turns
-            .iter()
-            .filter(|it| *it.device == *device && (it.from..=it.to + super::MAX_AGE).contains(&write.at))
-        {
-            by_start.entry(&turn.start).or_default().insert(&turn.schedule, turn.values.as_deref());
+        let mut by_start = BTreeMap::<_, BTreeMap<&str, Vec<_>>>::new();
+        let is_behind = |it: &&RowTurn| *it.device == *device && (it.from..=it.to + super::MAX_AGE).contains(&write.at);
+        for turn in self.turns.iter().filter(is_behind) {
+            let possible = by_start.entry(&turn.start).or_default().entry(&turn.schedule).or_default();
+            if turn.from < write.at {
+                possible.clear();
+            }
+            possible.push(turn.values.as_deref().map(|values| (&*turn.schedule, values)));
         }
-        let present =
-            |rows: BTreeMap<_, Option<_>>| rows.into_iter().filter_map(|(name, it)| Some((name, it?))).collect();
-        by_start.into_values().map(present).pad_using(1, |_| Rows::new()).collect()
+        let choices = by_start.into_values().flat_map(|rows| rows.into_values().multi_cartesian_product());
+        choices.map(|rows| rows.into_iter().flatten().collect()).pad_using(1, |_| Rows::new()).collect()
     }
 }

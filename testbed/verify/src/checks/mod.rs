@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+pub mod bystanders;
 pub mod commands;
 pub mod convergence;
 pub mod duplicate;

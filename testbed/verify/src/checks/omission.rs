@@ -90,7 +90,7 @@ impl<'a> Causes<'a> {
         }
     }
 
-    /// Whether a cut of the plan of these duties can be judged. The span is from its date until it had surely been served.
+    /// Whether a cut of the plan of these duties can be judged. The span is from its date until it was first served.
     pub fn can_judge(&self, (dated, served): Span, duties: &[&Part]) -> bool {
         let causes = self.unrest.iter().filter(|(it, _)| it.from <= served && dated <= it.deadline);
         let mut hosts_out = FxHashSet::<&(PlanName, NodeId)>::default();
@@ -126,7 +126,8 @@ impl<'a> Causes<'a> {
             if let Some(binding) = on.inputs.iter().find(|it| it.is_optional && it.name == &*input.name)
                 && !input.is_scheduled
                 && !cut.inputs.get(binding.name).is_some_and(|devices| devices.contains_key(&input.device.id))
-                && let Some(sample) = series.and_then(|series| steady_sample(series, pauses, dated, served))
+                && let Some(sample) =
+                    series.and_then(|series| steady_sample(series, pauses, (dated - MAX_AGE, served), dated))
             {
                 binding.add(cut, &input.device.id, &sample);
                 added.push(input);
@@ -140,9 +141,9 @@ fn span_of(silence: &Burst) -> Span {
     (Time::from(silence.lost[0]) + SHORTEST_SILENCE, silence.ended.map_or(Time::NEVER, |at| Time::from(at) + TRANSIT))
 }
 
-/// The latest at `dated`, if the device's gateway had a fresh one from a lease before that until `until`.
-fn steady_sample(series: &Series, pauses: &[Span], dated: Time, until: Time) -> Option<Sample> {
-    let first = series.latest(dated - MAX_AGE)?.at;
+/// The latest at `dated`, if the device's gateway had a fresh one throughout the span.
+pub fn steady_sample(series: &Series, pauses: &[Span], (from, until): Span, dated: Time) -> Option<Sample> {
+    let first = series.latest(from)?.at;
     let times = series.since(first).map(|sample| sample.at).take_while(|&at| at < until);
     let times =
         times.filter(|at| *at == first || pauses.iter().all(|(from, to)| !(from..to).contains(&at))).chain([until]);

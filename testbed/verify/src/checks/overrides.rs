@@ -1,7 +1,7 @@
 //! No device holds a value beyond an override, from when its gateway confirms it until it is lifted. One that is saved is
 //! in force within 5 s wherever it can reach, and one that is refused is in force nowhere.
 //!
-//! A case is one device of one override. It is unchecked if the override can never have reached it. A fail-safe from a gateway that
+//! A case is one device of one override; and of a stop, also one whose output a deploy has dropped. It is unchecked if the override can never have reached it. A fail-safe from a gateway that
 //! has lost its disk and has numbered no write yet is excused and listed, until the override must have reached it again.
 
 use itertools::Itertools;
@@ -46,10 +46,21 @@ pub fn check(record: &Record, overrides: &Overrides, tally: &mut Tally) {
 /// When the device had to be within its bounds.
 fn binding_spans(record: &Record, reach: &Reach, imposed: &Imposed, device: &str) -> Vec<Span> {
     let (confirmed, end) = (imposed.confirmed_by(device), imposed.lifted.0.min(record.run.end));
-    let gateway = imposed.only_gateway_of(device).filter(|_| matches!(imposed.operation.answer, Answer::Saved(_)));
-    let unconfirmed = (imposed.operation.answered, confirmed.unwrap_or(Time::NEVER).min(end));
-    let overdue = gateway.into_iter().flat_map(|gateway| reach.overdue(gateway, unconfirmed));
+    let until = confirmed.unwrap_or(Time::NEVER).min(end);
+    let overdue = due_from(record, reach, imposed, device).into_iter();
+    let overdue = overdue.flat_map(|(gateway, from)| reach.overdue(gateway, (from, until)));
     overdue.chain(confirmed.map(|confirmed| (confirmed, end))).filter(|(from, to)| from < to).collect()
+}
+
+/// The gateway that must obey a saved override for this device, and from when it could. For a device that has come or moved, that is
+/// once the deploy must have reached each gateway that has had it.
+fn due_from<'i>(record: &Record, reach: &Reach, imposed: &'i Imposed, device: &str) -> Option<(&'i String, Time)> {
+    let saved = matches!(imposed.operation.answer, Answer::Saved(_)).then_some(imposed.operation.answered)?;
+    let (gateway, deploy) = imposed.last_gateway_of(device)?;
+    let Some(deploy) = deploy else { return Some((gateway, saved)) };
+    let deployed = record.operator.iter().find(|it| it.answer == Answer::Saved(deploy))?.answered;
+    let moved = imposed.gateways_of(device).map(|gateway| reach.deadline(gateway, deployed)).max()?;
+    Some((gateway, saved.max(moved)))
 }
 
 fn is_forgetful(record: &Record, history: &History, write: &Write) -> bool {

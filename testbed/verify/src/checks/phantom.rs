@@ -131,8 +131,8 @@ impl<'c, 'a> Served<'c, 'a> {
             let (duty, Serving { expires, .. }) = cut.servings[0];
             let cases: u64 = cut.servings.iter().map(|(_, serving)| serving.outputs.len() as u64).sum();
             let duties = &self.plans[&duty.revision][&duty.plan].parts;
-            let landings = cut.servings.iter().filter_map(|(duty, serving)| self.first_landing(duty, serving));
-            let span = (*expires - MAX_AGE, landings.fold(*expires, Time::min));
+            let served = cut.servings.iter().map(|(_, serving)| serving.at).fold(*expires, Time::min);
+            let span = (*expires - MAX_AGE, served);
             if self.causes.can_judge(span, duties) {
                 let servers = Vec::from_iter(cut.servings.iter().map(|(duty, _)| duty.node));
                 let added = self.causes.fill(&mut readings, span, duties, &servers, prepared);
@@ -162,23 +162,6 @@ impl<'c, 'a> Served<'c, 'a> {
             }
         }
         tally
-    }
-
-    /// When a write landed that this serving made, and did not merely renew. An override, a lift or a new fail-safe makes a
-    /// version too, some time before the serving that first renews it.
-    fn first_landing(&self, duty: &Part, serving: &Serving) -> Option<Time> {
-        let before = duty.servings[..duty.servings.partition_point(|it| it.order < serving.order)].last()?;
-        let (record, pairs) = (self.cuts.record, before.outputs.iter().zip(serving.outputs.iter()));
-        pairs.filter(|(was, is)| was.0 == is.0 && was.1 < is.1).find_map(|((.., was), (index, version, is))| {
-            let output @ Output { name, device, .. } = &duty.outputs[*index as usize];
-            let write = self.written(output, *version)?;
-            let may_be_anothers = || {
-                let bounds = self.cuts.overrides.of(&History::of(record, name, &device.id));
-                bounds.may_come_or_go(write.at)
-                    || record.plant.obedience.changed_only_the_reversion(name, &device.id, *version)
-            };
-            (was != is && *is == Command::Set(write.value) || !may_be_anothers()).then_some(write.at)
-        })
     }
 
     fn written<'o>(&'o self, output: &'o Output, version: u64) -> Option<&'o Write> {

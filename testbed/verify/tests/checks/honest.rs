@@ -132,7 +132,12 @@ impl Story {
     pub fn finish(mut self) -> Record {
         for (name, said) in [("pole", self.pole), ("head", self.head), ("bus/a", self.a), ("bus/b", self.b)] {
             let mut traces = Traces::new(NodeId::of(name), 1);
-            said.iter().for_each(|trace| traces.push(trace));
+            for trace in &said {
+                traces.push(trace);
+                if let Trace::Served { answer, .. } = trace {
+                    traces.served_at.push(ms(200 * (answer.number / 2) + 60));
+                }
+            }
             if name.starts_with("bus/") { &mut self.record.plant.traces } else { &mut self.record.traces }.push(traces);
         }
         self.record

@@ -1,5 +1,6 @@
 //! Each check passes an honest record, and fails one that has been doctored to break its promise.
 
+mod bystanders;
 mod changes;
 mod honest;
 mod omissions;
@@ -91,9 +92,9 @@ fn an_honest_record_is_checked_in_full() {
 
 #[test]
 fn a_device_must_be_right_from_the_deadline_to_the_end_of_a_lull() {
-    breaks(&["convergence"], |story| fall_back(story, 2000));
+    breaks(&["convergence", "bystanders"], |story| fall_back(story, 2000));
     breaks(&["convergence"], |story| fall_back(story, 9000));
-    breaks(&["convergence"], |story| story.writes().clear());
+    breaks(&["convergence", "bystanders"], |story| story.writes().clear());
 }
 
 #[test]
@@ -121,7 +122,7 @@ fn convergence_waits_for_gateways_and_their_links_too() {
     };
     breaks(&[], paused_until(5200));
     breaks(&["convergence"], paused_until(5000));
-    breaks(&["convergence"], |story| {
+    breaks(&["convergence", "bystanders"], |story| {
         story.record.plant.field.links = vec![(ms(0), Conditions::HARSH)];
         fall_back(story, 2000);
     });
@@ -181,7 +182,7 @@ fn no_loss_excuses_a_wrong_computed_value_or_a_failsafe_on_good_links() {
 /// Nothing was sent on the link after the burst, so the record does not say when that ended.
 #[test]
 fn no_loss_excuses_never_converging() {
-    breaks(&["convergence"], |story| {
+    breaks(&["convergence", "bystanders"], |story| {
         story.record.run.links = vec![(ms(0), Conditions::HARSH)];
         story.record.run.bursts = vec![Burst { ended: None, ..burst(60, 1000, 6000) }];
         fall_back(story, 2000);
@@ -191,7 +192,8 @@ fn no_loss_excuses_never_converging() {
 #[test]
 fn a_relapse_on_harsh_links_is_a_miss_and_is_told_from_never_converging() {
     let is_relapse = |links, failsafe_at| {
-        let verdict = breaks(&["convergence"], |story| {
+        let broken = if failsafe_at < 8000 { &["convergence", "bystanders"][..] } else { &["convergence"] };
+        let verdict = breaks(broken, |story| {
             story.record.run.links = vec![(ms(0), links)];
             fall_back(story, failsafe_at);
         });
@@ -211,7 +213,7 @@ fn hopeless_links_are_not_judged_but_the_time_before_them_is() {
         }
     };
     assert_eq!(breaks(&[], from(1)).unchecked.convergence, 1);
-    breaks(&["convergence"], from(9000));
+    breaks(&["convergence", "bystanders"], from(9000));
 }
 
 #[test]

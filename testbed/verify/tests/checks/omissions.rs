@@ -8,7 +8,7 @@ use poletop_scenario::{Burst, Conditions, Member};
 use crate::honest::{Story, ms, number, sampled};
 use crate::{breaks, burst, fall_back, fault, override_last};
 
-fn make_levels_optional(story: &mut Story) {
+pub fn make_levels_optional(story: &mut Story) {
     let program = &mut story.record.revisions.values_mut().next().unwrap().program;
     program.text = program.text.replace("number) at bus.", "number) at bus optional.");
 }
@@ -100,16 +100,18 @@ fn an_outage_that_begins_later_excuses_nothing() {
     assert!(poletop_verify::verify(&story.finish()).violations.omission > 0);
 }
 
-/// A cap writes the lamp at 9.01 s, the gateway goes dark, and only then comes the answer that lacks it.
+/// A cap writes the lamp at 9.01 s, and the answer that lacks the gateway comes at 9.06 s.
 #[test]
-fn the_write_of_an_override_does_not_date_the_answer_that_first_renews_it() {
-    let mut story = Story::new();
-    without_b(&mut story, 5);
-    crate::overrides::cap(&mut story, 3, 9_020);
-    (story.last_write().at, story.last_write().value) = (ms(9_010), number(3));
-    fault(&mut story, 9_030, FaultKind::Dark, "bus/b");
-    let verdict = poletop_verify::verify(&story.finish());
-    assert!(verdict.checked.omission > 0 && verdict.violations.omission == 0, "{verdict}");
+fn near_an_override_an_outage_excuses_only_an_answer_that_came_after_it() {
+    for (dark, is_excused) in [(9_030, true), (9_070, false)] {
+        let mut story = Story::new();
+        without_b(&mut story, 5);
+        crate::overrides::cap(&mut story, 3, 9_020);
+        (story.last_write().at, story.last_write().value) = (ms(9_010), number(3));
+        fault(&mut story, dark, FaultKind::Dark, "bus/b");
+        let verdict = poletop_verify::verify(&story.finish());
+        assert!(verdict.checked.omission > 0 && (verdict.violations.omission == 0) == is_excused, "{verdict}");
+    }
 }
 
 #[test]

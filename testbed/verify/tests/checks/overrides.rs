@@ -135,3 +135,39 @@ fn a_greater_value_renews_a_write_only_under_an_override_that_bounds_it_to_that(
         assert_ne!(violations.stale + violations.phantom, 0, "{why}");
     }
 }
+
+/// The lamp's output is called `limit`, and is left at 3 from second 2, perhaps by a deploy that drops it. A stop is saved at second 3.
+fn stopped(story: &mut Story, is_dropped: bool, obeyed_ms: Option<u64>) -> u64 {
+    let first = story.record.revisions.get_mut(&Revision(1)).unwrap();
+    let mut second = first.clone();
+    first.program.text = first.program.text.replace("glow", "limit");
+    second.program.text = if is_dropped { second.program.text } else { first.program.text.clone() };
+    story.record.revisions.insert(Revision(2), second);
+    story.record.operator.push(operation("second", ms(1_500), Answer::Saved(Revision(2))));
+    let left = Write { at: ms(2_000), source: Source::Lapse, value: number(3), ..*story.last_write() };
+    let writes = [left].into_iter().chain(obeyed_ms.map(|at| Write { at: ms(at), value: number(0), ..left }));
+    story.record.plant.writes = [("limit".into(), [("l".into(), writes.collect())].into())].into();
+    ask(story, 3_000, "stopping", Overriding::Override(Override::stop()));
+    poletop_verify::verify(&story.record).violations.overrides
+}
+
+#[test]
+fn a_stop_must_reach_a_device_whose_output_has_been_dropped() {
+    for is_dropped in [false, true] {
+        let missed = [Some(8_050), Some(8_150), None].map(|at| stopped(&mut Story::new(), is_dropped, at));
+        assert_eq!(missed, [0, 1, 1], "{is_dropped}");
+    }
+}
+
+#[test]
+fn an_override_must_reach_a_device_that_moves_before_confirming_it() {
+    let missed = |end_ms| {
+        let mut story = Story::new();
+        cap(&mut story, 3, 0);
+        story.record.plant.obedience.confirmed.clear();
+        crate::second_edition::move_the_lamp(&mut story, 200);
+        story.record.run.end = ms(end_ms);
+        poletop_verify::verify(&story.finish()).violations.overrides
+    };
+    assert_eq!([10_250, 10_350].map(missed), [0, 1]);
+}

@@ -181,11 +181,11 @@ fn a_command_to_a_state_must_be_the_references_on_the_row_that_was_sent() {
     });
 }
 
-fn move_the_lamp_at_the_end(story: &mut Story) {
+pub fn move_the_lamp(story: &mut Story, millis: u64) {
     let mut moved = story.record.revisions[&Revision(1)].clone();
     moved.grid.sheets.extend(Grid::parse([("lamp".into(), "id,bus\nl,b\n".into())]).unwrap().sheets);
     story.record.revisions.insert(Revision(2), moved);
-    story.record.operator.push(operation("move", ms(9_900), Answer::Saved(Revision(2))));
+    story.record.operator.push(operation("move", ms(millis), Answer::Saved(Revision(2))));
     story.record.run.history.as_mut().unwrap().push(HistoryEntry { revision: Revision(2), request: "move".into() });
 }
 
@@ -196,10 +196,15 @@ fn a_command_that_is_not_sent_is_excused_only_by_an_alarm_for_it() {
             story.record.plant.writes.get_mut("tap").unwrap().get_mut("l").unwrap().pop();
             let line = ("tap".into(), "l".into(), Some(number(value)), "rule".into());
             story.record.plant.commands_in_doubt.push(CommandSpell { line, from: ms(from_ms), until });
+            story.record.plant.field.is_write_only = true;
             crate::fault(story, 1200, FaultKind::Restart, "bus/a");
         }
     };
     breaks(&[], withheld(515, 1300, Time::NEVER));
+    breaks(&["convergence"], |story| {
+        withheld(515, 1300, Time::NEVER)(story);
+        story.record.plant.field.is_write_only = false;
+    });
     for (millis, gateway) in [(100, "bus/a"), (1200, "bus/b"), (1400, "bus/a")] {
         breaks(&["convergence"], |story| {
             withheld(515, 1300, Time::NEVER)(story);
@@ -210,7 +215,7 @@ fn a_command_that_is_not_sent_is_excused_only_by_an_alarm_for_it() {
     breaks(&["convergence"], |story| {
         withheld(515, 1300, Time::NEVER)(story);
         story.record.faults.clear();
-        move_the_lamp_at_the_end(story);
+        move_the_lamp(story, 9_900);
     });
     for alarm in [withheld(514, 1300, Time::NEVER), withheld(515, 6000, Time::NEVER), withheld(515, 1300, ms(6000))] {
         breaks(&["convergence"], alarm);
@@ -318,7 +323,7 @@ fn an_answer_that_expires_early_lets_a_command_go_only_if_its_readings_are_from_
     assert_eq!(duplicates(8, 5), 1, "it ended another command");
 }
 
-/// The tap has no value in the last round but one, which is made without bus `b`. Then it is given 515 again, which the device has.
+/// The tap has no value in the last round but one, which is made without bus `b`, since that is dark. Then it is given 515 again, which the device has.
 fn interrupt(story: &mut Story, version: u64) {
     let saved = story.record.revisions.values_mut().next().unwrap();
     saved.program.text = PROGRAM.replace("tap(L, X + D) if", "tap(L, X + D) if X > 10,");
@@ -327,6 +332,7 @@ fn interrupt(story: &mut Story, version: u64) {
         _ => None,
     });
     children.for_each(|children| children.truncate(1));
+    crate::fault(story, 9_300, FaultKind::Dark, "bus/b");
     let [Trace::Served { outputs: held, .. }, _, Trace::Served { outputs: last, .. }] =
         story.a.last_chunk_mut().unwrap()
     else {
@@ -358,5 +364,18 @@ fn it_is_none_only_if_the_command_would_have_ended_with_either_value_of_that_rea
             story.resample("b", b);
             story.resample("a", |round| if round == ROUNDS - 2 { dip } else { round.min(15 - b(round)) });
         });
+    }
+}
+
+/// The fourth round's answer has the levels of the third and the dial of the fourth. One of those is put back by two rounds.
+#[test]
+fn a_value_may_not_go_back_in_either_lane() {
+    for (levels, dial) in [(1, 4), (3, 2)] {
+        let mut story = story();
+        story.pole[9] = Trace::Chose { part: 0, choice: 9, children: vec![remote("bus/a", 2 * dial)] };
+        story.pole[10] = Trace::Answered { answer: 9, lane: 1, parent: Some(remote("head", 2 * levels + 1)) };
+        let verdict = verify(&story.finish());
+        let older = if levels == 1 { "on the level of" } else { "of lamp/l at 0.4" };
+        assert!(verdict.violations.reversal == 1 && verdict.to_string().contains(older), "{verdict}");
     }
 }

@@ -57,18 +57,25 @@ impl Search {
         let jobs = self.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
         let count = self.seeds.end - self.seeds.start;
         let progress = ProgressBar::new(count);
-        let mut totals =
-            Totals { cases: Promises::default().named(), failed: 0, only_relapsed: 0, excused: 0, late: 0 };
+        let mut totals = Totals {
+            cases: Promises::default().named(),
+            failed: 0,
+            only_relapsed: 0,
+            with_bystanders: 0,
+            excused: 0,
+            late: 0,
+        };
         poletop_search::search(self.seeds, jobs.get(), |outcome| {
             totals.add(&outcome);
             progress.inc(1);
             progress.suspend(|| tell(&outcome));
         });
         progress.finish_and_clear();
-        let Totals { cases, failed, only_relapsed, excused, late } = totals;
+        let Totals { cases, failed, only_relapsed, with_bystanders, excused, late } = totals;
         println!("{failed} of {count} seeds failed. Cases checked:");
         cases.iter().for_each(|(check, count)| println!("  {check:<15}{count:>14}"));
         println!("Seeds that failed only by a relapse on harsh links: {only_relapsed}");
+        println!("Seeds that failed only by leaving a bystander in fail-safe: {with_bystanders}");
         println!("Fail-safes that are excused by lost packets: {excused}");
         println!("Fail-safes that came out of order from a gateway with an old disk: {late}");
         Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -76,10 +83,11 @@ impl Search {
 }
 
 struct Totals {
-    cases: [(&'static str, u64); 12],
+    cases: [(&'static str, u64); 13],
     /// Of seeds.
     failed: usize,
     only_relapsed: usize,
+    with_bystanders: usize,
     /// Of fail-safes.
     excused: usize,
     late: u64,
@@ -90,6 +98,7 @@ impl Totals {
         self.cases.iter_mut().zip(outcome.checked.named()).for_each(|(total, (_, count))| total.1 += count);
         self.failed += usize::from(!outcome.complaints().is_empty());
         self.only_relapsed += usize::from(outcome.relapse.is_some() && outcome.failures.is_empty());
+        self.with_bystanders += usize::from(outcome.bystander.is_some() && outcome.complaints().len() == 1);
         self.excused += outcome.excused.len();
         self.late += outcome.late_failsafes;
     }
@@ -99,7 +108,11 @@ fn tell(outcome @ Outcome { seed, excused, .. }: &Outcome) {
     excused.iter().for_each(|failsafe| println!("excused in seed {seed}: {failsafe}"));
     let complaints = outcome.complaints();
     if !complaints.is_empty() {
-        let how = if outcome.failures.is_empty() { " by a relapse" } else { "" };
+        let how = match (&outcome.failures[..], &outcome.relapse) {
+            ([], Some(_)) => " by a relapse",
+            ([], None) => " by a bystander",
+            _ => "",
+        };
         println!("seed {seed} failed{how}: {}\n{}\n", complaints.join("\n").trim_end(), replay(*seed));
     }
 }

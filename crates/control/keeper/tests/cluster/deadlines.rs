@@ -91,14 +91,15 @@ fn on_slow_links_a_command_is_saved_in_its_time_or_not_at_all() {
 
 /// No design can pass this and keep what it has confirmed. See `journal/bugs/r04-late-modbus-commands.md`.
 #[test]
-#[should_panic(expected = "it took effect late")]
 fn known_issue_r04_a_command_is_never_late_though_the_majority_goes_as_it_is_logged() {
-    for after_ms in (0..200).step_by(20) {
+    let late = (0..200).step_by(20).filter(|&after_ms| {
         let mut cluster = Cluster::of(3);
         let leader = cluster.settle(3);
         command(&mut cluster, leader, WITHIN);
         cluster.run_for(Duration::from_millis(after_ms));
         cluster.crash(others(leader));
-        assert!(!takes_effect_late(&mut cluster, WITHIN), "it took effect late");
-    }
+        takes_effect_late(&mut cluster, WITHIN)
+    });
+    poletop_known::Issue { measure: "moments of ten at which it takes effect late", right: 0.0, worst: 4.0 }
+        .counts(late.count());
 }

@@ -435,7 +435,6 @@ fn an_at_least_needs_no_leave_for_a_fact_that_readings_can_outweigh() {
 
 /// The 2 is the inverter's rating, which the first rule gives with no fact.
 #[test]
-#[should_panic(expected = "which the fact `gain` holds at 2")]
 fn known_issue_an_at_least_needs_no_leave_for_a_value_of_the_grid_model() {
     let mut cluster = Cluster::of(3);
     let rules = "limit(I, R) if inverter(I, _, R), power(I, _, _).
@@ -446,7 +445,11 @@ fn known_issue_an_at_least_needs_no_leave_for_a_value_of_the_grid_model() {
     let rate =
         |id| Change::patch_grid([("inverter".into(), format!("id,rated_kw\n{id},2\n"))].into(), Default::default());
     assert!(matches!(cluster.try_change(rate("f1i0")), Some(Answer::Saved { .. })), "one with no fact is refused");
-    cluster.save(rate("f1i1"));
+    let is_refused =
+        |it: &Answer| matches!(it, Answer::Refused { reason } if reason.contains("which the fact `gain` holds at 2"));
+    let answer = cluster.try_change(rate("f1i1")).filter(|it| !matches!(it, Answer::Saved { .. }));
+    assert!(answer.iter().all(is_refused), "{answer:?}");
+    poletop_known::Issue { measure: "needless refusals", right: 0.0, worst: 1.0 }.counts(answer.iter().count());
 }
 
 #[test]
@@ -527,7 +530,6 @@ fn keepers_that_have_lost_nothing_take_no_override_on_a_gateways_word() {
 
 /// The gateway tells of just what it would if the lost log had had a crew's.
 #[test]
-#[should_panic(expected = "a thief's override stands")]
 fn known_issue_a_thiefs_override_ends_with_its_revocation_though_the_keepers_have_lost_their_log() {
     let (mut cluster, backup) = backed_up();
     cluster.permit(OLD);
@@ -535,7 +537,11 @@ fn known_issue_a_thiefs_override_ends_with_its_revocation_though_the_keepers_hav
     let thiefs = Directive { subject: poletop_plan::directive::Subject(7), ..cluster.directives().remove(0) };
     cluster.lose_every_disk(seconds(1));
     cluster.save(restore(&backup));
-    assert_eq!(cluster.tell_of(&[thiefs], OLD, OLD), 0, "a thief's override stands");
+    poletop_known::Issue { measure: "a thief's overrides that stand", right: 0.0, worst: 1.0 }.counts(cluster.tell_of(
+        &[thiefs],
+        OLD,
+        OLD,
+    ));
 }
 
 impl Cluster {

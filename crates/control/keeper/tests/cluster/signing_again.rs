@@ -97,8 +97,8 @@ fn nothing_is_signed_again_but_a_saved_revocation_and_only_by_a_key_that_counts(
 
 /// No key that counts has ever signed them, so they look just like those of a thief who has Ann's old key.
 #[test]
-#[should_panic(expected = "they are lost")]
 fn known_issue_a_revocation_comes_back_though_its_key_was_first_retired_while_it_was_lost() {
     let (cluster, backup) = after_anns_revocations();
-    assert_ne!(taken_back(cluster, &backup, retire("ann")), [false; 3], "they are lost");
+    let is_lost = taken_back(cluster, &backup, retire("ann")) == [false; 3];
+    poletop_known::Issue { measure: "restores that take none back", right: 0.0, worst: 1.0 }.counts(is_lost.into());
 }

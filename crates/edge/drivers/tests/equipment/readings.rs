@@ -304,7 +304,6 @@ fn a_slow_unit_on_a_shared_bridge_is_read() {
 
 /// The bridge waits a second for the silent unit, whatever the gateway does. A reading lives hardly longer.
 #[test]
-#[should_panic(expected = "between two readings")]
 fn known_issue_a_bridge_that_waits_long_for_a_silent_unit_leaves_its_neighbour_fresh() {
     let device = Device::over_tcp();
     device.state().silence_time = Duration::from_secs(1);
@@ -312,7 +311,7 @@ fn known_issue_a_bridge_that_waits_long_for_a_silent_unit_leaves_its_neighbour_f
     until(|| device.state().asked.iter().filter(|&&unit| unit == 2).count() >= 4);
     gateway.await_more("a", 4);
     let longest = gateway.samples.windows(2).map(|pair| pair[1].taken - pair[0].taken).max().unwrap();
-    assert!(longest < Duration::from_millis(850), "{longest:?} between two readings");
+    poletop_known::Issue { measure: "seconds between two readings", right: 0.85, worst: 3.0 }.is(longest.as_secs_f64());
 }
 
 fn column(gateway: &mut Gateway, name: &str) -> Vec<Option<f64>> {

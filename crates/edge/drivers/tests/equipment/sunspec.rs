@@ -186,7 +186,6 @@ fn a_slow_inverter_with_two_outputs_that_keep_moving_is_switched_on() {
 
 /// The model has no value to revert to, so its timer can only switch the limit off.
 #[test]
-#[should_panic(expected = "it is at full power")]
 fn known_issue_e18_model_123_goes_to_its_failsafe_when_the_gateway_dies() {
     let mut line = Equipment::start(false, &["123"]);
     let gateway = Gateway::start(&line.entry("sunspec", "a", 1, ""));
@@ -195,7 +194,8 @@ fn known_issue_e18_model_123_goes_to_its_failsafe_when_the_gateway_dies() {
     line.await_points(1, limited.clone());
     drop(gateway);
     until(|| !line.holds(1, &limited));
-    assert!(line.holds(1, &json!({"WMaxLimPct": 30, "WMaxLim_Ena": 1})), "it is at full power");
+    let is_safe = line.holds(1, &json!({"WMaxLimPct": 30, "WMaxLim_Ena": 1}));
+    poletop_known::Issue { measure: "inverters at full power", right: 0.0, worst: 1.0 }.counts((!is_safe).into());
 }
 
 #[test]

@@ -94,12 +94,12 @@ fn a_gateway_on_its_hosts_board_goes_on_with_newer_readings_if_no_standby_is_hea
 
 /// No datagram from another board has come yet, so both see just what they would with no pause.
 #[test]
-#[should_panic(expected = "it has written from a reading that is 4 s old")]
 fn known_issue_a_gateway_that_is_paused_with_its_host_writes_from_no_older_reading() {
     let mut rig = sharing_a_board();
     rig.pause_with_its_clock(ms(4_000));
     rig.answer(0, Answer { age: ms(50), ..[set(7.0)].into() });
-    assert!(!rig.written().contains(&(7.0, Rule)), "it has written from a reading that is 4 s old");
+    let stale = rig.written().into_iter().filter(|&it| it == (7.0, Rule)).count();
+    poletop_known::Issue { measure: "writes from a reading that is 4 s old", right: 0.0, worst: 1.0 }.counts(stale);
 }
 
 #[test]
@@ -114,12 +114,14 @@ fn only_a_host_is_believed_that_the_clock_has_stood_still() {
 
 /// All that it can see is the same as if it had not been paused, and its lease must then run on.
 #[test]
-#[should_panic(expected = "its lease runs on")]
 fn known_issue_a_gateway_whose_clock_has_stood_still_and_that_hears_no_host_ends_its_leases() {
     let mut rig = limited();
     control(&mut rig);
     rig.reach_only(&[]);
     rig.pause_with_its_clock(LEASE * 2);
-    rig.wait(TICK);
-    assert_eq!(rig.written(), [(1.5, Lapse)], "its lease runs on");
+    let ticks = (1..100).find(|_| {
+        rig.wait(TICK);
+        rig.written() == [(1.5, Lapse)]
+    });
+    poletop_known::Issue { measure: "ticks until its lease ends", right: 1.0, worst: 10.0 }.counts(ticks.unwrap());
 }

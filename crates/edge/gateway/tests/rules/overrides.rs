@@ -334,12 +334,12 @@ fn a_thiefs_lift_ends_nothing_and_goes_nowhere_once_its_key_is_retired() {
 
 /// The gateway sees just what it does in the last test, where the override must stand.
 #[test]
-#[should_panic(expected = "the override is back")]
 fn known_issue_a_lift_that_only_a_retired_key_has_sealed_outlasts_the_keepers_log() {
     let mut rig = lifted_by_a_key_that_is_then_retired();
     rig.give_as("keeper+", Directive { generation: 1, ..at_most(0.0) });
     (0..10).for_each(|_| rig.compute(5.0));
-    assert_eq!(rig.equipment()[0], 5.0, "the override is back");
+    poletop_known::Issue { measure: "kW that the override takes back", right: 0.0, worst: 5.0 }
+        .is((5.0 - rig.equipment()[0]).abs());
 }
 
 #[test]

@@ -119,9 +119,9 @@ fn a_disk_from_earlier_in_the_same_start_repeats_no_command_that_the_keepers_mis
 
 /// All that is left is just as if the 4 had begun while the gateway was down, and then it must be sent.
 #[test]
-#[should_panic(expected = "the command was given again")]
 fn known_issue_a_command_that_only_a_disk_knew_of_is_not_given_again_when_that_is_restored_from_a_backup() {
-    assert!(with_a_disk_from_the_same_start(true).0.is_empty(), "the command was given again");
+    poletop_known::Issue { measure: "times that it is given again", right: 0.0, worst: 1.0 }
+        .counts(with_a_disk_from_the_same_start(true).0.len());
 }
 
 #[test]

@@ -3,7 +3,7 @@
 import time
 from collections.abc import Iterator, Sequence
 
-from ..story import background, needs, now
+from ..story import background, longest_failsafe, needs, now, size
 from .network import Network
 
 PROGRAM = """table feeder(id; controller) at controller.
@@ -44,4 +44,5 @@ def lapses_at_moves(poletop: str, poles: int, gaps: Sequence[float]) -> Iterator
         cluster.must("deploy --grid cluster/grid --yes")
         time.sleep(4)
         if lost := sorted({it["device"] for it in record.writes if it["at"] > began and it["source"] != "rule"}):
+            size(longest_failsafe(it for it in record.writes if it["at"] > began))
             yield f"as f went to {pole}, these failed safe: {', '.join(lost)}"

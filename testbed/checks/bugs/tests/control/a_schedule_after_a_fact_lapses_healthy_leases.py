@@ -8,7 +8,7 @@ from time import sleep
 
 from rig.grids.capped import span
 from rig.grids.network import Network
-from rig.story import WITHOUT, main, needs, now, write
+from rig.story import WITHOUT, longest_failsafe, main, needs, now, size, write
 
 PROGRAM = """table bus(id; controller) at controller.
 fact ceiling(bus; pu: number) at bus.
@@ -49,6 +49,7 @@ def story(poletop):
         sleep(6)
         late = [it for it in cluster.record.writes if it["at"] > since]
         if failed := {it["device"]: round(it["at"] - since, 1) for it in late if it["source"] != "rule"}:
+            size(longest_failsafe(late))
             yield f"turn {turn}: these failed safe, so long after the fact: {failed}"
 
 

@@ -7,7 +7,7 @@ wait for it to time out. For about 30 s `sites` says that the pole does not answ
 from time import sleep
 
 from rig.grids.town import RATED, Town
-from rig.story import WITHOUT, main, until
+from rig.story import WITHOUT, main, size, time_until
 
 
 def story(poletop):
@@ -22,8 +22,10 @@ def story(poletop):
         town.must("rotate issue p1 --out cluster")
     town.start("p1")
     sleep(4)
-    if not until(lambda: "p1" not in town.run("sites --troubled").said, 11, 0.5):
-        yield "15 s after its start, p1 is still said not to answer:\n" + town.run("sites --troubled").said
+    seconds = 4 + (time_until(lambda: "p1" not in town.run("sites --troubled").said, 50, 0.5) or 50)
+    if seconds > 15:
+        size(seconds)
+        yield f"{seconds:.0f} s after its start, p1 was still said not to answer"
 
 
 main(story)

@@ -204,9 +204,9 @@ fn a_device_that_is_too_busy_for_such_a_timer_does_not_keep_reverting() {
 
 /// With a shorter timer it would revert between any two writes.
 #[test]
-#[should_panic(expected = "it outlasts the lease")]
 fn known_issue_an_inverter_that_takes_few_writes_reverts_within_its_lease() {
-    assert_eq!(longest_timer(&keep_limited(takes_one_write_a_second, false)), Some(1), "it outlasts the lease");
+    let timer = longest_timer(&keep_limited(takes_one_write_a_second, false)).unwrap();
+    poletop_known::Issue { measure: "seconds on its timer", right: 1.0, worst: 3.0 }.counts(timer.into());
 }
 
 /// It is at its least limit already, so each lower one looks as if it had been ignored.

@@ -211,13 +211,18 @@ fn a_gateway_whose_link_is_queueing_tries_once_more_before_its_leases_end() {
 }
 
 #[test]
-#[should_panic(expected = "it sent")]
 fn known_issue_a_gateway_whose_link_queues_for_a_second_tries_every_host_before_its_leases_end() {
-    tries_before_its_leases_end(4, SECOND);
+    poletop_known::Issue { measure: "hosts of four that it does not try", right: 0.0, worst: 2.0 }
+        .counts(4 - fewest_hosts_tried(SECOND));
 }
 
 fn tries_before_its_leases_end(hosts: usize, queue: Duration) {
-    for phase in 0..220 {
+    assert!(fewest_hosts_tried(queue) >= hosts, "{queue:?}");
+}
+
+/// Before its leases end, in any phase.
+fn fewest_hosts_tried(queue: Duration) -> usize {
+    let tried = (0..220).map(|phase| {
         let mut rig = Rig::new();
         rig.run(STEP * phase);
         (rig.hosts, rig.wire.hop) = ([Host::Dead; 4], queue);
@@ -226,12 +231,9 @@ fn tries_before_its_leases_end(hosts: usize, queue: Duration) {
             rig.step();
         }
         let left = rig.child.answer().unwrap().frame.oldest + LEASE - rig.wire.now;
-        let notes = rig.run(left);
-        assert!(
-            notes.iter().filter(|&&notes| notes > 0).count() >= hosts,
-            "{queue:?}, in phase {phase}: it sent {notes:?}"
-        );
-    }
+        rig.run(left).iter().filter(|&&notes| notes > 0).count()
+    });
+    tried.min().unwrap()
 }
 
 #[test]

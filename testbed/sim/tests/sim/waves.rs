@@ -1,7 +1,6 @@
-//! Two builds whose messages differ by an added field run together.
+//! Every controller is restarted in turn, as for a new build with the same protocol.
 
 use poletop_scenario::cells;
-use poletop_sim::Options;
 
 use crate::field::with_fault;
 use crate::stage::{KILL, Stage, named, second_probe};
@@ -17,13 +16,13 @@ const WAVES: [&[&str]; 6] = [
 ];
 
 #[test]
-fn a_cluster_is_upgraded_in_waves_with_no_failsafe_but_at_the_gateway_that_restarts() {
+fn a_cluster_is_restarted_in_waves_with_no_failsafe_but_at_the_gateway_that_restarts() {
     let stage = Stage::village("probe", 26.0).deploy(11.5, second_probe());
     assert_eq!(WAVES.concat().len(), cells(&stage.0.grid, "controller", ["id"]).len());
     let restart =
         |stage: Stage, (turn, wave): (u32, &[&str])| stage.fault(f64::from(1 + 4 * turn), KILL, named(wave), 0.5);
     let stage = with_fault((0..).zip(WAVES).fold(stage, restart), 3.0, KILL, 0.2);
-    let outcome = stage.play_with(Options { restarts_upgrade: true, ..Options::default() });
+    let outcome = stage.play();
     outcome.assert_all_saved();
     let (failsafes, own) = (outcome.failsafes(), outcome.inverters("id", "f1b5"));
     assert!(failsafes.iter().all(|(device, _)| own.contains(device)), "{failsafes:?}");
