@@ -8,6 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::Result;
+use poletop_language::Program;
 use poletop_operator::{Change, Client, Outcome, Status, api};
 use poletop_plan::Revision;
 use poletop_plant::{Facts, GridModel};
@@ -139,6 +140,18 @@ fn id(number: usize) -> String {
     format!("scenario-{number}")
 }
 
+/// A schedule goes as `poletop schedule` sends it, since a day's text is more than the keepers take. One that the program in force
+/// cannot read goes as it is, and they say why.
+fn packed(mut change: Change, programs: &[Program]) -> Change {
+    if let Change::Schedule { relation, name, text, packed, .. } = &mut change {
+        let read = |declared| Upload::read(name, text.as_bytes(), declared, Default::default());
+        if let Ok(upload) = Declared::find(programs, relation).and_then(read) {
+            (*text, *packed) = (upload.pack(), true);
+        }
+    }
+    change
+}
+
 fn watch(desk: Weak<Desk>, learn: fn(&Desk)) {
     thread::spawn(move || {
         while let Some(desk) = desk.upgrade() {
@@ -150,7 +163,8 @@ fn watch(desk: Weak<Desk>, learn: fn(&Desk)) {
 
 impl Desk {
     fn ask(&self, id: String, request: &Request) {
-        let change = self.packed(request.clone().into_change(&id));
+        let program = self.replay.lock().expect("nothing panics holding it").program().cloned();
+        let change = packed(request.clone().into_change(&id), program.as_slice());
         let mut operation = Operation::sent(self.clock.now(), request, id.clone());
         let mut outcome = self.client.change_as(id.clone(), change);
         for _ in 1..if Operator::is_first(&operation) { FIRST_DEPLOY_TRIES } else { 1 } {
@@ -174,19 +188,6 @@ impl Desk {
         self.tell(News::Answered { operation, complaint });
     }
 
-    /// A schedule goes as `poletop schedule` sends it, since a day's text is more than the keepers take. One that the program
-    /// in force cannot read goes as it is, and they say why.
-    fn packed(&self, mut change: Change) -> Change {
-        if let Change::Schedule { relation, name, text, packed, .. } = &mut change {
-            let programs = Vec::from_iter(self.replay.lock().expect("nothing panics holding it").program().cloned());
-            let read = |declared| Upload::read(name, text.as_bytes(), declared, Default::default());
-            if let Ok(upload) = Declared::find(&programs, relation).and_then(read) {
-                (*text, *packed) = (upload.pack(), true);
-            }
-        }
-        change
-    }
-
     fn learn_status(&self) {
         if let Some(status) = self.client.status().ok().filter(|status| status.leader.is_some()) {
             *self.status.lock().expect("nothing panics holding it") = Some(status);
@@ -205,5 +206,24 @@ impl Desk {
     fn tell(&self, news: News) {
         // Nobody listens once the run is over.
         let _ = self.news.send(news);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_schedule_is_packed_if_the_program_declares_it() {
+        let text = "table lamp(id; controller) at controller. schedule most(lamp; kw: number) at lamp.";
+        let programs = [poletop_language::check("most.rules", text).unwrap()];
+        let rows = (0..59).map(|it| format!("a,2027-01-05T12:{it:02}:00Z,2027-01-05T12:{:02}:00Z,{it}\n", it + 1));
+        let text = "lamp,from,until,kw\n".to_owned() + &String::from_iter(rows);
+        let file = Arc::new(poletop_language::Sheet::parse("most.csv".into(), text.clone()).unwrap());
+        for (relation, is_declared) in [("most", true), ("least", false)] {
+            let change = Request::Schedule { relation: relation.into(), file: file.clone() }.into_change("1");
+            let Change::Schedule { text: sent, packed, .. } = packed(change, &programs) else { panic!("no schedule") };
+            assert_eq!((packed, sent.len() < text.len() / 4), (is_declared, is_declared));
+        }
     }
 }
