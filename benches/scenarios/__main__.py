@@ -8,7 +8,7 @@ import argparse
 import inspect
 from pathlib import Path
 
-import third_round  # noqa: F401 (it adds to the catalogue, as does the second round, which it imports)
+import workloads  # noqa: F401 (it adds to the catalogue, as do the rounds, which it imports)
 from catalogue import CATALOGUE
 from grid import Grid
 from scenario import Scenario

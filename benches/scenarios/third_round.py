@@ -127,6 +127,11 @@ def ordinary_day(scenario: Scenario) -> None:
     second_round.curtail_under_cloud(scenario, curtailing)
     taken = {feeder.id for feeder in curtailing}
     add_episodes(scenario, HARSH_PERIOD_S, step_s=1.0, feeders=[it for it in by_size if it.id not in taken])
+    spoil_the_radios(scenario)
+
+
+def spoil_the_radios(scenario: Scenario) -> None:
+    """As on an ordinary day: a tenth are weak, a few are dark, and each stalls now and then."""
     scenario.gateways = {
         "one_radio": True,
         "weak": dict(share=0.1, **HARSH),

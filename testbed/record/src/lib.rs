@@ -22,8 +22,8 @@ pub use growth::make_room;
 pub use merge::Share;
 pub use overrides::{Obedience, OverrideRequest};
 pub use plant::{
-    ByDevice, CommandLine, CommandSpell, Episode, FieldRecord, InputRecord, Lag, Offer, PlantRecord, Source, Totals,
-    Write,
+    ByDevice, CommandLine, CommandSpell, Episode, FieldRecord, GRACE, InputRecord, Lag, Offer, PlantRecord, Source,
+    Totals, Write, in_failsafe,
 };
 pub use quality::{Customer, Moment, Peak, Quality};
 pub use record::{Answer, Fault, FaultKind, HistoryEntry, Operation, Record, Run, Saved, Usage};

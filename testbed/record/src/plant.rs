@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Fault, Obedience, Quality, Series, Spans, Time, Traces};
 
+/// A gateway that is back in reach is still out of service for this long.
+pub const GRACE: Duration = Duration::from_secs(2);
+
 /// By device id.
 pub type ByDevice<T> = BTreeMap<Arc<str>, T>;
 
@@ -33,6 +36,8 @@ pub struct PlantRecord {
     pub traces: Vec<Traces>,
     pub episodes: Vec<Episode>,
     pub offers: Vec<Offer>,
+    /// When readings, states and calendars stood still.
+    pub frozen: Spans,
     pub totals: Totals,
 }
 
@@ -146,6 +151,21 @@ pub struct Write {
     pub source: Source,
     /// As far as its renewals moved it. It is [`Time::NEVER`] for an output that is declared `hold`.
     pub expires: Time,
+}
+
+/// When, within this span, an output with these writes had no computed value.
+pub fn in_failsafe(writes: &[Write], (from, until): (Time, Time)) -> Vec<(Time, Time)> {
+    let (mut since, mut spells) = (Some(from), Vec::new());
+    for write in writes.iter().take_while(|write| write.at < until) {
+        match write.source {
+            Source::Rule => {
+                spells.extend(since.take().filter(|&since| since < write.at).map(|since| (since, write.at)))
+            }
+            _ => since = since.or(Some(write.at.max(from))),
+        }
+    }
+    spells.extend(since.filter(|&since| since < until).map(|since| (since, until)));
+    spells
 }
 
 /// From an over-limit reading on a calm feeder until the last of its sharing inverters has been curtailed.
@@ -266,6 +286,7 @@ impl PlantRecord {
         self.episodes.sort_by(|a, b| (a.start, &a.feeder).cmp(&(b.start, &b.feeder)));
         self.offers.extend(other.offers);
         self.offers.sort_by(|a, b| (a.start, &a.feeder).cmp(&(b.start, &b.feeder)));
+        self.frozen = self.frozen.with(&other.frozen);
         self.totals.merge(other.totals);
     }
 

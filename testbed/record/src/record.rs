@@ -223,9 +223,20 @@ impl Record {
 
     /// When each controller or gateway was down, paused, cut off, dark or stalled: each stretch from its start to its end, or to the run's.
     pub fn outages(&self) -> BTreeMap<&str, Vec<(Time, Time)>> {
+        self.outages_by(self.all_faults())
+    }
+
+    /// The same, without the spells in which a radio is dark or stalls.
+    pub fn outages_but_spells(&self) -> BTreeMap<&str, Vec<(Time, Time)>> {
+        let mut faults = self.all_faults();
+        faults.retain(|fault| !matches!(fault.kind, FaultKind::Dark | FaultKind::Stall));
+        self.outages_by(faults)
+    }
+
+    fn outages_by<'r>(&self, faults: Vec<&'r Fault>) -> BTreeMap<&'r str, Vec<(Time, Time)>> {
         let mut outages: BTreeMap<&str, Vec<(Time, Time)>> = BTreeMap::new();
         let mut open: BTreeMap<(&str, FaultKind), Time> = BTreeMap::new();
-        for Fault { at, kind, controller } in self.all_faults() {
+        for Fault { at, kind, controller } in faults {
             let ends = match kind {
                 FaultKind::Restart => Some(FaultKind::Kill),
                 FaultKind::Resume => Some(FaultKind::Pause),

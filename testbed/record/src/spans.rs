@@ -11,6 +11,8 @@ use crate::Time;
 pub struct Spans(Vec<(Time, Time)>);
 
 impl Spans {
+    pub const NONE: Spans = Spans(Vec::new());
+
     /// None that is there already may begin after `to`.
     pub fn add(&mut self, mut from: Time, mut to: Time) {
         while let Some(last) = self.0.pop_if(|last| last.1 >= from) {

@@ -32,6 +32,11 @@ impl Override {
 }
 
 impl Overriding {
+    /// In seconds, if it is an override that ends by itself.
+    pub fn lifetime(&self) -> Option<u32> {
+        if let Overriding::Override(it) = self { it.for_s } else { None }
+    }
+
     pub fn verb(&self) -> &'static str {
         match self {
             Overriding::Override(it) if it.is_a_stop() => "stop",

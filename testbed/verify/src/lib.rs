@@ -22,7 +22,9 @@ use poletop_plan::Revision;
 use poletop_record::{Record, Time};
 use rayon::prelude::*;
 
+pub use checks::MAX_AGE;
 use checks::bystanders::Bystanders;
+pub use checks::convergence::{SURELY_FRESH, saved_as};
 use checks::in_force::Changes;
 pub use checks::in_force::InForce;
 use checks::reversal::Reversals;
@@ -30,7 +32,8 @@ use checks::{commands, convergence, duplicate, failsafe, lost_save, mixed_revisi
 use cuts::Cuts;
 use grants::Grants;
 use history::History;
-pub use revisions::Effort;
+pub use poletop_protocol::report::is_clock;
+pub use revisions::{Binding, Effort, Prepared, prepare};
 use tally::Tallies;
 pub use verdict::{Verdict, Violation};
 

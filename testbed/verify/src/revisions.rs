@@ -39,7 +39,7 @@ pub struct Prepared<'a> {
 
 impl Prepared<'_> {
     /// Adds a reading of a cut. The values of equipment come from the plant's record; the traces give only the times.
-    pub fn add(&self, readings: &mut Readings, part: &Part, Reading { input, at, own }: &Reading) {
+    pub(crate) fn add(&self, readings: &mut Readings, part: &Part, Reading { input, at, own }: &Reading) {
         let (input, series) = &part.inputs[*input];
         if let Some(values) = own {
             let devices = readings.inputs.entry(input.name.to_string()).or_default();
@@ -84,11 +84,15 @@ impl Binding<'_> {
     }
 
     pub fn add(&self, readings: &mut Readings, device: &Arc<str>, sample: &Sample) {
-        if !readings.inputs.contains_key(self.name) {
-            readings.inputs.insert(self.name.into(), BTreeMap::new());
+        if let Some(values) = self.values(sample) {
+            self.insert(readings, device, values);
         }
-        if let Some((values, devices)) = self.values(sample).zip(readings.inputs.get_mut(self.name)) {
-            devices.insert(device.clone(), values);
+    }
+
+    pub fn insert(&self, readings: &mut Readings, device: &Arc<str>, values: Vec<Number>) {
+        match readings.inputs.get_mut(self.name) {
+            Some(devices) => drop(devices.insert(device.clone(), values)),
+            None => drop(readings.inputs.insert(self.name.into(), [(device.clone(), values)].into())),
         }
     }
 }

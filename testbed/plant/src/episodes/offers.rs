@@ -6,13 +6,13 @@
 use std::time::Duration;
 
 use poletop_language::Number;
-use poletop_record::{Episode, Offer, Time};
+use poletop_record::{Episode, GRACE, Offer, Time};
 use rustc_hash::FxHashMap;
 
 use super::watch::CALM;
 use super::{Episodes, NOTHING_KW, Place};
 use crate::feeder::Feeder;
-use crate::field::{Field, GRACE};
+use crate::field::Field;
 
 /// An inverter that has been out of service comes back from its fail-safe, and no system can raise its limit faster than
 /// the program does. So for this long it need not have reached its rating.

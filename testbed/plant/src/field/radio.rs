@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use poletop_record::{Fault, FaultKind, Time};
+use poletop_record::{Fault, FaultKind, GRACE, Time};
 use poletop_scenario::{GatewayLinks, Spells};
 use rand::RngExt;
 use rand_distr::Exp1;
 
-use super::service::GRACE;
 use super::{Event, Field};
 use crate::{Random, random_for};
 

@@ -1,14 +1,9 @@
 //! When a gateway could have been served by a perfect system. Only the scenario and its faults decide that.
 
-use std::time::Duration;
-
-use poletop_record::{Spans, Time};
+use poletop_record::{GRACE, Spans, Time};
 use rustc_hash::FxHashSet;
 
 use super::Field;
-
-/// A gateway that is back in reach is still out of service for this long.
-pub const GRACE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Service {

@@ -108,6 +108,7 @@ impl Plant {
             begun: false,
             calendar_ms: poletop_scenario::CALENDAR_S * 1_000,
             frozen_until: Time(0),
+            frozen: Default::default(),
             frozen_for: Default::default(),
             late_failsafes: 0,
             unattended: Default::default(),

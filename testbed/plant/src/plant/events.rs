@@ -73,6 +73,7 @@ impl Plant {
             }
             PlantEvent::Freeze { lasting } => {
                 self.frozen_until = self.frozen_until.max(end(lasting));
+                self.frozen.add(start, self.frozen_until);
                 // A closing freeze costs little, and would flatter a short run more than a long one.
                 if let Some(zero) = self.zero.filter(|&zero| self.frozen_until >= zero + self.length) {
                     self.field.read_meters(start - zero);

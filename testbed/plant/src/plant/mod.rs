@@ -66,6 +66,8 @@ pub struct Plant {
     /// What the gateways' calendars read at the start, since 1970.
     calendar_ms: i64,
     frozen_until: Time,
+    /// For the record.
+    frozen: poletop_record::Spans,
     /// How long the calendar has stood still for.
     frozen_for: Duration,
     times_reactions: bool,

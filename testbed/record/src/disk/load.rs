@@ -32,8 +32,19 @@ impl Record {
         let path = folder.join("run.json");
         let file: RunFile =
             serde_json::from_str(&read(&path)?).with_context(|| format!("{} is damaged", path.display()))?;
-        let RunFile { run, commands, commands_in_doubt, obedience, field, episodes, offers, totals, revisions, .. } =
-            file;
+        let RunFile {
+            run,
+            commands,
+            commands_in_doubt,
+            obedience,
+            field,
+            episodes,
+            offers,
+            frozen,
+            totals,
+            revisions,
+            ..
+        } = file;
         Ok(Record {
             run,
             plant: PlantRecord {
@@ -43,6 +54,7 @@ impl Record {
                 field,
                 episodes,
                 offers,
+                frozen,
                 totals,
                 ..PlantRecord::default()
             },

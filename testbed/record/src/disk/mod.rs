@@ -28,6 +28,8 @@ struct RunFile {
     episodes: Vec<Episode>,
     #[serde(default)]
     offers: Vec<Offer>,
+    #[serde(default)]
+    frozen: crate::Spans,
     totals: Totals,
     /// The file name of each revision's program, and the revision whose folder has each of its sheets.
     revisions: Vec<RevisionFiles>,

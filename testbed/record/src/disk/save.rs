@@ -61,6 +61,7 @@ impl Record {
             field: self.plant.field.clone(),
             episodes: self.plant.episodes.clone(),
             offers: self.plant.offers.clone(),
+            frozen: self.plant.frozen.clone(),
             totals: self.plant.totals.clone(),
             revisions: self.save_revisions(&folder.join("revisions"))?,
         };

@@ -180,5 +180,5 @@ fn known_issue_an_island_obeys_a_tag_that_it_cannot_hear_of() {
     let ends = writes.iter().skip(1).map(|next| next.at).chain([outcome.record.run.end]);
     let raised =
         writes.iter().zip(ends).filter(|(it, _)| it.value > Number::ZERO).map(|(it, end)| (end - it.at).as_secs_f64());
-    poletop_known::Issue { measure: "seconds for which it is raised", right: 0.0, worst: 8.0 }.is(raised.sum());
+    poletop_known::Issue { measure: "seconds for which it is raised", right: 0.0, worst: 6.0 }.is(raised.sum());
 }

@@ -58,7 +58,7 @@ fn traffic_stays_under_the_ceiling_whatever_fails_slows_or_oscillates() {
 #[test]
 fn known_issue_traffic_with_local_gateways_stays_under_the_last_releases_ceiling() {
     let loads = under_todays_ceilings(Attachment::Local).into_iter().map(|it| it.kbit_s / it.released);
-    poletop_known::Issue { measure: "times the ceiling as released", right: 1.0, worst: 1.8 }
+    poletop_known::Issue { measure: "times the ceiling as released", right: 1.0, worst: 1.7 }
         .is(loads.fold(0.0, f64::max));
 }
 

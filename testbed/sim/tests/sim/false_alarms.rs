@@ -45,7 +45,7 @@ fn no_twin_computes_a_setpoint_while_no_packet_is_lost() {
 fn known_issue_what_standard_links_lose_has_no_twin_compute_a_setpoint() {
     let outcome = Stage::village("probe", 120.0).play();
     let shares = POLES.map(|pole| 1.0 - outcome.share_of(outcome.inverters("controller", pole)[0], pole, 0.0));
-    poletop_known::Issue { measure: "twins' share of one pole's setpoints", right: 0.0, worst: 0.1 }
+    poletop_known::Issue { measure: "twins' share of one pole's setpoints", right: 0.0, worst: 0.06 }
         .is(shares.into_iter().fold(0.0, f64::max));
 }
 

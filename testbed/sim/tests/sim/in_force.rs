@@ -112,5 +112,5 @@ fn known_issue_a_stream_of_facts_costs_no_failsafe_on_boards_with_little_time_to
             .sum::<usize>()
     };
     assert_eq!(failsafes(1), 0, "even one fact is too much");
-    poletop_known::Issue { measure: "fail-safes in three draws", right: 0.0, worst: 9999.0 }.counts(failsafes(31));
+    poletop_known::Issue { measure: "fail-safes in three draws", right: 0.0, worst: 1000.0 }.counts(failsafes(31));
 }

@@ -58,7 +58,7 @@ fn an_old_gateway_that_restarts_alone_writes_nothing_to_a_device_that_has_moved(
 
 #[test]
 fn known_issue_e10_no_failsafe_comes_out_of_order_from_an_old_disk() {
-    poletop_known::Issue { measure: "writes after the new gateway", right: 0.0, worst: 9.0 }
+    poletop_known::Issue { measure: "writes after the new gateway", right: 0.0, worst: 6.0 }
         .is(late_failsafes_after_a_move(Disk::Old) as f64);
 }
 

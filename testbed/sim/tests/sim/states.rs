@@ -878,7 +878,7 @@ fn known_issue_a_local_gateway_that_dies_as_its_pole_is_paused_costs_the_others_
     let draws = kill_f1b5(stage, 2.2, 4.0).fault(2.4, Fault::Pause, named(&["p2"]), 3.0).draws(24);
     let draws =
         draws.map(|stage| stage.play().writes("limit", "f1i0").filter(|it| it.source != Source::Rule).count() as f64);
-    poletop_known::Issue { measure: "a bystander's fail-safes", right: 0.0, worst: 9.0 }.is_on_average(8, draws);
+    poletop_known::Issue { measure: "a bystander's fail-safes", right: 0.0, worst: 0.75 }.is_on_average(8, draws);
 }
 
 /// Only the twins of the pole have its last readings.

@@ -153,7 +153,7 @@ fn known_issue_poles_with_many_gateways_do_not_keep_their_harsh_links_full() {
         let late = &report.controller.packets_by_second[8..];
         late.iter().map(|&packets| packets as f64).sum::<f64>() / late.len() as f64
     });
-    poletop_known::Issue { measure: "packets a second", right: 5500.0, worst: 99999.0 }.is_on_average(2, draws);
+    poletop_known::Issue { measure: "packets a second", right: 5500.0, worst: 8000.0 }.is_on_average(2, draws);
 }
 
 /// Each inverter follows its own bus.
@@ -281,9 +281,17 @@ fn known_issue_c17_a_cold_start_on_boards_with_no_time_to_spare_takes_under_ten_
     let draws = (1..=5).map(|seed| {
         let mut stage = lakeshore(1.0, seed);
         stage.0.board_cores = 0.003;
-        simulate(&stage).run.zero.seconds()
+        let record = simulate(&stage);
+        let served_at = |writes: &Vec<poletop_record::Write>| {
+            writes.iter().find(|it| it.source == poletop_record::Source::Rule).map_or(record.run.end, |it| it.at)
+        };
+        let inverters = poletop_scenario::cells(&stage.0.grid, "inverter", ["id"]);
+        let limits = record.plant.writes.get("limit");
+        let waits = inverters.iter().map(|&[id]| limits.and_then(|it| it.get(id)).map_or(record.run.end, served_at));
+        waits.map(|at| (at.seconds() - 10.0).max(0.0)).sum::<f64>() / inverters.len() as f64
     });
-    poletop_known::Issue { measure: "seconds to start", right: 10.0, worst: 99.0 }.is_on_average(3, draws);
+    poletop_known::Issue { measure: "seconds beyond ten that an inverter waits", right: 0.0, worst: 10.9 }
+        .is_on_average(3, draws);
 }
 
 /// Leases lapse while the change is being learnt, so only later writes count. The links lose packets too, and a death just

@@ -207,13 +207,7 @@ fn in_failsafe(record: &Record, history: &History) -> Vec<Span> {
     if record.run.share.is_some() && history.writes.is_empty() {
         return Vec::new();
     }
-    let (zero, end) = (record.run.zero, record.run.end);
-    let changes = history.held(zero, end).map(|held| {
-        (held.map_or(zero, |write| write.at.max(zero)), held.is_some_and(|write| write.source == Source::Rule))
-    });
-    let changes = changes.dedup_by(|one, next| one.1 == next.1).chain([(end, true)]);
-    let spells = changes.tuple_windows().filter(|((from, is_served), (until, _))| !is_served && from < until);
-    spells.map(|((from, _), (until, _))| (from, until)).collect()
+    poletop_record::in_failsafe(history.writes, (record.run.zero, record.run.end))
 }
 
 /// The first run of stretches that lie close together and add up to [`LONGEST`]: its start, its end and its sum.

@@ -60,6 +60,11 @@ impl Outputs {
         }
         warn_of_idle_devices(record);
         print!("{report}");
+        let any_program = poletop_timing::time(record, &report);
+        match &any_program {
+            Some(timing) => print!("\n{timing}"),
+            None => println!("\nThis grid is too large for every reaction to be timed."),
+        }
         if !verdict.promises_kept() || !verdict.excused.is_empty() || verdict.late_failsafes > 0 {
             print!("\n{verdict}");
         } else if verdict.unchecked.total() > 0 {
@@ -79,7 +84,10 @@ impl Outputs {
         }
         if let Some(path) = &self.report {
             let compared = runs[1..].iter().map(|run| Compared { program: &run.name, report: &run.report }).collect();
-            write(path, serde_json::to_string_pretty(&ReportFile { report: &runs[0].report, compared })? + "\n")?;
+            write(
+                path,
+                serde_json::to_string_pretty(&ReportFile { report: &runs[0].report, any_program, compared })? + "\n",
+            )?;
         }
         saved?;
         if let Some(path) = &self.plot {
@@ -100,6 +108,7 @@ impl Outputs {
 struct ReportFile<'a> {
     #[serde(flatten)]
     report: &'a Report,
+    any_program: Option<poletop_timing::Timing>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     compared: Vec<Compared<'a>>,
 }
