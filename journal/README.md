@@ -186,6 +186,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | entry | does it stand? |
 | --- | --- |
 | [Generating Lakeshore](lakeshore.md) | Yes |
+| [Timing any program](timing-any-program.md) | Yes |
 | [Measuring a bad day](measuring-a-bad-day.md) | Yes |
 | [The plant: physics, determinism and lag](plant.md) | In part: see [plant-with-gateways](plant-with-gateways.md) |
 | [The plant's process, with a real gateway for each bus](plant-with-gateways.md) | Yes |

@@ -1,5 +1,6 @@
 """Three programs that are nothing like curtailment. Each has an ordinary day, then faults, and then changes."""
 
+import sys
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime, timedelta
@@ -127,11 +128,11 @@ def one_signal(scenario: Scenario) -> None:
         share = round(max(-1, min(1, 0.8 * share + random.gauss(0, 0.35))), 3)
         play(scenario, at, signal(share))
 
-    others = [area for area in grid.areas if area != region_of[market]]
-    if not others:
-        raise SystemExit("one-signal needs a grid with two areas or more")
-    lasting, cut_off = scenario.seconds * FAULTS_FOR, grid.areas[random.choice(others)]
-    scenario.add(scenario.seconds * FAULTS_AT, "cut", lasting, controllers=cut_off, devices=True)
+    if others := [area for area in grid.areas if area != region_of[market]]:
+        lasting, cut_off = scenario.seconds * FAULTS_FOR, grid.areas[random.choice(others)]
+        scenario.add(scenario.seconds * FAULTS_AT, "cut", lasting, controllers=cut_off, devices=True)
+    else:
+        print("warning: this grid has one area, so one-signal cuts no region off", file=sys.stderr)
     derated = [{"region": area, "kw": round(0.4 * fleets[area], 1)} for area in random.choices(list(fleets), k=3)]
     add_changes(scenario, "region_room", derated)
 
