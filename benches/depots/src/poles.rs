@@ -176,7 +176,15 @@ impl Devices {
             let device = output.device.id.clone();
             report.add_output(
                 &output.name,
-                OutputReport { device, written, obeyed, failure: None, overrides: Vec::new() },
+                OutputReport {
+                    device,
+                    written,
+                    obeyed,
+                    held_back: None,
+                    claim: None,
+                    failure: None,
+                    overrides: Vec::new(),
+                },
             );
         }
         report

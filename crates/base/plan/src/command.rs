@@ -20,6 +20,20 @@ pub enum OutputKind {
     State(Arc<StateSpec>),
 }
 
+/// Which of several values a leased output takes. That is also the direction in which it is tightened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Take {
+    Min,
+    Max,
+}
+
+impl Take {
+    /// Whether one value is tighter than the other.
+    pub fn prefers(self, one: Number, other: Number) -> bool {
+        if self == Take::Min { one < other } else { one > other }
+    }
+}
+
 /// A state's declaration, as its gateway needs it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StateSpec {

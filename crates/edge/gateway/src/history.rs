@@ -201,7 +201,7 @@ impl History {
             tally.times[control.place()] += watched;
             // An override bounds a fail-safe as it does a computed value.
             let is_bounded =
-                !port.is_hold && matches!(control, Control::Override | Control::Failsafe | Control::Lapsed);
+                !port.is_hold() && matches!(control, Control::Override | Control::Failsafe | Control::Lapsed);
             let holding = || port.overrides.iter().filter(move |it| is_bounded && it.allowed.is_bounded_at(written));
             if holding().next().is_some() {
                 tally.overridden += watched;

@@ -214,8 +214,10 @@ impl Gateway {
             let output = OutputReport {
                 device: port.device.id.clone(),
                 // The driver may have spared a command that was in force.
-                written: port.last().filter(|last| !(port.is_hold && last.is_unnumbered())).map(written),
+                written: port.last().filter(|last| !(port.is_hold() && last.is_unnumbered())).map(written),
                 obeyed: obeyed.map(|it| Obeyed { answer: it.answer.filter(|_| wants_answers), ..it }),
+                held_back: port.held_back(now).filter(|_| wants_answers).cloned().map(Box::new),
+                claim: port.winner(now).filter(|_| wants_answers).map(|claim| Box::new(claim.reported(now))),
                 failure: self.inspection.failure(port).cloned(),
                 overrides: self.overrides.reported_for(port, wants_answers),
             };

@@ -294,7 +294,7 @@ impl Gateway {
             devices.outputs.recall_afresh(&device, &output, out.now);
         }
         for port in
-            devices.outputs.ports().iter().filter(|port| port.is_hold && is_write_only(&port.device, &port.name))
+            devices.outputs.ports().iter().filter(|port| port.is_hold() && is_write_only(&port.device, &port.name))
         {
             let name = (port.device.clone(), port.name.clone());
             if permits.names(&port.device) && !permits.witness.opened.contains_key(&name) {

@@ -9,10 +9,10 @@ pub use poletop_plan::write::Source;
 use poletop_plan::{Command, DeviceName, KeyGeneration, Memory, NodeId, Revision, Rows, deflate};
 use serde::{Deserialize, Serialize};
 
-use crate::Remote;
 use crate::history::{Cursor, Pace, Page};
 use crate::leaf::Values;
 use crate::link::MAX_DATAGRAM;
+use crate::{Reason, Remote};
 
 /// What a poor link has left for replies, beside the frames. After a reply of several datagrams, a gateway hears no
 /// question until it would have been sent at this rate.
@@ -29,7 +29,7 @@ pub const FAILING_DISK: &str = "its gateway cannot write to its disk, which has 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Query {
     pub number: u64,
-    /// Whether to name the answer behind each command, which only `why` needs.
+    /// Whether to say what is behind each command, which only `why` needs.
     pub wants_answers: bool,
     /// The gateway's choices and answers whose readings `why` needs.
     pub steps: Vec<Remote>,
@@ -147,6 +147,10 @@ pub struct OutputReport {
     pub written: Option<Written>,
     /// The last command that was carried out, unless the readings behind it have since grown too old.
     pub obeyed: Option<Obeyed>,
+    /// This and the next are left out unless [`Query::wants_answers`].
+    pub held_back: Option<Box<HeldBack>>,
+    /// The one that has won, if the output is leased.
+    pub claim: Option<Box<Claimed>>,
     /// Why the driver cannot get writes through to the equipment.
     pub failure: Option<String>,
     /// Those that bound it. Their owners and reasons are left out unless [`Query::wants_answers`].
@@ -168,6 +172,29 @@ pub struct Obeyed {
     pub revision: Revision,
     /// Left out unless [`Query::wants_answers`].
     pub answer: Option<Remote>,
+}
+
+/// A command that the rules give, and that is not in force.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldBack {
+    /// `None` if the gateway did not get so far as to compute it.
+    pub command: Option<Command>,
+    /// Of the plan.
+    pub revision: Revision,
+    pub reason: Reason,
+}
+
+/// What one program asks of a leased output, before any override.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Claimed {
+    /// `None` if it asks for the fail-safe, or its lease has ended.
+    pub value: Option<Number>,
+    pub failsafe: Number,
+    /// Of its lease.
+    pub left_ms: u32,
+    pub revision: Revision,
+    /// The controller whose answer it was, or the gateway itself.
+    pub host: Arc<str>,
 }
 
 /// Whether an input of this name is the calendar.

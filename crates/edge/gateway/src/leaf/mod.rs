@@ -10,6 +10,7 @@ mod fallback;
 mod obeying;
 mod reading;
 mod running;
+mod shortfall;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

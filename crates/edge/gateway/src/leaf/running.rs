@@ -175,7 +175,10 @@ impl Running {
         self.obedience.hear(charge, &answer.received.frame, &mut devices.outputs, out.now);
         if is_new || self.computation.has_own_lane() {
             let joined = self.pass_down(charge, answer, Some(answer.received.clone()), devices, out);
-            out.counters.late_answers += u64::from(joined == Err(Unusable::Late) && is_new);
+            if joined == Err(Unusable::Late) && is_new {
+                out.counters.late_answers += 1;
+                self.obedience.note_lateness(charge, &mut devices.outputs, out.now);
+            }
             out.counters.malformed += u64::from(joined == Err(Unusable::Malformed) && is_new);
             (self.has_joined, self.allowed) = (joined.is_ok(), None);
             served = joined.unwrap_or(Served::Refused);
@@ -225,7 +228,8 @@ impl Running {
             longest_hold_up: answer.rhythm.longest_hold_up(charge.duty.depth),
             expires: commands.cut.oldest.min(frame.oldest) + LEASE,
         };
-        let Outcome { obeyed, is_put_off, is_refused } = self.obedience.obey(charge, commands, &origin, devices, out);
+        let Outcome { obeyed, is_put_off, is_refused, .. } =
+            self.obedience.offer(charge, commands, &origin, devices, out);
         if cut == own {
             self.reader.record(charge, own.number, parent, out);
             out.trace(|| Trace::Answered { answer: own.number, lane: charge.duty.depth, parent });

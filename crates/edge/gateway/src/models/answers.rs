@@ -7,8 +7,8 @@ use poletop_plan::{Command, DeviceName, Output, OutputKind, Revision};
 use poletop_protocol::timing::LEASE;
 use stateright::{Model, Property};
 
-use super::{Printed, REVISIONS_NEVER_FALL, VERSIONS_RISE, assert_fails, assert_holds, outside};
-use crate::outputs::{Grant, Outputs};
+use super::{Printed, REVISIONS_NEVER_FALL, VERSIONS_RISE, assert_fails, assert_holds, offer, outside};
+use crate::outputs::Outputs;
 use crate::{Action, Instant, Saved, Source, Write};
 
 const NEVER_TWICE: &str = "a value that is in force is not written again";
@@ -122,23 +122,10 @@ impl Model for Answers {
                     state.deploy(Some(kind.clone()));
                 }
                 let value = value.map(|value| Number::from_integer(value).unwrap());
-                let expires = now - Duration::from_secs(age_s) + LEASE;
-                let grant = Grant {
-                    revision: Revision(revision),
-                    host: &"host".into(),
-                    missing: 0,
-                    unread: &Default::default(),
-                    rests_on_a_ramp: false,
-                    is_fallible: false,
-                    is_marked: false,
-                    shares_rows: false,
-                    oldest: expires - LEASE,
-                    expires,
-                };
-                let command = value.map_or(Command::Failsafe, Command::Set);
-                if state.outputs.admit(0, &command, &grant, now).is_ok() || self.0 == Some(Flaw::ObeysWhatIsNotAdmitted)
-                {
-                    state.outputs.obey(0, &kind, &command, &grant, &mut out);
+                let oldest = now - Duration::from_secs(age_s);
+                let (command, expires) = (value.map_or(Command::Failsafe, Command::Set), oldest + LEASE);
+                let how = if self.0 == Some(Flaw::ObeysWhatIsNotAdmitted) { Outputs::force } else { Outputs::offer };
+                if offer(&mut state.outputs, how, (&kind, command), (Revision(revision), oldest), &mut out) {
                     // Leaving a held value as it is is also an answer, and has its time like any other.
                     allowed = Some(expires).filter(|_| value.is_some() || kind == HOLD);
                 }

@@ -9,11 +9,15 @@ mod permits;
 use std::fmt::Debug;
 use std::hash::{Hash, Hasher};
 
-use poletop_plan::NodeId;
+use poletop_plan::{Command, NodeId, OutputKind, Revision};
+use poletop_protocol::Frame;
 use poletop_protocol::link::{Links, Unsecured};
+use poletop_protocol::timing::LEASE;
 use stateright::{Checker, HasDiscoveries, Model};
 
+use crate::outputs::{Grant, Offer, Outputs, Taken};
 use crate::outside::Outside;
+use crate::trail::Route;
 use crate::{Instant, Saved};
 
 const VERSIONS_RISE: &str = "versions rise";
@@ -45,6 +49,55 @@ fn outside(now: Instant, saved: Saved) -> Outside {
         poletop_plan::Memory::UNLIMITED,
         false,
     )
+}
+
+/// Offers the only output a command from a whole answer that has only the gateway's own readings. Says whether it was taken.
+fn offer(
+    outputs: &mut Outputs,
+    how: fn(&mut Outputs, usize, &Offer, &mut Outside) -> Taken,
+    (kind, command): (&OutputKind, Command),
+    (revision, oldest): (Revision, Instant),
+    out: &mut Outside,
+) -> bool {
+    let answer = Frame::empty(1, oldest);
+    let grant = Grant {
+        revision,
+        host: &"host".into(),
+        missing: 0,
+        unread: &answer.unread,
+        rests_on_a_ramp: false,
+        is_fallible: false,
+        is_marked: false,
+        shares_rows: false,
+        oldest,
+        expires: oldest + LEASE,
+    };
+    let (came, rewired_after) = (Instant::LONG_AGO, Revision(0));
+    let offer = Offer {
+        kind,
+        command,
+        distrusted: None,
+        grant,
+        route: Route {
+            plan: revision,
+            answer: &answer,
+            came,
+            at: None,
+            earliest_own: 0,
+            added: None,
+            oldest,
+            rewired_after,
+        },
+        is_partial: false,
+        is_whole: true,
+        short_until: Instant::NEVER,
+        is_premature: false,
+        deadline: Instant::NEVER,
+        is_being_delivered: false,
+    };
+    let is_taken = !matches!(how(outputs, 0, &offer, out), Taken::Not(_));
+    outputs.forget_what_decides_nothing();
+    is_taken
 }
 
 fn assert_holds<M>(model: M)

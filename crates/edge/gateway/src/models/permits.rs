@@ -8,11 +8,10 @@ use std::time::Duration;
 use poletop_number::Number;
 use poletop_plan::permit::{Holding, Permit, Terms, number_at};
 use poletop_plan::{Assignment, Command, DeviceName, Duty, NodeId, Output, OutputKind, Revision};
-use poletop_protocol::timing::LEASE;
 use stateright::{Model, Property};
 
-use super::{Printed, REVISIONS_NEVER_FALL, VERSIONS_RISE, assert_fails, assert_holds, outside};
-use crate::outputs::{Grant, Outputs};
+use super::{Printed, REVISIONS_NEVER_FALL, VERSIONS_RISE, assert_fails, assert_holds, offer, outside};
+use crate::outputs::Outputs;
 use crate::outside::{Disk, Outside};
 use crate::permits::Permits;
 use crate::{Action, Instant, Saved, Source, Write};
@@ -202,21 +201,9 @@ impl Story {
             }
             Step::Answer(_, revision) => {
                 let (revision, Output { kind, .. }) = (Revision(revision as u64), output());
-                let grant = Grant {
-                    rests_on_a_ramp: false,
-                    is_fallible: false,
-                    is_marked: false,
-                    shares_rows: false,
-                    revision,
-                    host: &"host".into(),
-                    missing: 0,
-                    unread: &Default::default(),
-                    oldest: NOW,
-                    expires: NOW + LEASE,
-                };
-                let is_in_service = gateway.outputs.ports().first()?.right.covers(&kind);
-                (is_in_service && gateway.outputs.admit(0, &Command::Failsafe, &grant, NOW).is_ok()).then_some(())?;
-                gateway.outputs.obey(0, &kind, &Command::Set(Number::ONE), &grant, out);
+                gateway.outputs.ports().first()?;
+                let command = (&kind, Command::Set(Number::ONE));
+                offer(&mut gateway.outputs, Outputs::offer, command, (revision, NOW), out).then_some(())?;
             }
             Step::DriverLetsGo(_) => {
                 let lapse = gateway.with_driver.take();

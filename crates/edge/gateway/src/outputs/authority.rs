@@ -105,6 +105,7 @@ impl Port {
         self.writer.end_lease(out);
         self.writer.backers.clear();
         self.trail = Trail::default();
-        self.writer.last.take().inspect(|_| self.obeyed = None).is_some() | self.writer.if_vacant.take().is_some()
+        self.writer.last.take().inspect(|_| (self.obeyed, self.held_back) = (None, None)).is_some()
+            | self.writer.if_vacant.take().is_some()
     }
 }

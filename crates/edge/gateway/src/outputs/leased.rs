@@ -1,63 +1,110 @@
-//! An output with a fail-safe. Each value is a lease, which answers renew and which ends in that fail-safe.
-
-use std::sync::Arc;
+//! An output with a fail-safe. It has what its claims [merge](claim::merge) to, as a lease that answers renew and that ends in
+//! the fail-safe. While no answer speaks for it, the gateway itself claims that fail-safe.
 
 use poletop_number::Number;
+use poletop_plan::Revision;
 use poletop_plan::overrides::LIMIT;
-use poletop_plan::{Command, Revision};
 use poletop_protocol::timing::LEASE;
 
+use super::claim::{self, Change, Claim, Setting};
 use super::writer::Term;
-use super::{Grant, Port, Right};
+use super::{Port, Right};
 use crate::outside::Outside;
-use crate::{Action, Instant, Lease, Source, Write, sent};
+use crate::{Action, Instant, Source, Write, sent};
 
 impl Port {
-    pub(super) fn obey_leased(
-        &mut self,
-        failsafe: Number,
-        command: &Command,
-        grant: &Grant,
-        out: &mut Outside,
-    ) -> Option<u64> {
-        let (value, source) = match *command {
-            Command::Set(value) => (value, Source::Rule),
-            _ => (failsafe, Source::Failsafe),
-        };
-        let (value, failsafe) = self.bounding.follow(value, failsafe);
-        let is_same = |last: &Write| (last.value, last.source, last.revision) == (value, source, grant.revision);
-        if self.last().is_some_and(is_same) {
-            self.writer.renew(grant.expires, out);
-        } else {
-            let lease = Lease { failsafe, expires: grant.expires };
-            self.write((value, source), (grant.revision, grant.host.clone()), lease, out);
+    pub(super) fn change(&mut self, change: Change, out: &mut Outside) {
+        match change {
+            Change::None => {}
+            Change::Renew(expires) => self.writer.renew(expires, out),
+            Change::Write(Setting { value, source, lease, revision, host }) => {
+                let write = self.writer.numbered((value, source), (revision, host), Term::Lease(lease));
+                self.held.end(&self.writer, out);
+                out.counters.writes += 1;
+                self.writer.send(write, out);
+            }
         }
-        self.writer.note_backer(grant);
-        self.last().filter(|_| source == Source::Rule).map(|last| last.version)
     }
 
-    /// Gives it its fail-safe, if nobody has spoken for it.
+    /// What the claims that it has would change.
+    fn merge(&self, last: Option<&Write>, now: Instant) -> Change {
+        claim::merge(self.claim.as_slice(), (None, self.bounding.allowed), last, now)
+    }
+
+    /// The claim whose value is in force, as far as overrides allow.
+    pub fn winner(&self, now: Instant) -> Option<&Claim> {
+        self.last()?.lease.and(claim::winner(self.claim.as_slice(), None, now))
+    }
+
+    /// The fail-safe that its lease would have with no override.
+    pub(super) fn declared_failsafe(&self) -> Number {
+        self.claim.as_ref().map_or(Number::ZERO, |claim| claim.failsafe)
+    }
+
+    /// Its claim counts no longer than this. What has been written keeps its lease.
+    pub(super) fn end_claim_by(&mut self, end: Instant) {
+        self.basis.expires = self.basis.expires.min(end);
+        if let Some(claim) = &mut self.claim {
+            claim.expires = claim.expires.min(end);
+        }
+    }
+
+    /// Its bounds or its fail-safe have changed. A claim keeps its end, so neither makes anything last longer.
+    pub(super) fn rewrite(&mut self, out: &mut Outside) {
+        let allowed = self.bounding.allowed;
+        let Some(last @ Write { lease: Some(lease), .. }) = self.last() else { return };
+        let (lease, newest) = (*lease, self.assigned_failsafe());
+        // A dropped output is taken up again only to bring it within the bounds.
+        if self.writer.is_left_alone && (self.is_hold() || allowed.includes(last.value)) {
+            return;
+        }
+        if last.is_unnumbered() {
+            if matches!(self.right, Right::Failsafe | Right::Write) {
+                let (revision, declared) = newest.unwrap_or((last.revision, self.declared_failsafe()));
+                self.fail_safe_unnumbered(revision, declared, out);
+            }
+            return;
+        }
+        let can_wait = self.floor > last.revision && allowed.includes(last.value) && allowed.includes(lease.failsafe);
+        if (last.source == Source::Lapse || can_wait) && newest.is_some_and(|(newest, _)| newest > last.revision) {
+            // It is about to be given that plan's fail-safe.
+            return;
+        }
+        // Its lease may have been cut short.
+        if let Some(claim) = &mut self.claim {
+            claim.expires = claim.expires.min(lease.expires);
+        }
+        let backers = std::mem::take(&mut self.writer.backers);
+        self.change(self.merge(self.last(), out.now), out);
+        self.writer.backers = backers;
+    }
+
+    /// Gives it its fail-safe, if nobody has spoken for it, in the way that the gateway has a right to.
     pub(super) fn fail_safe_if_due(&mut self, out: &mut Outside) {
-        let (allowed, moved_to) = (self.bounding.allowed, self.moved_to.take());
+        let moved_to = self.moved_to.take();
         let Some((revision, failsafe)) = self.assigned_failsafe() else { return self.leave_alone(out) };
+        let bounded = self.bounding.allowed.bound(failsafe);
         match self.right {
             _ if self.awaits_its_rows(out) => {}
             Right::Failsafe => self.fail_safe_unnumbered(revision, failsafe, out),
-            Right::IfVacant if self.writer.if_vacant != Some(allowed.bound(failsafe)) => {
-                let failsafe = *self.writer.if_vacant.insert(allowed.bound(failsafe));
-                out.actions.push_back(Action::WriteIfVacant(self.writer.unnumbered(revision, failsafe, out)));
+            Right::IfVacant if self.writer.if_vacant != Some(bounded) => {
+                self.writer.if_vacant = Some(bounded);
+                out.actions.push_back(Action::WriteIfVacant(self.writer.unnumbered(revision, bounded, out)));
             }
-            Right::Write if revision >= self.floor && out.has_come(self.unspoken_from(allowed.bound(failsafe))) => {
+            Right::Write if revision >= self.floor && out.has_come(self.unspoken_from(bounded)) => {
                 // A later plan's fail-safe would shut out that plan's answers. But a thief may have sealed one from before a revocation.
                 let moved_to = moved_to.filter(|it| it.0 == self.floor && it.0.generation() == revision.generation());
                 let (revision, failsafe) = moved_to.unwrap_or((revision, failsafe));
-                let (_, failsafe) = self.bounding.follow(failsafe, failsafe);
-                let lease = Lease { failsafe, expires: out.now + LEASE };
                 self.floor = revision;
-                self.write((failsafe, Source::Failsafe), (revision, out.name.clone()), lease, out);
+                self.claim_the_failsafe(revision, failsafe, out.now + LEASE, out);
+                self.change(self.merge(None, out.now), out);
             }
             _ => {}
         }
+    }
+
+    fn claim_the_failsafe(&mut self, revision: Revision, failsafe: Number, expires: Instant, out: &Outside) {
+        self.claim = Some(Claim { value: None, failsafe, expires, revision, host: out.name.clone() });
     }
 
     /// From when the gateway itself must write this fail-safe, because no lease of its last write will.
@@ -84,7 +131,7 @@ impl Port {
         if !self.last().is_none_or(is_out_of_date) {
             return;
         }
-        self.bounding.follow(declared, declared);
+        self.claim_the_failsafe(revision, declared, out.now, out);
         sent::overwrite(&self.device, &self.name, out);
         let write = self.writer.unnumbered(revision, failsafe, out);
         let may_undo_an_override = out.permit_number.is_none() && *self.name == *LIMIT;
@@ -104,18 +151,5 @@ impl Port {
         {
             out.actions.push_back(Action::LeaveAlone { device: self.device.clone(), output: self.name.clone() });
         }
-    }
-
-    pub(super) fn write(
-        &mut self,
-        what: (Number, Source),
-        whose: (Revision, Arc<str>),
-        lease: Lease,
-        out: &mut Outside,
-    ) {
-        let write = self.writer.numbered(what, whose, Term::Lease(lease));
-        self.held.end(&self.writer, out);
-        out.counters.writes += 1;
-        self.writer.send(write, out);
     }
 }

@@ -3,34 +3,38 @@
 //! Answers may come from any host, in any order, and more than once. Whatever comes, an output's versions rise, its
 //! revision never goes down, a value that is in force is renewed and not written again, and no value outlives its lease.
 //!
-//! `authority` says who may write, and `admit` whether an answer is taken. `leased` and `held` then decide what to write,
-//! and `writer` numbers that.
+//! `decision` says whether a command is taken or why it waits, and `claim` what a leased output is then to have. Neither has
+//! an effect. `taking` carries that out, by way of `leased` or `held`, and `writer` numbers the writes.
 
-mod admit;
 mod authority;
 mod bounding;
+mod claim;
 mod debts;
+mod decision;
 mod held;
 mod leased;
 mod returning;
 mod scheduled;
+mod taking;
 mod writer;
 
 use std::sync::Arc;
 
-pub use admit::Grant;
 pub use authority::Right;
 use bounding::Bounding;
+use claim::Claim;
 use debts::Debts;
+pub use decision::{Grant, Offer, Wait};
 use held::Held;
 use poletop_number::Number;
 use poletop_plan::overrides::Override;
 use poletop_plan::{Command, DeviceName, NodeId, Output, OutputKind, Revision};
 use poletop_protocol::history::Control;
-use poletop_protocol::report::Obeyed;
+use poletop_protocol::report::{HeldBack, Obeyed};
 use poletop_protocol::timing::LEASE;
 use returning::Returning;
 use scheduled::Scheduled;
+pub use taking::Taken;
 use writer::Writer;
 
 use crate::by_device::{ByDevice, OfDevice};
@@ -49,8 +53,7 @@ pub struct Outputs {
     number: u64,
     pub saves: Saves,
     pub clearance: Clearance,
-    /// When a permit last brought any devices or states. Such an output takes no answer from before that, which could lack those
-    /// states, or have older readings than another gateway's last write.
+    /// When a permit last brought any devices or states.
     handed_over: Option<Instant>,
 }
 
@@ -59,10 +62,8 @@ pub struct Outputs {
 pub struct Port {
     pub device: DeviceName,
     pub name: Arc<str>,
-    /// The revision of the newest assignment's duty for it, with any fail-safe. `None` if that has dropped it.
-    assigned: Option<(Revision, Option<Number>)>,
-    /// Whether that declares it `hold`.
-    pub is_hold: bool,
+    /// The revision of the newest assignment's duty for it, and what that declares. `None` if that has dropped it.
+    assigned: Option<(Revision, OutputKind)>,
     pub right: Right,
     debts: Debts,
     /// Whether it has taken an answer since the device last came to this gateway.
@@ -78,11 +79,15 @@ pub struct Port {
     /// give it a needless fail-safe.
     pub basis: Basis,
     pub reach: Reach,
-    pub trail: Trail,
+    trail: Trail,
     turns: Turns,
     writer: Writer,
     /// The last command that was carried out, for an operator who asks.
     pub obeyed: Option<Obeyed>,
+    /// The last that was not, and until when that matters.
+    held_back: Option<(HeldBack, Instant)>,
+    /// Matters only while the output is leased.
+    claim: Option<Claim>,
     /// Matters only while the output is declared `hold`.
     pub held: Held,
     /// Those that bound it.
@@ -110,16 +115,8 @@ impl Outputs {
         &self.ports
     }
 
-    pub fn note_obeyed(&mut self, port: usize, obeyed: Obeyed) {
-        self.ports[port].obeyed = Some(obeyed);
-    }
-
     pub fn reach(&mut self, port: usize) -> &mut Reach {
         &mut self.ports[port].reach
-    }
-
-    pub fn trail(&mut self, port: usize) -> &mut Trail {
-        &mut self.ports[port].trail
     }
 
     pub fn turns(&mut self, port: usize) -> &mut Turns {
@@ -169,7 +166,6 @@ impl Outputs {
                 device,
                 name,
                 assigned: None,
-                is_hold: false,
                 right: Right::NotYet,
                 debts: Debts::default(),
                 has_had_an_answer: false,
@@ -182,6 +178,8 @@ impl Outputs {
                 trail: Trail::default(),
                 turns: Turns::default(),
                 obeyed: None,
+                held_back: None,
+                claim: None,
                 held: Held::new(added),
                 overrides: Vec::new(),
                 bounding: Bounding::default(),
@@ -206,35 +204,16 @@ impl Outputs {
             if was_assigned.get(place) != Some(&true) || !port.right.covers(&output.kind) || is_returning {
                 port.floor = port.floor.max(revision);
             }
-            port.assigned = Some((revision, port.scheduled.failsafe(revision, output.kind.failsafe())));
-            port.is_hold = matches!(output.kind, OutputKind::Hold { .. });
+            port.assigned = Some((revision, output.kind.clone()));
             port.debts.left = None;
             // The disk may be old, and the last start may have got as far as this plan.
             port.writer.owed = port.writer.owed.map(|owed| port.assigned_failsafe().unwrap_or(owed));
         }
-        let newest = self.ports.iter().filter_map(|port| Some(port.assigned?.0)).max().unwrap_or_default();
+        let newest = self.ports.iter().filter_map(|port| port.newest_plan()).max().unwrap_or_default();
         self.ports.iter_mut().filter(|port| port.is_leased()).for_each(|port| port.debts.known_as_of = newest);
         for dropped in self.ports.iter_mut().filter(|port| port.assigned.is_none()) {
-            dropped.is_hold = false;
             dropped.held.lose_track(now);
             dropped.writer.end_lease_by(now + LEASE / 2);
-        }
-    }
-
-    /// Carries out an admitted command. Gives the version of the computed value that it set, renewed or let go.
-    pub fn obey(
-        &mut self,
-        port: usize,
-        kind: &OutputKind,
-        command: &Command,
-        grant: &Grant,
-        out: &mut Outside,
-    ) -> Option<u64> {
-        let port = &mut self.ports[port];
-        port.writer.lapse_if_due(out);
-        match port.scheduled.failsafe(grant.revision, kind.failsafe()) {
-            Some(failsafe) => port.obey_leased(failsafe, command, grant, out),
-            None => port.held.obey(kind, port.bounding.vet(command), grant, &mut port.writer, out),
         }
     }
 
@@ -250,7 +229,7 @@ impl Outputs {
     pub fn void_grants(&mut self, is_void: impl Fn(NodeId) -> bool, now: Instant) {
         for port in &mut self.ports {
             if let Some(until) = port.writer.forget_backers(&is_void, now) {
-                port.basis.expires = port.basis.expires.min(until);
+                port.end_claim_by(until);
                 port.writer.end_lease_by(until);
             }
         }
@@ -262,7 +241,8 @@ impl Outputs {
             if port.last().is_some_and(|last| last.source == Source::Rule) {
                 port.writer.end_lease(out);
             }
-            if let (Right::Failsafe | Right::Write, Some((revision, Some(failsafe)))) = (port.right, port.assigned) {
+            if let (Right::Failsafe | Right::Write, Some((revision, failsafe))) = (port.right, port.assigned_failsafe())
+            {
                 port.fail_safe_unnumbered(revision, failsafe, out);
             }
             port.pay(out);
@@ -314,6 +294,7 @@ impl Port {
         if self.is_behind(revision) {
             self.moved_to = self.scheduled.failsafe(revision, failsafe).map(|failsafe| (revision, failsafe));
             (self.floor, self.basis) = (revision, Basis { revision, expires: now, ..self.basis });
+            self.end_claim_by(now);
             self.writer.backers.clear();
         }
     }
@@ -335,11 +316,22 @@ impl Port {
 
     /// Whether the newest assignment gives it a fail-safe.
     pub fn is_leased(&self) -> bool {
-        matches!(self.assigned, Some((_, Some(_))))
+        matches!(self.assigned, Some((_, OutputKind::Leased { .. })))
+    }
+
+    /// Whether that declares it `hold`.
+    pub fn is_hold(&self) -> bool {
+        matches!(self.assigned, Some((_, OutputKind::Hold { .. })))
+    }
+
+    /// The revision of that assignment's duty for it.
+    fn newest_plan(&self) -> Option<Revision> {
+        self.assigned.as_ref().map(|&(revision, _)| revision)
     }
 
     fn assigned_failsafe(&self) -> Option<(Revision, Number)> {
-        self.assigned.and_then(|(revision, failsafe)| Some((revision, failsafe?)))
+        let (revision, kind) = self.assigned.as_ref()?;
+        Some((*revision, self.scheduled.failsafe(*revision, kind.failsafe())?))
     }
 
     /// The value in force, and what is deciding it. `None` for a state, and for an output that has never been written or
@@ -365,7 +357,7 @@ impl Port {
     /// Whether the answer in force is of another plan than its assignment has for it.
     pub fn obeys_another_plan(&self, now: Instant) -> bool {
         let is_in_force = self.basis.revision > Revision(0) && now < self.basis.expires;
-        is_in_force && self.assigned.is_some_and(|(revision, _)| revision != self.basis.revision)
+        is_in_force && self.newest_plan().is_some_and(|revision| revision != self.basis.revision)
     }
 
     /// An answer that was held up may end sooner than the lease that it has confirmed. A plan that it has left serves it no more.

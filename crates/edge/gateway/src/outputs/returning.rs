@@ -62,7 +62,7 @@ impl Port {
         now: Instant,
     ) -> Standing {
         let is_unread = self.returning.unread_until.is_some_and(|until| now <= until + LONG_LAPSE);
-        let kind = match (self.is_leased(), self.is_hold) {
+        let kind = match (self.is_leased(), self.is_hold()) {
             _ if is_unread => Returner::Unread,
             (true, _) => Returner::Leased,
             (_, true) => Returner::Hold,
@@ -77,7 +77,7 @@ impl Port {
         self.returning.unread_until = Some(grant.expires).filter(|_| is_unread && !lacks_a_gateway);
         let is_usable = self.unusable(grant, now).is_none();
         if is_usable && is_returning && clearance.follow(&mut self.returning.wait, grant, kind, now) {
-            self.floor = self.assigned.map_or(self.floor, |(newest, _)| newest.max(self.floor));
+            self.floor = self.newest_plan().map_or(self.floor, |newest| newest.max(self.floor));
         }
         let is_in_service = self.has_had_an_answer && now <= self.basis.expires && !is_returning;
         let is_cleared = !is_returning || self.returning.wait.is_some_and(|it| it.is_cleared);
@@ -96,11 +96,11 @@ impl Port {
         now: Instant,
     ) -> Option<Reason> {
         // That a command has ended actuates nothing, and to miss it would swallow the next.
-        let is_idle = self.is_hold && *command == Command::Hold;
+        let is_idle = self.is_hold() && *command == Command::Hold;
         if !standing.is_cleared && !is_idle {
             return Some(Reason::CatchingUp);
         }
-        let is_the_newest = self.assigned.is_some_and(|(revision, _)| revision == grant.revision);
+        let is_the_newest = self.newest_plan() == Some(grant.revision);
         let first_lease = self.returning.first_lease.map(|(it, _)| it).or(saves.earliest_first_lease);
         let has_old_rows = (Some(grant.expires) < first_lease).then_some(Reason::LacksRows);
         let entry = saves.bars_entry(is_the_newest, now).or(has_old_rows).filter(|_| !standing.is_in_service);
@@ -109,6 +109,8 @@ impl Port {
 }
 
 impl Standing {
+    pub const OUT_OF_SERVICE: Standing = Standing { is_in_service: false, is_cut_off: false, is_cleared: true };
+
     pub fn is_in_service(self) -> bool {
         self.is_in_service
     }

@@ -33,17 +33,16 @@ impl Outputs {
 
     /// From now on it takes the place of the fail-safe that the plan of this revision declares.
     pub fn schedule_failsafe(&mut self, port: usize, revision: Revision, failsafe: Number) {
-        let Port { scheduled, assigned, floor, writer: Writer { owed, last, .. }, .. } = &mut self.ports[port];
+        let port = &mut self.ports[port];
+        let newer = port.assigned_failsafe().filter(|&(newest, _)| revision < newest.min(self.saves.rows_follow));
+        let Port { scheduled, floor, writer: Writer { owed, last, .. }, .. } = port;
         let oldest = last.as_ref().map_or(*floor, |last| last.revision);
         scheduled.failsafes.retain(|&revision, _| revision >= oldest);
-        let newer =
-            assigned.filter(|&(newest, _)| revision < newest.min(self.saves.rows_follow)).and_then(|(_, it)| it);
-        if newer.zip(scheduled.failsafes.get(&revision)).is_some_and(|(newer, &own)| failsafe > newer.max(own)) {
+        if newer.zip(scheduled.failsafes.get(&revision)).is_some_and(|((_, newer), &own)| failsafe > newer.max(own)) {
             scheduled.is_overtaken = true;
             return;
         }
         scheduled.has_changed |= scheduled.failsafes.insert(revision, failsafe) != Some(failsafe);
-        *assigned = assigned.map(|(revision, declared)| (revision, scheduled.failsafe(revision, declared)));
         *owed = owed.map(|owed| if owed.0 == revision { (revision, failsafe) } else { owed });
     }
 }
@@ -60,20 +59,20 @@ impl Port {
     /// Gives the write in force its present fail-safe, unless an answer has just done so.
     pub(super) fn follow_schedules(&mut self, out: &mut Outside) {
         if std::mem::take(&mut self.scheduled.is_overtaken)
-            && let Some((revision, failsafe)) = self.assigned
+            && let Some((revision, failsafe)) = self.assigned_failsafe()
         {
-            self.move_on(revision, failsafe, out.now);
+            self.move_on(revision, Some(failsafe), out.now);
         }
         if !self.awaits_its_rows(out)
             && std::mem::take(&mut self.scheduled.has_changed)
-            && let Some(last) = &self.writer.last
-            && let Some(&failsafe) = self.scheduled.failsafes.get(&last.revision)
+            && let Some(claim) = &mut self.claim
+            && let Some(&failsafe) = self.scheduled.failsafes.get(&claim.revision)
         {
             // It has left that plan, so the next one's fail-safe is due at once.
-            if std::mem::replace(&mut self.bounding.unbounded.1, failsafe) != failsafe && last.revision < self.floor {
-                self.basis.expires = self.basis.expires.min(out.now);
+            if std::mem::replace(&mut claim.failsafe, failsafe) != failsafe && claim.revision < self.floor {
+                self.end_claim_by(out.now);
             }
-            self.write_within_bounds(out);
+            self.rewrite(out);
         }
     }
 }

@@ -1,0 +1,246 @@
+//! What an output makes of a command: it takes it, or waits for a reason that an operator can be told.
+//!
+//! [`Outputs::decide`] is the whole decision, and has no effect. Its reasons are asked in order, and the first that applies is given.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_plan::{Command, OutputKind, Revision};
+use poletop_protocol::timing::{REPEAT, TICK};
+use poletop_protocol::{Reason, Unread};
+
+use super::claim::{self, Change, Claim};
+use super::returning::Standing;
+use super::{Outputs, Port, Right};
+use crate::trail::{Route, Step};
+use crate::{Instant, Source};
+
+/// An output with no lease is not given one so short that it would lapse before the next answer.
+const SHORTEST_NEW_LEASE: Duration = Duration::from_millis(300);
+/// A fail-safe that is written this long before a lease ends takes the place of its lapse.
+const BLINK: Duration = Duration::from_millis(2);
+/// For this long before a plan's deadline no older one changes a value, so that it has time to show younger readings.
+const LAST_CALL: Duration = TICK.saturating_mul(3);
+
+/// What an answer says of itself.
+#[derive(Clone, Copy)]
+pub struct Grant<'a> {
+    pub revision: Revision,
+    pub host: &'a Arc<str>,
+    /// How many gateways it lacks.
+    pub missing: u32,
+    pub unread: &'a Unread,
+    /// Whether the command could depend on any ramp among those.
+    pub rests_on_a_ramp: bool,
+    /// Whether it could depend on any state, or on an optional reading that is missing.
+    pub is_fallible: bool,
+    /// Whether the rules cannot be trusted for it, as for want of a reading.
+    pub is_marked: bool,
+    /// Whether it could depend on another gateway's schedule.
+    pub shares_rows: bool,
+    /// No reading behind it was taken before this. A local output's lease also rests on a host's answer, which may be older.
+    pub oldest: Instant,
+    pub expires: Instant,
+}
+
+/// One answer's command to one output or state.
+pub struct Offer<'a> {
+    /// As the answer's plan declares it.
+    pub kind: &'a OutputKind,
+    pub command: Command,
+    /// What the rules gave, if the answer lacks a living gateway and so cannot be trusted to give that.
+    pub distrusted: Option<Command>,
+    pub grant: Grant<'a>,
+    pub route: Route<'a>,
+    /// Whether it could depend on an optional reading of a gateway that it lacks.
+    pub is_partial: bool,
+    /// Whether no gateway that it could depend on, and lacks, is known to be alive.
+    pub is_whole: bool,
+    /// If it is partial: the latest that its want of those gateways could be why the command has changed.
+    pub short_until: Instant,
+    /// Whether it is a change that rests on a timer which is about to start again.
+    pub is_premature: bool,
+    /// When outputs leave older plans for this one, whatever they lose by it.
+    pub deadline: Instant,
+    /// Whether the site lacks gateways that are alive, and so may have yet to get this plan.
+    pub is_being_delivered: bool,
+}
+
+pub enum Decision {
+    Wait(Wait),
+    /// A leased output has a new claim.
+    Claim(Claim, Change),
+    /// A `hold` output or a state is to hear the command.
+    Command,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Wait {
+    pub reason: Reason,
+    /// When the same answer may be taken after all.
+    pub until: Option<Instant>,
+    /// An answer whose readings are all from after this would be in order.
+    pub needs_readings_after: Option<Instant>,
+    /// Until when older plans must leave the value alone, since each of their writes would put this one out of order again.
+    pub stills_older_plans_until: Option<Instant>,
+}
+
+impl Wait {
+    fn because(reason: Reason) -> Wait {
+        Wait { reason, until: None, needs_readings_after: None, stills_older_plans_until: None }
+    }
+
+    fn until(time: Instant, reason: Reason, now: Instant) -> Option<Wait> {
+        (now < time).then_some(Wait { until: Some(time), ..Wait::because(reason) })
+    }
+}
+
+impl Outputs {
+    /// `standing` is as [`Outputs::hear`] has just found it.
+    pub(super) fn decide(&self, port: usize, offer: &Offer, standing: Standing, now: Instant) -> Decision {
+        let (port, Offer { command, grant, .. }) = (&self.ports[port], offer);
+        let wait = (port.awaits_a_timer(offer, now))
+            .or_else(|| self.has_no_authority(port, offer).map(Wait::because))
+            .or_else(|| port.stays_with_an_older_plan(offer, now))
+            .or_else(|| port.is_out_of_order(offer))
+            .or_else(|| port.hopes_for_a_gateway(offer, now))
+            .or_else(|| port.lets_plans_take_turns(offer, now))
+            .or_else(|| port.unusable(grant, now).map(Wait::because))
+            .or_else(|| port.lacks_a_save((command, grant), standing, &self.saves, now).map(Wait::because))
+            .or_else(|| self.is_from_before_a_handover(port, grant, standing).map(Wait::because));
+        wait.map_or_else(|| port.acceptance(offer, now), Decision::Wait)
+    }
+
+    fn has_no_authority(&self, port: &Port, Offer { kind, grant, .. }: &Offer) -> Option<Reason> {
+        match port.right {
+            _ if grant.revision < port.floor => Some(Reason::OldPlan),
+            right if right.covers(kind) => None,
+            Right::NotYet => Some(Reason::Starting),
+            _ if self.saves.lacks_an_override => Some(Reason::LacksAnOverride),
+            _ => Some(Reason::NoPermit),
+        }
+    }
+
+    /// Such an answer could lack the states that came with the device, or have older readings than another gateway's last write.
+    fn is_from_before_a_handover(&self, port: &Port, grant: &Grant, standing: Standing) -> Option<Reason> {
+        let is_entering = (port.is_leased() || port.is_hold()) && !standing.is_in_service();
+        (is_entering && Some(grant.oldest) < self.handed_over).then_some(Reason::JustHandedOver)
+    }
+}
+
+impl Port {
+    /// Whether this is another command than the one in force.
+    pub fn is_changed_by(&self, kind: &OutputKind, command: &Command, now: Instant) -> bool {
+        let has_lapsed = kind.failsafe().is_some() && self.basis.expires <= now;
+        has_lapsed || self.obeyed.as_ref().is_none_or(|last| last.command != *command)
+    }
+
+    /// Whether the answer lacks more gateways than the one in force.
+    pub fn is_short(&self, grant: &Grant) -> bool {
+        self.basis.missing < grant.missing
+    }
+
+    /// Where the command would take it. A fail-safe goes nowhere if it is only for want of a gateway, or keeps one in force. No
+    /// reading has caused that, and the first host that can is to end it.
+    pub(super) fn step(&self, offer: &Offer) -> Option<Step> {
+        let has_a_value = offer.kind.failsafe().is_some() && self.last().is_some_and(|it| it.source == Source::Rule);
+        match offer.command {
+            Command::Set(value) => Some(Step::Value(value)),
+            _ => (has_a_value && offer.is_whole && !self.is_short(&offer.grant)).then_some(Step::Failsafe),
+        }
+    }
+
+    /// The same, if the trail must vouch for it. States, and `hold` outputs between their commands, have stricter guards of their own.
+    fn guarded_step(&self, offer: &Offer) -> Option<Step> {
+        let was_leased = self.last().is_some_and(|last| last.lease.is_some());
+        self.step(offer).filter(|_| offer.kind.failsafe().is_some() || was_leased)
+    }
+
+    /// The last time at which an answer can take over without a lapse.
+    fn last_moment(&self) -> Instant {
+        self.served_until() - REPEAT
+    }
+
+    fn awaits_a_timer(&self, offer: &Offer, now: Instant) -> Option<Wait> {
+        offer.is_premature.then_some(Wait { needs_readings_after: Some(now), ..Wait::because(Reason::TimerRestarting) })
+    }
+
+    /// An output stays with an older plan that covers more gateways, for as long as its lease allows. If the new
+    /// command lacks their readings it waits even beyond that, since they may only be on another plan.
+    fn stays_with_an_older_plan(&self, offer: &Offer, now: Instant) -> Option<Wait> {
+        let Offer { grant, deadline, .. } = *offer;
+        if offer.is_being_delivered && self.basis.revision < grant.revision && now < deadline {
+            return Some(Wait::because(Reason::PlanBeingDelivered));
+        }
+        if self.floor == grant.revision || !self.is_short(&grant) {
+            return None;
+        }
+        // But just before the deadline, one more write of the old plan would leave the new no time to show younger readings.
+        let last_call = deadline - LAST_CALL;
+        let is_its_last_lease = offer.is_whole && (last_call..self.served_until()).contains(&now);
+        let until = if offer.is_partial && !is_its_last_lease { Instant::NEVER } else { self.last_moment() };
+        let wait = Wait::until(until, Reason::FullerPlan, now)?;
+        Some(match self.guarded_step(offer) {
+            None => wait,
+            Some(_) if now < last_call => Wait { until: Some(until.min(last_call)), ..wait },
+            Some(step) => Wait {
+                needs_readings_after: self.trail.doubts(step, offer.route),
+                stills_older_plans_until: Some(deadline),
+                ..wait
+            },
+        })
+    }
+
+    /// No value changes on readings that may be older than those of its last change. An equal value is renewed whatever its order.
+    fn is_out_of_order(&self, offer: &Offer) -> Option<Wait> {
+        let written = self.trail.doubts(self.guarded_step(offer)?, offer.route)?;
+        Some(Wait {
+            needs_readings_after: Some(written),
+            stills_older_plans_until: (self.floor < offer.grant.revision).then(|| self.last_moment()),
+            ..Wait::because(Reason::OutOfOrder)
+        })
+    }
+
+    /// A gateway that has just been given up may yet be heard, so what changes for want of it waits while the lease lasts.
+    fn hopes_for_a_gateway(&self, offer: &Offer, now: Instant) -> Option<Wait> {
+        let is_short = self.is_short(&offer.grant);
+        let until = if offer.command == Command::Failsafe && (is_short || !offer.is_whole) {
+            self.served_until() - BLINK
+        } else if is_short && offer.is_partial && self.is_changed_by(offer.kind, &offer.command, now) {
+            self.last_moment().min(offer.short_until)
+        } else {
+            return None;
+        };
+        Wait::until(until, if offer.is_whole { Reason::AwaitsAGateway } else { Reason::LacksTheLiving }, now)
+    }
+
+    /// While the lease lasts, a state or a `hold` output skips no plan, and no output is changed by a plan that is about to be replaced.
+    fn lets_plans_take_turns(&self, offer: &Offer, now: Instant) -> Option<Wait> {
+        let revision = offer.grant.revision;
+        let skipped = self.turns.between(self.basis.revision, revision).filter(|_| offer.kind.failsafe().is_none());
+        let awaited = self.guarded_step(offer).and_then(|step| self.trail.makes_way_until(step, revision));
+        let for_an_earlier = |until: Instant| Wait::until(until.min(self.last_moment()), Reason::EarlierPlansTurn, now);
+        let for_a_later = |until: Instant| Wait::until(until.min(self.last_moment() + BLINK), Reason::MakingWay, now);
+        skipped.and_then(for_an_earlier).or(awaited.and_then(for_a_later))
+    }
+
+    /// Why the answer is of no use to it, whatever that gives.
+    pub(super) fn unusable(&self, grant: &Grant, now: Instant) -> Option<Reason> {
+        let is_running = self.last().and_then(|last| last.lease).map_or(!self.is_leased(), |lease| now < lease.expires);
+        let shortest = if is_running { Duration::ZERO } else { SHORTEST_NEW_LEASE };
+        if !self.takes(grant.revision) {
+            return Some(Reason::OldPlan);
+        }
+        (grant.expires <= now + shortest).then_some(Reason::TooLate)
+    }
+
+    /// What it would make of the command, if nothing stood in the way.
+    pub(super) fn acceptance(&self, Offer { kind, command, grant, .. }: &Offer, now: Instant) -> Decision {
+        let Some(failsafe) = self.scheduled.failsafe(grant.revision, kind.failsafe()) else { return Decision::Command };
+        let value = if let Command::Set(value) = *command { Some(value) } else { None };
+        let claim =
+            Claim { value, failsafe, expires: grant.expires, revision: grant.revision, host: grant.host.clone() };
+        let change = claim::merge(std::slice::from_ref(&claim), (None, self.bounding.allowed), self.last(), now);
+        Decision::Claim(claim, change)
+    }
+}
