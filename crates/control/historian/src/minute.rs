@@ -60,6 +60,12 @@ impl<'c> Opened<'c> {
         Some(seconds(all[all.binary_search_by_key(&summary.output, |it| it.0).ok()?].1))
     }
 
+    /// The gateway's own word on why the output was in fail-safe, if it gave one.
+    fn held_back(&self, summary: &OutputSummary) -> Option<String> {
+        let its = self.period.held_back.iter().find(|it| it.outputs.contains(&summary.output))?;
+        Some(format!("its gateway held the rules' command back: {}", its.because.replace(char::is_control, " ")))
+    }
+
     /// Operators' own words are quoted, so that they cannot pass for the rest of a sentence.
     fn overridden_by(&self, summary: &OutputSummary) -> Option<String> {
         let its = self.period.overrides.iter().filter(|it| it.outputs.contains(&summary.output));
@@ -308,6 +314,7 @@ fn add_rows(
                 ..setpoint_row(&row, output, summary)
             };
             explain::add_reasons(&mut setpoint, summary, replay);
+            setpoint.cause = opened.held_back(summary).or(setpoint.cause);
             limit_kw = limit_kw.or(setpoint.mean.filter(|_| output == "limit"));
             batch.setpoints.push(setpoint);
         }

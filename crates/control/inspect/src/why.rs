@@ -131,6 +131,7 @@ impl Inspector {
         let Some(Obeyed { command, revision, answer: Some(answer) }) = reported.and_then(|it| it.obeyed.as_ref())
         else {
             return match output.standing(reported, world, overrides).map(|standing| standing.source) {
+                _ if reported.is_some_and(|it| it.held_back.is_some()) => account(Reason::HeldBack),
                 Some(Source::Presumed) => untraced("its gateway has yet to give it a setpoint"),
                 Some(Source::Rule | Source::Override) => {
                     untraced("no answer reaches its gateway, so the lease is running out")
@@ -183,6 +184,8 @@ fn dropped_accounts(picture: &Picture, device: &str) -> Vec<Account> {
             missing,
             disagreement,
             overrides: Vec::new(),
+            claim: None,
+            held_back: None,
         }
     };
     all.filter(|(_, (port, _))| *port.1 == *device).map(account).collect()
@@ -234,7 +237,10 @@ impl Subject<'_> {
         let row = report
             .filter(|_| self.output.is_state())
             .and_then(|it| self.world.in_force.reading(it, program.relation_named(name)?, device));
-        let command = reported.and_then(|it| it.obeyed.as_ref()).map(|obeyed| split_command(&obeyed.command));
+        let command = |command| {
+            let (kind, values) = split_command(command);
+            api::Command { kind, values: named(columns(), values) }
+        };
         Account {
             output: name.to_string(),
             site: self.world.name(self.site),
@@ -246,7 +252,19 @@ impl Subject<'_> {
                 .and_then(|standing| standing.setpoint()),
             holds: matches!(self.output.kind, OutputKind::Hold { .. }),
             state: self.output.is_state().then(|| row.map(|row| named(columns(), &row.values)).unwrap_or_default()),
-            command: command.map(|(kind, values)| api::Command { kind, values: named(columns(), values) }),
+            command: reported.and_then(|it| it.obeyed.as_ref()).map(|obeyed| command(&obeyed.command)),
+            claim: reported.and_then(|it| it.claim.as_ref()).map(|claim| api::Claim {
+                value: claim.value.map(|value| value.to_f64()),
+                failsafe: claim.failsafe.to_f64(),
+                left_ms: claim.left_ms,
+                revision: claim.revision.0,
+                source: claim.host.to_string(),
+            }),
+            held_back: reported.and_then(|it| it.held_back.as_ref()).map(|held| api::HeldBack {
+                command: held.command.as_ref().map(command),
+                revision: held.revision.0,
+                because: held.reason.to_string(),
+            }),
             reason,
             readings: Vec::new(),
             missing: Vec::new(),

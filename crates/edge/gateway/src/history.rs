@@ -3,16 +3,17 @@
 //! It sets no timer, sends nothing unasked and never waits for the disk, so it cannot change what the gateway does.
 //! Collecting a period does not remove it: the historian may crash before it has saved it.
 
-use std::collections::{BTreeSet, VecDeque, vec_deque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, vec_deque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_number::Number;
 use poletop_plan::overrides::Override;
 use poletop_plan::{Ranges, Revision};
+use poletop_protocol::Reason;
 use poletop_protocol::history::{
-    Control, Cursor, InputName, InputSummary, OutputSummary, OverrideSummary, PERIODS_KEPT, Pace, Page, Period, Spread,
-    USUAL_PERIOD,
+    Control, Cursor, HeldBackSummary, InputName, InputSummary, OutputSummary, OverrideSummary, PERIODS_KEPT, Pace,
+    Page, Period, Spread, USUAL_PERIOD,
 };
 use poletop_protocol::leaf::Values;
 use poletop_protocol::message::encode;
@@ -95,7 +96,18 @@ struct OutputTally {
     values: Tally,
     times: [Duration; 5],
     overridden: Duration,
+    /// Its time in fail-safe while a command was held back.
+    held_back: BTreeMap<Reason, Duration>,
     last: Option<(Number, Control)>,
+}
+
+impl OutputTally {
+    /// The commonest reason, if commands were held back for most of its time in fail-safe.
+    fn why_in_failsafe(&self) -> Option<Reason> {
+        let in_failsafe = self.times[Control::Failsafe.place()] + self.times[Control::Lapsed.place()];
+        let (&reason, _) = self.held_back.iter().max_by_key(|&(_, time)| time)?;
+        (self.held_back.values().sum::<Duration>() * 2 > in_failsafe).then_some(reason)
+    }
 }
 
 impl Tally {
@@ -199,6 +211,9 @@ impl History {
                 tally.values.add(value, watched);
             }
             tally.times[control.place()] += watched;
+            if let (Control::Failsafe | Control::Lapsed, Some(held_back)) = (control, port.held_back(self.tallied)) {
+                *tally.held_back.entry(held_back.reason).or_default() += watched;
+            }
             // An override bounds a fail-safe as it does a computed value.
             let is_bounded =
                 !port.is_hold() && matches!(control, Control::Override | Control::Failsafe | Control::Lapsed);
@@ -258,6 +273,11 @@ impl History {
         let inputs = inputs.into_iter().map(|(name, it)| InputSummary { input: self.place_of(name), ..it }).collect();
         let overridden = (0..).zip(self.outputs.iter().map(|tally| rounded_ms(tally.overridden)));
         let overridden_ms = overridden.filter(|&(_, ms)| ms > 0).collect();
+        let mut held_back = BTreeMap::<Reason, BTreeSet<u32>>::new();
+        for (reason, output) in self.outputs.iter().zip(0..).filter_map(|(it, at)| Some((it.why_in_failsafe()?, at))) {
+            held_back.entry(reason).or_default().insert(output);
+        }
+        let held_back = held_back.into_iter().map(|(it, outputs)| HeldBackSummary { because: it.to_string(), outputs });
         let outputs = std::mem::take(&mut self.outputs).into_iter().zip(0..).filter_map(|(tally, output)| {
             let last @ (value, _) = tally.last?;
             let values = tally.values.spread().unwrap_or(Spread { least: value, mean: value, most: value });
@@ -280,6 +300,7 @@ impl History {
             revision: if is_between_plans { Revision(0) } else { assigned },
             overridden_ms,
             overrides: overrides.collect(),
+            held_back: held_back.collect(),
         };
         if self.closed.len() == PERIODS_KEPT {
             self.closed.pop_front();

@@ -1,7 +1,8 @@
 use std::process::ExitCode;
 
 use poletop_inspect::api::{
-    self, Account, Bound, Candidate, Command, CommandKind, Missing, Reading, Reason, Rule, Setpoint, Source, Variable,
+    self, Account, Bound, Candidate, Claim, Command, CommandKind, HeldBack, Missing, Reading, Reason, Rule, Setpoint,
+    Source, Variable,
 };
 
 use crate::cluster::Cluster;
@@ -52,6 +53,8 @@ impl Why {
         if !account.overrides.is_empty() && account.setpoint.is_some_and(|it| it.source == Source::Presumed) {
             lines.push("An override that was given since its gateway was last heard may not have reached it.".into());
         }
+        lines.extend(account.held_back.as_ref().map(held_back));
+        lines.extend(account.claim.as_ref().and_then(claim));
         lines.extend(reason(&why.program, account));
         if let Some(oldest) = account.readings.iter().map(|reading| reading.age_ms).max() {
             lines.push(format!("Readings behind it: {}, at most {oldest} ms old when chosen.", account.readings.len()));
@@ -108,6 +111,24 @@ fn standing(account: &Account) -> String {
     }
 }
 
+fn held_back(HeldBack { command, revision, because }: &HeldBack) -> String {
+    let what = match command {
+        Some(Command { kind, values: row }) if row.is_empty() => format!("the command `{kind}`"),
+        Some(Command { values: row, .. }) => values(row),
+        None => "the answer".to_owned(),
+    };
+    format!("HELD BACK: {what}, of revision {revision}, because {because}.")
+}
+
+/// One whose lease has ended has nothing to add.
+fn claim(&Claim { value, failsafe, left_ms, revision, ref source }: &Claim) -> Option<String> {
+    let heading = format!("The claim that won is revision {revision}'s, from {source}");
+    (left_ms > 0).then(|| match value {
+        Some(value) => format!("{heading}: {value} for {left_ms} ms more, and then {failsafe}."),
+        None => format!("{heading}: its fail-safe, {failsafe}."),
+    })
+}
+
 fn reason(program: &str, account: &Account) -> Vec<String> {
     let offer = |verb: &str, Candidate { rule, value, variables }: &Candidate| {
         // A state's candidate is a whole row, which the rule and its variables show.
@@ -129,6 +150,7 @@ fn reason(program: &str, account: &Account) -> Vec<String> {
             rule,
             variables,
         ),
+        Reason::HeldBack => Vec::new(),
         Reason::NoCandidate => vec!["No rule gives it a value on these readings.".to_owned()],
         Reason::Conflict { candidates } => {
             [vec!["Rules give it different values, and its output has no `take`.".to_owned()], offers(candidates)]

@@ -368,8 +368,22 @@ fn the_pages_that_a79917ef_stored_are_read_whole() {
     let pages: Vec<Collected> = store(&folder).pages(name).unwrap();
     assert_eq!(pages.len(), 4);
     for Collected { bytes, .. } in pages {
-        assert_eq!(encode(&Period::decode(&bytes).unwrap()), [&bytes[..], &[0, 0]].concat());
+        assert_eq!(encode(&Period::decode(&bytes).unwrap()), [&bytes[..], &[0, 0, 0]].concat());
     }
+}
+
+#[test]
+fn a_failsafe_has_the_reason_that_its_gateway_gave_and_a_period_from_before_reasons_still_opens() {
+    let because = poletop_protocol::Reason::CatchingUp.to_string();
+    let held = poletop_protocol::history::HeldBackSummary { because: because.clone(), outputs: [0].into() };
+    let minute =
+        minute_of("f1b1", |_, it| (it.outputs[0].ms, it.held_back) = ([56_000, 0, 0, 4_000, 0], vec![held.clone()]));
+    let expected =
+        format!("f1i0 was in fail-safe for 4 s, because its gateway held the rules' command back: {because}.");
+    assert_eq!(account([vec![minute]]).summary, expected);
+
+    let today = encode(&Period { number: 7, overridden_ms: vec![(0, 3_000)], ..Period::default() });
+    assert_eq!(encode(&Period::decode(&today[..today.len() - 1]).unwrap()), today);
 }
 
 #[test]

@@ -52,6 +52,36 @@ pub struct Account {
     /// Those that its gateway has for it. `reason` and `command` are as the rules gave them, before these.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub overrides: Vec<Bound>,
+    /// The claim that has won, if the output has a fail-safe and has been written.
+    #[serde(default)]
+    pub claim: Option<Claim>,
+    /// A command that the rules give, and that its gateway has not put in force.
+    #[serde(default)]
+    pub held_back: Option<HeldBack>,
+}
+
+/// What a program asks of an output, before any override.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Claim {
+    /// `None` if it asks for the fail-safe, or its lease has ended.
+    pub value: Option<f64>,
+    pub failsafe: f64,
+    /// What is left of its lease.
+    pub left_ms: u32,
+    /// That of its plan.
+    pub revision: u64,
+    /// The controller whose answer it was, or the gateway itself.
+    pub source: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HeldBack {
+    /// `None` if the gateway did not get so far as to compute it.
+    pub command: Option<Command>,
+    /// That of its plan.
+    pub revision: u64,
+    /// Such as `an override is on its way to the gateway`.
+    pub because: String,
 }
 
 /// What one override allows a setpoint.
@@ -129,6 +159,8 @@ pub enum Reason {
     MissingReading { missing: Missing },
     /// It could depend on a value that cannot be computed.
     Fault { rule: Rule, fault: String, variables: Vec<Variable> },
+    /// Answers reach its gateway, which takes none. `held_back` says why.
+    HeldBack,
     /// No rule gives it a value.
     NoCandidate,
     /// Rules give it different values, and the output has no `take`.

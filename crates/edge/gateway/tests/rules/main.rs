@@ -12,6 +12,7 @@ mod moves;
 mod overload;
 mod overrides;
 mod questions;
+mod reasons;
 mod relay;
 mod restarts;
 mod rig;

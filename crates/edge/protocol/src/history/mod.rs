@@ -85,6 +85,16 @@ pub struct Period {
     pub overridden_ms: Vec<(u32, u32)>,
     /// The first few that held any.
     pub overrides: Vec<OverrideSummary>,
+    /// Why outputs were in fail-safe though the rules gave them commands.
+    pub held_back: Vec<HeldBackSummary>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeldBackSummary {
+    /// A [`Reason`](crate::Reason) in words, so that any later release can show it.
+    pub because: String,
+    /// The outputs for which that explains most of the time in fail-safe, by their places in [`Page::outputs`].
+    pub outputs: BTreeSet<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,7 +109,9 @@ pub struct OverrideSummary {
 impl Period {
     /// Of this release or an earlier one.
     pub fn decode(bytes: &[u8]) -> Option<Period> {
-        postcard::from_bytes(bytes).ok().or_else(|| postcard::from_bytes(&earlier::migrate(bytes)?).ok())
+        let with_no_reasons = |bytes: &[u8]| postcard::from_bytes(&[bytes, &[0]].concat()).ok();
+        let earlier = || with_no_reasons(bytes).or_else(|| with_no_reasons(&earlier::migrate(bytes)?));
+        postcard::from_bytes(bytes).ok().or_else(earlier)
     }
 }
 
