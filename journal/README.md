@@ -93,6 +93,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Parsing, checking and diagnostics](diagnostics.md) | Yes |
 | [The reference: plain, and checked by SQLite](reference.md) | Yes |
 | [The second edition of the language](second-edition.md) | Yes |
+| [A missing reading reaches outputs by way of states](marks-through-states.md) | Yes |
 | [Why two programs do not settle](settling.md) | Yes |
 | [Control quality, steps, and what `explain` predicts](control-quality.md) | Yes |
 

@@ -27,7 +27,7 @@ pub struct ScheduledRows {
     pub turns: Vec<RowTurn>,
 }
 
-/// For how long one start of a gateway offered one row of a device, or none.
+/// For how long one start of a gateway offered one row of a device, or none. It may be of a state that bounds a fail-safe.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RowTurn {
     pub schedule: Arc<str>,

@@ -40,7 +40,7 @@ impl Shape {
 #[derive(Deserialize)]
 pub struct Circuits {
     pub rules: Circuit,
-    /// It sets each output whose fail-safe a schedule bounds, to that fail-safe. It reads only schedules.
+    /// It sets each output whose fail-safe a schedule or a state bounds, to that fail-safe. It reads only those.
     #[serde(deserialize_with = "if_it_follows")]
     pub failsafes: Option<Circuit>,
 }

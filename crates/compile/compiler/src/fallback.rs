@@ -1,10 +1,10 @@
-//! Writes the circuit by which a gateway works out the fail-safes that schedules bound.
+//! Writes the circuit by which a gateway works out the fail-safes that its devices' own rows bound: those of schedules, states and timers.
 //!
 //! It has its own copy of each view that it needs, since the plan may compute that at a controller.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use poletop_language::RuleId;
+use poletop_language::OwnBounds;
 use poletop_plan::{Cell, CellId, Circuit, Derivation, Output, Step};
 use rustc_hash::FxHashMap;
 
@@ -15,7 +15,7 @@ use crate::scope::{Scope, renamed};
 /// For a gateway with these readings, and these outputs with their cells. `None` if no rule of `bounds` applies there.
 pub fn circuit(
     ground: &Ground,
-    bounds: &[RuleId],
+    bounds: &OwnBounds,
     readings: &[CellId],
     outputs: &[(CellId, &Output)],
 ) -> Option<Circuit> {
@@ -33,6 +33,9 @@ pub fn circuit(
     let empty = add_constant(Cell::default());
     let mut numbers: FxHashMap<CellId, CellId> = readings.iter().copied().zip(0..).collect();
     numbers.extend(scope.cells.iter().zip(&scope.constants).map(|(cell, it)| (cell.id, add_constant(it.clone()))));
+    for cell in scope.cells.iter().filter(|cell| bounds.assumed.contains(&ground.family(cell.id).relation)) {
+        numbers.insert(cell.id, add_constant(Cell { count: 1, ..Cell::default() }));
+    }
     let mut steps = Vec::new();
     for (place, cell) in scope.cells.iter().enumerate().filter(|&(place, _)| !scope.derivations[place].is_empty()) {
         let row =
@@ -60,17 +63,20 @@ pub fn circuit(
     })
 }
 
-/// The outputs that have derivations by those rules, with only those, and all that they read.
-fn behind_the_bounds(ground: &Ground, bounds: &[RuleId], outputs: &[(CellId, &Output)]) -> Option<Scope> {
+/// The outputs that have derivations by those rules, with only those, and all that they read. What is assumed has none.
+fn behind_the_bounds(ground: &Ground, bounds: &OwnBounds, outputs: &[(CellId, &Output)]) -> Option<Scope> {
     let bounding = |&(cell, _): &(CellId, _)| {
         let all = ground.derivations[cell as usize].iter();
-        (cell, Vec::from_iter(all.filter(|it| bounds.contains(&(it.template as usize))).cloned()))
+        (cell, Vec::from_iter(all.filter(|it| bounds.rules.contains(&(it.template as usize))).cloned()))
     };
-    let chosen = BTreeMap::from_iter(outputs.iter().map(bounding).filter(|(_, it)| !it.is_empty()));
+    let mut chosen = BTreeMap::from_iter(outputs.iter().map(bounding).filter(|(_, it)| !it.is_empty()));
     let mut members = BTreeSet::from_iter(chosen.keys().copied());
     let mut pending = Vec::from_iter(chosen.values().flatten().flat_map(Derivation::reads));
     while let Some(cell) = pending.pop() {
-        if ground.constants[cell as usize].is_none() && members.insert(cell) {
+        if bounds.assumed.contains(&ground.family(cell).relation) {
+            members.insert(cell);
+            chosen.insert(cell, Vec::new());
+        } else if ground.constants[cell as usize].is_none() && members.insert(cell) {
             pending.extend(ground.derivations[cell as usize].iter().flat_map(Derivation::reads));
         }
     }

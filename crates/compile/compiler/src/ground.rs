@@ -4,6 +4,7 @@
 //! bus's voltage and one for the feeder's peak. The peak has three derivations, and each reads one voltage. The join with
 //! `on` is done here, so it leaves no trace in the plan.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -122,6 +123,24 @@ impl<'a> Ground<'a> {
         key.map(|(column, &word)| self.skeleton.texts.show(word, column.ty)).collect()
     }
 
+    /// Adds cells with no values for a view that has no skeleton rows, and gives the first. They are ordered as they are numbered,
+    /// may read each other, and come after all other views.
+    pub fn add_flags(&mut self, relation: RelationId, count: usize) -> CellId {
+        let (mut keys, first) = (Table::new(1), self.family_of.len() as CellId);
+        (0..count).for_each(|number| _ = keys.insert(&[number as Word]));
+        self.skeleton.tables.push(keys);
+        let (stage, folds, ranges) = (self.skeleton.program.strata.len() + 1, [].into(), Ranges::default());
+        let family = Family { relation, first, stage, recursive: true, folds, ranges, text_columns: Vec::new() };
+        self.add_family(family, (0..count).map(|_| None));
+        first
+    }
+
+    /// The cells of a relation.
+    pub fn cells_of(&self, relation: RelationId) -> Range<CellId> {
+        let first = self.families[relation].first;
+        first..first + self.skeleton.tables[relation].len() as CellId
+    }
+
     fn add_relation(&mut self, id: RelationId) {
         let program = self.skeleton.program;
         let relation = &program.relations[id];
@@ -138,7 +157,8 @@ impl<'a> Ground<'a> {
             relation: id,
             ranges,
             first: self.family_of.len() as CellId,
-            stage: stratum.map_or(0, |at| at + 1) + if relation.kind.is_output() { program.strata.len() } else { 0 },
+            stage: stratum.map_or(0, |at| at + 1)
+                + if relation.kind.is_output() { program.strata.len() + 1 } else { 0 },
             recursive: stratum.is_some_and(|at| program.strata[at].recursive),
             folds: folds.unwrap_or_else(|| vec![Fold::Group; text_columns.len()]).into(),
             text_columns,

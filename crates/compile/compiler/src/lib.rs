@@ -4,7 +4,7 @@
 //!
 //! 1. `skeleton` evaluates all that no reading can change, once `running` has turned aggregates over inequalities into
 //!    running totals.
-//! 2. `ground` turns the live rules into a graph of cells.
+//! 2. `ground` turns the live rules into a graph of cells, and `blindness` ties outputs to the sensors behind their states.
 //! 3. `split` divides that graph into scopes, at the sites that `seats` gives their gateways, and `clusters` finds what is local in each.
 //! 4. `tree` gives each scope a tree of sites, and `leaves` hangs the gateways on it.
 //! 5. `place` and `localize` give each node its work and its sends, guided by `cost`.
@@ -17,6 +17,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod atoms;
+mod blindness;
 mod by_site;
 mod clusters;
 mod cost;
@@ -51,7 +52,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use poletop_language::{Diagnostics, Gateways, Grid, Model, Program, RelationId, RuleId};
+use poletop_language::{Diagnostics, Gateways, Grid, Model, OwnBounds, Program, RelationId};
 use poletop_plan::{NodeId, Revision, SiteId, Slice};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -196,7 +197,7 @@ pub fn compile_with_fan_in(
 struct Passes<'a> {
     program: &'a Program,
     /// Those of the program as it was written, before any rewrite.
-    scheduled_bounds: &'a [RuleId],
+    own_bounds: &'a OwnBounds,
     /// The grid that the one to be planned is a piece of.
     whole: &'a Grid,
     site_list: &'a SiteList,
@@ -243,6 +244,7 @@ impl Passes<'_> {
         let Passes { whole, site_list, options, fan_in, .. } = *self;
         let failsafes = skeleton::failsafes(&mut skeleton)?;
         let mut ground = Ground::new(skeleton)?;
+        blindness::tie(&mut ground);
         let gateways = Gateways::of_piece(whole, grid);
         let scopes = split::scopes(&mut ground, model, &gateways, site_list, fan_in);
 
@@ -256,7 +258,7 @@ impl Passes<'_> {
         let kept = neighbours(outlines.iter().flat_map(areas).collect());
         let trees = grow_trees(Forest::new(site_list, fan_in), &outlines, kept);
 
-        let lowering = Lowering::new(&ground, site_list, &failsafes, self.scheduled_bounds);
+        let lowering = Lowering::new(&ground, site_list, &failsafes, self.own_bounds);
         let plan = |(((scope, sizes), outline), tree)| {
             let nodes = leaves::Nodes::new(&ground, &scope, &tree, &gateways);
             let locals = localize::localize(&ground, &scope, &sizes, &nodes);

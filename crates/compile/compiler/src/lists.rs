@@ -35,6 +35,12 @@ impl<T> Lists<T> {
         &mut self.items[start..]
     }
 
+    /// Each item, with the list that it is in.
+    pub fn into_items(self) -> impl Iterator<Item = (u32, T)> {
+        let lengths = Vec::from_iter(self.starts.windows(2).map(|ends| (ends[1] - ends[0]) as usize));
+        (0..).zip(lengths).flat_map(|(list, length)| std::iter::repeat_n(list, length)).zip(self.items)
+    }
+
     /// Where these lists lie in `items`.
     pub fn span(&self, lists: Range<usize>) -> Range<usize> {
         self.starts[lists.start] as usize..self.starts[lists.end] as usize

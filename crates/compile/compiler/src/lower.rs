@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use poletop_engine::Evaluator;
-use poletop_language::{Column, Kind, Number, Program, Relation, Role, RuleId};
+use poletop_language::{Column, Kind, Number, OwnBounds, Program, Relation, Role};
 use poletop_plan::{
     CellId, Child, Circuit, DeviceName, Field, Input, Lane, Leaf, Neighbour, Output, OutputKind, Part, Shape,
     StateColumn, StateKind, StateSpec, Step, TimerTest, View,
@@ -26,7 +26,7 @@ pub struct Lowering<'a> {
     ground: &'a Ground<'a>,
     site_list: &'a SiteList,
     failsafes: &'a [Vec<Number>],
-    scheduled_bounds: &'a [RuleId],
+    own_bounds: &'a OwnBounds,
     /// By relation, so that parts share them.
     names: Vec<Arc<str>>,
     columns: Vec<Arc<[Arc<str>]>>,
@@ -54,7 +54,7 @@ impl<'a> Lowering<'a> {
         ground: &'a Ground,
         site_list: &'a SiteList,
         failsafes: &'a [Vec<Number>],
-        scheduled_bounds: &'a [RuleId],
+        own_bounds: &'a OwnBounds,
     ) -> Self {
         let relations = &ground.skeleton.program.relations;
         let names = relations.iter().map(|relation| relation.name.as_str().into()).collect();
@@ -67,7 +67,7 @@ impl<'a> Lowering<'a> {
             ground,
             site_list,
             failsafes,
-            scheduled_bounds,
+            own_bounds,
             names,
             columns,
             states,
@@ -176,7 +176,7 @@ impl<'a> Lowering<'a> {
             timer_tests: steps.tests,
         };
         let outputs = Vec::from_iter(setpoints.iter().map(|cell| self.output(id(cell), atoms)));
-        let fallback = Some(self.scheduled_bounds).filter(|bounds| !bounds.is_empty()).and_then(|bounds| {
+        let fallback = Some(self.own_bounds).filter(|bounds| !bounds.rules.is_empty()).and_then(|bounds| {
             let outputs = Vec::from_iter(setpoints.iter().map(id).zip(&outputs));
             fallback::circuit(ground, bounds, &Vec::from_iter(local.readings.iter().map(id)), &outputs)
         });
@@ -236,13 +236,6 @@ fn reading_optional(program: &Program) -> Vec<bool> {
         }
     }
     reads
-}
-
-/// The relation whose atom a timer times. Its rule for `rate` has no other.
-fn timed_by(program: &Program, timer: usize) -> Option<usize> {
-    let mut rules =
-        program.rules.iter().filter(|it| program.relations[it.head].role == Role::Commands { state: timer });
-    Some(rules.find(|rule| rule.negated.is_empty())?.atoms.first()?.relation)
 }
 
 /// The state that these commands are for, if they are a state's.
@@ -357,7 +350,7 @@ impl Steps<'_> {
         let id = |cell: CellId| scope.cells[cell as usize].id;
         for cells in task.derivations.iter().map(|&at| &scope.derivations.items[at as usize].cells) {
             for &timer in cells.iter().filter(|&&cell| ground.relation(id(cell)).role == Role::Timer) {
-                let timed = timed_by(ground.skeleton.program, ground.family(id(timer)).relation);
+                let timed = ground.skeleton.program.timed_by(ground.family(id(timer)).relation);
                 let is_its_atom = |cell| {
                     Some(ground.family(id(cell)).relation) == timed && ground.key(id(cell)) == ground.key(id(timer))
                 };

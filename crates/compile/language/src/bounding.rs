@@ -1,9 +1,30 @@
 //! Which rules bound an output's fail-safe value, though they are not `failsafe` rules. Under a `take`, each does that a
 //! gateway can work out with no sensor and no host, so that losing those lifts no limit which never depended on them.
+//!
+//! What a gateway then knows are its devices' *own rows*: those of their schedules, states and timers.
 
 use std::collections::BTreeSet;
 
-use crate::{Compare, Expr, HeadTerm, Kind, Number, Program, RelationId, Role, Rule, RuleId, Term};
+use crate::{Atom, Compare, Expr, HeadTerm, Kind, LIMIT, Number, Program, Relation, RelationId, Role, Rule, RuleId};
+use crate::{Take, Term};
+
+/// The rules by which devices' own rows bound their fail-safes.
+#[derive(Clone, Debug, Default)]
+pub struct OwnBounds {
+    /// Of outputs.
+    pub rules: Vec<RuleId>,
+    /// The live views that those read.
+    pub views: BTreeSet<RelationId>,
+    /// The views of sensors that those test with `for`. Each is taken to hold wherever it could, so that its timer alone decides.
+    pub assumed: BTreeSet<RelationId>,
+}
+
+/// Which relations have rows that depend on nothing live but one device's own.
+pub(crate) struct OwnRows<'p> {
+    program: &'p Program,
+    /// By relation: any column that names that device. A recursion has none.
+    device_columns: Vec<Option<usize>>,
+}
 
 impl Program {
     /// Whether it does so and reads nothing live.
@@ -11,41 +32,76 @@ impl Program {
         self.is_under_a_take(rule) && rule.reads().all(|atom| !self.relations[atom.relation].live)
     }
 
-    /// Those that do so and read their device's own schedules.
-    pub fn scheduled_bounds(&self) -> Vec<RuleId> {
-        let is_one = |&id: &RuleId| self.is_under_a_take(&self.rules[id]) && !self.bounds_failsafe(&self.rules[id]);
-        self.self_sufficient_rules().into_iter().filter(is_one).collect()
+    pub fn own_bounds(&self) -> OwnBounds {
+        let [scheduled, all] = [OwnRows::of_schedules(self), OwnRows::of_all(self)];
+        let is_one = |&id: &RuleId| {
+            let rule = &self.rules[id];
+            let own = if self.is_bounded_by_states(rule.head) { &all } else { &scheduled };
+            self.is_under_a_take(rule) && !self.bounds_failsafe(rule) && own.are_all_that_is_read(rule)
+        };
+        let mut bounds = OwnBounds { rules: (0..self.rules.len()).filter(is_one).collect(), ..OwnBounds::default() };
+        let mut pending = Vec::from_iter(bounds.rules.iter().map(|&id| &self.rules[id]));
+        while let Some(rule) = pending.pop() {
+            let is_a_live_view = |&id: &RelationId| self.relations[id].live && self.relations[id].kind == Kind::View;
+            for view in rule.reads().map(|atom| atom.relation).filter(is_a_live_view) {
+                if !all.has(view) {
+                    bounds.assumed.insert(view);
+                } else if bounds.views.insert(view) {
+                    pending.extend(self.rules.iter().filter(|rule| rule.head == view));
+                }
+            }
+        }
+        bounds
     }
 
-    /// The [unfoldings](Program::unfoldings) by which a fact or a schedule does so.
+    /// The [unfoldings](Program::unfoldings) by which a fact or an own row does so.
     pub(crate) fn unfolded_bounds(&self) -> Vec<Rule> {
-        let (columns, mut all) = (self.device_columns(), self.unfoldings());
-        let has_an_order = |rule: &Rule| rule.atoms.iter().any(|atom| self.order_behind(atom.relation).is_some());
-        all.retain(|rule| self.is_under_a_take(rule) && self.keeps_to(rule, 0, &columns) && has_an_order(rule));
-        all
+        let of = |own: OwnRows, by_states: bool| {
+            let is_a_cause = |it: &Relation| is_an_order(it) || by_states && is_a_bounding_state(it);
+            let mut all = self.unfoldings_down_to(&own);
+            all.retain(|rule| {
+                self.is_under_a_take(rule)
+                    && self.is_bounded_by_states(rule.head) == by_states
+                    && own.are_all_that_is_read(rule)
+                    && self.first_behind(rule, is_a_cause).is_some()
+            });
+            all
+        };
+        [of(OwnRows::of_schedules(self), false), of(OwnRows::of_all(self), true)].concat()
     }
 
-    /// The names of the outputs that schedules bound, some perhaps twice.
-    pub fn scheduled_outputs(&self) -> impl Iterator<Item = &str> {
-        self.scheduled_bounds().into_iter().map(|rule| &*self.relations[self.rules[rule].head].name)
+    /// The names of the outputs whose fail-safes change with their devices' own rows, some perhaps twice.
+    pub fn outputs_with_own_bounds(&self) -> impl Iterator<Item = &str> {
+        self.own_bounds().rules.into_iter().map(|rule| &*self.relations[self.rules[rule].head].name)
     }
 
     /// The rules by which a fact or a schedule may hold a device back, and that bound nothing for want of a `take`. Each comes
     /// with that relation.
     pub fn loose_restraints(&self) -> Vec<(RuleId, RelationId)> {
-        let loose = |id: RuleId| {
-            let rule = &self.rules[id];
-            let order = rule.atoms.iter().find_map(|atom| self.order_behind(atom.relation))?;
-            (!self.is_under_a_take(rule) && self.may_hold_back(rule)).then_some((id, order))
-        };
-        self.self_sufficient_rules().into_iter().filter_map(loose).collect()
+        self.loose_rules(&OwnRows::of_schedules(self), is_an_order)
     }
 
-    /// A fact or a schedule that gives the relation rows.
-    fn order_behind(&self, relation: RelationId) -> Option<RelationId> {
-        let (mut reached, mut pending) = (BTreeSet::from([relation]), vec![relation]);
+    /// The same of states.
+    pub(crate) fn loose_latches(&self) -> Vec<(RuleId, RelationId)> {
+        self.loose_rules(&OwnRows::of_all(self), |it| is_a_bounding_state(it) && it.role != Role::Timer)
+    }
+
+    fn loose_rules(&self, own: &OwnRows, is_a_cause: fn(&Relation) -> bool) -> Vec<(RuleId, RelationId)> {
+        let loose = |(id, rule): (RuleId, &Rule)| {
+            let head = &self.relations[rule.head];
+            let lacks_a_take = !rule.failsafe && head.kind == Kind::Output { take: None } && head.role == Role::Plain;
+            let is_loose = lacks_a_take && own.are_all_that_is_read(rule) && self.may_hold_back(rule);
+            Some((id, is_loose.then(|| self.first_behind(rule, is_a_cause))??))
+        };
+        self.rules.iter().enumerate().filter_map(loose).collect()
+    }
+
+    /// Such a relation that gives the rule rows.
+    fn first_behind(&self, rule: &Rule, is_wanted: impl Fn(&Relation) -> bool) -> Option<RelationId> {
+        let mut pending = Vec::from_iter(rule.atoms.iter().rev().map(|atom| atom.relation));
+        let mut reached = BTreeSet::from_iter(pending.iter().copied());
         while let Some(id) = pending.pop() {
-            if self.relations[id].kind == Kind::Fact || self.relations[id].role == Role::Schedule {
+            if is_wanted(&self.relations[id]) {
                 return Some(id);
             }
             let atoms = self.rules.iter().filter(|rule| rule.head == id).flat_map(|rule| &rule.atoms);
@@ -66,38 +122,61 @@ impl Program {
         !is_a_rating && !failsafes.all(|failsafe| is_as_low(failsafe.terms[1].expr()))
     }
 
-    /// The rules of leased outputs that read nothing live but their device's own schedules, through any views.
-    fn self_sufficient_rules(&self) -> Vec<RuleId> {
-        let columns = self.device_columns();
-        let is_one = |&id: &RuleId| {
-            let (rule, head) = (&self.rules[id], &self.relations[self.rules[id].head]);
-            !rule.failsafe && head.kind.is_output() && head.role == Role::Plain && self.keeps_to(rule, 0, &columns)
-        };
-        (0..self.rules.len()).filter(is_one).collect()
-    }
-
     fn is_under_a_take(&self, rule: &Rule) -> bool {
         let head = &self.relations[rule.head];
         matches!(head.kind, Kind::Output { take: Some(_) }) && head.role == Role::Plain && !rule.failsafe
     }
 
-    /// By relation: any column that names the one device whose schedules are all the readings behind a row. A recursion has none.
-    pub(crate) fn device_columns(&self) -> Vec<Option<usize>> {
-        let mut columns = Vec::from_iter(self.relations.iter().map(|it| (it.role == Role::Schedule).then_some(0)));
-        for stratum in self.strata.iter().filter(|stratum| !stratum.recursive) {
-            let view: RelationId = stratum.relations[0];
-            let is_kept =
-                |&column: &usize| stratum.rules.iter().all(|&it| self.keeps_to(&self.rules[it], column, &columns));
-            let is_structural = |&column: &usize| !self.relations[view].columns[column].measured;
-            columns[view] = (0..self.relations[view].columns.len()).filter(is_structural).find(is_kept);
-        }
-        columns
+    /// A state that has lost its sensors must never be what keeps power on.
+    fn is_bounded_by_states(&self, output: RelationId) -> bool {
+        let Relation { name, kind, .. } = &self.relations[output];
+        name != LIMIT || *kind != Kind::Output { take: Some(Take::Max) }
+    }
+}
+
+fn is_an_order(relation: &Relation) -> bool {
+    relation.kind == Kind::Fact || relation.role == Role::Schedule
+}
+
+fn is_a_bounding_state(relation: &Relation) -> bool {
+    relation.is_state() && !relation.stands
+}
+
+impl<'p> OwnRows<'p> {
+    pub fn of_schedules(program: &'p Program) -> Self {
+        OwnRows::of(program, |it| it.role == Role::Schedule)
     }
 
-    /// Whether each live atom of the rule is about the schedules of the device in this column of its head.
-    fn keeps_to(&self, rule: &Rule, column: usize, device_columns: &[Option<usize>]) -> bool {
-        rule.reads().filter(|atom| self.relations[atom.relation].live).all(|atom| {
-            let read = match device_columns[atom.relation].map(|column| &atom.terms[column]) {
+    fn of_all(program: &'p Program) -> Self {
+        OwnRows::of(program, |it| it.role == Role::Schedule || is_a_bounding_state(it))
+    }
+
+    fn of(program: &'p Program, is_own: impl Fn(&Relation) -> bool) -> Self {
+        let device_columns = program.relations.iter().map(|it| is_own(it).then_some(0)).collect();
+        let mut own = OwnRows { program, device_columns };
+        for stratum in program.strata.iter().filter(|stratum| !stratum.recursive) {
+            let (view, rules) = (stratum.relations[0], stratum.rules.iter().map(|&id| &program.rules[id]));
+            let columns = &program.relations[view].columns;
+            let mut structural = (0..columns.len()).filter(|&column| !columns[column].measured);
+            own.device_columns[view] = structural.find(|&column| rules.clone().all(|it| own.keeps_to(it, column)));
+        }
+        own
+    }
+
+    pub fn has(&self, relation: RelationId) -> bool {
+        self.device_columns[relation].is_some()
+    }
+
+    /// Of a rule of an output.
+    fn are_all_that_is_read(&self, rule: &Rule) -> bool {
+        self.keeps_to(rule, 0)
+    }
+
+    /// Whether each live atom of the rule is about the own rows of the device in this column of its head.
+    fn keeps_to(&self, rule: &Rule, column: usize) -> bool {
+        let needed = rule.atoms.iter().filter(|atom| !self.program.is_timed_in(rule, atom)).chain(&rule.negated);
+        needed.filter(|atom| self.program.relations[atom.relation].live).all(|atom: &Atom| {
+            let read = match self.device_columns[atom.relation].map(|column| &atom.terms[column]) {
                 Some(Term::Variable(variable)) => Expr::Variable(*variable),
                 Some(Term::Literal(id)) => Expr::Literal(id.clone()),
                 Some(Term::Any) | None => return false,

@@ -17,6 +17,7 @@ mod source;
 mod syntax;
 mod unfolding;
 
+pub use bounding::OwnBounds;
 pub use diagnostic::words::{closest, counted};
 pub use diagnostic::{Diagnostic, Diagnostics, Fix, Location, Report};
 pub use grid::{
@@ -25,6 +26,9 @@ pub use grid::{
 pub use poletop_number::{Bounds, Fault, Number};
 pub use program::*;
 pub use source::{Source, Span};
+
+/// The output that bounds a device's power.
+pub const LIMIT: &str = "limit";
 
 /// The longest program, in bytes.
 pub const MAX_PROGRAM_BYTES: usize = 1 << 20;

@@ -83,6 +83,29 @@ impl Program {
         self.relations.iter().position(|relation| relation.role == Role::Commands { state })
     }
 
+    /// For a timer, the relation that it times. Its rule for `rate` has no other atom.
+    pub fn timed_by(&self, timer: RelationId) -> Option<RelationId> {
+        let commands = self.commands_of(timer).filter(|_| self.relations[timer].role == Role::Timer)?;
+        let counting = self.rules.iter().find(|rule| rule.head == commands && rule.negated.is_empty())?;
+        Some(counting.atoms.first()?.relation)
+    }
+
+    /// Whether the rule tests this atom with `for`.
+    pub fn is_timed_in(&self, rule: &Rule, atom: &Atom) -> bool {
+        let is_its_timer = |other: &Atom| {
+            self.relations[other.relation].role == Role::Timer
+                && atom.terms == other.terms[..1]
+                && self.timed_by(other.relation) == Some(atom.relation)
+        };
+        rule.atoms.iter().any(is_its_timer)
+    }
+
+    /// For a state through which a missing reading reaches outputs, its commands. Every rule that reads a timer reads its atom too.
+    pub fn commands_behind(&self, state: RelationId) -> Option<RelationId> {
+        let relation = &self.relations[state];
+        (matches!(relation.role, Role::State { .. }) && !relation.stands).then(|| self.commands_of(state))?
+    }
+
     pub fn relation_named(&self, name: &str) -> Option<RelationId> {
         self.relations.iter().position(|relation| relation.name == name)
     }
@@ -111,6 +134,8 @@ pub struct Relation {
     pub home: Home,
     /// An input, or one of its rules reads a live relation.
     pub live: bool,
+    /// For a state: outputs take its row as it is. They do not fail safe for the readings behind it, and it bounds no fail-safe.
+    pub stands: bool,
     /// Only on the views of running totals that the compiler adds for itself: how a key is compared with a threshold.
     pub running: Option<Compare>,
     /// The declaration, or the head of the first rule.

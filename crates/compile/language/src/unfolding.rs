@@ -10,6 +10,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::bounding::OwnRows;
 use crate::{Aggregate, Atom, Binary, Compare, Comparison, Expr, HeadTerm, Kind, Program, Rule, Take, Term};
 
 /// For each rule. A chain of views can have exponentially many unfoldings, and each can double an expression.
@@ -20,10 +21,14 @@ const MOST_MENTIONS: usize = 256;
 impl Program {
     /// Of each rule of an output: the rules that have, in place of each such view, one of that view's bodies.
     pub fn unfoldings(&self) -> Vec<Rule> {
-        let columns = self.device_columns();
+        self.unfoldings_down_to(&OwnRows::of_schedules(self))
+    }
+
+    /// The views that read only these rows are left as they are, and so is an atom that is timed.
+    pub(crate) fn unfoldings_down_to(&self, own: &OwnRows) -> Vec<Rule> {
         let views = self.strata.iter().filter(|it| !it.recursive).map(|it| (it.relations[0], &it.rules));
         let is_merged = |id: usize| self.relations[id].kind == Kind::View && self.relations[id].live;
-        let views = BTreeMap::from_iter(views.filter(|&(id, _)| is_merged(id) && columns[id].is_none()));
+        let views = BTreeMap::from_iter(views.filter(|&(id, _)| is_merged(id) && !own.has(id)));
         let mut all = Vec::new();
         for rule in self.rules.iter().filter(|it| !it.failsafe && it.implied.is_none()) {
             let Kind::Output { take } = self.relations[rule.head].kind else { continue };
@@ -31,7 +36,8 @@ impl Program {
             for _ in 0..MOST_STEPS {
                 let Some((rule, depth)) = pending.pop() else { break };
                 let through = |(at, atom): (usize, &Atom)| {
-                    let bodies = views.get(&atom.relation).filter(|_| depth < DEEPEST)?.iter().take(MOST_STEPS);
+                    let is_open = depth < DEEPEST && !self.is_timed_in(&rule, atom);
+                    let bodies = views.get(&atom.relation).filter(|_| is_open)?.iter().take(MOST_STEPS);
                     let next = Vec::from_iter(bodies.filter_map(|&id| unfold(&rule, at, &self.rules[id], take)));
                     Some(next).filter(|next| !next.is_empty())
                 };

@@ -1,6 +1,6 @@
 //! Which readings the rows of a view could depend on, so that a look at one feeder need not read the whole grid.
 
-use poletop_language::{RelationId, Value};
+use poletop_language::{Kind, RelationId, Value};
 
 use crate::table::Cell;
 use crate::{Reference, Run};
@@ -24,8 +24,15 @@ impl<'p> Reference<'p> {
 
     /// The rows of a view or an output that these readings could affect, each with the place of the first that could.
     pub fn first_affecting(&self, view: RelationId, readings: &[(RelationId, &str)]) -> Vec<(Outline, usize)> {
-        let marks = self.spread_from(readings);
-        let affected = self.skeleton.rows(view).filter_map(|(node, row)| Some((row, marks[node]?)));
+        let (marks, relations) = (self.spread_from(readings), &self.program.relations);
+        let reaches_through_states = |input: RelationId| {
+            relations[view].has_setpoints() && relations[input].kind == Kind::Input { optional: false }
+        };
+        let through_states = self.skeleton.spread_through_states(readings.iter().map(|&(input, device)| {
+            reaches_through_states(input).then(|| self.skeleton.node(input, &[Cell::Text(device)]))?
+        }));
+        let first = |node: usize| marks[node].into_iter().chain(through_states.get(node).copied().flatten()).min();
+        let affected = self.skeleton.rows(view).filter_map(|(node, row)| Some((row, first(node)?)));
         affected.map(|(row, first)| (self.outline(view, row), first as usize)).collect()
     }
 

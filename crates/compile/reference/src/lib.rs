@@ -25,7 +25,7 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use indexmap::IndexMap;
-use poletop_language::{Kind, Number, Program, RelationId, RuleId, Take, Type};
+use poletop_language::{Kind, Number, OwnBounds, Program, RelationId, RuleId, Take, Type};
 use rustc_hash::FxBuildHasher;
 
 use clause::Clause;
@@ -51,8 +51,8 @@ pub struct Reference<'p> {
     skeleton: Skeleton<'p>,
     scopes: OnceLock<Vec<usize>>,
     failsafes: Failsafes<'p>,
-    /// The rules that bound those by their device's schedules.
-    scheduled_bounds: Vec<Clause<'p>>,
+    /// The rules that bound those by their device's own rows.
+    own_bounds: OwnBounds,
     left_out: LeftOut,
 }
 
@@ -78,7 +78,7 @@ impl<'p> Reference<'p> {
         devices(self.program, &self.statics, relation)
     }
 
-    /// Before any schedule has bounded it.
+    /// Before any schedule or state has bounded it.
     pub fn failsafe(&self, output: &str, device: &str) -> Option<Number> {
         self.failsafes.get(output)?.get(device).copied()
     }

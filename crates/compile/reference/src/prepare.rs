@@ -104,8 +104,6 @@ impl<'p> Reference<'p> {
         };
         let failsafe_clauses = clauses(Clause::whole, &rules_that(&|rule| rule.failsafe));
         let bounds = clauses(Clause::whole, &rules_that(&|rule| program.bounds_failsafe(rule)));
-        let scheduled_bounds =
-            clauses(Clause::whole, &Vec::from_iter(program.scheduled_bounds().into_iter().filter(is_run)));
         let strata: Vec<_> = varying.iter().map(|stratum| clauses(Clause::whole, &stratum.rules)).collect();
         let bare_strata: Vec<_> = varying.iter().map(|stratum| clauses(Clause::skeleton, &stratum.rules)).collect();
 
@@ -124,7 +122,7 @@ impl<'p> Reference<'p> {
             skeleton,
             scopes: OnceLock::new(),
             failsafes,
-            scheduled_bounds,
+            own_bounds: program.own_bounds(),
             left_out,
         })
     }

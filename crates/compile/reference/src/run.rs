@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use poletop_language::{Kind, Number, Readings, RelationId, Role, Row, Take};
+use poletop_language::{Kind, Number, OwnBounds, Readings, RelationId, Role, Row, Take};
 
 use crate::derive::{Derivation, Faulted};
 use crate::table::{Cell, Tables};
@@ -12,11 +12,13 @@ use crate::{Override, Reference, choose};
 pub struct Run<'r, 'p> {
     pub(crate) reference: &'r Reference<'p>,
     pub(crate) tables: Tables<'p>,
-    /// The same, but outputs have only the candidates by which schedules bound their fail-safes. `None` if no rule does so.
+    /// The same, but outputs have only the candidates by which own rows bound their fail-safes. `None` if no rule does so.
     bounds: Option<Tables<'p>>,
     marks: Vec<Mark<'p>>,
     /// By skeleton node: one of the marks that it could depend on.
     pub(crate) marked: Vec<Option<u32>>,
+    /// The same for missing readings alone, also by way of states. It is empty if no state passes them on.
+    marked_through_states: Vec<Option<u32>>,
     pub(crate) overrides: Vec<Override>,
 }
 
@@ -65,6 +67,7 @@ impl<'p> Reference<'p> {
                 }
             }
         }
+        let bounds = (!self.own_bounds.rules.is_empty()).then(|| self.bounds(derivation.tables.clone()));
         for (clauses, levels) in self.strata.iter().zip(&self.sweeps) {
             match levels {
                 Some(levels) => derivation.sweep(clauses, levels),
@@ -75,20 +78,35 @@ impl<'p> Reference<'p> {
         // A timer goes missing when its atom does, so it is the last thing to blame.
         let is_a_timer = |input: &RelationId| self.program.relations[*input].role == Role::Timer;
         marks.sort_by_key(|mark| matches!(mark, Mark::Missing { input, .. } if is_a_timer(input)));
-        let marked = self.skeleton.spread(marks.iter().map(|mark| match mark {
+        let missing = |mark: &Mark<'p>| match mark {
             Mark::Missing { input, device } => self.skeleton.node(*input, &[Cell::Text(device)]),
+            Mark::Fault(_) => None,
+        };
+        let marked = self.skeleton.spread(marks.iter().map(|mark| match mark {
             Mark::Fault(faulted) => self.skeleton.node(self.program.rules[faulted.rule].head, &faulted.head),
+            Mark::Missing { .. } => missing(mark),
         }));
-        let bounds = (!self.scheduled_bounds.is_empty()).then(|| self.bounds(derivation.tables.clone()));
-        Run { reference: self, tables: derivation.tables, bounds, marks, marked, overrides: Vec::new() }
+        let marked_through_states = self.skeleton.spread_through_states(marks.iter().map(missing));
+        let (tables, overrides) = (derivation.tables, Vec::new());
+        Run { reference: self, tables, bounds, marks, marked, marked_through_states, overrides }
     }
 
+    /// Runs the rules that bound fail-safes, on tables that have only readings and static rows.
     fn bounds(&self, mut tables: Tables<'p>) -> Tables<'p> {
-        for output in self.scheduled_bounds.iter().map(|clause| clause.rule.head) {
-            tables[output] = self.statics[output].clone();
+        let OwnBounds { rules, views, assumed } = &self.own_bounds;
+        for &view in assumed {
+            let table = Arc::make_mut(&mut tables[view]);
+            self.skeleton.rows(view).for_each(|(_, row)| table.insert(row.clone()));
         }
         let mut derivation = Derivation::new(tables);
-        derivation.stratum(&self.scheduled_bounds);
+        for clauses in &self.strata {
+            if clauses.iter().any(|clause| views.contains(&clause.rule.head)) {
+                derivation.stratum(clauses);
+            }
+        }
+        for clause in self.strata.iter().flatten().filter(|clause| rules.contains(&clause.id)) {
+            derivation.stratum(std::slice::from_ref(clause));
+        }
         derivation.tables
     }
 }
@@ -106,12 +124,11 @@ impl<'p> Run<'_, 'p> {
         Some(Setpoint { output, device, value: self.bounded(output, device, value), source })
     }
 
-    /// Within what the device's schedules allow, but before any override.
+    /// Within what the device's schedules and states allow, but before any override.
     pub fn failsafe(&self, output: &str, device: &str) -> Option<Number> {
         let (program, declared) = (self.reference.program, self.reference.failsafe(output, device)?);
         let output = program.relation_named(output)?;
-        let is_bounded = self.reference.scheduled_bounds.iter().any(|clause| clause.rule.head == output);
-        let Some(bounds) = self.bounds.as_ref().filter(|_| is_bounded) else { return Some(declared) };
+        let Some(bounds) = &self.bounds else { return Some(declared) };
         Some(match (choose(program, bounds, output, device), program.relations[output].kind) {
             (Ok(bound), Kind::Output { take: Some(Take::Max) }) => declared.max(bound),
             (Ok(bound), _) => declared.min(bound),
@@ -136,6 +153,8 @@ impl<'p> Run<'_, 'p> {
     /// A missing reading or a fault that this setpoint could depend on.
     pub(crate) fn mark(&self, output: RelationId, device: &'p str) -> Option<&Mark<'p>> {
         let node = self.reference.skeleton.node(output, &[Cell::Text(device)])?;
-        Some(&self.marks[self.marked[node]? as usize])
+        let has_setpoints = self.reference.program.relations[output].has_setpoints();
+        let through_a_state = self.marked_through_states.get(node).copied().flatten().filter(|_| has_setpoints);
+        Some(&self.marks[self.marked[node].or(through_a_state)? as usize])
     }
 }

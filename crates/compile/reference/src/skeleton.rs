@@ -18,6 +18,8 @@ pub struct Skeleton<'p> {
     first_nodes: Vec<Vertex>,
     /// By node: those that depend on it directly.
     dependents: Vec<Vec<Vertex>>,
+    /// From a device's commands to its row of that state, unless the state `stands`.
+    commanded: FxHashMap<Vertex, Vertex>,
 }
 
 impl<'p> Skeleton<'p> {
@@ -58,7 +60,14 @@ impl<'p> Skeleton<'p> {
                 }
             });
         }
-        Skeleton { program, tables, first_nodes, dependents }
+        let mut skeleton = Skeleton { program, tables, first_nodes, dependents, commanded: FxHashMap::default() };
+        for (state, commands) in (0..program.relations.len()).filter_map(|it| Some((it, program.commands_behind(it)?)))
+        {
+            let pair = |(node, row): (Vertex, &Row<'p>)| Some((node, skeleton.node(state, row)?));
+            let pairs = Vec::from_iter(skeleton.rows(commands).filter_map(pair));
+            skeleton.commanded.extend(pairs);
+        }
+        skeleton
     }
 
     pub fn tables(&self) -> &Tables<'p> {
@@ -75,13 +84,29 @@ impl<'p> Skeleton<'p> {
 
     /// By node: which of the `marked` nodes it could depend on, if any. The earliest in the list is named.
     pub fn spread(&self, marked: impl Iterator<Item = Option<Vertex>>) -> Vec<Option<u32>> {
+        self.spread_by(marked, |_| None)
+    }
+
+    /// The same, if a state's row depends on its commands. It is empty if that makes no difference to any row.
+    pub fn spread_through_states(&self, marked: impl Iterator<Item = Option<Vertex>>) -> Vec<Option<u32>> {
+        if self.commanded.is_empty() {
+            return Vec::new();
+        }
+        self.spread_by(marked, |node| self.commanded.get(&node).copied())
+    }
+
+    fn spread_by(
+        &self,
+        marked: impl Iterator<Item = Option<Vertex>>,
+        further: impl Fn(Vertex) -> Option<Vertex>,
+    ) -> Vec<Option<u32>> {
         let mut marks = vec![None; self.dependents.len()];
         for (mark, node) in (0..).zip(marked) {
             let mut reached = Vec::from_iter(node);
             while let Some(node) = reached.pop() {
                 if marks[node].is_none() {
                     marks[node] = Some(mark);
-                    reached.extend(&self.dependents[node]);
+                    reached.extend(self.dependents[node].iter().copied().chain(further(node)));
                 }
             }
         }
@@ -111,7 +136,7 @@ impl<'p> Skeleton<'p> {
     pub fn scopes(&self) -> Vec<Vertex> {
         let mut parents: Vec<Vertex> = (0..self.dependents.len()).collect();
         for (node, dependents) in self.dependents.iter().enumerate() {
-            for &dependent in dependents {
+            for &dependent in dependents.iter().chain(self.commanded.get(&node)) {
                 let (a, b) = (root(&mut parents, node), root(&mut parents, dependent));
                 parents[a.max(b)] = a.min(b);
             }

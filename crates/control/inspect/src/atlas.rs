@@ -26,8 +26,8 @@ pub struct Atlas {
     /// See [`Snapshot::copy`].
     pub copy: u64,
     pub program: Program,
-    /// Those of its outputs whose fail-safes a schedule bounds.
-    pub scheduled_outputs: FxHashSet<String>,
+    /// Those of its outputs whose fail-safes a schedule or a state bounds.
+    pub outputs_with_own_bounds: FxHashSet<String>,
     pub sites: Vec<Site>,
     /// How many of them are not hubs.
     controllers: usize,
@@ -182,7 +182,7 @@ impl Atlas {
         Atlas {
             revision,
             copy: 0,
-            scheduled_outputs: program.scheduled_outputs().map(str::to_owned).collect(),
+            outputs_with_own_bounds: program.outputs_with_own_bounds().map(str::to_owned).collect(),
             program,
             controllers: homes.len(),
             by_id: sites.iter().map(|site| site.label.site).zip(0..).collect(),

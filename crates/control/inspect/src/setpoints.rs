@@ -72,8 +72,8 @@ impl Output {
     /// `None` for a state.
     pub fn standing(&self, reported: Option<&OutputReport>, world: &Atlas, saved: &Bounds) -> Option<Standing> {
         let bounds = Allowed::from_iter(self.overrides(reported, world, saved).iter().map(|it| it.allowed));
-        // Only its gateway knows a fail-safe that a schedule bounds.
-        let known = self.kind.failsafe().filter(|_| !world.scheduled_outputs.contains(&*self.port.0));
+        // Only its gateway knows a fail-safe that a schedule or a state bounds.
+        let known = self.kind.failsafe().filter(|_| !world.outputs_with_own_bounds.contains(&*self.port.0));
         let failsafe = known.map(|failsafe| bounds.bound(failsafe).to_f64());
         let (revision, is_reported) = (self.revision.0, reported.is_some());
         let mut standing = Standing { value: failsafe, source: Source::Presumed, version: 0, revision, is_reported };

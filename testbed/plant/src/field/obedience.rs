@@ -30,9 +30,13 @@ impl Followed {
         let is_same = |one: &Input, other: &Input| (&one.name, &one.device) == (&other.name, &other.device);
         let mut left = std::mem::replace(&mut self.0, assigned.cloned().collect());
         left.retain(|old| !self.0.iter().any(|input| is_same(input, old)));
-        for input in self.0.iter().chain(&left) {
+        let schedules = self.0.iter().chain(&left).map(|input| (input, gateway.read_own(input)));
+        let mut states = Vec::from_iter(gateway.bounding_states().map(|(input, row)| (input, row.clone())));
+        states.sort_by_key(|(input, _)| (&input.name, &input.device));
+        states.dedup_by(|older, newer| is_same(older.0, newer.0));
+        for (input, values) in schedules.chain(states) {
             let (schedule, device) = (input.name.clone(), input.device.id.clone());
-            let values = gateway.read_own(input).map(|values| values.to_vec());
+            let values = values.map(|values| values.to_vec());
             match turns.iter_mut().rfind(|it| (&it.schedule, &it.device) == (&schedule, &device)) {
                 Some(last) if last.start.1 == started && last.values == values => last.to = now,
                 _ => {

@@ -95,7 +95,7 @@ impl Draft<'_> {
     pub fn declare_states(&mut self) -> Vec<&'static Declared> {
         let states: Vec<_> = STATES.iter().filter(|_| self.newly(40)).collect();
         for state in &states {
-            let clauses = self.dice.pick(&["", " optional", " optional", " kept", " optional kept"]);
+            let clauses = self.dice.pick(&["", " optional", " optional stands", " kept", " optional kept"]);
             self.statements.push(format!("state {}{clauses}", state.signature().replace("number", "-1..4 starts 0")));
             self.add_declared(state, true);
         }

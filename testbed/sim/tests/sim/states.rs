@@ -22,7 +22,7 @@ const HEAD: &str = "
     hot(I) if inverter(I, B), bus(B, F, _), peak(F, V), V > 1.2.
 ";
 
-fn village(rules: &str, length: f64) -> Stage {
+pub fn village(rules: &str, length: f64) -> Stage {
     let mut stage = Stage::village("curtail", length);
     stage.0.program = ProgramText { name: "states.rules".into(), text: [HEAD, rules].concat() };
     stage

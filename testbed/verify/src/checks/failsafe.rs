@@ -15,7 +15,7 @@ use crate::overrides::Overrides;
 use crate::revisions::Prepared;
 use crate::tally::Tally;
 
-/// One device's present rows, by schedule.
+/// One device's present rows, by schedule or state.
 type Rows<'a> = BTreeMap<&'a str, &'a [Number]>;
 
 pub struct Failsafes<'a> {
@@ -46,7 +46,7 @@ impl<'a> Failsafes<'a> {
 
     pub fn check(&self, prepared: &Prepared, tally: &mut Tally) {
         let (reference, mut known) = (&prepared.reference, BTreeMap::new());
-        let scheduled = Vec::from_iter(reference.program().scheduled_outputs());
+        let scheduled = Vec::from_iter(reference.program().outputs_with_own_bounds());
         for (history @ History { output, device, .. }, write) in
             self.cases.get(&prepared.revision).into_iter().flatten()
         {
@@ -73,7 +73,7 @@ impl<'a> Failsafes<'a> {
         }
     }
 
-    /// What each start of a gateway had last offered of the device's schedules, if its lease could have lasted until the write.
+    /// What each start of a gateway had last offered of the device's schedules and states, if its lease could have lasted until the write.
     /// A row that came in the very instant of the write may have come before it or after.
     fn rows_behind(&self, device: &str, write: &Write) -> Vec<Rows<'a>> {
         let mut by_start = BTreeMap::<_, BTreeMap<&str, Vec<_>>>::new();

@@ -119,7 +119,7 @@ impl Origin {
 impl Report {
     pub fn new(program: &Program, plan: &Plan, site: Option<&str>, links: LinkModel) -> Result<Report, Diagnostic> {
         let (layout, rewritten) = (&plan.layout(), crate::running::rewrite(program));
-        let program = rewritten.as_ref().unwrap_or(program);
+        let program = &crate::blindness::declare(rewritten.unwrap_or_else(|| program.clone()));
         let unknown = |name| Diagnostic::error(format!("there is no controller `{name}` in controller.csv"));
         let only = site
             .map(|name| layout.site_list.sites_by_name().get(name).copied().ok_or_else(|| unknown(name)))

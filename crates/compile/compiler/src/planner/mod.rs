@@ -22,7 +22,7 @@ mod sites;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use poletop_language::{Diagnostics, Gateways, Grid, Model, Program, RuleId};
+use poletop_language::{Diagnostics, Gateways, Grid, Model, OwnBounds, Program};
 
 use self::batches::Division;
 pub(crate) use self::links::LinkColumns;
@@ -50,7 +50,7 @@ pub struct Planner {
 struct Last {
     /// As it is planned, with its running totals.
     program: Program,
-    scheduled_bounds: Vec<RuleId>,
+    own_bounds: OwnBounds,
     /// False if the program had to be planned as written. That is one choice for the whole grid.
     can_go_on: bool,
     /// `None` if the program's grid cannot be divided.
@@ -130,10 +130,11 @@ impl Planner {
     /// The last plan is kept until this one is made, so that a program which is refused slows no later change.
     fn begin(&mut self, written: &Program, can_go_on: bool, request: &Request) -> Result<(), Diagnostics> {
         let program = can_go_on.then(|| running::rewrite(written)).flatten().unwrap_or_else(|| written.clone());
-        let scheduled_bounds = written.scheduled_bounds();
+        let program = crate::blindness::declare(program);
+        let own_bounds = written.own_bounds();
         let links = self.batch_rows.and_then(|_| LinkColumns::find(&program));
         let (rows, grid, plan) = (Rows::default(), Grid::default(), Plan::default());
-        let mut fresh = Last { program, scheduled_bounds, can_go_on, links, rows, grid, plan, compiled_scopes: 0 };
+        let mut fresh = Last { program, own_bounds, can_go_on, links, rows, grid, plan, compiled_scopes: 0 };
         fresh.follow(request, request.site_list.all_areas())?;
         if let Some(old) = self.last.replace(fresh) {
             // Freeing the plan of a million inverters takes a second.
@@ -165,8 +166,8 @@ impl Last {
     /// `areas` are those in which the site list has changed. After an error all is as it was.
     fn follow(&mut self, request: &Request, areas: BTreeSet<usize>) -> Result<(), Diagnostics> {
         let Request { grid, ref site_list, options, check, fan_in, batch_rows } = *request;
-        let Last { program, scheduled_bounds, links, rows, plan, .. } = self;
-        let passes = Passes { program, scheduled_bounds, whole: grid, site_list, options, check, fan_in };
+        let Last { program, own_bounds, links, rows, plan, .. } = self;
+        let passes = Passes { program, own_bounds, whole: grid, site_list, options, check, fan_in };
         let before = plan.scopes.clone();
         let links = links.as_ref().filter(|_| Model::can_bind_in_pieces(program, grid));
         let scopes = match links {

@@ -187,6 +187,7 @@ fn add_view(
         key_len,
         home: Home::Free,
         live,
+        stands: false,
         running,
         span,
     });

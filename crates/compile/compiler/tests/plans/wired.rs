@@ -38,13 +38,13 @@ struct Wiring {
 }
 
 impl Wiring {
-    /// With the fail-safes that the schedules among each lane's readings give them.
+    /// With the fail-safes that the schedules and states among each lane's readings give them.
     fn outputs_under<'a>(&self, readings: impl Fn(Lane) -> &'a Readings) -> Vec<Output> {
         let mut outputs = self.outputs.to_vec();
         let Some(mut failsafes) = self.failsafes.clone().map(|it| Evaluator::new(it).skipping_faults()) else {
             return outputs;
         };
-        for (at, input) in self.inputs.iter().enumerate().filter(|(_, input)| input.is_scheduled) {
+        for (at, input) in self.inputs.iter().enumerate() {
             failsafes.set_reading(at, reading(readings(input.lane), input));
         }
         for (at, output) in outputs.iter_mut().enumerate() {

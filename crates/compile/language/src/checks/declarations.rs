@@ -77,6 +77,7 @@ impl<'a> Checker<'a> {
         let id = self.names[name.text];
         self.declarations[id] = Some(declaration);
         self.program.relations[id].role = role;
+        self.program.relations[id].stands = declaration.clauses.iter().any(|it| matches!(it.0, Clause::Stands));
         self.program.relations[id].key_len = key_len(declaration);
     }
 
@@ -101,6 +102,8 @@ impl<'a> Checker<'a> {
                     role = Role::State { kept: true };
                     continue;
                 }
+                (Clause::Stands, _) if matches!(role, Role::State { .. }) => continue,
+                (Clause::Stands, _) => "only a state can be declared `stands`",
                 (Clause::Hold, Kind::Output { .. }) => "`hold` is said twice",
                 (Clause::Kept, _) if role == (Role::State { kept: true }) => "`kept` is said twice",
                 (Clause::Hold, _) => "only an output can `hold`",
@@ -265,6 +268,7 @@ fn relation(name: &str, kind: Kind, columns: Vec<String>, span: Span) -> Relatio
         key_len,
         home: Home::Free,
         live: kind.is_input(),
+        stands: false,
         running: None,
         span,
     }

@@ -17,6 +17,20 @@ impl Checker<'_> {
         self.lint_disagreement();
         self.lint_silence();
         self.lint_loose_restraints();
+        self.lint_loose_latches();
+    }
+
+    fn lint_loose_latches(&mut self) {
+        for (rule, state) in self.program.loose_latches() {
+            self.warn(|c| {
+                let (output, state) = (c.name(c.program.rules[rule].head), c.name(state));
+                let title = format!("in fail-safe, `{output}` ignores the state `{state}`");
+                c.error(title, c.written[rule].head.span, "this stops applying when a sensor or the hosts are lost")
+                    .help(format!(
+                        "declare `{output}` with `take min` or `take max`, so that this rule bounds its fail-safe"
+                    ))
+            });
+        }
     }
 
     fn lint_loose_restraints(&mut self) {

@@ -88,6 +88,7 @@ fn declaration<'t, 'a: 't>() -> impl Grammar<'t, 'a, Declaration<'a>> {
         keyword("optional").to(Clause::Optional),
         keyword("hold").to(Clause::Hold),
         keyword("kept").to(Clause::Kept),
+        keyword("stands").to(Clause::Stands),
         keyword("take").ignore_then(take).map(Clause::Take),
     ));
     kind.labelled("a declaration")

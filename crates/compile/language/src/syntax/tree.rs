@@ -65,6 +65,7 @@ pub enum Clause<'a> {
     Take(Take),
     Hold,
     Kept,
+    Stands,
 }
 
 /// The word before the head of a state's rule.

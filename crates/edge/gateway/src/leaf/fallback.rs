@@ -1,8 +1,12 @@
-//! Keeps a duty's fail-safes within the present rows of their devices' schedules. It needs no sensor and no host.
+//! Keeps a duty's fail-safes within the present rows of their devices' schedules and states. It needs no sensor and no host.
+
+use std::collections::BTreeSet;
 
 use poletop_engine::{Evaluator, is_sound_for};
-use poletop_plan::{Command, Duty};
+use poletop_plan::{CellId, Command, Duty, Input, Step};
+use poletop_protocol::leaf::Values;
 
+use super::Charge;
 use crate::Instant;
 use crate::devices::Devices;
 use crate::outside::Outside;
@@ -11,24 +15,33 @@ pub struct Fallback {
     evaluator: Evaluator,
     /// The port of each output.
     ports: Vec<usize>,
-    /// That of the rows which it last followed.
-    edition: Option<u64>,
+    /// The place of each input that it reads, with the row that it last followed.
+    rows: Vec<(usize, Option<Values>)>,
+    /// The editions of the schedules and of the states then, and the duty's last frame.
+    followed: Option<(u64, u64, u64)>,
     awaited_until: Option<Instant>,
 }
 
 impl Fallback {
-    /// `None` if no schedule bounds any of them.
-    pub fn new(duty: &Duty, devices: &mut Devices, out: &Outside) -> Option<Fallback> {
-        duty.inputs.iter().find(|input| input.is_scheduled)?;
+    /// `None` if nothing bounds any of them.
+    pub fn new(charge @ Charge { duty, .. }: &Charge, devices: &mut Devices, out: &Outside) -> Option<Fallback> {
+        duty.inputs.iter().find(|input| input.is_scheduled || devices.states.has(input, charge.as_of))?;
         let circuit = duty.shape.fill(&duty.constants, out.memory)?.failsafes.filter(|it| is_sound_for(duty, it))?;
+        let read = BTreeSet::from_iter(circuit.up.iter().flat_map(Step::reads));
         let mut fallback = Fallback {
+            rows: read.range(..duty.inputs.len() as CellId).map(|&place| (place as usize, None)).collect(),
             evaluator: Evaluator::within(circuit.into(), out.memory).skipping_faults(),
             ports: duty.outputs.iter().map(|output| devices.outputs.find_or_add(output, out.now)).collect(),
-            edition: None,
+            followed: None,
             awaited_until: None,
         };
-        fallback.follow(duty, devices);
+        fallback.follow(charge, 0, devices);
         Some(fallback)
+    }
+
+    /// The states that bound its fail-safes, with the rows by which they do.
+    pub fn states<'a>(&'a self, duty: &'a Duty) -> impl Iterator<Item = (&'a Input, &'a Option<Values>)> {
+        self.rows.iter().map(|(place, row)| (&duty.inputs[*place], row)).filter(|(input, _)| !input.is_scheduled)
     }
 
     /// The rows of the duty's devices are known from then.
@@ -42,12 +55,17 @@ impl Fallback {
         self.awaited_until.is_none_or(|until| now < until)
     }
 
-    pub fn follow(&mut self, duty: &Duty, Devices { timetables, outputs, .. }: &mut Devices) {
-        if self.edition.replace(timetables.edition) == Some(timetables.edition) {
+    /// A ramp is looked at once for each `frame`, so that a value and its fail-safe change in one write.
+    pub fn follow(&mut self, Charge { duty, as_of, .. }: &Charge, frame: u64, devices: &mut Devices) {
+        let Devices { timetables, states, outputs, .. } = devices;
+        let editions = (timetables.edition, states.edition, frame);
+        if self.followed.replace(editions) == Some(editions) {
             return;
         }
-        for (place, input) in duty.inputs.iter().enumerate().filter(|(_, input)| input.is_scheduled) {
-            self.evaluator.set_reading(place, timetables.read(input).as_deref());
+        for (place, row) in &mut self.rows {
+            let input = &duty.inputs[*place];
+            *row = if input.is_scheduled { timetables.read(input) } else { states.standing(input, *as_of) };
+            self.evaluator.set_reading(*place, row.as_deref());
         }
         for (place, (output, &port)) in duty.outputs.iter().zip(&self.ports).enumerate() {
             if let Command::Set(failsafe) = self.evaluator.command(place, &output.kind) {

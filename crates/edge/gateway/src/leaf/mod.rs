@@ -21,6 +21,7 @@ use poletop_part::Received;
 use poletop_plan::{Assignment, Contact, Duty, NodeId, Revision};
 use poletop_protocol::Frame;
 use poletop_protocol::edge::{Child, Heard, Post, Role, Stranger};
+use poletop_protocol::leaf::Values;
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Note};
 use poletop_protocol::report::GatewayStep;
@@ -95,7 +96,7 @@ impl Leaf {
             Charge { duty, number, started: out.now, deadline, as_of: assignment.revision, left_for: Revision(0) };
         Leaf {
             running: Running::new(&charge, &mut devices.outputs, out),
-            fallback: Fallback::new(&charge.duty, devices, out).map(Box::new),
+            fallback: Fallback::new(&charge, devices, out).map(Box::new),
             charge,
             hosts: assignment.hosts.clone(),
             edge: Child::new(channel, assignment.hosts.iter().map(Contact::id).collect(), Role::Gateway),
@@ -122,8 +123,13 @@ impl Leaf {
         if fallback.is_waiting(out.now) {
             fallback.await_rows(self.has_its_rows_from(devices, out).min(self.charge.started + PATIENCE), devices);
         }
-        fallback.follow(&self.charge.duty, devices);
+        fallback.follow(&self.charge, self.edge.offered().map_or(0, |frame| frame.id), devices);
         self.fallback = Some(fallback);
+    }
+
+    /// The states that bound its fail-safes, with their rows.
+    pub fn bounding_states(&self) -> impl Iterator<Item = (&poletop_plan::Input, &Option<Values>)> {
+        self.fallback.iter().flat_map(|fallback| fallback.states(&self.charge.duty))
     }
 
     fn has_its_rows_from(&self, devices: &Devices, out: &Outside) -> Instant {

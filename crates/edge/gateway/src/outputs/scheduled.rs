@@ -1,4 +1,4 @@
-//! The fail-safes that change while a plan runs, because schedules bound them.
+//! The fail-safes that change while a plan runs, because schedules or states bound them.
 
 use std::collections::BTreeMap;
 
@@ -29,6 +29,16 @@ impl Scheduled {
 impl Outputs {
     pub fn await_rows(&mut self, port: usize, until: Instant) {
         self.ports[port].scheduled.awaited_until = Some(until);
+    }
+
+    /// Gives the writes that the driver has yet to be handed their present fail-safes.
+    pub fn amend_failsafes(&mut self, out: &mut Outside) {
+        for Port { scheduled, bounding, writer, .. } in self.ports.iter_mut().filter(|port| port.scheduled.has_changed)
+        {
+            if let Some(&failsafe) = writer.last.as_ref().and_then(|last| scheduled.failsafes.get(&last.revision)) {
+                writer.amend(bounding.allowed.bound(failsafe), out);
+            }
+        }
     }
 
     /// From now on it takes the place of the fail-safe that the plan of this revision declares.

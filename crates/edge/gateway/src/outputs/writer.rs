@@ -78,6 +78,20 @@ impl Writer {
         (self.last, self.owed, self.if_vacant, self.is_left_alone) = (Some(write), None, None, false);
     }
 
+    /// Gives a computed value another fail-safe, if the driver has yet to be handed it. The equipment is then written only once.
+    pub fn amend(&mut self, failsafe: Number, out: &mut Outside) {
+        let Some(last) = self.last.as_mut().filter(|last| last.source == Source::Rule) else { return };
+        let is_it =
+            |write: &Write| (&write.device, &write.output, write.version) == (&last.device, &last.output, last.version);
+        let queued = out.actions.iter_mut().rev().find_map(|action| match action {
+            Action::Write(write) if is_it(write) => Some(write),
+            _ => None,
+        });
+        if let Some((queued, own)) = queued.and_then(|write| write.lease.as_mut()).zip(last.lease.as_mut()) {
+            (queued.failsafe, own.failsafe) = (failsafe, failsafe);
+        }
+    }
+
     /// A renewal never shortens what was granted.
     pub fn renew(&mut self, expires: Instant, out: &mut Outside) {
         if self.last.as_ref().is_some_and(|last| last.granted_until() < Some(expires)) {

@@ -343,7 +343,13 @@ impl States {
 
     /// `None` if there is no such state, or it lacks a column, or it is missing.
     pub fn read(&self, input: &Input, as_of: Revision) -> Option<Values> {
-        let state = self.find(input, as_of).filter(|state| !state.is_missing())?;
+        self.find(input, as_of).filter(|state| !state.is_missing())?;
+        self.standing(input, as_of)
+    }
+
+    /// The row that bounds fail-safes, even while the state is missing. `None` if the gateway has had none of its own.
+    pub fn standing(&self, input: &Input, as_of: Revision) -> Option<Values> {
+        let state = self.find(input, as_of).filter(|state| state.has_been_own || !state.is_missing())?;
         let value = |wanted: &Arc<str>| state.row().nth(state.spec.columns.iter().position(|it| it.name == *wanted)?);
         input.columns.iter().map(value).collect()
     }
