@@ -315,7 +315,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A day always had 24 hours](a-day-always-had-24-hours.md)
 - [A dead sensor swallowed the next `hold` command](a-dead-sensor-swallowed-the-next-command.md)
 - [An area that could send but not receive lifted the cut of its timer](a-deaf-area-lifted-the-cut-of-its-timer.md)
-- [A deaf area's timer did without readings that the others had](a-deaf-areas-timer-did-without-living-readings.md) **Partly open.**
+- [A deaf area's timer did without readings that the others had](a-deaf-areas-timer-did-without-living-readings.md)
 - [A gateway that could not hear fed its replaced rows to the others](a-deaf-gateway-fed-a-replaced-schedule.md)
 - [A delete of no row said only that it was saved](a-delete-of-no-row-said-only-saved.md)
 - [A deleted tag overtakes a lower schedule](a-deleted-tag-overtakes-a-lower-schedule.md)

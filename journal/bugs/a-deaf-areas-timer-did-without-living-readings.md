@@ -13,5 +13,6 @@ It lets such a command confirm the last one for a lease, and then fails safe.
 
 **Cost.** A few bytes in frames, only while a state does without a site. When that site returns, an output that reads the state at another gateway cannot change until the state has heard of it, which takes a round of the scope.
 
-**Left.** Counts are compared only within one scope. So a state whose commands are in another scope than its row is not marked. That cannot happen to a timer on readings.
-`known_issue_an_area_that_can_send_but_not_receive_lifts_no_cut_of_its_state_in_another_scope` shows it: the cut is lifted after about 2 s, until the fault ends.
+**A second case.** Counts are compared only within one scope, so a state whose commands were in another scope than its row was not marked, and its cut was lifted.
+The compiler now puts the row in the scope of its commands, if that has `optional` readings at another site. It costs a larger scope only in such programs.
+The test is `an_area_that_can_send_but_not_receive_lifts_no_cut_of_its_state_in_another_scope`, which was expected to fail and is otherwise unchanged.

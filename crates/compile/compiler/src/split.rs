@@ -1,11 +1,11 @@
 //! Splits the ground graph into scopes: the connected pieces that matter to an output or a declared view.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use petgraph::unionfind::UnionFind;
 use poletop_engine::Evaluator;
-use poletop_language::{CONTROLLER, Gateways, Home, Model, Type};
+use poletop_language::{CONTROLLER, Gateways, Home, Kind, Model, Role, Type};
 use poletop_plan::{CellId, Circuit, Derivation, Step};
 use rayon::prelude::*;
 
@@ -33,6 +33,7 @@ pub fn scopes(ground: &mut Ground, model: &Model, names: &Gateways, site_list: &
         let reads = ground.derivations[cell as usize].iter().flat_map(Derivation::reads);
         reads.filter(|&read| live[read as usize]).for_each(|read| _ = connected.union(cell, read));
     }
+    join_states_to_remote_commands(ground, &changing, &homes, &mut connected);
     let members = changing.into_iter().chain(fixed.into_iter().filter(|&cell| homes[cell as usize].is_some()));
     let pieces = Lists::grouped(homes.len(), members.map(|cell| (connected.find_mut(cell), cell)));
     let packed = pack((0..homes.len()).map(|root| &pieces[root]).filter(|piece| !piece.is_empty()), &homes);
@@ -45,6 +46,28 @@ pub fn scopes(ground: &mut Ground, model: &Model, names: &Gateways, site_list: &
         scope.clusters = Clusters::find(scope, ground, site_list, fan_in);
     });
     scopes
+}
+
+/// A state's commands may do without the `optional` readings of a site that they cannot reach. Whoever reads the state can learn of
+/// that only within one scope, so its row joins theirs.
+fn join_states_to_remote_commands(
+    ground: &Ground,
+    changing: &[CellId],
+    homes: &[Option<Site>],
+    connected: &mut UnionFind<CellId>,
+) {
+    let optional = changing.iter().filter(|&&cell| ground.relation(cell).kind == Kind::Input { optional: true });
+    let sites = BTreeSet::from_iter(optional.map(|&cell| (connected.find(cell), homes[cell as usize])));
+    let row_to_join = |&commands: &CellId| {
+        let Role::Commands { state } = ground.relation(commands).role else { return None };
+        let (row, piece) = (ground.cells_of(state).start + ground.row(commands), connected.find(commands));
+        let mut of_piece = sites.range((piece, None)..(piece + 1, None));
+        let is_remote = of_piece.any(|&(_, site)| site != homes[commands as usize]);
+        (is_remote && changing.binary_search(&row).is_ok()).then_some((commands, row))
+    };
+    for (commands, row) in Vec::from_iter(changing.iter().filter_map(row_to_join)) {
+        connected.union(commands, row);
+    }
 }
 
 fn is_input(ground: &Ground, cell: CellId) -> bool {

@@ -604,8 +604,7 @@ fn an_area_that_can_send_but_not_receive_lifts_no_cut_of_its_timer_elsewhere() {
 
 /// The first cut reads the voltages too, which puts it in the scope of the state's commands.
 #[test]
-#[should_panic(expected = "lifted in another scope")]
-fn known_issue_an_area_that_can_send_but_not_receive_lifts_no_cut_of_its_state_in_another_scope() {
+fn an_area_that_can_send_but_not_receive_lifts_no_cut_of_its_state_in_another_scope() {
     for (scope, also) in [("the same", ", top(_)"), ("another", "")] {
         let rules = format!(
             "state high(bus; x: 0..1 starts 0) at bus. top(max V) if voltage(_, V).
