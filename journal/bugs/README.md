@@ -372,6 +372,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A sensor that changed gateway took other outputs back](a-moved-sensor-took-outputs-back.md)
 - [A named device's envelope did not bound its fail-safe](a-named-devices-envelope-did-not-bound-its-failsafe.md)
 - [A narrow link between controllers stayed full](a-narrow-link-between-controllers-stays-full.md)
+- [A gateway that has returned can look dead](a-returned-gateway-looks-dead.md)
 - [A narrowed rule drops a row's effect unasked](a-narrowed-rule-drops-a-rows-effect-unasked.md)
 - [A new field shut out the last release's state](a-new-field-shut-out-the-last-releases-state.md)
 - [A feeder that changes its site is hurried by another's change](a-new-site-is-hurried-by-anothers-change.md) **Partly open.**

@@ -5,6 +5,7 @@ mod decide;
 mod departures;
 mod leaving;
 mod moving;
+mod narrowing;
 mod patching;
 mod restoring;
 mod sealing;

@@ -11,6 +11,7 @@ use poletop_language::{
 };
 use poletop_plan::Revision;
 
+use super::narrowing::narrowed_rule;
 use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, stacks};
 use crate::ledger::{Content, Edit};
 use crate::overrides::{Outline, overruled_anew};
@@ -73,18 +74,28 @@ pub fn shelved(before: &Content, after: &Content) -> Vec<Shelved> {
             None if are_read_alike([fact, successor?], [&old_model, &new_model]) => return None,
             None => displaced(rows(), successor?, &new_model, after),
         };
-        let first = spell(&fact.name, &rows.first()?.row);
-        let which = match rows.len() - 1 {
-            0 => format!("`{first}` would lose its effect"),
-            more => format!("`{first}` and {} would lose their effect", counted(more, "other row")),
-        };
-        Some(Shelved { fact: fact.name.clone(), what: format!("{which}, since {why}") })
+        losing(fact, &rows, &format!(", since {why}"))
+    };
+    let narrowed = |fact: &Relation| {
+        let line = narrowed_rule(&old, &new, &fact.name).filter(|_| !Effect::of(&old, fact).is_none())?;
+        let put = counted_on(fact, &old_model, before).into_iter().filter(|row| row.put.is_some());
+        losing(fact, &Vec::from_iter(put), &format!(" wherever the new condition of the rule on line {line} fails"))
     };
     declared_facts(&old)
-        .filter_map(shelved)
+        .filter_map(|fact| shelved(fact).or_else(|| narrowed(fact)))
         .chain(super::undoing::undone(before, after))
         .chain(loosened(&old, &new))
         .collect()
+}
+
+/// `None` if there are no rows.
+fn losing(fact: &Relation, rows: &[Layer], how: &str) -> Option<Shelved> {
+    let first = spell(&fact.name, &rows.first()?.row);
+    let what = match rows.len() - 1 {
+        0 => format!("`{first}` would lose its effect{how}"),
+        more => format!("`{first}` and {} would lose their effect{how}", counted(more, "other row")),
+    };
+    Some(Shelved { fact: fact.name.clone(), what })
 }
 
 /// The facts and schedules that would not hold a device in fail-safe, unless that is so already.

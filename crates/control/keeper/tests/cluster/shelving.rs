@@ -105,11 +105,11 @@ fn a_grid_model_may_change_its_own_row_but_not_drop_it_unasked() {
     cluster.save(model("f1,2\n"));
 }
 
-/// The preview finds it only while that row holds a setpoint.
 #[test]
-#[should_panic(expected = "not refused")]
-fn known_issue_a_rule_that_no_longer_applies_to_a_saved_row_needs_consent() {
+fn a_rule_that_no_longer_applies_to_a_saved_row_needs_consent() {
     let mut cluster = running(&format!("{CAP} {READ}"));
     cluster.save(put("cap feeder=f1 kw=0"));
     cluster.assert_refuses(with(&format!("{CAP} limit(F, Kw) if cap(F, Kw), F != \"f1\".")), "would lose its effect");
+    cluster.assert_refuses(with(&format!("{CAP} limit(\"f2\", Kw) if cap(\"f2\", Kw).")), "the new condition");
+    cluster.save(with(&format!("{CAP} limit(Feeder, Most / 2) if cap(Feeder, Most).")));
 }
