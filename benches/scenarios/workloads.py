@@ -4,6 +4,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime, timedelta
+from itertools import pairwise
 from typing import Any
 
 from catalogue import listed
@@ -137,7 +138,7 @@ def one_signal(scenario: Scenario) -> None:
     add_changes(scenario, "region_room", derated)
 
 
-def uneven_turns(scenario: Scenario, names: list[str], every_s: int, share: float) -> Iterator[tuple[int, list[str]]]:
+def uneven_turns(scenario: Scenario, names: list[str], every_s: int, share: float) -> Iterator[tuple[float, list[str]]]:
     """Each time, with about this share of the names. A few of them come far more often than the rest."""
     order = scenario.random.sample(names, len(names))
     weights = [1 / rank for rank in range(1, len(names) + 1)]
@@ -156,7 +157,7 @@ def add_table(scenario: Scenario, table: str, rows: Sequence[dict[str, Any]]) ->
 def add_envelopes(scenario: Scenario, at: float, inverters: Iterable[str]) -> None:
     """A row for each inverter in every 15 s, until well after the end."""
     times = [CALENDAR + timedelta(seconds=it) for it in range(0, int(scenario.seconds) + 90, 15)]
-    spans = [[f"{it:%Y-%m-%dT%H:%M:%SZ}" for it in pair] for pair in zip(times, times[1:], strict=False)]
+    spans = [[f"{it:%Y-%m-%dT%H:%M:%SZ}" for it in pair] for pair in pairwise(times)]
     rows = [(name, *span, round(scenario.random.uniform(1.5, 8), 1)) for name in inverters for span in spans]
     name = f"{scenario.name}-envelopes-{at:.0f}.csv"
     write_sheet(scenario.folder / name, "inverter,from,until,kw", rows)

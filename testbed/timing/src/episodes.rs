@@ -84,7 +84,7 @@ struct Reach {
 /// within the first second the step was taken back, or the record ceased to say what was owed.
 fn follow(turns: &[Turn<Owed>], writes: &[Write], end: Time) -> Option<Fate> {
     let (start, Owed::Between { least, most, .. }) = (turns[1].at, turns[1].given) else { return None };
-    let (before, mut later) = writes.split_at(writes.partition_point(|write| write.at <= start));
+    let (before, mut later) = writes.split_at(writes.partition_point(|write| write.at < start));
     let (mut held, mut owed, mut turns_left) = (before.last(), turns[1].given, &turns[2..]);
     let (step, was_failsafe) = match turns[0].given {
         Owed::Between { least: low, most: high, is_failsafe } => (distance([low, high], [least, most]), is_failsafe),
@@ -114,7 +114,7 @@ fn follow(turns: &[Turn<Owed>], writes: &[Write], end: Time) -> Option<Fate> {
         }
         let Owed::Between { least, most, is_failsafe } = owed else { return given_up(now) };
         (reach.least, reach.most) = (reach.least.min(least.to_f64()), reach.most.max(most.to_f64()));
-        let moved = held.filter(|write| write.at > start);
+        let moved = held.filter(|write| write.at >= start);
         let is_within =
             |write: &Write| (reach.least - reach.slack..=reach.most + reach.slack).contains(&write.value.to_f64());
         match moved {

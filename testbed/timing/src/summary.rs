@@ -15,7 +15,9 @@ impl fmt::Display for Timing {
             ["episodes", "devices", "within 1 s", "p50, ms", "p99, ms", "fail-safe"].map(String::from),
         )?;
         figures(f, "  the whole run", &self.whole)?;
-        for Phase { name, from_s, until_s, figures: its } in self.phases.iter().filter(|_| self.phases.len() > 1) {
+        let is_worth_a_row =
+            |it: &&Phase| self.phases.len() > 1 && (it.figures.episodes > 0 || it.until_s - it.from_s >= 1.0);
+        for Phase { name, from_s, until_s, figures: its } in self.phases.iter().filter(is_worth_a_row) {
             figures(f, &format!("  {from_s:.0} to {until_s:.0} s, {name}"), its)?;
         }
         let Figures { late, unanswered, failed_safe, never_began, to_look_into, .. } = &self.whole;

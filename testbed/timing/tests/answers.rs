@@ -117,7 +117,7 @@ fn one_device_decides_its_episode_unless_it_could_not_be_served() {
         (&[], Fate::Unanswered),
         (&[Write { value: poletop_language::Number::from_f64(140.0), ..late(50) }], Fate::Unanswered),
         (&[lapse(at(10)), late(50)], Fate::FailedSafe),
-        (&[lapse(start), late(50)], Fate::NeverBegan),
+        (&[lapse(Time(start.0 - 1)), late(50)], Fate::NeverBegan),
     ] {
         let (record, is_in_time) = (doctored(ending), fate == Fate::Answered(seconds(1.0)));
         let [episode] = &found(&record)[..] else { panic!("not one episode") };
@@ -126,6 +126,7 @@ fn one_device_decides_its_episode_unless_it_could_not_be_served() {
         assert_eq!(whole.within_1s, Some(f64::from(is_in_time)));
         assert_eq!(whole.p99_ms.is_some(), matches!(fate, Fate::Answered(_)));
     }
+    assert_eq!(found(&doctored(&[late(0)]))[0].in_time, 2, "one that moves in that very instant counts");
     for (out_from, devices) in [(990, 1), (1_010, 2)] {
         let mut record = doctored(&[]);
         record.plant.field.out_of_service.insert("bus/c".into(), [(at(out_from), at(3_100))].into_iter().collect());
