@@ -43,11 +43,27 @@ The second case is there because a bridge can fall behind unseen while all regis
 ## Connections, and a unit that only refuses
 
 Closing the connection at each timeout meant that a dongle which is deaf for its first second was never reached. A wait after connecting would have held a shared line for every silent unit. So answers are now picked out by their
-numbers, and a connection outlives a timeout while it is young, or is working for another unit. The kernel's `TCP_USER_TIMEOUT` keeps a write that was given up from arriving much later. The cost is that a forwarder which accepts
+numbers, and a connection outlives a timeout while it is young, or if it was slow to wake and has since been working. The kernel's `TCP_USER_TIMEOUT` keeps a write that was given up from arriving much later. The cost is that a forwarder which accepts
 connections and passes nothing on is given up after 5 s, where it was after 1 s. Picking answers out also made the length in the header needless, which GoodWe gets wrong.
 
 To treat a slow exception 4 as silence would have missed the other codes, and would have shut out a unit whose first register is refused for good. So the rule is one of cost: once refusals in a row have held a shared line for 100 ms,
 the unit gives the line up after each, for a time that doubles up to 2 s.
+
+### What it costs the neighbours
+
+Eight fake inverters share a logger that takes 12 ms for each answer, so the line is nearly full. The table has the share of 20 s for which the healthy ones were in fail-safe, in one or two runs each on a heavily loaded machine.
+The old code was a release build, and the new an optimised debug build.
+
+| driver | three units refused after 200 ms | one silent unit, for which the logger waits 200 ms |
+| --- | --- | --- |
+| Before | 100% | 1.2 to 3.1% (eight runs) |
+| The rests and the checks | 12 to 14% | 6 to 7% |
+| Checks spread over the round, and no check after a reconnection that the driver chose | 9 to 11% | 4.6% |
+| A unit that only refuses no longer goes first with a fail-safe, and a shared connection is closed at a timeout again | 0% | 5 to 6% |
+| Checks four times rarer beside a silent unit | 0% | 2.8 and 6.6% |
+
+It was a wrong guess to keep every shared connection through a timeout: the next unit then waited behind the question that had been given up, and was given up in its turn. The last step's gain is within the noise.
+**Beside a silent unit on so full a line, the neighbours are still somewhat worse off than before.** Their readings were already within a few requests of too old. These steps have no test of their own, since their measure is time.
 
 ## No value
 

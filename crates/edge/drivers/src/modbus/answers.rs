@@ -216,6 +216,11 @@ impl Answers {
         (wasted >= LEAST_PATIENCE).then(rest)
     }
 
+    /// Whether it answers, and with more than slow refusals.
+    pub fn is_of_use(&self) -> bool {
+        self.is_answering() && self.rest().is_none()
+    }
+
     /// Whether it is reasonable to ask it for more registers than are wanted.
     pub fn heeds_wider_reads(&self) -> bool {
         self.ignored_markers == 0

@@ -61,8 +61,11 @@ pub struct Line {
     link: Medium,
     echoes: Echoes,
     connection: Cell<Option<Connection>>,
-    /// When the newest was opened. Each may lead to other equipment than the last.
+    /// When the last was opened that may lead to other equipment than the one before. One that replaces a sound one by then does not.
     connected: Cell<Duration>,
+    sound_until: Cell<Duration>,
+    /// When any of its units last passed a [check](super::checks).
+    checked: Cell<Duration>,
     bridge: RefCell<Bridge>,
     /// The unit that answered last, whose answer the link may yet repeat.
     last_heard: Cell<Option<u8>>,
@@ -86,6 +89,8 @@ impl Line {
             echoes: Echoes::default(),
             connection,
             connected: Cell::default(),
+            sound_until: Cell::default(),
+            checked: Cell::default(),
             bridge: RefCell::default(),
             last_heard,
             is_taken,
@@ -130,6 +135,11 @@ impl Line {
         seat.was_held_up.set(false);
     }
 
+    /// One that has not failed by itself.
+    fn close(&self, connection: Connection) {
+        self.sound_until.set(connection.sound_until());
+    }
+
     fn units(&self) -> usize {
         self.answers.borrow().len()
     }
@@ -147,7 +157,7 @@ impl Line {
 
     fn rank(&self, seat: &Seat) -> Rank {
         match seat.is_urgent() {
-            true if self.with_answers(seat, |it| it.is_answering()) => Rank::UrgentAndAnswering,
+            true if self.with_answers(seat, |it| it.is_of_use()) => Rank::UrgentAndAnswering,
             true => Rank::Urgent,
             false => Rank::Ordinary,
         }
@@ -217,7 +227,7 @@ impl Turn<'_> {
         if !std::mem::take(&mut self.has_the_line) {
             return;
         }
-        let is_of_use = |it: &mut Answers| it.is_answering() && it.rest().is_none();
+        let is_of_use = |it: &mut Answers| it.is_of_use();
         self.line.ended_in_silence.set(!self.with_answers(|it| it.is_answering()));
         if !self.with_answers(is_of_use) {
             for seat in self.line.waiting.borrow().iter() {
@@ -241,14 +251,31 @@ impl Turn<'_> {
         (self.has_the_line, self.connection) = (true, self.line.connection.take());
     }
 
-    /// When its connection was opened.
+    /// When its connection last had a break.
     pub fn connected(&self) -> Duration {
         self.line.connected.get()
     }
 
-    /// About how long it takes to ask each unit on the line one question.
-    pub fn time_for_a_round(&self) -> Duration {
-        self.with_answers(|it| it.second_slowest[0]) * self.line.units() as u32
+    pub fn note_check(&self) {
+        self.line.checked.set(now());
+    }
+
+    /// When any unit on the line last passed one.
+    pub fn last_check(&self) -> Duration {
+        self.line.checked.get()
+    }
+
+    pub fn time_for_a_read(&self) -> Duration {
+        self.with_answers(|it| it.second_slowest[0])
+    }
+
+    /// Whether some unit holds the line up and gives nothing.
+    pub fn is_strained(&self) -> bool {
+        !self.line.answers.borrow().values().all(Answers::is_of_use)
+    }
+
+    pub fn units(&self) -> u32 {
+        self.line.units() as u32
     }
 
     /// Decide what to write only after this, as it can take long.
@@ -262,7 +289,7 @@ impl Turn<'_> {
             let opened = timeout(self.seat.unit.timeout, link.open(&self.line.echoes, self.seat.unit.timeout)).await;
             let opened = opened.unwrap_or(Err(io::ErrorKind::TimedOut.into()));
             self.connection = Some(opened.with_context(|| format!("cannot open {link}"))?);
-            if let Medium::Tcp(_) = link {
+            if matches!(link, Medium::Tcp(_)) && now() >= self.line.sound_until.take() {
                 self.line.connected.set(now());
             }
         }
@@ -271,7 +298,9 @@ impl Turn<'_> {
 
     /// For a request that can be sent only once.
     pub async fn connect_surely(&mut self) -> Result<()> {
-        self.connection.take_if(|connection| connection.may_be_ending);
+        if let Some(connection) = self.connection.take_if(|it| it.may_be_ending) {
+            self.line.close(connection);
+        }
         self.connect().await
     }
 
@@ -587,13 +616,13 @@ impl Turn<'_> {
             Ok(answer) => answer,
             Err(failure) => {
                 self.line.bridge.borrow_mut().note_unanswered(shape);
-                let is_of_use = match failure {
-                    NoAnswer::HungUp => false,
-                    NoAnswer::Misfit => matches!(link, Medium::Tcp(_)),
-                    _ => connection.outlives_silence(asked, self.line.units() > 1),
-                };
                 connection.was_slow_to_wake |= connection.heard.is_none();
-                self.connection = is_of_use.then_some(connection);
+                match failure {
+                    NoAnswer::HungUp => {}
+                    NoAnswer::Misfit if matches!(link, Medium::Tcp(_)) => self.connection = Some(connection),
+                    _ if connection.outlives_silence(asked) => self.connection = Some(connection),
+                    _ => self.line.close(connection),
+                }
                 bail!(failure);
             }
         };

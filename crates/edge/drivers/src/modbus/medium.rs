@@ -65,9 +65,14 @@ impl Connection {
 
     /// Whether it is still of use after a question that was `asked` then has had no answer. A serial port is opened again, to
     /// throw late answers away.
-    pub fn outlives_silence(&self, asked: Duration, is_shared: bool) -> bool {
-        let is_sound = |heard| is_shared && asked < heard + LATELY;
-        self.port.is_none() && self.heard.map_or(asked < self.opened + LONGEST_WAKING, is_sound)
+    pub fn outlives_silence(&self, asked: Duration) -> bool {
+        let is_waking = self.heard.is_none() && asked < self.opened + LONGEST_WAKING;
+        self.port.is_none() && (is_waking || self.was_slow_to_wake && asked < self.sound_until())
+    }
+
+    /// Until then, a unit's silence is not held against it.
+    pub fn sound_until(&self) -> Duration {
+        self.heard.map_or(Duration::ZERO, |heard| heard + LATELY)
     }
 
     /// Throws away what has come on a serial line with no question, if that may have been an answer, and says whether it was.

@@ -9,7 +9,7 @@ use poletop_plan::overrides::Allowed;
 use tokio::time::{sleep, timeout};
 
 use super::cadence::Cadence;
-use super::checks::Checks;
+use super::checks::{Checks, is_quick};
 use super::failures::{is_changed, is_distrusted};
 use super::freshness::Freshness;
 use super::troubles::Troubles;
@@ -20,7 +20,7 @@ use crate::ledger::{LONGEST_FAREWELL, MOST_FAILURES};
 use crate::witness::LEAST_POWER_ERROR_KW;
 use crate::{Status, TroubleKind, now};
 
-const POLL: Duration = Duration::from_millis(200);
+pub const POLL: Duration = Duration::from_millis(200);
 /// How often a device is polled while its next measurement is due.
 pub const WATCH: Duration = Duration::from_millis(50);
 /// How long a silent device is left alone between the tries at its fail-safe.
@@ -220,7 +220,7 @@ impl<E: Equipment> Session<E> {
             return Err(stranger.into());
         }
         roster.note_identity(&seat.unit, &found);
-        self.checks.note_pass();
+        self.checks.note_pass(turn);
         Ok(true)
     }
 
@@ -395,9 +395,4 @@ impl<E: Equipment> Session<E> {
         }
         is_done
     }
-}
-
-/// Whether its line has time to check it at each poll.
-fn is_quick(turn: &Turn<'_>) -> bool {
-    Checks::period(turn) <= POLL
 }
