@@ -59,5 +59,6 @@ The cold start's time stops at 20 s, where the simulator gives up, so it now mea
 | `a_command_that_is_not_sent_is_excused…` | Its device is write-only, and a readable one must fail. |
 | `a_cluster_is_upgraded_in_waves…` | It is now `…restarted_in_waves…`, with the same faults and no second build. |
 | `assert_undisturbed`, `tries_before_its_leases_end` and the test that hosts stop taking turns | They take the worst figure and then compare it, with the same limits. |
+| `a_gateway_that_is_moved_to_a_dark_area_is_done_without…` | It asserts that the whole grid fails safe while that gateway is heard, which `bystanders` rightly fails. It keeps its assertions, and is now a known issue. |
 | The search's tests | They fail on `bystanders` too. |
 | Four open stories | They were set aside, and are now played with a bound. That of the new key waits until the pole is heard. |

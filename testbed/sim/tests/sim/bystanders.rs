@@ -7,7 +7,7 @@ use poletop_scenario::{Disk, Fault, Happening, PlantEvent, ProgramText, Request,
 use crate::field::with_fault;
 use crate::flat::counting_buses;
 use crate::half_delivered::{BUSES_OF_F1, counting, counting_village, value_at, with_grid};
-use crate::outcome::{Outcome, simulate};
+use crate::outcome::Outcome;
 use crate::stage::{CUT, KILL, Stage, named, seconds};
 
 /// Each inverter counts the buses of the whole grid, and area s3 is dark from second 1 to the end.
@@ -76,8 +76,8 @@ fn a_gateway_that_has_moved_while_its_only_host_lost_its_disk_soon_has_its_assig
 fn bystanders_of(fault: Fault, has_a_fact: bool) -> u64 {
     let stage = with_fault(Stage::village("curtail-tolerant", 22.0).attached(Attachment::Standard), 2.0, fault, 14.0);
     let Stage(scenario) = if has_a_fact { stage.put_ceiling(4.0, 1.049) } else { stage };
-    let Outcome { verdict, .. } = Outcome::unchecked(simulate(&scenario, Default::default()).unwrap());
-    assert!(verdict.checked.bystanders > 0 && verdict.violations.total() == verdict.violations.bystanders, "{verdict}");
+    let Outcome { verdict, .. } = Outcome::but_for_bystanders(&scenario);
+    assert!(verdict.checked.bystanders > 0, "{verdict}");
     verdict.violations.bystanders
 }
 

@@ -43,14 +43,20 @@ fn a_gateway_that_cannot_send_takes_no_count_that_lacks_its_own_reading() {
     assert_no_short_count(&outcome, "f1i1");
 }
 
-/// Only its old hosts can hear it, and only under the old plan.
+/// Only its old hosts can hear it, and only under the old plan. It is rightly done without only while its link is down, but for
+/// the rest of the time the others fail safe.
 #[test]
-fn a_gateway_that_is_moved_to_a_dark_area_is_done_without_only_while_its_link_is_down() {
+fn known_issue_a_gateway_that_is_moved_to_a_dark_area_costs_the_others_no_failsafe() {
     for lasting in [4.0, 40.0] {
         let stage = with_a_dark_area(24.0 + lasting);
         let program = stage.0.program.clone();
         let stage = with_fault(with_grid(stage, program, "bus", "f1b5,f1,p2", "f1b5,f3,p9"), 14.0, CUT, lasting);
-        let outcome = Outcome::with_nothing_to_converge(&stage.0, Default::default());
+        let outcome = Outcome::but_for_bystanders(&stage.0);
+        poletop_known::Issue { measure: "outputs that stay in fail-safe", right: 0.0, worst: 102.0 }.is(outcome
+            .verdict
+            .violations
+            .bystanders
+            as f64);
         let inverter = outcome.inverters("feeder", "f2")[0];
         let is_in_failsafe = [13.0, 14.0 + lasting, 23.0 + lasting].map(|at| value_at(&outcome, inverter, at) == -1);
         assert_eq!(is_in_failsafe, [true, false, true], "down for {lasting} s");

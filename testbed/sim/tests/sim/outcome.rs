@@ -61,6 +61,17 @@ impl Outcome {
         Outcome { flat, ..Outcome::judged(scenario, options, "") }
     }
 
+    /// For a known issue. Every other check must pass.
+    pub fn but_for_bystanders(scenario: &Scenario) -> Outcome {
+        let record = simulate(scenario, Options::default()).unwrap();
+        let verdict = poletop_verify::verify_with(&record, Effort::Everything);
+        assert!(
+            verdict.checked.lost_save > 0 && verdict.violations.total() == verdict.violations.bystanders,
+            "{verdict}"
+        );
+        Outcome { record, verdict, flat: None, setting: format!("seed {}", scenario.seed) }
+    }
+
     /// Whatever its verdict is.
     pub fn unchecked(record: Record) -> Outcome {
         let (verdict, setting) = (poletop_verify::verify(&record), format!("seed {}", record.run.seed));
