@@ -19,6 +19,7 @@ pub struct Points {
     pub(crate) poll_every: Duration,
     pub(crate) stale_after: Duration,
     pub(crate) save_within: Duration,
+    pub(crate) time_tags_within: Duration,
     pub(crate) iec104: Option<Port>,
     pub(crate) modbus: Option<Port>,
     pub(crate) dnp3: Vec<Port>,
@@ -112,6 +113,7 @@ struct File {
     poll_s: Option<f64>,
     stale_s: Option<f64>,
     save_within_s: Option<f64>,
+    time_tags_within_s: Option<f64>,
     iec104: Option<Port>,
     modbus: Option<Port>,
     #[serde(default)]
@@ -139,6 +141,7 @@ impl Points {
             poll_every: seconds("poll_s", file.poll_s.unwrap_or(4.0))?,
             stale_after: seconds("stale_s", file.stale_s.unwrap_or(15.0))?,
             save_within: seconds("save_within_s", file.save_within_s.unwrap_or(10.0))?,
+            time_tags_within: seconds("time_tags_within_s", file.time_tags_within_s.unwrap_or(30.0))?,
             iec104: file.iec104,
             modbus: file.modbus,
             dnp3: file.dnp3,

@@ -212,6 +212,40 @@ fn each_request_of_an_ordinary_master_is_answered_with_its_own_originator() {
 }
 
 #[test]
+fn a_command_whose_time_tag_is_not_recent_is_refused_unless_it_gives_the_stop() {
+    let file = "iec104 = { listen = '127.0.0.1:0' }\nstop = [{ name = 'stop', ioa = 1 }]\n\
+                toggle = [{ name = 'tag', fact = 'tag', ioa = 2 }]";
+    let points = Points::parse(file).unwrap();
+    let commands = Commands::new(&points, Box::new(Record(Arc::default(), saved())));
+    let station = Station { image: Image::new(&points), commands, points };
+    let tag = |ahead_s: i64| {
+        let it = jiff::tz::TimeZone::UTC.to_datetime(jiff::Timestamp::now() + jiff::SignedDuration::from_secs(ahead_s));
+        let [low, high] = (it.second() as u16 * 1_000).to_le_bytes();
+        [low, high, it.minute() as u8, it.hour() as u8, it.day() as u8, it.month() as u8, (it.year() - 2000) as u8]
+    };
+    let is_taken = |session: &mut Session, ioa: u8, is_on: u8, tag: [u8; 7]| {
+        let order =
+            session.handle(Instant::now(), &[&[58, 1, 6, 0, 1, 0, ioa, 0, 0, is_on][..], &tag].concat()).unwrap();
+        assert_eq!(causes(session), if order.is_some() { vec![] } else { vec![0x47] });
+        order.is_some()
+    };
+    let session = &mut Session::new(&station, 1);
+    assert_eq!([0, -5, -100, 100].map(|ahead_s| is_taken(session, 2, 0, tag(ahead_s))), [true, true, false, false]);
+    assert_eq!([1, 0].map(|is_on| is_taken(session, 1, is_on, tag(-100))), [true, false]);
+    let mut invalid = tag(0);
+    invalid[2] |= 0x80;
+    assert!(!is_taken(session, 2, 0, invalid));
+
+    session.handle(Instant::now(), &[&[103, 1, 6, 0, 1, 0, 0, 0, 0][..], &tag(7_000)].concat()).unwrap();
+    assert_eq!(causes(session), [7]);
+    assert_eq!(
+        [7_000, 0].map(|ahead_s| is_taken(session, 2, 0, tag(ahead_s))),
+        [true, false],
+        "by the master's own clock"
+    );
+}
+
+#[test]
 fn a_value_is_sent_when_it_leaves_its_deadband_or_goes_stale() {
     let ((station, _), now) = (station(saved()), Instant::now());
     let mut session = Session::new(&station, 1);

@@ -4,6 +4,7 @@
 
 pub mod link;
 pub mod session;
+mod time_tags;
 
 use std::io;
 use std::time::Instant;

@@ -11,6 +11,7 @@ use iec104::types::quality_descriptors::Qds;
 use iec104::types::{GenericObject, InformationObjects as Objects, MMeNc1, MSpNa1};
 use iec104::types_id::TypeId;
 
+use super::time_tags::{MastersClock, TimeTag};
 use crate::Station;
 use crate::commands::{Verdict, change_for};
 use crate::conversation::{Order, SELECTED_FOR};
@@ -26,7 +27,7 @@ const POINTS_IN_A_MESSAGE: usize = 30;
 const EVERY_GROUP: u8 = 20;
 /// In a command's qualifier.
 const SELECT: u8 = 0x80;
-const TIME_TAG: usize = 7;
+const TIME_TAG: usize = size_of::<TimeTag>();
 
 const ACTIVATION: u8 = Cot::Activation as u8;
 const DEACTIVATION: u8 = Cot::Deactivation as u8;
@@ -74,13 +75,21 @@ pub struct Session<'s> {
     told: Vec<Value>,
     /// The value that each point was selected for, and when.
     selected: HashMap<PointId, (f32, Instant)>,
+    clock: MastersClock,
     replies: Vec<Vec<u8>>,
 }
 
 impl<'s> Session<'s> {
     pub fn new(station: &'s Station, common_address: u16) -> Session<'s> {
         let told = vec![Value::default(); station.points.all.len()];
-        Session { station, common_address, told, selected: HashMap::new(), replies: Vec::new() }
+        Session {
+            station,
+            common_address,
+            told,
+            selected: HashMap::new(),
+            clock: MastersClock::default(),
+            replies: Vec::new(),
+        }
     }
 
     pub fn take_replies(&mut self) -> Vec<Vec<u8>> {
@@ -124,7 +133,16 @@ impl<'s> Session<'s> {
         };
         // One that is marked as a test must change nothing.
         let value = value.filter(|_| cause & (FOR_TEST | NEGATIVE) == 0);
+        let value = value.filter(|&value| self.admits_time_tag(now, point, value, body.last_chunk()));
         Ok(self.command(now, message, point, value, qualifier & SELECT != 0))
+    }
+
+    /// No command's own value is as long as a tag. A stop is better late than lost.
+    fn admits_time_tag(&self, now: Instant, point: PointId, value: f32, tag: Option<&TimeTag>) -> bool {
+        let (points, settings) = (&self.station.points, &self.station.points.all[point]);
+        let checked = tag.filter(|_| !(settings.is_the_stop && value != 0.0));
+        let objection = checked.and_then(|&tag| self.clock.objection(tag, now, points.time_tags_within));
+        objection.inspect(|why| tracing::warn!("a command to `{}` is refused: {why}", settings.name)).is_none()
     }
 
     /// For all that changes nothing.
@@ -148,7 +166,10 @@ impl<'s> Session<'s> {
             }
             // Each is answered whole at once, so there is none to break off.
             (Asked::Interrogation, DEACTIVATION) => self.refuse(message, Cot::DeactivationConfirmation),
-            // Nothing that is sent has a time, so there is no clock to set.
+            (Asked::Clock, ACTIVATION) => {
+                self.clock.set(*body.last_chunk().expect("its length was checked"), now);
+                self.confirm(message, Cot::ActivationConfirmation);
+            }
             (_, ACTIVATION) => self.confirm(message, Cot::ActivationConfirmation),
             _ => self.refuse(message, Cot::UnknownCause),
         }
