@@ -31,6 +31,7 @@ impl Request {
                     text,
                     packed: false,
                     beneath: false,
+                    drops_lost: true,
                     unix_s: Some(crate::CALENDAR_S),
                 }
             }

@@ -23,6 +23,8 @@ pub struct Review {
     pub preview: Option<Preview>,
     /// Why it must not be sent, if so.
     pub objection: Option<String>,
+    /// The revision that was in force before the look, if a leader said. It binds a change that has no preview.
+    pub began_at: Option<u64>,
 }
 
 pub struct Guard<'a> {
@@ -39,7 +41,7 @@ impl Review {
     /// operator named stays.
     pub fn bind(&self, change: Change, based_on: Option<u64>, yes: bool) -> Change {
         let shown = self.preview.as_ref().filter(|preview| preview.not_current.is_none());
-        let change = change.based_on(based_on.or(shown.map(|preview| preview.replaces.unwrap_or(0))));
+        let change = change.based_on(based_on.or(shown.map(|preview| preview.replaces.unwrap_or(0))).or(self.began_at));
         match shown {
             Some(preview) if !yes => change.shelving(preview.shelved.clone()),
             _ if yes => change.shelving_all(),
@@ -53,11 +55,16 @@ impl Guard<'_> {
         if self.is_moot() {
             return Review::default();
         }
-        // A preview reads the whole grid. A script that keeps the grid model up to date must not pay that for each edit.
-        if self.yes && matches!(change, Change::Deploy { program: None, .. } | Change::PatchGrid { .. }) {
+        // A patch undoes nobody's deploy.
+        if self.yes && matches!(change, Change::PatchGrid { .. }) {
             return Review::default();
         }
         let hurried = self.client.another().with_patience(PATIENCE_WITH_YES);
+        let began_at = hurried.programs().ok().map(|in_force| in_force.revision);
+        // A preview reads the whole grid. A script that keeps the grid model up to date must not pay that for each edit.
+        if self.yes && matches!(change, Change::Deploy { program: None, .. }) {
+            return Review { began_at, ..Review::default() };
+        }
         let mut found = if self.yes { &hurried } else { self.client }.preview(change);
         // Keepers that have just started have no leader yet. Only a leader gives its programs, so this waits for one.
         if !self.yes && found.as_ref().is_ok_and(|it| it.not_current.is_some()) {
@@ -70,7 +77,7 @@ impl Guard<'_> {
             Ok(preview) => preview.is_large.then(|| "Its effect is large.".to_owned()),
             Err(error) => Some(format!("Its effect could not be worked out: {error}")),
         };
-        self.settle(doubt, found.ok())
+        Review { began_at, ..self.settle(doubt, found.ok()) }
     }
 
     /// As [`Guard::review`], for a change that has no preview.
@@ -94,7 +101,7 @@ impl Guard<'_> {
             Some(doubt) if !self.yes => Some(format!("{doubt}\nTo go ahead, repeat it with --yes.")),
             _ => None,
         };
-        Review { preview, objection }
+        Review { preview, objection, began_at: None }
     }
 
     fn is_saved_already(&self) -> bool {

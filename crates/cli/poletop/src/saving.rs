@@ -135,7 +135,7 @@ impl Saving {
     ) -> anyhow::Result<ExitCode> {
         let (client, what) = (self.cluster.client()?, change.to_string());
         let has_a_revision = !change.is_of_an_override();
-        let Review { preview, objection } = self.review;
+        let Review { preview, objection, .. } = self.review;
         let outcome = match (self.id, objection) {
             (Some(id), None) if matches!(change, Change::Lift { .. }) && age_of(&id).is_none() => {
                 let age = first_tries::age_of(&client.id_of_override(&id, &change))?;

@@ -125,7 +125,15 @@ impl Backup {
         for ((relation, _), rows) in later.into_iter().rev() {
             for batch in in_batches(rows, bytes) {
                 let (relation, name, text) = (relation.to_string(), name.to_owned(), Upload(batch).pack());
-                changes.push(Change::Schedule { relation, name, text, packed: true, beneath: true, unix_s: Some(0) });
+                changes.push(Change::Schedule {
+                    relation,
+                    name,
+                    text,
+                    packed: true,
+                    beneath: true,
+                    unix_s: Some(0),
+                    drops_lost: false,
+                });
             }
         }
         // Each of those adds one, so the rows have the backup's own number once they are whole.

@@ -251,6 +251,9 @@ pub enum Change {
         /// The time now, in seconds since 1970. Old rows are dropped only if both this and the leader's calendar say that they have ended.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         unix_s: Option<i64>,
+        /// Save it even if gateways follow saves that the keepers have lost, which they then drop.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        drops_lost: bool,
     },
     /// Withdraws every row of a schedule.
     ClearSchedule { relation: String },
@@ -471,14 +474,17 @@ impl Change {
             Change::Restore { name, text, leave, based_on } => {
                 Change::Restore { name: name.clone(), text: hash(text), leave: leave.clone(), based_on: *based_on }
             }
-            &Change::Schedule { ref relation, ref name, ref text, packed, beneath, unix_s } => Change::Schedule {
-                relation: relation.clone(),
-                name: name.clone(),
-                text: hash(text),
-                packed,
-                beneath,
-                unix_s,
-            },
+            &Change::Schedule { ref relation, ref name, ref text, packed, beneath, unix_s, drops_lost } => {
+                Change::Schedule {
+                    relation: relation.clone(),
+                    name: name.clone(),
+                    text: hash(text),
+                    packed,
+                    beneath,
+                    unix_s,
+                    drops_lost,
+                }
+            }
             Change::SignAgain { signatures } => Change::SignAgain {
                 signatures: signatures
                     .iter()

@@ -42,6 +42,7 @@ mod standing;
 mod status;
 mod successors;
 mod text;
+mod undone_since;
 mod wire;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

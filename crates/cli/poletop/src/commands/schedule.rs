@@ -42,6 +42,9 @@ pub struct Schedule {
     /// End as soon as it is saved, without waiting for the gateways to have it
     #[arg(long, requires = "what", conflicts_with = "of")]
     no_wait: bool,
+    /// Save it even if gateways follow saves that the keepers have lost, which they then drop
+    #[arg(long, short, requires = "from")]
+    yes: bool,
     /// Withdraw all its rows
     #[arg(long, requires = "name", group = "what")]
     clear: bool,
@@ -138,7 +141,10 @@ impl Schedule {
         let upload = upload.map_err(as_error)?;
         let withdraws = upload.0.iter().any(|it| it.timetable.each_row().any(|row| row.columns.is_empty()));
         let (text, unix_s) = (upload.pack(), Some(jiff::Timestamp::now().as_second()));
-        Ok((Change::Schedule { relation, name, text, packed: true, beneath: false, unix_s }, withdraws))
+        Ok((
+            Change::Schedule { relation, name, text, packed: true, beneath: false, unix_s, drops_lost: self.yes },
+            withdraws,
+        ))
     }
 
     fn save(&self, client: &Client, change: Change, withdraws: bool) -> anyhow::Result<ExitCode> {

@@ -39,7 +39,25 @@ impl Keeper {
     pub(crate) fn alarm_of_lost_schedules(&self) -> Option<String> {
         (self.is_in_office() && self.ahead().schedules.last_save < self.desk.save_seen).then(|| {
             "saves of a schedule have been lost. Gateways still follow them, but the next save of any schedule puts the \
-             keepers' rows in force. Check those with `poletop schedule`, and save the lost files again first"
+             keepers' rows in force. Check those with `poletop schedule`, and save the lost files again first, with --yes"
+                .to_owned()
+        })
+    }
+
+    /// Any save puts all of the keepers' rows in force, in place of the only copy of those that were lost. To clear the one schedule
+    /// of a program is to ask for just that, and a backup's rows leave them be.
+    pub(crate) fn objection_to_dropping_lost_saves(&self, change: &Change) -> Option<String> {
+        self.alarm_of_lost_schedules()?;
+        let is_meant = match change {
+            Change::Schedule { drops_lost, beneath, .. } => *drops_lost || *beneath,
+            Change::ClearSchedule { relation } => self.ahead().content.program().is_none_or(|program| {
+                program.relations.iter().all(|it| it.role != poletop_language::Role::Schedule || it.name == *relation)
+            }),
+            _ => true,
+        };
+        (!is_meant).then(|| {
+            "error: gateways follow saves of a schedule that the keepers have lost, and this would make them drop those rows\n\
+             help: `poletop status` names the devices. Save the lost files again first, the first of them with --yes\n"
                 .to_owned()
         })
     }

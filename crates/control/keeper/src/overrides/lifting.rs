@@ -7,7 +7,9 @@ use poletop_controller::Instant;
 use poletop_plan::directive::Subject;
 use poletop_plan::overrides::Override;
 
-use crate::{Keeper, Request, printable};
+use crate::{Keeper, Request, printable, shortened};
+
+const WHICH_BYTES: usize = 400;
 
 /// Far longer than a client goes on trying.
 const REMEMBERED_FOR: Duration = Duration::from_secs(600);
@@ -70,6 +72,18 @@ impl Keeper {
             }
             _ => format!("no override named {name} is in force. `poletop overrides` lists those that are"),
         })
+    }
+
+    /// For the history, if several overrides have this name: which of them these are.
+    pub(super) fn which_of_several(&self, name: &str, subjects: &[Subject]) -> String {
+        let named = Vec::from_iter(self.ahead().overrides.named(name));
+        let ended = named.iter().filter(|(subject, _)| named.len() > 1 && subjects.contains(subject));
+        let each = Vec::from_iter(ended.map(|(_, it)| format!("{}'s ({})", it.owner, it.reason)));
+        if each.is_empty() {
+            String::new()
+        } else {
+            shortened(&printable(&format!(": {}", each.join(", "))), WHICH_BYTES)
+        }
     }
 
     /// Of one that never came to this keeper, only the calendar can tell. A date in the future shows nothing.

@@ -55,6 +55,11 @@ impl Keeper {
             Answer::Saved { revision, .. } if self.ledger().overrides.lifted.contains(&request.subject()) => {
                 Answer::Saved { revision, warnings: LIFTED_SINCE.to_owned() }
             }
+            Answer::Saved { revision, .. } => {
+                let warnings =
+                    crate::undone_since::warning(&self.ledger().content, change, poletop_plan::Revision(revision));
+                Answer::Saved { revision, warnings }
+            }
             answer => answer,
         }
     }
@@ -89,7 +94,9 @@ impl Keeper {
             (_, Some(reason), _) => self.refuse((ticket, request), reason),
             (.., Change::Lift { name, force, ids, .. }) => match self.to_lift(&request, (name, *force, ids)) {
                 Ok((subjects, warnings)) => {
-                    self.log_for(ticket, &request, warnings, |line| OverrideStep::Lift(subjects, line))
+                    let which = self.which_of_several(name, &subjects);
+                    let naming = |line: Record| Record { what: line.what + &which, ..line };
+                    self.log_for(ticket, &request, warnings, |line| OverrideStep::Lift(subjects, line.map(naming)))
                 }
                 Err(reason) => self.refuse((ticket, request), reason),
             },

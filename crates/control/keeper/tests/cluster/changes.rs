@@ -113,11 +113,12 @@ fn a_put_after_which_the_program_would_be_refused_is_refused() {
 #[test]
 fn a_request_is_applied_once_whichever_leader_gets_it() {
     let mut cluster = Cluster::of(5);
-    let first = cluster.try_as("<once>", &put(LOW));
+    let Some(Answer::Saved { revision: first, .. }) = cluster.try_as("<once>", &put(LOW)) else { panic!("not saved") };
     cluster.save(delete("ceiling feeder=f1"));
     cluster.crash(0..5);
     cluster.start(0..5);
-    assert_eq!(cluster.try_as("<once>", &put(LOW)), first);
+    let Some(Answer::Saved { revision, warnings }) = cluster.try_as("<once>", &put(LOW)) else { panic!("not saved") };
+    assert!(revision == first && warnings.contains("NOT in force"), "{revision}: {warnings}");
     assert!(!cluster.has(LOW));
     assert!(matches!(cluster.try_as("<once>", &put("exempt inverter=f1i0")), Some(Answer::Refused { .. })));
 }

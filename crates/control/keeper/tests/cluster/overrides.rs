@@ -592,3 +592,42 @@ fn a_dead_keeper_leaves_a_new_leader_in_doubt_of_stops_only_for_a_while() {
     cluster.run_for(seconds(10));
     assert!(cluster.denies_a_stop(leader));
 }
+
+#[test]
+fn a_change_that_is_repeated_after_it_has_been_undone_says_so() {
+    let mut cluster = Cluster::of(3);
+    let row = || [("inverter".to_owned(), "f1i0".to_owned())].into();
+    let timed = || Change::Put { relation: "exempt".into(), row: row(), for_s: Some(20), based_on: None };
+    let delete = || Change::Delete { relation: "exempt".into(), row: row(), revision: None, all: false };
+    let mut warnings = |id: &str, change, then_s| {
+        let Answer::Saved { warnings, .. } = cluster.answer_to_old("ann", id, 0, change) else { panic!("{id}") };
+        cluster.run_for(seconds(then_s));
+        warnings
+    };
+    for then_s in [0, 25] {
+        assert_eq!(warnings("timed", timed(), then_s), "");
+    }
+    assert!(warnings("timed", timed(), 0).contains("NOT in force"));
+    for (id, change) in [("put", put("exempt inverter=f1i0")), ("delete", delete())] {
+        assert_eq!([warnings(id, change.clone(), 0), warnings(id, change, 0)], ["", ""]);
+    }
+    assert!(warnings("put", put("exempt inverter=f1i0"), 0).contains("NOT in force"));
+    warnings("again", put("exempt inverter=f1i0"), 0);
+    assert!(warnings("delete", delete(), 0).contains("IS in force"));
+    for id in ["first", "second"] {
+        warnings(id, deploy(id, &format!("{CURTAIL}// {id}\n")), 0);
+    }
+    assert!(warnings("first", deploy("first", &format!("{CURTAIL}// first\n")), 0).contains("taken its place"));
+}
+
+#[test]
+fn the_history_says_which_of_several_stops_a_lift_has_ended() {
+    let mut cluster = Cluster::of(3);
+    let leader = cluster.settle(3);
+    for (operator, reason) in [("ann", "a fire"), ("bob", "a flood")] {
+        cluster.answer_to(operator, leader, Change::Stop { reason: reason.into() });
+    }
+    cluster.answer_to("bob", leader, lift("stop"));
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.history().pop().unwrap(), "lift stop: bob's (a flood)");
+}

@@ -34,6 +34,7 @@ fn file(inverter: &str, rows: impl IntoIterator<Item = (Range<i64>, f64)>, now_s
         text,
         packed: false,
         beneath: false,
+        drops_lost: false,
         unix_s,
     }
 }
@@ -252,7 +253,8 @@ fn a_stop_is_saved_amid_a_large_save_which_is_whole_or_absent_if_its_leader_fall
     };
     let text = Upload(BTreeSet::from_iter(ids_of(&grid, "inverter")).into_iter().map(&mut uploaded).collect()).pack();
     let (relation, name) = ("envelope".into(), "day.csv".into());
-    let large = Change::Schedule { relation, name, text, packed: true, beneath: false, unix_s: None };
+    let large =
+        Change::Schedule { relation, name, text, packed: true, beneath: false, unix_s: None, drops_lost: false };
 
     let leader = cluster.settle(3);
     let ticket = cluster.send_to(leader, "<a>", Some(large.clone()));
@@ -334,6 +336,10 @@ fn a_save_that_only_controllers_have_is_an_alarm_until_the_next() {
         keeper.status().alarms.len()
     };
     assert_eq!([last, last + 1].map(|save| alarms_after(&mut cluster, save)), [0, 1]);
-    cluster.save(hours("f1i0", 0..1, 3.0));
+    let mut next = hours("f1i0", 0..1, 3.0);
+    cluster.assert_refuses(next.clone(), "drop those rows");
+    let Change::Schedule { drops_lost, .. } = &mut next else { unreachable!() };
+    *drops_lost = true;
+    cluster.save(next);
     assert_eq!(alarms_after(&mut cluster, last + 1), 0);
 }

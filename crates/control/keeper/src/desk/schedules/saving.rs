@@ -41,7 +41,10 @@ impl Keeper {
     pub(crate) fn judge_schedule(&mut self, asked: Asked) {
         let bytes = if let Change::Schedule { text, .. } = &asked.1.change { text.len() } else { 0 };
         // Packed rows take three quarters as much in the log. Reading them takes no more memory than logging them will.
-        if let Some(reason) = self.lack_of_room_for_an_entry(bytes / 4 * 3) {
+        if let Some(reason) = self
+            .objection_to_dropping_lost_saves(&asked.1.change)
+            .or_else(|| self.lack_of_room_for_an_entry(bytes / 4 * 3))
+        {
             return self.refuse(asked, reason);
         }
         let (ahead, change, wall, memory) = (self.ahead(), asked.1.change.clone(), self.clock.wall, self.memory);
@@ -126,7 +129,7 @@ fn decide(
     memory: Memory,
 ) -> Result<(ScheduleEdit, String), String> {
     let (programs, grid) = content.open_with_shadow().map_err(|errors| errors.to_string())?;
-    let Change::Schedule { relation, name: file, text, packed, beneath, unix_s } = change else {
+    let Change::Schedule { relation, name: file, text, packed, beneath, unix_s, .. } = change else {
         let Change::ClearSchedule { relation } = change else { unreachable!("it is of a schedule") };
         let mut warnings = String::new();
         // Gateways may follow rows that the keepers have lost.

@@ -1,0 +1,37 @@
+//! A request that is repeated is answered as it was at first. If it has since been undone, a plain "saved" would mislead.
+
+use poletop_plan::Revision;
+
+use crate::Change;
+use crate::ledger::{Content, facts};
+
+/// The warning for a change that was saved as this revision. It is empty if nothing has undone that.
+pub fn warning(content: &Content, change: &Change, saved_as: Revision) -> String {
+    let is_in_force =
+        |stacks: Vec<facts::Stack>| stacks.iter().any(|it| it.top.put.is_some_and(|put| put.revision == saved_as));
+    let what = match change {
+        Change::Put { relation, row, .. } if !is_in_force(facts::puts(None, &content.facts.near(relation, row))) => {
+            "its row has since ended, or been deleted or replaced, and is NOT in force"
+        }
+        Change::PutFile { relation, .. } if !is_in_force(facts::puts(None, &content.facts.of(relation))) => {
+            "its rows have since ended, or been deleted or replaced, and are NOT in force"
+        }
+        Change::Delete { relation, row, .. }
+            if facts::puts(None, &content.facts.near(relation, row))
+                .iter()
+                .any(|it| it.top.put.is_some_and(|put| put.revision > saved_as && put.is_named_by(row))) =>
+        {
+            "a row with its key has been put since, and IS in force"
+        }
+        Change::Deploy { .. } | Change::Rollback { .. } | Change::Promote { .. } | Change::Restore { .. }
+            if content.deploys_but_for_patches().next().is_some_and(|it| it.revision > saved_as) =>
+        {
+            "another deploy has since taken its place"
+        }
+        Change::Shadow { .. } if content.shadow.as_ref().is_none_or(|(revision, _)| *revision > saved_as) => {
+            "it is no longer the shadow"
+        }
+        _ => return String::new(),
+    };
+    format!("warning: this was saved before, but {what}. To make the change again, make a new request, with no --id\n")
+}
